@@ -16,7 +16,7 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4), python3, python${python}, python3-numpy")
 # What find_package(Pluck) looks for.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "libabsl-dev, libboost1.81-dev, libexpected-dev, libfmt-dev, libisal-dev, \
-libspdlog-dev, libssl-dev, nlohmann-json3-dev, pkgconf")
+libspdlog-dev, libssl-dev, pkgconf")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "cmake, g++, prometheus")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

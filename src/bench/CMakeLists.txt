@@ -1,1 +1,1 @@
-pluck_library(bench pluck_client pluck_config pluck_launch)
+pluck_library(bench pluck_client pluck_config pluck_launch pluck_output pluck_verify)

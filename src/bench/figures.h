@@ -7,7 +7,7 @@
 
 #include "bench/tally.h"
 #include "bench/usage.h"
-#include "client/verify.h"
+#include "verify/verify.h"
 
 namespace pluck {
 

@@ -1,6 +1,6 @@
 
 #include "bench/figures.h"
-#include "client/json.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {

@@ -6,6 +6,7 @@ target_link_libraries(pluck PRIVATE
   pluck_check
   pluck_config
   pluck_etcd
+  pluck_explain
   pluck_export
   pluck_launch
   pluck_link
@@ -14,5 +15,6 @@ target_link_libraries(pluck PRIVATE
   pluck_readout
   pluck_storage
   pluck_trigger
+  pluck_verify
 )
 set_source_files_properties(command_line.cpp PROPERTIES COMPILE_DEFINITIONS PLUCK_VERSION="${PROJECT_VERSION}")

@@ -3,9 +3,9 @@
 #include "check/cluster_checks.h"
 #include "check/host_checks.h"
 #include "cli/command_line.h"
-#include "client/json.h"
 #include "core/wording.h"
 #include "net/credentials.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {

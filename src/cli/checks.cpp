@@ -5,8 +5,8 @@
 
 #include "cli/terminal.h"
 #include "client/client.h"
-#include "client/record_json.h"
-#include "client/replay.h"
+#include "output/record_json.h"
+#include "verify/replay.h"
 
 namespace pluck {
 namespace {

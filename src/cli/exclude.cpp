@@ -1,7 +1,7 @@
 // pluck exclude and pluck include
 #include "cli/terminal.h"
 #include "client/client.h"
-#include "client/text.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {

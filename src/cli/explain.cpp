@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/terminal.h"
-#include "client/explanation.h"
-#include "client/record_json.h"
+#include "explain/explanation.h"
+#include "output/record_json.h"
 
 namespace pluck {
 namespace {

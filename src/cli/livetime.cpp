@@ -1,8 +1,8 @@
 // pluck livetime
 #include "cli/terminal.h"
-#include "client/livetime_json.h"
 #include "client/run_watch.h"
-#include "client/text.h"
+#include "output/livetime_json.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {

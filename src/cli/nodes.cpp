@@ -2,8 +2,8 @@
 
 #include "cli/command_line.h"
 #include "client/client.h"
-#include "client/json.h"
 #include "launch/host.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/read_options.h"
 
-#include "client/text.h"
+#include "output/text.h"
 
 namespace pluck {
 

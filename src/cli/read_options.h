@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/terminal.h"
-#include "client/record.h"
+#include "records/record.h"
 
 namespace pluck {
 

@@ -3,8 +3,8 @@
 
 #include "cli/read_options.h"
 #include "client/client.h"
-#include "client/record_json.h"
 #include "core/wording.h"
+#include "output/record_json.h"
 
 namespace pluck {
 namespace {

@@ -4,8 +4,8 @@
 #include <iostream>
 
 #include "cli/command_line.h"
-#include "client/retirement.h"
 #include "launch/host.h"
+#include "launch/retirement.h"
 
 namespace pluck {
 namespace {

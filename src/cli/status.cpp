@@ -5,8 +5,8 @@
 
 #include "cli/command_line.h"
 #include "client/client.h"
-#include "client/json.h"
 #include "monitor/alarms.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {

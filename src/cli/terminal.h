@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "cli/command_line.h"
-#include "client/verify.h"
+#include "verify/verify.h"
 
 namespace pluck {
 

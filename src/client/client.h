@@ -3,11 +3,11 @@
 #include <functional>
 #include <memory>
 
-#include "client/record_scan.h"
-#include "client/sample_reader.h"
 #include "client/session.h"
 #include "client/status.h"
 #include "net/socket_world.h"
+#include "records/record_scan.h"
+#include "records/sample_reader.h"
 
 namespace pluck {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client.h"
-#include "client/livetime.h"
+#include "records/livetime.h"
 
 namespace pluck {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/record.h"
 #include "log/selection.h"
+#include "records/record.h"
 
 namespace pluck {
 namespace {

@@ -1,10 +1,10 @@
 #include "export/export.h"
 
-#include "client/livetime_json.h"
 #include "client/run_watch.h"
 #include "export/export_folder.h"
 #include "export/file_tasks.h"
 #include "export/workers.h"
+#include "output/livetime_json.h"
 
 namespace pluck {
 namespace {

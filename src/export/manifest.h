@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "client/record.h"
+#include "records/record.h"
 
 namespace pluck {
 

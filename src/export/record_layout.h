@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "client/sample_reader.h"
 #include "export/object_tree.h"
 #include "export/progress.h"
+#include "records/sample_reader.h"
 
 namespace pluck {
 

@@ -5,9 +5,9 @@
 #include <array>
 #include <ranges>
 
-#include "client/text.h"
 #include "core/wording.h"
 #include "monitor/trends.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {

@@ -1,9 +1,9 @@
 #include "monitor/client_calls.h"
 
-#include "client/json.h"
-#include "client/text.h"
 #include "monitor/picture.h"
 #include "monitor/record_search.h"
+#include "output/json.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {

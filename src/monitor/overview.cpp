@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "client/json.h"
 #include "monitor/alarms.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {

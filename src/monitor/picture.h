@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "client/sample_reader.h"
+#include "records/sample_reader.h"
 
 namespace pluck {
 

@@ -2,11 +2,11 @@
 
 #include <boost/asio/co_spawn.hpp>
 
-#include "client/json.h"
 #include "monitor/access.h"
 #include "monitor/assets.h"
 #include "monitor/metrics.h"
 #include "monitor/overview.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {

@@ -1,2 +1,2 @@
 find_package(simdjson REQUIRED)
-pluck_library(play pluck_client simdjson::simdjson)
+pluck_library(play pluck_client pluck_output simdjson::simdjson)

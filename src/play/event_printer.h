@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "client/submitter.h"
-#include "client/text.h"
+#include "output/text.h"
 
 namespace pluck {
 

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "client/text.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {

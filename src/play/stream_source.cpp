@@ -5,8 +5,8 @@
 #include <map>
 #include <vector>
 
-#include "client/record.h"
 #include "play/line_source.h"
+#include "records/record.h"
 
 namespace pluck {
 namespace {

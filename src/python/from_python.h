@@ -4,7 +4,7 @@
 
 #include <pybind11/pybind11.h>
 
-#include "client/record.h"
+#include "records/record.h"
 
 namespace pluck {
 

@@ -2,7 +2,7 @@
 find_package(GTest REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(fuzz_targets OBJECT ${sources})
-target_link_libraries(fuzz_targets PUBLIC pluck_sim pluck_config pluck_etcd pluck_play GTest::gtest)
+target_link_libraries(fuzz_targets PUBLIC pluck_sim pluck_config pluck_etcd pluck_play pluck_verify GTest::gtest)
 
 # They run only in a build that Clang instruments for libFuzzer, which `make fuzz` sets up.
 if(NOT PLUCK_SANITIZE MATCHES fuzzer-no-link)

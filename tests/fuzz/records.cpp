@@ -1,11 +1,11 @@
 // Pages and pack indexes, under good checksums, read the way `list`, `get`, `replay` and `verify` read them.
-#include "client/log_audit.h"
-#include "client/record_json.h"
-#include "client/replay.h"
-#include "client/sample_check.h"
 #include "format/sample_codec.h"
 #include "fuzz/target.h"
-#include "unit/client/fake_log.h"
+#include "output/record_json.h"
+#include "support/fake_log.h"
+#include "verify/log_audit.h"
+#include "verify/replay.h"
+#include "verify/sample_check.h"
 
 namespace pluck::fuzz {
 namespace {

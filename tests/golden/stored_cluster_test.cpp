@@ -4,13 +4,13 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
-#include "client/record_json.h"
-#include "client/replay.h"
 #include "core/simulated_samples.h"
 #include "golden/golden.h"
+#include "output/record_json.h"
 #include "sim/clients.h"
 #include "sim/cluster.h"
 #include "sim/configs.h"
+#include "verify/replay.h"
 
 namespace pluck::sim {
 namespace {

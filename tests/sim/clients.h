@@ -6,9 +6,9 @@
 #include <memory>
 #include <optional>
 
-#include "client/record_scan.h"
-#include "client/sample_reader.h"
 #include "client/session.h"
+#include "records/record_scan.h"
+#include "records/sample_reader.h"
 #include "support/sim_world.h"
 
 namespace pluck::sim {

@@ -1,0 +1,1 @@
+pluck_library(explain pluck_client pluck_output)

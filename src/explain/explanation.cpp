@@ -1,0 +1,179 @@
+#include "explain/explanation.h"
+
+#include <fmt/ranges.h>
+
+#include <map>
+
+#include "output/text.h"
+
+namespace pluck {
+namespace {
+
+/// Waits up to this long are ordinary.
+constexpr Duration notable_delay = 250ms;
+
+struct SelectionWords {
+  const Accepted& accepted;
+  const RunSettings& settings;
+
+  std::string operator()(const ListedModules& /*listed*/) const { return "The decision listed them."; }
+  std::string operator()(AllModules /*all*/) const { return "The decision asked for all modules."; }
+  std::string operator()(RandomModules random) const {
+    return fmt::format(
+        "A weighted random draw of {}, from the run's seed {} and the decision's key and time.", random.count,
+        settings.selection.seed);
+  }
+  std::string operator()(SequentialModules sequential) const {
+    return fmt::format("The next {} in sequence, with the run's cursor at module {}.", sequential.count,
+                       accepted.cursor);
+  }
+  std::string operator()(const ActiveModules& active) const {
+    RangeSet<ModuleId> struck;
+    size_t counted = 0;
+    for (const Hit& hit : active.hits) {
+      if (hit.charge >= settings.selection.min_charge) {
+        const ModuleId module = settings.detector.module_of(hit.link);
+        struck.add({module, module + 1});
+        ++counted;
+      }
+    }
+    return fmt::format(
+        "Activity: {} of {} hits had a charge of {} or more, in modules {}. Neighbours to each side: {}.",
+        counted, active.hits.size(), settings.selection.min_charge, list_ranges(struck), active.neighbours);
+  }
+};
+
+class Explainer {
+ public:
+  Explainer(const TriggerTrace& trace, const RunSettings& settings, const Config& config)
+      : trace_(trace), settings_(settings), config_(config) {}
+
+  Explanation explain() const {
+    const Accepted& accepted = trace_.record.accepted;
+    const DetectorTime end = trace_.record.window().end;
+    Explanation explanation{
+        .selection = std::visit(SelectionWords{accepted, settings_}, accepted.decision.selector),
+        .lateness = trace_.accepted.written_at - end,
+        .losses = losses()};
+    if (explanation.lateness > notable_delay) {
+      explanation.delays.push_back(
+          {"late_trigger",
+           fmt::format("The decision was late: it reached the leader {} after its window had ended.",
+                       in_words(explanation.lateness))});
+    }
+    if (trace_.saved) {
+      explanation.saving = trace_.saved->written_at - std::max(trace_.accepted.written_at, end);
+      if (*explanation.saving > notable_delay) {
+        Finding slow = why_slow();
+        slow.text = fmt::format("Saving took {}: {}", in_words(*explanation.saving), slow.text);
+        explanation.delays.push_back(std::move(slow));
+      }
+    }
+    return explanation;
+  }
+
+ private:
+  /// Such as "readout-2" or "readout nodes 0-3".
+  std::string readouts_of(const RangeSet<LinkId>& links) const {
+    if (config_.detector != settings_.detector) {
+      return "the readout nodes of that time";
+    }
+    RangeSet<uint32_t> readouts;
+    for (const LinkRange range : links.ranges) {
+      for (LinkId link = range.begin; link < range.end; ++link) {
+        readouts.add({config_.readout_of(link), config_.readout_of(link) + 1});
+      }
+    }
+    const bool is_one = readouts.ranges.size() == 1 && readouts.ranges.front().size() == 1;
+    return (is_one ? "readout-" : "readout nodes ") + list_ranges(readouts);
+  }
+
+  RangeSet<LinkId> links_missing_for(GapReason reason) const {
+    RangeSet<LinkId> links;
+    for (const Gap& gap : trace_.record.missing) {
+      if (gap.reason == reason) {
+        links.add({gap.link, gap.link + 1});
+      }
+    }
+    return links;
+  }
+
+  Finding why_slow() const {
+    if (const RangeSet<LinkId> links = links_missing_for(GapReason::readout_unreachable); !links.empty()) {
+      return {"slow_readout", fmt::format("it waited in vain for {}.", readouts_of(links))};
+    }
+    if (const RangeSet<LinkId> links = links_missing_for(GapReason::not_arrived); !links.empty()) {
+      return {"stalled_link", fmt::format("it waited in vain for links {}.", list_ranges(links))};
+    }
+    if (trace_.saved->epoch != trace_.accepted.epoch) {
+      return {"takeover", "its leader failed, and the next one finished it."};
+    }
+    RangeSet<LinkId> links;
+    for (const ModuleId module : trace_.record.accepted.modules) {
+      links.add(settings_.detector.links_of(module));
+    }
+    return {"slow_fetch",
+            fmt::format("it waited for {}, or else behind a backlog at builders or storage nodes.",
+                        readouts_of(links))};
+  }
+
+  std::vector<Loss> losses() const {
+    std::map<std::pair<SampleRange, GapReason>, RangeSet<LinkId>> alike;
+    for (const Gap& gap : trace_.record.missing) {
+      alike[{gap.range, gap.reason}].add({gap.link, gap.link + 1});
+    }
+    std::vector<Loss> losses;
+    for (auto& [kind, links] : alike) {
+      Loss& loss = losses.emplace_back(Loss{std::move(links), kind.first, kind.second});
+      loss.why = why_missing(loss);
+    }
+    return losses;
+  }
+
+  Finding why_missing(const Loss& loss) const {
+    switch (loss.reason) {
+      case GapReason::link_gap:
+        return {"link_gap", "The link skipped them, lost them on the way, or had not started."};
+      case GapReason::not_arrived:
+        return {"stalled_link", "The link had stalled, and the record stopped waiting for it."};
+      case GapReason::readout_unreachable:
+        return {"slow_readout",
+                fmt::format("No answer came from {} while its buffer could still have had them.",
+                            readouts_of(loss.links))};
+      case GapReason::excluded:
+        return {"excluded", "An operator had excluded the link. `pluck include` undoes that."};
+      case GapReason::overwritten:
+        break;
+    }
+    const Duration age = trace_.accepted.written_at - settings_.detector.time_of(loss.range.end - 1);
+    if (age > config_.buffer) {
+      return {"late_trigger",
+              fmt::format(
+                  "The decision came too late for them: they were {} old or more, and the buffer holds {}.",
+                  in_words(age), in_words(config_.buffer))};
+    }
+    return {"slow_readout",
+            fmt::format("The decision came in time, but {} was frozen or down when the ring overwrote them.",
+                        readouts_of(loss.links))};
+  }
+
+  const TriggerTrace& trace_;
+  const RunSettings& settings_;
+  const Config& config_;
+};
+
+}  // namespace
+
+Explanation explain_trigger(const TriggerTrace& trace, const RunSettings& settings, const Config& config) {
+  return Explainer(trace, settings, config).explain();
+}
+
+std::string in_words(Duration duration) {
+  const double length = seconds(duration);
+  if (length >= 1) {
+    return fmt::format("{:.2f} s", length);
+  }
+  return length >= 1e-3 ? fmt::format("{:.1f} ms", length * 1e3) : fmt::format("{:g} us", length * 1e6);
+}
+
+}  // namespace pluck

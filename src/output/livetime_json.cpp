@@ -1,0 +1,50 @@
+#include "output/livetime_json.h"
+
+#include "output/json.h"
+
+namespace pluck {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+void add_account(Json& object, const TimeAccount& account) {
+  object["live"] = account.live.count();
+  for (const auto& [cause, length] : account.dead) {
+    object["dead"][std::string(name_of(cause))] = length.count();
+  }
+  object["dead"]["excluded"] = account.excluded.count();
+  object["large_backlog"] = account.large_backlog.count();
+}
+
+Json type_json(const TypeLivetime& livetime) {
+  Json object{{"type", livetime.type.empty() ? Json() : Json(livetime.type)}};
+  add_account(object, livetime.detector);
+  Json& modules = object["modules"] = Json::array();
+  for (const TimeAccount& account : livetime.modules) {
+    Json module{{"module", modules.size()}};
+    add_account(module, account);
+    modules.push_back(std::move(module));
+  }
+  return object;
+}
+
+}  // namespace
+
+std::string livetime_json(const Livetime& livetime) {
+  Json object{{"run", livetime.run.value},
+              {"open", livetime.open},
+              {"begin", nanoseconds(livetime.span.begin)},
+              {"end", nanoseconds(livetime.span.end)},
+              {"length", livetime.span.size().count()},
+              {"types", Json::array()},
+              {"excluded_links", Json::array()}};
+  for (const TypeLivetime& type : livetime.types) {
+    object["types"].push_back(type_json(type));
+  }
+  for (const auto& [link, length] : livetime.excluded_links) {
+    object["excluded_links"].push_back({{"link", link.value}, {"excluded", length.count()}});
+  }
+  return json_text(object);
+}
+
+}  // namespace pluck

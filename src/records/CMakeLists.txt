@@ -1,0 +1,1 @@
+pluck_library(records pluck_log)

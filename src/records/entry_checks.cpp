@@ -1,0 +1,31 @@
+#include "records/entry_checks.h"
+
+#include "config/limits.h"
+#include "core/tracks.h"
+#include "log/selection.h"
+
+namespace pluck {
+
+bool is_possible(const RunSettings& settings) {
+  const Geometry& detector = settings.detector;
+  const uint64_t module_channels = uint64_t{detector.links_per_module} * detector.channels;
+  return detector.modules > 0 && detector.modules <= max_modules && module_channels > 0 &&
+         module_channels <= max_module_frame_bytes / frame_samples / sizeof(uint16_t) &&
+         detector.sample_period > 0ns && detector.sample_period <= max_sample_period &&
+         settings.selection.weights.size() == detector.modules &&
+         settings.tracks_hz <= Tracks::max_hz(detector);
+}
+
+bool is_possible(const Accepted& accepted, const Geometry& detector) {
+  return check_decision(accepted.decision) && accepted.decision.window().size() <= max_hold &&
+         std::ranges::all_of(accepted.modules,
+                             [&](ModuleId module) { return module.value < detector.modules; });
+}
+
+bool is_possible(const Saved& saved, const Accepted& accepted, const Geometry& detector) {
+  return std::ranges::all_of(saved.missing, [&](const Gap& gap) {
+    return !gap.range.empty() && (gap.range & detector.samples_in(accepted.decision.window())) == gap.range;
+  });
+}
+
+}  // namespace pluck

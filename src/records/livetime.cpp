@@ -1,0 +1,123 @@
+#include "records/livetime.h"
+
+#include <array>
+#include <set>
+
+namespace pluck {
+namespace {
+
+constexpr std::array causes_by_precedence{DeadCause::paused, DeadCause::leaderless, DeadCause::storage,
+                                          DeadCause::backlog, DeadCause::module};
+
+Duration length_of(const TimeSet& set) {
+  Duration length{};
+  for (const TimeRange range : set.ranges) {
+    length += range.size();
+  }
+  return length;
+}
+
+void switch_from(DetectorTime at, bool on, TimeSet& set) {
+  const TimeRange from_then_on{at, DetectorTime::max()};
+  if (on) {
+    set.add(from_then_on);
+  } else {
+    set.remove(from_then_on);
+  }
+}
+
+}  // namespace
+
+void RunHistory::add(const RunEvent& event) {
+  if (event.run == run_) {
+    latest_ = std::max(latest_, event.at);
+    std::visit([&](const auto& what) { note(event.at, what); }, event.what);
+  }
+}
+
+void RunHistory::note(DetectorTime at, const PhaseChanged& change) {
+  stopped_ = change.phase == RunPhase::stopped;
+  if (stopped_ || change.phase == RunPhase::stopping) {
+    ended_at_ = ended_at_.value_or(std::max(at, started_at_));
+  } else {
+    switch_from(at, change.phase == RunPhase::paused, dead_[{.cause = DeadCause::paused}]);
+  }
+}
+
+void RunHistory::note(DetectorTime at, const ExclusionsChanged& change) {
+  for (LinkId link; link.value < detector_.links(); ++link) {
+    if (change.excluded.contains(link) || excluded_.contains(link)) {
+      switch_from(at, change.excluded.contains(link), excluded_[link]);
+    }
+  }
+}
+
+void RunHistory::note(DetectorTime /*at*/, const DeadTime& dead) {
+  dead_[{dead.module, dead.type, dead.cause}].add(dead.during);
+}
+
+Livetime RunHistory::livetime(DetectorTime now, std::span<const TypeShare> shares) const {
+  Livetime result{
+      .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !ended_at_};
+  std::set<std::string> types{""};
+  for (const TypeShare& share : shares) {
+    types.insert(share.type);
+  }
+  for (const auto& [inhibit, during] : dead_) {
+    types.insert(inhibit.type.value_or(""));
+  }
+  for (const std::string& type : types) {
+    TypeLivetime& of_type = result.types.emplace_back(type, account(result.span, std::nullopt, type));
+    for (ModuleId module; module.value < detector_.modules; ++module) {
+      of_type.modules.push_back(account(result.span, module, type));
+    }
+  }
+  for (const auto& [link, during] : excluded_) {
+    result.excluded_links[link] = length_of(during & TimeSet{{result.span}});
+  }
+  return result;
+}
+
+TimeAccount RunHistory::account(TimeRange span, std::optional<ModuleId> module,
+                                const std::string& type) const {
+  TimeSet live{{span}};
+  const auto shrink_to = [&](TimeSet left) {
+    const Duration lost = length_of(live) - length_of(left);
+    live = std::move(left);
+    return lost;
+  };
+  TimeAccount account;
+  for (const DeadCause cause : causes_by_precedence) {
+    account.dead[cause] = shrink_to(without(live, cause, module, type));
+  }
+  const LinkRange links = module ? detector_.links_of(*module) : LinkRange{{}, LinkId{detector_.links()}};
+  account.excluded = shrink_to(live - excluded_throughout(links, live));
+  account.live = length_of(live);
+  account.large_backlog = shrink_to(without(live, DeadCause::large_backlog, module, type));
+  return account;
+}
+
+TimeSet RunHistory::without(TimeSet live, DeadCause cause, std::optional<ModuleId> module,
+                            const std::string& type) const {
+  for (const std::optional<ModuleId> where : {std::optional<ModuleId>(), module}) {
+    for (const std::optional<std::string>& whom : {std::optional<std::string>(), std::optional(type)}) {
+      if (const auto found = dead_.find({where, whom, cause}); found != dead_.end()) {
+        live = live - found->second;
+      }
+    }
+  }
+  return live;
+}
+
+TimeSet RunHistory::excluded_throughout(LinkRange links, TimeSet during) const {
+  for (LinkId link = links.begin; link < links.end; ++link) {
+    const auto found = excluded_.find(link);
+    if (found == excluded_.end()) {
+      return {};
+    }
+    during = during & found->second;
+  }
+  return during;
+}
+
+}  // namespace pluck

@@ -1,0 +1,119 @@
+#include "records/pack_cache.h"
+
+#include "records/record.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_reads = 256;
+
+/// An index grows about eightfold when it is decoded and arranged.
+uint64_t index_footprint(const PackRef& ref) {
+  return 1024 + 8 * ref.index_size;
+}
+
+}  // namespace
+
+bool PackCache::can_open() const {
+  return index_reads_ < max_reads;
+}
+
+std::shared_ptr<OpenPack> PackCache::open(const PackRef& ref) {
+  if (const auto known = packs_.find(ref.blob.id); known != packs_.end()) {
+    return known->second;
+  }
+  auto pack = std::make_shared<OpenPack>(ref);
+  if (ref.blob.size > max_blob_bytes || ref.index_size > ref.blob.size) {
+    pack->fail(failure("the log gives a pack an impossible size").value());
+    return pack;
+  }
+  for (; index_bytes_ > budget_bytes_ / 2; pack_order_.pop_front()) {
+    index_bytes_ -= index_footprint(pack_order_.front());
+    packs_.erase(pack_order_.front().blob.id);
+  }
+  packs_[ref.blob.id] = pack;
+  pack_order_.push_back(ref);
+  index_bytes_ += index_footprint(ref);
+
+  ++index_reads_;
+  const auto is_intact = [sum = ref.index_checksum](const Bytes& bytes) {
+    return checksum(bytes.view()) == sum;
+  };
+  read(ref.blob, {ref.index_range(), is_intact}, [this, pack](const Result<Bytes>& bytes) {
+    --index_reads_;
+    if (bytes) {
+      pack->load(bytes->view(), detector_);
+    } else {
+      pack->fail(bytes.error());
+    }
+  });
+  return pack;
+}
+
+bool PackCache::can_use() const {
+  return block_reads_ < max_reads && used_bytes_ <= budget_bytes_ / 4;
+}
+
+void PackCache::use(const std::shared_ptr<OpenPack>& pack, OpenPack::Block& block) {
+  if (block.users++ == 0) {
+    used_bytes_ += block.size;
+  }
+  if (std::exchange(block.requested, true)) {
+    return;
+  }
+  blocks_.push_back({std::shared_ptr<OpenPack::Block>(pack, &block), block.size});
+  cached_bytes_ += block.size;
+  evict_blocks();
+
+  ++block_reads_;
+  // Only unpacking shows whether a copy is intact, so the check keeps its result.
+  const auto samples = std::make_shared<Bytes>();
+  const auto is_intact = [pack, &block, samples](const Bytes& stored) {
+    const std::optional<Bytes> unpacked = pack->unpack(block, stored.view());
+    *samples = unpacked.value_or(*samples);
+    return unpacked.has_value();
+  };
+  read(pack->ref().blob, {block.range, is_intact},
+       [this, pack, &block, samples](const Result<Bytes>& stored) {
+         --block_reads_;
+         block.bytes = stored.map([&](const Bytes& /*intact*/) { return std::move(*samples); });
+       });
+}
+
+void PackCache::release(OpenPack::Block& block) {
+  if (--block.users == 0) {
+    used_bytes_ -= block.size;
+  }
+}
+
+/// Oldest first. Blocks in use or on their way go round again.
+void PackCache::evict_blocks() {
+  for (size_t left = blocks_.size(); left > 0 && cached_bytes_ > budget_bytes_; --left) {
+    CachedBlock oldest = std::move(blocks_.front());
+    blocks_.pop_front();
+    const std::shared_ptr<OpenPack::Block> block = oldest.block.lock();
+    if (block && (block->users > 0 || !block->bytes)) {
+      blocks_.push_back(std::move(oldest));
+      continue;
+    }
+    cached_bytes_ -= oldest.size;
+    if (block) {
+      block->requested = false;
+      block->bytes.reset();
+    }
+  }
+}
+
+void PackCache::read(const BlobRef& blob, const BlobStore::Read& part, BlobStore::GetCallback done,
+                     int attempt) {
+  blobs_.get(blob, part,
+             lifetime_.guard([this, blob, part, attempt, done = std::move(done)](Result<Bytes> bytes) {
+               if (bytes || attempt == read_attempts) {
+                 done(std::move(bytes));
+               } else {
+                 read(blob, part, done, attempt + 1);
+               }
+             }));
+}
+
+}  // namespace pluck

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <memory>
+
+#include "blob/blob_store.h"
+#include "core/lifetime.h"
+#include "records/open_pack.h"
+
+namespace pluck {
+
+/// Reads the indexes and blocks of packs, and keeps the latest ones for the records that share them.
+class PackCache {
+ public:
+  PackCache(BlobStore& blobs, const Geometry& detector, uint64_t budget_bytes)
+      : blobs_(blobs), detector_(detector), budget_bytes_(budget_bytes) {}
+
+  bool can_open() const;
+  /// Starts reading the index, unless it is known.
+  std::shared_ptr<OpenPack> open(const PackRef& ref);
+
+  /// Whether the blocks in use leave room for another.
+  bool can_use() const;
+  /// Starts reading the block, unless it is there, and keeps it until as many calls of release().
+  void use(const std::shared_ptr<OpenPack>& pack, OpenPack::Block& block);
+  void release(OpenPack::Block& block);
+
+ private:
+  struct CachedBlock {
+    std::weak_ptr<OpenPack::Block> block;  ///< It goes with its pack.
+    uint64_t size = 0;
+  };
+
+  void read(const BlobRef& blob, const BlobStore::Read& part, BlobStore::GetCallback done, int attempt = 1);
+  void evict_blocks();
+
+  BlobStore& blobs_;
+  Geometry detector_;
+  uint64_t budget_bytes_;
+  absl::flat_hash_map<BlobId, std::shared_ptr<OpenPack>> packs_;
+  std::deque<PackRef> pack_order_;
+  uint64_t index_bytes_ = 0;
+  std::deque<CachedBlock> blocks_;
+  uint64_t cached_bytes_ = 0;
+  uint64_t used_bytes_ = 0;
+  size_t index_reads_ = 0;
+  size_t block_reads_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck

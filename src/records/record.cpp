@@ -1,0 +1,78 @@
+#include "records/record.h"
+
+#include <algorithm>
+
+namespace pluck {
+namespace {
+
+constexpr uint64_t slice_bytes_per_module = 16U << 20;
+
+}  // namespace
+
+Result<> check_not_released(const RunInfo& run) {
+  if (run.released) {
+    return failure("run {} has been released, so its samples are only in its exports", run.number);
+  }
+  return {};
+}
+
+std::span<const Gap> Record::missing_on(LinkId link) const {
+  return std::ranges::equal_range(missing, link, {}, &Gap::link);
+}
+
+SampleRanges spans_between(SampleRange window, std::span<const Gap> gaps) {
+  SampleRanges spans;
+  for (const Gap& gap : gaps) {
+    const SampleRange before{window.begin, std::min(window.end, gap.range.begin)};
+    if (!before.empty()) {
+      spans.push_back(before);
+    }
+    window.begin = std::max(window.begin, gap.range.end);
+  }
+  if (!window.empty()) {
+    spans.push_back(window);
+  }
+  return spans;
+}
+
+std::vector<Record> slices_of(Record record, const Geometry& detector) {
+  const uint64_t samples = slice_bytes_per_module / (detector.sample_bytes() * detector.links_per_module) + 1;
+  const Duration length = detector.sample_period * static_cast<int64_t>(samples);
+  std::vector<Record> slices;
+  Decision& rest = record.accepted.decision;
+  rest.t -= rest.before;
+  rest.after += std::exchange(rest.before, 0ns);
+  for (; rest.after > length; rest.t += length, rest.after -= length) {
+    rest.selector = AllModules{};  // Hits would be copied with each slice.
+    Record& slice = slices.emplace_back(Record{record.accepted, record.saved, record.packs});
+    slice.accepted.decision.after = length;
+    std::ranges::copy_if(record.missing, std::back_inserter(slice.missing),
+                         [&, window = detector.samples_in(slice.window())](const Gap& gap) {
+                           return slices.size() == 1 || gap.range.overlaps(window);
+                         });
+  }
+  slices.push_back(std::move(record));
+  return slices;
+}
+
+bool RecordQuery::matches(const Accepted& accepted) const {
+  const Decision& decision = accepted.decision;
+  const auto is_selected = [&](ModuleId module) {
+    return std::ranges::binary_search(accepted.modules, module);
+  };
+  return (numbers.empty() || numbers.contains(number_of(accepted.trigger))) &&
+         (!time || time->overlaps(decision.window())) && (!type || *type == decision.type) &&
+         (!key || *key == decision.key) && (modules.empty() || std::ranges::any_of(modules, is_selected));
+}
+
+size_t footprint(const Decision& decision) {
+  size_t bytes = sizeof decision + decision.key.size() + decision.type.size();
+  if (const auto* active = std::get_if<ActiveModules>(&decision.selector)) {
+    bytes += active->hits.size() * (sizeof(Hit) + 1);
+  } else if (const auto* listed = std::get_if<ListedModules>(&decision.selector)) {
+    bytes += listed->modules.size() * (sizeof(ModuleId) + 1);
+  }
+  return bytes;
+}
+
+}  // namespace pluck

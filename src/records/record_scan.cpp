@@ -1,0 +1,263 @@
+#include "records/record_scan.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "format/codec.h"
+#include "records/entry_checks.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_held_bytes = 32U << 20;
+
+size_t footprint(const Record& record) {
+  return sizeof record + footprint(record.accepted.decision) +
+         record.accepted.modules.size() * sizeof(ModuleId);
+}
+
+RangeSet<TriggerId> triggers_of(RunNumber run, const RangeSet<uint64_t>& numbers) {
+  constexpr Range<uint64_t> all{1, max_trigger_number + 1};
+  const TriggerId zero = trigger_id(run, 0);
+  RangeSet<TriggerId> triggers;
+  for (const Range<uint64_t> asked : numbers.empty() ? std::vector{all} : numbers.ranges) {
+    if (const Range<uint64_t> possible = asked & all; !possible.empty()) {
+      triggers.add({zero + possible.begin, zero + possible.end});
+    }
+  }
+  return triggers;
+}
+
+/// A page holds keys and types as they are, and looking for one is many times quicker than decoding it.
+bool may_match(const Page& page, const RecordQuery& query) {
+  const auto may_have = [&](const std::optional<std::string>& text) {
+    const Bytes wanted = text ? encode(*text) : Bytes();
+    return !text || memmem(page.encoded_body.data(), page.encoded_body.size(), wanted.data(),
+                           wanted.size()) != nullptr;
+  };
+  return may_have(query.key) && may_have(query.type);
+}
+
+}  // namespace
+
+PatientScan::PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted)
+    : blobs_(blobs), head_(head), from_(from), wanted_(std::move(wanted)) {
+  start();
+}
+
+void PatientScan::start() {
+  const auto wanted = [from = from_, also = wanted_](const PageContents& contents) {
+    return contents.pages.end > from && also(contents);
+  };
+  scan_ = std::make_unique<LogScan>(blobs_, head_, wanted);
+}
+
+std::optional<Page> PatientScan::next() {
+  if (scan_->error() && ++failures_ < read_attempts) {
+    start();
+  }
+  std::optional<Page> page = scan_->next();
+  if (page) {
+    from_ = page->header.number + 1;
+    failures_ = 0;
+  }
+  return page;
+}
+
+bool PatientScan::finished() const {
+  return scan_->error() ? failures_ >= read_attempts : scan_->finished();
+}
+
+std::optional<Error> PatientScan::error() const {
+  if (!finished() || !scan_->error()) {
+    return std::nullopt;
+  }
+  return failure("cannot read the run log: {}", scan_->error()->message).value();
+}
+
+RunLookup::RunLookup(BlobStore& blobs, const Head& head, RunNumber run)
+    : latest_(head.state.run),
+      run_{.number = run,
+           .head = head.page,
+           .open = run == latest_ ? head.state.phase != RunPhase::stopped : head.state.draining.contains(run),
+           .released = head.state.released.contains(run)} {
+  if (run > RunNumber{0} && run <= latest_) {
+    scan_.emplace(
+        blobs, head.page, run == latest_ ? head.state.run_page : PageNumber{},
+        [start = trigger_id(run, 0)](const PageContents& pages) { return pages.accepted.contains(start); });
+  }
+}
+
+std::optional<Result<RunInfo>> RunLookup::poll() {
+  if (!scan_) {
+    return latest_ == RunNumber{0} ? failure("there is no run {}: no run has been started", run_.number)
+                                   : failure("there is no run {}; the latest is {}", run_.number, latest_);
+  }
+  while (const std::optional<Page> page = scan_->next()) {
+    const Result<PageBody> body = page->body();
+    PLUCK_TRY(body);
+    for (const RunEvent& event : body->events) {
+      const auto* started = std::get_if<RunStarted>(&event.what);
+      if (started != nullptr && event.run == run_.number) {
+        if (!is_possible(started->settings)) {
+          return failure("log page {} gives run {} impossible settings", page->header.number, run_.number);
+        }
+        run_.settings = started->settings;
+        run_.started_at = event.at;
+        run_.first_page = page->header.number;
+        return run_;
+      }
+    }
+  }
+  if (!scan_->finished()) {
+    return std::nullopt;
+  }
+  return tl::unexpected(
+      scan_->error().value_or(failure("the log has no start of run {}", run_.number).value()));
+}
+
+RecordScan::RecordScan(BlobStore& blobs, const RunInfo& run, RecordQuery query)
+    : blobs_(blobs),
+      detector_(run.settings.detector),
+      query_(std::move(query)),
+      triggers_(triggers_of(run.number, query_.numbers)),
+      first_page_(run.first_page),
+      next_page_(run.first_page) {
+  continue_to(run.head);
+}
+
+void RecordScan::continue_to(const BlobRef& head) {
+  head_ = head;
+  looked_up_through_ = {};
+  straggler_scan_.reset();
+  accepted_scan_.emplace(blobs_, head_, next_page_, [this](const PageContents& pages) {
+    return triggers_.overlaps(pages.accepted) && (!query_.time || pages.windows.overlaps(*query_.time));
+  });
+}
+
+std::optional<Record> RecordScan::next() {
+  while (!finished()) {
+    if (!held_.empty() && (held_.front().saved || held_.front().accepted.trigger <= looked_up_through_)) {
+      held_bytes_ -= footprint(held_.front());
+      std::optional<Record> record = std::move(held_.front());
+      held_.pop_front();
+      if (record->saved || query_.unsaved == RecordQuery::Unsaved::include) {
+        return record;
+      }
+    } else if (!read_more()) {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+bool RecordScan::finished() const {
+  if (error_) {
+    return true;
+  }
+  if (held_.empty()) {
+    return accepted_scan_->finished();
+  }
+  return query_.unsaved == RecordQuery::Unsaved::stop && !held_.front().saved &&
+         held_.front().accepted.trigger <= looked_up_through_;
+}
+
+/// False if it has to wait for a page.
+bool RecordScan::read_more() {
+  if (straggler_scan_ && straggler_scan_->finished()) {
+    looked_up_through_ = stragglers_.ranges.back().end - 1;
+    straggler_scan_.reset();
+    return true;
+  }
+  if (straggler_scan_) {
+    return read_page(*straggler_scan_, false);
+  }
+  if (held_bytes_ < max_held_bytes && !accepted_scan_->finished()) {
+    return read_page(*accepted_scan_, true);
+  }
+  look_up_stragglers();
+  return true;
+}
+
+bool RecordScan::read_page(PatientScan& scan, bool take_accepted) {
+  const std::optional<Page> page = scan.next();
+  if (!page) {
+    error_ = scan.error();
+    return scan.finished();
+  }
+  if (take_accepted) {
+    next_page_ = page->header.number + 1;
+  }
+  if (held_.empty() && !may_match(*page, query_)) {
+    return true;
+  }
+  Result<PageBody> body = page->body();
+  if (!body) {
+    error_ = body.error();
+    return true;
+  }
+  if (take_accepted) {
+    hold(body->accepted);
+  }
+  gaps_.complete(page->header, *body);
+  join(*body);
+  return true;
+}
+
+void RecordScan::look_up_stragglers() {
+  stragglers_ = {};
+  for (const Record& record : held_) {
+    if (!record.saved) {
+      stragglers_.add({record.accepted.trigger, record.accepted.trigger + 1});
+    }
+  }
+  straggler_scan_.emplace(blobs_, head_, first_page_,
+                          [this](const PageContents& pages) { return stragglers_.overlaps(pages.saved); });
+}
+
+void RecordScan::hold(std::span<Accepted> entries) {
+  for (Accepted& accepted : entries) {
+    if (!triggers_.contains(accepted.trigger)) {
+      continue;
+    }
+    if (!is_possible(accepted, detector_)) {
+      error_ = failure("the log gives trigger {} an impossible window or module", number_of(accepted.trigger))
+                   .value();
+    } else if (query_.matches(accepted)) {
+      held_.emplace_back().accepted = std::move(accepted);
+      held_bytes_ += footprint(held_.back());
+    }
+  }
+}
+
+Record* RecordScan::find_held(TriggerId trigger) {
+  const auto trigger_of = [](const Record& record) { return record.accepted.trigger; };
+  if (held_.empty() || trigger < trigger_of(held_.front()) || trigger > trigger_of(held_.back())) {
+    return nullptr;
+  }
+  // Without a filter the numbers are consecutive.
+  const uint64_t place = trigger - trigger_of(held_.front());
+  if (place < held_.size() && trigger_of(held_[place]) == trigger) {
+    return &held_[place];
+  }
+  const auto found = std::ranges::lower_bound(held_, trigger, {}, trigger_of);
+  return found != held_.end() && trigger_of(*found) == trigger ? &*found : nullptr;
+}
+
+void RecordScan::join(PageBody& body) {
+  for (Saved& saved : body.saved) {
+    Record* const record = find_held(saved.trigger);
+    if (record == nullptr || std::exchange(record->saved, true)) {
+      continue;
+    }
+    if (!is_possible(saved, record->accepted, detector_)) {
+      error_ = failure("the log gives record {} a gap outside its window", record->number()).value();
+    }
+    for (const uint32_t pack : saved.packs) {
+      record->packs.push_back(body.packs[pack]);
+    }
+    record->missing = std::move(saved.missing);
+  }
+}
+
+}  // namespace pluck

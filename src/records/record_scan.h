@@ -1,0 +1,94 @@
+// Finding runs and records in the log. Like LogScan, these classes are polled after each event.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "format/trigger_messages.h"
+#include "log/gap_collector.h"
+#include "log/log_scan.h"
+#include "records/record.h"
+
+namespace pluck {
+
+/// A LogScan that starts again from where it was when a read fails, up to read_attempts times.
+class PatientScan {
+ public:
+  PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted);
+
+  std::optional<Page> next();
+  bool finished() const;
+  std::optional<Error> error() const;
+
+ private:
+  void start();
+
+  BlobStore& blobs_;
+  BlobRef head_;
+  PageNumber from_;
+  LogScan::Wanted wanted_;
+  int failures_ = 0;
+  std::unique_ptr<LogScan> scan_;
+};
+
+class RunLookup {
+ public:
+  RunLookup(BlobStore& blobs, const Head& head, RunNumber run);
+
+  /// The answer, once it is known.
+  std::optional<Result<RunInfo>> poll();
+
+ private:
+  RunNumber latest_;
+  RunInfo run_;
+  std::optional<PatientScan> scan_;
+};
+
+/// The records of a run that match a query, ascending.
+///
+/// It reads the pages that accept matching triggers, and holds each trigger until its Saved entry turns up.
+/// Most do within a few pages. When too many are held, or those pages are through, a second scan looks up the
+/// Saved entries of the stragglers. So its memory is bounded however late a record was saved.
+class RecordScan {
+ public:
+  RecordScan(BlobStore& blobs, const RunInfo& run, RecordQuery query);
+  RecordScan(const RecordScan&) = delete;
+  RecordScan& operator=(const RecordScan&) = delete;
+
+  /// The next record, if it has arrived. Call it again after each event, until finished().
+  std::optional<Record> next();
+  /// Whether this head has no more records to give, or there is an error().
+  bool finished() const;
+  const std::optional<Error>& error() const { return error_; }
+  Result<> status() const { return error_ ? tl::unexpected(*error_) : Result<>(); }
+
+  /// Goes on with a later head, to follow an open run. Meant for RecordQuery::Unsaved::stop.
+  void continue_to(const BlobRef& head);
+
+ private:
+  bool read_more();
+  bool read_page(PatientScan& scan, bool take_accepted);
+  void look_up_stragglers();
+  void hold(std::span<Accepted> entries);
+  Record* find_held(TriggerId trigger);
+  void join(PageBody& body);
+
+  BlobStore& blobs_;
+  Geometry detector_;
+  RecordQuery query_;
+  RangeSet<TriggerId> triggers_;
+  BlobRef head_;
+  PageNumber first_page_;
+  PageNumber next_page_;
+  std::optional<PatientScan> accepted_scan_;
+  std::optional<PatientScan> straggler_scan_;
+  RangeSet<TriggerId> stragglers_;
+  /// A held trigger up to this one that is still unsaved has no Saved entry under this head.
+  TriggerId looked_up_through_;
+  GapCollector gaps_;
+  std::deque<Record> held_;
+  size_t held_bytes_ = 0;
+  std::optional<Error> error_;
+};
+
+}  // namespace pluck

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "blob/blob_store.h"
+#include "records/record.h"
+
+namespace pluck {
+
+/// Receives records with their samples: for each record, a fragment for each link of each module, in order.
+class SampleSink {
+ public:
+  virtual ~SampleSink() = default;
+
+  virtual void begin_record(const Record& /*record*/) {}
+  virtual void begin_fragment(const Record& /*record*/, LinkId /*link*/) {}
+  /// The ranges ascend, and together are exactly the window without the record's missing ranges. A span may
+  /// come in several parts. The bytes are valid during the call, and need not be aligned.
+  virtual void on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) = 0;
+  virtual void end_fragment(const Record& /*record*/, LinkId /*link*/) {}
+  virtual void end_record(const Record& /*record*/) {}
+  /// Ends a record that has begun and cannot be read in full. An error stops the reading; success goes on
+  /// with the next record.
+  virtual Result<> on_unreadable(const Record& /*record*/, Error error) {
+    return tl::unexpected(std::move(error));
+  }
+};
+
+/// The one place that cuts records' samples out of packs.
+///
+/// Each cut is the overlap of a checksummed piece with the record's window, less its missing ranges, so
+/// nothing else in a pack can reach a sink. Reads run ahead of the sink within a budget of bytes, so a record
+/// of any size streams through bounded memory.
+class SampleReader {
+ public:
+  static constexpr uint64_t default_cache_bytes = 256U << 20;
+
+  static std::unique_ptr<SampleReader> create(BlobStore& blobs, const Geometry& detector,
+                                              uint64_t cache_bytes = default_cache_bytes);
+  virtual ~SampleReader() = default;
+
+  virtual bool has_room() const = 0;
+  /// Queues a saved record.
+  virtual void add(Record record) = 0;
+  /// Passes on what has arrived, in the order of add(). Call it again after each event, until idle(), and at
+  /// once if it returns true, which says that it got further.
+  virtual Result<bool> deliver(SampleSink& sink) = 0;
+  virtual bool idle() const = 0;
+};
+
+}  // namespace pluck

@@ -1,0 +1,1 @@
+pluck_library(verify pluck_client)

@@ -1,0 +1,144 @@
+#include "verify/log_audit.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_checks = 256;
+/// Records share a pack only for the length of the buffer, in which far fewer than this are written.
+constexpr size_t remembered_packs = 1U << 20;
+
+}  // namespace
+
+LogAudit::LogAudit(BlobStore& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report)
+    : blobs_(blobs),
+      run_(run),
+      part_(part),
+      report_(report),
+      scan_(blobs, run.head, run.first_page, [this](const PageContents& pages) { return is_wanted(pages); }) {
+}
+
+bool LogAudit::is_wanted(const PageContents& pages) const {
+  const TriggerRange triggers{trigger_id(run_.number, 0), trigger_id(run_.number + 1, 0)};
+  return !past_the_run_ || pages.accepted.overlaps(triggers) || pages.saved.overlaps(triggers);
+}
+
+bool LogAudit::poll() {
+  for (std::optional<Page> page; unchecked_.size() < max_checks && (page = scan_.next());) {
+    check_page(*page);
+  }
+  for (; checking_ < max_checks && !unchecked_.empty(); unchecked_.pop_front()) {
+    check_copies(unchecked_.front());
+  }
+  if (!scan_.finished() || checking_ > 0) {
+    return false;
+  }
+  if (const std::optional<Error> error = scan_.error()) {
+    report_.faults.add(error->message);
+  } else {
+    check_totals();
+  }
+  return true;
+}
+
+void LogAudit::check_page(const Page& page) {
+  note_blob({page.ref, page.header.number, false});
+  const LogState& state = page.header.state;
+  past_the_run_ = state.run > run_.number || state.phase == RunPhase::stopped;
+  // After a roll, the log no longer counts the old run's entries.
+  if (state.run == run_.number) {
+    logged_counts_ = state.counts;
+  }
+  const Result<PageBody> body = page.body();
+  if (!body) {
+    report_.faults.add(body.error().message);
+    return;
+  }
+  for (const Accepted& accepted : body->accepted) {
+    if (run_of(accepted.trigger) == run_.number) {
+      check_accepted(accepted);
+    }
+  }
+  for (const Saved& saved : body->saved) {
+    if (run_of(saved.trigger) == run_.number) {
+      check_saved(saved, *body, page.header.number);
+    }
+  }
+}
+
+void LogAudit::check_accepted(const Accepted& accepted) {
+  ++report_.accepted;
+  const uint64_t number = number_of(accepted.trigger);
+  if (number != last_accepted_ + 1) {
+    report_.faults.add(fmt::format("trigger {} was accepted where {} was due", number, last_accepted_ + 1));
+  }
+  last_accepted_ = std::max(last_accepted_, number);
+}
+
+void LogAudit::check_saved(const Saved& saved, const PageBody& body, PageNumber page) {
+  const uint64_t number = number_of(saved.trigger);
+  if (number == 0 || number > last_accepted_) {
+    report_.faults.add(fmt::format("trigger {} has a record, but had not been accepted", number));
+  } else if (saved_.contains(number)) {
+    report_.faults.add(fmt::format("trigger {} has a second record", number));
+  } else {
+    saved_.add({number, number + 1});
+    ++report_.records;
+    report_.records_checked += part_.has_trigger(number) ? 1 : 0;
+    report_.incomplete += saved.missing.empty() ? 0 : 1;
+  }
+  for (const uint32_t pack : saved.packs) {
+    if (is_new_pack(body.packs[pack].blob.id)) {
+      note_blob({body.packs[pack].blob, page, true});
+    }
+  }
+}
+
+void LogAudit::note_blob(const Blob& blob) {
+  if (part_.has_page(blob.page.value)) {
+    ++(blob.is_pack ? report_.packs : report_.pages);
+    unchecked_.push_back(blob);
+  }
+}
+
+bool LogAudit::is_new_pack(const BlobId& id) {
+  if (packs_.size() == remembered_packs) {
+    earlier_packs_ = std::exchange(packs_, {});
+  }
+  return packs_.insert(id).second && !earlier_packs_.contains(id);
+}
+
+void LogAudit::check_copies(const Blob& blob) {
+  ++checking_;
+  blobs_.find_copies(blob.ref, lifetime_.guard([this, blob](const std::vector<StorageId>& copies) {
+    --checking_;
+    if (copies.size() < 2) {
+      report_.faults.add(fmt::format(
+          "{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
+          copies.empty() ? "no good copy" : fmt::format("only one good copy, on storage-{}", copies[0])));
+    }
+  }));
+}
+
+void LogAudit::check_totals() {
+  if (logged_counts_ &&
+      (logged_counts_->accepted > report_.accepted || logged_counts_->saved > report_.records)) {
+    report_.faults.add(fmt::format("the log counts {} accepted and {} saved, but its pages hold {} and {}",
+                                   logged_counts_->accepted, logged_counts_->saved, report_.accepted,
+                                   report_.records));
+  }
+  if (run_.open) {
+    return;
+  }
+  RangeSet<uint64_t> unsaved;
+  unsaved.add({1, last_accepted_ + 1});
+  for (const Range<uint64_t> range : saved_.ranges) {
+    unsaved.remove(range);
+  }
+  for (const Range<uint64_t> range : unsaved.ranges) {
+    report_.faults.add(range.size() == 1
+                           ? fmt::format("trigger {} has no record", range.begin)
+                           : fmt::format("triggers {} to {} have no record", range.begin, range.end - 1));
+  }
+}
+
+}  // namespace pluck

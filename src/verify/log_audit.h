@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "core/lifetime.h"
+#include "records/record_scan.h"
+#include "verify/verify.h"
+
+namespace pluck {
+
+/// The part of `verify` that needs no samples: the run's triggers are numbered from 1 without a hole, each is
+/// saved once, and every page and pack has two good copies. It takes the entries as they lie in the log, not
+/// as RecordScan joins them, which would hide a doubled one.
+class LogAudit {
+ public:
+  /// Fills in the counts of the log and of blobs, and adds to the faults.
+  LogAudit(BlobStore& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report);
+
+  /// Call it after each event, until it returns true.
+  bool poll();
+
+ private:
+  struct Blob {
+    BlobRef ref;
+    PageNumber page;
+    bool is_pack = false;
+  };
+
+  bool is_wanted(const PageContents& pages) const;
+  void check_page(const Page& page);
+  void check_accepted(const Accepted& accepted);
+  void check_saved(const Saved& saved, const PageBody& body, PageNumber page);
+  void note_blob(const Blob& blob);
+  bool is_new_pack(const BlobId& id);
+  void check_copies(const Blob& blob);
+  void check_totals();
+
+  BlobStore& blobs_;
+  RunInfo run_;
+  VerifyPart part_;
+  VerifyReport& report_;
+  uint64_t last_accepted_ = 0;
+  RangeSet<uint64_t> saved_;
+  std::optional<RunCounts> logged_counts_;
+  bool past_the_run_ = false;
+  absl::flat_hash_set<BlobId> packs_;
+  absl::flat_hash_set<BlobId> earlier_packs_;
+  std::deque<Blob> unchecked_;
+  size_t checking_ = 0;
+  PatientScan scan_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck

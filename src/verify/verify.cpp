@@ -1,0 +1,161 @@
+#include "verify/verify.h"
+
+#include <atomic>
+#include <future>
+#include <mutex>
+
+#include "client/client.h"
+#include "core/cores.h"
+#include "verify/log_audit.h"
+#include "verify/sample_check.h"
+
+namespace pluck {
+namespace {
+
+/// The threads divide one budget, so memory does not grow with the number of cores.
+constexpr uint64_t cache_bytes_in_all = 1U << 30;
+constexpr uint64_t max_cache_bytes_per_thread = 64U << 20;
+constexpr unsigned max_threads = 32;
+constexpr uint64_t least_share = 256;
+constexpr Duration progress_every = 200ms;
+
+/// The run's length rounded down to a power of two, or less if the log is damaged, which is reported
+/// elsewhere.
+uint64_t rough_length(Client& client, const RunInfo& run) {
+  RecordQuery powers_of_two{.unsaved = RecordQuery::Unsaved::include};
+  for (uint64_t number = least_share; number <= max_trigger_number; number *= 2) {
+    powers_of_two.numbers.add({number, number + 1});
+  }
+  uint64_t length = 0;
+  std::ignore = client.read_records(run, std::move(powers_of_two), [&](const Record& record) {
+    length = record.number();
+    return Result<>();
+  });
+  return length;
+}
+
+/// Deals out trigger numbers to the threads, two to four shares for each: large enough to make the search for
+/// them cheap, and small enough to finish together. A part of the run is dealt out a block at a time.
+class Shares {
+ public:
+  Shares(uint64_t rough_length, unsigned threads, VerifyPart part)
+      : size_(std::max(least_share, rough_length / threads / 2)),
+        part_(part),
+        next_(1 + part.index * VerifyPart::block_triggers) {}
+
+  Range<uint64_t> take() {
+    const std::lock_guard lock(mutex_);
+    const uint64_t begin = next_;
+    if (part_.count > 1) {
+      next_ += part_.count * VerifyPart::block_triggers;
+      return {begin, begin + VerifyPart::block_triggers};
+    }
+    next_ += size_;
+    return {begin, next_};
+  }
+
+  std::atomic<uint64_t> records_read = 0;
+
+ private:
+  uint64_t size_;
+  VerifyPart part_;
+  std::mutex mutex_;
+  uint64_t next_;
+};
+
+/// False if the share lies beyond the end of the run.
+Result<bool> check_share(Client& client, const RunInfo& run, Shares& shares, SampleReader& reader,
+                         SampleCheck& check) {
+  RecordScan scan(client.blobs(), run,
+                  {.numbers = {{shares.take()}}, .unsaved = RecordQuery::Unsaved::include});
+  bool found_any = false;
+  PLUCK_TRY(client.deliver_all(reader, check, [&] {
+    uint64_t records = 0;
+    for (std::optional<Record> record; reader.has_room() && (record = scan.next()); found_any = true) {
+      if (record->saved) {
+        ++records;
+        for (Record& slice : check.prepare(std::move(*record))) {
+          reader.add(std::move(slice));
+        }
+      }
+    }
+    shares.records_read += records;
+    return scan.finished();
+  }));
+  return scan.status().map([&] { return found_any; });
+}
+
+VerifyReport check_samples(const Config& config, const RunInfo& run, Shares& shares, uint64_t cache_bytes) {
+  VerifyReport report;
+  const Result<> result =
+      Client::connect(config).and_then([&](const std::unique_ptr<Client>& client) -> Result<> {
+        const auto reader = SampleReader::create(client->blobs(), run.settings.detector, cache_bytes);
+        SampleCheck check(run.settings, report);
+        Result<bool> more = true;
+        while (more.value_or(false)) {
+          more = check_share(*client, run, shares, *reader, check);
+        }
+        return more.map([](bool) {});
+      });
+  if (!result) {
+    report.faults.add(result.error().message);
+  }
+  return report;
+}
+
+void add_up(VerifyReport& total, VerifyReport part) {
+  total.fragments += part.fragments;
+  total.sample_bytes += part.sample_bytes;
+  const uint64_t undescribed = part.faults.count - part.faults.described.size();
+  for (std::string& description : part.faults.described) {
+    total.faults.add(std::move(description));
+  }
+  total.faults.count += undescribed;
+}
+
+}  // namespace
+
+Result<VerifyReport> verify_run(const Config& config, RunNumber run, const VerifyOptions& options) {
+  const Result<std::unique_ptr<Client>> connected = Client::connect(config);
+  PLUCK_TRY(connected);
+  Client& client = **connected;
+  const Result<RunInfo> info = client.find_run(run);
+  PLUCK_TRY(info);
+  PLUCK_TRY(check_not_released(*info));
+
+  const unsigned threads =
+      options.threads != 0 ? options.threads : std::clamp(available_cores(), 1U, max_threads);
+  const uint64_t cache_bytes = std::min(cache_bytes_in_all / threads, max_cache_bytes_per_thread);
+  Shares shares(rough_length(client, *info), threads, options.part);
+  std::vector<std::future<VerifyReport>> parts(threads);
+  for (std::future<VerifyReport>& part : parts) {
+    part = std::async(std::launch::async, [&] { return check_samples(config, *info, shares, cache_bytes); });
+  }
+
+  Instant show_at = std::chrono::steady_clock::now() + progress_every;
+  const auto show_progress = [&] {
+    if (options.on_progress && std::chrono::steady_clock::now() >= show_at) {
+      options.on_progress(shares.records_read);
+      show_at = std::chrono::steady_clock::now() + progress_every;
+    }
+  };
+  VerifyReport report{.values_checked = info->settings.simulated};
+  LogAudit audit(client.blobs(), *info, options.part, report);
+  client.work_until([&] {
+    show_progress();
+    return audit.poll();
+  });
+  for (std::future<VerifyReport>& part : parts) {
+    while (part.wait_for(progress_every) != std::future_status::ready) {
+      show_progress();
+    }
+    add_up(report, part.get());
+  }
+  if (report.ok() && shares.records_read != report.records_checked) {
+    report.faults.add(fmt::format("the log holds {} records, but looking them up by number finds {}",
+                                  report.records_checked, shares.records_read.load()));
+  }
+  return report;
+}
+
+}  // namespace pluck
