@@ -161,10 +161,11 @@ bool Fetcher::receive(Source& source, Fetched reply, const Bytes& payload) {
   if (!source.asked.empty()) {
     source.silence.expect_answer(world_.now());
   }
-  last_reply_at_ = world_.now();
-  newest_answered_ = std::max(newest_answered_, pending.sent);
-  credit_.on_reply(pending.credit, world_.now() - pending.sent, pending.ahead);
+  Path& path = paths_[needs_credit_[pending.request.readout] ? 1 : 0];
+  path.last_reply_at = world_.now();
+  path.newest_answered = std::max(path.newest_answered, pending.sent);
   if (needs_credit_[pending.request.readout]) {
+    credit_.on_reply(pending.credit, world_.now() - pending.sent, pending.ahead);
     next_to_probe_ = pending.request.readout;
     look_for_loss(pending.request.readout);
   }
@@ -301,14 +302,15 @@ void Fetcher::probe(uint32_t readout) {
 
 /// The switch's queue is first in, first out. So a prompt reply to a request that is older than an answered
 /// one would be here, and if nothing is arriving then so would any.
-Instant Fetcher::replies_due_until(Instant now) const {
-  return now - last_reply_at_ >= credit_patience ? now : newest_answered_;
+Instant Fetcher::replies_due_until(uint32_t readout, Instant now) const {
+  const Path& path = paths_[needs_credit_[readout] ? 1 : 0];
+  return now - path.last_reply_at >= credit_patience ? now : path.newest_answered;
 }
 
 void Fetcher::check_sources(Instant now) {
   next_check_ = never;
-  const Instant due_until = replies_due_until(now);
   for (const Node& node : nodes_) {
+    const Instant due_until = replies_due_until(node.index, now);
     Source& source = sources_[node.index];
     bool has_failed = source.silence.has_lasted(patience, due_until);
     for (auto& [id, pending] : source.asked) {
@@ -339,8 +341,8 @@ void Fetcher::name_laggards(Instant now) {
     }
   }
   const uint64_t all_owed = std::reduce(owed.begin(), owed.end());
-  const Instant due_until = replies_due_until(now);
   for (const Node& node : nodes_) {
+    const Instant due_until = replies_due_until(node.index, now);
     Source& source = sources_[node.index];
     const bool crowds = !waiting_[Lane::slow].empty() && owed[node.index] * parts_per_crowder > all_owed;
     source.crowding_since = crowds ? std::min(source.crowding_since, now) : never;

@@ -59,6 +59,10 @@ class Fetcher {
     uint64_t request = 0;
     Instant sent;
   };
+  struct Path {
+    Instant last_reply_at;
+    Instant newest_answered;  ///< When the newest request that has its reply was sent.
+  };
   struct Source {
     absl::btree_map<uint64_t, Pending> asked;
     uint64_t asked_bytes = 0;
@@ -78,7 +82,7 @@ class Fetcher {
   void release_credit(Pending& pending);
   void hand_back(const Pending& pending);
   void probe(uint32_t readout);
-  Instant replies_due_until(Instant now) const;
+  Instant replies_due_until(uint32_t readout, Instant now) const;
   void check_sources(Instant now);
   void name_laggards(Instant now);
 
@@ -97,8 +101,7 @@ class Fetcher {
   std::optional<uint32_t> next_to_probe_;
   Instant next_probe_at_;
   uint64_t bytes_fetched_ = 0;
-  Instant last_reply_at_;
-  Instant newest_answered_;  ///< When the newest request that has its reply was sent.
+  std::array<Path, 2> paths_;  ///< Within the host, and through the port.
   Instant next_check_ = never;
 };
 

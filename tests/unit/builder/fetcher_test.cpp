@@ -15,12 +15,11 @@ constexpr uint64_t shallow_queue = 256'000;
 constexpr Duration tick = 50us;
 
 /// A builder's port on a switch, and behind it readout nodes that answer at once. Each has one module with
-/// samples of 8 bytes.
+/// samples of 8 bytes. The first `on_own_host` of them answer without crossing the network.
 class Port final : public World {
  public:
-  Port(uint32_t readouts, double bytes_per_second)
-      : config_{.detector = {readouts, 1, 4, 1us},
-                .nodes = sim_nodes({{Role::readout, readouts}, {Role::builder, 1}})},
+  Port(uint32_t readouts, double bytes_per_second, uint32_t on_own_host = 0)
+      : config_{.detector = {readouts, 1, 4, 1us}, .nodes = place_nodes(readouts, on_own_host)},
         rate_(bytes_per_second),
         fetcher(*this, config_, config_.nodes.back(),
                 [this](PackDraft& draft) { finished[draft.job().number] = draft.finish().report; }) {}
@@ -36,6 +35,9 @@ class Port final : public World {
 
   void run_for(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += tick) {
+      for (const Reply& reply : std::exchange(loopback_, {})) {
+        EXPECT_TRUE(fetcher.on_message(reply.peer, reply.message));
+      }
       for (; !uplink_.empty() && uplink_.front().through_at <= now_; uplink_.pop_front()) {
         enter_port(std::move(uplink_.front()));
       }
@@ -86,6 +88,14 @@ class Port final : public World {
     Instant through_at;
   };
 
+  static std::vector<Node> place_nodes(uint32_t readouts, uint32_t on_own_host) {
+    std::vector<Node> nodes = sim_nodes({{Role::readout, readouts}, {Role::builder, 1}});
+    for (Node& node : std::span(nodes).first(on_own_host)) {
+      node.host = nodes.back().host;
+    }
+    return nodes;
+  }
+
   void answer(Peer peer, const Fetch& fetch) {
     Fetched reply{fetch.request};
     std::vector<Bytes> payload;
@@ -97,7 +107,9 @@ class Port final : public World {
       contents.checksum = piece_checksum(piece, {}, bytes.view());
     }
     Reply sent{peer, {Fetched::kind, encode(reply), Bytes::join(payload)}};
-    if (narrow.contains(peer)) {
+    if (config_.nodes[peer.value].host == config_.nodes.back().host) {
+      loopback_.push_back(std::move(sent));
+    } else if (narrow.contains(peer)) {
       sent.through_at = (uplink_.empty() ? now_ : uplink_.back().through_at) + time_for(sent, narrow_rate);
       uplink_.push_back(std::move(sent));
     } else {
@@ -110,7 +122,7 @@ class Port final : public World {
   }
 
   void enter_port(Reply reply) {
-    const Instant arrival = now_ + writing_;
+    const Instant arrival = now_ + writing_ + round_trip;
     reply.through_at = free_at_ = std::max(free_at_, arrival) + time_for(reply, rate_);
     longest_queue = std::max(longest_queue, static_cast<uint64_t>(seconds(free_at_ - arrival) * rate_));
     queue_.push_back(std::move(reply));
@@ -122,6 +134,7 @@ class Port final : public World {
   Instant now_{1h};
   Duration writing_{};
   Instant free_at_;
+  std::vector<Reply> loopback_;
   std::deque<Reply> uplink_;
   std::deque<Reply> queue_;
   std::vector<Peer> closing_;
@@ -131,6 +144,7 @@ class Port final : public World {
   Fetcher fetcher;
   /// For each request. The builder reads nothing meanwhile.
   Duration time_to_write{};
+  Duration round_trip{};
   std::set<Peer> silent;
   /// Sources that share an uplink of `narrow_rate` bytes a second.
   std::set<Peer> narrow;
@@ -232,6 +246,33 @@ TEST(Fetcher, TheTimeToWriteManyRequestsIsNotTakenForALongPath) {
     port.run_for(20ms);
     ASSERT_LT(port.fetcher.credit_bytes(), on_a_short_path + 16'000);
   }
+}
+
+TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeALongPathLookShort) {
+  const auto jobs_finished = [](uint32_t on_own_host) {
+    Port port(20, 125e6, on_own_host);
+    port.round_trip = 3ms;
+    for (int job = 0; job < 250; ++job) {
+      port.fetch(Lane::small, 20, 16'000);
+      port.run_for(3ms);
+    }
+    return port.finished.size();
+  };
+  EXPECT_GT(jobs_finished(0), 225);
+  EXPECT_GT(jobs_finished(1), 225);
+}
+
+TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeQueuedRepliesLookLate) {
+  Port port(20, 1e6, 1);
+  for (int job = 0; job < 60; ++job) {
+    port.fetch(Lane::small, 20, 16'000);
+  }
+  for (int job = 0; job < 300; ++job) {
+    port.fetch(Lane::small, 1, 1000);
+    port.run_for(10ms);
+  }
+  EXPECT_LE(port.longest_queue, shallow_queue * 3 / 4);
+  EXPECT_TRUE(port.closed.empty());
 }
 
 }  // namespace
