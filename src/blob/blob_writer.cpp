@@ -175,14 +175,21 @@ void BlobWriter::land(StorageId node, const Flight& flight, bool stored) {
       put.copies.erase(copy);
     }
   }
-  if (const auto pair = find_pair(put, Progress::stored)) {
-    std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
-    waiting_.erase(flight.put);
-    const auto finished = puts_.extract(found);
-    finished.mapped().done(finished.mapped().ref);
-  } else if (!find_pair(put, Progress::sent)) {
+  if (!finish_if_stored(found) && !find_pair(put, Progress::sent)) {
     waiting_.insert(flight.put);
   }
+}
+
+bool BlobWriter::finish_if_stored(Puts::iterator entry) {
+  const auto pair = find_pair(entry->second, Progress::stored);
+  if (!pair) {
+    return false;
+  }
+  waiting_.erase(entry->first);
+  Put put = std::move(puts_.extract(entry).mapped());
+  std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
+  put.done(put.ref);
+  return true;
 }
 
 void BlobWriter::note_delay(StorageId node, const Flight& flight) {
@@ -234,6 +241,10 @@ Instant BlobWriter::step() {
   if (world_.now() >= next_check_) {
     next_check_ = world_.now() + check_interval;
     find_overdue();
+    // Once the last other host is retired, two copies on one host count, and no answer may be left to come.
+    for (auto put = puts_.begin(); put != puts_.end();) {
+      finish_if_stored(put++);
+    }
   }
   place_waiting();
   return next_check_;

@@ -52,6 +52,7 @@ class BlobWriter {
     std::function<void(BlobRef)> done;
     absl::InlinedVector<Copy, 3> copies;
   };
+  using Puts = std::map<Key, Put>;
   /// A copy that a node has not answered. It can outlast its put.
   struct Flight {
     Key put;
@@ -85,6 +86,7 @@ class BlobWriter {
   void place_waiting();
 
   void land(StorageId node, const Flight& flight, bool stored);
+  bool finish_if_stored(Puts::iterator entry);
   void note_delay(StorageId node, const Flight& flight);
   void shun(StorageId node);
   void find_overdue();
@@ -94,7 +96,7 @@ class BlobWriter {
   uint64_t writer_;
   uint64_t next_serial_ = 0;
   uint64_t next_request_ = 0;
-  std::map<Key, Put> puts_;
+  Puts puts_;
   std::set<Key> waiting_;  ///< Puts that need a copy sent.
   std::vector<Target> targets_;
   /// By lane: the time to a put's first acknowledgement, which one slow node does not affect.

@@ -230,6 +230,28 @@ TEST(Writing, OtherWritersLearnOfARetiredNode) {
   EXPECT_EQ(storage.metric(1, "stored_blobs"), 0);
 }
 
+TEST(Writing, CopiesOnOneHostCountOnceTheOtherHostIsRetired) {
+  int hedged = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SimulatedStorage storage("aab", seed);
+    // A pack that goes to the slow and the hung node may be hedged, and is then twice on the first host.
+    storage.disks[0].conditions.delay = 300ms;
+    storage.disks[2].conditions.hung = true;
+    const Blob& pack = storage.start_put(pack_of(1), 5000);
+    storage.loop.run_for(3s);
+    storage.world(2).crash();
+    storage.loop.run_for(1s);
+    ASSERT_FALSE(pack.ref);
+    hedged += storage.is_on_two_disks(pack, 2) ? 1 : 0;
+
+    storage.announce({PageNumber{5}, {}, {StorageId{2}}});
+    ASSERT_TRUE(storage.loop.run_until([&] { return pack.ref.has_value(); }, 5s)) << seed;
+    EXPECT_FALSE(names(pack, 2));
+    EXPECT_TRUE(storage.is_on_two_disks(pack, 2));
+  }
+  EXPECT_GT(hedged, 0);
+}
+
 TEST(Writing, PutAgainKeepsTheNameAndTheNodes) {
   SimulatedStorage storage("abcde");
   const Blob& page = storage.put(page_at(1, 1));
