@@ -60,7 +60,7 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->written_at)) : Json();
   json["released"] = run.released;
   json["delays"] = json["missing"] = json["blobs"] = Json::array();
-  for (const Finding& delay : explanation.delays) {
+  for (const Conclusion& delay : explanation.delays) {
     json["delays"].push_back({{"cause", delay.cause}, {"text", delay.text}});
   }
   for (const Loss& loss : explanation.losses) {
@@ -104,7 +104,7 @@ void print_timings(const TriggerTrace& trace, const Explanation& explanation) {
   print_row("Saved", trace.saved
                          ? describe(*trace.saved)
                          : "not yet. Unless its window lies ahead, `pluck status` shows what it waits for.");
-  for (const Finding& delay : explanation.delays) {
+  for (const Conclusion& delay : explanation.delays) {
     print_row("Delay", delay.text);
   }
 }

@@ -64,7 +64,7 @@ class Explainer {
     if (trace_.saved) {
       explanation.saving = trace_.saved->written_at - std::max(trace_.accepted.written_at, end);
       if (*explanation.saving > notable_delay) {
-        Finding slow = why_slow();
+        Conclusion slow = why_slow();
         slow.text = fmt::format("Saving took {}: {}", in_words(*explanation.saving), slow.text);
         explanation.delays.push_back(std::move(slow));
       }
@@ -98,7 +98,7 @@ class Explainer {
     return links;
   }
 
-  Finding why_slow() const {
+  Conclusion why_slow() const {
     if (const RangeSet<LinkId> links = links_missing_for(GapReason::readout_unreachable); !links.empty()) {
       return {"slow_readout", fmt::format("it waited in vain for {}.", readouts_of(links))};
     }
@@ -130,7 +130,7 @@ class Explainer {
     return losses;
   }
 
-  Finding why_missing(const Loss& loss) const {
+  Conclusion why_missing(const Loss& loss) const {
     switch (loss.reason) {
       case GapReason::link_gap:
         return {"link_gap", "The link skipped them, lost them on the way, or had not started."};

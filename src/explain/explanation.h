@@ -11,8 +11,8 @@
 
 namespace pluck {
 
-/// One conclusion, as a word for scripts and a sentence for people.
-struct Finding {
+/// As a word for scripts and a sentence for people.
+struct Conclusion {
   std::string_view cause;
   std::string text;
 };
@@ -22,14 +22,14 @@ struct Loss {
   RangeSet<LinkId> links;
   SampleRange range;
   GapReason reason = GapReason::link_gap;
-  Finding why;
+  Conclusion why;
 };
 
 struct Explanation {
   std::string selection;
   Duration lateness{};  ///< From the window's end to the decision's page. Negative if it was early.
   std::optional<Duration> saving;  ///< From the later of those two to the record's page.
-  std::vector<Finding> delays;
+  std::vector<Conclusion> delays;
   std::vector<Loss> losses;
 };
 

@@ -14,7 +14,7 @@
 #include "trigger/run_control.h"
 #include "trigger/sessions.h"
 #include "trigger/standby.h"
-#include "trigger/tally.h"
+#include "trigger/status_counts.h"
 #include "trigger/trigger_table.h"
 #include "trigger/waiting_room.h"
 
@@ -81,7 +81,7 @@ class Leader {
   TriggerId committed_;  ///< The last trigger whose acceptance is committed.
   TriggerId announced_;  ///< Clients have heard `accepted` for the triggers up to this one.
   Instant last_review_;
-  Tally tally_;
+  StatusCounts tally_;
 };
 
 }  // namespace pluck

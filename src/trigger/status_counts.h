@@ -8,9 +8,9 @@
 namespace pluck {
 
 /// The parts of a leader's status that count up.
-class Tally {
+class StatusCounts {
  public:
-  explicit Tally(const Geometry& detector)
+  explicit StatusCounts(const Geometry& detector)
       : detector_(detector),
         status_{.waits = std::vector<uint64_t>(wait_buckets),
                 .modules = std::vector<ModuleStatus>(detector.modules)} {}
