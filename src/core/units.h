@@ -27,6 +27,8 @@ constexpr int64_t nanoseconds(DetectorTime time) {
 constexpr DetectorTime detector_time(int64_t nanoseconds) {
   return DetectorTime{Duration{nanoseconds}};
 }
+/// No clock or sample is negative, or as late as this (the year 2116), so no difference of two overflows.
+inline constexpr DetectorTime end_of_time = detector_time(int64_t{1} << 62);
 constexpr double seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

@@ -7,9 +7,6 @@ namespace pluck {
 
 using FrameIndex = Ordinal<struct FrameTag, int64_t>;
 
-/// Rings and hold areas know no sample that is negative, or as late as this (the year 2116).
-inline constexpr DetectorTime end_of_time = detector_time(int64_t{1} << 62);
-
 constexpr FrameIndex frame_of(SampleIndex sample) {
   return FrameIndex{static_cast<int64_t>(static_cast<uint64_t>(sample.value) / frame_samples)};
 }

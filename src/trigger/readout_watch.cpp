@@ -3,8 +3,7 @@
 namespace pluck {
 namespace {
 
-/// Until the year 2116. No difference of two such readings overflows.
-constexpr TimeRange possible_clocks{DetectorTime{}, detector_time(int64_t{1} << 62)};
+constexpr TimeRange possible_clocks{DetectorTime{}, end_of_time};
 constexpr Duration review_interval = 10ms;
 /// Each node gets a Keep once a round. With very many nodes a round is longer, to bound the leader's work.
 constexpr Duration shortest_round = 100ms;
