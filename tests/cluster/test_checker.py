@@ -9,7 +9,7 @@ import pytest
 from checker.detector import SECOND, Detector
 from checker.history import History, Reading, Run, any_gap, check_history
 from checker.records import Gap, header
-from checker.timing import Excuses, Outage, check_lateness
+from checker.timing import DeadTime, Excuses, Outage, check_dead_times, check_lateness
 from checker.transcript import Transcript
 from checker.violation import PROMISES, Violation
 
@@ -198,6 +198,9 @@ def test_a_listed_gap_passes_where_the_fault_allows_it():
         ("link_gap", 1, ("link", range(4), -1, 1), True),
         ("link_gap", 1, ("link", range(4), 2, 3), False),
         ("link_gap", 1, ("readout", range(4), -1, 1), False),
+        ("link_gap", 1, ("power", range(4), 2, 3), True),
+        ("link_gap", 1, ("power", range(4), -3, -2), False),
+        ("link_gap", 1, ("power", range(4), 12, 13), False),
     ],
 )
 def test_a_gap_needs_the_cause_that_it_names(reason, accepted_s, outage, allowed):
@@ -212,6 +215,13 @@ def test_only_a_retry_may_be_accepted_late():
     story.lines[0]["send"] = T + 20 * SECOND
     with pytest.raises(Violation, match="it is too late"):
         check_lateness(story.history().outcomes(), DETECTOR)
+
+
+def test_nothing_is_accepted_while_the_run_is_surely_paused():
+    outcomes, before, after = Story().history().outcomes(), T - 60 * SECOND, T + 60 * SECOND
+    check_dead_times(outcomes, [DeadTime("paused", before, after, after, after)])
+    with pytest.raises(Violation, match="no run is running"):
+        check_dead_times(outcomes, [DeadTime("paused", before, before, after, after)])
 
 
 def test_samples_follow_the_formula_across_the_32_bit_boundary():

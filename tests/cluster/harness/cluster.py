@@ -192,7 +192,7 @@ class Cluster:
         return self.leader() if victim == "leader" else victim
 
     def folder(self, name):
-        return self.root / "state" / name
+        return self.root / self.layout.dir_of(self.layout.host_of(name)) / name
 
     def pids(self, *names):
         def all_pids():
@@ -204,8 +204,11 @@ class Cluster:
     def processes(self):
         return processes.started_in(self.root)
 
+    def servers(self):
+        return list(filter(processes.is_server, self.processes()))
+
     def listening_ports(self):
-        return processes.listening_ports(filter(processes.is_server, self.processes()))
+        return processes.listening_ports(self.servers())
 
     def fail(self, fault, *names, pids=None):
         """Kills or pauses them. Returns the function that brings them back."""
@@ -267,7 +270,7 @@ class Cluster:
     def kill_everything(self):
         """Every node and supervisor, but no client."""
         self.note("kill everything")
-        while victims := [pid for pid in self.processes() if processes.is_server(pid)]:
+        while victims := self.servers():
             processes.kill(victims)
 
     def lose_memory(self):

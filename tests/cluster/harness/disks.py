@@ -1,8 +1,11 @@
-"""Disks that fill up and disks that fail."""
+"""Disks that fill up, fail, or lose their power."""
 
 import contextlib
+import ctypes
 import errno
+import fcntl
 import os
+import struct
 import subprocess
 from pathlib import Path
 
@@ -10,19 +13,15 @@ import pytest
 
 from .waiting import eventually
 
+CLONE_NEWNS = 0x20000
+EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
-class SmallDisk:
-    """A tmpfs over a node's folder. Something else, not the node, fills it."""
 
-    def __init__(self, folder, megabytes=192):
+class Disk:
+    """A filesystem of a test's own. Something else, not the node, fills it."""
+
+    def __init__(self, folder, megabytes):
         self._folder, self._megabytes = folder, megabytes
-
-    def __enter__(self):
-        self._folder.mkdir(parents=True)
-        command = ["mount", "-t", "tmpfs", "-o", f"size={self._megabytes}m", "tmpfs", self._folder]
-        if os.geteuid() != 0 or subprocess.run(command, capture_output=True).returncode != 0:
-            pytest.skip("mounting a small disk needs root")
-        return self
 
     def __exit__(self, *error):
         subprocess.run(["umount", "--lazy", self._folder], check=True)
@@ -39,6 +38,62 @@ class SmallDisk:
 
     def free(self):
         os.remove(self._folder / "filler")
+
+
+class SmallDisk(Disk):
+    """A tmpfs over a node's folder."""
+
+    def __init__(self, folder, megabytes=192):
+        super().__init__(folder, megabytes)
+
+    def __enter__(self):
+        self._folder.mkdir(parents=True)
+        command = ["mount", "-t", "tmpfs", "-o", f"size={self._megabytes}m", "tmpfs", self._folder]
+        if os.geteuid() != 0 or subprocess.run(command, capture_output=True).returncode != 0:
+            pytest.skip("mounting a small disk needs root")
+        return self
+
+
+def keep_mounts_private():
+    """For this thread and all that it starts. A disk that another namespace holds never mounts afresh."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "cannot make a mount namespace")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+
+
+class ImageDisk(Disk):
+    """An ext4 filesystem in a sparse file, which can lose its power. Call keep_mounts_private() first."""
+
+    def __init__(self, folder, megabytes=32_768):
+        super().__init__(folder, megabytes)
+        self._image = folder.with_suffix(".ext4").resolve()
+
+    def __enter__(self):
+        self._folder.mkdir(parents=True)
+        command = ["mkfs.ext4", "-q", "-m", "0", "-T", "largefile", self._image, f"{self._megabytes}m"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self._mount()
+        return self
+
+    def cut_power(self):
+        """Nothing more is written: neither the page cache nor the journal."""
+        descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            device = os.fstat(descriptor).st_dev
+            backing = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/loop/backing_file")
+            if not backing.exists() or backing.read_text() != f"{self._image}\n":
+                raise RuntimeError(f"{self._folder} is not on {self._image}, and must not be shut down")
+            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+        finally:
+            os.close(descriptor)
+
+    def restore_power(self):
+        """Whatever used the disk must have ended."""
+        subprocess.run(["umount", self._folder], check=True)
+        self._mount()
+
+    def _mount(self):
+        subprocess.run(["mount", "-o", "loop,discard", self._image, self._folder], check=True)
 
 
 def segment_files(folder):

@@ -37,6 +37,7 @@ class Layout:
     faults: list = field(default_factory=list)  # [[simulation.fault]] tables
     hosts: dict = field(default_factory=dict)  # the names of each host's nodes, links aside
     isolated: bool = False  # whether each host has a network namespace
+    dirs: dict = field(default_factory=dict)  # by host: where its nodes' folders go, if not in "state"
 
     def addresses(self):
         prefix = "10.213.0" if self.isolated else "127.0.0"
@@ -46,6 +47,9 @@ class Layout:
         return next(
             (host for host, names in self.hosts.items() if name.replace("link", "readout") in names), None
         )
+
+    def dir_of(self, host):
+        return self.dirs.get(host, "state")
 
     def links_of_readout(self, readout):
         """For the default layout, where the number of readout nodes divides the number of links."""
@@ -72,6 +76,8 @@ class Layout:
 
     def _host_keys(self, host):
         keys = {"name": host, "address": self.addresses()[host]}
+        if host in self.dirs:
+            keys["dir"] = self.dirs[host]
         for name in self.hosts[host]:
             role, number = name.split("-")
             keys.setdefault(HOST_KEYS[role], []).append(int(number))

@@ -47,10 +47,11 @@ class Network:
     def others(self, *hosts):
         return [host for host in self._addresses if host not in hosts]
 
-    def drop(self, senders, receivers):
+    def drop(self, senders, receivers, percent=100):
         """One way only. Packets vanish as they arrive, so the sender is told nothing."""
         sources = ", ".join(self._addresses[host] for host in senders)
-        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} drop;"
+        chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} {chance} drop;"
         for host in receivers:
             self._run(host, ["nft", "-f", "-"], f"table ip partition {{ chain input {{ {chain} }}; }}\n")
 

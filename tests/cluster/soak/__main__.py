@@ -1,9 +1,10 @@
 """Plays a bulk load and recorded clients into a cluster under random faults, and checks every promise.
 
-It needs root, for the partitions. The folder is kept if anything fails.
+It needs root, for the partitions and the disks. The folder is kept if anything fails.
 """
 
 import argparse
+import contextlib
 import dataclasses
 import json
 import pickle
@@ -13,20 +14,25 @@ import signal
 import tempfile
 import threading
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from checker.detector import SECOND, Detector
+from checker.history import History
 from checker.timing import Excuses
 from harness.cluster import Cluster
+from harness.disks import ImageDisk, keep_mounts_private
 from harness.exports import comparable, exported
 from harness.layout import HOST_FOR_EACH_NODE, Layout
 from harness.network import Network
-from harness.waiting import now
+from harness.waiting import now, sleep_until
 
 from . import bulk, trends
 from .audit import Audit, check_witnesses
+from .crew import Crew
 from .faults import Faults
+from .power import PowerFaults
 from .witnesses import Witnesses
 
 DETECTOR = Detector(modules=150, links_per_module=2, channels=1, sample_period_ns=10_240)
@@ -35,11 +41,16 @@ HOSTS = {host: names for host, names in HOST_FOR_EACH_NODE.items() if host != "b
 HOSTS["readout-1"] = ["readout-1", "builder-0"]
 WITNESS_HZ = 50
 SAMPLE_EVERY_S = 2
+# The load begins and ends with this long without faults. The second halves are compared.
+CALM_S = 60
+# For the episode that is under way, and then the last one.
+LAST_EPISODES_S = 40
 
 
-def parse_options():
+def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="soak", description=__doc__)
     add = parser.add_argument
+    add("--power", action="store_true", help="add power cuts and full disks; flatness is not judged")
     add("--seconds", type=int, default=1800, help="of the load (%(default)s)")
     add("--rate", type=int, default=20_000, help="triggers a second (%(default)s)")
     add("--run-seconds", type=int, default=150, help="between two `pluck run roll` (%(default)s)")
@@ -52,88 +63,126 @@ def parse_options():
     add("--detector", type=json.loads, default={}, help='changes to it, such as {"channels": 32}')
     add("--dir", type=Path, default=Path("/var/tmp"), help="where its folder is made (%(default)s)")
     add("--keep", action="store_true", help="keep the folder")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.seconds < (least := 2 * CALM_S + LAST_EPISODES_S) and not options.power:
+        parser.error(f"flatness cannot be judged in under {least} seconds")
+    return options
 
 
-def roll(cluster):
-    cluster.runs.append(int(cluster.pluck("run", "roll").stdout))
+class Soak:
+    def __init__(self, cluster: Cluster, options: argparse.Namespace, disks: dict[str, ImageDisk]) -> None:
+        self._cluster, self._options, self._crew = cluster, options, Crew(cluster)
+        self._traffic = bulk.Traffic(cluster.detector, options.rate, options.seconds, options.seed)
+        self._answers = bulk.Answers(cluster.root / "answers", len(self._traffic))
+        arguments = cluster, self._crew, options.seed
+        self._faults = PowerFaults(*arguments, disks) if options.power else Faults(*arguments)
+        self._samples: list[trends.Sample] = []
 
+    def run(self) -> None:
+        self._cluster.up()
+        self._cluster.start_run()
+        self._play()
+        print("bulk load:", self._answers.count_states())
+        not_flat = self._report_trends()
+        self._audit()
+        assert not not_flat, f"not flat: {'; '.join(not_flat)}"
 
-def play(cluster, options, traffic, answers, faults):
-    """Returns the samples of the nodes' memory and file descriptors."""
-    player, stop, samples = bulk.start(cluster, traffic, answers), threading.Event(), []
+    def _play(self) -> None:
+        player, stop = bulk.start(self._cluster, self._traffic, self._answers), threading.Event()
 
-    def repeat(action, seconds):
-        while not stop.wait(seconds):
-            action()
+        def repeat(action: Callable[[], None], seconds: int) -> None:
+            while not stop.wait(seconds):
+                action()
 
-    hosts = [None, None, "trigger-1"]
-    with Witnesses(cluster, WITNESS_HZ, hosts, options.seed), ThreadPoolExecutor() as pool:
-        chores = [
-            pool.submit(repeat, lambda: roll(cluster), options.run_seconds),
-            pool.submit(repeat, lambda: samples.append(trends.sample(cluster)), SAMPLE_EVERY_S),
+        hosts = [None, None, "trigger-1"]
+        with Witnesses(self._cluster, WITNESS_HZ, hosts, self._options.seed), ThreadPoolExecutor() as pool:
+            chores = [
+                pool.submit(repeat, self._crew.roll_and_release, self._options.run_seconds),
+                pool.submit(repeat, self._sample, SAMPLE_EVERY_S),
+            ]
+            try:
+                self._play_faults(lambda: player.is_alive() and not any(chore.done() for chore in chores))
+            finally:
+                stop.set()
+            for chore in chores:
+                chore.result()
+        player.join()
+        assert player.exitcode == 0, "the bulk load heard a wrong answer"
+
+    def _sample(self) -> None:
+        self._samples += trends.sample(self._cluster, self._traffic.origin)
+
+    def _play_faults(self, all_is_well: Callable[[], bool]) -> None:
+        """The last episode makes the largest backlog, so that the calm after it shows what is kept."""
+        origin, end = self._traffic.origin, self._traffic.origin + self._options.seconds * SECOND
+        first_s, last_s = (0, 0) if self._options.power else (CALM_S, CALM_S + LAST_EPISODES_S)
+        sleep_until(origin + first_s * SECOND)
+        while all_is_well() and now() < end - last_s * SECOND:
+            self._play_episode()
+        if all_is_well() and not self._options.power:
+            self._play_episode(self._faults.no_fetching)
+            sleep_until(end)
+
+    def _play_episode(self, kind: Callable[[], None] | None = None) -> None:
+        self._faults.play_episode(kind)
+        episode = self._faults.episodes[-1]
+        begin, end = ((edge - self._traffic.origin) / SECOND for edge in (episode.begin, episode.end))
+        print(f"{begin:7.1f} to {end:6.1f} s: {', '.join(episode.faults)}", flush=True)
+
+    def _report_trends(self) -> list[str]:
+        """Returns what is not flat."""
+        waits = list(map(json.loads, (self._cluster.root / "waits.jsonl").read_text().splitlines()))
+        story, end = (waits, self._faults.episodes, self._traffic.origin), self._options.seconds
+        trends.report_single_faults(*story)
+        if self._options.power:
+            return []
+        return [
+            *trends.find_growth([*self._samples, *trends.waits_between_faults(*story)]),
+            *trends.find_kept_peaks(self._samples, range(CALM_S // 2, CALM_S), range(end - CALM_S // 2, end)),
         ]
-        try:
-            while player.is_alive() and now() < traffic.origin + options.seconds * SECOND:
-                faults.play_episode()
-                *edges, story = faults.episodes[-1]
-                begin, end = ((edge - traffic.origin) / SECOND for edge in edges)
-                print(f"{begin:7.1f} to {end:6.1f} s: {', '.join(story)}", flush=True)
-        finally:
-            stop.set()
-        for chore in chores:
-            chore.result()
-    player.join()
-    assert player.exitcode == 0, "the bulk load heard a wrong answer"
-    return samples
+
+    def _audit(self) -> None:
+        cluster, crew, episodes = self._cluster, self._crew, self._faults.episodes
+        excuses = Excuses(cluster.detector, self._faults.outages)
+        transcripts = [client.transcript() for client in cluster.clients]
+        evidence = self._traffic.origin, excuses, episodes, self._samples, transcripts, cluster.readings
+        (cluster.root / "evidence.pickle").write_bytes(pickle.dumps((*evidence, crew.dead_times)))
+        cluster.wait_until_healthy()
+        cluster.stop_run()
+        cluster.wait_for_two_copies()
+        known = self._traffic, self._answers, excuses, transcripts, crew.dead_times, crew.released
+        history = Audit(cluster, *known).read_back()
+        results = Counter(outcome.result for outcome in check_witnesses(history, excuses, crew.dead_times))
+        self._check_export(history)
+        print(f"witnesses: {dict(results)}, {len(history.readings)} reads, {cluster.failed_reads} failed")
+        print(f"{len(cluster.runs)} runs, of which {len(crew.released)} were released")
+        print(f"every promise holds, under {len(episodes)} episodes of faults")
+
+    def _check_export(self, history: History) -> None:
+        """Of some witnesses' records, in the run that has been through the most faults since."""
+        self._cluster.pluck("export", "--run", 1, "--type", "beam", "export")
+        wanted = [record for record in history.runs[1].records if record["type"] == "beam"]
+        assert exported(self._cluster.root / "export") == comparable(wanted), "the export differs"
 
 
-def check_export(cluster, history):
-    """Of some witnesses' records, in the run that has been through the most faults since."""
-    cluster.pluck("export", "--run", 1, "--type", "beam", "export")
-    wanted = [record for record in history.runs[1].records if record["type"] == "beam"]
-    assert exported(cluster.root / "export") == comparable(wanted), "the export differs from the records"
-
-
-def soak(cluster, options):
-    traffic = bulk.Traffic(cluster.detector, options.rate, options.seconds, options.seed)
-    answers, faults = bulk.Answers(cluster.root / "answers", len(traffic)), Faults(cluster, options.seed)
-    cluster.up()
-    cluster.start_run()
-    samples = play(cluster, options, traffic, answers, faults)
-    waits = [json.loads(line) for line in (cluster.root / "waits.jsonl").read_text().splitlines()]
-    trends.report_single_faults(waits, faults.episodes, traffic.origin)
-    grown = trends.report_growth(samples, waits, faults.episodes, traffic.origin)
-    print("bulk load:", answers.count_states(), flush=True)
-
-    cluster.wait_until_healthy()
-    cluster.stop_run()
-    cluster.wait_for_two_copies()
-    excuses = Excuses(cluster.detector, faults.outages)
-    transcripts = [client.transcript() for client in cluster.clients]
-    evidence = traffic.origin, excuses, faults.episodes, samples, transcripts, cluster.readings
-    (cluster.root / "evidence.pickle").write_bytes(pickle.dumps(evidence))
-    history = Audit(cluster, traffic, answers, excuses, transcripts).read_back()
-    results = Counter(outcome.result for outcome in check_witnesses(history, excuses))
-    check_export(cluster, history)
-    print(f"witnesses: {dict(results)}, {len(history.readings)} reads, {cluster.failed_reads} failed")
-    print(f"every promise holds in {len(cluster.runs)} runs, under {len(faults.episodes)} episodes of faults")
-    assert not grown, f"not flat: {', '.join(grown)}"
-
-
-def main():
+def main() -> None:
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     root = Path(tempfile.mkdtemp(prefix="pluck-soak-", dir=options.dir)).resolve()
     print(f"seed {options.seed}, in {root}", flush=True)
-    layout = Layout(7000, dataclasses.replace(DETECTOR, **options.detector), hosts=HOSTS, isolated=True)
-    with Network(layout.addresses()) as network:
-        cluster = Cluster(root, layout, network)
+    dirs = {host: f"disks/{host}" for host in HOSTS if options.power and host.startswith("storage")}
+    detector = dataclasses.replace(DETECTOR, **options.detector)
+    layout = Layout(7000, detector, hosts=HOSTS, isolated=True, dirs=dirs)
+    keep_mounts_private()
+    with contextlib.ExitStack() as stack:
+        disks = {host: stack.enter_context(ImageDisk(root / folder)) for host, folder in dirs.items()}
+        cluster = Cluster(root, layout, stack.enter_context(Network(layout.addresses())))
         try:
-            soak(cluster, options)
+            Soak(cluster, options, disks).run()
         finally:
             bugs = cluster.close()
-    assert not bugs, "\n".join(bugs)
+            print(*bugs, sep="\n", end="")
+    assert not bugs, "the logs report bugs"
     if not options.keep:
         shutil.rmtree(root)
 

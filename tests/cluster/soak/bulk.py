@@ -9,22 +9,27 @@ import struct
 import subprocess
 import threading
 from collections import Counter, defaultdict
-from typing import NamedTuple
+from collections.abc import Iterator
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+from typing import IO, NamedTuple
 
 from checker.decisions import Decision, parse_decision
-from checker.detector import MS, SECOND, US
+from checker.detector import MS, SECOND, US, Detector
 from checker.transcript import parse_event
 from checker.violation import require
+from harness.cluster import Cluster
 from harness.waiting import now, sleep_until
 
 KEY_PREFIX = "bulk-"
 PATTERN_S = 5
 # In a third of the seconds, all triggers come in the first twentieth. The planner then takes its own thread.
 SPILL_CYCLE_S, SPILLS_IN_CYCLE, SPILL_SQUEEZE = 15, 5, 20
-STATES = ("unanswered", "accepted", "complete", "incomplete", "busy", "too_late")
+REFUSALS = ("busy", "too_late", "no_run", "paused")
+STATES = ("unanswered", "accepted", "complete", "incomplete", *REFUSALS)
 
 
-def has_spill(second):
+def has_spill(second: int) -> bool:
     return second % SPILL_CYCLE_S < SPILLS_IN_CYCLE
 
 
@@ -35,11 +40,11 @@ class Pattern(NamedTuple):
     text: str  # the line's window and selector
 
 
-def _draw_selector(rng, detector, popularity):
+def _draw_selector(rng: random.Random, detector: Detector, popularity: list[float]) -> dict:
     count = min(1 + int(rng.expovariate(1 / 3)), 10)
     modules = rng.choices(range(detector.modules), cum_weights=popularity, k=count)
     hits = [{"link": module * detector.links_per_module, "t": 0, "charge": 900} for module in modules]
-    selectors = [
+    selectors: list[dict] = [
         {"modules": modules},
         {"activity": {"hits": hits, "neighbours": 0}},
         {"random": {"count": count}},
@@ -52,9 +57,9 @@ def _draw_selector(rng, detector, popularity):
 class Traffic:
     """Much like the `mixed` benchmark: uneven, with all selectors, and 1% of it up to 2 s late."""
 
-    def __init__(self, detector, rate_hz, seconds, seed):
+    def __init__(self, detector: Detector, rate_hz: int, seconds: int, seed: int) -> None:
         self.rate_hz, self.seconds, self.buffer_ns = rate_hz, seconds, detector.buffer_ns
-        self.origin = None
+        self.origin = 0  # until start()
         rng, popularity = random.Random(seed), [1.0]
         for rank in range(2, detector.modules + 1):
             popularity.append(popularity[-1] + 1 / rank)
@@ -67,21 +72,21 @@ class Traffic:
                 lateness = rng.randrange(2 * SECOND) if rng.random() < 0.01 else 0
                 self._patterns.append(Pattern(offset, lateness, shape, text))
 
-    def __len__(self):
+    def __len__(self) -> int:
         return self.rate_hz * self.seconds
 
-    def pattern(self, number):
+    def pattern(self, number: int) -> Pattern:
         return self._patterns[number % len(self._patterns)]
 
-    def send_time(self, number):
+    def send_time(self, number: int) -> int:
         second, offset = number // self.rate_hz, self.pattern(number).offset
         return self.origin + second * SECOND + (offset // SPILL_SQUEEZE if has_spill(second) else offset)
 
-    def line(self, number):
+    def line(self, number: int) -> str:
         pattern, send = self.pattern(number), self.send_time(number)
         return f'{{"key":"{KEY_PREFIX}{number}","t":{send - pattern.lateness},"send":{send},{pattern.text}\n'
 
-    def decision(self, number):
+    def decision(self, number: int) -> Decision:
         pattern, send = self.pattern(number), self.send_time(number)
         t, shape = send - pattern.lateness, pattern.shape
         key = f"{KEY_PREFIX}{number}"
@@ -92,7 +97,7 @@ class Answer(NamedTuple):
     state: int  # in STATES
     run: int
     trigger: int
-    accepted_ms: int  # after the origin
+    heard_ms: int  # when it was accepted or refused, after the origin
 
 
 class Answers:
@@ -100,27 +105,32 @@ class Answers:
 
     FORMAT = struct.Struct("<BHII")
 
-    def __init__(self, path, count):
+    def __init__(self, path: Path, count: int) -> None:
         with open(path, "a+b") as file:
             file.truncate(count * self.FORMAT.size)
             self._bytes = mmap.mmap(file.fileno(), 0)
 
-    def __getitem__(self, number):
+    def __getitem__(self, number: int) -> Answer:
         return Answer(*self.FORMAT.unpack_from(self._bytes, number * self.FORMAT.size))
 
-    def __setitem__(self, number, answer):
+    def __setitem__(self, number: int, answer: Answer) -> None:
         self.FORMAT.pack_into(self._bytes, number * self.FORMAT.size, *answer)
 
-    def count_states(self):
+    def numbers_in(self, state: str) -> Iterator[int]:
+        states, number = self._bytes[:: self.FORMAT.size], -1
+        while (number := states.find(STATES.index(state), number + 1)) >= 0:
+            yield number
+
+    def count_states(self) -> dict[str, int]:
         states = self._bytes[:: self.FORMAT.size]
         return {name: states.count(state) for state, name in enumerate(STATES)}
 
 
-def start(cluster, traffic, answers):
+def start(cluster: Cluster, traffic: Traffic, answers: Answers) -> BaseProcess:
     """Returns the process that plays it. Call it before this process has threads."""
     traffic.origin = now() + 3 * SECOND
     submit = cluster.spawn("submit", "-", "--origin", 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    arguments = traffic, answers, submit, cluster.root / "waits.jsonl"
+    arguments = traffic, answers, submit.stdin, submit.stdout, cluster.root / "waits.jsonl"
     player = multiprocessing.get_context("fork").Process(target=_play, args=arguments, daemon=True)
     player.start()
     submit.stdin.close()
@@ -128,13 +138,14 @@ def start(cluster, traffic, answers):
     return player
 
 
-def _play(traffic, answers, submit, waits_path):
+def _play(traffic: Traffic, answers: Answers, lines: IO[bytes], events: IO[bytes], waits_path: Path) -> None:
     """Feeds a `pluck submit -`, and writes a line about each second once all of it has been answered."""
-    threading.Thread(target=_feed, args=(traffic, submit.stdin), daemon=True).start()
-    waits, refusals = defaultdict(list), Counter()
-    require(parse_event(next(submit.stdout))["event"] == "start", "events")
+    threading.Thread(target=_feed, args=(traffic, lines), daemon=True).start()
+    waits: dict[int, list[int]] = defaultdict(list)
+    refusals: Counter[int] = Counter()
+    require(parse_event(next(events))["event"] == "start", "events")
     with open(waits_path, "w", buffering=1) as file:
-        for event in map(parse_event, submit.stdout):
+        for event in map(parse_event, events):
             number = event["line"] - 1
             second = number // traffic.rate_hz
             answers[number] = _next_answer(answers[number], event, traffic.origin)
@@ -148,7 +159,7 @@ def _play(traffic, answers, submit, waits_path):
                 print(json.dumps(_summary(second, sorted(waits.pop(second)), refusals[second])), file=file)
 
 
-def _feed(traffic, pipe):
+def _feed(traffic: Traffic, pipe: IO[bytes]) -> None:
     with pipe:
         for second in range(traffic.seconds):
             sleep_until(traffic.origin + (second - 1) * SECOND)
@@ -157,24 +168,24 @@ def _feed(traffic, pipe):
             pipe.flush()
 
 
-def _next_answer(answer, event, origin):
-    kind = event["event"]
+def _next_answer(answer: Answer, event: dict, origin: int) -> Answer:
+    kind, heard_ms = event["event"], -((origin - event["at"]) // MS)
     require(event["key"] == f"{KEY_PREFIX}{event['line'] - 1}", "answer", event)
     require(
         STATES[answer.state] == ("accepted" if kind == "saved" else "unanswered"), "answer", answer, event
     )
     if kind == "accepted":
-        return Answer(STATES.index(kind), event["run"], event["trigger"], -((origin - event["at"]) // MS))
+        return Answer(STATES.index(kind), event["run"], event["trigger"], heard_ms)
     if kind == "saved":
         require(
             (answer.run, answer.trigger) == (event["run"], event["trigger"]), "same-trigger", answer, event
         )
-        return (STATES.index("complete" if event["complete"] else "incomplete"), *answer[1:])
-    require(event.get("reason") in ("busy", "too_late"), "reason", event)
-    return Answer(STATES.index(event["reason"]), 0, 0, 0)
+        return Answer(STATES.index("complete" if event["complete"] else "incomplete"), *answer[1:])
+    require(event.get("reason") in REFUSALS, "reason", event)
+    return Answer(STATES.index(event["reason"]), 0, 0, heard_ms)
 
 
-def _summary(second, waits, refused):
+def _summary(second: int, waits: list[int], refused: int) -> dict:
     shares = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1}
     quantiles = {name: waits[int(share * (len(waits) - 1))] / MS for name, share in shares.items() if waits}
     return {"second": second, "refused": refused, **quantiles}

@@ -1,17 +1,27 @@
 """Random faults on every role, in episodes. Between two episodes the cluster becomes healthy."""
 
 import contextlib
+import os
 import random
+import shutil
+import subprocess
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import NamedTuple
 
 from checker.timing import Outage
+from harness.cluster import Cluster
 from harness.waiting import now
 
+from .crew import Crew
+
 ROLES = ("link", "readout", "trigger", "etcd", "builder", "storage", "monitor")
+NETWORK_FAULTS = ("cut", "deaf", "mute", "lossy", "slow")
 
 
-def is_spared(name):
+def is_spared(name: str) -> bool:
     """One node of each role is never killed, so that a leak has time to show."""
     return name.endswith("-0")
 
@@ -19,91 +29,158 @@ def is_spared(name):
 class Episode(NamedTuple):
     begin: int
     end: int
-    faults: list  # in words
+    faults: list[str]  # in words
+
+
+class Snapshot:
+    """A storage node's files as they were. They only grow, so a link and a size stand for a copy."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._links = folder, folder.with_suffix(".old")
+        self._sizes = {}
+        shutil.rmtree(self._links, ignore_errors=True)
+        self._links.mkdir()
+        for file in (folder / "blobs").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                os.link(file, self._links / file.name)
+                self._sizes[file.name] = (self._links / file.name).stat().st_size
+        subprocess.run(["sync", self._links], check=True)
+
+    def put_back(self) -> None:
+        """In place of the folder, which is gone."""
+        for file in self._links.iterdir():
+            os.truncate(file, min(file.stat().st_size, self._sizes.get(file.name, 0)))
+        self._folder.mkdir()
+        self._links.rename(self._folder / "blobs")
 
 
 class Faults:
-    def __init__(self, cluster, seed):
-        self._cluster, self._rng = cluster, random.Random(seed)
-        self.outages, self.episodes = [], []
+    def __init__(self, cluster: Cluster, crew: Crew, seed: int) -> None:
+        self._cluster, self._crew, self._rng = cluster, crew, random.Random(seed)
+        self.outages: list[Outage] = []
+        self.episodes: list[Episode] = []
+        self._snapshots: dict[str, Snapshot] = {}
+        self._story: list[str] = []
+        self._kinds: dict[Callable[[], None], int] = {
+            self._one: 54,
+            self._several: 34,
+            self._whole_role: 5,
+            self._dead_time_in_takeover: 4,
+            self.no_fetching: 3,
+        }
 
-    def play_episode(self):
+    def play_episode(self, kind: Callable[[], None] | None = None) -> None:
         self._cluster.wait_until_healthy()
         time.sleep(self._rng.uniform(2, 6))
         self._nodes, self._story = self._cluster.nodes(), []
         # Two lost storage disks may lose records.
         self._may_wipe_storage = self._cluster.status()["single_copy_blobs"] == 0
-        kinds = [self._one, self._several, self._whole_role, self._no_fetching]
-        kind, began = self._rng.choices(kinds, weights=[58, 34, 5, 3])[0], now()
+        for name in self._cluster.names("storage"):
+            if name not in self._snapshots and not self._is_spared(name):
+                self._snapshots[name] = Snapshot(self._cluster.folder(name))
+        kind = kind or self._rng.choices(list(self._kinds), weights=list(self._kinds.values()))[0]
+        began = now()
         with contextlib.ExitStack() as self._recovery:
             kind()
         self.episodes.append(Episode(began, now(), self._story))
 
-    def _one(self):
+    def _is_spared(self, name: str) -> bool:
+        return is_spared(name)
+
+    def _tell(self, fault: str) -> None:
+        self._story.append(fault)
+        self._cluster.note(fault)
+
+    def _one(self) -> None:
         self._strike(self._draw_victim())
         time.sleep(self._rng.uniform(0.2, 4))
 
-    def _several(self):
+    def _several(self) -> None:
         for name in dict.fromkeys(self._draw_victim() for _ in range(self._rng.randint(2, 5))):
             self._strike(name)
             time.sleep(self._rng.uniform(0, 1.2))
 
-    def _whole_role(self):
+    def _whole_role(self) -> None:
         """For longer than the buffer, so that only the hold areas keep the accepted triggers' samples."""
         for name in self._cluster.names(self._rng.choice(["trigger", "etcd", "builder", "storage"])):
             self._strike(name)
         time.sleep(self._cluster.detector.buffer_s + self._rng.uniform(1, 4))
 
-    def _no_fetching(self):
+    def _dead_time_in_takeover(self) -> None:
+        """The leader fails at about the moment of the first command, or of the second."""
+        reason, seconds = self._rng.choice(["no_run", "paused"]), self._rng.choice([0, 0.5])
+        self._tell(f"{reason} for {seconds} s")
+        with ThreadPoolExecutor() as pool:
+            commands = pool.submit(self._crew.interrupt, reason, seconds)
+            time.sleep(self._rng.choice([0, seconds]) + self._rng.uniform(0, 0.1))
+            self._strike(self._leader() or self._draw_victim())
+            time.sleep(self._rng.uniform(0.2, 4))
+            self._recovery.close()
+        commands.result()
+
+    def no_fetching(self) -> None:
         """The leader hears from every node and goes on accepting, so the holds get as much as they can."""
         builders = [self._cluster.layout.host_of(name) for name in self._cluster.names("builder")]
-        self._story.append("deaf builders from readout-0")
-        self._cluster.note(self._story[-1])
+        self._tell("deaf builders from readout-0")
         self._cluster.network.drop(["readout-0"], builders)
         self._recovery.callback(self._cluster.network.heal)
         time.sleep(self._cluster.detector.buffer_s + self._rng.uniform(2, 8))
 
-    def _draw_victim(self):
-        leaders = [name for name, node in self._nodes.items() if node["leader"]]
-        if leaders and self._rng.random() < 0.25:
-            return leaders[0]
+    def _leader(self) -> str | None:
+        return next((name for name, node in self._nodes.items() if node["leader"]), None)
+
+    def _draw_victim(self) -> str:
+        if (leader := self._leader()) and self._rng.random() < 0.25:
+            return leader
         role = self._rng.choices(ROLES, weights=[1, 4, 3, 4, 4, 5, 1])[0]
         return self._rng.choice(self._cluster.names(role))
 
-    def _strike(self, name):
-        role, pid = self._nodes[name]["role"], self._nodes[name]["pid"]
-        faults = ["pause"] + (["cut", "deaf", "mute"] if name in self._cluster.layout.hosts else [])
-        if not is_spared(name):
-            faults += ["kill", "kill"] + (["wipe"] if role != "storage" or self._may_wipe_storage else [])
+    def _strike(self, name: str) -> None:
+        node = self._nodes[name]
+        faults = ["pause", *(NETWORK_FAULTS if name in self._cluster.layout.hosts else [])]
+        if not self._is_spared(name):
+            faults += ["kill"] * 3 + self._losses(name)
         fault = self._rng.choice(faults)
-        self._story.append(f"{fault} {name}{' (leader)' if self._nodes[name]['leader'] else ''}")
-        self._recovery.callback(self._note_outage, name, now())
-        if fault in ("cut", "deaf", "mute"):
-            self._cut(name, fault)
+        self._tell(f"{fault} {name}{' (leader)' if node['leader'] else ''}")
+        if node["role"] in ("link", "readout"):
+            self._recovery.callback(self._note_outage, node["role"], name, now())
+        if fault in NETWORK_FAULTS:
+            self._disturb(name, fault)
         else:
-            self._recovery.callback(
-                self._cluster.fail("pause" if fault == "pause" else "kill", name, pids=[pid])
-            )
-        if fault == "wipe":
-            self._cluster.wipe(name)
-            self._may_wipe_storage &= role != "storage"
+            recover = self._cluster.fail("pause" if fault == "pause" else "kill", name, pids=[node["pid"]])
+            self._recovery.callback(recover)
+        if fault in ("wipe", "roll-back"):
+            self._lose_folder(name, fault)
 
-    def _cut(self, name, direction):
+    def _losses(self, name: str) -> list[str]:
+        if self._nodes[name]["role"] != "storage":
+            return ["wipe"]
+        return ["wipe", "roll-back"] if self._may_wipe_storage else []
+
+    def _lose_folder(self, name: str, fault: str) -> None:
+        self._cluster.wipe(name)
+        self._may_wipe_storage &= self._nodes[name]["role"] != "storage"
+        if fault == "roll-back":
+            self._snapshots.pop(name).put_back()
+
+    def _disturb(self, host: str, fault: str) -> None:
         network = self._cluster.network
-        others = network.others(name)
+        if fault == "slow":
+            mbit, sending = self._rng.choice([2, 10, 50]), self._rng.random() < 0.5
+            self._cluster.note(f"to {mbit} Mbit/s {'out' if sending else 'in'}")
+            self._recovery.callback(network.throttle(host, mbit, sending))
+            return
+        others, percent = network.others(host), self._rng.choice([1, 5, 20]) if fault == "lossy" else 100
         if self._rng.random() < 0.3:
             others = self._rng.sample(others, len(others) // 2)
             self._story[-1] += f" from {' '.join(others)}"
-        self._cluster.note(self._story[-1])
-        if direction != "mute":
-            network.drop(others, [name])
-        if direction != "deaf":
-            network.drop([name], others)
+        self._cluster.note(f"{percent}% of packets, with {' '.join(others)}")
+        if fault != "mute":
+            network.drop(others, [host], percent)
+        if fault != "deaf":
+            network.drop([host], others, percent)
         self._recovery.callback(network.heal)
 
-    def _note_outage(self, name, began):
-        role, number = name.split("-")
-        if role in ("link", "readout"):
-            self.outages.append(
-                Outage(role, self._cluster.layout.links_of_readout(int(number)), began, now())
-            )
+    def _note_outage(self, role: str, name: str, began: int) -> None:
+        links = self._cluster.layout.links_of_readout(int(name.split("-")[1]))
+        self.outages.append(Outage(role, links, began, now()))

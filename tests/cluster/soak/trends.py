@@ -1,68 +1,110 @@
 """Samples each node's memory and file descriptors, and says whether they and the waits stay flat."""
 
 import contextlib
+import itertools
 import os
 import re
 import statistics
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from checker.detector import SECOND
+from harness.cluster import Cluster
+from harness.waiting import now
 
 from .bulk import has_spill
-from .faults import is_spared
+from .faults import Episode, is_spared
 
-# The last third's median may exceed the first third's by this factor, and this amount.
+# A later median may exceed an earlier one by this factor, and this amount.
 GROWTH = 1.5
 ALLOWANCE = {"MB": 20, "descriptors": 10, "ms": 10}
+# It is steady growth if most of these parts of the time have a floor this much above the part before.
+PARTS, STEADY_RISE = 6, 1
 
 
-def sample(cluster):
-    """By (node, unit). Memory is private memory, so the rings do not count."""
-    values = {}
+class Sample(NamedTuple):
+    second: float  # of the load
+    name: str
+    duty: str  # its role, or `leader`: leading rightly takes more than standing by
+    unit: str
+    value: float
+
+
+def sample(cluster: Cluster, origin: int) -> Iterator[Sample]:
+    """Memory is private memory, so the rings do not count."""
     for name, node in cluster.nodes().items():
-        with contextlib.suppress(OSError, TypeError):  # It is dead.
+        subject = (now() - origin) / SECOND, name, "leader" if node["leader"] else node["role"]
+        with contextlib.suppress(OSError, IndexError):  # It is dead.
             status = Path(f"/proc/{node['pid']}/status").read_text()
-            values[name, "MB"] = int(re.search(r"RssAnon:\s*(\d+)", status)[1]) / 1000
-            values[name, "descriptors"] = len(os.listdir(f"/proc/{node['pid']}/fd"))
-    return values
+            yield Sample(*subject, "MB", int(re.findall(r"RssAnon:\s*(\d+)", status)[0]) / 1000)
+            yield Sample(*subject, "descriptors", len(os.listdir(f"/proc/{node['pid']}/fd")))
 
 
-def _seconds_of(episode, origin):
+def _seconds_of(episode: Episode, origin: int) -> range:
     """Those whose triggers it may have delayed."""
     return range((episode.begin - origin) // SECOND, (episode.end - origin) // SECOND + 2)
 
 
-def report_single_faults(waits, episodes, origin):
+def report_single_faults(waits: list[dict], episodes: list[Episode], origin: int) -> None:
     longest, by_second = defaultdict(list), {second["second"]: second.get("max_ms", 0) for second in waits}
     for episode in episodes:
         if len(episode.faults) == 1:
             kind = re.sub(r"-\d+", "", re.sub(r" from .*", " in part", episode.faults[0]))
-            longest[kind].append(max(by_second.get(second, 0) for second in _seconds_of(episode, origin)))
+            longest[kind[:35]].append(max(by_second.get(s, 0) for s in _seconds_of(episode, origin)))
     print(f"{'one fault':36}{'times':>8}{'longest wait, ms':>18}")
     for kind, values in sorted(longest.items(), key=lambda item: item[0].split()[1:]):
         print(f"{kind:36}{len(values):8}{max(values):18.0f}")
 
 
-def report_growth(samples, waits, episodes, origin):
-    """Prints the median of each third of the time, with the waits between faults. Returns what has grown."""
-    series, grown = defaultdict(list), []
-    for values in samples:
-        for subject, value in values.items():
-            series[subject].append(value)
+def waits_between_faults(waits: list[dict], episodes: list[Episode], origin: int) -> Iterator[Sample]:
     disturbed = {second for episode in episodes for second in _seconds_of(episode, origin)}
-    for second in sorted(waits, key=lambda second: second["second"]):
+    for second in waits:
         if second["second"] not in disturbed and "p50_ms" in second:
             traffic = "spills" if has_spill(second["second"]) else "steady"
             for quantile in "p50", "p99":
-                series[f"{traffic} {quantile}", "ms"].append(second[f"{quantile}_ms"])
-    print(f"{'':28}{'first':>8}{'middle':>8}{'last':>8}{'peak':>8}")
-    for (name, unit), values in sorted(series.items(), key=lambda item: item[0][::-1]):
-        size = max(1, len(values) // 3)
-        thirds = [
-            statistics.median(values[at : at + size]) for at in (0, len(values) // 3, len(values) - size)
-        ]
-        print(f"{name:16}{unit:12}" + "".join(f"{value:8.0f}" for value in [*thirds, max(values)]))
-        if (unit == "ms" or is_spared(name)) and thirds[-1] > GROWTH * thirds[0] + ALLOWANCE[unit]:
-            grown.append(f"{name} ({unit})")
-    return grown
+                yield Sample(second["second"], traffic, quantile, "ms", second[f"{quantile}_ms"])
+
+
+def _split(values: list[float], parts: int) -> list[list[float]]:
+    return [values[len(values) * n // parts : len(values) * (n + 1) // parts] for n in range(parts)]
+
+
+def _exceeds(later: list[float], earlier: list[float], unit: str) -> bool:
+    return statistics.median(later) > GROWTH * statistics.median(earlier) + ALLOWANCE[unit]
+
+
+def find_growth(samples: list[Sample]) -> Iterator[str]:
+    """In the waits, and in the nodes that are never killed. Prints the floor of each part of the time."""
+    series = defaultdict(list)
+    for second, name, duty, unit, value in sorted(samples):
+        if unit == "ms" or is_spared(name):
+            series[unit, name, duty].append(value)
+    print(f"{'':36}{f'lower quartile of each 1/{PARTS}':>{8 * PARTS}}{'peak':>8}")
+    for (unit, name, duty), values in sorted(series.items()):
+        if len(values) < 2 * PARTS:
+            continue
+        floors = [statistics.quantiles(part)[0] for part in _split(values, PARTS)]
+        print(f"{name:12}{duty:12}{unit:12}" + "".join(f"{value:8.1f}" for value in [*floors, max(values)]))
+        first, _, last = _split(values, 3)
+        if _exceeds(last, first, unit):
+            yield f"{name} ({duty}, {unit}) has grown"
+        if unit != "ms" and statistics.median(b - a for a, b in itertools.pairwise(floors)) > STEADY_RISE:
+            yield f"{name} ({duty}, {unit}) grows steadily"
+
+
+def find_kept_peaks(samples: list[Sample], before: range, after: range) -> Iterator[str]:
+    """Compares every node, in calm seconds after all faults, with those that had its duty before any."""
+    fresh, used = defaultdict(list), defaultdict(list)
+    for second, name, duty, unit, value in samples:
+        if int(second) in before:
+            fresh[unit, duty].append(value)
+        elif int(second) in after:
+            used[unit, name, duty].append(value)
+    print(f"{'without faults':36}{'before':>8}{'after':>8}")
+    for (unit, name, duty), values in sorted(used.items()):
+        medians = statistics.median(fresh[unit, duty]), statistics.median(values)
+        print(f"{name:12}{duty:12}{unit:12}" + "".join(f"{value:8.1f}" for value in medians))
+        if _exceeds(values, fresh[unit, duty], unit):
+            yield f"{name} ({duty}, {unit}) stays above its first level"

@@ -8,7 +8,7 @@ OLDEST_S = 15
 
 
 class Witnesses(Load):
-    def _next_lines(self, due):
+    def _next_lines(self, due: int) -> list[dict]:
         rng, key = self._rng, f"{self._prefix}-{len(self._made)}"
         lateness = rng.randrange(OLDEST_S * SECOND) if rng.random() < 0.05 else 0
         new = draw_decision(rng, self._cluster.detector, key, due - lateness, earliest=self._began)
@@ -27,7 +27,7 @@ class Witnesses(Load):
         ]
         return [new, *({**line, "send": due} for percent, line in others if rng.randrange(100) < percent)]
 
-    def _conflicting(self, line):
+    def _conflicting(self, line: dict) -> dict:
         common = {name: line[name] for name in ("key", "t", "before", "after", "type")}
         changed = [
             {**line, "after": line["after"] + 1},
@@ -36,7 +36,7 @@ class Witnesses(Load):
         ]
         return self._rng.choice(changed)
 
-    def _read(self):
+    def _read(self) -> None:
         """Reads the latest saved records, and some of any age."""
         while not self._stop.wait(0.5):
             if saved := self.clients[0].heard("saved"):
