@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <linux/magic.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -47,6 +49,19 @@ Result<> with_file(const fs::path& path, std::string_view verb, Use use) {
   return {};
 }
 
+/// Whether a new file in `folder` appears in `view`. False if none can be made.
+bool shows_through(const fs::path& folder, const fs::path& view) {
+  std::string probe = folder / ".pluck-probe-XXXXXX";
+  const int file = mkostemp(probe.data(), O_CLOEXEC);
+  if (file < 0) {
+    return false;
+  }
+  close(file);
+  const bool appears = access((view / fs::path(probe).filename()).c_str(), F_OK) == 0;
+  unlink(probe.c_str());
+  return appears;
+}
+
 }  // namespace
 
 std::string sha256_of_text(std::string_view text) {
@@ -69,9 +84,8 @@ Result<std::string> sha256_of_file(const fs::path& file) {
 }
 
 Result<> sync_path(const fs::path& path) {
-  // Read-only media have nothing to sync, and say so.
-  return with_file(path, "sync",
-                   [](int file) { return fsync(file) == 0 || errno == EROFS || errno == EINVAL; });
+  // Media such as discs have no sync, and say EINVAL. EROFS is ext4's word that it has given up writing.
+  return with_file(path, "sync", [](int file) { return fsync(file) == 0 || errno == EINVAL; });
 }
 
 Result<> sync_folder_and_parents(const fs::path& folder) {
@@ -89,6 +103,15 @@ Result<> sync_folder_and_parents(const fs::path& folder) {
 void drop_from_cache(const fs::path& file) {
   std::ignore = with_file(
       file, "open", [](int descriptor) { return posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED) == 0; });
+}
+
+bool is_in_memory(const fs::path& path) {
+  struct statfs facts{};
+  return statfs(path.c_str(), &facts) == 0 && (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
+}
+
+bool are_one_folder(const fs::path& first, const fs::path& second) {
+  return fs::equivalent(first, second) || shows_through(first, second) || shows_through(second, first);
 }
 
 fs::path draft_of(const fs::path& file) {

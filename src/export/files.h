@@ -1,4 +1,4 @@
-// Checksums and syncs of whole files.
+// Checksums and syncs of whole files, and where they really lie.
 #pragma once
 
 #include <filesystem>
@@ -19,6 +19,12 @@ Result<> sync_path(const std::filesystem::path& path);
 Result<> sync_folder_and_parents(const std::filesystem::path& folder);
 /// Drops a synced file from the page cache, so that the next read comes from its disk.
 void drop_from_cache(const std::filesystem::path& file);
+
+/// Whether it exists on a file system that a reboot empties, such as /dev/shm.
+bool is_in_memory(const std::filesystem::path& path);
+/// Also through two mounts, as of NFS, whose device numbers differ. Finding that out takes a file for a
+/// moment in one of them, so two read-only mounts pass for two folders.
+bool are_one_folder(const std::filesystem::path& first, const std::filesystem::path& second);
 
 /// After a crash the file has its old text or the new one. A copy named `draft_of(file)` may be left.
 Result<> replace_file(const std::filesystem::path& file, std::string_view text);

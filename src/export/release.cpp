@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <map>
+#include <set>
 
 #include "client/run_watch.h"
 #include "export/file_tasks.h"
@@ -77,13 +78,27 @@ Result<Copy> open_copy(Client& client, const RunInfo& run, const fs::path& folde
   PLUCK_TRY(files);
   Copy copy{folder, std::move(*manifest), std::move(*files)};
   PLUCK_TRY(check_covers_run(client, run, copy));
-  PLUCK_TRY(sync_path(folder / manifest_name(run.number)));
-  PLUCK_TRY(sync_folder_and_parents(folder));
   return copy;
 }
 
+/// Puts the manifest and every name on the disk. Each other file is synced just before it is read.
+Result<> make_lasting(const Config& config, const Copy& copy) {
+  std::set<fs::path> folders{fs::canonical(copy.folder)};
+  for (const auto& [path, state] : copy.files) {
+    folders.insert(fs::canonical(path).parent_path());  // It may be a symbolic link.
+  }
+  const bool has_disks = std::ranges::none_of(config.nodes_of(Role::storage), is_in_memory, &Node::dir);
+  for (const fs::path& folder : folders) {
+    if (has_disks && is_in_memory(folder)) {
+      return failure("{} is in memory, and a reboot would empty it; copy it to a disk", folder.native());
+    }
+    PLUCK_TRY(sync_folder_and_parents(folder));
+  }
+  return sync_path(copy.folder / manifest_name(copy.manifest.run));
+}
+
 Result<> check_separate(const Copy& first, const Copy& second) {
-  if (fs::equivalent(first.folder, second.folder)) {
+  if (are_one_folder(first.folder, second.folder)) {
     return failure("{} and {} are the same folder, so there is only one copy", first.folder.native(),
                    second.folder.native());
   }
@@ -147,6 +162,7 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
   for (const fs::path& folder : options.copies) {
     Result<Copy> copy = open_copy(client, run, folder);
     PLUCK_TRY(copy);
+    PLUCK_TRY(make_lasting(config, *copy));
     copies.push_back(std::move(*copy));
   }
   PLUCK_TRY(check_separate(copies[0], copies[1]));

@@ -4,12 +4,14 @@ import hashlib
 import json
 import os
 import shutil
+import subprocess
+import tempfile
 
 import h5py
 import pytest
 
 from harness.client import decision
-from harness.disks import SmallDisk, stored_bytes
+from harness.disks import FailingDisk, SmallDisk, stored_bytes
 from harness.exports import exported, manifest, manifest_file, sha256
 from harness.heavy import HEAVY, QUOTA, play, use_up_quota
 from harness.waiting import eventually
@@ -57,6 +59,46 @@ def test_copies_that_are_not_separate_are_refused(cluster):
         link(a / "run000001_000001.hdf5", b / "run000001_000001.hdf5")
         assert_refused(cluster, a, b, "same file")
     release(cluster, a, expect=2)
+    assert cluster.verifies(1)
+
+
+def test_a_folder_that_is_mounted_twice_is_one_copy(cluster, cleanup):
+    play(cluster, 3)
+    cluster.stop_run()
+    a, b = two_copies(cluster)
+    elsewhere = cluster.root / "elsewhere"
+    cleanup.enter_context(SmallDisk(elsewhere))
+    # Like a network file system, an overlay of two file systems gives its files a device of their own.
+    mount = ["mount", "-t", "overlay", "-o", f"ro,lowerdir={a}:{elsewhere}", "overlay", b]
+    if subprocess.run(mount, capture_output=True).returncode != 0:
+        pytest.skip("an overlay cannot be mounted")
+    cleanup.callback(subprocess.run, ["umount", "--lazy", b], check=True)
+    assert_refused(cluster, a, b, "same folder")
+    assert cluster.verifies(1)
+
+
+def test_a_copy_whose_file_system_has_aborted_is_refused(cluster):
+    play(cluster, 3)
+    cluster.stop_run()
+    a, b = two_copies(cluster)
+    disk = FailingDisk(cluster.root)
+    with disk.fault("aborted"):
+        assert "cannot sync" in release(cluster, a, b, env=disk.env, expect=1).stderr
+    assert cluster.verifies(1)
+
+
+def test_a_copy_in_memory_is_refused(cluster, cleanup):
+    if subprocess.check_output(["stat", "-f", "-c", "%T", cluster.root]).strip() == b"tmpfs":
+        pytest.skip("the cluster is in memory too")
+    play(cluster, 3)
+    cluster.stop_run()
+    a, b = two_copies(cluster)
+    memory = cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+    shutil.copytree(a, memory, dirs_exist_ok=True)
+    assert_refused(cluster, a, memory, "is in memory")
+    (b / "run000001_000000.hdf5").unlink()
+    (b / "run000001_000000.hdf5").symlink_to(f"{memory}/run000001_000000.hdf5")
+    assert_refused(cluster, a, b, "is in memory")
     assert cluster.verifies(1)
 
 

@@ -28,6 +28,9 @@ int sync_with(const char* name, int fd) {
   while (is_on("sync-hangs")) {
     usleep(10'000);
   }
+  if (is_on("aborted")) {
+    return fail(EROFS);  // As ext4 answers once an error has made it read-only.
+  }
   return is_on("sync-fails") ? fail(EIO) : real<int(int)>(name)(fd);
 }
 
