@@ -1,6 +1,8 @@
 #include "client/client.h"
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 
 #include "client/lockout.h"
 
@@ -94,6 +96,17 @@ BlobStore& Client::blobs() {
 
 void Client::work_until(const std::function<bool()>& done) {
   driver_->run_until(done);
+}
+
+Result<> Client::without_threads(const std::function<Result<>()>& work) {
+  using Context = boost::asio::io_context;
+  Context& io = world_->io();
+  io.notify_fork(Context::fork_prepare);
+  Result<> result = work();
+  io.notify_fork(Context::fork_parent);
+  // Asio starts the thread again only for a new look-up, and earlier ones may be waiting for it.
+  boost::asio::ip::tcp::resolver(io).async_resolve("127.0.0.1", "0", [](auto&&...) {});
+  return result;
 }
 
 Result<> Client::await_leader(const std::function<bool()>& answered, bool may_take_long) {

@@ -60,6 +60,8 @@ class Client {
   void work_again() {
     world_->post([] {});
   }
+  /// Calls `work` while the client has no other thread, as fork() needs. Looking up a host's name starts one.
+  Result<> without_threads(const std::function<Result<>()>& work);
 
  private:
   class Driver;

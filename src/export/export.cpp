@@ -127,12 +127,13 @@ class Exporter {
       }
       return write_draft(task, livetime_, progress);
     };
-    return workers_.start(task.path, write, [this, written = file](std::string checksum) mutable {
+    const auto add = [this, written = file](std::string checksum) mutable {
       if (!checksum.empty()) {
         written.sha256 = std::move(checksum);
         folder_.add(written);
       }
-    });
+    };
+    return client_.without_threads([&] { return workers_.start(task.path, write, add); });
   }
 
   /// Meanwhile it lists the files that workers finish.

@@ -147,7 +147,8 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
         return "";
       };
       PLUCK_TRY(work_until(&Workers::has_room));
-      PLUCK_TRY(workers.start(task.path, compare, [](const std::string&) {}));
+      PLUCK_TRY(client.without_threads(
+          [&] { return workers.start(task.path, compare, [](const std::string&) {}); }));
     }
   }
   return work_until(&Workers::idle).map([&] { return workers.progress(); });

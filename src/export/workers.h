@@ -2,7 +2,8 @@
 //
 // The HDF5 library takes one lock for every call, so threads would gain nothing, and it may crash after a
 // failed write or on a damaged file. A worker is a fork that keeps none of its parent's files, and that dies
-// with its parent. The parent must have no other threads.
+// with its parent. A lock that another thread holds at the fork would never be released in the worker, so the
+// parent must have none then.
 #pragma once
 
 #include <sys/types.h>
