@@ -45,7 +45,7 @@ class Submitter:
         self._native = _native.Submitter(target)
 
     def send(self, decisions: Iterable[Decision]) -> Batch:
-        """Sends them now. It waits only while about a million decisions are open."""
+        """Sends them now. It waits only while about a million decisions, or 256 MiB of them, are open."""
         batch = Batch(self._native, decisions)
         self._native.wait_for_room()
         return batch

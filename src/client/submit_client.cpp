@@ -1,12 +1,13 @@
 #include "client/submit_client.h"
 
 #include "client/lockout.h"
+#include "records/record.h"
 
 namespace pluck {
 namespace {
 
 /// Enough to keep the session's thread busy while a caller prepares its next batch.
-constexpr size_t max_queued_decisions = 16384;
+constexpr size_t max_queued_bytes = 4U << 20;
 /// A refused connection is no event, so it has to be looked for.
 constexpr Duration look_for_lockout_every = 50ms;
 
@@ -60,25 +61,31 @@ std::optional<Error> SubmitClient::lockout() {
 }
 
 bool SubmitClient::submit(std::vector<Submission> batch, Instant deadline) {
+  size_t bytes = 0;
+  for (const Submission& submission : batch) {
+    bytes += footprint(submission.decision);
+  }
   {
     const std::lock_guard lock(mutex_);
-    queued_ += batch.size();
+    queued_bytes_ += bytes;
   }
   world_->post(
       [this, batch = std::move(batch)]() mutable { std::ranges::move(batch, std::back_inserter(waiting_)); });
-  return wait(changed_, mutex_, deadline, [&] { return queued_ < max_queued_decisions; });
+  return wait(changed_, mutex_, deadline, [&] { return queued_bytes_ < max_queued_bytes; });
 }
 
 bool SubmitClient::drain(Instant deadline) {
-  return wait(changed_, mutex_, deadline, [&] { return queued_ == 0 && open_ == 0; });
+  return wait(changed_, mutex_, deadline, [&] { return queued_bytes_ == 0 && open_ == 0; });
 }
 
+/// Returns the bytes that the session took.
 size_t SubmitClient::hand_over() {
-  size_t count = 0;
-  for (; !waiting_.empty() && session_.has_room(); waiting_.pop_front(), ++count) {
+  size_t bytes = 0;
+  for (; !waiting_.empty() && session_.has_room(); waiting_.pop_front()) {
+    bytes += footprint(waiting_.front().decision);
     session_.submit(waiting_.front().tag, std::move(waiting_.front().decision));
   }
-  return count;
+  return bytes;
 }
 
 Instant SubmitClient::step() {
@@ -91,7 +98,7 @@ Instant SubmitClient::step() {
     after_events_();
   }
   const std::lock_guard lock(mutex_);
-  queued_ -= handed_over;
+  queued_bytes_ -= handed_over;
   open_ = session_.open_decisions();
   has_leader_ = session_.has_leader();
   lockout_ = has_leader_ ? std::nullopt : pluck::lockout(*world_, config_);

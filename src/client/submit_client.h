@@ -27,8 +27,8 @@ class SubmitClient final : private Machine {
   /// Why the cluster refuses this client's credentials, configuration or version, if it does. The client
   /// keeps trying all the same.
   std::optional<Error> lockout();
-  /// Queues the batch, and then waits while too many decisions are open. False if the deadline came first;
-  /// the batch is queued all the same.
+  /// Queues the batch, and then waits while too many decisions, or too many bytes of them, are open. False if
+  /// the deadline came first; the batch is queued all the same.
   bool submit(std::vector<Submission> batch, Instant deadline = never);
   /// Waits until every decision so far has had its final event. False if the deadline came first.
   bool drain(Instant deadline = never);
@@ -50,7 +50,7 @@ class SubmitClient final : private Machine {
 
   std::mutex mutex_;  ///< Guards the four members after changed_.
   std::condition_variable changed_;
-  size_t queued_ = 0;
+  size_t queued_bytes_ = 0;
   size_t open_ = 0;
   bool has_leader_ = false;
   std::optional<Error> lockout_;

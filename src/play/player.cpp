@@ -7,6 +7,7 @@
 
 #include "client/submit_client.h"
 #include "play/line_source.h"
+#include "records/record.h"
 
 namespace pluck {
 namespace {
@@ -18,6 +19,7 @@ constexpr Duration wait_for_leader = 500ms;
 constexpr Duration shortest_sleep = 200us;
 constexpr Duration progress_every = 250ms;
 constexpr size_t max_batch_lines = 1024;
+constexpr size_t max_batch_bytes = 4U << 20;
 
 Instant now() {
   return std::chrono::steady_clock::now();
@@ -65,9 +67,11 @@ class Player {
   void send_due() {
     const DetectorTime time = host_clock();
     std::vector<Submission> batch;
-    for (size_t lines = 0;
-         lines < max_batch_lines && source_.next_due().value_or(DetectorTime::max()) <= time; ++lines) {
+    for (size_t lines = 0, bytes = 0; lines < max_batch_lines && bytes < max_batch_bytes &&
+                                      source_.next_due().value_or(DetectorTime::max()) <= time;
+         ++lines) {
       DecisionLine line = source_.take();
+      bytes += footprint(line.decision);
       if (line.problem) {
         refuse(line);
       } else {
