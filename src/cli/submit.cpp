@@ -24,6 +24,9 @@ class PlayWatcher {
     say_once(said_no_leader_, now - led_at_ > long_silence,
              (progress.lockout ? progress.lockout->message : "no leader answers (is the cluster up?)") +
                  "; still trying");
+    if (!progress.output) {
+      say_once(said_no_output_, true, progress.output.error().message + "; still sending");
+    }
     const Duration due_in = progress.next_due_in.value_or(0ns);
     say_once(said_long_wait_, due_in > long_wait, fmt::format("the next line is due in {} s", due_in / 1s));
     // Events that scroll by on the same terminal are progress enough.
@@ -45,6 +48,7 @@ class PlayWatcher {
   ProgressLine line_;
   Instant led_at_ = std::chrono::steady_clock::now();
   bool said_no_leader_ = false;
+  bool said_no_output_ = false;
   bool said_long_wait_ = false;
 };
 

@@ -1,6 +1,10 @@
 #include "play/event_printer.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <array>
+#include <cstring>
 
 #include "play/line_source.h"
 
@@ -12,6 +16,21 @@ constexpr size_t max_waiting_bytes = 64U << 20;
 std::string_view name_of(DecisionEvent::Kind kind) {
   constexpr std::array<std::string_view, 4> names{"accepted", "saved", "refused", "unknown"};
   return names.at(static_cast<size_t>(kind));
+}
+
+/// Whoever shares the descriptor may have made it non-blocking, as ssh does.
+Result<> write_all(int descriptor, std::string_view text) {
+  while (!text.empty()) {
+    if (const ssize_t written = write(descriptor, text.data(), text.size()); written >= 0) {
+      text.remove_prefix(written);
+    } else if (errno == EAGAIN) {
+      pollfd output{.fd = descriptor, .events = POLLOUT};
+      poll(&output, 1, -1);
+    } else if (errno != EINTR) {
+      return failure("cannot write the events: {}", std::strerror(errno));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -51,13 +70,15 @@ void EventBatch::add_refusal(const DecisionEvent& event) {
   }
 }
 
-EventPrinter::~EventPrinter() {
+void EventPrinter::close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
   }
   changed_.notify_all();
-  thread_.join();
+  if (thread_.joinable()) {
+    thread_.join();
+  }
 }
 
 void EventPrinter::print(EventBatch& batch) {
@@ -87,11 +108,17 @@ EventCounts EventPrinter::counts() const {
   return counts_;
 }
 
-/// A failed write leaves its mark on the stream, where the owner finds it.
+Result<> EventPrinter::status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
 void EventPrinter::print_until_closed() {
+  Result<> written;
   for (std::string text;; text.clear()) {
     {
       std::unique_lock lock(mutex_);
+      status_ = written;
       changed_.wait(lock, [&] { return closed_ || !waiting_.empty(); });
       text.swap(waiting_);
     }
@@ -99,8 +126,7 @@ void EventPrinter::print_until_closed() {
       return;
     }
     changed_.notify_all();
-    std::fwrite(text.data(), 1, text.size(), output_);
-    std::fflush(output_);
+    written = written.and_then([&] { return write_all(descriptor_, text); });
   }
 }
 

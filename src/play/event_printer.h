@@ -1,11 +1,11 @@
 #pragma once
 
 #include <condition_variable>
-#include <cstdio>
 #include <mutex>
 #include <thread>
 
 #include "client/submitter.h"
+#include "core/result.h"
 #include "output/text.h"
 
 namespace pluck {
@@ -38,22 +38,27 @@ class EventBatch {
 /// until a bounded buffer is full.
 class EventPrinter {
  public:
-  explicit EventPrinter(std::FILE* output) : output_(output), thread_([this] { print_until_closed(); }) {}
-  /// Waits until everything is written.
-  ~EventPrinter();
+  explicit EventPrinter(int descriptor)
+      : descriptor_(descriptor), thread_([this] { print_until_closed(); }) {}
+  ~EventPrinter() { close(); }
 
   /// Empties the batch. From any thread.
   void print(EventBatch& batch);
   EventCounts counts() const;
+  /// After a write has failed, all later events are dropped.
+  Result<> status() const;
+  /// Waits until everything is written. Nothing may be printed afterwards.
+  void close();
 
  private:
   void print_until_closed();
 
-  std::FILE* output_;
+  int descriptor_;
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::string waiting_;
   EventCounts counts_;
+  Result<> status_;
   bool closed_ = false;
   std::thread thread_;
 };

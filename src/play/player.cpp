@@ -130,8 +130,8 @@ class Player {
     }
     show_at_ = now() + progress_every;
     if (options_.on_progress) {
-      options_.on_progress(
-          {sent_, printer_.counts(), client_->wait_for_leader(now()), next_due_in(), client_->lockout()});
+      options_.on_progress({sent_, printer_.counts(), client_->wait_for_leader(now()), next_due_in(),
+                            client_->lockout(), printer_.status()});
     }
   }
 
@@ -147,7 +147,7 @@ class Player {
 
 Result<EventCounts> play_source(const Config& config, const PlayOptions& options, int descriptor,
                                 bool is_regular) {
-  EventPrinter printer(options.output);
+  EventPrinter printer(STDOUT_FILENO);
   EventBatch answers;
   Result<std::unique_ptr<SubmitClient>> client =
       SubmitClient::start(config, {.on_event = [&](const DecisionEvent& event) { answers.add(event); }},
@@ -158,7 +158,8 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
                  : open_stream_source(descriptor);
   PLUCK_TRY(source);
   PLUCK_TRY(Player(options, **source, printer).run(std::move(*client)));
-  return printer.counts();
+  printer.close();
+  return printer.status().map([&] { return printer.counts(); });
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ struct PlayProgress {
   bool has_leader = false;
   std::optional<Duration> next_due_in;
   std::optional<Error> lockout;
+  Result<> output;  ///< Playing goes on without it, and fails at the end.
 };
 
 struct PlayOptions {
@@ -23,12 +24,11 @@ struct PlayOptions {
   std::optional<DetectorTime> origin;
   /// How long after the start every line that has no final event ends in `unknown`.
   std::optional<Duration> timeout;
-  std::FILE* output = stdout;
   /// Called a few times a second.
   std::function<void(const PlayProgress&)> on_progress;
 };
 
-/// Returns once each line has had its final event.
+/// Returns once each line has had its final event. Events go to standard output.
 Result<EventCounts> play(const Config& config, const PlayOptions& options);
 
 }  // namespace pluck
