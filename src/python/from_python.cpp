@@ -15,10 +15,16 @@ constexpr size_t max_listed = 1U << 20;
   throw py::type_error(fmt::format("{} must be {}, not {}", field, wanted, Py_TYPE(value.ptr())->tp_name));
 }
 
-/// A float is refused, since it cannot hold a detector time.
+bool is_bool(const py::handle& value) {
+  return PyBool_Check(value.ptr()) ||
+         std::string_view(Py_TYPE(value.ptr())->tp_name).starts_with("numpy.bool");
+}
+
+/// A float is refused, since it cannot hold a detector time. So is a bool, or a mask would select modules 0
+/// and 1.
 template <class Integer>
 Integer integer_from(const py::handle& value, const char* field) {
-  if (PyIndex_Check(value.ptr()) == 0) {
+  if (!PyLong_CheckExact(value.ptr()) && (PyIndex_Check(value.ptr()) == 0 || is_bool(value))) {
     wrong_type(field, "an integer", value);
   }
   int overflow = 0;
@@ -47,7 +53,8 @@ std::string text_from(const py::handle& value, const char* field) {
 
 template <class Take>
 void for_each_in(const py::handle& values, const char* field, Take take) {
-  if (!py::isinstance<py::iterable>(values) || py::isinstance<py::str>(values)) {
+  if (!py::isinstance<py::iterable>(values) || py::isinstance<py::str>(values) ||
+      py::isinstance<py::bytes>(values)) {
     wrong_type(field, "a list", values);
   }
   size_t count = 0;
@@ -172,8 +179,8 @@ RecordQuery query_from(const py::handle& query) {
   if_set("triggers", [&](py::handle value) { result.numbers = numbers_from(value); });
   if_set("modules", [&](py::handle value) {
     result.modules = modules_from(value);
-    result.modules.emplace_back(
-        UINT32_MAX);  // No record has it, and it keeps an empty list from meaning all.
+    // No record has it, and it keeps an empty list from meaning all.
+    result.modules.emplace_back(UINT32_MAX);
   });
   if_set("type", [&](py::handle value) { result.type = text_from(value, "type"); });
   if_set("key", [&](py::handle value) { result.key = text_from(value, "key"); });

@@ -3,10 +3,14 @@
 
 #include "config/load.h"
 #include "python/from_python.h"
+#include "python/process_bound.h"
 #include "python/to_python.h"
 
 namespace pluck {
 namespace {
+
+using BoundStream = ProcessBound<RecordStream>;
+using BoundSubmitter = ProcessBound<BatchSubmitter>;
 
 template <class Work>
 auto unlocked(Work work) {
@@ -46,50 +50,54 @@ void bind_target(py::module_& module) {
       .def("stop_run", [](const Target& target) { call(target, &Client::stop_run); });
 }
 
-std::unique_ptr<RecordStream> open_stream(const SharedTarget& target, const py::handle& run,
-                                          const py::handle& query, bool with_samples, bool follow) {
+std::unique_ptr<BoundStream> open_stream(const SharedTarget& target, const py::handle& run,
+                                         const py::handle& query, bool with_samples, bool follow) {
   const RunNumber number = run_from(run);
   const RecordQuery wanted = query_from(query);
   return unlocked([&] {
-    return std::make_unique<RecordStream>(target, number, wanted,
-                                          RecordStream::Options{with_samples, follow});
+    return std::make_unique<BoundStream>(target, number, wanted, RecordStream::Options{with_samples, follow});
   });
 }
 
 void bind_stream(py::module_& module) {
-  py::class_<RecordStream>(module, "RecordStream")
+  py::class_<BoundStream>(module, "RecordStream")
       .def(py::init(&open_stream))
-      .def("next_batch", [](RecordStream& stream) {
-        return to_python(unlocked([&] { return stream.next_batch(); }), stream.detector());
+      .def("next_batch", [](const BoundStream& stream) {
+        return to_python(unlocked([&] { return stream->next_batch(); }), stream->detector());
       });
 }
 
 void bind_submitter(py::module_& module) {
   const py::class_<Batch, std::shared_ptr<Batch>> opaque(module, "Batch");
-  py::class_<BatchSubmitter>(module, "Submitter")
+  py::class_<BoundSubmitter>(module, "Submitter")
       .def(py::init([](const SharedTarget& target) {
-        return unlocked([&] { return std::make_unique<BatchSubmitter>(target); });
+        return unlocked([&] { return std::make_unique<BoundSubmitter>(target); });
       }))
       .def("send",
-           [](BatchSubmitter& self, const py::list& list) {
+           [](const BoundSubmitter& self, const py::list& list) {
              std::vector<Decision> decisions = decisions_from(list);
-             return unlocked([&] { return self.send(std::move(decisions)); });
+             return unlocked([&] { return self->send(std::move(decisions)); });
            })
       .def("wait",
-           [](BatchSubmitter& self, const Batch& batch, bool final, std::optional<double> timeout) {
+           [](const BoundSubmitter& self, const Batch& batch, bool final, std::optional<double> timeout) {
              const Instant deadline = timeout ? deadline_after(from_seconds(*timeout)) : never;
-             return unlocked([&] { return self.wait(batch, final, deadline); });
+             return unlocked([&] { return self->wait(batch, final, deadline); });
            })
       .def("outcomes",
-           [](BatchSubmitter& self, const Batch& batch, const py::list& decisions) {
-             return to_python(unlocked([&] { return self.outcomes(batch); }), decisions);
+           [](const BoundSubmitter& self, const Batch& batch, const py::list& decisions) {
+             return to_python(unlocked([&] { return self->outcomes(batch); }), decisions);
            })
-      .def("busy_state", [](BatchSubmitter& self) { return to_python(self.busy_state()); })
+      .def("busy_state", [](const BoundSubmitter& self) { return to_python(self->busy_state()); })
       .def("next_busy_state",
-           [](BatchSubmitter& self) { return to_python(unlocked([&] { return self.next_busy_state(); })); })
-      .def("wait_for_room", &BatchSubmitter::wait_for_room, py::call_guard<Unlocked>())
-      .def("drain", &BatchSubmitter::drain, py::call_guard<Unlocked>())
-      .def("close", &BatchSubmitter::close, py::call_guard<Unlocked>());
+           [](const BoundSubmitter& self) {
+             return to_python(unlocked([&] { return self->next_busy_state(); }));
+           })
+      .def(
+          "wait_for_room", [](const BoundSubmitter& self) { self->wait_for_room(); },
+          py::call_guard<Unlocked>())
+      .def(
+          "drain", [](const BoundSubmitter& self) { self->drain(); }, py::call_guard<Unlocked>())
+      .def("close", [](const BoundSubmitter& self) { self->close(); }, py::call_guard<Unlocked>());
 }
 
 }  // namespace

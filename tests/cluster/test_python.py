@@ -30,6 +30,14 @@ def recent(pluck, key, modules=(0,), **rest):
     return pluck.Decision(key, now() - 20 * MS, 100 * US, 400 * US, modules, **rest)
 
 
+def run_script(cluster, script):
+    environment = {"PYTHONPATH": PACKAGE_PATH, "PLUCK_CONFIG": cluster.config}
+    done = subprocess.run(
+        [sys.executable, "-c", script], env=environment, capture_output=True, timeout=PATIENCE_S
+    )
+    return done.returncode, done.stdout, done.stderr
+
+
 def assert_exact(waveforms, detector):
     record = waveforms.record
     samples = detector.samples_in(record.begin, record.end)
@@ -195,11 +203,31 @@ def test_a_script_ends_cleanly_while_daemon_threads_wait(cluster):
             threading.Thread(target=list, args=[stream], daemon=True).start()
             time.sleep(0.01)
     """
-    environment = {"PYTHONPATH": PACKAGE_PATH, "PLUCK_CONFIG": cluster.config}
-    done = subprocess.run(
-        [sys.executable, "-c", script], env=environment, capture_output=True, timeout=PATIENCE_S
-    )
-    assert (done.returncode, done.stdout, done.stderr) == (0, b"", b"")
+    assert run_script(cluster, script) == (0, b"", b"")
+
+
+def test_a_fork_needs_its_own_session_and_leaves_its_parent_s_alone(cluster):
+    script = """if True:
+        import os, pluck, sys, time
+        daq = pluck.Cluster()
+        def decisions(key):
+            return [pluck.Decision(key, time.time_ns(), 1000, 0, [0])]
+        submitter, follower = daq.submitter(), daq.records(1, follow=True)
+        if os.fork() == 0:
+            for use in (lambda: submitter.send(decisions("lost")).wait(), lambda: next(follower)):
+                try:
+                    use()
+                except pluck.PluckError as error:
+                    assert "after a fork" in str(error)
+                else:
+                    sys.exit("no error")
+            daq.submit(decisions("child"))
+            sys.exit()
+        assert os.wait()[1] == 0
+        submitter.send(decisions("parent")).wait()
+        print(next(follower).key, next(follower).key)
+    """
+    assert run_script(cluster, script) == (0, b"child parent\n", b"")
 
 
 def test_mistakes_are_named(cluster, pluck):
@@ -208,6 +236,9 @@ def test_mistakes_are_named(cluster, pluck):
         (TypeError, "t must be an integer, not float", good._replace(t=time.time())),
         (TypeError, "key must be a str", good._replace(key=7)),
         (TypeError, "modules must be a list, not str", good._replace(modules="some")),
+        (TypeError, "modules must be a list, not bytes", good._replace(modules=b"all")),
+        (TypeError, "a module must be an integer, not bool", good._replace(modules=[False, True])),
+        (TypeError, "a module must be an integer, not numpy.bool", good._replace(modules=np.arange(4) > 1)),
         (TypeError, "pluck.Decision, not dict", good._asdict()),
         (pluck.BadInput, "a module must be from 0", good._replace(modules=[-1])),
         (pluck.BadInput, "t must be from", good._replace(t=2**63)),
