@@ -65,7 +65,8 @@ std::optional<Finding> check_port_range(const Host& host) {
 Result<> check_writable(const fs::path& folder) {
   fs::path existing = folder;
   std::error_code ignored;
-  while (!fs::exists(existing, ignored) && existing.has_relative_path()) {
+  // A link that leads nowhere, as to a disk that is not mounted, is in the way and cannot be made a folder.
+  while (!fs::exists(fs::symlink_status(existing, ignored)) && existing.has_relative_path()) {
     existing = existing.parent_path();
   }
   if (access((existing / ".").c_str(), W_OK | X_OK) != 0) {

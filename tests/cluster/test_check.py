@@ -52,6 +52,12 @@ def test_a_host_s_faults_are_all_found_at_once(configured):
     assert str(port) in found["ports"] and "GB" in found["memory"] and "Not a directory" in found["folders"]
 
 
+def test_a_folder_that_is_a_link_to_nowhere_is_a_fault(configured):
+    cluster = configured()
+    (cluster.root / "state").symlink_to(cluster.root / "unmounted" / "state")
+    assert "No such file" in dict(faults(cluster))["folders"]
+
+
 def test_a_link_s_udp_port_must_be_free_too(configured):
     cluster = configured(settings={"links.source": "udp"})
     with socket.socket(type=socket.SOCK_DGRAM) as taken:
