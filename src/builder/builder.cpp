@@ -120,8 +120,8 @@ class Builder : public Machine {
   }
 
   void finish(Peer leader, JobDone report) {
-    report.bytes_fetched =
-        fetcher_.bytes_fetched() - std::exchange(bytes_reported_, fetcher_.bytes_fetched());
+    report.bytes_fetched = fetcher_.bytes_fetched() - bytes_reported_;
+    bytes_reported_ += report.bytes_fetched;
     world_.send(leader, report);
     open_jobs_.erase({leader, report.epoch, report.number});
     ++finished_jobs_;

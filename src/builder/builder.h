@@ -1,3 +1,11 @@
+// A job's path through a builder:
+//
+// 1. It becomes a PackDraft, and RequestList cuts it into requests.
+// 2. Fetcher sends each as Credit allows, and keeps it in OpenRequests until its reply has been checked. The
+//    samples come with the reply, or from LocalRings. Meanwhile SourceWatch judges the nodes that owe
+//    replies, and NetworkGauge fits the credit to the network.
+// 3. Once each piece has come or been handed back, the draft is compressed into a pack.
+// 4. BlobStore stores the pack twice, and the leader hears JobDone.
 #pragma once
 
 #include <memory>

@@ -1,42 +1,34 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
 #include <list>
 #include <memory>
 #include <vector>
 
-#include "builder/credit.h"
 #include "builder/local_rings.h"
-#include "builder/pack_draft.h"
-#include "builder/request_list.h"
-#include "core/silence.h"
+#include "builder/network_gauge.h"
+#include "builder/source_watch.h"
 #include "net/world.h"
 
 namespace pluck {
 
-/// A builder's connections to the readout nodes.
+/// Fills drafts from the readout nodes.
 ///
 /// Requests go out by credit, earlier lanes first and sources in shuffled order, and no source gets more than
 /// half of the credit. A node on the builder's own host has no switch in front of it, and needs no credit.
 ///
-/// Each piece is asked for once. A reply counts only if it answers an open request and its checksums, which
-/// cover the request, hold. A node that is silent, slow or wrong is disconnected, and its pieces are handed
-/// back, so it delays a job once, briefly, and later jobs not at all. The time that replies spend in the
-/// builder's own port does not count against their sources: asking for more then would overflow that very
-/// queue.
+/// Each piece is asked for once. A reply counts only if it answers an open request and its checksums hold. A
+/// node that is silent, slow or wrong is disconnected, and its pieces are handed back, so it delays a job
+/// once, briefly, and later jobs not at all.
 class Fetcher {
  public:
-  using Draft = std::shared_ptr<PackDraft>;
-
   /// `on_complete` is called for each draft that has all of its pieces.
   Fetcher(World& world, const Config& config, const Node& self, std::function<void(PackDraft&)> on_complete,
           FindRings find_rings = {});
 
-  void fetch(const Draft& draft);
+  void fetch(const std::shared_ptr<PackDraft>& draft);
 
-  bool owns(Peer peer) const { return index_of(peer, nodes_).has_value(); }
+  bool owns(Peer peer) const { return index_of(peer, readouts_).has_value(); }
   bool on_message(Peer peer, const Message& message);
   void on_close(Peer peer);
   Instant step();
@@ -46,63 +38,26 @@ class Fetcher {
   uint64_t credit_bytes() const { return credit_.limit(); }
 
  private:
-  struct Pending {
-    Draft draft;
-    Request request;
-    Instant turn_came = never;  ///< Since then it has been waiting for its source alone.
-    uint64_t credit = 0;
-    Instant sent;
-    Ahead ahead = Ahead::some;
-    bool in_place = false;
-  };
-  struct Probe {
-    uint64_t request = 0;
-    Instant sent;
-  };
-  struct Path {
-    Instant last_reply_at;
-    Instant newest_answered;  ///< When the newest request that has its reply was sent.
-  };
-  struct Source {
-    absl::btree_map<uint64_t, Pending> asked;
-    uint64_t asked_bytes = 0;
-    Silence silence;
-    Instant crowding_since = never;  ///< While the slow lane's queue moves at this source's pace.
-    std::optional<Probe> probe;
-    uint32_t packets_out_of_order = 0;
-  };
-
-  Instant ask_what_credit_allows();
+  /// Whether some of the lane's requests have to go on waiting.
+  bool ask_what_credit_allows(Lane lane, Instant now);
   void ask(Pending pending);
-  bool receive(Source& source, Fetched reply, const Bytes& payload);
+  bool receive(uint32_t readout, Fetched reply, const Bytes& payload);
   void read_in_place(Pending pending, Fetched reply);
-  void deliver(Pending& pending, Fetched reply, const Bytes& payload);
-  bool is_intact(const Pending& pending, const Fetched& reply, const Bytes& payload) const;
-  void look_for_loss(uint32_t readout);
-  void release_credit(Pending& pending);
   void hand_back(const Pending& pending);
-  void probe(uint32_t readout);
-  Instant replies_due_until(uint32_t readout, Instant now) const;
-  void check_sources(Instant now);
-  void name_laggards(Instant now);
+  void pass_on_if_complete(PackDraft& draft);
 
   World& world_;
-  Geometry detector_;
-  std::span<const Node> nodes_;
+  std::span<const Node> readouts_;
   std::function<void(PackDraft&)> on_complete_;
   FindRings find_rings_;
-  std::vector<bool> needs_credit_;
+  std::vector<Path> paths_;  ///< By readout node.
   RequestList request_list_;
-  Credit credit_;
+  Credit credit_;  ///< It outlives the requests below, which hold loans of it.
   ByLane<std::list<Pending>> waiting_;
-  std::vector<Source> sources_;
-  uint64_t next_request_ = 0;
-  size_t open_requests_ = 0;
-  std::optional<uint32_t> next_to_probe_;
-  Instant next_probe_at_;
+  OpenRequests open_;
+  SourceWatch watch_;
+  NetworkGauge gauge_;
   uint64_t bytes_fetched_ = 0;
-  std::array<Path, 2> paths_;  ///< Within the host, and through the port.
-  Instant next_check_ = never;
 };
 
 }  // namespace pluck

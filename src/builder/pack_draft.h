@@ -15,6 +15,7 @@ class PackDraft {
 
   Peer leader() const { return leader_; }
   const Job& job() const { return job_; }
+  const Geometry& detector() const { return detector_; }
 
   void expect_pieces(size_t count) { awaited_ += count; }
   bool has_all_pieces() const { return awaited_ == 0; }

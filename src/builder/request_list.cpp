@@ -52,13 +52,14 @@ std::vector<Request> RequestList::of(PackDraft& draft) {
 void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges) {
   const uint64_t row_bytes = sample_bytes_ * links.size();
   const auto most_samples = static_cast<int64_t>(std::max<uint64_t>(1, request_bytes_[readout] / row_bytes));
+  const size_t most_ranges = std::min<size_t>(ranges.size(), most_samples);
   for (SampleRange rest : ranges) {
     while (!rest.empty()) {
       const SampleRange part = rest & SampleRange{rest.begin, rest.begin + most_samples};
       rest.begin = part.end;
       Request& request = request_with_room(readout, part.size() * row_bytes);
       if (request.pieces.empty() || request.pieces.back().links != links) {
-        request.pieces.emplace_back(Piece{links}).ranges.reserve(ranges.size());
+        request.pieces.emplace_back(Piece{links}).ranges.reserve(most_ranges);
       }
       request.pieces.back().ranges.push_back(part);
       request.bytes += part.size() * row_bytes;
