@@ -7,19 +7,32 @@
 #include <fstream>
 #include <thread>
 
-namespace pluck {
+#include "core/cgroups.h"
 
-unsigned available_cores() {
-  cpu_set_t allowed;
-  unsigned cores = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0
-                       ? CPU_COUNT(&allowed)
-                       : std::thread::hardware_concurrency();
+namespace pluck {
+namespace {
+
+/// In cores. A group without a quota says "max" in version 2 of cgroups, and -1 in version 1.
+double quota_of(const std::filesystem::path& group) {
   double quota = 0;
   double period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period && quota < cores * period) {
-    cores = static_cast<unsigned>(std::ceil(quota / period));
+  if (!(std::ifstream(group / "cpu.max") >> quota >> period)) {
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
   }
-  return std::max(cores, 1U);
+  return quota > 0 && period > 0 ? quota / period : INFINITY;
+}
+
+}  // namespace
+
+unsigned available_cores(const std::filesystem::path& root) {
+  cpu_set_t allowed;
+  double cores = ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed)
+                                                                       : std::thread::hardware_concurrency();
+  for (const std::filesystem::path& group : enclosing_cgroups("cpu", root)) {
+    cores = std::min(cores, std::ceil(quota_of(group)));
+  }
+  return std::max(static_cast<unsigned>(cores), 1U);
 }
 
 }  // namespace pluck

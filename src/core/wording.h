@@ -11,6 +11,10 @@
 
 namespace pluck {
 
+inline double megabytes(uint64_t bytes) {
+  return static_cast<double>(bytes) / 1e6;
+}
+
 /// Such as "1 file" or "3 files".
 inline std::string counted(uint64_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");

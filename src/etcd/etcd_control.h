@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "format/etcd_messages.h"
@@ -21,6 +22,8 @@ class LocalMember {
   virtual void join() = 0;
   /// Returns once the member has stopped and its folder is gone.
   virtual void wipe() = 0;
+  /// In words, if the member's files may soon be unable to grow, which would end it.
+  virtual std::optional<std::string> lack_of_room() const = 0;
 
   /// Kept across restarts, if the disk is.
   virtual std::optional<uint32_t> load_retired() = 0;

@@ -187,6 +187,9 @@ class EtcdNode final : public Machine {
                         nodes_[index].name));
       }
     }
+    if (std::optional<std::string> lack = member_.lack_of_room()) {
+      report.alarms.push_back(std::move(*lack));
+    }
     return report;
   }
 

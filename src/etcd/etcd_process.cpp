@@ -11,6 +11,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "core/wording.h"
 #include "etcd/gateway_membership.h"
 #include "etcd/run.h"
 #include "net/credentials.h"
@@ -191,11 +192,28 @@ void EtcdProcess::wipe() {
   }
 }
 
+std::optional<std::string> EtcdProcess::lack_of_room() const {
+  // All members start their next log file at about the same time.
+  const uint64_t needed =
+      etcd_log_file_bytes * std::ranges::count(config_.nodes_of(Role::etcd), node_.host, &Node::host);
+  const fs::path shared_memory = shared_memory_dir(config_).parent_path();
+  std::error_code error;
+  const uint64_t room = fs::space(shared_memory, error).available;
+  if (error || room >= needed) {
+    return std::nullopt;
+  }
+  return fmt::format("{} has only {:.0f} MB free, and etcd needs {:.0f} MB to grow into: free or enlarge it",
+                     shared_memory.native(), megabytes(room), megabytes(needed));
+}
+
 Result<> EtcdProcess::check() {
   int status = 0;
   if (child_ && ::waitpid(*child_, &status, WNOHANG) != 0) {
     child_.reset();
     state_ = ending_of(status);
+    if (const std::optional<std::string> lack = lack_of_room()) {
+      state_.error().message += "; " + *lack;
+    }
   }
   return state_;
 }

@@ -3,7 +3,8 @@
 // The child inherits a file lock, and create() waits for that lock. So a node cannot say that it is empty
 // while the member of its last process still runs.
 //
-// A member always starts empty, so its data lies in shared memory, and a commit waits for no disk.
+// A member always starts empty, so its data lies in shared memory, and a commit waits for no disk. That room
+// cannot be reserved, since etcd keeps making new files. A lack of it is reported instead.
 #pragma once
 
 #include <sys/types.h>
@@ -28,6 +29,7 @@ class EtcdProcess final : public LocalMember {
   void found(const Founders& founders) override;
   void join() override;
   void wipe() override;
+  std::optional<std::string> lack_of_room() const override;
   std::optional<uint32_t> load_retired() override;
   void store_retired(std::optional<uint32_t> index) override;
 

@@ -1,12 +1,13 @@
 #include "launch/memory.h"
 
-#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
 #include <limits>
 
+#include "core/cgroups.h"
+#include "etcd/run.h"
 #include "ring/ring_files.h"
 
 namespace pluck {
@@ -19,15 +20,12 @@ constexpr uint64_t megabyte = 1'000'000;
 
 /// The names of a cgroup's files, which differ between the two versions.
 struct CgroupFiles {
-  std::string_view controllers;
-  const char* mount;
   const char* limit;
   const char* usage;
   std::string_view stat_prefix;
 };
-constexpr std::array cgroup_versions{
-    CgroupFiles{"memory", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"},
-    CgroupFiles{"", "sys/fs/cgroup", "memory.max", "memory.current", ""}};
+constexpr std::array cgroup_versions{CgroupFiles{"memory.limit_in_bytes", "memory.usage_in_bytes", "total_"},
+                                     CgroupFiles{"memory.max", "memory.current", ""}};
 
 std::optional<uint64_t> read_number(const fs::path& file) {
   uint64_t number = 0;
@@ -61,19 +59,9 @@ uint64_t left_in_cgroup(const fs::path& group, const CgroupFiles& files) {
 
 uint64_t left_in_cgroups(const fs::path& root) {
   uint64_t left = unlimited;
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+  for (const fs::path& group : enclosing_cgroups("memory", root)) {
     for (const CgroupFiles& files : cgroup_versions) {
-      if (fields.size() != 3 || fields[1] != files.controllers) {
-        continue;
-      }
-      fs::path group = root / files.mount;
       left = std::min(left, left_in_cgroup(group, files));
-      for (const fs::path& part : fs::path(fields[2]).relative_path()) {
-        group /= part;
-        left = std::min(left, left_in_cgroup(group, files));
-      }
     }
   }
   return left;
@@ -119,29 +107,35 @@ uint64_t bytes_held_in(const fs::path& folder) {
 Result<> check_memory(const Host& host) {
   const Config& config = host.config();
   uint64_t rings = 0;
+  uint64_t etcd_logs = 0;
   uint64_t processes = 0;
   for (const Node* node : host.nodes()) {
     rings += node->role == Role::readout ? ring_memory_bytes(config, node->index) : 0;
+    etcd_logs += node->role == Role::etcd && !is_left_out(config, *node) ? 2 * etcd_log_file_bytes : 0;
     processes += pid_of(config, *node) ? 0 : process_bytes(node->role);
   }
   const fs::path shared = shared_memory_dir(config);
-  const uint64_t held = std::min(rings, bytes_held_in(shared));
+  const uint64_t held = bytes_held_in(shared);
   constexpr std::string_view advice =
       "Lower buffer_s, hold_s or the data rate, or spread the links over more hosts.";
 
-  if (const uint64_t available = available_memory(); rings - held + processes > available) {
+  if (const uint64_t available = available_memory(), held_rings = std::min(rings, held);
+      rings - held_rings + processes > available) {
     return bad_input("this host's nodes need {} of memory ({} of it for rings), and only {} is available. {}",
-                     gigabytes(rings + processes), gigabytes(rings), gigabytes(available + held), advice);
+                     gigabytes(rings + processes), gigabytes(rings), gigabytes(available + held_rings),
+                     advice);
   }
   std::error_code error;
   const uint64_t room = fs::space(shared.parent_path(), error).available;
   if (error) {
     return failure("cannot use {}: {}", shared.parent_path().native(), error.message());
   }
-  if (rings - held > room) {
+  if (rings + etcd_logs > room + held) {
     return bad_input(
-        "this host's rings need {} of memory in {}, which has room for only {}; enlarge it. Or: {}",
-        gigabytes(rings), shared.parent_path().native(), gigabytes(room + held), advice);
+        "this host's nodes need {} of memory in {} ({} of it for rings), which has room for only {}; enlarge "
+        "it. Or: {}",
+        gigabytes(rings + etcd_logs), shared.parent_path().native(), gigabytes(rings), gigabytes(room + held),
+        advice);
   }
   return {};
 }

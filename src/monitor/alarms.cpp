@@ -30,7 +30,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"records_incomplete", warning, "Open an incomplete record to see what is missing and why."},
     {"node_silent", warning, "Restart the node. Others of its role do its work meanwhile."},
     {"node_not_ready", warning, "Give it a minute, then read its log."},
-    {"node_trouble", warning, "Bring back what the node is waiting for."},
+    {"node_trouble", warning, "Give the node what it says that it lacks."},
     {"single_copies", warning, "Stop no storage node until this clears."},
     {"modules_busy", warning, "Lower the rate or shorten the windows on these modules."},
     {"buffer_margin", warning, "Find what holds up saving, and do not restart these readout hosts."},

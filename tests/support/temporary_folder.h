@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 #include "core/result.h"
@@ -17,6 +18,12 @@ class TemporaryFolder {
   ~TemporaryFolder() { std::filesystem::remove_all(path_); }
 
   std::filesystem::path path() const { return path_; }
+
+  /// Makes or replaces a file in it, with any folders on the way.
+  void write(const std::filesystem::path& name, std::string_view text) const {
+    std::filesystem::create_directories((path() / name).parent_path());
+    std::ofstream(path() / name) << text;
+  }
 
  private:
   std::string path_ = std::filesystem::temp_directory_path() / "pluck-test-XXXXXX";

@@ -52,11 +52,15 @@ class Trio : Machine {
   SimLoop loop;
   SimNetwork network{loop, config};
   FakeEtcd etcd{loop, network};
+  std::vector<std::string> last_alarms;
 
  private:
   void on_close(Peer peer) override { ready_.at(peer.value) = false; }
   bool on_message(Peer peer, const Message& message) override {
-    dispatch<Report>(message, [&](const Report& report) { ready_.at(peer.value) = report.ready; });
+    dispatch<Report>(message, [&](const Report& report) {
+      ready_.at(peer.value) = report.ready;
+      last_alarms = report.alarms;
+    });
     return true;
   }
   Instant step() override {
@@ -89,6 +93,16 @@ TEST(EtcdNode, RestartsOneAtATimeKeepTheCluster) {
     EXPECT_TRUE(trio.ready()) << seed;
     EXPECT_EQ(trio.etcd.clusters(), 1) << seed;
   }
+}
+
+TEST(EtcdNode, ALackOfRoomIsAnAlarmWhileTheMemberStillServes) {
+  Trio trio;
+  trio.etcd.lack_of_room = "no room";
+  ASSERT_TRUE(trio.ready());
+  EXPECT_EQ(trio.last_alarms, std::vector<std::string>{"no room"});
+  trio.etcd.lack_of_room.reset();
+  ASSERT_TRUE(trio.ready());
+  EXPECT_TRUE(trio.last_alarms.empty());
 }
 
 TEST(EtcdNode, ANodeThatIsCutOffIsWaitedFor) {

@@ -24,6 +24,7 @@ class FakeEtcd {
   double timeouts = 0;  ///< The chance that a change is delayed beyond its caller's patience.
   std::array<bool, nodes> frozen{};
   std::array<std::optional<uint32_t>, nodes> retired;  ///< Each node's disk.
+  std::optional<std::string> lack_of_room;
 
   void found(uint32_t index, const Founders& founders) {
     Cluster& cluster = clusters_[founders];
@@ -161,6 +162,7 @@ class FakeEtcdControl final : public LocalMember, public Membership {
   void found(const Founders& founders) override { etcd_.found(self_, founders); }
   void join() override { etcd_.join(self_); }
   void wipe() override { etcd_.stop(self_); }
+  std::optional<std::string> lack_of_room() const override { return etcd_.lack_of_room; }
   std::optional<uint32_t> load_retired() override { return etcd_.retired[self_]; }
   void store_retired(std::optional<uint32_t> index) override { etcd_.retired[self_] = index; }
 

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <fstream>
-
 #include "config/load.h"
 #include "config/profiles.h"
 #include "launch/memory.h"
@@ -42,22 +40,18 @@ TEST(Host, IsNotGuessed) {
 
 TEST(Memory, IsTheLeastThatTheMachineAndEachCgroupHaveLeft) {
   const TemporaryFolder root;
-  const auto write = [&](const char* name, const char* text) {
-    std::filesystem::create_directories((root.path() / name).parent_path());
-    std::ofstream(root.path() / name) << text;
-  };
-  write("proc/meminfo", "MemTotal: 99 kB\nMemAvailable: 10 kB\n");
-  write("proc/self/cgroup", "4:memory:/old\n0::/outer/inner\n");
-  write("sys/fs/cgroup/outer/inner/memory.max", "max\n");
+  root.write("proc/meminfo", "MemTotal: 99 kB\nMemAvailable: 10 kB\n");
+  root.write("proc/self/cgroup", "4:memory:/old\n0::/outer/inner\n");
+  root.write("sys/fs/cgroup/outer/inner/memory.max", "max\n");
   EXPECT_EQ(available_memory(root.path()), 10240);
 
-  write("sys/fs/cgroup/outer/memory.max", "9000\n");
-  write("sys/fs/cgroup/outer/memory.current", "5000\n");
-  write("sys/fs/cgroup/outer/memory.stat", "anon 1\nshmem 2000\ninactive_file 300\nactive_file 200\n");
+  root.write("sys/fs/cgroup/outer/memory.max", "9000\n");
+  root.write("sys/fs/cgroup/outer/memory.current", "5000\n");
+  root.write("sys/fs/cgroup/outer/memory.stat", "anon 1\nshmem 2000\ninactive_file 300\nactive_file 200\n");
   EXPECT_EQ(available_memory(root.path()), 4500);
 
-  write("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "1000\n");
-  write("sys/fs/cgroup/memory/old/memory.usage_in_bytes", "1200\n");
+  root.write("sys/fs/cgroup/memory/old/memory.limit_in_bytes", "1000\n");
+  root.write("sys/fs/cgroup/memory/old/memory.usage_in_bytes", "1200\n");
   EXPECT_EQ(available_memory(root.path()), 0);
 }
 
