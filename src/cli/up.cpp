@@ -9,6 +9,7 @@
 #include "cli/command_line.h"
 #include "launch/down.h"
 #include "launch/process.h"
+#include "launch/systemd.h"
 
 namespace pluck {
 namespace {
@@ -53,6 +54,8 @@ Result<> stay_up(const Host& host, const Launcher& launcher, Duration limit) {
   } else if (!is_over({})) {
     fmt::print(stderr, "pluck: {}\n", ready.error().message);
   }
+  // Also if some nodes are not ready: systemd would stop the others, which `pluck retire` needs.
+  notify_systemd();
   while (!is_over({.tv_sec = 3600})) {
   }
   if (asked_to_stop) {

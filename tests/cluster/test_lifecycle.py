@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -111,6 +112,16 @@ def test_up_in_the_foreground_takes_its_nodes_with_it(configured, number):
     up.send_signal(number)
     up.wait(PATIENCE_S)
     assert servers(cluster) == []
+
+
+def test_up_tells_systemd_once_the_nodes_are_ready(configured):
+    cluster = configured()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(f"\0{cluster.root.name}")
+        systemd.settimeout(PATIENCE_S)
+        cluster.spawn("up", env={"NOTIFY_SOCKET": f"@{cluster.root.name}"})
+        assert systemd.recv(100) == b"READY=1"
+    assert cluster.start_run() == 1
 
 
 def test_nodes_started_by_hand_work_and_down_ends_them(configured):

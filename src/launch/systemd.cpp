@@ -1,0 +1,30 @@
+#include "launch/systemd.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/local/datagram_protocol.hpp>
+#include <cstdlib>
+#include <string>
+
+namespace pluck {
+
+void notify_systemd() {
+  using Local = boost::asio::local::datagram_protocol;
+  const char* const given = std::getenv("NOTIFY_SOCKET");
+  if (given == nullptr) {
+    return;
+  }
+  std::string address = given;
+  if (address.starts_with('@')) {
+    address.front() = '\0';
+  }
+  try {
+    boost::asio::io_context io;
+    Local::socket(io, Local()).send_to(boost::asio::buffer(std::string_view("READY=1")), address);
+  } catch (const boost::system::system_error& error) {
+    spdlog::warn("cannot notify systemd: {}", error.what());
+  }
+}
+
+}  // namespace pluck
