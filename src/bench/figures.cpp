@@ -53,7 +53,8 @@ std::optional<Duration> Figures::recovery_time() const {
     return second.refused > 0 || second.waits.quantile(0.99) > sustained_wait;
   });
   const Duration normal_from = 1s * (tally.series.rend() - troubled);
-  if (normal_from >= traffic.length) {
+  // A decision without an answer has no wait, so the seconds of a cluster that has died look calm.
+  if (normal_from >= traffic.length || unanswered() > 0) {
     return std::nullopt;
   }
   return std::max(normal_from - traffic.overload_peak().end, 0ns);

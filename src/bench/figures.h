@@ -60,7 +60,7 @@ struct Figures {
   /// For `overload`: records saved a second during the peak.
   double peak_saved_rate() const;
   /// For `overload`: from the end of the peak to the end of the last second with a refusal or a long p99.
-  /// Nothing if that is the last second of the traffic.
+  /// Nothing if that is the last second of the traffic, or if a decision was never answered.
   std::optional<Duration> recovery_time() const;
 
   /// Wrong results, in plain words. Being slow or busy is not one.

@@ -1,4 +1,3 @@
-
 #include "bench/figures.h"
 #include "output/json.h"
 

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "bench/figures.h"
+#include "core/wording.h"
 
 namespace pluck {
 namespace {
@@ -9,20 +10,17 @@ double ms(Duration length) {
   return seconds(length) * 1e3;
 }
 
-double mb(uint64_t bytes) {
-  return static_cast<double>(bytes) / 1e6;
-}
-
 std::string setup(const Figures& figures) {
   const TrafficSpec& spec = figures.traffic;
   return fmt::format(
       "Cluster    {}: {} links; {} readout nodes, {} builders, {} storage nodes; run {}\n"
       "Traffic    {} at {:.0f} Hz for {:g} s; seed {}; clients {}\n"
-      "           skew {:g}, median window {:g} us, late by up to {:g} s, on for {:g}% of each {:g} s\n",
+      "           skew {:g}, median window {:g} us, full share {:g}, late by up to {:g} s, "
+      "on for {:g}% of each {:g} s\n",
       figures.profile, figures.detector.links(), figures.readouts, figures.builders, figures.storage,
       figures.run, name_of(spec.mix), spec.rate_hz, seconds(spec.length), spec.seed, figures.clients,
-      spec.skew, seconds(spec.median_window()) * 1e6, seconds(spec.history()), spec.spills.duty * 100,
-      seconds(spec.spills.period));
+      spec.skew, seconds(spec.median_window()) * 1e6, spec.is_mixed() ? spec.full_detector_share : 0,
+      seconds(spec.history()), spec.spills.duty * 100, seconds(spec.spills.period));
 }
 
 std::string series(const Figures& figures) {
@@ -33,7 +31,7 @@ std::string series(const Figures& figures) {
     const std::string p99 =
         second.waits.count() > 0 ? fmt::format("{:.1f}", ms(second.waits.quantile(0.99))) : "-";
     text += fmt::format("{:6} {:9} {:9} {:9} {:9} {:>9} {:10.0f}\n", i + 1, second.offered, second.saved,
-                        second.refused, backlog[i], p99, mb(figures.usage.memory_after(i)));
+                        second.refused, backlog[i], p99, megabytes(figures.usage.memory_after(i)));
   }
   return text;
 }
@@ -42,9 +40,10 @@ std::string roles(const Usage& usage) {
   std::string text = "on this host   processes     cores   busiest    peak MB\n";
   for (const auto& [name, role] : usage.roles) {
     text += fmt::format("{:14} {:9} {:9.2f} {:9.2f} {:10.0f}\n", name, role.processes, usage.cores(role.cpu),
-                        usage.cores(role.busiest_cpu), mb(role.peak_memory));
+                        usage.cores(role.busiest_cpu), megabytes(role.peak_memory));
   }
-  text += fmt::format("{:44} {:10.0f}\n", "shared memory (rings, holds, etcd)", mb(usage.shared_memory));
+  text +=
+      fmt::format("{:44} {:10.0f}\n", "shared memory (rings, holds, etcd)", megabytes(usage.shared_memory));
   return usage.died.empty() ? text : text + fmt::format("died meanwhile: {}\n", fmt::join(usage.died, ", "));
 }
 
@@ -75,13 +74,13 @@ std::string volume(const Figures& figures) {
       "Records    {:.0f} fragments/s, {:.3f} GB/s\n"
       "Fetched    {:.1f} MB, {:.3f} times the union of the windows ({:.3f} times without sharing)\n",
       figures.per_second(logged.fragments), figures.per_second(logged.record_bytes) / 1e9,
-      mb(logged.fetched_bytes), logged.over_union(logged.fetched_bytes),
+      megabytes(logged.fetched_bytes), logged.over_union(logged.fetched_bytes),
       logged.over_union(logged.record_bytes));
-  text += fmt::format("Samples    {:.1f} MB, {:.3f} GB/s, with both copies\n", mb(figures.sample_bytes()),
-                      figures.per_second(figures.sample_bytes()) / 1e9);
+  text += fmt::format("Samples    {:.1f} MB, {:.3f} GB/s, with both copies\n",
+                      megabytes(figures.sample_bytes()), figures.per_second(figures.sample_bytes()) / 1e9);
   if (figures.stored_bytes) {
     text += fmt::format("Stored     {:.1f} MB, {:.3f} GB/s, compressed, with both copies and the log\n",
-                        mb(*figures.stored_bytes), figures.per_second(*figures.stored_bytes) / 1e9);
+                        megabytes(*figures.stored_bytes), figures.per_second(*figures.stored_bytes) / 1e9);
   }
   return text;
 }

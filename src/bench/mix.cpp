@@ -36,7 +36,7 @@ Duration TrafficSpec::median_window() const {
 }
 
 Duration TrafficSpec::history() const {
-  return mix == Mix::mixed || mix == Mix::incast || mix == Mix::overload ? max_late : 0s;
+  return is_mixed() ? max_late : 0s;
 }
 
 double TrafficSpec::rate_at(Duration elapsed) const {

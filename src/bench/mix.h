@@ -45,6 +45,8 @@ struct TrafficSpec {
   Duration max_late = 2s;
   int64_t min_charge = 0;  ///< No hit has less.
 
+  /// Whether it is `mixed` or built on that, and so has late and full-detector triggers.
+  bool is_mixed() const { return mix == Mix::mixed || mix == Mix::incast || mix == Mix::overload; }
   Duration median_window() const;
   /// How long before the origin a late decision's window can end.
   Duration history() const;

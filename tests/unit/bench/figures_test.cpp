@@ -95,6 +95,21 @@ TEST(Figures, OverloadHasAPeakRateAndARecovery) {
   EXPECT_EQ(busy_until(30s).recovery_time(), std::nullopt);
 }
 
+TEST(Figures, AClusterThatFallsSilentHasNotRecovered) {
+  Figures figures{.traffic = {.mix = Mix::overload}, .tally = {.origin = origin}};
+  for (Duration elapsed{}; elapsed < 30s; elapsed += 1s) {
+    figures.tally.count_offered(origin + elapsed);
+  }
+  EXPECT_EQ(figures.recovery_time(), std::nullopt);
+}
+
+TEST(Figures, TheTextSaysIfFullDetectorTriggersWereLeftOut) {
+  Figures figures = steady();
+  EXPECT_THAT(to_text(figures), HasSubstr("full share 0.001,"));
+  figures.traffic.full_detector_share = 0;
+  EXPECT_THAT(to_text(figures), HasSubstr("full share 0,"));
+}
+
 TEST(Figures, ASkippedVerifyAndALateGeneratorShowInBothOutputs) {
   Figures figures = steady();
   figures.tally.send_lag.add(50ms);
