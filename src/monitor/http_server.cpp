@@ -15,8 +15,9 @@ constexpr uint32_t max_head_bytes = 16U << 10;
 constexpr Duration transfer_limit = 20s;
 
 /// The policy lets the page run its own scripts and nothing else, even if some text were taken for markup.
-Response to_wire(HttpResponse answer, bool keep_alive) {
+Response to_wire(HttpResponse answer, unsigned version, bool keep_alive) {
   Response response;
+  response.version(version);
   response.result(answer.status);
   response.keep_alive(keep_alive);
   response.set(http::field::content_type, answer.type);
@@ -38,8 +39,9 @@ Async<ErrorCode> read_request(Tcp::socket& socket, boost::beast::flat_buffer& bu
   parser.header_limit(max_head_bytes);
   parser.body_limit(0);
   ErrorCode error;
-  co_await http::async_read(socket, buffer, parser, noting(error));
-  co_return error;
+  const size_t size = co_await http::async_read(socket, buffer, parser, noting(error));
+  // The parser's own limit leaves out the first line.
+  co_return !error && size > max_head_bytes ? ErrorCode(http::error::header_limit) : error;
 }
 
 Async<ErrorCode> write_response(Tcp::socket& socket, const Response& response) {
@@ -81,15 +83,17 @@ Async<> HttpServer::converse(Tcp::socket& socket) {
       co_return;
     }
     const Parser::value_type& head = parser.get();
+    const bool omits_body = head.method() == http::verb::head;
     HttpResponse answer;
     if (unread) {
       answer = {400, "text/plain", fmt::format("bad request: {}\n", unread.message())};
     } else {
-      HttpRequest request{head.method_string(), head.target(), head[http::field::authorization]};
+      HttpRequest request{omits_body ? "GET" : head.method_string(), head.target(),
+                          head[http::field::authorization]};
       answer = co_await handler_(std::move(request));
     }
-    Response response = to_wire(std::move(answer), !unread && head.keep_alive());
-    if (head.method() == http::verb::head) {
+    Response response = to_wire(std::move(answer), head.version(), !unread && head.keep_alive());
+    if (omits_body) {
       response.body().clear();
     }
     const ErrorCode unwritten = co_await write_response(socket, response);

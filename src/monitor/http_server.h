@@ -13,7 +13,7 @@
 namespace pluck {
 
 struct HttpRequest {
-  std::string method;
+  std::string method;  ///< "GET" for HEAD too.
   std::string target;
   std::string authorization;
 };

@@ -4,6 +4,7 @@ import base64
 import re
 import socket
 import subprocess
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -63,6 +64,21 @@ def test_bad_requests_are_refused_and_idle_connections_lock_nobody_out(cluster, 
     for _ in range(400):
         cleanup.enter_context(socket.create_connection(site.address))
     assert site.get("overview")["run"]["number"] == 1
+
+
+def test_head_old_clients_and_requests_at_the_limit_are_answered_as_http_says(cluster):
+    site = Site(cluster)
+    assert site.request("/", "HEAD", headers={}) == site.request("/metrics", "HEAD") == (200, "")
+    assert site.request("/metrics", "HEAD", headers={})[0] == 401
+
+    def answer(request):
+        with socket.create_connection(site.address, PATIENCE_S) as connection:
+            connection.sendall(request)
+            return b"".join(takewhile(bytes.strip, connection.makefile("rb")))
+
+    assert b"Connection: keep-alive" in answer(b"GET / HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
+    for size, status in [(16384, b" 200 "), (16385, b" 400 ")]:
+        assert status in answer(b"GET / HTTP/1.1\r\nX: ".ljust(size - 4, b"a") + b"\r\n\r\n")
 
 
 def test_a_command_for_an_earlier_run_leaves_the_open_one_alone(cluster):
