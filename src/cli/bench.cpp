@@ -88,8 +88,9 @@ Result<> search(const CommandLine& line, const BenchOptions& options) {
 
 Result<> bench(const CommandLine& line, const BenchOptions& options) {
   if (options.find_sustained) {
-    return options.trial.traffic.mix == Mix::overload
-               ? bad_input("--find-sustained needs a steady mix, and overload is not one")
+    const Mix mix = options.trial.traffic.mix;
+    return mix == Mix::overload || mix == Mix::bystanders
+               ? bad_input("--find-sustained needs a mix that keeps to --rate, and {} does not", name_of(mix))
                : search(line, options);
   }
   const Result<Figures> figures = one_trial(line, options, options.trial);
@@ -116,7 +117,7 @@ void describe_traffic(CLI::App& group, TrafficSpec& spec) {
       ->capture_default_str();
   add_length(group, "--seconds", spec.length, 1s, "How long the load lasts (default 30)")
       ->check(within(0.1, 86'400));
-  group.add_option("--seed", spec.seed, "Repeats an earlier load (default: a new one)")
+  bind_integer<uint64_t>(group, "--seed", spec.seed, "Repeats an earlier load (default: a new one)")
       ->check(within(0, 1e15));
   group.add_option("--skew", spec.skew, "The exponent of Zipf's law; 0 is even")
       ->check(within(0, 10))
@@ -137,11 +138,12 @@ void describe_cluster(CLI::App& group, BenchOptions& options) {
   options.own_cluster_options = &group;
   group.add_option("--profile", options.profile,
                    "demo, wide, deep or full (default wide, and deep for bulk)");
-  group.add_option("--readouts", options.readouts, "Readout nodes, instead of the profile's");
-  group.add_option("--builders", options.builders, "Builders, likewise");
-  group.add_option("--storage", options.storage, "Storage nodes, likewise");
+  bind_integer<uint32_t>(group, "--readouts", options.readouts, "Readout nodes, instead of the profile's");
+  bind_integer<uint32_t>(group, "--builders", options.builders, "Builders, likewise");
+  bind_integer<uint32_t>(group, "--storage", options.storage, "Storage nodes, likewise");
   group.add_option("--dir", options.dir, "A folder on the disk to measure")->capture_default_str();
-  group.add_option("--base-port", options.base_port, "Its first port")->capture_default_str();
+  bind_integer<uint16_t>(group, "--base-port", options.base_port, "Its first port")
+      ->default_str(fmt::to_string(options.base_port));
   group.add_flag("--keep", options.keep, "Keep its folder, with the records and the logs");
 }
 
@@ -155,7 +157,8 @@ void describe(CommandLine& line) {
                    "Search for the highest rate that holds, starting at --rate");
   command.add_flag_callback(
       "--no-verify", [options] { options->trial.verify = false; }, "Do not check the saved samples");
-  command.add_option("--clients", options->trial.clients, "Threads that submit (default: to fit the rate)")
+  bind_integer<uint32_t>(command, "--clients", options->trial.clients,
+                         "Threads that submit (default: to fit the rate)")
       ->check(within(1, 64));
   command.add_flag("--json", options->json, "Print one JSON object for each trial");
   describe_traffic(*command.add_option_group("Traffic"), options->trial.traffic);

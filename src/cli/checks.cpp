@@ -1,10 +1,10 @@
 // pluck replay and pluck verify
 #include <fmt/ranges.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/terminal.h"
 #include "client/client.h"
+#include "core/wording.h"
+#include "output/json.h"
 #include "output/record_json.h"
 #include "verify/replay.h"
 
@@ -57,7 +57,7 @@ void print_json(const VerifyReport& report, RunNumber run) {
                                        {"packs", report.packs},
                                        {"faults", report.faults.count},
                                        {"first_faults", report.faults.described}};
-  fmt::print("{}\n", summary.dump());
+  fmt::print("{}\n", json_text(summary));
 }
 
 void print_readable(const VerifyReport& report, RunNumber run, VerifyPart part) {
@@ -67,30 +67,35 @@ void print_readable(const VerifyReport& report, RunNumber run, VerifyPart part) 
   fmt::print("  {} records of {} accepted triggers, {} of them incomplete\n", report.records, report.accepted,
              report.incomplete);
   fmt::print("  {} fragments with {:.1f} MB of samples, checked by {}\n", report.fragments,
-             static_cast<double>(report.sample_bytes) / 1e6,
-             report.values_checked ? "checksum and value" : "checksum");
+             megabytes(report.sample_bytes), report.values_checked ? "checksum and value" : "checksum");
   fmt::print("  {} log pages and {} packs, checked for two good copies\n", report.pages, report.packs);
 }
 
 struct VerifyArguments : RunOptions {
-  std::pair<uint32_t, uint32_t> part{1, 1};
+  VerifyPart part;
 };
 
-Result<> verify(const Config& config, const VerifyArguments& options) {
-  const auto [place, count] = options.part;
-  if (place < 1 || place > count) {
-    return bad_input("--part {}/{}: K must be from 1 to N", place, count);
+VerifyPart parse_part(std::string_view text) {
+  const size_t slash = text.find('/');
+  const auto place = parse_integer<uint32_t>(text.substr(0, slash));
+  const auto count = parse_integer<uint32_t>(text.substr(slash + 1));
+  if (slash == std::string_view::npos || !place || !count || *place < 1 || *place > *count) {
+    throw CLI::ValidationError("--part", fmt::format("{:?} is not K/N, with K from 1 to N", text));
   }
-  const VerifyPart part{place - 1, count};
+  return {*place - 1, *count};
+}
+
+Result<> verify(const Config& config, const VerifyArguments& options) {
   ProgressLine progress;
   const auto show = [&](uint64_t records) { progress.show(fmt::format("Verifying: {} records", records)); };
-  const Result<VerifyReport> report = verify_run(config, options.run, {.part = part, .on_progress = show});
+  const Result<VerifyReport> report =
+      verify_run(config, options.run, {.part = options.part, .on_progress = show});
   progress.clear();
   PLUCK_TRY(report);
   if (options.json) {
     print_json(*report, options.run);
   } else {
-    print_readable(*report, options.run, part);
+    print_readable(*report, options.run, options.part);
   }
   return report_faults(report->faults, options.run);
 }
@@ -104,10 +109,9 @@ void describe(CommandLine& line) {
                                [verifying](const Config& config) { return verify(config, *verifying); });
   verifying->add_to(command);
   command
-      .add_option("--part", verifying->part,
-                  "Check only the Kth of N parts, so that N machines share the work")
-      ->delimiter('/')
-      ->transform(decimal())
+      .add_option_function<std::string>(
+          "--part", [verifying](const std::string& text) { verifying->part = parse_part(text); },
+          "Check only the Kth of N parts, so that N machines share the work")
       ->type_name("K/N");
 }
 

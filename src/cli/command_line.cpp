@@ -19,10 +19,25 @@ std::vector<Registration::Describe>& registered() {
 }
 
 Result<> flush_output() {
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+  if (std::fflush(stdout) != 0) {
     return failure("cannot write to standard output: {}", std::strerror(errno));
   }
-  return {};
+  // The errno of an earlier write is long gone.
+  return std::ferror(stdout) != 0 ? failure("cannot write to standard output") : Result<>();
+}
+
+/// Last first, as CLI11 takes them. It would give `--type=` the next argument as its value.
+std::vector<std::string> arguments_of(int argc, char** argv) {
+  std::vector<std::string> arguments;
+  for (int place = argc - 1; place > 0; --place) {
+    std::string_view argument = argv[place];
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      arguments.emplace_back();
+      argument.remove_suffix(1);
+    }
+    arguments.emplace_back(argument);
+  }
+  return arguments;
 }
 
 }  // namespace
@@ -33,16 +48,6 @@ CLI::Validator within(double least, double most) {
             double value = 0;
             const bool fits = CLI::detail::lexical_cast(text, value) && value >= least && value <= most;
             return fits ? std::string() : "must be a number " + range;
-          },
-          ""};
-}
-
-CLI::Validator decimal() {
-  return {[](std::string& text) {
-            while (text.size() > 1 && text.front() == '0') {
-              text.erase(0, 1);
-            }
-            return std::string();
           },
           ""};
 }
@@ -102,7 +107,7 @@ CLI::App& CommandLine::attach(CLI::App& parent, const std::string& name, const s
 
 int CommandLine::run(int argc, char** argv) {
   try {
-    app_.parse(argc, argv);
+    app_.parse(arguments_of(argc, argv));
   } catch (const CLI::ParseError& error) {
     return app_.exit(error) == 0 ? 0 : exit_bad_input;
   }

@@ -13,8 +13,10 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <charconv>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "core/config.h"
@@ -59,8 +61,36 @@ class CommandLine {
 /// Checks an option's range. Unlike CLI::Range, it refuses NaN.
 CLI::Validator within(double least, double most);
 
-/// A transform for an integer option. Without it CLI11 reads 010 as 8.
-CLI::Validator decimal();
+/// Decimal only, and nothing if it overflows.
+template <class Integer>
+std::optional<Integer> parse_integer(std::string_view text) {
+  Integer value{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+/// An option that passes a decimal integer to `take`. CLI11's own would read 010 as 8.
+template <class Integer, class Take>
+CLI::Option* add_integer(CLI::App& command, const std::string& name, const std::string& purpose, Take take) {
+  const auto parse = [name, take](const std::string& text) {
+    const std::optional<Integer> value = parse_integer<Integer>(text);
+    if (!value) {
+      throw CLI::ValidationError(
+          name, fmt::format("{:?} is not a whole number from {} to {}", text,
+                            std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max()));
+    }
+    take(*value);
+  };
+  return command.add_option_function<std::string>(name, parse, purpose);
+}
+
+/// The same, for an option that only sets `value`.
+template <class Integer, class Value>
+CLI::Option* bind_integer(CLI::App& command, const std::string& name, Value& value,
+                          const std::string& purpose) {
+  return add_integer<Integer>(command, name, purpose, [&value](Integer given) { value = given; })
+      ->type_name("N");
+}
 
 class Registration {
  public:

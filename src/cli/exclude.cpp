@@ -1,5 +1,5 @@
 // pluck exclude and pluck include
-#include "cli/terminal.h"
+#include "cli/command_line.h"
 #include "client/client.h"
 #include "output/text.h"
 

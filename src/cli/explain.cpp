@@ -167,8 +167,7 @@ Result<std::vector<Record>> find_triggers(Client& client, const RunInfo& run, co
   if (found.empty() && query.key) {
     return failure(
         "run {} accepted no decision with the key {}. It was refused, sent in another run (see --run), or "
-        "never "
-        "arrived. Refusals are not remembered: only the client's `refused` event has the reason.",
+        "never arrived. Refusals are not remembered: only the client's `refused` event has the reason.",
         run.number, printable(*query.key));
   }
   if (found.empty()) {

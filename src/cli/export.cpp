@@ -15,10 +15,6 @@ namespace {
 constexpr double min_file_bytes = 1000000;
 constexpr unsigned max_workers = 256;
 
-double megabytes(uint64_t bytes) {
-  return static_cast<double>(bytes) / 1e6;
-}
-
 /// Rewrites one line of a terminal. Elsewhere it prints a line now and then.
 class ProgressReport {
  public:
@@ -122,10 +118,9 @@ void add_folder(CLI::App& command, const std::string& name, std::filesystem::pat
 }
 
 void add_workers(CLI::App& command, unsigned& workers) {
-  add_integer<unsigned>(command, "--jobs", "How many files to work on at once (default: to fit the machine)",
-                        [&workers](unsigned count) { workers = count; })
-      ->check(within(1, max_workers))
-      ->type_name("N");
+  bind_integer<unsigned>(command, "--jobs", workers,
+                         "How many files to work on at once (default: to fit the machine)")
+      ->check(within(1, max_workers));
 }
 
 void describe_export(CommandLine& line) {

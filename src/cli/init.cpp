@@ -47,9 +47,8 @@ void describe(CommandLine& line) {
       });
   command.add_option("file", options->file, "Where to write it, or - to print it (default: as for -c)");
   command.add_option("--profile", options->profile, "demo, wide, deep or full")->capture_default_str();
-  command.add_option("--base-port", options->base_port, "The cluster's first port")
-      ->transform(decimal())
-      ->capture_default_str();
+  bind_integer<uint16_t>(command, "--base-port", options->base_port, "The cluster's first port")
+      ->default_str(fmt::to_string(options->base_port));
   command.add_flag("--force", options->force, "Replace the file if it exists");
 }
 

@@ -5,6 +5,7 @@
 
 #include "cli/command_line.h"
 #include "client/client.h"
+#include "core/wording.h"
 #include "monitor/alarms.h"
 #include "output/json.h"
 
@@ -65,7 +66,7 @@ void print_run(const LogState* state) {
   print_row("Run", fmt::format("{}, {}", state->run, name_of(state->phase)));
   print_row("Triggers", fmt::format("{} accepted, {} saved ({} incomplete), {} refused", counts.accepted,
                                     counts.saved, counts.incomplete, counts.refused));
-  print_row("Fetched", fmt::format("{:.1f} MB", static_cast<double>(counts.bytes_fetched) / 1e6));
+  print_row("Fetched", fmt::format("{:.1f} MB", megabytes(counts.bytes_fetched)));
 }
 
 void print_nodes(const ClusterStatus& status, const Config& config) {
@@ -100,7 +101,7 @@ void print_readable(const ClusterStatus& status, const Config& config) {
   if (status.leader) {
     const TriggerStatus& leader = *status.trigger;
     print_row("Leader", fmt::format("{}, epoch {}", config.node(*status.leader).name, leader.epoch));
-    print_row("Backlog", fmt::format("{:.1f} MB{}", static_cast<double>(leader.backlog_bytes) / 1e6,
+    print_row("Backlog", fmt::format("{:.1f} MB{}", megabytes(leader.backlog_bytes),
                                      leader.busy ? fmt::format(", busy ({})", name_of(*leader.busy)) : ""));
   } else {
     print_row("Leader", status.trigger ? "none: " + status.trigger->activity : "none");

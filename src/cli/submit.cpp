@@ -96,7 +96,7 @@ void describe(CommandLine& line) {
     if (!(length > 0 && length <= max_timeout_seconds)) {
       throw CLI::ValidationError("--timeout", "must be a number of seconds above 0, and at most 1e9");
     }
-    options->timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(length));
+    options->timeout = from_seconds(length);
   };
   command
       .add_option_function<double>("--timeout", set_timeout,

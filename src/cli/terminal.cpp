@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <system_error>
 
 #include "core/wording.h"
 
@@ -25,7 +26,9 @@ std::string in_utc(DetectorTime time) {
 void print_bulk(std::string_view text) {
   static std::array<char, 256U << 10> buffer;
   [[maybe_unused]] static const int once = std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
-  std::fwrite(text.data(), 1, text.size(), stdout);
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
 }
 
 Result<> report_faults(const Faults& faults, RunNumber run) {

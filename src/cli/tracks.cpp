@@ -1,6 +1,7 @@
 // pluck tracks
 #include "core/tracks.h"
 
+#include <cstring>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -59,7 +60,7 @@ Result<> print_tracks(const Config& config, const TrackOptions& options) {
       print_bulk(decision_for(track, detector, options.neighbours).dump() + "\n");
     }
     if (std::fflush(stdout) != 0) {
-      return failure("cannot write to standard output");
+      return failure("cannot write to standard output: {}", std::strerror(errno));
     }
   }
   return {};
@@ -72,9 +73,8 @@ void describe(CommandLine& line) {
                [options](const Config& config) { return print_tracks(config, *options); });
   command.add_option("--seconds", options->seconds, "How long to go on (default: until interrupted)")
       ->check(within(0, 1e9));
-  add_integer<uint32_t>(command, "--neighbours", "Also read this many modules to each side (default 0)",
-                        [options](uint32_t count) { options->neighbours = count; })
-      ->type_name("N");
+  bind_integer<uint32_t>(command, "--neighbours", options->neighbours,
+                         "Also read this many modules to each side (default 0)");
 }
 
 const Registration registration(describe);

@@ -10,9 +10,10 @@ import subprocess
 
 import pytest
 
-from checker.detector import Detector
+from checker.detector import MS, Detector
 from harness.client import decision, encode
-from harness.waiting import now
+from harness.cluster import BINARY
+from harness.waiting import PATIENCE_S, now
 
 MOST = 2**63 - 1
 
@@ -136,9 +137,30 @@ def test_bad_usage_exits_with_2(configured):
         ["submit", "absent.jsonl"],
         ["submit", "-", "--origin", "noon"],
         ["init", "--profile", "huge", "-c", "new.toml"],
+        ["bench", "--find-sustained", "--mix", "bystanders"],
+        # These would fit, if they were read as octal.
+        ["init", "--base-port", "070000", "-"],
+        ["bench", "--base-port", "070000"],
     ):
         done = cluster.pluck(*command, expect=2)
         assert done.stderr and not done.stdout
+
+
+def test_an_option_with_an_empty_value_does_not_swallow_the_next(cluster):
+    cluster.submit(decision("plain"), decision("typed", type="beam"))
+    assert [record["key"] for record in cluster.objects("list", "--run", 1, "--type=")] == ["plain"]
+
+
+def test_closed_and_full_streams_are_named_as_the_cause(cluster):
+    cluster.submit(decision("a", after=50 * MS, modules="all"))
+    for command, cause in [
+        ("submit - <&-", "Bad file descriptor"),
+        ("submit - </dev/null >&-", "cannot write to standard output"),
+        ("get --run 1 --json 1 >/dev/full", "No space left"),
+    ]:
+        words = ["sh", "-c", f'exec "$0" -c "$1" {command}', BINARY, cluster.config]
+        done = subprocess.run(words, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode in (1, 2) and cause in done.stderr, done
 
 
 def test_up_names_a_port_that_is_taken(configured):
