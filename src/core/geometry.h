@@ -27,6 +27,8 @@ struct Geometry {
   uint32_t links() const { return modules * links_per_module; }
   /// The size of one sample of one link.
   uint64_t sample_bytes() const { return uint64_t{channels} * sizeof(uint16_t); }
+  uint64_t frame_bytes() const { return sample_bytes() * frame_samples; }
+  Duration frame_period() const { return sample_period * frame_samples; }
   uint64_t module_bytes(SampleRange range) const { return range.size() * sample_bytes() * links_per_module; }
 
   ModuleId module_of(LinkId link) const { return ModuleId{link.value / links_per_module}; }
@@ -45,10 +47,7 @@ struct Geometry {
     return {sample_from(window.begin), sample_from(window.end)};
   }
   /// The number of whole frames needed to cover a length of time.
-  int64_t frames_in(Duration length) const {
-    const Duration frame = sample_period * frame_samples;
-    return (length + frame - 1ns) / frame;
-  }
+  int64_t frames_in(Duration length) const { return (length + frame_period() - 1ns) / frame_period(); }
 
   friend bool operator==(const Geometry&, const Geometry&) = default;
 };

@@ -1,1 +1,1 @@
-pluck_library(link pluck_ring)
+pluck_library(link pluck_net pluck_ring)

@@ -7,7 +7,7 @@ namespace {
 constexpr uint64_t spare_bytes = 128U << 10;
 
 int64_t slots_for(const Geometry& geometry, Duration patience) {
-  const auto spare = static_cast<int64_t>(spare_bytes / (geometry.sample_bytes() * frame_samples));
+  const auto spare = static_cast<int64_t>(spare_bytes / geometry.frame_bytes());
   return geometry.frames_in(2 * patience) + spare + 2;
 }
 
@@ -19,7 +19,7 @@ FrameSorter::FrameSorter(RingWriter writer, const Geometry& geometry, Duration p
       patience_(patience),
       counts_(&counts),
       held_since_(slots_for(geometry, patience)),
-      rooms_(held_since_.size() * geometry.sample_bytes() * frame_samples) {}
+      rooms_(held_since_.size() * geometry.frame_bytes()) {}
 
 void FrameSorter::add(FrameIndex frame, ByteView samples, Moment moment) {
   const FrameIndex too_early = frame_of(geometry_.sample_from(moment.clock + max_link_clock_lead));
@@ -62,8 +62,7 @@ void FrameSorter::expire(Moment moment) {
 }
 
 Memory FrameSorter::room_of(FrameIndex frame) {
-  const size_t frame_bytes = geometry_.sample_bytes() * frame_samples;
-  return Memory(rooms_).subspan(slot_of(frame) * frame_bytes, frame_bytes);
+  return Memory(rooms_).subspan(slot_of(frame) * geometry_.frame_bytes(), geometry_.frame_bytes());
 }
 
 /// Writes the held frames before `end`, and those that then follow without a hole.

@@ -24,9 +24,8 @@ Pacing choose_pacing(const Config& config, const Node& link_node, unsigned cores
       static_cast<unsigned>(std::ranges::count(config.nodes_of(Role::link), link_node.host, &Node::host));
   const unsigned own_cores = std::max(cores / processes, 1U);
 
-  const double frame_cost =
-      static_cast<double>(geometry.sample_bytes() * frame_samples) + frame_overhead_bytes;
-  const double load = links * frame_cost / seconds(geometry.sample_period * frame_samples);
+  const double frame_cost = static_cast<double>(geometry.frame_bytes()) + frame_overhead_bytes;
+  const double load = links * frame_cost / seconds(geometry.frame_period());
   const auto threads = static_cast<unsigned>(
       std::clamp<double>(std::ceil(load / thread_bytes_per_second), 1, std::min(own_cores, links)));
 

@@ -53,7 +53,7 @@ void SimulatedLinks::write(Link& link, SampleRange part, DetectorTime now) {
   } else if (fault->kind == LinkFault::Kind::drop) {
     link.writer.skip(part, now);
   } else if (fault->kind == LinkFault::Kind::clock_jump) {
-    const int64_t shift = fault->offset / (geometry_.sample_period * frame_samples) * frame_samples;
+    const int64_t shift = fault->offset / geometry_.frame_period() * frame_samples;
     link.writer.write({part.begin + shift, part.end + shift}, now, fill);
   }
 }

@@ -51,7 +51,7 @@ class Receiver {
       return;
     }
     FrameSorter& sorter = sorters_[link - links_.begin()];
-    const size_t frame_bytes = geometry_.sample_bytes() * frame_samples;
+    const size_t frame_bytes = geometry_.frame_bytes();
     FrameIndex frame = frame_of(packet->range.begin);
     for (ByteView rest = packet->samples; !rest.empty(); rest = rest.subspan(frame_bytes), ++frame) {
       sorter.add(frame, rest.first(frame_bytes), moment);

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "format/link_packet.h"
+#include "net/tcp.h"
 
 namespace pluck {
 namespace {
@@ -15,8 +16,22 @@ namespace {
 /// The kernel grants at most net.core.rmem_max of it.
 constexpr int wanted_queue_bytes = 64 << 20;
 
-std::string address_of(const Config& config, const Node& readout) {
-  return config.links.listen == LinkSettings::Listen::loopback ? "127.0.0.1" : readout.address;
+constexpr const char* loopback = "127.0.0.1";
+
+Result<std::string> address_to_bind(const Config& config, const Node& readout) {
+  if (config.links.listen != LinkSettings::Listen::host) {
+    return config.links.listen == LinkSettings::Listen::any ? "0.0.0.0" : loopback;
+  }
+  const Result<asio::ip::address> address = listening_address(config, readout);
+  PLUCK_TRY(address);
+  // The node's TCP port is then open on all addresses. But link packets are not authenticated.
+  if (address->is_unspecified()) {
+    return failure(
+        "cannot listen for links on {}, which here means a loopback address that no link can reach: give the "
+        "[[host]] its IP address, or set links.listen to \"any\"",
+        readout.address);
+  }
+  return address->to_string();
 }
 
 }  // namespace
@@ -41,8 +56,9 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const std::string& address, u
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::listen(const Config& config, uint32_t readout) {
   const Node& node = config.nodes_of(Role::readout)[readout];
-  Result<std::unique_ptr<UdpSocket>> opened = open(
-      config.links.listen == LinkSettings::Listen::any ? "0.0.0.0" : address_of(config, node), node.port);
+  const Result<std::string> address = address_to_bind(config, node);
+  PLUCK_TRY(address);
+  Result<std::unique_ptr<UdpSocket>> opened = open(*address, node.port);
   PLUCK_TRY(opened);
   UdpSocket& socket = **opened;
   ::setsockopt(socket.descriptor_, SOL_SOCKET, SO_RCVBUF, &wanted_queue_bytes, sizeof wanted_queue_bytes);
@@ -56,7 +72,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::listen(const Config& config, uint3
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::sending_to(const Config& config, uint32_t readout) {
   const Node& node = config.nodes_of(Role::readout)[readout];
-  return open(address_of(config, node), node.port);
+  return open(config.links.listen == LinkSettings::Listen::loopback ? loopback : node.address, node.port);
 }
 
 UdpSocket::~UdpSocket() {
@@ -89,7 +105,7 @@ int UdpSocket::queue_bytes() const {
   int bytes = 0;
   socklen_t size = sizeof bytes;
   ::getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &bytes, &size);
-  return bytes;
+  return bytes / 2;  // The kernel doubles what it grants, for its own bookkeeping.
 }
 
 Result<> UdpSocket::send(ByteView datagram) const {
