@@ -11,11 +11,10 @@ uint64_t wire_bytes(const Request& request) {
   return request.bytes + request.bytes / 16 + 160;
 }
 
-/// A credit that the configuration fixes applies to all nodes.
 std::vector<Path> find_paths(const Config& config, const Node& self) {
   std::vector<Path> paths;
   for (const Node& node : config.nodes_of(Role::readout)) {
-    paths.push_back(node.host == self.host && config.credit_bytes == 0 ? Path::own_host : Path::port);
+    paths.push_back(path_between(config, node, self));
   }
   return paths;
 }

@@ -5,14 +5,9 @@
 #include <vector>
 
 #include "builder/open_requests.h"
+#include "builder/path.h"
 
 namespace pluck {
-
-/// How a readout node's replies come to the builder.
-enum class Path : uint8_t {
-  own_host,
-  port  ///< Through the switch's queue, and so by credit.
-};
 
 /// Judges the sources that owe replies. One that keeps the builder waiting loses its credit, is named to the
 /// leader if it holds up the slow lane, and in the end has failed.
