@@ -16,12 +16,22 @@ def judge(megabytes, name="storage-0", duty=lambda second: "storage", others=())
         (lambda s: 20, None),
         (lambda s: 20 + min(s, 300) / 30, None),
         (lambda s: 250 if s % 200 > 170 and s < 1740 else 20, None),
+        (lambda s: [40, 44, 38, 41, 45, 42][s // 300], None),
         (lambda s: 20 + 0.25 * s / 60, "grows steadily"),
         (lambda s: 90 if s < 100 else 250, "stays above"),
         (lambda s: 90 if s < 1730 else 250, "stays above"),
         (lambda s: 250 if 1200 < s < 1740 else 90, "has grown"),
     ],
-    ids=["flat", "warms up", "peaks pass", "leak", "early peak kept", "late peak kept", "long peak"],
+    ids=[
+        "flat",
+        "warms up",
+        "peaks pass",
+        "wanders",
+        "leak",
+        "early peak kept",
+        "late peak kept",
+        "long peak",
+    ],
 )
 def test_memory_of_a_node_that_is_never_killed(megabytes, verdict):
     assert [verdict in found for found in judge(megabytes)] == ([True] if verdict else [])

@@ -11,8 +11,8 @@ SLACK = SECOND
 
 @dataclass(frozen=True)
 class Outage:
-    """A time in which these links' samples were not taken (`link`), could not be claimed (`readout`), or
-    were lost with all earlier ones (`power`)."""
+    """A time in which these links' samples were not taken (`link`), could not be claimed (`readout`),
+    could not be moved aside in a stall (`rescue`), or were lost with all earlier ones (`power`)."""
 
     role: str
     links: range
@@ -41,6 +41,10 @@ class Excuses:
         ]
         if gap.reason == "overwritten":
             unclaimed_until.append(accepted_at)
+            expiry = end + self.detector.buffer_ns
+            unclaimed_until += [
+                o.end + SLACK for o in outages if o.role == "rescue" and o.begin - SLACK <= expiry
+            ]
         return any(end + self.detector.buffer_ns <= moment for moment in unclaimed_until)
 
     def _lost_in(self, outage, sample_time, accepted_at):

@@ -51,6 +51,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="soak", description=__doc__)
     add = parser.add_argument
     add("--power", action="store_true", help="add power cuts and full disks; flatness is not judged")
+    add("--only", nargs="+", metavar="KIND", help="of episodes, named as in faults.py and power.py")
     add("--seconds", type=int, default=1800, help="of the load (%(default)s)")
     add("--rate", type=int, default=20_000, help="triggers a second (%(default)s)")
     add("--run-seconds", type=int, default=150, help="between two `pluck run roll` (%(default)s)")
@@ -76,6 +77,8 @@ class Soak:
         self._answers = bulk.Answers(cluster.root / "answers", len(self._traffic))
         arguments = cluster, self._crew, options.seed
         self._faults = PowerFaults(*arguments, disks) if options.power else Faults(*arguments)
+        if options.only:
+            self._faults.keep_only(options.only)
         self._samples: list[trends.Sample] = []
 
     def run(self) -> None:

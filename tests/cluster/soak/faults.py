@@ -66,7 +66,13 @@ class Faults:
             self._several: 34,
             self._whole_role: 5,
             self._dead_time_in_takeover: 4,
-            self.no_fetching: 3,
+            self.no_fetching: 2,
+            self._fault_in_stall: 3,
+        }
+
+    def keep_only(self, kinds: list[str]) -> None:
+        self._kinds = {
+            kind: weight for kind, weight in self._kinds.items() if kind.__name__.strip("_") in kinds
         }
 
     def play_episode(self, kind: Callable[[], None] | None = None) -> None:
@@ -120,11 +126,27 @@ class Faults:
 
     def no_fetching(self) -> None:
         """The leader hears from every node and goes on accepting, so the holds get as much as they can."""
-        builders = [self._cluster.layout.host_of(name) for name in self._cluster.names("builder")]
-        self._tell("deaf builders from readout-0")
-        self._cluster.network.drop(["readout-0"], builders)
-        self._recovery.callback(self._cluster.network.heal)
+        self._keep_from_builders("readout-0")
         time.sleep(self._cluster.detector.buffer_s + self._rng.uniform(2, 8))
+
+    def _fault_in_stall(self) -> None:
+        """Claims and held samples must outlive the leader and the readout process."""
+        self._keep_from_builders("readout-1")
+        with self._recovery.pop_all():
+            time.sleep(self._cluster.detector.buffer_s + self._rng.uniform(-3, 4))
+            victim, began = self._rng.choice([self._leader() or "readout-1", "readout-1"]), now()
+            self._strike(victim, network_faults=())
+            time.sleep(self._rng.uniform(0.2, 3))
+            self._recovery.close()
+            if victim == "readout-1":
+                self._note_outage("rescue", victim, began)
+            time.sleep(self._rng.uniform(2, 5))
+
+    def _keep_from_builders(self, readout: str) -> None:
+        builders = [self._cluster.layout.host_of(name) for name in self._cluster.names("builder")]
+        self._tell(f"deaf builders from {readout}")
+        self._cluster.network.drop([readout], builders)
+        self._recovery.callback(self._cluster.network.heal)
 
     def _leader(self) -> str | None:
         return next((name for name, node in self._nodes.items() if node["leader"]), None)
@@ -135,9 +157,9 @@ class Faults:
         role = self._rng.choices(ROLES, weights=[1, 4, 3, 4, 4, 5, 1])[0]
         return self._rng.choice(self._cluster.names(role))
 
-    def _strike(self, name: str) -> None:
+    def _strike(self, name: str, network_faults: tuple[str, ...] = NETWORK_FAULTS) -> None:
         node = self._nodes[name]
-        faults = ["pause", *(NETWORK_FAULTS if name in self._cluster.layout.hosts else [])]
+        faults = ["pause", *(network_faults if name in self._cluster.layout.hosts else [])]
         if not self._is_spared(name):
             faults += ["kill"] * 3 + self._losses(name)
         fault = self._rng.choice(faults)

@@ -20,8 +20,9 @@ from .faults import Episode, is_spared
 # A later median may exceed an earlier one by this factor, and this amount.
 GROWTH = 1.5
 ALLOWANCE = {"MB": 20, "descriptors": 10, "ms": 10}
-# It is steady growth if most of these parts of the time have a floor this much above the part before.
-PARTS, STEADY_RISE = 6, 1
+# Steady growth is a floor that rises this much from one part of the time to the next. In less time than
+# this it cannot be told from warming up.
+PARTS, STEADY_RISE, STEADY_LEAST_S = 6, 1, 900
 
 
 class Sample(NamedTuple):
@@ -75,9 +76,16 @@ def _exceeds(later: list[float], earlier: list[float], unit: str) -> bool:
     return statistics.median(later) > GROWTH * statistics.median(earlier) + ALLOWANCE[unit]
 
 
+def _rises_steadily(floors: list[float]) -> bool:
+    """One step up is not steady, and ups and downs are not growth."""
+    usual_step = statistics.median(later - earlier for earlier, later in itertools.pairwise(floors))
+    first_half, second_half = _split(floors, 2)
+    return usual_step > STEADY_RISE and min(second_half) > max(first_half)
+
+
 def find_growth(samples: list[Sample]) -> Iterator[str]:
     """In the waits, and in the nodes that are never killed. Prints the floor of each part of the time."""
-    series = defaultdict(list)
+    series, is_long = defaultdict(list), max(samples).second >= STEADY_LEAST_S
     for second, name, duty, unit, value in sorted(samples):
         if unit == "ms" or is_spared(name):
             series[unit, name, duty].append(value)
@@ -90,7 +98,7 @@ def find_growth(samples: list[Sample]) -> Iterator[str]:
         first, _, last = _split(values, 3)
         if _exceeds(last, first, unit):
             yield f"{name} ({duty}, {unit}) has grown"
-        if unit != "ms" and statistics.median(b - a for a, b in itertools.pairwise(floors)) > STEADY_RISE:
+        if unit != "ms" and is_long and _rises_steadily(floors):
             yield f"{name} ({duty}, {unit}) grows steadily"
 
 
