@@ -21,8 +21,7 @@ class InstantCluster final : public World, public BlobStore, public Register {
   Instant now() const override { return now_; }
   DetectorTime clock() const override { return DetectorTime{now_.time_since_epoch()}; }
   uint64_t random() override { return ++serial_; }
-  void dial(NodeId /*node*/) override {}
-  void dial_second(NodeId /*node*/) override {}
+  void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return true; }
   void close(Peer /*peer*/) override {}
   void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> /*payload*/) override {

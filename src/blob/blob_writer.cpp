@@ -78,10 +78,10 @@ std::optional<StorageId> BlobWriter::choose(Lane lane, const Put& put, std::opti
 }
 
 Peer BlobWriter::route(StorageId node, Lane lane) {
-  if (lane != pages) {
-    world_.dial_second(view_.id(node));
-  }
   const Peer second = second_peer_of(view_.id(node));
+  if (lane != pages) {
+    world_.keep_open(second);
+  }
   return lane == large_packs && world_.is_open(second) ? second : view_.peer(node);
 }
 

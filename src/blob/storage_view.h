@@ -12,6 +12,11 @@ namespace pluck {
 /// that are not retired share one host. The result has one number for each storage node.
 std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders& orders);
 
+/// The connection to a storage node on which large packs delay no others.
+constexpr Peer second_peer_of(NodeId node) {
+  return peer_of(node, 1);
+}
+
 /// A smoothed time that answers take, from which to tell when one is overdue.
 class TypicalDelay {
  public:

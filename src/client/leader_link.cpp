@@ -6,6 +6,8 @@ namespace {
 /// Asking the other nodes costs a healthy session nothing, so this can be short.
 constexpr Duration suspect_after = 3 * session_heartbeat;
 constexpr Duration ask_every = 40ms;
+/// By then a dead leader has been replaced.
+constexpr Duration unreachable_after = 700ms;
 constexpr Duration least_patience = 2s;
 constexpr Duration most_patience = 16s;
 
@@ -25,16 +27,21 @@ bool LeaderLink::is_alive() const {
   return leader_ && world_.now() < heard_at_ + suspect_after;
 }
 
+/// Two Hellos may reach one leader by different ways. It keeps the later, whichever Welcome comes first.
 bool LeaderLink::on_welcome(Peer peer, const Welcome& welcome) {
-  if (leader_ && (peer == leader_ || welcome.epoch < epoch_)) {
+  const std::pair session(welcome.epoch, candidate(peer).attempt);
+  if (leader_ && (peer == leader_ || session < session_)) {
     drop(peer);
     return false;
   }
   end_session();
   leader_ = peer;
-  epoch_ = welcome.epoch;
+  session_ = session;
   heard_at_ = world_.now();
   candidate(peer).close_at.reset();
+  for (Candidate& node : candidates_) {
+    node.silence.heard();
+  }
   return true;
 }
 
@@ -44,6 +51,19 @@ void LeaderLink::on_not_leader(Peer peer) {
     return;
   }
   candidate(peer) = {.ask_at = world_.now() + ask_every, .patience = least_patience};
+  ask_for_detour(peer);
+}
+
+void LeaderLink::ask_for_detour(Peer standby) {
+  Detour detour;
+  for (const Node& node : nodes_) {
+    if (candidates_[node.index].silence.has_lasted(unreachable_after, world_.now())) {
+      detour.unreachable.push_back(node.index);
+    }
+  }
+  if (!detour.unreachable.empty() && !is_alive()) {
+    world_.send(standby, detour);
+  }
 }
 
 void LeaderLink::on_heard(Peer peer) {
@@ -70,6 +90,7 @@ Instant LeaderLink::step() {
   }
   Instant next = never;
   for (const Node& node : nodes_) {
+    candidates_[node.index].silence.expect_answer(world_.now());
     if (world_.is_open(peer_of(node))) {
       next = std::min(next, press(peer_of(node)));
     }
@@ -85,7 +106,7 @@ Instant LeaderLink::press(Peer peer) {
   if (!node.close_at && now >= node.ask_at) {
     node.close_at = now + node.patience;
     if (peer != leader_) {
-      ++hello_.attempt;
+      node.attempt = ++hello_.attempt;
       world_.send(peer, hello_);
     }
   } else if (node.close_at && now >= *node.close_at) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/silence.h"
 #include "format/trigger_messages.h"
 #include "net/world.h"
 
@@ -13,7 +14,8 @@ namespace pluck {
 /// Silence does not prove that a leader is dead, and giving up on a slow one would make it start on the same
 /// backlog again and again. So when heartbeats stop, the session stays while the other nodes are asked, all
 /// at once, and it ends as soon as one of them leads. A connection that stays silent is dialled afresh, with
-/// more patience each time.
+/// more patience each time. If the node that leads is one that does not answer, the others are asked to
+/// relay.
 class LeaderLink {
  public:
   LeaderLink(World& world, const Config& config, bool wants_busy_state);
@@ -35,13 +37,16 @@ class LeaderLink {
  private:
   struct Candidate {
     Instant ask_at;
+    uint64_t attempt = 0;  ///< Of the last Hello.
     /// Set while it owes an answer or a heartbeat, and from closing its connection until on_close().
     std::optional<Instant> close_at;
     Duration patience{};
+    Silence silence;  ///< Connected or not.
   };
 
   Candidate& candidate(Peer peer) { return candidates_.at(index_of(peer, nodes_).value()); }
   Instant press(Peer peer);
+  void ask_for_detour(Peer standby);
   void drop(Peer peer);
 
   World& world_;
@@ -49,7 +54,7 @@ class LeaderLink {
   std::vector<Candidate> candidates_;
   Hello hello_;
   std::optional<Peer> leader_;
-  Epoch epoch_;
+  std::pair<Epoch, uint64_t> session_;  ///< Its epoch and attempt.
   Instant heard_at_;
 };
 

@@ -176,4 +176,11 @@ struct GoOnWithout {
   StorageId storage;
 };
 
+/// From a client that was told NotLeader. If the leader is one of these trigger nodes, the standby relays the
+/// rest of this connection to it. There is no answer but that to the next Hello.
+struct Detour {
+  static constexpr MessageKind kind = 83;
+  std::vector<uint32_t> unreachable;
+};
+
 }  // namespace pluck

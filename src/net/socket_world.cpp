@@ -67,8 +67,7 @@ class AsioWorld final : public SocketWorld {
     return connector_.objection_of(node);
   }
 
-  void dial(NodeId node) override { connector_.dial(peer_of(node)); }
-  void dial_second(NodeId node) override { connector_.dial(second_peer_of(node)); }
+  void keep_open(Peer dialled) override { connector_.dial(dialled); }
   bool is_open(Peer peer) const override { return channels_.contains(peer); }
 
   void close(Peer peer) override {

@@ -14,24 +14,23 @@
 
 namespace pluck {
 
-/// The other end of a connection. A node that this machine dials is always peer_of(node). Each connection
-/// that it accepts gets a new, higher number.
+/// The other end of a connection. One that this machine dials is always peer_of(node, line). Each one that it
+/// accepts gets a new, higher number.
 using Peer = Ordinal<struct PeerTag, uint64_t>;
 inline constexpr Peer first_accepted_peer{uint64_t{1} << 32};
-constexpr Peer peer_of(NodeId node) {
-  return Peer{node.value};
+
+/// A machine may keep several connections, or lines, to one node, so that the messages on one delay no
+/// others.
+inline constexpr uint32_t most_lines = 256;
+inline constexpr uint64_t peers_per_line = first_accepted_peer.value / most_lines;
+constexpr Peer peer_of(NodeId node, uint32_t line = 0) {
+  return Peer{line * peers_per_line + node.value};
 }
 inline Peer peer_of(const Node& node) {
   return peer_of(node.id);
 }
-inline constexpr uint64_t second_peer_offset = uint64_t{1} << 31;
-/// See World::dial_second().
-constexpr Peer second_peer_of(NodeId node) {
-  return Peer{second_peer_offset + node.value};
-}
-/// For a peer that was dialled, in either way.
 constexpr NodeId dialled_node(Peer peer) {
-  return NodeId{static_cast<uint32_t>(peer.value % second_peer_offset)};
+  return NodeId{static_cast<uint32_t>(peer.value % peers_per_line)};
 }
 
 /// The place in `nodes`, which are all of one role, of the node that was dialled as `peer`.
@@ -59,10 +58,9 @@ class World {
   virtual DetectorTime clock() const = 0;
   virtual uint64_t random() = 0;
 
-  /// Keeps a connection to the node open from now on, dialling again whenever it closes. May be repeated.
-  virtual void dial(NodeId node) = 0;
-  /// Likewise for a second connection, second_peer_of(node), on which large messages delay no others.
-  virtual void dial_second(NodeId node) = 0;
+  /// Keeps the connection open from now on, dialling again whenever it closes. May be repeated.
+  virtual void keep_open(Peer dialled) = 0;
+  void dial(NodeId node) { keep_open(peer_of(node)); }
   virtual bool is_open(Peer peer) const = 0;
   /// Drops what is unsent, and delivers nothing more from this connection. Machine::on_close follows.
   virtual void close(Peer peer) = 0;

@@ -14,7 +14,7 @@ constexpr Duration grace = 250ms;
 }  // namespace
 
 Standby::Standby(const TriggerContext& context)
-    : context_(context), follower_(context.blobs, context.config) {}
+    : context_(context), follower_(context.blobs, context.config), relay_(context.world) {}
 
 Instant Standby::step() {
   const Instant now = context_.world.now();
@@ -110,9 +110,21 @@ void Standby::claim(const Office& desired) {
                      }));
 }
 
+bool Standby::another_leads() const {
+  return office_ && office_->epoch != Epoch{0} && office_->holder != context_.self.index;
+}
+
+void Standby::on_detour(Peer client, const Detour& detour) {
+  for (const Node& node : context_.config.nodes_of(Role::trigger)) {
+    if (another_leads() && node.index == office_->holder &&
+        std::ranges::count(detour.unreachable, node.index) > 0) {
+      relay_.join(client, node);
+    }
+  }
+}
+
 bool Standby::is_ready() const {
-  const bool another_leads = office_ && office_->epoch != Epoch{0} && office_->holder != context_.self.index;
-  return etcd_answers_ && another_leads && !follower_.error() && context_.blobs.can_store(BlobKind::page);
+  return etcd_answers_ && another_leads() && !follower_.error() && context_.blobs.can_store(BlobKind::page);
 }
 
 TriggerStatus Standby::status() const {

@@ -10,6 +10,7 @@
 #include "trigger/follower.h"
 #include "trigger/head_search.h"
 #include "trigger/office.h"
+#include "trigger/relay.h"
 
 namespace pluck {
 
@@ -30,6 +31,8 @@ class Standby {
   std::optional<Mandate> take_mandate() { return std::exchange(mandate_, std::nullopt); }
 
   void go_on_without(StorageId storage) { gone_.insert(storage); }
+  void on_detour(Peer client, const Detour& detour);
+  Relay& relay() { return relay_; }
 
   /// Whether it follows a leader, and could take over.
   bool is_ready() const;
@@ -37,6 +40,7 @@ class Standby {
 
  private:
   void observe(const Register::Reply& reply);
+  bool another_leads() const;
   std::optional<Office> next_claim();
   bool leader_has_failed(const Office& office);
   void claim(const Office& desired);
@@ -46,6 +50,7 @@ class Standby {
   Follower follower_;
   std::unique_ptr<HeadSearch> search_;
   std::set<StorageId> gone_;
+  Relay relay_;
 
   std::optional<std::string> value_;  ///< As last seen in etcd.
   std::optional<Office> office_;      ///< The same, parsed.

@@ -34,7 +34,8 @@ class TriggerNode : public Machine {
     } else if (builder) {
       builders_.on_close(*builder);
     }
-    if (!leader_) {
+    if (standby_) {
+      standby_->relay().on_close(peer);
       return;
     }
     if (builder) {
@@ -61,13 +62,15 @@ class TriggerNode : public Machine {
         }
       });
     }
-    if (dispatch<AskStatus, AskReport, GoOnWithout>(message, [&](auto body) { answer(peer, body); })) {
+    if (dispatch<AskStatus, AskReport, GoOnWithout, Detour>(message,
+                                                            [&](auto body) { answer(peer, body); })) {
       return true;
     }
     if (is_serving()) {
       return leader_->on_client_message(peer, message);
     }
-    return dispatch<Hello>(message, [&](const Hello& /*hello*/) { context_.world.send(peer, NotLeader{}); });
+    return (standby_ && standby_->relay().pass_on(peer, message)) ||
+           dispatch<Hello>(message, [&](const Hello& /*hello*/) { context_.world.send(peer, NotLeader{}); });
   }
 
   Instant step() override {
@@ -108,6 +111,12 @@ class TriggerNode : public Machine {
       standby_->go_on_without(word.storage);
     }
     context_.world.send(peer, status());
+  }
+
+  void answer(Peer peer, const Detour& detour) {
+    if (standby_) {
+      standby_->on_detour(peer, detour);
+    }
   }
 
   void answer(Peer peer, AskReport /*ask*/) {

@@ -59,6 +59,16 @@ def test_the_leader_alone_loses_one_role(running, role):
     cluster.check(refusals=["busy", "too_late"])
 
 
+@pytest.mark.parametrize("direction", DIRECTIONS)
+def test_clients_that_lose_the_leader_alone_go_through_a_standby(running, direction):
+    cluster = running(hosts=HOST_FOR_EACH_NODE, isolated=True)
+    with cluster.load() as load:
+        cut_off(cluster, [cluster.leader()], direction, [CLIENTS])
+        load.run_for(4)
+    cluster.check()
+    load.assert_longest_wait()
+
+
 def test_a_builder_that_cannot_reach_a_readout_node_leaves_no_gap(running):
     cluster = running(hosts=HOST_FOR_EACH_NODE, isolated=True)
     with cluster.load() as load:

@@ -52,8 +52,7 @@ class SimWorld final : public World, public SimProcess {
   Instant now() const override { return monotonic(); }
   DetectorTime clock() const override;
   uint64_t random() override { return loop().random().next(); }
-  void dial(NodeId node) override { keep_open(peer_of(node)); }
-  void dial_second(NodeId node) override { keep_open(second_peer_of(node)); }
+  void keep_open(Peer peer) override;
   bool is_open(Peer peer) const override { return find_open(peer) != nullptr; }
   void close(Peer peer) override;
   void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> payload) override;
@@ -86,7 +85,6 @@ class SimWorld final : public World, public SimProcess {
   };
 
   Socket* find_open(Peer peer) const;
-  void keep_open(Peer peer);
   void connect(Peer peer);
   void push(Socket& socket, Segment segment);
   void carry(Socket& socket);

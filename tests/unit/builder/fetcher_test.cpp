@@ -65,8 +65,7 @@ class Port final : public World {
   Instant now() const override { return now_; }
   DetectorTime clock() const override { return {}; }
   uint64_t random() override { return dice_(); }
-  void dial(NodeId /*node*/) override {}
-  void dial_second(NodeId /*node*/) override {}
+  void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer peer) const override { return !closed.contains(peer); }
   void close(Peer peer) override {
     closed.insert(peer);

@@ -59,8 +59,7 @@ class LocalRingsTest : public testing::Test, private World {
   Instant now() const override { return {}; }
   DetectorTime clock() const override { return {}; }
   uint64_t random() override { return 0; }
-  void dial(NodeId /*node*/) override {}
-  void dial_second(NodeId /*node*/) override {}
+  void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return true; }
   void close(Peer /*peer*/) override { ADD_FAILURE(); }
   size_t queued_bytes(Peer /*peer*/) const override { return 0; }

@@ -134,8 +134,7 @@ class ReadoutRig : public HeapRings, private World {
   Instant now() const override { return Instant{1h + time * 1ms}; }
   DetectorTime clock() const override { return config.detector.time_of(t0 + time); }
   uint64_t random() override { return 0; }
-  void dial(NodeId /*node*/) override {}
-  void dial_second(NodeId /*node*/) override {}
+  void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return true; }
   void close(Peer /*peer*/) override {}
   void transmit(Peer /*peer*/, MessageKind kind, Bytes body, std::span<const Bytes> payload) override {

@@ -38,8 +38,7 @@ class Switch final : public World {
   Instant now() const override { return now_; }
   DetectorTime clock() const override { return {}; }
   uint64_t random() override { return 0; }
-  void dial(NodeId /*node*/) override {}
-  void dial_second(NodeId /*node*/) override {}
+  void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return true; }
   void close(Peer /*peer*/) override {}
   void transmit(Peer /*peer*/, MessageKind /*kind*/, Bytes /*body*/,

@@ -112,7 +112,7 @@ TEST(Writing, ASmallPackOvertakesALargeOneThatIsHeldUp) {
 }
 
 TEST(Writing, SurvivesTheLossOfEitherConnection) {
-  for (const Peer lost : {peer_of(NodeId{0}), second_peer_of(NodeId{0})}) {
+  for (const Peer lost : {peer_of(NodeId{0}), peer_of(NodeId{0}, 1)}) {
     SimulatedStorage storage("ab");
     storage.put(pack_of(1));
     storage.loop.run_for(100ms);

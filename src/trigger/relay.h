@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "net/world.h"
+
+namespace pluck {
+
+/// A standby's way to the leader for clients that cannot reach it themselves.
+///
+/// Each client gets a connection of its own, whose messages pass unchanged, and which closes with the
+/// client's. To the leader it is one more client, so all that holds for a session holds for a relayed one.
+class Relay {
+ public:
+  explicit Relay(World& world) : world_(world) {}
+  ~Relay();
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+
+  /// Does nothing but dial if no connection to the leader is free yet: the client asks again.
+  void join(Peer client, const Node& leader);
+  /// False if the peer is not joined to another.
+  bool pass_on(Peer from, const Message& message);
+  void on_close(Peer peer);
+
+ private:
+  World& world_;
+  std::map<Peer, Peer> other_end_;  ///< Both ways.
+};
+
+}  // namespace pluck
