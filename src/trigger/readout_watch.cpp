@@ -16,8 +16,6 @@ constexpr Duration own_pause = 500ms;
 constexpr Duration time_to_reconnect = 3s;
 /// A module is trusted again once it is no further behind than this.
 constexpr Duration normal_lag = 50ms;
-/// A smaller difference between clocks cannot be told from the time that an answer took.
-constexpr Duration least_clock_offset = 100ms;
 
 }  // namespace
 
@@ -29,6 +27,7 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch)
       readouts_(nodes_.size()),
       modules_(context.config.detector.modules),
       demand_(modules_.size()),
+      clock_(context.world, nodes_.size()),
       last_review_(context.world.now() - review_interval) {
   ModuleId module;
   for (const std::vector<LinkRun>& runs : link_runs_by_module(context.config)) {
@@ -100,13 +99,7 @@ void ReadoutWatch::on_kept(uint32_t index, const Kept& kept) {
   readout.awaits_answer = false;
   readout.silence.heard();
   readout.acknowledged = kept.through;
-  // The clock was read at some moment since the question, so this host's is right if it fits any of them.
-  const Duration least_offset = offset_of(kept.clock);
-  readout.clock_offset = std::clamp(offset_of(context_.world.clock()), least_offset,
-                                    least_offset + (context_.world.now() - readout.asked_at));
-  if (!last_measured_offset_) {
-    review_clock();
-  }
+  clock_.note(index, kept.clock, readout.asked_at);
   for (const ModuleProgress& progress : kept.modules) {
     const auto known =
         std::ranges::lower_bound(readout.modules, progress.module, {}, &ModuleProgress::module);
@@ -165,7 +158,7 @@ void ReadoutWatch::review() {
   round_progress_ += elapsed;
   if (round_progress_ >= round_) {
     round_progress_ -= round_;
-    review_clock();
+    clock_.end_round();
   }
   const Config& config = context_.config;
   endangered_ = config.detector.sample_from(detector_now() - config.buffer + round_);
@@ -237,24 +230,6 @@ void ReadoutWatch::review_suspect(ModuleId id) {
   } else if (suspects_ * module.readouts.size() * round_per_node < review_interval) {
     hurry(module);
   }
-}
-
-/// The median over the nodes. Delay makes a clock look behind, so it takes two rounds in a row to go back.
-void ReadoutWatch::review_clock() {
-  std::vector<Duration> offsets;
-  for (Readout& readout : readouts_) {
-    if (const std::optional<Duration> offset = std::exchange(readout.clock_offset, std::nullopt)) {
-      offsets.push_back(*offset);
-    }
-  }
-  if (offsets.empty()) {
-    return;
-  }
-  const auto middle = offsets.begin() + std::ssize(offsets) / 2;
-  std::ranges::nth_element(offsets, middle);
-  const Duration own = offset_of(context_.world.clock());
-  const Duration measured = std::chrono::abs(*middle - own) < least_clock_offset ? own : *middle;
-  clock_offset_ = std::max(measured, std::exchange(last_measured_offset_, measured).value_or(measured));
 }
 
 }  // namespace pluck

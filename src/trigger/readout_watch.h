@@ -6,6 +6,7 @@
 #include "format/readout_messages.h"
 #include "trigger/context.h"
 #include "trigger/demand.h"
+#include "trigger/detector_clock.h"
 #include "trigger/trigger.h"
 
 namespace pluck {
@@ -26,10 +27,7 @@ class ReadoutWatch {
   /// Every readout node that answers has acknowledged the claims of the triggers up to this one.
   TriggerId secured() const { return secured_; }
 
-  /// The time by the readout nodes' clocks, so that a wrong clock on this host does no harm.
-  DetectorTime detector_now() const {
-    return DetectorTime{context_.world.now().time_since_epoch()} + clock_offset_;
-  }
+  DetectorTime detector_now() const { return clock_.now(); }
 
   /// A builder got no answer for this module. Until it has caught up, can_answer() relies on its nodes' word.
   void suspect(ModuleId module);
@@ -53,7 +51,6 @@ class ReadoutWatch {
     bool is_urgent = false;
     bool is_out = false;
     TriggerId acknowledged;
-    std::optional<Duration> clock_offset;
   };
   struct Module {
     std::vector<uint32_t> readouts;
@@ -67,10 +64,6 @@ class ReadoutWatch {
   void restart_silences(Instant now);
   void review_silences(Instant now);
   void review_suspect(ModuleId id);
-  void review_clock();
-  Duration offset_of(DetectorTime clock) const {
-    return clock.time_since_epoch() - context_.world.now().time_since_epoch();
-  }
 
   TriggerContext context_;
   std::span<const Node> nodes_;
@@ -79,14 +72,12 @@ class ReadoutWatch {
   std::vector<Readout> readouts_;
   std::vector<Module> modules_;
   Demand demand_;
+  DetectorClock clock_;
   uint64_t serial_ = 0;
   TriggerId claimed_;
   TriggerId secured_;
   size_t suspects_ = 0;
   RangeSet<LinkId> unreachable_;
-  /// Offsets count from the monotonic clock, so a jump of this host's clock does not move them.
-  Duration clock_offset_ = offset_of(context_.world.clock());
-  std::optional<Duration> last_measured_offset_;
   /// Samples before this one could leave the ring before the next round.
   SampleIndex endangered_;
   Instant last_review_;
