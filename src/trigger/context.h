@@ -3,7 +3,7 @@
 #include "blob/blob_store.h"
 #include "net/register.h"
 #include "net/world.h"
-#include "trigger/builder_watch.h"
+#include "trigger/peers/builder_watch.h"
 
 namespace pluck {
 

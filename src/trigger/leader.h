@@ -3,20 +3,20 @@
 #include <optional>
 #include <vector>
 
-#include "trigger/admission.h"
-#include "trigger/dead_time_log.h"
-#include "trigger/dispatcher.h"
-#include "trigger/inbox.h"
-#include "trigger/judge.h"
-#include "trigger/log_writer.h"
-#include "trigger/planning_desk.h"
-#include "trigger/readout_watch.h"
+#include "trigger/admission/admission.h"
+#include "trigger/admission/dead_time_log.h"
+#include "trigger/commit/log_writer.h"
+#include "trigger/intake/inbox.h"
+#include "trigger/intake/judge.h"
+#include "trigger/intake/sessions.h"
+#include "trigger/peers/readout_watch.h"
+#include "trigger/planning/dispatcher.h"
+#include "trigger/planning/planning_desk.h"
+#include "trigger/planning/waiting_room.h"
 #include "trigger/run_control.h"
-#include "trigger/sessions.h"
-#include "trigger/standby.h"
+#include "trigger/standby/standby.h"
 #include "trigger/status_counts.h"
 #include "trigger/trigger_table.h"
-#include "trigger/waiting_room.h"
 
 namespace pluck {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "format/trigger_messages.h"
-#include "trigger/log_writer.h"
+#include "trigger/commit/log_writer.h"
 
 namespace pluck {
 

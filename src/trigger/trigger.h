@@ -4,7 +4,7 @@
 
 #include "core/range.h"
 #include "net/world.h"
-#include "trigger/key_index.h"
+#include "trigger/intake/key_index.h"
 
 namespace pluck {
 

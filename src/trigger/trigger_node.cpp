@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "trigger/leader.h"
-#include "trigger/standby.h"
+#include "trigger/standby/standby.h"
 
 namespace pluck {
 namespace {

@@ -1,4 +1,4 @@
-#include "trigger/coverage.h"
+#include "trigger/planning/coverage.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

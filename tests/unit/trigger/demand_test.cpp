@@ -1,4 +1,4 @@
-#include "trigger/demand.h"
+#include "trigger/peers/demand.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

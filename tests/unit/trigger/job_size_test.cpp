@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "trigger/planner.h"
+#include "trigger/planning/planner.h"
 
 namespace pluck {
 namespace {

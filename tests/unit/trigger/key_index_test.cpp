@@ -1,4 +1,4 @@
-#include "trigger/key_index.h"
+#include "trigger/intake/key_index.h"
 
 #include <gtest/gtest.h>
 

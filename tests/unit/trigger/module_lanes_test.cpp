@@ -1,4 +1,4 @@
-#include "trigger/module_lanes.h"
+#include "trigger/planning/module_lanes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,193 @@
+#include "trigger/admission/admission.h"
+
+namespace pluck {
+namespace {
+
+constexpr int64_t max_unsaved = 1 << 20;
+/// A record's list of packs has to fit a page.
+constexpr uint64_t max_record_bytes = uint64_t{256} << 30;
+
+Refusal busy(std::string detail) {
+  return {RefusalReason::busy, std::move(detail)};
+}
+
+int64_t part_of(int64_t whole, double share) {
+  return std::llround(static_cast<double>(whole) * share);
+}
+
+}  // namespace
+
+Admission::Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
+                     const PlanningDesk& planner, const ReadoutWatch& readouts)
+    : context_(context),
+      log_(log),
+      dispatcher_(dispatcher),
+      planner_(planner),
+      readouts_(readouts),
+      gauge_(context.world, dispatcher, context.builders.nodes().size()),
+      hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples) {
+  const Config& config = context.config;
+  std::vector<TypeShare> parts{{"", 1}};
+  for (const TypeShare& reserved : config.shares) {
+    parts.front().share -= reserved.share;
+    parts.push_back(reserved);
+  }
+  for (const auto& [type, share] : parts) {
+    shares_.push_back({.type = type,
+                       .wait = Duration{part_of(config.max_wait.count(), share)},
+                       .hold_samples = part_of(hold_samples_, share),
+                       .max_triggers = part_of(max_unsaved, share),
+                       .samples = std::vector<int64_t>(config.detector.modules)});
+  }
+}
+
+std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime now) {
+  const Config& config = context_.config;
+  const ModuleList& modules = candidate.modules;
+  const uint32_t share = candidate.share;
+  const SampleRange samples = candidate.samples;
+  const SampleRange frames = whole_frames(samples);
+  const int64_t longest = std::max(shares_[0].hold_samples, shares_[share].hold_samples);
+  if (frames.size() > longest) {
+    return Refusal{RefusalReason::too_large,
+                   fmt::format("the window is longer than the {:.3g} s that can be kept",
+                               seconds(config.detector.sample_period * longest))};
+  }
+  const uint64_t bytes = config.detector.module_bytes(samples) * modules.size();
+  if (bytes > max_record_bytes) {
+    return Refusal{RefusalReason::too_large,
+                   fmt::format("a record has at most {} GiB", max_record_bytes >> 30)};
+  }
+  if (candidate.window.end <= now - config.buffer) {
+    return Refusal{RefusalReason::too_late, "the whole window is older than the buffer"};
+  }
+  if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
+    return *cause == DeadCause::storage ? busy("storage is full") : busy("backlog is full");
+  }
+  if (is_large(config.detector, samples, modules.size()) && gauge_.wait(Lane::large) > shares_[0].wait &&
+      !has_own_room(share)) {
+    return busy("backlog of large triggers is full");
+  }
+  if (reserved_disk_bytes() + bytes > free_bytes_) {
+    return busy("storage has no room for this record");
+  }
+  for (const ModuleId module : modules) {
+    if (lane_is_full(module, share) || !fits(module, frames, share)) {
+      shares_[share].turned_away[module] = frames;
+      return busy(fmt::format("module {}: readout backlog", module));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
+  if (reserved_disk_bytes() + least_free_bytes > free_bytes_) {
+    return DeadCause::storage;
+  }
+  const bool common_is_full = common_.is_full || shares_[0].triggers >= shares_[0].max_triggers;
+  if (is_stalled_ || log_.is_full() || (common_is_full && !has_own_room(share))) {
+    return DeadCause::backlog;
+  }
+  return std::nullopt;
+}
+
+/// A hold area that is all but spoken for counts as full, though it still takes the windows that fit, such as
+/// those that lie within unsaved ones.
+bool Admission::is_busy(ModuleId module, uint32_t share) const {
+  const int64_t margin = shares_[0].hold_samples / 20;
+  const bool is_full = readouts_.demand().size(module) + margin > shares_[0].hold_samples;
+  return lane_is_full(module, share) ||
+         (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
+}
+
+bool Admission::lane_is_full(ModuleId module, uint32_t share) const {
+  const Lane lane = planner_.lane_of(module);
+  return ((lane == Lane::slow && slow_lane_is_full_) || (lane == Lane::heavy && heavy_.is_full)) &&
+         !has_own_room(share, module, shares_[share].hold_samples / 20);
+}
+
+bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
+  const Demand& demand = readouts_.demand();
+  const int64_t limit = has_own_room(share, module, frames.size()) ? hold_samples_ : shares_[0].hold_samples;
+  const int64_t room = limit - demand.size(module);
+  return frames.size() <= room || demand.growth(module, frames) <= room;
+}
+
+bool Admission::has_own_room(uint32_t share) const {
+  const Share& own = shares_[share];
+  return share > 0 && own.triggers < own.max_triggers && gauge_.time_for(own.bytes) < own.wait;
+}
+
+bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) const {
+  return share > 0 && shares_[share].samples[module.value] + samples <= shares_[share].hold_samples;
+}
+
+double Admission::hold_used(ModuleId module) const {
+  return static_cast<double>(readouts_.demand().size(module)) / static_cast<double>(hold_samples_);
+}
+
+uint64_t Admission::reserved_disk_bytes() const {
+  return context_.config.detector.module_bytes(
+      {SampleIndex{0}, SampleIndex{readouts_.demand().total_size()}});
+}
+
+void Admission::count(const Trigger& trigger, int64_t sign) {
+  shares_[0].triggers += sign;
+  if (trigger.share == 0) {
+    return;
+  }
+  Share& own = shares_[trigger.share];
+  own.triggers += sign;
+  for (const ModuleId module : trigger.modules) {
+    own.bytes += sign * static_cast<int64_t>(context_.config.detector.module_bytes(trigger.samples));
+    own.samples[module.value] += sign * whole_frames(trigger.samples).size();
+  }
+}
+
+void Admission::Backlog::review(Duration wait, Duration longest, bool is_crowded) {
+  is_overloaded = is_crowded || wait > longest / (is_overloaded ? 16 : 1);
+  is_full = is_overloaded && (is_crowded || wait > longest / 4);
+}
+
+void Admission::review(const Inbox& inbox) {
+  // While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
+  if (context_.blobs.can_store(BlobKind::page)) {
+    free_bytes_ = context_.blobs.free_bytes();
+  }
+  const Duration max_wait = context_.config.max_wait;
+  // A priority job that is only slow, behind another type's bytes on the network, must not cost its type its
+  // share.
+  is_stalled_ = log_.delay() > max_wait ||
+                std::min(dispatcher_.delay(Lane::priority), gauge_.time_without_progress()) > max_wait;
+  slow_lane_is_full_ = dispatcher_.delay(Lane::slow) > max_wait;
+  gauge_.review(inbox.delay());
+  common_.review(gauge_.wait(Lane::small), shares_[0].wait, inbox.is_crowded());
+  heavy_.review(gauge_.wait(Lane::heavy), shares_[0].wait, false);
+  for (uint32_t share = 0; share < shares_.size(); ++share) {
+    std::erase_if(shares_[share].turned_away,
+                  [&](const auto& entry) { return fits(entry.first, entry.second, share); });
+  }
+}
+
+std::vector<DeadTimeLog::Inhibit> Admission::inhibits() const {
+  std::vector<DeadTimeLog::Inhibit> inhibits;
+  for (uint32_t share = 0; share < shares_.size(); ++share) {
+    const std::optional<std::string> type =
+        shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
+    if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
+      inhibits.push_back({*cause, std::nullopt, type});
+    } else if (gauge_.wait(Lane::large) > shares_[0].wait && !has_own_room(share)) {
+      inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
+    }
+    for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
+      if (is_busy(module, share)) {
+        inhibits.push_back({DeadCause::module, module, type});
+      } else if (shares_[share].turned_away.contains(module)) {
+        inhibits.push_back({DeadCause::large_backlog, module, type});
+      }
+    }
+  }
+  return inhibits;
+}
+
+}  // namespace pluck

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "trigger/admission/backlog_gauge.h"
+#include "trigger/admission/dead_time_log.h"
+#include "trigger/commit/log_writer.h"
+#include "trigger/intake/inbox.h"
+#include "trigger/intake/sessions.h"
+#include "trigger/peers/readout_watch.h"
+#include "trigger/planning/planning_desk.h"
+
+namespace pluck {
+
+/// Decides whether there is room for a trigger (A1). Its samples must fit its modules' hold areas and the
+/// disks, and the backlog ahead of it must clear within the configured wait. All three count bytes after
+/// sharing.
+///
+/// A burst may use the whole wait. Once it has run out, the backlog is held at a quarter of it until the
+/// overload is over, so that lasting overload gives short waits and a quick recovery. The heavy lane's
+/// backlog turns away only triggers on heavy modules.
+///
+/// A type with a reserved share has that part of the wait and of each hold area to itself, and competes for
+/// the common part with all others.
+class Admission {
+ public:
+  Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
+            const PlanningDesk& planner, const ReadoutWatch& readouts);
+
+  /// Why not, if there is no room now or never will be.
+  std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
+
+  /// A trigger counts from add() until its record is committed.
+  void add(const Trigger& trigger) { count(trigger, 1); }
+  void remove(const Trigger& trigger) { count(trigger, -1); }
+
+  /// Call it every few milliseconds.
+  void review(const Inbox& inbox);
+
+  std::optional<DeadCause> busy_everywhere(uint32_t share = 0) const;
+  bool is_busy(ModuleId module, uint32_t share = 0) const;
+  double hold_used(ModuleId module) const;
+  /// All that is turning triggers away now.
+  std::vector<DeadTimeLog::Inhibit> inhibits() const;
+
+ private:
+  /// The first is the common part.
+  struct Share {
+    std::string type;
+    Duration wait{};
+    int64_t hold_samples = 0;
+    int64_t max_triggers = 0;
+    // What a reserved share's unsaved triggers take, without sharing. The common part counts all triggers.
+    int64_t triggers = 0;
+    int64_t bytes = 0;
+    std::vector<int64_t> samples;  ///< By module.
+    /// The latest window that a module had no room for, until it has.
+    std::map<ModuleId, SampleRange> turned_away;
+  };
+
+  struct Backlog {
+    bool is_overloaded = false;
+    bool is_full = false;
+
+    void review(Duration wait, Duration longest, bool is_crowded);
+  };
+
+  void count(const Trigger& trigger, int64_t sign);
+  bool has_own_room(uint32_t share) const;
+  bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
+  bool lane_is_full(ModuleId module, uint32_t share) const;
+  bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
+  uint64_t reserved_disk_bytes() const;
+
+  TriggerContext context_;
+  const LogWriter& log_;
+  const Dispatcher& dispatcher_;
+  const PlanningDesk& planner_;
+  const ReadoutWatch& readouts_;
+  BacklogGauge gauge_;
+  int64_t hold_samples_;
+  std::vector<Share> shares_;
+
+  uint64_t free_bytes_ = 0;
+  bool is_stalled_ = false;
+  Backlog common_;
+  Backlog heavy_;
+  bool slow_lane_is_full_ = false;
+};
+
+}  // namespace pluck

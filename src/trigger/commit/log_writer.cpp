@@ -1,0 +1,259 @@
+#include "trigger/commit/log_writer.h"
+
+#include "log/catalog.h"
+#include "log/selection.h"
+
+namespace pluck {
+namespace {
+
+/// A commit costs etcd some milliseconds of processor time, so a busy leader spaces them out.
+constexpr Duration page_interval = 7ms;
+/// An open run writes a page this often even if nothing happens, which dates the start of a leaderless time.
+constexpr Duration idle_page_interval = 1s;
+constexpr Duration swap_interval = 5ms;
+constexpr Duration idle_swap_interval = 100ms;
+constexpr Duration out_of_touch_after = 500ms;
+constexpr size_t page_bytes = 4U << 20;
+constexpr size_t gap_bytes = 24;
+constexpr size_t max_uncommitted_bytes = 256U << 20;
+
+}  // namespace
+
+LogWriter::LogWriter(const TriggerContext& context, const Office& office, const PageHeader& head, Hooks hooks)
+    : context_(context),
+      hooks_(std::move(hooks)),
+      state_(head.state),
+      last_accepted_(trigger_id(head.state.run, head.state.counts.accepted)),
+      draft_page_(head.number + 1),
+      catalog_(office.head ? catalog_after(*office.head, head) : std::vector<CatalogEntry>{}),
+      opening_page_(draft_page_),
+      written_page_(head.number),
+      office_(office),
+      committed_page_(head.number),
+      committed_state_(head.state),
+      started_beat_(office.beat),
+      confirmed_beat_(office.beat),
+      firmly_retired_(head.firmly_retired) {
+  announce();
+}
+
+void LogWriter::announce() {
+  context_.blobs.announce({committed_page_, committed_state_.released, committed_state_.retired});
+}
+
+std::vector<StorageId> LogWriter::firmly_retired(const LogState& state) const {
+  std::vector<StorageId> nodes = state.retired;
+  std::erase_if(nodes,
+                [this](StorageId node) { return std::ranges::count(committed_state_.retired, node) == 0; });
+  return nodes;
+}
+
+PageDraft& LogWriter::draft_with_room(size_t bytes) {
+  if (draft_bytes_ > 0 && bytes > 0 && draft_bytes_ + bytes > page_bytes) {
+    seal();
+  }
+  draft_bytes_ += bytes;
+  if (draft_since_ == never) {
+    draft_since_ = context_.world.now();
+  }
+  return draft_;
+}
+
+LogState& LogWriter::change_state() {
+  draft_with_room(0);
+  return state_;
+}
+
+PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
+  draft_with_room(16 + candidate.encoded.size() + 2 * candidate.modules.size())
+      .add_accepted(trigger, candidate, state_.cursor);
+  last_accepted_ = trigger;
+  ++state_.counts.accepted;
+  if (candidate.sequential > 0) {
+    state_.cursor =
+        cursor_after(SequentialModules{candidate.sequential}, context_.config.detector, state_.cursor);
+  }
+  return draft_page_;
+}
+
+PageNumber LogWriter::append(TriggerId trigger, std::span<const PackRef* const> packs,
+                             std::vector<Gap> missing) {
+  const size_t bytes = 16 + 4 * packs.size() + gap_bytes * std::min(missing.size(), max_entry_gaps);
+  if (missing.size() > max_entry_gaps) {
+    // Readers merge these: sorting millions would take long enough for a standby to take over.
+    append_gap_parts(trigger, missing);
+    draft_bytes_ += bytes;
+  } else {
+    draft_with_room(bytes);
+    merge_gaps(missing);
+  }
+
+  if (run_of(trigger) == state_.run) {
+    ++state_.counts.saved;
+    state_.counts.incomplete += missing.empty() ? 0 : 1;
+  }
+  draft_bytes_ += sizeof(PackRef) * draft_.add_saved(trigger, packs, std::move(missing));
+  return draft_page_;
+}
+
+/// Leaves at least one gap, and the last part in the draft.
+void LogWriter::append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps) {
+  static_assert(gap_bytes * max_entry_gaps > page_bytes && 3 * gap_bytes * max_entry_gaps < max_blob_bytes);
+  for (uint32_t number = 0; gaps.size() > max_entry_gaps; ++number) {
+    GapPart part{trigger, number, {gaps.end() - max_entry_gaps, gaps.end()}};
+    gaps.resize(gaps.size() - max_entry_gaps);
+    draft_with_room(gap_bytes * max_entry_gaps).add_event({run_of(trigger), {}, std::move(part)});
+  }
+}
+
+PageNumber LogWriter::append(RunEvent event) {
+  // Dead time piles up while the log stalls. Other events must stay in the page of the change that they
+  // report.
+  const size_t bytes = std::holds_alternative<DeadTime>(event.what) ? sizeof event + max_type_bytes : 0;
+  draft_with_room(bytes).add_event(std::move(event));
+  return draft_page_;
+}
+
+LogWriter::Mark LogWriter::after_confirmation() {
+  wanted_beat_ = started_beat_ + 1;
+  return {.beat = wanted_beat_};
+}
+
+LogWriter::Mark LogWriter::after_commit() {
+  return {draft_since_ == never ? draft_page_ - 1 : draft_page_, after_confirmation().beat};
+}
+
+Duration LogWriter::delay() const {
+  const Instant since = uncommitted_.empty() ? draft_since_ : uncommitted_.front().since;
+  return since == never ? 0ns : context_.world.now() - since;
+}
+
+bool LogWriter::is_out_of_touch() const {
+  return context_.world.now() > confirmed_at_ + out_of_touch_after;
+}
+
+bool LogWriter::is_full() const {
+  return uncommitted_bytes_ > max_uncommitted_bytes;
+}
+
+void LogWriter::seal() {
+  state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
+  PageDraft::Finished page = draft_.finish(draft_page_);
+  uncommitted_bytes_ += page.events.size() + page.entries.size();
+  uncommitted_.push_back({std::move(page.contents),
+                          page.events,
+                          page.entries,
+                          {last_accepted_, std::move(page.saved), state_, draft_page_},
+                          draft_since_});
+  draft_bytes_ = 0;
+  draft_since_ = never;
+  ++draft_page_;
+}
+
+Instant LogWriter::step() {
+  const Instant now = context_.world.now();
+  const Instant page_due = write_next_page(now);
+  return std::min(page_due, swap_if_due(now));
+}
+
+Instant LogWriter::write_next_page(Instant now) {
+  const PageNumber number = written_page_ + 1;
+  if (writing_ || (number > opening_page_ && committed_page_ < opening_page_)) {
+    return never;
+  }
+  if (number == draft_page_) {
+    const bool has_news =
+        draft_since_ != never || number <= opening_page_ + 1 || firmly_retired_ != firmly_retired(state_);
+    // On full disks, idle pages would use up the room that stop and release need.
+    if (!has_news && (state_.phase == RunPhase::stopped || context_.blobs.free_bytes() < least_free_bytes)) {
+      return never;
+    }
+    const Instant due = last_write_ + (has_news ? page_interval : idle_page_interval);
+    if (now < due) {
+      return due;
+    }
+    draft_with_room(0);
+    seal();
+  }
+  const Sealed& sealed = uncommitted_[number - committed_page_ - 1];
+  firmly_retired_ = firmly_retired(sealed.commit.state);
+  const PageHeader header{.epoch = epoch(),
+                          .number = number,
+                          .written_at = hooks_.detector_now(),
+                          .state = sealed.commit.state,
+                          .firmly_retired = firmly_retired_,
+                          .contents = sealed.contents,
+                          .catalog = std::move(catalog_)};
+  const BlobKind kind = number == opening_page_ ? BlobKind::opening_page : BlobKind::page;
+  writing_ = true;
+  last_write_ = now;
+  context_.blobs.put({.kind = kind, .epoch = epoch(), .page = number},
+                     {encode(header), sealed.events, sealed.entries},
+                     lifetime_.guard([this, header](const BlobRef& ref) {
+                       writing_ = false;
+                       written_page_ = header.number;
+                       catalog_ = catalog_after(ref, header);
+                       uncommitted_[header.number - committed_page_ - 1].ref = ref;
+                     }));
+  return never;
+}
+
+Instant LogWriter::swap_if_due(Instant now) {
+  if (swapping_ || deposed_) {
+    return never;
+  }
+  const bool is_wanted = written_page_ > committed_page_ || wanted_beat_ > confirmed_beat_;
+  const Instant due = last_swap_ + (is_wanted ? swap_interval : idle_swap_interval);
+  if (now < due) {
+    return due;
+  }
+  Office desired = office_;
+  desired.beat = ++started_beat_;
+  desired.stalled = !context_.is_fit_to_lead();
+  if (written_page_ > committed_page_) {
+    desired.head = uncommitted_[written_page_ - committed_page_ - 1].ref;
+  }
+  if (is_open()) {
+    desired.served_at = hooks_.detector_now();
+  }
+  swapping_ = true;
+  last_swap_ = now;
+  context_.etcd.swap(
+      office_.text(), desired.text(),
+      lifetime_.guard([this, desired](const Register::Reply& reply) { on_swap(desired, reply); }));
+  return never;
+}
+
+/// A swap that timed out may still have happened. Then the next one fails, and shows a value of this epoch.
+void LogWriter::on_swap(const Office& desired, const Register::Reply& reply) {
+  swapping_ = false;
+  if (reply.outcome == Register::Reply::Outcome::swapped) {
+    adopt(desired);
+  } else if (reply.outcome == Register::Reply::Outcome::seen) {
+    const std::optional<Office> office = Office::parse(reply.value);
+    if (office && office->token == office_.token && office->epoch == office_.epoch) {
+      adopt(*office);
+    } else {
+      deposed_ = true;
+    }
+  }
+}
+
+void LogWriter::adopt(const Office& office) {
+  const std::optional<BlobRef> old_head = std::exchange(office_, office).head;
+  confirmed_beat_ = office.beat;
+  confirmed_at_ = context_.world.now();
+  for (std::optional<BlobRef> reached = old_head; reached != office.head;) {
+    PLUCK_CHECK(!uncommitted_.empty());
+    const Sealed sealed = std::move(uncommitted_.front());
+    uncommitted_.pop_front();
+    uncommitted_bytes_ -= sealed.events.size() + sealed.entries.size();
+    reached = sealed.ref;
+    committed_page_ = sealed.commit.page;
+    committed_state_ = sealed.commit.state;
+    announce();
+    hooks_.on_commit(sealed.commit);
+  }
+}
+
+}  // namespace pluck

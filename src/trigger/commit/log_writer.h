@@ -1,0 +1,131 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/lifetime.h"
+#include "format/page.h"
+#include "trigger/commit/page_draft.h"
+#include "trigger/context.h"
+#include "trigger/intake/candidate.h"
+#include "trigger/office.h"
+
+namespace pluck {
+
+/// The leader's end of the run log: entries gather in a draft, drafts become pages on two storage nodes, and
+/// a swap in etcd commits them.
+///
+/// One page is written at a time, while the commit of the one before may be under way. The first page of an
+/// epoch is an opening page; the second is written only once that is committed, and the log is open only once
+/// the second is (T6). With nothing to commit it still writes to etcd, which keeps standbys from taking over
+/// and confirms that this node still leads (T1).
+class LogWriter {
+ public:
+  /// A point that is reached once a page is committed and a swap that began after some moment has succeeded.
+  struct Mark {
+    PageNumber page;
+    uint64_t beat = 0;
+    friend bool operator==(const Mark&, const Mark&) = default;
+  };
+  struct Commit {
+    TriggerId last_accepted;
+    std::vector<TriggerId> saved;
+    LogState state;
+    PageNumber page;
+  };
+  struct Hooks {
+    std::function<DetectorTime()> detector_now;
+    /// The page that accepted the oldest unsaved trigger, if there is one.
+    std::function<std::optional<PageNumber>()> oldest_unsaved_page;
+    std::function<void(const Commit&)> on_commit;
+  };
+
+  LogWriter(const TriggerContext& context, const Office& office, const PageHeader& head, Hooks hooks);
+
+  bool is_open() const { return committed_page_ > opening_page_; }
+  bool is_deposed() const { return deposed_; }
+  /// Whether etcd has not answered for so long that another node may be leading.
+  bool is_out_of_touch() const;
+  Epoch epoch() const { return office_.epoch; }
+  const std::optional<BlobRef>& head() const { return office_.head; }
+  const LogState& committed_state() const { return committed_state_; }
+
+  /// The state with all that has been appended. Changes to it go into the next page.
+  const LogState& state() const { return state_; }
+  LogState& change_state();
+  /// This alone is not worth a page, which on full disks would use up the room that is kept for the log.
+  void count_refusals(uint64_t count) { state_.counts.refused += count; }
+
+  // Each returns the page that will hold the entry.
+  PageNumber append(TriggerId trigger, const Candidate& candidate);
+  PageNumber append(TriggerId trigger, std::span<const PackRef* const> packs, std::vector<Gap> missing);
+  PageNumber append(RunEvent event);
+
+  /// Reached once etcd has confirmed this leader after now.
+  Mark after_confirmation();
+  /// Reached once, as well, all that has been appended is committed.
+  Mark after_commit();
+  bool has_reached(Mark mark) const { return committed_page_ >= mark.page && confirmed_beat_ >= mark.beat; }
+
+  /// For how long the oldest uncommitted entry has waited.
+  Duration delay() const;
+  /// Whether as much awaits its commit as may be kept in memory.
+  bool is_full() const;
+
+  Instant step();
+
+ private:
+  struct Sealed {
+    PageContents contents;
+    Bytes events;
+    Bytes entries;
+    Commit commit;
+    Instant since;
+    std::optional<BlobRef> ref;  ///< Once it is on two storage nodes.
+  };
+
+  PageDraft& draft_with_room(size_t bytes);
+  void append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps);
+  void seal();
+  Instant write_next_page(Instant now);
+  Instant swap_if_due(Instant now);
+  void on_swap(const Office& desired, const Register::Reply& reply);
+  void adopt(const Office& office);
+  void announce();
+  std::vector<StorageId> firmly_retired(const LogState& state) const;
+
+  TriggerContext context_;
+  Hooks hooks_;
+
+  LogState state_;
+  TriggerId last_accepted_;
+  PageDraft draft_;
+  size_t draft_bytes_ = 0;  ///< An upper bound.
+  Instant draft_since_ = never;
+  PageNumber draft_page_;
+  std::deque<Sealed> uncommitted_;
+  size_t uncommitted_bytes_ = 0;
+
+  std::vector<CatalogEntry> catalog_;  ///< For the next page to be written.
+  PageNumber opening_page_;
+  PageNumber written_page_;
+  bool writing_ = false;
+  Instant last_write_;
+
+  Office office_;  ///< As last known to stand in etcd.
+  PageNumber committed_page_;
+  LogState committed_state_;
+  uint64_t started_beat_;
+  uint64_t confirmed_beat_;
+  Instant confirmed_at_;
+  std::vector<StorageId> firmly_retired_;  ///< As in the last page written.
+  uint64_t wanted_beat_ = 0;
+  bool swapping_ = false;
+  Instant last_swap_;
+  bool deposed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck

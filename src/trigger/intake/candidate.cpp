@@ -1,0 +1,80 @@
+#include "trigger/intake/candidate.h"
+
+#include "format/trigger_messages.h"
+#include "log/selection.h"
+
+namespace pluck {
+namespace {
+
+/// More than the longest valid list of hits takes.
+constexpr size_t max_encoded_bytes = 2U << 20;
+
+void examine(const Decision& decision, const RunSettings& settings, const Config& config,
+             Candidate& candidate) {
+  if (const Result<> checked = check_decision(decision); !checked) {
+    candidate.validity = Candidate::Validity::malformed;
+    candidate.problem = checked.error().message;
+    return;
+  }
+  candidate.id = DecisionId::of(decision);
+  candidate.fingerprint = fingerprint_of(decision);
+  candidate.window = decision.window();
+  candidate.samples = config.detector.samples_in(candidate.window);
+  candidate.share = share_of(decision.type, config);
+
+  Result<ModuleList> modules = select_modules(decision, settings, 0);
+  if (modules && candidate.encoded.size() > max_encoded_bytes) {
+    modules = bad_input("modules: the list is too long");
+  }
+  if (!modules) {
+    candidate.validity = Candidate::Validity::bad_selector;
+    candidate.problem = modules.error().message;
+  } else if (const auto* sequential = std::get_if<SequentialModules>(&decision.selector)) {
+    candidate.sequential = sequential->count;
+  } else {
+    candidate.modules = std::move(*modules);
+  }
+}
+
+}  // namespace
+
+uint32_t share_of(const std::string& type, const Config& config) {
+  const auto found = std::ranges::find(config.shares, type, &TypeShare::type);
+  return found == config.shares.end() ? 0 : found - config.shares.begin() + 1;
+}
+
+std::optional<Candidate> read_candidate(Decoder& decoder, const RunSettings& settings, const Config& config) {
+  const ByteView before = decoder.rest();
+  Decision decision;
+  decoder.get(decision);
+  std::optional<Candidate> candidate;
+  if (decoder.ok()) {
+    candidate.emplace().encoded = before.first(before.size() - decoder.rest().size());
+    examine(decision, settings, config, *candidate);
+  }
+  return candidate;
+}
+
+std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,
+                                                      const Config& config) {
+  Decoder decoder(submit);
+  uint64_t count = 0;
+  decoder.get(count);
+  if (!decoder.ok() || count > max_submit_decisions) {
+    return std::nullopt;
+  }
+  std::vector<Candidate> candidates;
+  candidates.reserve(count);
+  while (candidates.size() < count) {
+    uint64_t tag = 0;
+    decoder.get(tag);
+    std::optional<Candidate> candidate = read_candidate(decoder, settings, config);
+    if (!candidate) {
+      return std::nullopt;
+    }
+    candidates.emplace_back(std::move(*candidate)).tag = tag;
+  }
+  return decoder.rest().empty() ? std::optional(std::move(candidates)) : std::nullopt;
+}
+
+}  // namespace pluck

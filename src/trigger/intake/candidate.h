@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "format/codec.h"
+#include "format/page.h"
+#include "trigger/intake/key_index.h"
+
+namespace pluck {
+
+/// A decision with all the work done that does not depend on the decisions before it, which can therefore be
+/// done on another thread.
+struct Candidate {
+  enum class Validity : uint8_t {
+    valid,
+    bad_selector,  ///< By today's settings. It may still be the retry of a decision of an earlier run.
+    malformed
+  };
+
+  uint64_t tag = 0;
+  Validity validity = Validity::valid;
+  uint32_t share = 0;  ///< As in Trigger.
+  DecisionId id;
+  uint64_t fingerprint = 0;
+  TimeRange window;
+  SampleRange samples;
+  /// The count of a sequential selector, whose modules depend on the cursor, or else 0.
+  uint32_t sequential = 0;
+  ModuleList modules;
+  ByteView encoded;     ///< The decision, in the message that brought it.
+  std::string problem;  ///< Unless it is valid.
+};
+
+/// As in Trigger.
+uint32_t share_of(const std::string& type, const Config& config);
+
+/// Reads one decision. Nothing if the bytes are malformed.
+std::optional<Candidate> read_candidate(Decoder& decoder, const RunSettings& settings, const Config& config);
+
+/// Reads the body of a Submit. Nothing if it is malformed.
+std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,
+                                                      const Config& config);
+
+}  // namespace pluck

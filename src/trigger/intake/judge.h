@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "trigger/admission/admission.h"
+#include "trigger/intake/old_decisions.h"
+#include "trigger/intake/sessions.h"
+#include "trigger/run_control.h"
+
+namespace pluck {
+
+/// Finds each decision to be a retry, a refusal or a new trigger. No decision is refused or accepted until it
+/// is known not to be a retry (T3), and none is judged once its session has ended (T1).
+class Judge {
+ public:
+  struct Hooks {
+    /// Must add the decision to the KeyIndex.
+    std::function<void(Waiter, Candidate&)> on_accept;
+    std::function<void(Waiter, const KeyIndex::Entry&)> on_retry;
+  };
+
+  Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
+        const RunControl& runs, Admission& admission, Hooks hooks);
+
+  /// Sets the time for the batches that follow, and attends to the decisions that wait for the log.
+  void step(DetectorTime now);
+  void on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates);
+
+ private:
+  /// Decisions of the batch in hand that have the same refusal.
+  struct Refused {
+    Peer session;
+    Refusal refusal;
+    std::vector<uint64_t> tags;
+  };
+
+  void on_old_decision(Waiter waiter, ByteView decision);
+  void judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
+  std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
+  void refuse(Waiter waiter, const Refusal& refusal);
+  void pass_on_refusals();
+
+  const Config& config_;
+  KeyIndex& keys_;
+  LogWriter& log_;
+  Sessions& sessions_;
+  const RunControl& runs_;
+  Admission& admission_;
+  Hooks hooks_;
+  OldDecisions old_decisions_;
+  Refused refused_;
+  DetectorTime now_;
+  DetectorTime forgot_at_;
+};
+
+}  // namespace pluck

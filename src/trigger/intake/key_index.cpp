@@ -1,0 +1,127 @@
+#include "trigger/intake/key_index.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace pluck {
+namespace {
+
+/// Slices of about 17 ms.
+int64_t slice_of(DetectorTime t) {
+  return nanoseconds(t) >> 24;
+}
+
+uint64_t hash_of(const void* data, size_t size, uint64_t so_far) {
+  return XXH3_64bits_withSeed(data, size, so_far);
+}
+
+uint64_t hash_of(std::initializer_list<int64_t> numbers, uint64_t so_far) {
+  return hash_of(numbers.begin(), numbers.size() * sizeof(int64_t), so_far);
+}
+
+uint32_t trace_of(std::pair<uint64_t, uint64_t> hash) {
+  return static_cast<uint32_t>(hash.first);
+}
+
+struct SelectorHash {
+  uint64_t so_far;
+
+  uint64_t operator()(const ListedModules& listed) const {
+    const ModuleList modules = sorted_once_each(listed.modules);
+    return hash_of(modules.data(), modules.size() * sizeof(ModuleId), so_far);
+  }
+  uint64_t operator()(AllModules /*all*/) const { return so_far; }
+  uint64_t operator()(RandomModules random) const { return hash_of({random.count}, so_far); }
+  uint64_t operator()(SequentialModules sequential) const { return hash_of({sequential.count}, so_far); }
+  uint64_t operator()(const ActiveModules& active) const {
+    uint64_t in_any_order = 0;
+    for (const Hit& hit : active.hits) {
+      in_any_order += hash_of({hit.link.value, nanoseconds(hit.t), hit.charge}, 0);
+    }
+    return hash_of({static_cast<int64_t>(in_any_order), active.neighbours}, so_far);
+  }
+};
+
+}  // namespace
+
+DecisionId DecisionId::of(const Decision& decision) {
+  const XXH128_hash_t key = XXH3_128bits(decision.key.data(), decision.key.size());
+  const std::array<uint64_t, 3> both{key.low64, key.high64, static_cast<uint64_t>(nanoseconds(decision.t))};
+  const XXH128_hash_t hash = XXH3_128bits(both.data(), sizeof both);
+  return {decision.t, {hash.low64, hash.high64}};
+}
+
+uint64_t fingerprint_of(const Decision& decision) {
+  const auto kind = static_cast<int64_t>(decision.selector.index());
+  const uint64_t type = hash_of(decision.type.data(), decision.type.size(), 0);
+  const uint64_t window = hash_of({decision.before.count(), decision.after.count(), kind}, type);
+  return std::visit(SelectorHash{window}, decision.selector);
+}
+
+KeyIndex::Slice* KeyIndex::find_slice(DetectorTime t) {
+  if (!recent_ || recent_->first != slice_of(t)) {
+    const auto found = slices_.find(slice_of(t));
+    recent_.emplace(slice_of(t), found == slices_.end() ? nullptr : &found->second);
+  }
+  return recent_->second;
+}
+
+const KeyIndex::Entry* KeyIndex::find(const DecisionId& id) {
+  const Slice* slice = find_slice(id.t);
+  if (slice == nullptr) {
+    return nullptr;
+  }
+  const auto found = slice->entries.find(id.hash);
+  return found == slice->entries.end() ? nullptr : &found->second;
+}
+
+bool KeyIndex::rules_out(const DecisionId& id) {
+  const Slice* slice = find_slice(id.t);
+  return id.t >= horizon_ &&
+         (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace_of(id.hash)));
+}
+
+void KeyIndex::prefetch(const DecisionId& id) {
+  if (recent_ && recent_->first == slice_of(id.t) && recent_->second != nullptr) {
+    recent_->second->entries.prefetch(id.hash);
+  }
+}
+
+void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint) {
+  if (find_slice(id.t) == nullptr) {
+    const auto before = slices_.find(slice_of(id.t) - 1);
+    slices_[slice_of(id.t)].entries.reserve(before == slices_.end() ? 0 : before->second.entries.size());
+    recent_.reset();
+  }
+  Slice& slice = *find_slice(id.t);
+  const bool is_new = slice.entries.emplace(id.hash, Entry{trigger, fingerprint >> 1}).second;
+  PLUCK_CHECK(is_new);
+  ++slice.unsaved;
+}
+
+void KeyIndex::mark_saved(const DecisionId& id, bool complete) {
+  Slice& slice = *find_slice(id.t);
+  --slice.unsaved;
+  if (!complete) {
+    slice.entries.at(id.hash).incomplete = 1;
+  }
+}
+
+void KeyIndex::forget(DetectorTime now, Duration retention) {
+  horizon_ = std::max(horizon_, now - retention);
+  recent_.reset();
+  for (auto next = slices_.begin(); next != slices_.end() && next->first < slice_of(now - retention / 4);) {
+    const auto place = next++;
+    Slice& slice = place->second;
+    if (slice.unsaved == 0 && place->first < slice_of(horizon_)) {
+      slices_.erase(place);
+    } else if (slice.unsaved == 0 && !slice.entries.empty()) {
+      slice.traces.reserve(slice.traces.size() + slice.entries.size());
+      for (const auto& [hash, entry] : std::exchange(slice.entries, {})) {
+        slice.traces.insert(trace_of(hash));
+      }
+    }
+  }
+}
+
+}  // namespace pluck

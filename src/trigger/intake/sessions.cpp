@@ -1,0 +1,148 @@
+#include "trigger/intake/sessions.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t answers_per_message = 16384;
+
+size_t count_of(const Answers& answers) {
+  return answers.accepted.size() + answers.saved.size() + answers.refused.size();
+}
+
+}  // namespace
+
+Sessions::~Sessions() {
+  for (const auto& [peer, session] : sessions_) {
+    world_.close(peer);
+  }
+}
+
+void Sessions::open(Peer peer, const Hello& hello) {
+  const auto same_client =
+      std::ranges::find(sessions_, hello.client, [](const auto& entry) { return entry.second.hello.client; });
+  if (is_open(peer) ||
+      (same_client != sessions_.end() && same_client->second.hello.attempt >= hello.attempt)) {
+    close(peer);
+    return;
+  }
+  if (same_client != sessions_.end()) {
+    close(same_client->first);
+  }
+  sessions_[peer].hello = hello;
+  world_.send(peer, Welcome{log_.epoch()});
+}
+
+void Sessions::close(Peer peer) {
+  world_.close(peer);
+  sessions_.erase(peer);
+}
+
+Sessions::Session* Sessions::find(Peer peer) {
+  const auto found = sessions_.find(peer);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
+bool Sessions::expect_answers(Peer peer, size_t count) {
+  Session* session = find(peer);
+  return session != nullptr && (session->unanswered += count) <= max_open_decisions;
+}
+
+void Sessions::tell_accepted(Waiter waiter, TriggerId trigger) {
+  if (Session* session = find(waiter.session)) {
+    session->answers.accepted.push_back({waiter.tag, trigger});
+    if (count_of(session->answers) >= answers_per_message) {
+      send_answers(waiter.session, *session);
+    }
+  }
+}
+
+void Sessions::tell_saved(Waiter waiter, TriggerId trigger, bool complete) {
+  if (Session* session = find(waiter.session)) {
+    --session->unanswered;
+    session->answers.saved.push_back({waiter.tag, trigger, complete});
+    if (count_of(session->answers) >= answers_per_message) {
+      send_answers(waiter.session, *session);
+    }
+  }
+}
+
+void Sessions::refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal,
+                      LogWriter::Mark mark) {
+  Session* session = find(peer);
+  if (session == nullptr) {
+    return;
+  }
+  std::vector<HeldRefusals>& held = session->held;
+  if (held.empty() || held.back().mark != mark || held.back().answer.reason != refusal.reason ||
+      held.back().answer.detail != refusal.detail || held.back().answer.tags.size() >= answers_per_message) {
+    held.push_back({mark, {refusal.reason, refusal.detail}});
+  }
+  std::vector<uint64_t>& refused = held.back().answer.tags;
+  refused.insert(refused.end(), tags.begin(), tags.end());
+}
+
+void Sessions::publish(BusyState state) {
+  const bool changed = std::tie(state.phase, state.everywhere, state.modules) !=
+                       std::tie(busy_.phase, busy_.everywhere, busy_.modules);
+  busy_ = std::move(state);
+  for (auto& [peer, session] : sessions_) {
+    if (changed && session.hello.wants_busy_state) {
+      session.heartbeat_due = {};
+    }
+  }
+}
+
+/// A leader that etcd does not answer cannot learn of its successor. It falls silent, so that clients look
+/// for one.
+Instant Sessions::step() {
+  if (log_.is_out_of_touch()) {
+    return never;
+  }
+  const Instant now = world_.now();
+  Instant due = never;
+  for (auto& [peer, session] : sessions_) {
+    release_refusals(peer, session);
+    const bool heartbeat = now >= session.heartbeat_due;
+    if (heartbeat || count_of(session.answers) > 0) {
+      send_answers(peer, session);
+    }
+    if (heartbeat) {
+      session.heartbeat_due = now + session_heartbeat;
+      if (session.hello.wants_busy_state) {
+        world_.send(peer, busy_);
+      }
+    }
+    due = std::min(due, session.heartbeat_due);
+  }
+  return due;
+}
+
+void Sessions::release_refusals(Peer peer, Session& session) {
+  // Beats only rise along the list, so nothing is due until the first is confirmed.
+  if (session.held.empty() || !log_.has_reached({.beat = session.held.front().mark.beat})) {
+    return;
+  }
+  size_t gathered = 0;
+  for (HeldRefusals& held : std::exchange(session.held, {})) {
+    if (!log_.has_reached(held.mark)) {
+      session.held.push_back(std::move(held));
+      continue;
+    }
+    session.unanswered -= held.answer.tags.size();
+    gathered += held.answer.tags.size();
+    session.answers.refused.push_back(std::move(held.answer));
+    if (gathered >= answers_per_message) {
+      send_answers(peer, session);
+      gathered = 0;
+    }
+  }
+}
+
+void Sessions::send_answers(Peer peer, Session& session) {
+  world_.send(peer, session.answers);
+  session.answers.accepted.clear();
+  session.answers.saved.clear();
+  session.answers.refused.clear();
+}
+
+}  // namespace pluck

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+#include <string>
+
+#include "format/trigger_messages.h"
+#include "trigger/commit/log_writer.h"
+#include "trigger/trigger.h"
+
+namespace pluck {
+
+struct Refusal {
+  RefusalReason reason = RefusalReason::invalid;
+  std::string detail;
+
+  friend bool operator==(const Refusal&, const Refusal&) = default;
+};
+
+/// The leader's clients, and the answers on their way to them. Answers for a session that has ended are
+/// dropped: its client asks again.
+class Sessions {
+ public:
+  Sessions(World& world, const LogWriter& log) : world_(world), log_(log) {}
+  /// Closes them all, so that no session outlives its epoch.
+  ~Sessions();
+  Sessions(const Sessions&) = delete;
+  Sessions& operator=(const Sessions&) = delete;
+
+  void open(Peer peer, const Hello& hello);
+  void on_close(Peer peer) { sessions_.erase(peer); }
+  void close(Peer peer);
+  bool is_open(Peer peer) const { return sessions_.contains(peer); }
+
+  /// Counts decisions that await a final answer. False if the session does not exist or may not have that
+  /// many.
+  bool expect_answers(Peer peer, size_t count);
+
+  // Only for what is committed.
+  void tell_accepted(Waiter waiter, TriggerId trigger);
+  void tell_saved(Waiter waiter, TriggerId trigger, bool complete);
+  /// The refusal is sent once the log has reached the mark (T1).
+  void refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, LogWriter::Mark mark);
+
+  void publish(BusyState state);
+  Instant step();
+
+ private:
+  struct HeldRefusals {
+    LogWriter::Mark mark;
+    RefusedAnswer answer;
+  };
+  struct Session {
+    Hello hello;
+    size_t unanswered = 0;
+    Answers answers;
+    std::vector<HeldRefusals> held;
+    Instant heartbeat_due;
+  };
+
+  Session* find(Peer peer);
+  void release_refusals(Peer peer, Session& session);
+  void send_answers(Peer peer, Session& session);
+
+  World& world_;
+  const LogWriter& log_;
+  absl::btree_map<Peer, Session> sessions_;
+  BusyState busy_;
+};
+
+}  // namespace pluck

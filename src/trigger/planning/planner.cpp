@@ -1,0 +1,337 @@
+#include "trigger/planning/planner.h"
+
+#include "trigger/prefetch.h"
+
+namespace pluck {
+namespace {
+
+constexpr uint64_t job_bytes = 2U << 20;
+/// Between hosts a job's time grows with its size, as each copy of its pack is one flow. So jobs are short
+/// there, until the builders have this many each.
+constexpr uint64_t short_job_bytes = 700'000;
+constexpr uint64_t short_jobs_per_builder = 8;
+/// A large trigger is cut into several jobs for each builder. All ports then share it evenly, and a small
+/// pack that follows one of its packs to storage has little to wait for.
+constexpr uint64_t stripes_per_builder = 4;
+constexpr uint64_t least_stripe_bytes = 256U << 10;
+constexpr uint64_t job_fragments = 1U << 17;
+constexpr Duration shortest_job_interval = 2ms;
+/// A job costs a message for each readout node, so with many nodes jobs are longer.
+constexpr Duration job_interval_per_node = 30us;
+/// A builder sends those messages one after another. So the modules are cut into sectors of about this many
+/// nodes, each with jobs of its own, which several builders work on at once.
+constexpr size_t nodes_per_sector = 375;
+
+/// A trigger with this many jobs shares no more, so that its list of packs fits a page.
+constexpr size_t most_shared_jobs = 1U << 16;
+
+/// Admission sees a job's age only once it is sealed.
+constexpr Duration longest_open = 100ms;
+
+/// Large triggers with few bytes may be one part in this many of a small job.
+constexpr uint64_t job_parts_per_rider = 3;
+/// A small trigger shares unfinished large jobs if its window on one module is a fair part of a job, unless a
+/// builder has had the job for long.
+constexpr uint64_t least_bytes_to_share_large = job_bytes / 8;
+constexpr Duration most_delay_to_share = 250ms;
+
+bool touches(const Plan& trigger, const std::vector<ModuleId>& modules) {
+  return !modules.empty() && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
+    return std::ranges::binary_search(modules, module);
+  });
+}
+
+std::vector<ModuleId> spoiled_modules(const JobDone& result, const Geometry& detector) {
+  ModuleList modules(result.deferred.begin(), result.deferred.end());
+  for (const Gap& gap : result.gaps) {
+    if (gap.reason == GapReason::not_arrived || gap.reason == GapReason::readout_unreachable) {
+      modules.push_back(detector.module_of(gap.link));
+    }
+  }
+  modules = sorted_once_each(std::move(modules));
+  return {modules.begin(), modules.end()};
+}
+
+void add_gaps(const std::vector<Gap>& gaps, LinkRange links, SampleRange range, std::vector<Gap>& missing) {
+  const auto end_of = [](const Gap& gap) { return std::pair(gap.link, gap.range.end); };
+  for (LinkId link = links.begin; link < links.end; ++link) {
+    for (auto gap = std::ranges::upper_bound(gaps, std::pair(link, range.begin), {}, end_of);
+         gap != gaps.end() && gap->link == link && gap->range.begin < range.end; ++gap) {
+      missing.push_back({link, gap->range & range, gap->reason});
+    }
+  }
+}
+
+/// A very large trigger has a job for every module many times over, so the other modules must cost nothing.
+void add_gaps(const std::vector<Gap>& gaps, const Plan& trigger, const Geometry& detector,
+              std::vector<Gap>& missing) {
+  const auto first = std::ranges::lower_bound(trigger.modules, detector.module_of(gaps.front().link));
+  const auto end = std::ranges::upper_bound(trigger.modules, detector.module_of(gaps.back().link));
+  for (const ModuleId module : std::ranges::subrange(first, end)) {
+    add_gaps(gaps, detector.links_of(module), trigger.samples, missing);
+  }
+}
+
+uint64_t short_jobs_backlog(const Config& config) {
+  const bool is_one_host = std::ranges::all_of(
+      config.nodes, [&](const Node& node) { return node.host == config.nodes.front().host; });
+  return is_one_host ? 0 : short_job_bytes * short_jobs_per_builder * config.nodes_of(Role::builder).size();
+}
+
+}  // namespace
+
+Planner::Planner(const Config& config, Instant now)
+    : detector_(config.detector),
+
+      job_interval_(std::max<Duration>(shortest_job_interval,
+                                       job_interval_per_node * config.nodes_of(Role::readout).size())),
+      job_samples_(static_cast<int64_t>(job_bytes / (detector_.sample_bytes() * detector_.links_per_module))),
+      stripes_(stripes_per_builder * config.nodes_of(Role::builder).size()),
+      short_jobs_backlog_(short_jobs_backlog(config)),
+      coverage_(config),
+      sharing_time_(config.ring_length()),
+      module_lanes_(detector_, now) {
+  const size_t sectors = std::clamp<size_t>(config.nodes_of(Role::readout).size() / nodes_per_sector, 1,
+                                            config.nodes_of(Role::builder).size());
+  for (size_t module = 0; module < detector_.modules; ++module) {
+    sector_of_.push_back(module * sectors / detector_.modules);
+  }
+  for (const Lane lane : all_lanes) {
+    open_[lane].resize(sectors, {.ranges = std::vector<std::vector<SampleRange>>(detector_.modules)});
+    most_bytes_[lane] = job_bytes;
+  }
+}
+
+void Planner::run(PlanningInput& input, PlanningOutput& output) {
+  ++round_;
+  now_ = input.now;
+  loads_ = input.loads;
+  output_ = &output;
+  output.clear();
+  coverage_.forget_before(input.forget ? never : now_ - sharing_time_);
+  for (const JobNumber number : input.handed_out) {
+    sealed_.at(number)->handed_out = now_;
+  }
+  for (FinishedJob& finished : input.finished) {
+    on_finished(finished);
+  }
+  module_lanes_.review(now_, loads_[Lane::heavy].delay);
+  for (size_t i = 0; i < input.wishes.size(); ++i) {
+    prefetch(&input.wishes[std::min(i + prefetch_distance, input.wishes.size() - 1)]);
+    if (spare_plans_.size() > prefetch_distance) {
+      prefetch(spare_plans_.end()[-1 - static_cast<ptrdiff_t>(prefetch_distance)]);
+    }
+    plan(std::move(input.wishes[i]));
+  }
+  seal_due_jobs();
+  output.module_lanes = module_lanes_.all();
+}
+
+void Planner::plan(Wish wish) {
+  if (spare_plans_.empty()) {
+    spare_plans_.push_back(&all_plans_.emplace_back());
+  }
+  Plan& trigger = *spare_plans_.back();
+  spare_plans_.pop_back();
+  static_cast<Wish&>(trigger) = std::move(wish);
+  ++plans_;
+  const Lane lane = choose_lane(trigger);
+  // A long window goes round its modules a job at a time, so that all of their readout nodes work at once.
+  for (SampleRange rest = trigger.samples; !rest.empty(); rest.begin = rest.begin + job_samples_) {
+    for (const ModuleId module : trigger.modules) {
+      cover(trigger, module, rest & SampleRange{rest.begin, rest.begin + job_samples_},
+            module_lanes_.of(module, lane));
+    }
+  }
+  if (trigger.unfinished_tasks == 0) {
+    conclude(trigger);
+  }
+}
+
+/// A short window on many modules costs requests, not bytes. So it rides in a small job, most of whose
+/// requests go out anyway, if it adds little to that job.
+Lane Planner::choose_lane(const Plan& trigger) {
+  if (!is_large(detector_, trigger.samples, trigger.modules.size())) {
+    return trigger.has_share ? Lane::priority : Lane::small;
+  }
+  const uint64_t bytes = trigger.bytes(detector_);
+  std::vector<OpenJob>& small = open_[Lane::small];
+  const uint64_t part = bytes / small.size();
+  if (std::ranges::all_of(small, [part](const OpenJob& open) { return part <= open.room_for_riders; })) {
+    for (OpenJob& open : small) {
+      open.room_for_riders -= part;
+    }
+    return Lane::small;
+  }
+  most_bytes_[Lane::large] = std::clamp(bytes / stripes_, least_stripe_bytes, job_bytes);
+  return Lane::large;
+}
+
+bool Planner::share(Task& task, const Plan& trigger, Lane lane) {
+  if (task.job.run != run_of(trigger.id) || trigger.tasks.size() >= most_shared_jobs) {
+    return false;
+  }
+  if (task.result) {
+    return !touches(trigger, task.spoiled);
+  }
+  if (task.job.lane <= lane) {
+    return true;
+  }
+  // The heavy lane has a small trigger's samples only if their module was heavy a moment ago.
+  return lane != Lane::priority &&
+         (task.job.lane == Lane::heavy || (task.job.lane == Lane::large && share_large(task, trigger, lane)));
+}
+
+bool Planner::share_large(Task& task, const Plan& trigger, Lane lane) {
+  if (detector_.module_bytes(trigger.samples) < least_bytes_to_share_large) {
+    return false;
+  }
+  for (OpenJob& open : open_[Lane::large]) {
+    if (open.task.get() == &task) {
+      seal(open);
+    }
+  }
+  if (task.handed_out) {
+    return now_ - *task.handed_out < most_delay_to_share;
+  }
+  task.job.lane = lane;
+  output_->promotions.push_back({task.job.number, ++last_number_, lane});
+  return true;
+}
+
+void Planner::cover(Plan& trigger, ModuleId module, SampleRange range, Lane lane) {
+  while (!range.empty()) {
+    Coverage::Stretch stretch = coverage_.first_stretch(module, range);
+    if (stretch.task == nullptr || !share(**stretch.task, trigger, lane)) {
+      stretch.task = &request(trigger, module, stretch.range, lane);
+      coverage_.assign(stretch.range, **stretch.task);
+    }
+    depend_on(trigger, *stretch.task);
+    range.begin = stretch.range.end;
+  }
+}
+
+const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId module, SampleRange range,
+                                              Lane lane) {
+  OpenJob& open = open_[lane][sector_of_[module.value]];
+  const uint64_t bytes = detector_.module_bytes(range);
+  if (open.task && (open.task->bytes + bytes > most_bytes(lane) || open.task->fragments > job_fragments ||
+                    open.task->job.run != run_of(trigger.id))) {
+    seal(open);
+  }
+  if (!open.task) {
+    open.task =
+        std::make_shared<Task>(Task{.job = {.run = run_of(trigger.id), .lane = lane}, .created = now_});
+    coverage_.add_task(open.task);
+    open.task->dependants.reserve(open.last_dependants);
+  }
+  std::vector<SampleRange>& ranges = open.ranges[module.value];
+  if (!ranges.empty() && ranges.back().end == range.begin) {
+    ranges.back().end = range.end;
+  } else {
+    ranges.push_back(range);
+  }
+  open.task->bytes += bytes;
+  open.task->fragments += detector_.links_per_module;
+  return open.task;
+}
+
+uint64_t Planner::most_bytes(Lane lane) const {
+  return std::min(most_bytes_[lane],
+                  loads_[lane].backlog < short_jobs_backlog_ ? short_job_bytes : job_bytes);
+}
+
+void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const {
+  if (std::exchange(task->last_plan, plans_) == plans_) {
+    return;
+  }
+  trigger.tasks.push_back(task);
+  if (!task->result) {
+    ++trigger.unfinished_tasks;
+    task->dependants.push_back(&trigger);
+    task->job.last_trigger = std::max(task->job.last_trigger, trigger.id);
+  }
+}
+
+void Planner::seal(OpenJob& open) {
+  open.task->job.number = ++last_number_;
+  Job job = open.task->job;
+  for (ModuleId module; module.value < detector_.modules; ++module) {
+    if (std::vector<SampleRange>& ranges = open.ranges[module.value]; !ranges.empty()) {
+      job.wanted.push_back({module, ranges});
+      ranges.clear();
+      if (job.lane == Lane::small || job.lane == Lane::heavy) {
+        module_lanes_.count(job.wanted.back());
+      }
+    }
+  }
+  open.room_for_riders = open.task->bytes / job_parts_per_rider;
+  open.last_dependants = open.task->dependants.size();
+  loads_[job.lane].backlog += open.task->bytes;
+  output_->orders.push_back({std::move(job), last_number_, open.task->bytes, open.task->created});
+  sealed_[last_number_] = std::exchange(open.task, nullptr);
+  open.last_sealed = now_;
+}
+
+/// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
+void Planner::seal_due_jobs() {
+  for (const Lane lane : all_lanes) {
+    for (OpenJob& open : open_[lane]) {
+      if (!open.task) {
+        continue;
+      }
+      const Instant seal_at =
+          loads_[lane].has_room ? open.last_sealed + job_interval_ : open.task->created + longest_open;
+      if (now_ >= seal_at) {
+        seal(open);
+      } else {
+        output_->due = std::min(output_->due, seal_at);
+      }
+    }
+  }
+}
+
+void Planner::on_finished(FinishedJob& finished) {
+  const std::shared_ptr<Task> kept = std::move(sealed_.extract(finished.order.first_number).mapped());
+  Task& task = *kept;
+  const JobDone& result = task.result.emplace(std::move(finished.result));
+  for (const ModuleRanges& wanted : finished.order.job.wanted) {
+    if (std::ranges::binary_search(result.deferred, wanted.module) ||
+        std::ranges::binary_search(result.lagging, wanted.module)) {
+      module_lanes_.note_slow(wanted.module, now_);
+    }
+  }
+  task.spoiled = spoiled_modules(result, detector_);
+  for_each_prefetched(std::exchange(task.dependants, {}), [this](Plan& trigger) {
+    if (--trigger.unfinished_tasks == 0) {
+      conclude(trigger);
+    }
+  });
+}
+
+void Planner::conclude(Plan& trigger) {
+  const auto tasks = std::exchange(trigger.tasks, {});
+  spare_plans_.push_back(&trigger);
+  absl::InlinedVector<uint32_t, 4> packs;
+  std::vector<Gap> missing;
+  for (const std::shared_ptr<Task>& task : tasks) {
+    const JobDone& result = task->result.value();
+    if (touches(trigger, result.deferred)) {
+      output_->handed_back.push_back(trigger.id);
+      return;
+    }
+    if (result.pack.blob.size > 0) {
+      if (std::exchange(task->last_round, round_) != round_) {
+        task->pack_place = output_->packs.size();
+        output_->packs.push_back(result.pack);
+      }
+      packs.push_back(task->pack_place);
+    }
+    if (!result.gaps.empty()) {
+      add_gaps(result.gaps, trigger, detector_, missing);
+    }
+  }
+  output_->records.push_back({trigger.id, std::move(packs), std::move(missing)});
+}
+
+}  // namespace pluck

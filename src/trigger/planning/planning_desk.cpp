@@ -1,0 +1,109 @@
+#include "trigger/planning/planning_desk.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t most_waiting_wishes = 8192;
+/// More is planned at once, so that admission sees the backlog before it judges the next trigger.
+constexpr uint64_t most_unplanned_bytes = 16U << 20;
+/// A round with this many wishes is worth the waking of a thread, and so are those that soon follow it.
+constexpr size_t least_offloaded_wishes = 128;
+constexpr Duration loaded_spell = 20ms;
+constexpr Duration loaded_interval = 500us;
+/// The planner also has to learn of builders that come and go.
+constexpr Duration longest_interval = 10ms;
+
+}  // namespace
+
+PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Hooks hooks)
+    : world_(context.world),
+      detector_(context.config.detector),
+      dispatcher_(dispatcher),
+      hooks_(std::move(hooks)),
+      work_(std::make_shared<Work>(Planner(context.config, world_.now()))),
+      last_round_(world_.now()),
+      loaded_until_(last_round_),
+      module_lanes_(detector_.modules, Lane::small) {}
+
+void PlanningDesk::plan(const Trigger& trigger) {
+  input_bytes_ += input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0)
+                      .bytes(detector_);
+  if (input_bytes_ > most_unplanned_bytes && !is_under_way_) {
+    start_round(world_.now())();
+    finish_round_if_done();
+  }
+}
+
+bool PlanningDesk::is_full() const {
+  return input_.wishes.size() > most_waiting_wishes;
+}
+
+Instant PlanningDesk::step() {
+  finish_round_if_done();
+  if (const Instant now = world_.now(); now >= next_round()) {
+    if (input_.wishes.size() >= least_offloaded_wishes) {
+      loaded_until_ = now + loaded_spell;
+    }
+    world_.offload(now < loaded_until_ ? Worker::same : Worker::none, start_round(now));
+    finish_round_if_done();
+  }
+  return next_round();
+}
+
+Instant PlanningDesk::next_round() const {
+  if (is_under_way_) {
+    return never;
+  }
+  if (input_.wishes.empty() && input_.finished.empty()) {
+    return std::min(due_, last_round_ + longest_interval);
+  }
+  return last_round_ < loaded_until_ ? last_round_ + loaded_interval : last_round_;
+}
+
+std::function<void()> PlanningDesk::start_round(Instant now) {
+  input_.now = last_round_ = now;
+  for (const Lane lane : all_lanes) {
+    input_.loads[lane] = {dispatcher_.has_room(lane), dispatcher_.backlog(lane), dispatcher_.delay(lane)};
+  }
+  input_.handed_out = dispatcher_.take_handed_out();
+  std::swap(input_, work_->input);
+  input_.forget = false;
+  input_bytes_ = 0;
+  is_under_way_ = true;
+  return [work = work_] {
+    work->planner.run(work->input, work->output);
+    work->input.finished.clear();
+    work->input.wishes.clear();
+    work->is_done.store(true, std::memory_order_release);
+  };
+}
+
+void PlanningDesk::finish_round_if_done() {
+  if (!is_under_way_ || !work_->is_done.exchange(false, std::memory_order_acquire)) {
+    return;
+  }
+
+  PlanningOutput& output = work_->output;
+  due_ = output.due;
+  module_lanes_ = output.module_lanes;
+  for (Order& order : output.orders) {
+    dispatcher_.submit(std::move(order));
+  }
+  for (const Promotion& promotion : output.promotions) {
+    dispatcher_.promote(promotion);
+  }
+  std::vector<const PackRef*> packs;
+  for (PlanningOutput::Record& record : output.records) {
+    packs.clear();
+    for (const uint32_t place : record.packs) {
+      packs.push_back(&output.packs[place]);
+    }
+    hooks_.on_record(record.id, packs, std::move(record.missing));
+  }
+  for (const TriggerId id : output.handed_back) {
+    hooks_.on_handed_back(id);
+  }
+  is_under_way_ = false;
+}
+
+}  // namespace pluck

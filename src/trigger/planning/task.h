@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "trigger/planning/planning.h"
+
+namespace pluck {
+
+struct Task;
+
+/// The planner's side of a trigger: the tasks that between them have all of its samples.
+struct Plan : Wish {
+  uint32_t unfinished_tasks = 0;
+  absl::InlinedVector<std::shared_ptr<Task>, 3> tasks;
+};
+
+/// The planner's side of a job.
+struct Task {
+  Job job;  ///< But for its ranges.
+  uint64_t bytes = 0;
+  uint64_t fragments = 0;
+  Instant created;
+  std::optional<Instant> handed_out;  ///< Known in the large lane only.
+  uint32_t serial = 0;                ///< Its name in the Coverage.
+  std::vector<Plan*> dependants;      ///< Until it is done.
+
+  std::optional<JobDone> result;  ///< With its gaps merged.
+  /// Modules that a later trigger must fetch again, because they were handed back or have a gap that may not
+  /// last. Ascending.
+  std::vector<ModuleId> spoiled;
+
+  uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.
+  uint64_t last_round = 0;  ///< The round whose output last listed its pack, and where.
+  uint32_t pack_place = 0;
+};
+
+}  // namespace pluck

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "log/log_scan.h"
+#include "trigger/intake/key_index.h"
+#include "trigger/trigger_table.h"
+
+namespace pluck {
+
+/// All that a leader needs to know of the log up to some page.
+struct Ledger {
+  std::optional<BlobRef> head;
+  PageHeader header;     ///< Of the head.
+  RunSettings settings;  ///< Of the latest run.
+  KeyIndex keys;
+  TriggerTable unsaved;  ///< With what the log says of them.
+};
+
+/// Keeps a standby's Ledger up with the log. It reads only the last seconds of the log and what is unsaved,
+/// so a takeover does not grow with the run.
+class Follower {
+ public:
+  Follower(BlobStore& blobs, const Config& config)
+      : blobs_(blobs), config_(config), retention_(key_retention(config)) {}
+
+  /// Does what it can towards `head`. True if the ledger is there.
+  bool advance_to(const std::optional<BlobRef>& head);
+
+  const Ledger& ledger() const { return ledger_; }
+  Ledger take_ledger() { return std::exchange(ledger_, {}); }
+  /// Why the last attempt failed, if it did.
+  const std::optional<Error>& error() const { return error_; }
+
+ private:
+  enum class Stage : uint8_t { reading_head, finding_start, applying };
+
+  void scan(Stage stage, LogScan::Wanted wanted);
+  Result<> take(const Page& page);
+  Result<> on_head(const Page& page);
+  void start_afresh_from(PageNumber first);
+  Result<> apply(const Page& page);
+
+  BlobStore& blobs_;
+  const Config& config_;
+  Duration retention_;
+  Ledger ledger_;
+  Page target_;
+  Stage stage_ = Stage::reading_head;
+  /// In a fresh ledger, earlier pages are read only for the run's settings.
+  PageNumber first_page_;
+  std::unique_ptr<LogScan> scan_;
+  std::optional<Error> error_;
+};
+
+}  // namespace pluck

@@ -1,0 +1,155 @@
+#include "trigger/standby/standby.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+namespace {
+
+constexpr Duration read_interval = 40ms;
+constexpr Duration takeover_delay = 600ms;
+/// After etcd itself was away, the leader gets this long to write again.
+constexpr Duration grace = 250ms;
+
+}  // namespace
+
+Standby::Standby(const TriggerContext& context)
+    : context_(context), follower_(context.blobs, context.config), relay_(context.world) {}
+
+Instant Standby::step() {
+  const Instant now = context_.world.now();
+  const std::optional<Office> desired = claiming_ || mandate_ ? std::nullopt : next_claim();
+  if (calling_ || mandate_) {
+    return never;
+  }
+  if (desired && etcd_answers_) {
+    claim(*desired);
+  } else if (now >= next_read_) {
+    calling_ = true;
+    next_read_ = now + read_interval;
+    context_.etcd.read(lifetime_.guard([this](const Register::Reply& reply) { observe(reply); }));
+  }
+  return calling_ ? never : next_read_;
+}
+
+void Standby::observe(const Register::Reply& reply) {
+  const Instant now = context_.world.now();
+  calling_ = false;
+  etcd_answers_ = reply.outcome == Register::Reply::Outcome::seen;
+  if (!etcd_answers_) {
+    changed_at_ = std::max(changed_at_, now + grace - takeover_delay);
+    return;
+  }
+  const std::optional<Office> office = Office::parse(reply.value);
+  const bool same_cluster = office && office_ && office->token == office_->token;
+  if (same_cluster && std::pair(office->epoch, office->beat) < std::pair(office_->epoch, office_->beat)) {
+    return;
+  }
+  seen_at_ = now;
+  if (reply.value != value_) {
+    value_ = reply.value;
+    office_ = office;
+    changed_at_ = now;
+    search_.reset();
+  }
+}
+
+std::optional<Office> Standby::next_claim() {
+  if (!office_) {
+    return value_ == "" ? std::optional(Office{.token = context_.world.random()}) : std::nullopt;
+  }
+  Office desired = *office_;
+  desired.holder = context_.self.index;
+  desired.stalled = false;
+  if (office_->epoch == Epoch{0}) {
+    if (!search_ || search_->has_failed()) {
+      search_ = std::make_unique<HeadSearch>(context_);
+    }
+    const std::optional<HeadSearch::Found> found = search_->advance(gone_);
+    if (!found || !follower_.advance_to(found->head)) {
+      return std::nullopt;
+    }
+    desired.epoch = found->highest_epoch + 1;
+    desired.head = found->head;
+    return desired;
+  }
+  gone_.clear();
+  const bool caught_up = follower_.advance_to(office_->head);
+  if (!leader_has_failed(*office_) || !caught_up || !context_.blobs.can_store(BlobKind::page)) {
+    return std::nullopt;
+  }
+  ++desired.epoch;
+  return desired;
+}
+
+bool Standby::leader_has_failed(const Office& office) {
+  if (office.stalled && context_.is_fit_to_lead()) {
+    stall_.expect_answer(context_.world.now());
+  } else {
+    stall_.heard();
+  }
+  return office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay ||
+         stall_.has_lasted(takeover_delay, context_.world.now());
+}
+
+void Standby::claim(const Office& desired) {
+  calling_ = true;
+  claiming_ = true;
+  context_.etcd.swap(value_.value_or(""), desired.text(),
+                     lifetime_.guard([this, desired](Register::Reply reply) {
+                       claiming_ = false;
+                       if (reply.outcome == Register::Reply::Outcome::swapped) {
+                         reply = {Register::Reply::Outcome::seen, desired.text()};
+                         if (desired.epoch != Epoch{0}) {
+                           spdlog::info("taking over in epoch {}", desired.epoch);
+                           mandate_ = {desired, follower_.take_ledger()};
+                           return;
+                         }
+                       }
+                       observe(reply);
+                     }));
+}
+
+bool Standby::another_leads() const {
+  return office_ && office_->epoch != Epoch{0} && office_->holder != context_.self.index;
+}
+
+void Standby::on_detour(Peer client, const Detour& detour) {
+  for (const Node& node : context_.config.nodes_of(Role::trigger)) {
+    if (another_leads() && node.index == office_->holder &&
+        std::ranges::count(detour.unreachable, node.index) > 0) {
+      relay_.join(client, node);
+    }
+  }
+}
+
+bool Standby::is_ready() const {
+  return etcd_answers_ && another_leads() && !follower_.error() && context_.blobs.can_store(BlobKind::page);
+}
+
+TriggerStatus Standby::status() const {
+  TriggerStatus status{.epoch = office_ ? office_->epoch : Epoch{0}, .activity = activity()};
+  if (follower_.ledger().head) {
+    status.state = follower_.ledger().header.state;
+  }
+  return status;
+}
+
+std::string Standby::activity() const {
+  if (!etcd_answers_) {
+    return "waiting for etcd";
+  }
+  if (!office_ && value_ != "") {
+    return "etcd holds a value that this version cannot read";
+  }
+  if (search_ && !search_->awaited(gone_).empty()) {
+    return fmt::format("looking for the end of the log, and waiting for storage-{}",
+                       fmt::join(search_->awaited(gone_), ", storage-"));
+  }
+  if (follower_.error()) {
+    return fmt::format("cannot read the log: {}", follower_.error()->message);
+  }
+  return context_.blobs.can_store(BlobKind::page) ? "standing by" : "waiting for two storage nodes";
+}
+
+}  // namespace pluck

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "core/lifetime.h"
+#include "format/trigger_messages.h"
+#include "trigger/office.h"
+#include "trigger/standby/follower.h"
+#include "trigger/standby/head_search.h"
+#include "trigger/standby/relay.h"
+
+namespace pluck {
+
+/// A trigger node that does not lead. It follows the log, and raises the epoch when the leader's writes to
+/// etcd stop. Reads and timers only decide when to try: the swap succeeds only if the value, head included,
+/// is still the one that the ledger was built for (T5, T6).
+class Standby {
+ public:
+  struct Mandate {
+    Office office;  ///< As it now stands in etcd.
+    Ledger ledger;
+  };
+
+  explicit Standby(const TriggerContext& context);
+
+  Instant step();
+  /// Something once this node has won the office.
+  std::optional<Mandate> take_mandate() { return std::exchange(mandate_, std::nullopt); }
+
+  void go_on_without(StorageId storage) { gone_.insert(storage); }
+  void on_detour(Peer client, const Detour& detour);
+  Relay& relay() { return relay_; }
+
+  /// Whether it follows a leader, and could take over.
+  bool is_ready() const;
+  TriggerStatus status() const;
+
+ private:
+  void observe(const Register::Reply& reply);
+  bool another_leads() const;
+  std::optional<Office> next_claim();
+  bool leader_has_failed(const Office& office);
+  void claim(const Office& desired);
+  std::string activity() const;
+
+  TriggerContext context_;
+  Follower follower_;
+  std::unique_ptr<HeadSearch> search_;
+  std::set<StorageId> gone_;
+  Relay relay_;
+
+  std::optional<std::string> value_;  ///< As last seen in etcd.
+  std::optional<Office> office_;      ///< The same, parsed.
+  bool etcd_answers_ = false;
+  Instant changed_at_;
+  Instant seen_at_;
+  Silence stall_;
+  bool calling_ = false;
+  bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.
+  Instant next_read_;
+  std::optional<Mandate> mandate_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck
