@@ -15,13 +15,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* badge_name = "pluck-badge-1";
 /// A badge is among the first files that its process opens, and other programs may have thousands.
 constexpr int descriptors_searched = 16;
 constexpr size_t max_badge_bytes = 16U << 10;
 
-std::optional<Badge> badge_of(const fs::path& process) {
-  const std::string wanted = fmt::format("/memfd:{} (deleted)", badge_name);
+/// It has the pid, since a process that is reading another's badge has that open too.
+std::string badge_name(pid_t wearer) {
+  return fmt::format("pluck-badge-2-{}", wearer);
+}
+
+std::optional<Badge> badge_of(pid_t pid) {
+  const fs::path process = fmt::format("/proc/{}", pid);
+  const std::string wanted = fmt::format("/memfd:{} (deleted)", badge_name(pid));
   std::error_code error;
   if (!fs::equivalent(process / "root", "/", error)) {
     return std::nullopt;  // In a container, the same path is another file.
@@ -48,7 +53,7 @@ std::string full_path_of(const fs::path& config_file) {
 
 void wear_badge(const std::string& name, const fs::path& config_file, const Config& config) {
   const Bytes badge = encode(Badge{name, full_path_of(config_file), config.dir});
-  const int file = ::memfd_create(badge_name, MFD_CLOEXEC);
+  const int file = ::memfd_create(badge_name(::getpid()).c_str(), MFD_CLOEXEC);
   if (file < 0 || ::write(file, badge.data(), badge.size()) != std::ssize(badge)) {
     spdlog::warn("`pluck down` will miss this process if cluster.dir moves: {}", std::strerror(errno));
   }
@@ -59,7 +64,7 @@ std::map<pid_t, Badge> read_badges() {
   std::error_code error;
   for (fs::directory_iterator process("/proc", error), end; process != end; process.increment(error)) {
     if (pid_t pid = 0; absl::SimpleAtoi(process->path().filename().native(), &pid)) {
-      if (std::optional<Badge> badge = badge_of(process->path())) {
+      if (std::optional<Badge> badge = badge_of(pid)) {
         badges.emplace(pid, std::move(*badge));
       }
     }
