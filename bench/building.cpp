@@ -72,10 +72,7 @@ Child start(const Config& config, const Node& node, const Options& options, Buil
   PLUCK_CHECK(pid >= 0);
   if (pid == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    keep_freed_memory();
-    if (node.role == Role::builder) {
-      use_huge_pages();
-    }
+    set_up_heap(node.role);
     ::prctl(PR_SET_NAME, std::string(name_of(node.role)).c_str());
     if (const Result<> ran = run_node(config, node, options, counts); !ran) {
       fmt::print(stderr, "{}: {}\n", node.name, ran.error().message);

@@ -135,8 +135,7 @@ int main(int count, char** arguments) {
   app.add_option("--seconds", seconds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, count, arguments);
   spec.length = pluck::from_seconds(seconds);
-  pluck::keep_freed_memory();
-  pluck::use_huge_pages();
+  pluck::set_up_heap(pluck::Role::trigger);
   const pluck::Config config =
       pluck::parse_config(pluck::config_text(*pluck::find_profile("wide")), "pluck.toml").value();
   pluck::Rig(config).play(spec);

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include <ctime>
-#include <fstream>
 
+#include "core/heap.h"
 #include "launch/host.h"
 #include "launch/memory.h"
 
@@ -18,17 +18,6 @@ std::optional<Duration> cpu_time(pid_t pid) {
     return std::nullopt;
   }
   return 1s * time.tv_sec + 1ns * time.tv_nsec;
-}
-
-/// Nothing for a process that has ended.
-std::optional<uint64_t> private_memory(pid_t pid) {
-  uint64_t mapped = 0;
-  uint64_t resident = 0;
-  uint64_t shared = 0;
-  if (!(std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped >> resident >> shared) || mapped == 0) {
-    return std::nullopt;
-  }
-  return (resident - shared) * sysconf(_SC_PAGESIZE);
 }
 
 }  // namespace

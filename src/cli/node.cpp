@@ -70,10 +70,7 @@ Result<> run_node(const Config& config, const std::filesystem::path& config_file
   }
   const Node& node = config.node(*id);
   exit_on_request();
-  keep_freed_memory();
-  if (node.role == Role::trigger || node.role == Role::builder || node.role == Role::storage) {
-    use_huge_pages();
-  }
+  set_up_heap(node.role);
   PLUCK_TRY(hold_lock(lock_file(config, node.name)));
   wear_badge(node.name, config_file, config);
   return prepare_and_run(config, node).map_error([&](Error error) {

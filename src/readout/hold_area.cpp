@@ -80,8 +80,13 @@ void HoldArea::release(const SampleSet& unwanted, int64_t limit) {
       held = slot_of_.erase(held);
     }
     if (held == slot_of_.end() || limit == 0) {
-      return;
+      break;
     }
+  }
+  if (std::ssize(free_) == slots_used_->load()) {
+    // All are free, and to start again from the first reuses touched memory without a list.
+    slots_used_->store(0);
+    free_ = std::vector<Slot>();
   }
 }
 

@@ -89,7 +89,7 @@ struct HoldLayout {
   int64_t slots = 0;  ///< The frames in each hold area.
 
   Region<ClaimCounters> counters;   ///< One.
-  Region<SharedWord> slots_used;    ///< By link: no higher slot has ever held a frame.
+  Region<SharedWord> slots_used;    ///< By link: no higher slot holds a frame.
   Region<FetchClaim> fetch_claims;  ///< A circular queue.
   std::array<Region<std::byte>, 2> keeps;
   Region<SharedWord> stamps;  ///< By link, then slot.

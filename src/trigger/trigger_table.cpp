@@ -5,7 +5,9 @@
 namespace pluck {
 namespace {
 
-constexpr size_t max_spare_blocks = 4096;
+/// A page's triggers leave together, so the spare blocks may outnumber the others, but only so far.
+constexpr size_t most_spare_blocks_for_each = 2;
+constexpr size_t most_idle_blocks = 16;
 
 }  // namespace
 
@@ -50,9 +52,8 @@ void TriggerTable::erase(TriggerId id) {
     return;
   }
   auto emptied = blocks_.extract(std::exchange(recent_, {}).first);
-  if (spare_.size() < max_spare_blocks) {
-    spare_.push_back(std::move(emptied.mapped()));
-  }
+  spare_.push_back(std::move(emptied.mapped()));
+  spare_.resize(std::min(spare_.size(), most_idle_blocks + most_spare_blocks_for_each * blocks_.size()));
 }
 
 Trigger* TriggerTable::after(TriggerId id) {

@@ -31,15 +31,6 @@ Demand::Block& Demand::block_at(int64_t number) {
   return *shortcut.block;
 }
 
-Demand::Row* Demand::new_row() {
-  if (spare_rows_.empty()) {
-    return &rows_.emplace_back();
-  }
-  Row* const row = spare_rows_.back();
-  spare_rows_.pop_back();
-  return row;
-}
-
 void Demand::add(SampleRange range, std::span<const ModuleId> modules) {
   if (modules.empty()) {
     return;
@@ -48,9 +39,9 @@ void Demand::add(SampleRange range, std::span<const ModuleId> modules) {
     Block& block = block_at(number);
     const uint64_t bits = bits_between(first, end);
     for (const ModuleId module : modules) {
-      Row*& row = block.rows[module.value];
+      std::unique_ptr<Row>& row = block.rows[module.value];
       if (row == nullptr) [[unlikely]] {
-        row = new_row();
+        row = std::make_unique<Row>();
         ++block.used_rows;
       }
       int64_t grown = 0;
@@ -68,7 +59,7 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
   for_each_block(range, [&](int64_t number, int64_t first, int64_t end) {
     Block& block = block_at(number);
     for (const ModuleId module : modules) {
-      Row*& row = block.rows[module.value];
+      std::unique_ptr<Row>& row = block.rows[module.value];
       int64_t shrunk = 0;
       for (int64_t frame = first; frame < end; ++frame) {
         const uint64_t is_free = --row->counts[frame] == 0 ? 1 : 0;
@@ -78,7 +69,7 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
       sizes_[module.value] -= shrunk;
       total_size_ -= shrunk;
       if (row->needed == 0) [[unlikely]] {
-        spare_rows_.push_back(std::exchange(row, nullptr));
+        row.reset();
         --block.used_rows;
       }
     }
@@ -93,7 +84,7 @@ int64_t Demand::growth(ModuleId module, SampleRange range) const {
   int64_t frames = 0;
   for_each_block(range, [&](int64_t number, int64_t first, int64_t end) {
     const auto found = blocks_.find(number);
-    const Row* row = found == blocks_.end() ? nullptr : found->second.rows[module.value];
+    const Row* row = found == blocks_.end() ? nullptr : found->second.rows[module.value].get();
     frames += std::popcount(bits_between(first, end) & ~(row == nullptr ? 0 : row->needed));
   });
   return frames * frame_samples;
@@ -103,7 +94,7 @@ std::vector<SampleRange> Demand::ranges(ModuleId module) const {
   SampleSet needed;
   for (const auto& [number, block] : blocks_) {
     const SampleIndex start{number * block_frames * frame_samples};
-    const Row* row = block.rows[module.value];
+    const Row* row = block.rows[module.value].get();
     for (uint64_t bits = row == nullptr ? 0 : row->needed; bits != 0;) {
       const int first = std::countr_zero(bits);
       const int end = first + std::countr_one(bits >> first);

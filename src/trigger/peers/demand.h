@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <map>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -37,7 +37,7 @@ class Demand {
     std::array<uint32_t, block_frames> counts{};
   };
   struct Block {
-    std::vector<Row*> rows;  ///< By module, and null if nothing is needed.
+    std::vector<std::unique_ptr<Row>> rows;  ///< By module, and null if nothing is needed.
     size_t used_rows = 0;
   };
   struct Shortcut {
@@ -55,14 +55,11 @@ class Demand {
   }
   /// Makes the block if there is none.
   Block& block_at(int64_t number);
-  Row* new_row();
 
   std::vector<int64_t> sizes_;
   int64_t total_size_ = 0;
   std::map<int64_t, Block> blocks_;
   std::array<Shortcut, 256> shortcuts_;
-  std::deque<Row> rows_;
-  std::vector<Row*> spare_rows_;  ///< All zero.
 };
 
 }  // namespace pluck

@@ -26,8 +26,13 @@ void Coverage::add_task(const std::shared_ptr<Task>& task) {
 }
 
 void Coverage::forget_before(Instant created) {
+  const bool had_tasks = !tasks_.empty();
   for (; !tasks_.empty() && tasks_.front()->created < created; ++first_serial_) {
     tasks_.pop_front();
+  }
+  if (had_tasks && tasks_.empty()) {
+    // Nothing may come to write over them.
+    std::ranges::generate(slots_, [] { return Slot{}; });
   }
 }
 

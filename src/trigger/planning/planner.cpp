@@ -1,5 +1,7 @@
 #include "trigger/planning/planner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "trigger/prefetch.h"
 
 namespace pluck {
@@ -118,9 +120,6 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   module_lanes_.review(now_, loads_[Lane::heavy].delay);
   for (size_t i = 0; i < input.wishes.size(); ++i) {
     prefetch(&input.wishes[std::min(i + prefetch_distance, input.wishes.size() - 1)]);
-    if (spare_plans_.size() > prefetch_distance) {
-      prefetch(spare_plans_.end()[-1 - static_cast<ptrdiff_t>(prefetch_distance)]);
-    }
     plan(std::move(input.wishes[i]));
   }
   seal_due_jobs();
@@ -128,11 +127,7 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
 }
 
 void Planner::plan(Wish wish) {
-  if (spare_plans_.empty()) {
-    spare_plans_.push_back(&all_plans_.emplace_back());
-  }
-  Plan& trigger = *spare_plans_.back();
-  spare_plans_.pop_back();
+  Plan& trigger = unfinished_.add();
   static_cast<Wish&>(trigger) = std::move(wish);
   ++plans_;
   const Lane lane = choose_lane(trigger);
@@ -311,7 +306,7 @@ void Planner::on_finished(FinishedJob& finished) {
 
 void Planner::conclude(Plan& trigger) {
   const auto tasks = std::exchange(trigger.tasks, {});
-  spare_plans_.push_back(&trigger);
+  const absl::Cleanup erase = [&] { unfinished_.erase(trigger); };
   absl::InlinedVector<uint32_t, 4> packs;
   std::vector<Gap> missing;
   for (const std::shared_ptr<Task>& task : tasks) {

@@ -2,13 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <memory>
 #include <vector>
 
 #include "trigger/planning/coverage.h"
 #include "trigger/planning/module_lanes.h"
-#include "trigger/planning/task.h"
+#include "trigger/planning/plan_pool.h"
 
 namespace pluck {
 
@@ -70,8 +69,7 @@ class Planner {
   uint64_t plans_ = 0;
   absl::flat_hash_map<JobNumber, std::shared_ptr<Task>> sealed_;  ///< Until they are finished.
   JobNumber last_number_;
-  std::deque<Plan> all_plans_;
-  std::vector<Plan*> spare_plans_;
+  PlanPool unfinished_;
 
   // The round in hand.
   uint64_t round_ = 0;

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "core/heap.h"
 #include "format/builder_messages.h"
 
 namespace pluck {
@@ -75,13 +76,12 @@ struct PlanningOutput {
   std::vector<Lane> module_lanes;  ///< Where small triggers' new ranges go.
   Instant due = never;             ///< When the planner next has something to do without input.
 
-  /// Keeps the memory.
   void clear() {
     orders.clear();
     promotions.clear();
     packs.clear();
-    records.clear();
-    handed_back.clear();
+    clear_for_reuse(records);
+    clear_for_reuse(handed_back);
     due = never;
   }
 };

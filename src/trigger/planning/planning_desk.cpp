@@ -73,7 +73,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   return [work = work_] {
     work->planner.run(work->input, work->output);
     work->input.finished.clear();
-    work->input.wishes.clear();
+    clear_for_reuse(work->input.wishes);
     work->is_done.store(true, std::memory_order_release);
   };
 }

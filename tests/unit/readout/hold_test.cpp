@@ -46,6 +46,21 @@ TEST_F(HoldTest, ClaimedFramesOutliveTheRingUntilTheClaimEnds) {
   EXPECT_EQ(metric("hold_used_ratio"), 0);
 }
 
+TEST_F(HoldTest, AnEmptiedHoldAreaStartsAgainFromItsFirstSlot) {
+  const SharedWord& slots_used = HoldLayout(config, layout).slots_used.in(hold_memory).front();
+  keep({at(0, 640)});
+  run_until(5000);
+  EXPECT_EQ(slots_used, 10);
+  keep({});
+  EXPECT_EQ(slots_used, 0);
+
+  keep({at(5120, 5248)});
+  run_until(10'000);
+  restart();
+  EXPECT_EQ(slots_used, 2);
+  EXPECT_EQ(fetch(on_link(0, 5120, 5248)), complete);
+}
+
 TEST_F(HoldTest, AClaimThatComesInTheLastMomentIsCopiedAtOnce) {
   run_until(layout.slots * frame_samples);
   keep({at(0, 64)});

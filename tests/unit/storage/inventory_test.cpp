@@ -1,11 +1,12 @@
 #include "storage/inventory.h"
 
 #include <gtest/gtest.h>
-#include <malloc.h>
 #include <rapidcheck/gtest.h>
 
 #include <map>
 #include <set>
+
+#include "support/heap_growth.h"
 
 namespace pluck {
 namespace {
@@ -65,8 +66,7 @@ RC_GTEST_PROP(BlobMap, BehavesLikeAMap, ()) {
 
 /// As on one of three nodes, with four builders.
 TEST(Inventory, TakesUnderThreeBytesForEachBlobOfAClosedSegment) {
-  const auto heap_bytes = [] { return ::mallinfo2().uordblks; };
-  const size_t before = heap_bytes();
+  const HeapGrowth growth;
   Inventory inventory(StorageId{0}, 3);
   uint64_t serial = 0;
   for (uint64_t number = 0; number < 200; ++number) {
@@ -79,7 +79,7 @@ TEST(Inventory, TakesUnderThreeBytesForEachBlobOfAClosedSegment) {
     inventory.find_segment(id)->has_footer = true;
     inventory.find_segment(id)->forget_places();
   }
-  EXPECT_LT(heap_bytes() - before, 3 * inventory.size());
+  EXPECT_LT(growth.bytes(), 3 * inventory.size());
   EXPECT_EQ(inventory.segment_of({2, 1001}), SegmentId{2});
   EXPECT_EQ(inventory.segment_of({2, 1002}), std::nullopt);
 

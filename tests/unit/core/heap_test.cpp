@@ -1,0 +1,98 @@
+#include "core/heap.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+
+namespace pluck {
+namespace {
+
+constexpr uint64_t mb = 1U << 20;
+
+class Trimming : public testing::Test {
+ protected:
+  void use(uint64_t bytes, Duration length) {
+    in_use = bytes;
+    for (; length > 0s; length -= HeapTrimmer::look_interval) {
+      resident = std::max(resident, in_use + between_looks);
+      trimmer.look();
+    }
+  }
+
+  uint64_t in_use = 0;
+  uint64_t resident = 0;
+  uint64_t stuck = 0;
+  uint64_t between_looks = 0;  ///< What is used and freed again unseen.
+  int trims = 0;
+  HeapTrimmer trimmer{{[this] { return in_use; }, [this] { return resident; },
+                       [this] {
+                         resident = in_use + stuck;
+                         ++trims;
+                       }}};
+};
+
+TEST_F(Trimming, GivesABacklogsMemoryBackWithinFifteenSeconds) {
+  use(40 * mb, 60s);
+  use(300 * mb, 20s);
+  use(40 * mb, 15s);
+  EXPECT_EQ(resident, 40 * mb);
+  EXPECT_EQ(trims, 1);
+}
+
+TEST_F(Trimming, LeavesALoadThatComesAndGoesAlone) {
+  for (int spill = 0; spill < 20; ++spill) {
+    use(300 * mb, 5s);
+    use(40 * mb, 10s);
+  }
+  EXPECT_EQ(trims, 0);
+}
+
+TEST_F(Trimming, LeavesALargeHeapSomeSlack) {
+  between_looks = 100 * mb;
+  use(500 * mb, 600s);
+  EXPECT_EQ(trims, 0);
+}
+
+TEST_F(Trimming, IsNotRepeatedForWhatItCannotGiveBack) {
+  stuck = 30 * mb;
+  use(300 * mb, 20s);
+  use(10 * mb, 600s);
+  EXPECT_EQ(trims, 1);
+}
+
+TEST_F(Trimming, IsRareWhenMuchMemoryIsNeededAgainAtOnce) {
+  between_looks = 200 * mb;
+  use(10 * mb, 600s);
+  EXPECT_LE(trims, 20);
+}
+
+TEST(OwnHeap, GivesBackWhatLiesBelowMemoryInUse) {
+  const HeapTrimmer::Heap heap = HeapTrimmer::own_heap();
+  const uint64_t before = heap.resident();
+  std::vector<std::string> backlog(64 * mb / 4000, std::string(4000, 'x'));
+  if (heap.in_use() == 0) {
+    GTEST_SKIP() << "a sanitizer has replaced malloc";
+  }
+  const std::string last = std::move(backlog.back());
+  backlog.clear();
+  ASSERT_GT(heap.resident(), before + 60 * mb);
+
+  HeapTrimmer trimmer(heap);
+  for (int look = 0; look < 3; ++look) {
+    trimmer.look();
+  }
+  EXPECT_LT(heap.resident(), before + 8 * mb);
+}
+
+TEST(ClearForReuse, KeepsRoomForAsMuchAgainButNotForAPastBurst) {
+  std::vector<uint64_t> items(1'000'000);
+  clear_for_reuse(items);
+  EXPECT_TRUE(items.empty());
+  EXPECT_EQ(items.capacity(), 1'000'000);
+  items.resize(1000);
+  clear_for_reuse(items);
+  EXPECT_EQ(items.capacity(), 0);
+}
+
+}  // namespace
+}  // namespace pluck

@@ -1,0 +1,75 @@
+// What a backlog needed is freed when it has gone.
+#include <gtest/gtest.h>
+
+#include "support/heap_growth.h"
+#include "trigger/peers/demand.h"
+#include "trigger/planning/planner.h"
+#include "trigger/trigger_table.h"
+
+namespace pluck {
+namespace {
+
+constexpr int64_t backlog = 100'000;
+constexpr int64_t most_kept_bytes = 500'000;
+
+TriggerId nth_trigger(int64_t number) {
+  return trigger_id(RunNumber{1}, number + 1);
+}
+
+TEST(AfterABacklog, TheTriggerTableIsSmall) {
+  TriggerTable table;
+  const HeapGrowth growth;
+  for (int64_t number = 0; number < backlog; ++number) {
+    table.add(nth_trigger(number));
+  }
+  for (int64_t number = 0; number < backlog; ++number) {
+    table.erase(nth_trigger(number));
+  }
+  EXPECT_LT(growth.bytes(), most_kept_bytes);
+}
+
+TEST(AfterABacklog, TheDemandIsSmall) {
+  Demand demand(1);
+  const std::array modules{ModuleId{0}};
+  const auto range = [](int64_t number) {
+    const SampleIndex begin{number * 64 * frame_samples};
+    return SampleRange{begin, begin + frame_samples};
+  };
+  const HeapGrowth growth;
+  for (int64_t number = 0; number < backlog; ++number) {
+    demand.add(range(number), modules);
+  }
+  for (int64_t number = 0; number < backlog; ++number) {
+    demand.remove(range(number), modules);
+  }
+  EXPECT_LT(growth.bytes(), most_kept_bytes);
+}
+
+TEST(AfterABacklog, ThePlannerIsSmall) {
+  Config config{.detector = {1, 1, 50, 1us}};
+  config.buffer = 10s;
+  config.nodes = {{.role = Role::readout}, {.role = Role::builder}};
+  Planner planner(config, Instant{});
+  PlanningOutput output;
+  const HeapGrowth growth;
+
+  PlanningInput input;
+  for (int64_t number = 0; number < backlog; ++number) {
+    const SampleIndex begin{20 * number};
+    input.wishes.push_back({nth_trigger(number), {begin, begin + 10}, {ModuleId{0}}});
+  }
+  size_t records = 0;
+  for (int round = 0; round < 5; ++round) {
+    planner.run(input, output);
+    records += output.records.size();
+    input = {.now = input.now + 20s};
+    for (Order& order : output.orders) {
+      input.finished.push_back({std::move(order)});
+    }
+  }
+  ASSERT_EQ(records, backlog);
+  EXPECT_LT(growth.bytes(), most_kept_bytes);
+}
+
+}  // namespace
+}  // namespace pluck
