@@ -131,15 +131,40 @@ void Planner::plan(Wish wish) {
   static_cast<Wish&>(trigger) = std::move(wish);
   ++plans_;
   const Lane lane = choose_lane(trigger);
-  // A long window goes round its modules a job at a time, so that all of their readout nodes work at once.
+  if (const auto earlier = handed_back_.extract(trigger.id)) {
+    cover_again(trigger, earlier.mapped(), lane);
+  } else {
+    cover_all(trigger, lane);
+  }
+  if (trigger.unfinished_tasks == 0) {
+    conclude(trigger);
+  }
+}
+
+/// A long window goes round its modules a job at a time, so that all of their readout nodes work at once.
+void Planner::cover_all(Plan& trigger, Lane lane) {
   for (SampleRange rest = trigger.samples; !rest.empty(); rest.begin = rest.begin + job_samples_) {
     for (const ModuleId module : trigger.modules) {
       cover(trigger, module, rest & SampleRange{rest.begin, rest.begin + job_samples_},
             module_lanes_.of(module, lane));
     }
   }
-  if (trigger.unfinished_tasks == 0) {
-    conclude(trigger);
+}
+
+/// A trigger that was handed back keeps its good tasks, which the Coverage may have forgotten by now.
+void Planner::cover_again(Plan& trigger, const Tasks& earlier, Lane lane) {
+  for (const std::shared_ptr<Task>& task : earlier) {
+    if (!touches(trigger, task->spoiled)) {
+      depend_on(trigger, task);
+      continue;
+    }
+    for (const auto& [module, ranges] : task->job.wanted) {
+      if (std::ranges::binary_search(trigger.modules, module)) {
+        for (const SampleRange range : ranges) {
+          cover(trigger, module, range & trigger.samples, module_lanes_.of(module, lane));
+        }
+      }
+    }
   }
 }
 
@@ -297,6 +322,9 @@ void Planner::on_finished(FinishedJob& finished) {
     }
   }
   task.spoiled = spoiled_modules(result, detector_);
+  if (!task.spoiled.empty()) {
+    task.job.wanted = std::move(finished.order.job.wanted);
+  }
   for_each_prefetched(std::exchange(task.dependants, {}), [this](Plan& trigger) {
     if (--trigger.unfinished_tasks == 0) {
       conclude(trigger);
@@ -313,6 +341,7 @@ void Planner::conclude(Plan& trigger) {
     const JobDone& result = task->result.value();
     if (touches(trigger, result.deferred)) {
       output_->handed_back.push_back(trigger.id);
+      handed_back_.emplace(trigger.id, tasks);
       return;
     }
     if (result.pack.blob.size > 0) {

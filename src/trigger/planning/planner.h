@@ -43,6 +43,8 @@ class Planner {
   bool share(Task& task, const Plan& trigger, Lane lane);
   bool share_large(Task& task, const Plan& trigger, Lane lane);
   void plan(Wish wish);
+  void cover_all(Plan& trigger, Lane lane);
+  void cover_again(Plan& trigger, const Tasks& earlier, Lane lane);
   void cover(Plan& trigger, ModuleId module, SampleRange range, Lane lane);
   /// Returns the task that will fetch the range.
   const std::shared_ptr<Task>& request(const Plan& trigger, ModuleId module, SampleRange range, Lane lane);
@@ -69,6 +71,7 @@ class Planner {
   uint64_t plans_ = 0;
   absl::flat_hash_map<JobNumber, std::shared_ptr<Task>> sealed_;  ///< Until they are finished.
   JobNumber last_number_;
+  absl::flat_hash_map<TriggerId, Tasks> handed_back_;  ///< Until they are wished for again.
   PlanPool unfinished_;
 
   // The round in hand.

@@ -9,16 +9,17 @@
 namespace pluck {
 
 struct Task;
+using Tasks = absl::InlinedVector<std::shared_ptr<Task>, 3>;
 
 /// The planner's side of a trigger: the tasks that between them have all of its samples.
 struct Plan : Wish {
   uint32_t unfinished_tasks = 0;
-  absl::InlinedVector<std::shared_ptr<Task>, 3> tasks;
+  Tasks tasks;
 };
 
 /// The planner's side of a job.
 struct Task {
-  Job job;  ///< But for its ranges.
+  Job job;  ///< With its ranges only once it is done, and spoiled.
   uint64_t bytes = 0;
   uint64_t fragments = 0;
   Instant created;
