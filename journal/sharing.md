@@ -142,3 +142,15 @@ With all of the above. Every record was verified, and none was incomplete or ref
 | 200 ms | `--window-us 200000 --rate 60 --full-share 0.01` | 1.000 | 147, 499 |
 | Chains of 1 s | `--mix overlap --window-us 1000000 --rate 30` | 1.000 | 30, 189 |
 | `demo`, bursts after 12 s of silence | `--rate 10 --spill-duty 0.01 --spill-period 12` | 1.000 | 15, 30 |
+
+## A trigger that is handed back
+
+A record of 5 GB was once stored with twice its bytes on a starved machine. We first blamed jobs that were redone after a
+timeout, but 16 such jobs cost only 3%. The cause was that a trigger with one module handed back dropped all of its jobs, and
+relied on the coverage to find them again. The coverage forgets after a ring's length, so a trigger that had taken longer was
+fetched again whole, and again at each further hand-back.
+
+With a record of 1 GB, a ring of 4.5 s and one readout node paused for 0.8 s, a hand-back at an age of 3.2 s fetched 1.000 GB,
+and one at 4.5 s fetched 1.969 GB, though 15 of 478 jobs were spoiled. Remembering longer would not cure it, since other
+traffic writes over the coverage's slots. The planner now keeps such a trigger's jobs by its number, and plans only the
+ranges of the spoiled ones. In the unit test the second plan fell from 40 MB to 4.2.
