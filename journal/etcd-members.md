@@ -82,3 +82,35 @@ silent stream only after 5 s. So a second cut left two members that could hardly
 
 At that load whole clusters stalled for 4 s and more with and without the change, so those runs say nothing. The 5 s stay,
 for systems that forbid `pidfd_getfd`.
+
+### Measured again, in whole clusters
+
+Each node had a network namespace, and one client sent 100 decisions a second. A random member was cut off for 1 to 4 s,
+and another for 4 s after a pause. The pause counts from the end of the commands that heal, which take some tenths of a second on
+a busy machine. The machine was shared, at a load average of 30 to 100.
+
+| Pause | Trials | A trial's longest wait after the second cut: median | Worst |
+|---|---|---|---|
+| None | 57 | 0.65 s | 1.55 s |
+| 0.2 s | 27 | 0.47 s | 1.55 s |
+| 0.5 s | 12 | 0.65 s | 0.97 s |
+| 1 s | 12 | 0.07 s | 0.67 s |
+
+Every decision was saved and no member was wiped, so nothing was changed. The limit of 2 s is measured, not proven: an
+election that splits its votes starts again.
+
+## A full /dev/shm
+
+With the last byte of `/dev/shm` taken under a running cluster, `status` showed nothing. In a second try a member ended within 12 s,
+when its database had to grow, and its node said only "etcd exited with status 1". With room for the rings but not for etcd as well, `up` passed
+its check and then blamed a readout node.
+
+| Option | Verdict |
+|---|---|
+| Allocate the files ahead | etcd does so for its log, but makes a new file of 64 MB whenever one has filled, and one for each snapshot |
+| A ballast file, given up when room is short | Whatever is filling `/dev/shm` would take that too |
+| A tmpfs of the node's own | It takes a mount, which the packaged service may not make |
+| The data on the node's disk | Commits would wait for a disk that storage nodes keep busy, and that can fill too |
+| Say so | Built: `up` counts two log files for each member, an alarm comes while there is no room for one more each, and the node's last words name the cause |
+
+Only the last was tried.

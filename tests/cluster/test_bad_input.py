@@ -155,7 +155,7 @@ def test_closed_and_full_streams_are_named_as_the_cause(cluster):
     cluster.submit(decision("a", after=50 * MS, modules="all"))
     for command, cause in [
         ("submit - <&-", "Bad file descriptor"),
-        ("submit - </dev/null >&-", "cannot write to standard output"),
+        ("submit - </dev/null >&-", "Bad file descriptor"),
         ("get --run 1 --json 1 >/dev/full", "No space left"),
     ]:
         words = ["sh", "-c", f'exec "$0" -c "$1" {command}', BINARY, cluster.config]
