@@ -30,7 +30,11 @@ class DroppingBuilder final : public Machine {
         windows_per_job_(std::max<int64_t>(1, static_cast<int64_t>(job_bytes / bytes_per_window()))),
         fetcher_(world, config, self, [this](PackDraft& draft) { drop(draft); }, std::move(find_rings)) {}
 
-  void on_close(Peer peer) override { fetcher_.on_close(peer); }
+  void on_close(Peer peer) override {
+    if (fetcher_.owns(peer)) {
+      fetcher_.on_close(peer);
+    }
+  }
 
   bool on_message(Peer peer, const Message& message) override {
     return message.kind == Kept::kind || (fetcher_.owns(peer) && fetcher_.on_message(peer, message));

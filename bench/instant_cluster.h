@@ -42,7 +42,7 @@ class InstantCluster final : public World, public BlobStore, public Register {
   void get(const BlobRef& /*ref*/, Read /*read*/, GetCallback /*done*/) override {}
   void find_copies(const BlobRef& /*ref*/, std::function<void(std::vector<StorageId>)> /*done*/) override {}
   void survey(StorageId /*node*/, std::function<void(PageSurvey)> /*done*/) override {}
-  void announce(Orders /*orders*/) override {}
+  void announce(StorageOrders /*orders*/) override {}
   bool can_store(BlobKind /*kind*/) const override { return true; }
   uint64_t free_bytes() const override { return uint64_t{1} << 50; }
 

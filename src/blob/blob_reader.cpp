@@ -23,7 +23,8 @@ BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings)
       view_(view),
       patience_(std::max(settings.patience, hopeless_silence)),
       recent_(settings.remembered_bytes),
-      slow_until_(view.size()) {}
+      slow_until_(view.size()),
+      delay_(least_patience) {}
 
 void BlobReader::get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCallback done) {
   const bool is_whole = read.range == ByteRange{0, ref.size};
@@ -66,7 +67,7 @@ void BlobReader::start_queued() {
 }
 
 bool BlobReader::is_slow(StorageId node) const {
-  return !view_.is_open(node) || view_.silence(node) > delay_.patience(least_patience);
+  return !view_.is_open(node) || view_.silence(node) > delay_.patience();
 }
 
 absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) const {
@@ -102,7 +103,7 @@ bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
     view_.expect_answer(node);
     attempt = {asked, now};
   }
-  if (attempt.state == asked && now - attempt.at > delay_.patience(least_patience)) {
+  if (attempt.state == asked && now - attempt.at > delay_.patience()) {
     slow_until_[node.value] = now + slow_memory;
     view_.expect_answer(node);
     return false;
@@ -118,7 +119,7 @@ void BlobReader::advance(uint64_t request, Search& search) {
       return;
     }
   }
-  for (StorageId node; node.value < view_.size(); ++node) {
+  for (const StorageId node : view_.all()) {
     try_node(request, search, node);
   }
 }
@@ -133,12 +134,8 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
 }
 
 bool BlobReader::is_over(const Search& search) const {
-  for (StorageId node; search.good.size() < search.wanted() && node.value < view_.size(); ++node) {
-    if (!is_hopeless(search, node)) {
-      return false;
-    }
-  }
-  return true;
+  return search.good.size() >= search.wanted() ||
+         std::ranges::all_of(view_.all(), [&](StorageId node) { return is_hopeless(search, node); });
 }
 
 void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& payload) {
@@ -159,7 +156,7 @@ void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& p
     attempt.state = damaged;
     world_.send(view_.peer(node), CheckBlob{no_request, search.ref.id, search.ref.checksum});
   } else {
-    delay_.note(std::min(world_.now() - attempt.at, 2 * delay_.patience(least_patience)));
+    delay_.note(world_.now() - attempt.at);
     window_.on_answer(world_.now() - attempt.at);
     attempt.state = good;
     search.good.push_back(node);
@@ -195,7 +192,7 @@ void BlobReader::finish(uint64_t request) {
 
 Error BlobReader::explain(const Search& search) const {
   std::vector<std::string> causes;
-  for (StorageId node; node.value < view_.size(); ++node) {
+  for (const StorageId node : view_.all()) {
     const Attempt::State state = search.attempts[node.value].state;
     if (state != Attempt::State::lacking) {
       const char* cause = state == Attempt::State::damaged ? "has a damaged one" : "does not answer";

@@ -9,6 +9,7 @@
 #include "blob/read_window.h"
 #include "blob/recent_blobs.h"
 #include "blob/storage_view.h"
+#include "blob/typical_delay.h"
 
 namespace pluck {
 

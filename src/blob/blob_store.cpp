@@ -1,22 +1,22 @@
 #include "blob/blob_store.h"
 
-#include <map>
-
 #include "blob/blob_reader.h"
 #include "blob/blob_writer.h"
 #include "blob/storage_view.h"
+#include "blob/surveyor.h"
 
 namespace pluck {
 namespace {
 
-constexpr Duration survey_interval = 100ms;
-
-/// Routes calls and events to the writer, the reader and their shared view of the nodes, and runs the
-/// surveys.
+/// Routes calls and events to the writer, the reader, the surveyor and their shared view of the nodes.
 class RemoteBlobStore final : public BlobStore {
  public:
   RemoteBlobStore(World& world, const Config& config, ReadSettings reading)
-      : world_(world), view_(world, config), writer_(world, view_), reader_(world, view_, reading) {}
+      : world_(world),
+        view_(world, config),
+        writer_(world, view_),
+        reader_(world, view_, reading),
+        surveyor_(world, view_) {}
 
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }
 
@@ -41,14 +41,12 @@ class RemoteBlobStore final : public BlobStore {
   }
 
   void survey(StorageId node, std::function<void(PageSurvey)> done) override {
-    PLUCK_CHECK(node.value < view_.size());
-    surveys_.emplace(next_survey_, Survey{node, std::move(done)});
-    world_.send(view_.peer(node), AskSurvey{next_survey_++});
+    surveyor_.survey(node, std::move(done));
   }
 
-  void announce(Orders orders) override {
+  void announce(StorageOrders orders) override {
     view_.watch_closely();
-    view_.announce({orders.as_of, std::move(orders.released), std::move(orders.retired)});
+    view_.announce(std::move(orders));
   }
 
   bool can_store(BlobKind kind) const override {
@@ -65,7 +63,7 @@ class RemoteBlobStore final : public BlobStore {
     if (const StorageId node = view_.node_of(peer).value(); peer == view_.peer(node)) {
       view_.on_open(node);
       reader_.on_open();
-      next_survey_round_ = {};
+      surveyor_.on_open();
     }
   }
 
@@ -89,15 +87,10 @@ class RemoteBlobStore final : public BlobStore {
 
   Instant step() override {
     // The reader goes first, because its callbacks may give the others more to do.
-    return std::min({reader_.step(), writer_.step(), repeat_surveys(), view_.step()});
+    return std::min({reader_.step(), writer_.step(), surveyor_.step(), view_.step()});
   }
 
  private:
-  struct Survey {
-    StorageId node;
-    std::function<void(PageSurvey)> done;
-  };
-
   void handle(StorageId node, StorageState state, const Bytes& /*payload*/) {
     view_.on_state(node, std::move(state));
   }
@@ -106,38 +99,14 @@ class RemoteBlobStore final : public BlobStore {
     reader_.on_found(node, found, payload);
   }
   void handle(StorageId node, const Surveyed& answer, const Bytes& /*payload*/) {
-    const auto survey = surveys_.find(answer.request);
-    if (survey == surveys_.end() || survey->second.node != node) {
-      return;
-    }
-    PageSurvey result{.highest_epoch = answer.highest_epoch};
-    if (answer.newest) {
-      result.newest = {answer.newest->ref, answer.newest->label};
-    }
-    surveys_.extract(survey).mapped().done(result);
-  }
-
-  Instant repeat_surveys() {
-    if (surveys_.empty()) {
-      return never;
-    }
-    if (world_.now() >= next_survey_round_) {
-      next_survey_round_ = world_.now() + survey_interval;
-      for (const auto& [request, survey] : surveys_) {
-        world_.send(view_.peer(survey.node), AskSurvey{request});
-        view_.expect_answer(survey.node);
-      }
-    }
-    return next_survey_round_;
+    surveyor_.on_answer(node, answer);
   }
 
   World& world_;
   StorageView view_;
   BlobWriter writer_;
   BlobReader reader_;
-  std::map<uint64_t, Survey> surveys_;  ///< By request.
-  uint64_t next_survey_ = 0;
-  Instant next_survey_round_{};
+  Surveyor surveyor_;
 };
 
 }  // namespace

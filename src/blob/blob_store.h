@@ -7,19 +7,15 @@
 
 #include "core/range.h"
 #include "core/result.h"
-#include "format/blob.h"
+#include "format/storage_messages.h"
 #include "net/world.h"
 
 namespace pluck {
 
 /// The newest log pages on one storage node's disk.
 struct PageSurvey {
-  struct Newest {
-    BlobRef ref;
-    BlobLabel label;
-  };
   /// The highest by epoch, then number, leaving out opening pages.
-  std::optional<Newest> newest;
+  std::optional<LabelledBlob> newest;
   /// The highest epoch of any page, opening pages included.
   Epoch highest_epoch;
 };
@@ -74,12 +70,7 @@ class BlobStore : public Machine {
   /// Tells all nodes, from now on, which runs' packs to delete and which nodes are gone for good. They keep
   /// the word with the highest `as_of`, and pass the retired nodes on to other writers. Only for committed
   /// state.
-  struct Orders {
-    PageNumber as_of;
-    RangeSet<RunNumber> released;
-    std::vector<StorageId> retired;
-  };
-  virtual void announce(Orders orders) = 0;
+  virtual void announce(StorageOrders orders) = 0;
 
   /// Whether two suitable nodes have answered lately and can write blobs of this kind.
   virtual bool can_store(BlobKind kind) const = 0;

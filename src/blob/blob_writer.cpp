@@ -5,7 +5,7 @@
 namespace pluck {
 namespace {
 
-/// For each node and lane. A larger blob goes alone.
+/// For each node and urgency. A larger blob goes alone.
 constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
@@ -22,12 +22,16 @@ constexpr Duration longest_shun = 16s;
 }  // namespace
 
 BlobWriter::BlobWriter(World& world, StorageView& view)
-    : world_(world), view_(view), writer_(world.random()), targets_(view.size()) {}
+    : world_(world),
+      view_(view),
+      writer_(world.random()),
+      targets_(view.size()),
+      delays_(urgencies, TypicalDelay(least_patience)) {}
 
 void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named,
                      std::function<void(BlobRef)> done) {
   PLUCK_CHECK(ref.size <= max_blob_bytes && ref.size == total_size(parts));
-  const Lane packs = ref.size > most_small_pack_bytes ? large_packs : small_packs;
+  const Urgency packs = ref.size > most_small_pack_bytes ? large_packs : small_packs;
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
   puts_.emplace(key, Put{ref, label, std::move(parts), prefer_named, std::move(done)});
   waiting_.insert(key);
@@ -35,37 +39,31 @@ void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Byt
 }
 
 std::optional<std::pair<StorageId, StorageId>> BlobWriter::find_pair(const Put& put, Progress worst) const {
-  std::optional<StorageId> first;
-  for (const Copy& copy : put.copies) {
-    if (copy.progress <= worst && !view_.is_retired(copy.node)) {
-      if (first && view_.are_apart(*first, copy.node)) {
-        return std::pair(*first, copy.node);
-      }
-      first = copy.node;
-    }
-  }
-  return std::nullopt;
+  const auto counts = [&](Copy copy) { return copy.progress <= worst && !view_.is_retired(copy.node); };
+  return view_.find_two_apart(put.copies | std::views::filter(counts) | std::views::transform(&Copy::node));
 }
 
-bool BlobWriter::has_room(StorageId node, Lane lane, const Put& put) const {
-  const Window& window = targets_[node.value].windows[lane];
+bool BlobWriter::has_room(StorageId node, Urgency urgency, const Put& put) const {
+  const Window& window = targets_[node.value].windows[urgency];
   const bool fits = window.bytes + put.ref.size <= window_bytes && window.flights < window_flights;
   return (fits || window.flights == 0) && window.overdue == 0 && view_.takes(node, put.label.kind) &&
-         world_.now() >= window.refused_until && view_.silence(node) < delays_[lane].patience(least_patience);
+         world_.now() >= window.refused_until && view_.silence(node) < delays_[urgency].patience();
 }
 
-std::optional<StorageId> BlobWriter::choose(Lane lane, const Put& put, std::optional<StorageId> partner) {
+std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
+                                            std::optional<StorageId> partner) {
   const Instant now = world_.now();
   const auto cost = [&](StorageId node) {
     const Target& target = targets_[node.value];
     const bool named = put.prefer_named && (node == put.ref.first_copy || node == put.ref.second_copy);
     const bool full = view_.room(node) < put.ref.size;
-    return std::tuple(now < target.shunned_until, !named, full, target.windows[lane].bytes, world_.random());
+    return std::tuple(now < target.shunned_until, !named, full, target.windows[urgency].bytes,
+                      world_.random());
   };
   std::optional<StorageId> best;
   decltype(cost(*best)) least_cost;
-  for (StorageId node; node.value < view_.size(); ++node) {
-    if ((partner && !view_.are_apart(node, *partner)) || !has_room(node, lane, put) ||
+  for (const StorageId node : view_.all()) {
+    if ((partner && !view_.are_apart(node, *partner)) || !has_room(node, urgency, put) ||
         std::ranges::count(put.copies, node, &Copy::node) > 0) {
       continue;
     }
@@ -77,21 +75,21 @@ std::optional<StorageId> BlobWriter::choose(Lane lane, const Put& put, std::opti
   return best;
 }
 
-Peer BlobWriter::route(StorageId node, Lane lane) {
+Peer BlobWriter::route(StorageId node, Urgency urgency) {
   const Peer second = second_peer_of(view_.id(node));
-  if (lane != pages) {
+  if (urgency != pages) {
     world_.keep_open(second);
   }
-  return lane == large_packs && world_.is_open(second) ? second : view_.peer(node);
+  return urgency == large_packs && world_.is_open(second) ? second : view_.peer(node);
 }
 
 void BlobWriter::send(Key key, Put& put, StorageId node, StorageId partner) {
   const uint64_t request = next_request_++;
   Target& target = targets_[node.value];
-  const Peer peer = route(node, key.first);
+  const Peer peer = route(node, key.urgency);
   target.flights.emplace(request, Flight{key, peer, put.ref.size, world_.now()});
-  target.windows[key.first].bytes += put.ref.size;
-  ++target.windows[key.first].flights;
+  target.windows[key.urgency].bytes += put.ref.size;
+  ++target.windows[key.urgency].flights;
   put.copies.push_back({node});
   const uint32_t lost = world_.counters(peer).value_or(TcpCounters{}).packets_lost;
   world_.send(peer, PutBlob{request, put.ref.id, put.ref.checksum, put.label, partner, lost}, put.parts);
@@ -104,9 +102,9 @@ bool BlobWriter::place(Key key, Put& put) {
   while (!find_pair(put, Progress::sent)) {
     // The first two copies leave together, so that neither node waits long for its partner to have one.
     const bool is_new = put.copies.empty();
-    const std::optional<StorageId> partner = is_new ? choose(key.first, put, std::nullopt)
+    const std::optional<StorageId> partner = is_new ? choose(key.urgency, put, std::nullopt)
                                                     : std::ranges::min(put.copies, {}, &Copy::progress).node;
-    const std::optional<StorageId> node = partner ? choose(key.first, put, partner) : std::nullopt;
+    const std::optional<StorageId> node = partner ? choose(key.urgency, put, partner) : std::nullopt;
     if (!node) {
       return false;
     }
@@ -126,7 +124,8 @@ void BlobWriter::place_waiting() {
     } else if (!put.copies.empty()) {
       ++key;
     } else {
-      key = waiting_.lower_bound({static_cast<Lane>(key->first + 1), 0});
+      // There is no room for new puts of this urgency.
+      key = waiting_.lower_bound({static_cast<Urgency>(key->urgency + 1), 0});
     }
   }
 }
@@ -141,7 +140,7 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
     note_delay(node, flight.mapped());
   } else {
     const Duration pause = done.stored == StorageOutcome::later ? pause_after_overload : pause_after_refusal;
-    target.windows[flight.mapped().put.first].refused_until = world_.now() + pause;
+    target.windows[flight.mapped().put.urgency].refused_until = world_.now() + pause;
   }
   land(node, flight.mapped(), done.stored == StorageOutcome::yes);
 }
@@ -158,7 +157,7 @@ void BlobWriter::on_close(StorageId node, Peer peer) {
 }
 
 void BlobWriter::land(StorageId node, const Flight& flight, bool stored) {
-  Window& window = targets_[node.value].windows[flight.put.first];
+  Window& window = targets_[node.value].windows[flight.put.urgency];
   window.bytes -= flight.bytes;
   window.flights -= 1;
   window.overdue -= flight.overdue ? 1 : 0;
@@ -194,12 +193,11 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
 
 void BlobWriter::note_delay(StorageId node, const Flight& flight) {
   const Duration delay = world_.now() - flight.sent_at;
-  TypicalDelay& typical = delays_[flight.put.first];
+  TypicalDelay& typical = delays_[flight.put.urgency];
   const auto put = puts_.find(flight.put);
   if (put != puts_.end() && std::ranges::count(put->second.copies, Progress::stored, &Copy::progress) == 0) {
-    // One long stall, of this process perhaps, must not switch hedging off for long.
-    typical.note(std::min(delay, 2 * typical.patience(least_patience)));
-  } else if (delay > typical.patience(slow_margin)) {
+    typical.note(delay);
+  } else if (delay > typical.usual_limit() + slow_margin) {
     shun(node);
   }
 }
@@ -216,14 +214,14 @@ void BlobWriter::shun(StorageId node) {
 
 void BlobWriter::find_overdue() {
   const Instant now = world_.now();
-  for (StorageId node; node.value < view_.size(); ++node) {
+  for (const StorageId node : view_.all()) {
     Target& target = targets_[node.value];
     for (auto& [request, flight] : target.flights) {
-      if (flight.overdue || now - flight.sent_at < delays_[flight.put.first].patience(least_patience)) {
+      if (flight.overdue || now - flight.sent_at < delays_[flight.put.urgency].patience()) {
         continue;
       }
       flight.overdue = true;
-      ++target.windows[flight.put.first].overdue;
+      ++target.windows[flight.put.urgency].overdue;
       if (const auto put = puts_.find(flight.put); put != puts_.end()) {
         for (Copy& copy : put->second.copies) {
           copy.progress = copy.node == node ? Progress::overdue : copy.progress;

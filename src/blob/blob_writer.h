@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "blob/storage_view.h"
+#include "blob/typical_delay.h"
 
 namespace pluck {
 
@@ -34,9 +35,14 @@ class BlobWriter {
   Instant step();
 
  private:
-  /// In order of urgency.
-  enum Lane : uint8_t { pages, small_packs, large_packs, lanes };
-  using Key = std::pair<Lane, uint64_t>;
+  enum Urgency : uint8_t { pages, small_packs, large_packs, urgencies };
+  /// The order in which puts are served.
+  struct Key {
+    Urgency urgency = pages;
+    uint64_t number = 0;
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
 
   /// In order of promise.
   enum class Progress : uint8_t { stored, sent, overdue };
@@ -68,8 +74,8 @@ class BlobWriter {
     Instant refused_until{};
   };
   struct Target {
-    std::map<uint64_t, Flight> flights;  ///< By request.
-    std::array<Window, lanes> windows;   ///< By lane.
+    std::map<uint64_t, Flight> flights;     ///< By request.
+    std::array<Window, urgencies> windows;  ///< By urgency.
     /// A node that was slower than its partners is the last choice for a while, and longer each time.
     Instant shunned_until{};
     Duration shunned_for{};
@@ -77,9 +83,9 @@ class BlobWriter {
 
   /// The two copies, of those that are at least as promising as `worst`, that would complete the put.
   std::optional<std::pair<StorageId, StorageId>> find_pair(const Put& put, Progress worst) const;
-  Peer route(StorageId node, Lane lane);
-  bool has_room(StorageId node, Lane lane, const Put& put) const;
-  std::optional<StorageId> choose(Lane lane, const Put& put, std::optional<StorageId> partner);
+  Peer route(StorageId node, Urgency urgency);
+  bool has_room(StorageId node, Urgency urgency, const Put& put) const;
+  std::optional<StorageId> choose(Urgency urgency, const Put& put, std::optional<StorageId> partner);
   void send(Key key, Put& put, StorageId node, StorageId partner);
   /// Whether the put now has all the copies under way that it needs.
   bool place(Key key, Put& put);
@@ -99,8 +105,8 @@ class BlobWriter {
   Puts puts_;
   std::set<Key> waiting_;  ///< Puts that need a copy sent.
   std::vector<Target> targets_;
-  /// By lane: the time to a put's first acknowledgement, which one slow node does not affect.
-  std::array<TypicalDelay, lanes> delays_;
+  /// By urgency: the time to a put's first acknowledgement, which one slow node does not affect.
+  std::vector<TypicalDelay> delays_;
   Instant next_check_{};
 };
 

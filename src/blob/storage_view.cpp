@@ -38,6 +38,7 @@ StorageView::StorageView(World& world, const Config& config)
       domains_(failure_domains(config, orders_)),
       last_round_(world.now()) {
   for (const Node& node : nodes_) {
+    all_.emplace_back(node.index);
     world_.dial(node.id);
     if (world_.is_open(peer_of(node))) {
       on_open(StorageId{node.index});
@@ -70,22 +71,14 @@ bool StorageView::is_usable(StorageId node, BlobKind kind) const {
 }
 
 bool StorageView::can_store(BlobKind kind) const {
-  std::optional<StorageId> first;
-  for (StorageId node; node.value < size(); ++node) {
-    if (is_usable(node, kind)) {
-      if (first && are_apart(*first, node)) {
-        return true;
-      }
-      first = node;
-    }
-  }
-  return false;
+  const auto takes_kind = [&](StorageId node) { return is_usable(node, kind); };
+  return find_two_apart(all() | std::views::filter(takes_kind)).has_value();
 }
 
 uint64_t StorageView::room_outside(std::optional<uint32_t> domain) const {
   std::map<std::pair<std::string_view, uint64_t>, uint64_t> counted;
   uint64_t total = 0;
-  for (StorageId node; node.value < size(); ++node) {
+  for (const StorageId node : all_) {
     if (domains_[node.value] != domain && is_usable(node, BlobKind::pack)) {
       const StorageRoom& room = links_[node.value].state.room;
       uint64_t& taken = counted[{nodes_[node.value].host, room.filesystem}];
@@ -100,7 +93,7 @@ uint64_t StorageView::room_outside(std::optional<uint32_t> domain) const {
 uint64_t StorageView::free_bytes() const {
   if (!free_bytes_) {
     std::map<uint32_t, uint64_t> room_of_domain;
-    for (StorageId node; node.value < size(); ++node) {
+    for (const StorageId node : all_) {
       if (is_usable(node, BlobKind::pack)) {
         room_of_domain[domains_[node.value]] += links_[node.value].state.room.own;
       }
@@ -123,8 +116,8 @@ void StorageView::expect_answer(StorageId node) {
 void StorageView::announce(StorageOrders orders) {
   const bool is_news = orders.released != orders_.released || orders.retired != orders_.retired;
   adopt(std::move(orders));
-  for (StorageId node; is_news && node.value < size(); ++node) {
-    if (is_open(node)) {
+  for (const StorageId node : all_) {
+    if (is_news && is_open(node)) {
       ask(node);
     }
   }
@@ -193,7 +186,7 @@ Instant StorageView::step() {
     listened_ = listened();
     last_round_ = world_.now();
     free_bytes_.reset();
-    for (StorageId node; node.value < size(); ++node) {
+    for (const StorageId node : all_) {
       if (is_open(node)) {
         tend(node);
       }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "format/storage_messages.h"
@@ -17,17 +19,6 @@ constexpr Peer second_peer_of(NodeId node) {
   return peer_of(node, 1);
 }
 
-/// A smoothed time that answers take, from which to tell when one is overdue.
-class TypicalDelay {
- public:
-  /// It rises faster than it falls, so that overload soon stops looking like a fault.
-  void note(Duration sample) { typical_ += (sample - typical_) / (sample > typical_ ? 4 : 16); }
-  Duration patience(Duration at_least) const { return at_least + 3 * typical_; }
-
- private:
-  Duration typical_{};
-};
-
 /// What one client knows of the storage nodes, kept fresh by heartbeats. It only steers requests: no promise
 /// depends on it.
 ///
@@ -38,6 +29,7 @@ class StorageView {
   StorageView(World& world, const Config& config);
 
   uint32_t size() const { return nodes_.size(); }
+  std::span<const StorageId> all() const { return all_; }
   Peer peer(StorageId node) const { return peer_of(nodes_[node.value]); }
   NodeId id(StorageId node) const { return nodes_[node.value].id; }
   const std::string& name(StorageId node) const { return nodes_[node.value].name; }
@@ -53,6 +45,12 @@ class StorageView {
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
   bool are_apart(StorageId a, StorageId b) const { return domains_[a.value] != domains_[b.value]; }
+  /// Two of the nodes that are apart, if there are any.
+  template <std::ranges::range Nodes>
+  std::optional<std::pair<StorageId, StorageId>> find_two_apart(Nodes nodes) const {
+    const auto first = std::ranges::adjacent_find(nodes, std::bind_front(&StorageView::are_apart, this));
+    return first == nodes.end() ? std::nullopt : std::optional(std::pair(*first, *std::next(first)));
+  }
 
   bool can_store(BlobKind kind) const;
   uint64_t free_bytes() const;
@@ -88,6 +86,7 @@ class StorageView {
   World& world_;
   const Config& config_;
   std::span<const Node> nodes_;
+  std::vector<StorageId> all_;
   std::vector<Link> links_;
   StorageOrders orders_;
   std::vector<uint32_t> domains_;

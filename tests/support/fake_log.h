@@ -63,7 +63,7 @@ class FakeBlobs final : public BlobStore {
   void put(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>) override {}
   void put_again(const BlobRef&, const BlobLabel&, Bytes, std::function<void(BlobRef)>) override {}
   void survey(StorageId, std::function<void(PageSurvey)>) override {}
-  void announce(Orders) override {}
+  void announce(StorageOrders) override {}
   bool can_store(BlobKind) const override { return false; }
   uint64_t free_bytes() const override { return 0; }
   bool on_message(Peer, const Message&) override { return false; }

@@ -16,9 +16,7 @@ void HeadSearch::on_survey(StorageId node, const PageSurvey& survey) {
   }
   unheard_.erase(node);
   highest_epoch_ = std::max(highest_epoch_, survey.highest_epoch);
-  const auto rank = [](const PageSurvey::Newest& page) {
-    return std::pair(page.label.epoch, page.label.page);
-  };
+  const auto rank = [](const LabelledBlob& page) { return std::pair(page.label.epoch, page.label.page); };
   if (survey.newest && (!newest_ || rank(*survey.newest) > rank(*newest_))) {
     newest_ = survey.newest;
     newest_bytes_.reset();

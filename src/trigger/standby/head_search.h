@@ -42,7 +42,7 @@ class HeadSearch {
   BlobStore& blobs_;
   std::set<StorageId> unheard_;
   Epoch highest_epoch_;
-  std::optional<PageSurvey::Newest> newest_;
+  std::optional<LabelledBlob> newest_;
   bool reading_ = false;
   bool has_failed_ = false;
   std::optional<Bytes> newest_bytes_;

@@ -134,7 +134,7 @@ class SimulatedStorage {
   PageSurvey survey(StorageId node) {
     return await<PageSurvey>([&](BlobStore& store, auto done) { store.survey(node, done); });
   }
-  void announce(BlobStore::Orders orders) {
+  void announce(StorageOrders orders) {
     client->blobs->announce(std::move(orders));
     client->world.wake();
   }
