@@ -1,20 +1,16 @@
 #include "dropping_builder.h"
 
 #include "builder/fetcher.h"
+#include "trigger/planning/job_limits.h"
 
 namespace pluck {
 namespace {
-
-/// These four are as a leader has them.
-constexpr uint64_t job_bytes = 2U << 20;
-constexpr size_t max_open_jobs = 12;
-constexpr Duration job_interval = 2ms;
-constexpr Duration keep_interval = 100ms;
 
 /// By then a link has written a sample.
 constexpr Duration least_age = 2ms;
 /// A builder that is further behind skips ahead.
 constexpr Duration greatest_age = 250ms;
+constexpr Duration release_interval = 100ms;
 
 class DroppingBuilder final : public Machine {
  public:
@@ -45,11 +41,11 @@ class DroppingBuilder final : public Machine {
     if (fetcher_.unreachable_sources() == 0) {
       start_jobs();
     }
-    if (self_.index == 0 && now >= next_keep_) {
-      next_keep_ = now + keep_interval;
+    if (self_.index == 0 && now >= next_release_) {
+      next_release_ = now + release_interval;
       release_claims();
     }
-    return std::min(fetcher_.step(), now + job_interval);
+    return std::min(fetcher_.step(), now + shortest_job_interval);
   }
 
  private:
@@ -65,7 +61,7 @@ class DroppingBuilder final : public Machine {
   void start_jobs() {
     const size_t builders = config_.nodes_of(Role::builder).size();
     next_job_ = std::max(next_job_, job_at(greatest_age) / builders * builders + self_.index);
-    for (const uint64_t end = job_at(least_age); next_job_ < end && open_jobs_ < max_open_jobs;
+    for (const uint64_t end = job_at(least_age); next_job_ < end && open_jobs_ < jobs_per_builder;
          next_job_ += builders) {
       ++open_jobs_;
       fetcher_.fetch(std::make_shared<PackDraft>(Peer{}, job(next_job_), config_.detector));
@@ -115,7 +111,7 @@ class DroppingBuilder final : public Machine {
   Fetcher fetcher_;
   uint64_t next_job_ = 0;
   size_t open_jobs_ = 0;
-  Instant next_keep_{};
+  Instant next_release_{};
 };
 
 }  // namespace

@@ -1,11 +1,11 @@
 #include "trigger/planning/dispatcher.h"
 
+#include "trigger/planning/job_limits.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t jobs_per_builder = 12;
 constexpr uint64_t bytes_per_builder = 24U << 20;
 /// Few enough that small packs do not queue for long behind large ones on their way to storage.
 constexpr uint64_t large_bytes_per_builder = 6U << 20;

@@ -2,12 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "trigger/planning/job_limits.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
 namespace {
 
-constexpr uint64_t job_bytes = 2U << 20;
 /// Between hosts a job's time grows with its size, as each copy of its pack is one flow. So jobs are short
 /// there, until the builders have this many each.
 constexpr uint64_t short_job_bytes = 700'000;
@@ -17,7 +17,6 @@ constexpr uint64_t short_jobs_per_builder = 8;
 constexpr uint64_t stripes_per_builder = 4;
 constexpr uint64_t least_stripe_bytes = 256U << 10;
 constexpr uint64_t job_fragments = 1U << 17;
-constexpr Duration shortest_job_interval = 2ms;
 /// A job costs a message for each readout node, so with many nodes jobs are longer.
 constexpr Duration job_interval_per_node = 30us;
 /// A builder sends those messages one after another. So the modules are cut into sectors of about this many
