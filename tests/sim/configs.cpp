@@ -14,6 +14,12 @@ LinkFault random_link_fault(SimRandom& random, const Geometry& detector) {
           .offset = random.spread(10ms, 60s) * random.one_of({-1, 1})};
 }
 
+/// Puts a builder beside a readout node, which it then asks without credit.
+void share_a_readout_host(Config& config) {
+  config.nodes[config.nodes_of(Role::builder).front().id.value].host =
+      config.nodes_of(Role::readout).front().host;
+}
+
 /// Puts two storage nodes on one host, which then must not hold both copies of a blob.
 void share_a_storage_host(Config& config) {
   const std::span<const Node> storage = config.nodes_of(Role::storage);
@@ -67,6 +73,9 @@ Config random_config(SimRandom& random) {
   }
   if (config.nodes_of(Role::storage).size() > 2 && random.chance(0.2)) {
     share_a_storage_host(config);
+  }
+  if (config.simulation.seed % 4 == 0) {
+    share_a_readout_host(config);
   }
   return config;
 }

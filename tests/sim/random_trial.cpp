@@ -40,7 +40,9 @@ void draw_surroundings(Trial& trial) {
     for (const Node& node : trial.config.nodes) {
       const Duration own =
           node.role > Role::readout ? random.between(-5s, 5s) : random.between(0s, readouts_apart);
-      if (node.role != Role::link) {
+      const bool is_beside_a_readout =
+          std::ranges::count(trial.config.nodes_of(Role::readout), node.host, &Node::host) > 0;
+      if (node.role == Role::readout || !is_beside_a_readout) {
         trial.faults.skew_clock(node.host, detector_skew + own);
       }
     }
