@@ -10,8 +10,9 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 static_assert(sizeof(ModuleId) == sizeof(uint32_t));
 
-/// Objects are touched once, so a larger cache only costs memory and time.
-constexpr size_t metadata_cache_bytes = 1U << 20;
+/// Objects are touched once, and evicting them is quickest while they are still in the processor's cache.
+/// With less, the 64 KiB blocks of the root's list of names would push everything else out.
+constexpr size_t metadata_cache_bytes = 128U << 10;
 
 Hdf5Id make_file_access() {
   Hdf5Id access(H5Pcreate(H5P_FILE_ACCESS));

@@ -7,6 +7,11 @@ namespace {
 constexpr uint64_t max_compact_bytes = 8192;
 /// Enough for a record's attributes to lie in its group's header.
 constexpr unsigned max_compact_attributes = 16;
+/// Up to this many links lie there too. More get an index, since the header is searched from its start.
+constexpr unsigned max_compact_links = 64;
+constexpr unsigned usual_link_name_bytes = 9;
+/// A header that grows is slow, and the only way to reserve room is to announce more links.
+constexpr unsigned attributes_in_links = 30;
 
 Hdf5Id make_group_creation() {
   Hdf5Id creation(H5Pcreate(H5P_GROUP_CREATE));
@@ -29,10 +34,14 @@ class Hdf5Writer final : public Hdf5Tree {
     enter(file, H5Fcreate(file.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, file_access()));
   }
 
-  void enter_group(const std::string& name, uint64_t /*members*/) override {
-    if (!failed()) {
-      enter(name, H5Gcreate2(current(), name.c_str(), H5P_DEFAULT, *group_creation_, H5P_DEFAULT));
+  void enter_group(const std::string& name, uint64_t members) override {
+    if (failed()) {
+      return;
     }
+    const unsigned compact_links = members <= max_compact_links ? members : 0;
+    H5Pset_link_phase_change(*group_creation_, compact_links, 0);
+    H5Pset_est_link_info(*group_creation_, compact_links + attributes_in_links, usual_link_name_bytes);
+    enter(name, H5Gcreate2(current(), name.c_str(), H5P_DEFAULT, *group_creation_, H5P_DEFAULT));
   }
 
   void enter_dataset(const std::string& name, Shape shape) override {

@@ -7,6 +7,10 @@ namespace {
 constexpr uint64_t group_overhead = 2560;
 constexpr uint64_t dataset_overhead = 200;
 constexpr uint64_t gap_overhead = 400;
+/// Records share a heap for their strings, until 64 KiB or more of them have pushed it out of the library's
+/// cache.
+constexpr uint64_t heap_overhead = 4096;
+constexpr uint64_t bytes_per_heap_byte = 16;
 
 constexpr int64_t max_filler_samples = 4096;
 
@@ -15,8 +19,9 @@ constexpr int64_t max_filler_samples = 4096;
 uint64_t RecordLayout::bytes_of(const Record& record, const Geometry& detector) {
   const uint64_t module_bytes = detector.module_bytes(detector.samples_in(record.window())) +
                                 detector.links_per_module * dataset_overhead;
-  return group_overhead + record.accepted.modules.size() * module_bytes +
-         record.missing.size() * gap_overhead;
+  const uint64_t bytes =
+      group_overhead + record.accepted.modules.size() * module_bytes + record.missing.size() * gap_overhead;
+  return bytes + std::min(heap_overhead, bytes / bytes_per_heap_byte);
 }
 
 std::vector<Record> RecordLayout::prepare(Record record) {
