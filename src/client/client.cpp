@@ -255,6 +255,19 @@ Result<> Client::read_samples(const RunInfo& run, RecordQuery query, SampleSink&
       .and_then([&] { return scan.status(); });
 }
 
+Result<> Client::read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
+                            const std::function<void(const Page&, const PageBody&)>& visit) {
+  PatientScan scan(blobs(), run.head, from, std::move(wanted));
+  Result<> result;
+  work_until([&] {
+    for (std::optional<Page> page; result && (page = scan.next());) {
+      result = page->body().map([&](const PageBody& body) { visit(*page, body); });
+    }
+    return !result || scan.finished();
+  });
+  return scan.error() ? tl::unexpected(*scan.error()) : result;
+}
+
 Result<> Client::deliver_all(SampleReader& reader, SampleSink& sink,
                              const std::function<Result<bool>()>& feed) {
   Result<bool> got_further;

@@ -48,6 +48,9 @@ class Client {
   Result<> read_records(const RunInfo& run, RecordQuery query,
                         const std::function<Result<>(Record&&)>& visit);
   Result<> read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink);
+  /// The pages from `from` on that may hold something wanted, oldest first.
+  Result<> read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
+                      const std::function<void(const Page&, const PageBody&)>& visit);
 
   /// For readers that drive a scan or a SampleReader themselves.
   BlobStore& blobs();

@@ -27,20 +27,15 @@ Result<> RunWatch::refresh() {
 
 Result<> RunWatch::read_events() {
   as_of_ = std::chrono::system_clock::now();
-  PatientScan scan(client_.blobs(), run_.head, next_page_,
-                   [run = run_.number](const PageContents& pages) { return pages.events.contains(run); });
-  Result<> result;
-  client_.work_until([&] {
-    for (std::optional<Page> page; result && (page = scan.next());) {
-      next_page_ = page->header.number + 1;
-      result = page->body().map([&](const PageBody& body) {
-        std::ranges::for_each(body.events, [&](const RunEvent& event) { history_.add(event); });
-      });
-    }
-    return !result || scan.finished();
-  });
+  const auto has_events = [run = run_.number](const PageContents& pages) {
+    return pages.events.contains(run);
+  };
+  PLUCK_TRY(client_.read_pages(run_, next_page_, has_events, [&](const Page& page, const PageBody& body) {
+    next_page_ = page.header.number + 1;
+    std::ranges::for_each(body.events, [&](const RunEvent& event) { history_.add(event); });
+  }));
   run_.open = !history_.has_stopped();
-  return scan.error() ? tl::unexpected(*scan.error()) : result;
+  return {};
 }
 
 }  // namespace pluck

@@ -6,35 +6,24 @@ namespace {
 /// Each check has storage nodes read a whole blob, and data taking comes first.
 constexpr size_t checks_at_once = 4;
 
-Result<> note_entries(TriggerTrace& trace, const Page& page) {
-  const Result<PageBody> body = page.body();
-  PLUCK_TRY(body);
+void note_entries(TriggerTrace& trace, const Page& page, const PageBody& body) {
   const TriggerId trigger = trace.record.accepted.trigger;
   const TriggerTrace::Entry entry{page.header.number, page.header.epoch, page.header.written_at};
-  if (std::ranges::count(body->accepted, trigger, &Accepted::trigger) > 0) {
+  if (std::ranges::count(body.accepted, trigger, &Accepted::trigger) > 0) {
     trace.accepted = entry;
     trace.blobs.push_back({TriggerTrace::Blob::Holds::decision, page.ref});
   }
-  if (std::ranges::count(body->saved, trigger, &Saved::trigger) > 0) {
+  if (std::ranges::count(body.saved, trigger, &Saved::trigger) > 0) {
     trace.saved = entry;
     trace.blobs.push_back({TriggerTrace::Blob::Holds::record, page.ref});
   }
-  return {};
 }
 
 Result<> find_entries(Client& client, const RunInfo& run, TriggerTrace& trace) {
-  PatientScan scan(client.blobs(), run.head, run.first_page,
-                   [trigger = trace.record.accepted.trigger](const PageContents& pages) {
-                     return pages.accepted.contains(trigger) || pages.saved.contains(trigger);
-                   });
-  Result<> result;
-  client.work_until([&] {
-    for (std::optional<Page> page; result && !trace.saved && (page = scan.next());) {
-      result = note_entries(trace, *page);
-    }
-    return !result || trace.saved || scan.finished();
-  });
-  return scan.error() ? tl::unexpected(*scan.error()) : result;
+  const auto has_entry = [trigger = trace.record.accepted.trigger](const PageContents& pages) {
+    return pages.accepted.contains(trigger) || pages.saved.contains(trigger);
+  };
+  return client.read_pages(run, run.first_page, has_entry, std::bind_front(note_entries, std::ref(trace)));
 }
 
 void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {

@@ -2,18 +2,14 @@
 
 #include <cstring>
 #include <fstream>
-#include <nlohmann/json.hpp>
 
 #include "export/files.h"
+#include "output/json.h"
 
 namespace pluck {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-std::string one_line(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
 
 Json to_json(const Manifest& manifest) {
   Json files = Json::array();
@@ -38,18 +34,18 @@ Json to_json(const Manifest& manifest) {
 Result<Manifest> from_json(Json object) {
   if (object.at("format_version") != export_format) {
     return failure("it has format {}, and this version reads format {}",
-                   one_line(object.at("format_version")), export_format);
+                   json_text(object.at("format_version")), export_format);
   }
   const Json checksum = object.at("sha256");
   object.erase("sha256");
-  if (checksum != sha256_of_text(one_line(object))) {
+  if (checksum != sha256_of_text(json_text(object))) {
     return failure("it does not match its checksum");
   }
   Manifest manifest{.run = RunNumber{object.at("run").get<uint32_t>()},
                     .started_at = detector_time(object.at("run_started_at")),
-                    .configuration = one_line(object.at("configuration")),
-                    .selection = one_line(object.at("selection")),
-                    .livetime = one_line(object.at("livetime")),
+                    .configuration = json_text(object.at("configuration")),
+                    .selection = json_text(object.at("selection")),
+                    .livetime = json_text(object.at("livetime")),
                     .finished = object.at("finished")};
   for (const Json& file : object.at("files")) {
     manifest.files.push_back({manifest.files.size(), file.at("first_trigger"), file.at("last_trigger"),
@@ -62,18 +58,18 @@ Result<Manifest> from_json(Json object) {
 
 std::string configuration_json(const RunSettings& settings) {
   const Geometry& detector = settings.detector;
-  return one_line({{"detector",
-                    {{"modules", detector.modules},
-                     {"links_per_module", detector.links_per_module},
-                     {"channels", detector.channels},
-                     {"sample_period_ns", detector.sample_period.count()}}},
-                   {"selection",
-                    {{"weights", settings.selection.weights},
-                     {"min_charge", settings.selection.min_charge},
-                     {"seed", settings.selection.seed}}},
-                   {"simulation", settings.simulated ? Json{{"seed", settings.simulation_seed},
-                                                            {"tracks_hz", settings.tracks_hz}}
-                                                     : Json()}});
+  return json_text(Json{{"detector",
+                         {{"modules", detector.modules},
+                          {"links_per_module", detector.links_per_module},
+                          {"channels", detector.channels},
+                          {"sample_period_ns", detector.sample_period.count()}}},
+                        {"selection",
+                         {{"weights", settings.selection.weights},
+                          {"min_charge", settings.selection.min_charge},
+                          {"seed", settings.selection.seed}}},
+                        {"simulation", settings.simulated ? Json{{"seed", settings.simulation_seed},
+                                                                 {"tracks_hz", settings.tracks_hz}}
+                                                          : Json()}});
 }
 
 std::string selection_json(const RecordQuery& query) {
@@ -94,7 +90,7 @@ std::string selection_json(const RecordQuery& query) {
   if (query.key) {
     object["key"] = *query.key;
   }
-  return one_line(object);
+  return json_text(object);
 }
 
 std::string file_prefix(RunNumber run) {
@@ -111,7 +107,7 @@ std::string manifest_name(RunNumber run) {
 
 Result<> save_manifest(const std::filesystem::path& folder, const Manifest& manifest) {
   Json object = to_json(manifest);
-  object["sha256"] = sha256_of_text(one_line(object));
+  object["sha256"] = sha256_of_text(json_text(object));
   return replace_file(folder / manifest_name(manifest.run), object.dump(1) + "\n");
 }
 

@@ -129,11 +129,9 @@ void LogAudit::check_totals() {
   if (run_.open) {
     return;
   }
-  RangeSet<uint64_t> unsaved;
-  unsaved.add({1, last_accepted_ + 1});
-  for (const Range<uint64_t> range : saved_.ranges) {
-    unsaved.remove(range);
-  }
+  RangeSet<uint64_t> accepted;
+  accepted.add({1, last_accepted_ + 1});
+  const RangeSet<uint64_t> unsaved = accepted - saved_;
   for (const Range<uint64_t> range : unsaved.ranges) {
     report_.faults.add(range.size() == 1
                            ? fmt::format("trigger {} has no record", range.begin)
