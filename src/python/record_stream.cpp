@@ -48,7 +48,7 @@ void RecordStream::gather() {
   const auto has_room = [&] { return batch_.size() < batch_records && bytes < batch_bytes; };
   client_->work_until([&] {
     for (std::optional<Record> record; has_room() && (record = scan_.next());) {
-      bytes += footprint(record->accepted.decision) + (options_.with_samples ? sample_bytes_of(*record) : 0);
+      bytes += footprint(*record) + (options_.with_samples ? sample_bytes_of(*record) : 0);
       batch_.push_back({std::move(*record)});
     }
     return !has_room() || scan_.finished();

@@ -75,4 +75,10 @@ size_t footprint(const Decision& decision) {
   return bytes;
 }
 
+size_t footprint(const Record& record) {
+  return sizeof record + footprint(record.accepted.decision) +
+         record.accepted.modules.size() * sizeof(ModuleId) + record.packs.size() * sizeof(PackRef) +
+         record.missing.size() * sizeof(Gap);
+}
+
 }  // namespace pluck

@@ -69,5 +69,7 @@ struct RecordQuery {
 
 /// Roughly the memory that a decision takes. It is more than its size in a message.
 size_t footprint(const Decision& decision);
+/// Likewise, without its samples.
+size_t footprint(const Record& record);
 
 }  // namespace pluck

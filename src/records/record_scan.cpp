@@ -11,11 +11,6 @@ namespace {
 
 constexpr size_t max_held_bytes = 32U << 20;
 
-size_t footprint(const Record& record) {
-  return sizeof record + footprint(record.accepted.decision) +
-         record.accepted.modules.size() * sizeof(ModuleId);
-}
-
 RangeSet<TriggerId> triggers_of(RunNumber run, const RangeSet<uint64_t>& numbers) {
   constexpr Range<uint64_t> all{1, max_trigger_number + 1};
   const TriggerId zero = trigger_id(run, 0);
@@ -253,10 +248,12 @@ void RecordScan::join(PageBody& body) {
     if (!is_possible(saved, record->accepted, detector_)) {
       error_ = failure("the log gives record {} a gap outside its window", record->number()).value();
     }
+    held_bytes_ -= footprint(*record);
     for (const uint32_t pack : saved.packs) {
       record->packs.push_back(body.packs[pack]);
     }
     record->missing = std::move(saved.missing);
+    held_bytes_ += footprint(*record);
   }
 }
 

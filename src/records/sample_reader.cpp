@@ -72,9 +72,9 @@ class PipelinedReader final : public SampleReader {
 
   /// A queued record keeps its packs' indexes in memory, but shares them with hundreds of its neighbours.
   static uint64_t weight(const Record& record) {
-    uint64_t bytes = footprint(record.accepted.decision) + record.missing.size() * sizeof(Gap);
+    uint64_t bytes = footprint(record);
     for (const PackRef& pack : record.packs) {
-      bytes += sizeof pack + pack.index_size / 256;
+      bytes += pack.index_size / 256;
     }
     return bytes;
   }

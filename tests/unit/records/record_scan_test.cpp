@@ -166,5 +166,25 @@ TEST_F(RecordScanTest, LooksUpTheLoggedSettingsAndNamesAnUnknownRun) {
   EXPECT_EQ(look_up(2).error().message, "there is no run 2; the latest is 1");
 }
 
+TEST_F(RecordScanTest, RecordsThatWaitBehindAStragglerCountWithTheirGaps) {
+  constexpr uint64_t gaps_each = (512U << 10) / sizeof(Gap);
+  const SampleRange window = samples(0, 2 * gaps_each);
+  std::vector<Gap> gaps;
+  for (SampleIndex sample; sample < window.end; sample = sample + 2) {
+    gaps.push_back({LinkId{0}, {sample, sample + 1}});
+  }
+  write({.accepted = {accepted(1, window)}});
+  for (uint64_t n = 2; n <= 256; ++n) {
+    PageBody body{.accepted = {accepted(n, window)}, .saved = {saved(n)}};
+    body.saved[0].missing = gaps;
+    write(body);
+  }
+  RecordScan scan(blobs, info(), {.unsaved = Unsaved::include});
+  while (!scan.next()) {
+    ASSERT_TRUE(blobs.serve());
+  }
+  EXPECT_LT(blobs.reads, 200);
+}
+
 }  // namespace
 }  // namespace pluck
