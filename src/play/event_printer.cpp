@@ -27,7 +27,7 @@ Result<> write_all(int descriptor, std::string_view text) {
       pollfd output{.fd = descriptor, .events = POLLOUT};
       poll(&output, 1, -1);
     } else if (errno != EINTR) {
-      return failure("cannot write the events: {}", std::strerror(errno));
+      return failure("cannot write to standard output: {}", std::strerror(errno));
     }
   }
   return {};

@@ -47,7 +47,7 @@ TEST(EventPrinter, NamesTheCauseOfAFailedWrite) {
   printer.close();
   close(full);
   ASSERT_FALSE(printer.status());
-  EXPECT_EQ(printer.status().error().message, "cannot write the events: No space left on device");
+  EXPECT_EQ(printer.status().error().message, "cannot write to standard output: No space left on device");
 }
 
 TEST(EventPrinter, AnEventIsNotDatedBeforeItCameThoughItJoinsAnOlderBatch) {
