@@ -4,7 +4,7 @@ namespace pluck {
 namespace {
 
 /// Upper bounds on HDF5's own bytes for each kind of object.
-constexpr uint64_t group_overhead = 2560;
+constexpr uint64_t group_overhead = 1536;
 constexpr uint64_t dataset_overhead = 200;
 constexpr uint64_t gap_overhead = 400;
 /// Records share a heap for their strings, until 64 KiB or more of them have pushed it out of the library's

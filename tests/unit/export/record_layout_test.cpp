@@ -7,14 +7,15 @@
 namespace pluck {
 namespace {
 
-constexpr Geometry detector{150, 2, 1, 1us};
-constexpr uint64_t records = 20;
+constexpr Geometry detector{150, 1, 1, 1us};
+constexpr uint64_t records = 40;
 
+/// With the longest texts, whose NULs add two attributes.
 Record record_of(uint64_t number, uint32_t modules, int64_t samples) {
   Record record{.accepted = {.trigger = trigger_id(RunNumber{1}, number),
-                             .decision = {.key = std::string(max_key_bytes, 'k'),
+                             .decision = {.key = std::string(max_key_bytes, '\0'),
                                           .after = samples * detector.sample_period,
-                                          .type = std::string(max_type_bytes, 't')}}};
+                                          .type = std::string(max_type_bytes, '\0')}}};
   while (record.accepted.modules.size() < modules) {
     record.accepted.modules.emplace_back(record.accepted.modules.size());
   }
@@ -42,7 +43,7 @@ uint64_t bytes_of_file(uint32_t modules, int64_t samples) {
 }
 
 TEST(RecordLayout, NoRecordTakesMoreRoomThanItIsCountedWith) {
-  for (const uint32_t modules : {1, 4, 8, 12, 32, 33, 64, 150}) {
+  for (const uint32_t modules : {1, 2, 10, 16, 24, 64, 65, 150}) {
     for (const int64_t samples : {1, 100, 1000, 4096, 4097}) {
       EXPECT_LE(bytes_of_file(modules, samples),
                 records * RecordLayout::bytes_of(record_of(1, modules, samples), detector))
