@@ -5,6 +5,9 @@ namespace {
 
 /// About 16 MB, and enough for dozens of readers in different parts of a run.
 constexpr size_t max_remembered_places = 64 * full_segment_entries;
+/// Beyond this many, a footer must be used often to stay. Otherwise occasional reads would fill all the room.
+constexpr size_t max_idle_places = 8 * full_segment_entries;
+constexpr Duration idle_after = 2s;
 
 }  // namespace
 
@@ -16,6 +19,7 @@ void Locator::locate(const BlobId& id, Done done) {
   }
   Segment& segment = *inventory_.find_segment(*holder);
   if (segment.places) {
+    note_use(*holder);
     const std::optional<StoredCopy> copy = segment.place_of(id);
     if (!copy) {
       // A scan found a blob that the footer leaves out. The next one puts it in `places`.
@@ -54,16 +58,35 @@ void Locator::step() {
     }
     remember(opened.key());
   }
+  forget_unused();
 }
 
 void Locator::remember(SegmentId id) {
-  if (const Segment* segment = inventory_.find_segment(id); segment != nullptr && segment->places) {
-    remembered_places_ += remembered_.emplace_back(id, segment->places->size() + 1).second;
+  const Segment* segment = inventory_.find_segment(id);
+  if (segment != nullptr && segment->places && !remembered_by_segment_.contains(id)) {
+    const size_t places = segment->places->size() + 1;
+    remembered_by_segment_[id] = remembered_.insert(remembered_.end(), {id, places, world_.now()});
+    remembered_places_ += places;
   }
-  for (; remembered_places_ > max_remembered_places; remembered_.pop_front()) {
-    remembered_places_ -= remembered_.front().second;
-    if (Segment* oldest = inventory_.find_segment(remembered_.front().first)) {
-      oldest->forget_places();
+}
+
+void Locator::note_use(SegmentId id) {
+  if (const auto found = remembered_by_segment_.find(id); found != remembered_by_segment_.end()) {
+    found->second->used_at = world_.now();
+    remembered_.splice(remembered_.end(), remembered_, found->second);
+  }
+}
+
+void Locator::forget_unused() {
+  for (; remembered_places_ > max_idle_places; remembered_.pop_front()) {
+    const Remembered& oldest = remembered_.front();
+    if (remembered_places_ <= max_remembered_places && world_.now() - oldest.used_at < idle_after) {
+      return;
+    }
+    remembered_places_ -= oldest.places;
+    remembered_by_segment_.erase(oldest.segment);
+    if (Segment* segment = inventory_.find_segment(oldest.segment)) {
+      segment->forget_places();
     }
   }
 }

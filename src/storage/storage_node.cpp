@@ -29,7 +29,7 @@ class StorageNode final : public Machine {
         orders_(world, disk, [this] { obey_orders(); }),
         intake_(world),
         writer_(world, disk, inventory_),
-        locator_(disk, inventory_),
+        locator_(world, disk, inventory_),
         reader_(disk, inventory_, locator_),
         inspector_(world, disk, inventory_, orders_),
         space_(world, disk, inventory_, writer_, config.storage_quota_bytes) {}
