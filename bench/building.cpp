@@ -127,7 +127,8 @@ Result<> measure(const Config& config, const Options& options, BuildingCounts& c
       ::kill(child.pid, SIGKILL);
       ::waitpid(child.pid, nullptr, 0);
     }
-    remove_rings(config);
+    std::error_code ignored;
+    std::filesystem::remove_all(shared_memory_dir(config), ignored);
   };
   for (const Role role : {Role::link, Role::readout, Role::builder}) {
     for (const Node& node : config.nodes_of(role)) {

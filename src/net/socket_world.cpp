@@ -47,6 +47,15 @@ std::mt19937_64 seeded_generator() {
   return std::mt19937_64(seed);
 }
 
+/// On the machine's thread, since another could be put to sleep while it holds malloc's lock.
+Async<> keep_trimming_heap() {
+  HeapTrimmer trimmer(HeapTrimmer::own_heap());
+  while (true) {
+    co_await sleep_for(HeapTrimmer::look_interval);
+    trimmer.look();
+  }
+}
+
 class AsioWorld final : public SocketWorld {
  public:
   AsioWorld(const Config& config, std::string secret)
@@ -56,7 +65,7 @@ class AsioWorld final : public SocketWorld {
   Result<> listen(NodeId self, std::vector<Setting> settings) {
     is_node_ = true;
     settings_ = std::move(settings);
-    watch_heap();
+    spawn(io_, keep_trimming_heap());
     return connector_.listen(self);
   }
 
@@ -195,17 +204,6 @@ class AsioWorld final : public SocketWorld {
     asio::post(io_, [] {});
   }
 
-  /// On this thread, since another could be put to sleep while it holds malloc's lock.
-  void watch_heap() {
-    heap_timer_.expires_after(HeapTrimmer::look_interval);
-    heap_timer_.async_wait([this](ErrorCode cancelled) {
-      if (!cancelled) {
-        heap_trimmer_.look();
-        watch_heap();
-      }
-    });
-  }
-
   void open(Peer peer, Tcp::socket socket) {
     const auto channel = std::make_shared<Channel>(Channel{peer, Connection(std::move(socket))});
     channels_.emplace(peer, channel);
@@ -337,9 +335,6 @@ class AsioWorld final : public SocketWorld {
   Instant step_at_ = never;
   asio::steady_timer alarm_{io_};
   Instant alarm_at_ = never;
-
-  HeapTrimmer heap_trimmer_{HeapTrimmer::own_heap()};
-  asio::steady_timer heap_timer_{io_};
 
   std::atomic<bool> stopping_ = false;
   std::mutex posted_mutex_;

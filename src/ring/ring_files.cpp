@@ -40,12 +40,8 @@ tl::unexpected<Error> system_failure(std::string_view action, const fs::path& pa
   return failure("cannot {} {}: {}", action, path.string(), std::generic_category().message(errno));
 }
 
-fs::path rings_dir(const Config& config) {
-  return shared_memory_dir(config) / "rings";
-}
-
 fs::path file_path(const Config& config, uint32_t readout, std::string_view kind, Checksum identity) {
-  return rings_dir(config) / std::to_string(readout) /
+  return shared_memory_dir(config) / "rings" / std::to_string(readout) /
          fmt::format("{:016x}.{}", static_cast<uint64_t>(identity), kind);
 }
 
@@ -91,12 +87,6 @@ Result<> reserve(int descriptor, const fs::path& path, uint64_t size) {
 uint64_t ring_memory_bytes(const Config& config, uint32_t readout) {
   const RingLayout rings(config, readout);
   return rings.size + HoldLayout(config, rings).size;
-}
-
-void remove_rings(const Config& config) {
-  std::error_code ignored;
-  fs::remove_all(rings_dir(config), ignored);
-  fs::remove(shared_memory_dir(config), ignored);  // Only if nothing else is in it.
 }
 
 bool link_is_writing(const Config& config, uint32_t readout) {

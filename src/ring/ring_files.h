@@ -14,9 +14,6 @@ namespace pluck {
 /// The shared memory that a readout node and its link process reserve: rings, claims and hold areas.
 uint64_t ring_memory_bytes(const Config& config, uint32_t readout);
 
-/// Frees all of this host's rings, claims and hold areas.
-void remove_rings(const Config& config);
-
 /// Whether a live link process has called SharedFile::announce_writing() on this readout node's rings.
 bool link_is_writing(const Config& config, uint32_t readout);
 

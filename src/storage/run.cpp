@@ -1,7 +1,5 @@
 #include "storage/run.h"
 
-#include <csignal>
-
 #include "net/socket_world.h"
 #include "storage/folder_disk.h"
 #include "storage/storage_node.h"
@@ -9,8 +7,6 @@
 namespace pluck {
 
 Result<> run_storage(const Config& config, const Node& self) {
-  // A limit on file sizes is one more way for a write to fail, and no reason to die.
-  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, self.id);
   PLUCK_TRY(world);
   const std::unique_ptr<Disk> disk = open_folder_disk(**world, self.dir / "blobs");

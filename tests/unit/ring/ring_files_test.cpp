@@ -14,7 +14,7 @@ namespace {
 class RingFiles : public testing::Test {
  public:
   RingFiles() { config.dir = fmt::format("/nowhere/ring-files-{}", ::getpid()); }
-  ~RingFiles() override { remove_rings(config); }
+  ~RingFiles() override { std::filesystem::remove_all(shared_memory_dir(config)); }
 
   std::unique_ptr<SharedFile> open() const {
     return SharedFile::open(config, 0, RingLayout(config, 0)).value();
@@ -30,8 +30,7 @@ class RingFiles : public testing::Test {
 TEST_F(RingFiles, ContentsOutliveEveryUserUntilTheyAreRemoved) {
   open()->memory().back() = std::byte{42};
   EXPECT_EQ(open()->memory().back(), std::byte{42});
-  remove_rings(config);
-  EXPECT_FALSE(exists(shared_memory_dir(config)));
+  std::filesystem::remove_all(shared_memory_dir(config));
   EXPECT_EQ(open()->memory().back(), std::byte{0});
 }
 
