@@ -62,7 +62,7 @@ Reading a decision file with `pread` would have kept all of a shuffled file in m
 
 The systemd units pass `systemd-analyze verify`. Their commands were run by hand as the user that the package makes, with
 the installed configuration, no new privileges and a read-only `/usr` and `/etc`: runs were saved, and stopping left no
-process and no shared memory. They have still not run under systemd itself.
+process and no shared memory.
 
 Left: nothing checks that a changed message raises the protocol's version.
 
@@ -103,6 +103,43 @@ trigger, and the run verified after two restarts. There was no report.
 5. The user timeout also ends a connection whose window stays closed. So a client that a full inbox has not read for 2.5 s
    dials again and retries. That is safe, and adds load. Read, not tried, and left.
 
-Also left: `available_cores()` sees only the quota at the root of cgroup v2, as in a container, and not a unit's `CPUQuota`.
-
 Of 31 other spellings of a decision file and 28 of a configuration, none was misread, and each refusal named a cause.
+
+## The commands, the benchmark and the monitor
+
+Another model read all of `bench`, `cli` and `monitor`, with the page's scripts, and tried what it doubted about CLI11,
+Beast and HTTP on the running program. `promtool` accepts the metrics.
+
+| Fault | Shown by | Fix |
+|---|---|---|
+| One `down` ended another, which had a node's badge open to read it and so looked like that node. That can be another cluster's `down`. | 253 hosts going down together; now a unit test | The badge's name has the pid. So nodes of 0.1.0 are found by their locks only. |
+| `systemctl start` succeeded at once, even with a wrong configuration, and the next command came before the credentials | Under systemd; now a cluster test | `Type=notify` |
+| `available_cores()` missed a unit's `CPUQuota`, and cgroups of version 1 | Unit tests. Under a real quota of version 1, on the parent group, it now gives 2 of 32. | It walks the same groups as the memory check |
+| A full `/dev/shm` [ended etcd members without a word](etcd-members.md#a-full-devshm) | A small tmpfs; the alarm has a unit test | An alarm, a message and a check in `up` |
+| `bench` said that a cluster which had fallen silent recovered from overload in 0 s | A unit test | No recovery if a decision had no answer |
+| `--find-sustained` with `bystanders` would name ten times the rate that was sent, and the text hid `--full-share 0` | Reading; tests | Refused; printed |
+| `bench --seed 010` was seed 8, and its other integers likewise | A cluster test | One decimal reader for all integer options but `--file-size` |
+| `--type= --json` filtered by the type `--json` | A cluster test | The empty value is passed on |
+| With standard input closed, `submit -` waited on one of its own descriptors | A cluster test | Closed streams are occupied at the start |
+| `HEAD` was never served, HTTP/1.0 was answered as 1.1, and a request's first line did not count towards its 16 KiB | A cluster test | As HTTP and the manual say |
+
+Left: `--file-size 1.5GB` is refused in CLI11's own words. After an upgrade the supervisor restarts a dead node from the new program.
+
+### Limits
+
+With memory capped, 105 configurations lay just inside and outside each range that the earlier readings had not tried. Most of
+those inside also ran a cluster that saved and verified records. The manual gave `min_charge` one value too many; all else held.
+
+| Limit | Found |
+|---|---|
+| A send time of 24 h, a window's end 10 s ahead, `hold_s`, 256 GiB | Refused just over, and not for that reason just under |
+| Lines that are not due; unread events | Reading stopped after 862,000 and 613,000 lines, at 230 and 141 MB |
+| Open decisions, small and with 200 hits | Reading stopped after 1,076,000 and 52,000 lines, at 205 and 340 MB |
+| The monitor's 256 connections, 20 s, 8 searches and 1 command | Exact |
+
+### In a clean Debian 12
+
+`make demo` and `make test` of 0.1.0 passed. The package was installed under systemd 252, booted in a container. Both kinds of unit saved
+records, came back from `kill -9`, and left nothing after `stop` (or `down`) and a purge. The examples of the README and of every page but
+Performance and Testing were run there or in the checkout. The benchmarks ran shorter or slower than written. The 253 hosts of Deployment each had a network
+namespace, with one channel and a longer sample period so that the rings fitted.
