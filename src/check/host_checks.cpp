@@ -54,9 +54,10 @@ std::optional<Finding> check_port_range(const Host& host) {
     if (ports_of(node->role) > 0 && node->port + ports_of(node->role) > first && node->port <= last) {
       return Finding{
           "ports", Verdict::note,
-          fmt::format("the kernel uses {} to {} for outgoing connections, one of which may take the "
-                      "port of {}; change cluster.base_port",
-                      first, last, node->name)};
+          fmt::format(
+              "the kernel uses {} to {} for outgoing connections, one of which may take the "
+              "port of {}; change cluster.base_port, unless ip_local_reserved_ports lists the nodes' ports",
+              first, last, node->name)};
     }
   }
   return std::nullopt;
