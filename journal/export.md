@@ -77,6 +77,34 @@ interface fixes this one.
 It now decodes only the first of two files with the same SHA-256, which halves that. Comparing bytes with a second encoding
 would be some thirty times faster, and was not built.
 
+## Small records, through the library again
+
+The flat profile had hidden something that a profile with callers showed: 28% went to evicting objects from the metadata
+cache, 14% to giving a group of over 8 links an index, and about 12% to growing its header. A 1 MiB cache counts the
+objects' size on disk, and in memory they are presumably too many for the processor's cache. Each figure is the median of three
+real exports to tmpfs, in CPU seconds, at a load average of about 60.
+
+| Options | 25,000 records of 10 links | 1,000 of 120 | 100 of 1,500 |
+|---|---|---|---|
+| As before | 12.0 (76 MB) | 2.5 | 3.2 |
+| Up to 64 links in a header that is reserved whole, 1 MiB cache | 8.0 (54 MB) | 2.6 | 3.1 |
+| The same, 256 KiB | 7.9 | 2.6 | 2.9 |
+| The same, 128 KiB (chosen) | 7.1 | 2.3 | 3.0 |
+| The same, 64 KiB | 7.4 (92 MB) | 2.3 | 2.7 |
+| Up to 256 links, 128 KiB | 7.5 | 2.1 | 3.2 |
+
+The first trial had found nothing in compact links because it did not reserve the header; only both together help.
+Evicting on close cost half as much again. Unlimited free lists and larger metadata blocks changed nothing.
+
+A small cache has a price: the heap that holds the strings is not reused once it has been evicted, so a record that fills
+the cache starts another 4 kB. That made files pass `--file-size` by 1.5%, until the estimate allowed for it.
+
+Side by side with 0.1.0, three times, 50,000 records of 10 links took 9.6 to 11.2 s against 17.3 to 18.5, and 107 MB against
+153. Records of 30 links took 10.0 s against 15.1. Counted in bytes of file a second, the gain is only a quarter, so **the target
+stays missed**. Following 20 kHz of 10 links takes about 4 cores, computed.
+
+`release` gained nothing that could be told from noise: 9.6 and 11.0 s against 10.1 and 11.6, for 600,000 fragments. 62% of it is `H5Dopen2`.
+
 ## Against the libraries' documentation
 
 - A string read from an attribute was freed with `H5free_memory`. The manual names `H5Dvlen_reclaim`.
@@ -86,8 +114,6 @@ would be some thirty times faster, and was not built.
 - The pybind11 module was read against the pages on exceptions and on the interpreter's lock. Nothing had to change.
 
 ## Large records
-
-
 
 `fio` wrote 0.9 to 1.5 GB/s to the disk with `O_DIRECT`, and 0.29 GB/s from one thread through the page cache.
 
@@ -118,3 +144,14 @@ it lazily would save those pages, but needs a second file beside a binary that m
 A checksum shows only that a file is what export wrote. So `RecordLayout` tells the stored records to an `ObjectTree`, which
 either writes them or compares them with a file, and release fails on any difference. A mistake in the layout itself would
 pass that, so the cluster tests read exports with h5py and compare them with `get` and the simulated values.
+
+It trusted three more things that it should not have. A cluster test of each ended in "It is released" before its fix.
+
+| It took | But | Now |
+|---|---|---|
+| Another device number for another file | A second mount of one folder has one, as an overlay showed | A new file in one folder must not appear in the other |
+| EROFS from `fsync` for read-only media | ext4 answers 0 when it is merely read-only, and EROFS when it has aborted. Dirty pages outlive the advice to drop them, so the checksum would come from memory. The test injects the error. | It is a failure |
+| A successful `fsync` for a disk | tmpfs always succeeds | Refused, unless the storage nodes are in memory too |
+
+Comparing inode numbers and change times would also find a second mount, without writing. It would refuse a replica that
+was sent as a snapshot, which is a real copy.
