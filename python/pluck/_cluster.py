@@ -17,8 +17,8 @@ class Cluster:
     """The cluster of a configuration file: by default PLUCK_CONFIG, or else pluck.toml.
 
     It holds no connection, so threads may share it. Calls wait through a takeover, and raise PluckError once
-    no leader has answered for `patience` seconds. Only waiting for sent decisions, or watching the busy state,
-    outlasts that. Ctrl-C interrupts any call.
+    no leader has answered for `patience` seconds. Only waiting for sent decisions, or watching the busy
+    state, outlasts that. Ctrl-C interrupts any call.
     """
 
     def __init__(self, config: str | os.PathLike[str] | None = None, *, patience: float = 30) -> None:
