@@ -88,8 +88,8 @@ class ImageDisk(Disk):
             os.close(descriptor)
 
     def restore_power(self):
-        """Whatever used the disk must have ended."""
-        subprocess.run(["umount", self._folder], check=True)
+        """Its node must have ended. Anything that looks at the folder keeps it busy for a moment."""
+        eventually(lambda: subprocess.run(["umount", self._folder]).returncode == 0, "the disk to be let go")
         self._mount()
 
     def _mount(self):
