@@ -11,7 +11,7 @@
 namespace pluck {
 namespace {
 
-constexpr int most_free_at_arena_end = 4 << 20;
+constexpr int most_free_at_arena_end = 1 << 20;
 constexpr uint64_t least_trim_bytes = 2U << 20;
 /// A trim puts off the next by one look for each so many bytes that it gave back, up to a limit.
 constexpr uint64_t trim_bytes_per_look = 16U << 20;

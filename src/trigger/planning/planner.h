@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
@@ -71,7 +72,7 @@ class Planner {
   uint64_t plans_ = 0;
   absl::flat_hash_map<JobNumber, std::shared_ptr<Task>> sealed_;  ///< Until they are finished.
   JobNumber last_number_;
-  absl::flat_hash_map<TriggerId, Tasks> handed_back_;  ///< Until they are wished for again.
+  absl::btree_map<TriggerId, Tasks> handed_back_;  ///< Until they are wished for again.
   PlanPool unfinished_;
 
   // The round in hand.

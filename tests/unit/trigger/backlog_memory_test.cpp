@@ -53,18 +53,23 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
   PlanningOutput output;
   const HeapGrowth growth;
 
+  const auto wish_for = [](TriggerId id) {
+    const SampleIndex begin{20 * static_cast<int64_t>(id - nth_trigger(0))};
+    return Wish{id, {begin, begin + 10}, {ModuleId{0}}};
+  };
   PlanningInput input;
   for (int64_t number = 0; number < backlog; ++number) {
-    const SampleIndex begin{20 * number};
-    input.wishes.push_back({nth_trigger(number), {begin, begin + 10}, {ModuleId{0}}});
+    input.wishes.push_back(wish_for(nth_trigger(number)));
   }
   size_t records = 0;
-  for (int round = 0; round < 5; ++round) {
+  for (int round = 0; round < 8; ++round) {
     planner.run(input, output);
     records += output.records.size();
     input = {.now = input.now + 20s};
+    std::ranges::transform(output.handed_back, std::back_inserter(input.wishes), wish_for);
     for (Order& order : output.orders) {
-      input.finished.push_back({std::move(order)});
+      // The first attempts are handed back.
+      input.finished.push_back({std::move(order), {.deferred = std::vector<ModuleId>(round == 0 ? 1 : 0)}});
     }
   }
   ASSERT_EQ(records, backlog);
