@@ -54,7 +54,7 @@ class HeapTrimmer {
 /// Empties a vector that is filled again and again. It keeps its memory, unless that is a burst's.
 template <class T>
 void clear_for_reuse(std::vector<T>& items) {
-  constexpr size_t most_idle_bytes = 1U << 20;
+  constexpr size_t most_idle_bytes = 256U << 10;
   if (items.capacity() > 2 * items.size() + most_idle_bytes / sizeof(T)) {
     items = std::vector<T>();
   }
