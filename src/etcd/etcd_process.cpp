@@ -41,7 +41,9 @@ pid_t launch(std::vector<std::string> arguments, int inherited) {
   std::vector<char*> argv(arguments.size() + 1);
   std::ranges::transform(arguments, argv.begin(), [](std::string& argument) { return argument.data(); });
   std::string threads = "GOMAXPROCS=2";
-  const std::array<char*, 2> environment{threads.data(), nullptr};
+  // By default Go lets the heap creep up to twice what is in use.
+  std::string garbage = "GOGC=25";
+  const std::array<char*, 3> environment{threads.data(), garbage.data(), nullptr};
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child == 0) {
