@@ -14,7 +14,7 @@ namespace {
 constexpr int most_free_at_arena_end = 1 << 20;
 constexpr uint64_t least_trim_bytes = 2U << 20;
 /// A trim puts off the next by one look for each so many bytes that it gave back, up to a limit.
-constexpr uint64_t trim_bytes_per_look = 16U << 20;
+constexpr uint64_t trim_bytes_per_look = 32U << 20;
 constexpr uint64_t most_looks_between_trims = 30s / HeapTrimmer::look_interval;
 
 }  // namespace
