@@ -38,6 +38,7 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self,
       paths_(find_paths(config, self)),
       request_list_(config, request_sizes(paths_)),
       credit_(config.credit_bytes),
+      open_(readouts_.size()),
       watch_(open_, paths_),
       gauge_(world, readouts_, credit_, open_) {
   for (const Node& node : readouts_) {
@@ -80,7 +81,7 @@ bool Fetcher::ask_what_credit_allows(Lane lane, Instant now) {
   std::list<Pending>& waiting = waiting_[lane];
   for (auto next = waiting.begin();
        next != waiting.end() && credit_.allows(lane, wire_bytes(next->request));) {
-    const uint64_t owed = open_.bytes_owed_by(next->request.readout);
+    const uint64_t owed = open_.source(next->request.readout).bytes;
     if (owed > 0 && owed + next->request.bytes > credit_.limit() / 2) {
       next->turn_came = std::min(next->turn_came, now);
       ++next;

@@ -30,7 +30,7 @@ bool NetworkGauge::take_probe_reply(uint32_t readout, uint64_t number) {
 }
 
 void NetworkGauge::probe_if_due() {
-  if (!open_.empty() || !next_to_probe_ || world_.now() < next_probe_at_) {
+  if (!next_to_probe_ || !open_.empty() || world_.now() < next_probe_at_) {
     return;
   }
   const Peer peer = peer_of(readouts_[*next_to_probe_]);

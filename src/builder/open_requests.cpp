@@ -3,40 +3,44 @@
 namespace pluck {
 
 void OpenRequests::add(uint64_t number, Pending pending) {
-  Source& source = sources_.try_emplace(pending.request.readout, Source{pending.sent}).first->second;
+  Source& source = sources_[pending.request.readout];
+  if (source.asked.empty()) {
+    owing_.set(pending.request.readout);
+    source.silent_since = pending.sent;
+  }
   source.bytes += pending.request.bytes;
   source.asked.emplace_hint(source.asked.end(), number, std::move(pending));
 }
 
 const Pending* OpenRequests::find(uint32_t readout, uint64_t number) const {
-  const auto source = sources_.find(readout);
-  if (source == sources_.end()) {
-    return nullptr;
-  }
-  const auto found = source->second.asked.find(number);
-  return found == source->second.asked.end() ? nullptr : &found->second;
+  const ByNumber& asked = sources_[readout].asked;
+  const auto found = asked.find(number);
+  return found == asked.end() ? nullptr : &found->second;
 }
 
 Pending OpenRequests::take(uint32_t readout, uint64_t number, Instant now) {
-  Source& source = sources_.at(readout);
-  Pending pending = std::move(source.asked.at(number));
-  source.asked.erase(number);
+  Source& source = sources_[readout];
+  const auto found = source.asked.find(number);
+  PLUCK_CHECK(found != source.asked.end());
+  Pending pending = std::move(found->second);
+  source.asked.erase(found);
   source.bytes -= pending.request.bytes;
   source.silent_since = now;
-  if (source.asked.empty()) {
-    sources_.erase(readout);
-  }
+  owing_.set(readout, !source.asked.empty());
   return pending;
 }
 
 OpenRequests::ByNumber OpenRequests::take_all(uint32_t readout) {
-  const auto source = sources_.extract(readout);
-  return source ? std::move(source.mapped().asked) : ByNumber{};
+  owing_.reset(readout);
+  return std::exchange(sources_[readout], {}).asked;
 }
 
-uint64_t OpenRequests::bytes_owed_by(uint32_t readout) const {
-  const auto source = sources_.find(readout);
-  return source == sources_.end() ? 0 : source->second.bytes;
+std::vector<uint32_t> OpenRequests::owing() const {
+  std::vector<uint32_t> readouts;
+  for (size_t at = owing_.find_first(); at < owing_.size(); at = owing_.find_next(at)) {
+    readouts.push_back(at);
+  }
+  return readouts;
 }
 
 }  // namespace pluck

@@ -2,14 +2,15 @@
 
 #include <absl/container/btree_map.h>
 
-#include <map>
+#include <boost/dynamic_bitset.hpp>
+#include <vector>
 
 #include "builder/pending.h"
 
 namespace pluck {
 
-/// The requests that have been sent and not answered. Only sources that owe a reply have an entry, so idle
-/// ones cost nothing.
+/// The requests that have been sent and not answered. The sources that owe replies can be listed without
+/// visiting the others.
 class OpenRequests {
  public:
   using ByNumber = absl::btree_map<uint64_t, Pending>;
@@ -18,6 +19,8 @@ class OpenRequests {
     ByNumber asked;
     uint64_t bytes = 0;
   };
+
+  explicit OpenRequests(size_t readouts) : sources_(readouts), owing_(readouts) {}
 
   /// For Fetch::request.
   uint64_t new_number() { return next_number_++; }
@@ -28,14 +31,14 @@ class OpenRequests {
   Pending take(uint32_t readout, uint64_t number, Instant now);
   ByNumber take_all(uint32_t readout);
 
-  bool empty() const { return sources_.empty(); }
-  uint64_t bytes_owed_by(uint32_t readout) const;
-  /// Pairs of a readout node and its Source, ascending.
-  auto begin() { return sources_.begin(); }
-  auto end() { return sources_.end(); }
+  bool empty() const { return owing_.none(); }
+  /// The readout nodes with open requests, ascending.
+  std::vector<uint32_t> owing() const;
+  Source& source(uint32_t readout) { return sources_[readout]; }
 
  private:
-  std::map<uint32_t, Source> sources_;
+  std::vector<Source> sources_;
+  boost::dynamic_bitset<> owing_;
   uint64_t next_number_ = 0;
 };
 

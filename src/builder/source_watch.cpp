@@ -96,7 +96,8 @@ std::vector<uint32_t> SourceWatch::check(Instant now, bool slow_lane_has_queue) 
   next_check_ = open_.empty() ? never : now + check_interval;
   find_crowders(now, slow_lane_has_queue);
   std::vector<uint32_t> failed;
-  for (auto& [readout, source] : open_) {
+  for (const uint32_t readout : open_.owing()) {
+    Source& source = open_.source(readout);
     const Instant path_time = clock_of(readout).read(now);
     name_if_lagging(source, is_crowder(readout, now), path_time);
     take_credit_if_silent(source, path_time);
@@ -112,12 +113,13 @@ void SourceWatch::find_crowders(Instant now, bool slow_lane_has_queue) {
   if (!slow_lane_has_queue) {
     return;
   }
+  const std::vector<uint32_t> owing = open_.owing();
   uint64_t all_bytes = 0;
-  for (const auto& [readout, source] : open_) {
-    all_bytes += slow_lane_bytes(source);
+  for (const uint32_t readout : owing) {
+    all_bytes += slow_lane_bytes(open_.source(readout));
   }
-  for (const auto& [readout, source] : open_) {
-    if (slow_lane_bytes(source) * parts_per_crowder > all_bytes) {
+  for (const uint32_t readout : owing) {
+    if (slow_lane_bytes(open_.source(readout)) * parts_per_crowder > all_bytes) {
       crowding_since_[readout] = before.contains(readout) ? before[readout] : now;
     }
   }
