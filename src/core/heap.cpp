@@ -5,17 +5,19 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <limits>
+#include <utility>
 
 namespace pluck {
 namespace {
 
 constexpr int most_free_at_arena_end = 1 << 20;
 constexpr uint64_t least_trim_bytes = 2U << 20;
-/// A trim puts off the next by one look for each so many bytes that it gave back, up to a limit.
-constexpr uint64_t trim_bytes_per_look = 32U << 20;
-constexpr uint64_t most_looks_between_trims = 30s / HeapTrimmer::look_interval;
+/// A trim puts off the next by one step for each so many bytes that it gave back, up to the longest wait.
+constexpr uint64_t trim_bytes_per_step = 32U << 20;
+constexpr uint64_t longest_wait_steps = 30s / HeapTrimmer::interval;
 
 }  // namespace
 
@@ -42,26 +44,39 @@ std::optional<uint64_t> private_memory(pid_t pid) {
   return (resident - shared) * sysconf(_SC_PAGESIZE);
 }
 
-HeapTrimmer::Heap HeapTrimmer::own_heap() {
-  return {.in_use = [] { return mallinfo2().uordblks; },
-          .resident = [] { return private_memory(getpid()).value_or(0); },
+HeapTrimmer::Process HeapTrimmer::this_process() {
+  using Ticks = std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>;
+  return {.bytes_in_use = [] { return mallinfo2().uordblks; },
+          .resident_bytes = [] { return private_memory(getpid()).value_or(0); },
+          .processor_time = [] { return Ticks(std::clock()); },
           .trim = [] { malloc_trim(0); }};
 }
 
-void HeapTrimmer::look() {
-  const uint64_t in_use = heap_.in_use();
-  in_use_[looks_++ % in_use_.size()] = in_use;
+void HeapTrimmer::step() {
+  ++steps_;
+  if (has_been_busy() && steps_ - counted_steps_ < longest_wait_steps) {
+    return;
+  }
+  const uint64_t in_use = process_.bytes_in_use();
+  for (; counted_steps_ < steps_; ++counted_steps_) {
+    in_use_[counted_steps_ % in_use_.size()] = in_use;
+  }
   const uint64_t needed = std::ranges::max(in_use_);
   const uint64_t surplus = resident_beyond(needed + stuck_);
-  if (looks_ >= earliest_trim_ && surplus > least_trim_bytes + needed / 4) {
-    heap_.trim();
+  if (steps_ >= earliest_trim_ && surplus > least_trim_bytes + needed / 4) {
+    process_.trim();
     stuck_ = resident_beyond(in_use);
-    earliest_trim_ = looks_ + std::min(surplus / trim_bytes_per_look, most_looks_between_trims);
+    earliest_trim_ = steps_ + std::min(surplus / trim_bytes_per_step, longest_wait_steps);
   }
 }
 
+bool HeapTrimmer::has_been_busy() {
+  const Duration before = std::exchange(processor_time_, process_.processor_time());
+  return processor_time_ - before > interval / 2;
+}
+
 uint64_t HeapTrimmer::resident_beyond(uint64_t bytes) const {
-  return std::max(heap_.resident(), bytes) - bytes;
+  return std::max(process_.resident_bytes(), bytes) - bytes;
 }
 
 }  // namespace pluck

@@ -21,34 +21,37 @@ std::optional<uint64_t> private_memory(pid_t pid);
 
 /// Gives back the memory that a backlog has left behind.
 ///
-/// A trim stops the process for about 0.2 ms for each MB, and what is needed again must be faulted in. So it
-/// happens only when much has been free at several looks in a row, and never soon after another.
+/// Counting what is in use stops the process for up to 10 ms, and a trim for about 0.2 ms for each MB, after
+/// which what is needed again must be faulted in. So a trim waits until much has been free for three
+/// intervals, and a busy process is seldom even counted.
 class HeapTrimmer {
  public:
-  /// The measures and the means, in bytes.
-  struct Heap {
-    std::function<uint64_t()> in_use;
-    std::function<uint64_t()> resident;
+  struct Process {
+    std::function<uint64_t()> bytes_in_use;
+    std::function<uint64_t()> resident_bytes;
+    std::function<Duration()> processor_time;
     std::function<void()> trim;
   };
 
-  static constexpr Duration look_interval = 5s;
+  static constexpr Duration interval = 5s;
 
-  static Heap own_heap();
-  explicit HeapTrimmer(Heap heap) : heap_(std::move(heap)) {}
+  static Process this_process();
+  explicit HeapTrimmer(Process process) : process_(std::move(process)) {}
 
-  /// Call it once in each `look_interval`.
-  void look();
+  /// Call it once in each `interval`.
+  void step();
 
  private:
+  bool has_been_busy();
   uint64_t resident_beyond(uint64_t bytes) const;
 
-  Heap heap_;
-  std::array<uint64_t, 3> in_use_{};  ///< At the last looks.
-  size_t looks_ = 0;
-  size_t earliest_trim_ = in_use_.size();
-  uint64_t stuck_ =
-      0;  ///< What the last trim could not give back, mostly for sharing pages with what is used.
+  Process process_;
+  Duration processor_time_{};
+  uint64_t steps_ = 0;
+  uint64_t counted_steps_ = 0;        ///< Those that `in_use_` is up to date for.
+  std::array<uint64_t, 3> in_use_{};  ///< At the last steps.
+  uint64_t earliest_trim_ = in_use_.size();
+  uint64_t stuck_ = 0;  ///< What the last trim left, mostly for sharing pages with what is in use.
 };
 
 /// Empties a vector that is filled again and again. It keeps its memory, unless that is a burst's.

@@ -49,10 +49,10 @@ std::mt19937_64 seeded_generator() {
 
 /// On the machine's thread, since another could be put to sleep while it holds malloc's lock.
 Async<> keep_trimming_heap() {
-  HeapTrimmer trimmer(HeapTrimmer::own_heap());
+  HeapTrimmer trimmer(HeapTrimmer::this_process());
   while (true) {
-    co_await sleep_for(HeapTrimmer::look_interval);
-    trimmer.look();
+    co_await sleep_for(HeapTrimmer::interval);
+    trimmer.step();
   }
 }
 

@@ -13,18 +13,26 @@ class Trimming : public testing::Test {
  protected:
   void use(uint64_t bytes, Duration length) {
     in_use = bytes;
-    for (; length > 0s; length -= HeapTrimmer::look_interval) {
-      resident = std::max(resident, in_use + between_looks);
-      trimmer.look();
+    for (; length > 0s; length -= HeapTrimmer::interval) {
+      resident = std::max(resident, in_use + between_steps);
+      processor_time += is_busy ? HeapTrimmer::interval : 0s;
+      trimmer.step();
     }
   }
 
+  bool is_busy = false;
+  Duration processor_time{};
+  int counts = 0;
   uint64_t in_use = 0;
   uint64_t resident = 0;
   uint64_t stuck = 0;
-  uint64_t between_looks = 0;  ///< What is used and freed again unseen.
+  uint64_t between_steps = 0;  ///< What is used and freed again unseen.
   int trims = 0;
-  HeapTrimmer trimmer{{[this] { return in_use; }, [this] { return resident; },
+  HeapTrimmer trimmer{{[this] {
+                         ++counts;
+                         return in_use;
+                       },
+                       [this] { return resident; }, [this] { return processor_time; },
                        [this] {
                          resident = in_use + stuck;
                          ++trims;
@@ -39,6 +47,14 @@ TEST_F(Trimming, GivesABacklogsMemoryBackWithinFifteenSeconds) {
   EXPECT_EQ(trims, 1);
 }
 
+TEST_F(Trimming, DisturbsABusyProcessOnlyTwiceAMinute) {
+  is_busy = true;
+  use(900 * mb, 60s);
+  use(200 * mb, 30s);
+  EXPECT_EQ(resident, 200 * mb);
+  EXPECT_EQ(counts, 3);
+}
+
 TEST_F(Trimming, LeavesALoadThatComesAndGoesAlone) {
   for (int spill = 0; spill < 20; ++spill) {
     use(300 * mb, 5s);
@@ -48,7 +64,7 @@ TEST_F(Trimming, LeavesALoadThatComesAndGoesAlone) {
 }
 
 TEST_F(Trimming, LeavesALargeHeapSomeSlack) {
-  between_looks = 100 * mb;
+  between_steps = 100 * mb;
   use(500 * mb, 600s);
   EXPECT_EQ(trims, 0);
 }
@@ -61,27 +77,27 @@ TEST_F(Trimming, IsNotRepeatedForWhatItCannotGiveBack) {
 }
 
 TEST_F(Trimming, IsRareWhenMuchMemoryIsNeededAgainAtOnce) {
-  between_looks = 200 * mb;
+  between_steps = 200 * mb;
   use(10 * mb, 600s);
   EXPECT_LE(trims, 20);
 }
 
 TEST(OwnHeap, GivesBackWhatLiesBelowMemoryInUse) {
-  const HeapTrimmer::Heap heap = HeapTrimmer::own_heap();
-  const uint64_t before = heap.resident();
+  const HeapTrimmer::Process process = HeapTrimmer::this_process();
+  const uint64_t before = process.resident_bytes();
   std::vector<std::string> backlog(64 * mb / 4000, std::string(4000, 'x'));
-  if (heap.in_use() == 0) {
+  if (process.bytes_in_use() == 0) {
     GTEST_SKIP() << "a sanitizer has replaced malloc";
   }
   const std::string last = std::move(backlog.back());
   backlog.clear();
-  ASSERT_GT(heap.resident(), before + 60 * mb);
+  ASSERT_GT(process.resident_bytes(), before + 60 * mb);
 
-  HeapTrimmer trimmer(heap);
-  for (int look = 0; look < 3; ++look) {
-    trimmer.look();
+  HeapTrimmer trimmer(process);
+  for (int step = 0; step < 6; ++step) {
+    trimmer.step();
   }
-  EXPECT_LT(heap.resident(), before + 8 * mb);
+  EXPECT_LT(process.resident_bytes(), before + 8 * mb);
 }
 
 TEST(ClearForReuse, KeepsRoomForAsMuchAgainButNotForAPastBurst) {
