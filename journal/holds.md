@@ -41,6 +41,11 @@ Measured on a shared 32-core virtual machine, with the program that [rings.md](r
   read said `overwritten`. Now `ready` waits for the touching. The same trial was then complete at a load of up to 360,
   with `up` taking 25 s instead of 6. On all cores, at a load of 220, `up` took 7.8 s instead of 5.7, and all three tries
   were complete, one of them before the change. A node that is restarted still answers at once.
+- **The margin is too short for a second fault.** When saving had stalled for a buffer's length, claimed frames were crossing the
+  margin all the time, and a readout process that was away for a second lost some. Copying every claim at half the buffer would
+  cure that, but then each late trigger on a short buffer costs a plan and a copy. So the head start also grows with the time for
+  which the oldest claim has stood, which is about 0.1 s while records are being saved. In the simulator, with the process
+  away for half the buffer at each of 16 moments in a stall, two of the moments lost samples before, and none does now.
 - **Frames fall due by the host's clock, not the link's progress.** A link that resumes after a stall overwrites slots
   out of turn, with no warning.
 - **Old epochs outlive their cluster.** If a cluster's folder is deleted without `pluck down`, the stored `Keep` makes

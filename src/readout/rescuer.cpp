@@ -55,7 +55,10 @@ void Rescuer::notice(SampleIndex begin) {
 }
 
 Instant Rescuer::step(Instant now, DetectorTime clock) {
-  const DetectorTime horizon = clock - due_age();
+  if (std::exchange(oldest_claim_, claims_.oldest()) != claims_.oldest()) {
+    oldest_claim_since_ = now;
+  }
+  const DetectorTime horizon = clock - due_age(now);
   const auto until_due = [&] { return config_.detector.time_of(*first_unsettled_) + 1ns - horizon; };
   const bool is_copying = turns_owed_ > 0 || (!busy_.empty() && now < next_plan_);
   const bool more_is_due = first_unsettled_ && now >= next_plan_ && until_due() <= Duration::zero();
@@ -98,13 +101,15 @@ bool Rescuer::is_overflowing() const {
   return std::ranges::any_of(work_, &LinkWork::overflowing);
 }
 
-/// When so much is claimed that the margin may be too short to copy it, the copying starts earlier.
-Duration Rescuer::due_age() const {
+/// The copying starts earlier when so much is claimed that the margin may be too short for it. It also does
+/// when saving has stalled, so that this process can be away for longer than the margin and lose nothing.
+Duration Rescuer::due_age(Instant now) const {
   const double links_per_module = static_cast<double>(work_.size()) / static_cast<double>(modules_.size());
   const double bytes =
       claims_.kept_samples() * links_per_module * static_cast<double>(config_.detector.sample_bytes());
+  const double stall = oldest_claim_ ? seconds(now - oldest_claim_since_) : 0;
   const std::chrono::duration<double> head_start{
-      std::min(bytes / cold_bytes_per_second, seconds(config_.buffer) / 2)};
+      std::min(std::max(bytes / cold_bytes_per_second, stall), seconds(config_.buffer) / 2)};
   return config_.buffer - std::chrono::duration_cast<Duration>(head_start);
 }
 

@@ -47,7 +47,7 @@ class Rescuer {
     SampleSet dropped;  ///< Since the plan before.
   };
 
-  Duration due_age() const;
+  Duration due_age(Instant now) const;
   void gather_claims();
   void plan(SampleIndex horizon);
   void plan(LinkWork& work, SampleIndex horizon);
@@ -63,6 +63,8 @@ class Rescuer {
   std::vector<Wanted> wanted_;
   std::deque<size_t> busy_;  ///< Places in `work_` with frames due, in the order of their turns.
 
+  std::optional<SampleIndex> oldest_claim_;
+  Instant oldest_claim_since_;
   std::optional<SampleIndex> first_unsettled_;
   bool has_settled_ = true;  ///< Whether any link may have something held or settled.
   bool must_plan_ = true;

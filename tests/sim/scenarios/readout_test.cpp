@@ -59,6 +59,19 @@ TEST_P(Scenario, ClaimsAndHeldSamplesOutliveTheReadoutProcess) {
   EXPECT_THAT(gaps_of(early), IsEmpty());
 }
 
+TEST_P(Scenario, InAStallAReadoutProcessMayBeAwayForHalfTheBufferAtAnyMoment) {
+  Trial& trial = begin();
+  const Duration buffer = trial.config.buffer;
+  for (Duration away_at = 0s; away_at < 2 * buffer; away_at += buffer / 8) {
+    knock_out_all(Role::builder, 3 * buffer);
+    const Attempt& attempt = accepted(trial.submit(decision()));
+    trial.run_for(away_at);
+    trial.faults.crash(trial.node(Role::readout, 0), buffer / 2);
+    EXPECT_THAT(gaps_of(attempt), IsEmpty()) << seconds(away_at);
+    trial.run_for(2 * buffer);
+  }
+}
+
 TEST_P(Scenario, ADeposedLeaderCannotDropItsSuccessorsClaims) {
   Trial& trial = begin();
   const NodeId deposed = trial.leader().id;

@@ -34,8 +34,6 @@ TEST_F(HoldTest, StartsAfreshFromDamagedBookkeeping) {
 TEST_F(HoldTest, ClaimedFramesOutliveTheRingUntilTheClaimEnds) {
   run_until(300);
   keep({at(64, 192)});
-  run_until(900);
-  EXPECT_EQ(metric("frames_held_total"), 0);
   run_until(20'000);
   EXPECT_EQ(wake, never);
   EXPECT_EQ(fetch(on_link(1, 60, 200)), (Gaps{gap(1, 60, 64, overwritten), gap(1, 192, 200, overwritten)}));
@@ -44,6 +42,24 @@ TEST_F(HoldTest, ClaimedFramesOutliveTheRingUntilTheClaimEnds) {
   EXPECT_EQ(fetch(on_link(1, 64, 192)), Gaps{gap(1, 64, 128, overwritten)});
   keep({});
   EXPECT_EQ(metric("hold_used_ratio"), 0);
+}
+
+TEST_F(HoldTest, ClaimsThatComeAndGoCostNoCopyUntilTheyAreAsOldAsTheBuffer) {
+  run_until(900);
+  for (int64_t begin = 64; begin < 6400; begin += 64) {
+    keep({at(begin, begin + 128)});
+    run_until(time + 64);
+  }
+  EXPECT_EQ(metric("frames_held_total"), 0);
+}
+
+TEST_F(HoldTest, AClaimThatStandsIsCopiedAtHalfTheBuffer) {
+  run_until(64);
+  keep({at(64, 192)});
+  run_until(550);
+  EXPECT_EQ(metric("frames_held_total"), 0);
+  run_until(700);
+  EXPECT_EQ(metric("frames_held_total"), 4);
 }
 
 TEST_F(HoldTest, AnEmptiedHoldAreaStartsAgainFromItsFirstSlot) {
