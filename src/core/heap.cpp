@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <ctime>
 #include <fstream>
 #include <limits>
@@ -19,6 +20,14 @@ constexpr uint64_t least_trim_bytes = 2U << 20;
 constexpr uint64_t trim_bytes_per_step = 32U << 20;
 constexpr uint64_t longest_wait_steps = 30s / HeapTrimmer::interval;
 
+/// Puts a gigabyte, which takes no memory until it is used, below a block that is never freed. What comes and
+/// goes there is then not at the end of its arena.
+void make_room_in_first_arena() {
+  void* volatile room = std::malloc(1U << 30);
+  [[maybe_unused]] static void* volatile const end = std::malloc(most_free_at_arena_end);
+  std::free(room);
+}
+
 }  // namespace
 
 /// malloc_trim() leaves the free end of every arena but the first, so most roles have only that one. A
@@ -28,6 +37,7 @@ void set_up_heap(Role role) {
   if (role == Role::trigger) {
     mallopt(M_TRIM_THRESHOLD, most_free_at_arena_end);
     mallopt(M_TOP_PAD, most_free_at_arena_end / 4);
+    make_room_in_first_arena();
   } else {
     mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
     mallopt(M_ARENA_MAX, 1);
