@@ -72,9 +72,9 @@ int write_all(int fd, ByteView bytes, uint64_t offset) {
 }
 
 int write_in_blocks(int fd, std::span<const Bytes> parts, uint64_t offset) {
-  thread_local Buffer buffer(large_write_bytes + block_bytes);
   const uint64_t staging_bytes =
       total_size(parts) < long_append_bytes ? small_write_bytes : large_write_bytes;
+  Buffer buffer(staging_bytes + block_bytes);
   const std::span<std::byte> staging = buffer.span().subspan(aligned_start(buffer), staging_bytes);
   size_t filled = 0;
   for (const Bytes& part : parts) {
