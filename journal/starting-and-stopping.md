@@ -47,7 +47,7 @@ after 3 s of 2 MB records on four 200 MB/s links:
 | glibc's defaults | 32,879 | 51,785 | 2 MB |
 | no `mmap`, trim above 1 GiB | 7,693 | 10,681 | 30 MB |
 
-A node therefore stays at its peak size. jemalloc and mimalloc were not tried.
+A node therefore stayed at its peak size, until it [learned to trim](memory.md).
 
 ## Faults found in the configuration reader and the commands
 

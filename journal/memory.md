@@ -1,0 +1,91 @@
+# Flat memory
+
+In the soak, nodes kept the memory of their worst stall, and storage nodes grew by 0.7 MB a minute. All figures are private
+memory in MB, from single runs on a 32-core virtual machine that was shared with builds and tests, at load averages of 15 to 100.
+
+## After a stall
+
+The trial is the soak's load of 20 kHz, with one of two readout nodes cut off from all builders for 18 s. A preloaded library
+logged `mallinfo2` each second, and jemalloc's profiler named what was still allocated. There were two causes.
+
+**Freed memory stayed in the heap,** since nodes had turned trimming off. A readout node had 46 MB and used 5.
+
+**Pools and containers kept their peak.** Half a minute after the stall a leader still used 150 MB, against 37 before.
+
+| Kept its peak | Now |
+|---|---|
+| The planner's pool of plans | Blocks of 16, freed with their last plan |
+| The pool of `Demand`'s rows | No pool |
+| 4,096 spare blocks of triggers | At most twice as many as are in use |
+| The vectors that pass to and from the planner | Freed when far too large |
+| The hash map of handed-back triggers, 20 MB | A B-tree |
+| The coverage of a detector that has gone quiet | Freed with its last job |
+| A hold area's list of free slots, 4 MB on a node | Dropped when all are free |
+
+`bench-sequencing` took 406 to 593 ns for each trigger afterwards, and 612 to 643 before, in four pairs.
+
+## Which allocator
+
+With the pools fixed, each library was preloaded into the same build. Cells are the size before the stall, and then the range from
+20 to 80 s after it.
+
+| | Leader | Standby | Readout | Builder | Storage |
+|---|---|---|---|---|---|
+| 0.1.0 | 43; 289 | 14; 90 | 1; 46 | 2; 13 | 13; 16 |
+| **glibc, trimmed** | 40; 65 to 90 | 11; 9 to 30 | 1; 8 | 2; 2 | 6; 8 to 9 |
+| jemalloc 5.3, with its background thread | 48; 63 to 70 | 15; 13 to 20 | 2; 7 | 2; 2 to 3 | 22; 24 to 29 |
+| mimalloc 2.0 | 52; 77 to 81 | 15; 11 to 19 | 2; 18 | 3; 4 to 5 | 13; 13 to 21 |
+| tcmalloc, released every 30 s | 49; 125 to 146 | 21; 34 to 60 | 6; 38 | 6; 21 | 16; 20 to 27 |
+
+jemalloc is the steadiest for the leader, has no pause, and took 7.4 s of the trigger nodes' processor time against 7.9 at 200 kHz,
+which is within the noise. **But a program with it hangs at its start under libfaketime,** since each calls the other while it
+sets itself up, and wrong clocks are tested that way. It would also be in every command, and add a megabyte to each of 1,500 readout
+nodes. So glibc stays. The others needed no change to the code, so there is no commit of them.
+
+## When to trim
+
+`malloc_trim` held the heap for 43 ms to give back about 150 MB, and for 4 to 7 ms when there was little to give. `mallinfo2` walks the
+free lists, which took up to 12 ms in a leader. Hence the rule in `core/heap.h`: count every 5 s, or every 30 s when using over
+half a core, and trim only what has been free for three counts. In a first version that always counted every 5 s, some seconds at
+400 kHz had a p99 of 44 ms among others of 27.
+
+- **A trim does not last.** Best fit wanders through the holes that the backlog left, and a leader touched 20 to 60 MB of them again
+  within 30 s. A pause of 30 s after every trim was therefore replaced by one in proportion to what was given back. For a minute
+  or more after a stall, a leader still swings between 70 and 100 MB.
+- **A trim leaves the end of every arena but the first.** A storage node's six readers each kept their peak: 56 MB after a
+  `verify`, with 7 in use. All roles but the trigger now have one arena.
+- **The trigger's arenas shrink by themselves** once 1 MB is free at their end. With 4 MB, a former leader kept 21 MB in its idle
+  workers. But 1 MB made a standby take 23,000 page faults a second at 400 kHz, so the first arena now works below a block that is
+  never freed. That left 730 a second, at 300 kHz.
+- **Huge pages went.** The kernel may fill a trimmed hole again to make one. Without them `bench-sequencing` took 501 to 582 ns, and
+  with them 559 to 606. A first touch ran at 2.1 GB/s with small pages, and at 0.4 to 25 with huge ones.
+- **A pool for the coverage's small vectors and for jobs was a wrong guess.** They lie scattered over the holes, and pooling them cut
+  the free chunks from 13,000 to 2,500. But the pool kept 8 MB more, and after the soak's last stall the leader had 97 MB with it
+  and 79 without.
+
+Processor seconds at 400 kHz for 22 s, in two pairs: the trigger nodes took 40.0 and 44.7 in 0.1.0, and 43.9 twice with trimming. The
+links, which did not change, took 20.0 and 22.2, and 22.0 and 21.3. On `bulk`, builders took 19.7 and 20.0, and then 18.7 and 18.9.
+
+## Slow growth
+
+**Storage nodes** were filling their cache of footers. The soak reads records of any age, so every closed segment entered the cache,
+and its 16 MB take 20 minutes of blobs. Beyond eight full segments, a footer now goes after 2 s without use. Each writing thread
+also kept a staging buffer of 1 MB from its first long append on, which made steps.
+
+What remains is [the index](long-runs.md#the-storage-index), at 2 bytes for each blob. With 430 blobs a second that is 0.05 MB a minute,
+computed.
+
+**etcd** crept from 32 to 56 MB in 15 minutes. Its heap profile showed 21 MB in use before and after 18 rejoins of its peers, so the
+rest was Go's room for garbage. With `GOGC=25`, three members took 47 MB instead of 87 to 96, for 9% more of their processor time and
+the same waits.
+
+Links, the monitor and etcd's supervisor stayed within 0.2 MB over 15 minutes.
+
+## Overload
+
+At five times 300 kHz the leader had 140 to 167 MB allocated: 45 to 80 of waiting decisions, 47 to 56 of coverage, and 9 to 20 of
+keys. Each standby has the keys and the unsaved triggers too. The inbox has a fixed bound. The others hold a buffer's length of what
+was accepted, which sharing and retries need, so they grow for 12 s after the accepted rate does. That was left. Forgetting sooner
+would be safe, but late triggers would fetch their samples again.
+
+A standby forgets keys only as it reads pages, so between runs it keeps the last 12 s of them.
