@@ -84,9 +84,10 @@ TEST_F(Trimming, IsRareWhenMuchMemoryIsNeededAgainAtOnce) {
 
 TEST(OwnHeap, GivesBackWhatLiesBelowMemoryInUse) {
   const HeapTrimmer::Process process = HeapTrimmer::this_process();
+  process.trim();
   const uint64_t before = process.resident_bytes();
   std::vector<std::string> backlog(64 * mb / 4000, std::string(4000, 'x'));
-  if (process.bytes_in_use() == 0) {
+  if (process.bytes_in_use() < 60 * mb) {
     GTEST_SKIP() << "a sanitizer has replaced malloc";
   }
   const std::string last = std::move(backlog.back());
