@@ -16,9 +16,7 @@ namespace {
 
 constexpr int most_free_at_arena_end = 1 << 20;
 constexpr uint64_t least_trim_bytes = 2U << 20;
-/// A trim puts off the next by one step for each so many bytes that it gave back, up to the longest wait.
-constexpr uint64_t trim_bytes_per_step = 32U << 20;
-constexpr uint64_t longest_wait_steps = 30s / HeapTrimmer::interval;
+constexpr uint64_t steps_between_busy_counts = 30s / HeapTrimmer::interval;
 
 /// Puts a gigabyte, which takes no memory until it is used, below a block that is never freed. What comes and
 /// goes there is then not at the end of its arena.
@@ -64,7 +62,7 @@ HeapTrimmer::Process HeapTrimmer::this_process() {
 
 void HeapTrimmer::step() {
   ++steps_;
-  if (has_been_busy() && steps_ - counted_steps_ < longest_wait_steps) {
+  if (has_been_busy() && steps_ - counted_steps_ < steps_between_busy_counts) {
     return;
   }
   const uint64_t in_use = process_.bytes_in_use();
@@ -73,10 +71,9 @@ void HeapTrimmer::step() {
   }
   const uint64_t needed = std::ranges::max(in_use_);
   const uint64_t surplus = resident_beyond(needed + stuck_);
-  if (steps_ >= earliest_trim_ && surplus > least_trim_bytes + needed / 4) {
+  if (steps_ >= in_use_.size() && surplus > least_trim_bytes + needed / 4) {
     process_.trim();
     stuck_ = resident_beyond(in_use);
-    earliest_trim_ = steps_ + std::min(surplus / trim_bytes_per_step, longest_wait_steps);
   }
 }
 

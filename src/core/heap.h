@@ -50,7 +50,6 @@ class HeapTrimmer {
   uint64_t steps_ = 0;
   uint64_t counted_steps_ = 0;        ///< Those that `in_use_` is up to date for.
   std::array<uint64_t, 3> in_use_{};  ///< At the last steps.
-  uint64_t earliest_trim_ = in_use_.size();
   uint64_t stuck_ = 0;  ///< What the last trim left, mostly for sharing pages with what is in use.
 };
 

@@ -76,7 +76,8 @@ TEST_F(Trimming, IsNotRepeatedForWhatItCannotGiveBack) {
   EXPECT_EQ(trims, 1);
 }
 
-TEST_F(Trimming, IsRareWhenMuchMemoryIsNeededAgainAtOnce) {
+TEST_F(Trimming, IsRareWhenABusyProcessNeedsTheMemoryAgainAtOnce) {
+  is_busy = true;
   between_steps = 200 * mb;
   use(10 * mb, 600s);
   EXPECT_LE(trims, 20);
