@@ -50,8 +50,8 @@ half a core, and trim only what has been free for three counts. In a first versi
 400 kHz had a p99 of 44 ms among others of 27.
 
 - **A trim does not last.** Best fit wanders through the holes that the backlog left, and a leader touched 20 to 60 MB of them again
-  within 30 s. A pause of 30 s after every trim was therefore replaced by one in proportion to what was given back. For a minute
-  or more after a stall, a leader still swings between 70 and 100 MB.
+  within 30 s. A pause of 30 s after every trim was tried, and then one in proportion to what was given back. Now only a busy node
+  pauses.
 - **A trim leaves the end of every arena but the first.** A storage node's six readers each kept their peak: 56 MB after a
   `verify`, with 7 in use. All roles but the trigger now have one arena.
 - **The trigger's arenas shrink by themselves** once 1 MB is free at their end. With 4 MB, a former leader kept 21 MB in its idle
@@ -66,18 +66,33 @@ half a core, and trim only what has been free for three counts. In a first versi
 Processor seconds at 400 kHz for 22 s, in two pairs: the trigger nodes took 40.0 and 44.7 in 0.1.0, and 43.9 twice with trimming. The
 links, which did not change, took 20.0 and 22.2, and 22.0 and 21.3. On `bulk`, builders took 19.7 and 20.0, and then 18.7 and 18.9.
 
+## What the soak says
+
+**A leader that has been through a stall stays at about twice its first size, and fails the soak's rule in some runs.** It has 40 MB in
+use. The rest is holes that it touches again between trims, and pages that they share with small blocks.
+
+| Soak | Leader: before any fault, and 30 to 60 s after the last stall | The rule's limit | Standbys | Readout | Storage |
+|---|---|---|---|---|---|
+| 18 min, f7a0905 | 46, **92** | 90 | 10, up to 24 | 2, 3 | 7, up to 21 |
+| 8 min, 634adb3 | 44, **94** | 85 | 10, up to 23 | 2, 5 | 6, up to 12 |
+| 200 s, 575c11a, three seeds | 44, 85; 45, **96**; 46, 87 | 86; 88; 89 | 10, up to 18 | | |
+
+In the first, `trigger-0` also failed for growing, as leader and as standby: its lower quartiles as a standby went 9, 13, 23, 33, 30
+and 28. Not tried: to allocate the large holes after a trim and leave them untouched, so that malloc cannot wander there.
+
 ## Slow growth
 
 **Storage nodes** were filling their cache of footers. The soak reads records of any age, so every closed segment entered the cache,
 and its 16 MB take 20 minutes of blobs. Beyond eight full segments, a footer now goes after 2 s without use. Each writing thread
-also kept a staging buffer of 1 MB from its first long append on, which made steps.
+also kept a staging buffer of 1 MB from its first long append on, which made steps. With the first change alone, a node's lower
+quartiles over 18 minutes were 6.6, 12.7, 13.6, 14.7, 14.7 and 14.7. With both, over 8 minutes, they were 4.4, 7.4, 9.2, 9.9, 11.2 and 11.4.
 
 What remains is [the index](long-runs.md#the-storage-index), at 2 bytes for each blob. With 430 blobs a second that is 0.05 MB a minute,
 computed.
 
 **etcd** crept from 32 to 56 MB in 15 minutes. Its heap profile showed 21 MB in use before and after 18 rejoins of its peers, so the
 rest was Go's room for garbage. With `GOGC=25`, three members took 47 MB instead of 87 to 96, for 9% more of their processor time and
-the same waits.
+the same waits. In the soak a member now rises from 18 to 34 MB in about 9 minutes, and stays there.
 
 Links, the monitor and etcd's supervisor stayed within 0.2 MB over 15 minutes.
 
