@@ -18,11 +18,11 @@ The names are those of `tests/cluster/checker/violation.py`. **Bold** checks wer
 | A retry gets the same trigger, however late | it gets another or a refusal, or a changed decision passes | `same-trigger`, `retry`, `reason` |
 | A refusal gives the first reason that applies | `conflict` without a rival, `too_late` too soon, or **anything else for a first try that is too late** | `reason`, **`check_lateness`** |
 | Numbers and the cursor move on acceptance | **a decision gets a number below one that was accepted before it was sent** | **`order`** |
-| `roll` has no dead time | any `no_run` | the soak allows none |
+| `roll` has no dead time | any `no_run` | **`check_dead_times`**: only between an operator's `stop` and `start` |
 | An export equals the records | any attribute, sample or gap differs | `harness/exports.py` |
 | One failure costs at most 2 s | a wait is longer, readout nodes and links aside | the cluster tests; the soak prints them |
 | Full disks, release, retiring, wrong clocks, bad checksums | | their own cluster tests, with the checks above |
-| Unsynced writes are not relied on | a saved record is gone after a power loss | only the simulator and separate machines |
+| Unsynced writes are not relied on | a saved record is gone after a power loss | the simulator, and **the soak's `--power`** |
 
 The old histories ran for seconds at 300 Hz. They had no conflict under faults, hardly a key older than its entry, and no
 burst that moves the planner to its own thread. The soak has all three. Its bulk load is a function of the decision's
@@ -91,6 +91,51 @@ storage node got an ext4 image that was shut down without a flush, about 30 time
 with every trigger, etcd and builder node. After 155 s the images stayed shut down, since other mount namespaces on the machine held
 them, and the cluster rightly waited. Started on copies of the images, it had all 3,100,000 records that the bulk client had
 heard were saved, each complete and under its number. The recorded clients' history of that run was lost.
+
+## After 0.1.0: power cuts and the rest
+
+**All of this ran on one machine, which builds kept at a load of 15 to 100. No separate machines were used.**
+
+Set against the brief and the manual, no history under load had yet had: a power cut, a readout host without its rings, a lost
+disk together with a power cut, a cut during recovery, an old storage disk, full disks, lossy or slow links, a takeover during
+`stop`, `start`, `pause` or `resume`, an export and release under faults, or the loss of the leader or the readout process in a
+stall. The soak now has each. It still lacks delay without a queue (the kernel has no netem), torn sectors, a drive's own cache,
+flipped bits, wrong clocks, `retire`, `exclude` and the supervisor's restarts. Cluster tests have the last five, at low rates.
+
+| Build | Soak | Episodes | Promises |
+|---|---|---|---|
+| 0.1.0 | `--power`, 120 s | 14 | hold |
+| 0.1.0, syncing only a file's first write | `--power`, 40 s | 3 | **fail, as they must**: log pages are gone, and the cluster never recovers |
+| 0.1.0 | 480 s | 39 | hold; not flat |
+| 0.1.0 | `--only fault_in_stall`, 150 s | 8 | hold |
+| af5ceb1 | `--power`, 600 s | 69 | not audited: at 570 s an image was busy at `umount`, which is now tried again |
+| af5ceb1 | `--power`, 270 s | 32 | hold |
+| 0b4b659 | 30 minutes | 198 | hold, in 33.4 million bulk records and 30 runs, 11 of them released; **not flat** |
+
+- **The manual understated a loss.** In a stall longer than the buffer, readout processes that were out for 0.2 to 3 s cost 40,286
+  incomplete records in five episodes. Only samples that left the ring meanwhile were lost, but the table of failures had said
+  that this takes an outage longer than the buffer.
+- **Relay connections stay open.** Trigger nodes went from 22 descriptors to 31 to 36. A standby had 13 connections
+  with the other two that had been idle for over 100 s. `Relay::join` keeps each line dialled, up to 64 for each peer.
+- **A long stall takes seconds to clear.** One of 17.7 s cost 22 s. Two of 17 and 14 s, 2.6 s apart, cost 38 s.
+- One whole failure of a leader, builder, storage or etcd node cost at most 0.86 s, a partly cut leader 1.8 s, and a leader that
+  lost packets 2.3 s.
+
+### Flatness
+
+The rule was fixed on samples of 0.1.0, before any build that gives memory back was run. The old rule stays, but for judging
+a leader apart from a standby. A first form of the rule for steady growth failed etcd, whose floor wanders by 4 MB, so it now
+also wants the second half above the first, and 15 minutes.
+
+| MB, before any fault and at the end | 0.1.0, 480 s | 0b4b659, 30 minutes |
+|---|---|---|
+| Leader | 66, 274 | 42, **120** (limit 83) |
+| Standbys | 26, 111 to 118 | 9, 15 to 30 |
+| Readout nodes | 2, 26 to 52 | 2, 4 |
+| Builders | 4, 16 to 19 | 2, 3 |
+| Storage nodes | 16, 25 to 28 | 7, 19 to 22; **steadily**: 8.3, 13.0, 15.8, 17.1, 17.8, 18.8 |
+
+The storage node grew in steps of 1 MB, the size of each writing thread's staging buffer. 634adb3 frees those, and came after this soak.
 
 ## The tests that others changed
 
