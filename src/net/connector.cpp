@@ -28,7 +28,13 @@ Result<> Connector::listen(NodeId self) {
   return {};
 }
 
-void Connector::dial(Peer peer) {
+void Connector::keep_open(Peer peer) {
+  if (kept_open_.insert(peer).second) {
+    dial_once(peer);
+  }
+}
+
+void Connector::dial_once(Peer peer) {
   const Node& node = config_.node(dialled_node(peer));
   if (dialled_.try_emplace(peer, node.address, node.port).second) {
     spawn(io_, keep_dialling(peer, false));
@@ -36,8 +42,10 @@ void Connector::dial(Peer peer) {
 }
 
 void Connector::lost(Peer peer) {
-  if (peer < first_accepted_peer) {
+  if (kept_open_.contains(peer)) {
     spawn(io_, keep_dialling(peer, true));
+  } else {
+    dialled_.erase(peer);
   }
 }
 
@@ -95,6 +103,11 @@ Async<> Connector::keep_dialling(Peer peer, bool pause_first) {
       co_return;
     }
     hang_up(socket);
+    if (!kept_open_.contains(peer)) {
+      --dialling_;
+      dialled_.erase(peer);
+      co_return;
+    }
     const Duration down_for = std::chrono::steady_clock::now() - since;
     co_await sleep_for(outcome.objection.empty() ? dial_pause(down_for) : refused_pause);
   }

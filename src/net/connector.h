@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "net/handshake.h"
 #include "net/world.h"
@@ -18,9 +19,10 @@ class Connector {
   Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected);
 
   Result<> listen(NodeId self);
-  /// Tries until it succeeds. Does nothing if the peer was dialled before.
-  void dial(Peer peer);
-  /// Says that a socket that was handed over has closed. If it was dialled, it is dialled again.
+  // As in World.
+  void keep_open(Peer peer);
+  void dial_once(Peer peer);
+  /// Says that a socket that was handed over has closed.
   void lost(Peer peer);
 
   /// As in SocketWorld.
@@ -42,7 +44,8 @@ class Connector {
   Connected connected_;
   std::optional<NodeId> self_;
 
-  std::map<Peer, Destination> dialled_;
+  std::map<Peer, Destination> dialled_;  ///< Open, or being dialled.
+  std::set<Peer> kept_open_;
   std::map<NodeId, std::string> refusals_;
   int64_t dialling_ = 0;
   size_t strangers_ = 0;  ///< Accepted, and still in their handshake.

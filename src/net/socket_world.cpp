@@ -78,7 +78,8 @@ class AsioWorld final : public SocketWorld {
     return connector_.objection_of(node);
   }
 
-  void keep_open(Peer dialled) override { connector_.dial(dialled); }
+  void keep_open(Peer dialled) override { connector_.keep_open(dialled); }
+  void dial_once(Peer dialled) override { connector_.dial_once(dialled); }
   bool is_open(Peer peer) const override { return channels_.contains(peer); }
 
   void close(Peer peer) override {

@@ -61,6 +61,8 @@ class World {
   /// Keeps the connection open from now on, dialling again whenever it closes. May be repeated.
   virtual void keep_open(Peer dialled) = 0;
   void dial(NodeId node) { keep_open(peer_of(node)); }
+  /// Makes one attempt, unless the connection is open or being dialled. Only its success is reported.
+  virtual void dial_once(Peer /*dialled*/) {}
   virtual bool is_open(Peer peer) const = 0;
   /// Drops what is unsent, and delivers nothing more from this connection. Machine::on_close follows.
   virtual void close(Peer peer) = 0;

@@ -24,6 +24,8 @@ class TriggerNode : public Machine {
       builders_.on_open(*builder);
     } else if (const auto readout = index_of(peer, readouts_); readout && leader_) {
       leader_->readouts().on_open(*readout);
+    } else if (peer < first_accepted_peer && context_.config.node(dialled_node(peer)).role == Role::trigger) {
+      on_relay_line(peer);
     }
   }
 
@@ -91,6 +93,14 @@ class TriggerNode : public Machine {
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
+    }
+  }
+
+  void on_relay_line(Peer line) {
+    if (standby_) {
+      standby_->relay().on_open(line);
+    } else {
+      context_.world.close(line);
     }
   }
 

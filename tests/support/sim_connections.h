@@ -40,6 +40,19 @@ inline std::vector<Peer> SimWorld::open_peers() const {
 }
 
 inline void SimWorld::keep_open(Peer peer) {
+  kept_open_.insert(peer);
+  dial_once(peer);
+}
+
+inline void SimWorld::dial_again(Peer peer, Duration pause) {
+  if (kept_open_.contains(peer)) {
+    post_after(pause, [this, peer] { connect(peer); });
+  } else {
+    dialled_.erase(peer);
+  }
+}
+
+inline void SimWorld::dial_once(Peer peer) {
   if (dialled_.insert(peer).second) {
     post([this, peer] { connect(peer); });
   }
@@ -51,7 +64,7 @@ inline void SimWorld::connect(Peer peer) {
   SimWorld* const target = network_.places_.at(node.value).world;
   if (target == nullptr || !target->alive() || !network_.reaches(self_, node) ||
       !network_.reaches(node, self_)) {
-    post_after(loop().random().between(20ms, 100ms), [this, peer] { connect(peer); });
+    dial_again(peer, loop().random().between(20ms, 100ms));
     return;
   }
   Socket& near = all_sockets_.emplace_back(Socket{this, peer});
@@ -90,7 +103,7 @@ inline void SimWorld::shut(Socket& socket) {
       machine().on_close(peer);
     }
     if (peer < first_accepted_peer) {
-      post_after(loop().random().spread(1ms, 50ms), [this, peer] { connect(peer); });
+      dial_again(peer, loop().random().spread(1ms, 50ms));
     }
   });
 }

@@ -53,6 +53,7 @@ class SimWorld final : public World, public SimProcess {
   DetectorTime clock() const override;
   uint64_t random() override { return loop().random().next(); }
   void keep_open(Peer peer) override;
+  void dial_once(Peer peer) override;
   bool is_open(Peer peer) const override { return find_open(peer) != nullptr; }
   void close(Peer peer) override;
   void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> payload) override;
@@ -86,6 +87,7 @@ class SimWorld final : public World, public SimProcess {
 
   Socket* find_open(Peer peer) const;
   void connect(Peer peer);
+  void dial_again(Peer peer, Duration pause);
   void push(Socket& socket, Segment segment);
   void carry(Socket& socket);
   void receive(Socket& socket, const Segment& segment);
@@ -94,7 +96,8 @@ class SimWorld final : public World, public SimProcess {
 
   SimNetwork& network_;
   NodeId self_;
-  std::set<Peer> dialled_;
+  std::set<Peer> dialled_;  ///< Open, or being dialled.
+  std::set<Peer> kept_open_;
   std::deque<Socket> all_sockets_;
   std::map<Peer, Socket*> sockets_;
   Peer next_accepted_ = first_accepted_peer;

@@ -19,17 +19,26 @@ Relay::~Relay() {
 }
 
 void Relay::join(Peer client, const Node& leader) {
+  stop_waiting(client);
   for (uint32_t number = 0; number < most_clients && !other_end_.contains(client); ++number) {
     const Peer line = peer_of(leader.id, number);
-    if (other_end_.contains(line)) {
-      continue;
+    if (!other_end_.contains(line) && waiting_.emplace(line, client).second) {
+      world_.dial_once(line);
+      return;
     }
-    world_.keep_open(line);
-    if (world_.is_open(line)) {
-      spdlog::warn("relaying a client that cannot reach {}", leader.name);
-      other_end_.insert({{client, line}, {line, client}});
-    }
-    return;
+  }
+}
+
+void Relay::stop_waiting(Peer client) {
+  std::erase_if(waiting_, [client](const auto& entry) { return entry.second == client; });
+}
+
+void Relay::on_open(Peer line) {
+  if (const auto waiting = waiting_.extract(line)) {
+    spdlog::warn("relaying a client that cannot reach the leader");
+    other_end_.insert({{waiting.mapped(), line}, {line, waiting.mapped()}});
+  } else {
+    world_.close(line);
   }
 }
 
@@ -47,6 +56,7 @@ bool Relay::pass_on(Peer from, const Message& message) {
 }
 
 void Relay::on_close(Peer peer) {
+  stop_waiting(peer);
   if (const auto ended = other_end_.extract(peer)) {
     other_end_.erase(ended.mapped());
     world_.close(ended.mapped());

@@ -17,14 +17,18 @@ class Relay {
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
 
-  /// Does nothing but dial if no connection to the leader is free yet: the client asks again.
+  /// Dials the leader for the client. If that fails, the client asks again.
   void join(Peer client, const Node& leader);
   /// False if the peer is not joined to another.
   bool pass_on(Peer from, const Message& message);
+  void on_open(Peer line);
   void on_close(Peer peer);
 
  private:
+  void stop_waiting(Peer client);
+
   World& world_;
+  std::map<Peer, Peer> waiting_;    ///< Clients, by the line that is being dialled for each.
   std::map<Peer, Peer> other_end_;  ///< Both ways.
 };
 

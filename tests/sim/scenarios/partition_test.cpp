@@ -18,6 +18,19 @@ TEST_P(Scenario, AClientThatCannotReachTheLeaderGoesThroughAStandby) {
   EXPECT_EQ(trial.office().epoch, epoch);
 }
 
+TEST_P(Scenario, ARelayEndsWithItsClient) {
+  Trial& trial = begin();
+  const auto connections = [&] { return trial.cluster.world(trial.leader()).open_peers().size(); };
+  const size_t before = connections();
+  trial.faults.cut(trial.senders[0].place(), trial.leader().id, 2s);
+  trial.faults.cut(trial.leader().id, trial.senders[0].place(), 2s);
+  EXPECT_EQ(answered(trial.submit(decision()), 1500ms).complete, true);
+  trial.run_for(2s);
+  trial.senders[0].restart();
+  trial.run_for(20s);
+  EXPECT_EQ(connections(), before);
+}
+
 TEST_P(Scenario, ANewClientGoesThroughTheOneStandbyThatReachesTheLeader) {
   Trial& trial = begin();
   const Node& leader = trial.leader();

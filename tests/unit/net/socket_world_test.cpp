@@ -179,6 +179,20 @@ TEST_F(SocketWorldTest, DialsUntilTheNodeIsThereAndAgainAfterItRestarts) {
   }
 }
 
+TEST_F(SocketWorldTest, ALineThatIsDialledOnceStaysClosedUntilItIsDialledAgain) {
+  const EchoServer server(config);
+  Client client(config);
+  ASSERT_TRUE(client.connect());
+  const Peer line = peer_of(server_id, 7);
+  for (int life = 1; life <= 2; ++life) {
+    client.world->dial_once(line);
+    ASSERT_TRUE(client.wait_for([&] { return client.world->is_open(line); }));
+    client.world->close(line);
+    EXPECT_FALSE(run_until(*client.world, client, [&] { return client.world->is_open(line); }, 200ms));
+    EXPECT_EQ(client.closes, life);
+  }
+}
+
 TEST_F(SocketWorldTest, AHostNameWorksAsAnAddress) {
   config.nodes[0].address = "localhost";
   const EchoServer server(config);
