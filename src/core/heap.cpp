@@ -16,7 +16,6 @@ namespace {
 
 constexpr int most_free_at_arena_end = 1 << 20;
 constexpr uint64_t least_trim_bytes = 2U << 20;
-constexpr uint64_t steps_between_counts = 5s / HeapTrimmer::interval;
 constexpr uint64_t steps_between_busy_counts = 30s / HeapTrimmer::interval;
 
 /// Puts a gigabyte, which takes no memory until it is used, below a block that is never freed. What comes and
@@ -63,24 +62,19 @@ HeapTrimmer::Process HeapTrimmer::this_process() {
 
 void HeapTrimmer::step() {
   ++steps_;
-  const uint64_t uncounted = steps_ - counted_steps_;
-  if (has_been_busy() ? uncounted < steps_between_busy_counts
-                      : uncounted < steps_between_counts && !has_surplus()) {
+  if (has_been_busy() && steps_ - counted_steps_ < steps_between_busy_counts) {
     return;
   }
   const uint64_t in_use = process_.bytes_in_use();
   for (; counted_steps_ < steps_; ++counted_steps_) {
     in_use_[counted_steps_ % in_use_.size()] = in_use;
   }
-  if (steps_ >= in_use_.size() && has_surplus()) {
+  const uint64_t needed = std::ranges::max(in_use_);
+  const uint64_t surplus = resident_beyond(needed + stuck_);
+  if (steps_ >= in_use_.size() && surplus > least_trim_bytes + needed / 4) {
     process_.trim();
     stuck_ = resident_beyond(in_use);
   }
-}
-
-bool HeapTrimmer::has_surplus() const {
-  const uint64_t needed = std::ranges::max(in_use_);
-  return resident_beyond(needed + stuck_) > least_trim_bytes + needed / 2;
 }
 
 bool HeapTrimmer::has_been_busy() {

@@ -22,9 +22,8 @@ std::optional<uint64_t> private_memory(pid_t pid);
 /// Gives back the memory that a backlog has left behind.
 ///
 /// Counting what is in use stops the process for up to 10 ms, and a trim for about 0.2 ms for each MB, after
-/// which what is needed again must be faulted in. So a trim waits until much has been free for 15 s, and a
-/// busy process is seldom even counted. For a while afterwards malloc wanders through the backlog's holes, so
-/// the resident size, which costs nothing to read, is watched closely.
+/// which what is needed again must be faulted in. So a trim waits until much has been free for three
+/// intervals, and a busy process is seldom even counted.
 class HeapTrimmer {
  public:
   struct Process {
@@ -34,7 +33,7 @@ class HeapTrimmer {
     std::function<void()> trim;
   };
 
-  static constexpr Duration interval = 1s;
+  static constexpr Duration interval = 5s;
 
   static Process this_process();
   explicit HeapTrimmer(Process process) : process_(std::move(process)) {}
@@ -44,14 +43,13 @@ class HeapTrimmer {
 
  private:
   bool has_been_busy();
-  bool has_surplus() const;
   uint64_t resident_beyond(uint64_t bytes) const;
 
   Process process_;
   Duration processor_time_{};
   uint64_t steps_ = 0;
-  uint64_t counted_steps_ = 0;         ///< Those that `in_use_` is up to date for.
-  std::array<uint64_t, 15> in_use_{};  ///< At the last steps.
+  uint64_t counted_steps_ = 0;        ///< Those that `in_use_` is up to date for.
+  std::array<uint64_t, 3> in_use_{};  ///< At the last steps.
   uint64_t stuck_ = 0;  ///< What the last trim left, mostly for sharing pages with what is in use.
 };
 

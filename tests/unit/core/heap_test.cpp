@@ -76,13 +76,6 @@ TEST_F(Trimming, IsNotRepeatedForWhatItCannotGiveBack) {
   EXPECT_EQ(trims, 1);
 }
 
-TEST_F(Trimming, TakesBackWithinASecondWhatIsTouchedAgain) {
-  use(40 * mb, 61s);
-  resident += 30 * mb;
-  use(40 * mb, 1s);
-  EXPECT_EQ(resident, 40 * mb);
-}
-
 TEST_F(Trimming, IsRareWhenABusyProcessNeedsTheMemoryAgainAtOnce) {
   is_busy = true;
   between_steps = 200 * mb;
@@ -103,7 +96,7 @@ TEST(OwnHeap, GivesBackWhatLiesBelowMemoryInUse) {
   ASSERT_GT(process.resident_bytes(), before + 60 * mb);
 
   HeapTrimmer trimmer(process);
-  for (Duration passed{}; passed < 30s; passed += HeapTrimmer::interval) {
+  for (int step = 0; step < 6; ++step) {
     trimmer.step();
   }
   EXPECT_LT(process.resident_bytes(), before + 8 * mb);
