@@ -200,6 +200,18 @@ class Decoder {
     }
   }
 
+  /// Reads a list of T without keeping it. `visit` gets each well-formed element.
+  template <class T, class Visit>
+  void get_each(Visit visit) {
+    for (uint64_t left = get_at_most(rest().size()); left > 0 && ok_; --left) {
+      T element{};
+      get(element);
+      if (ok_) {
+        visit(element);
+      }
+    }
+  }
+
   bool ok() const { return ok_; }
   /// What has not been read yet.
   ByteView rest() const { return {at_, end_}; }

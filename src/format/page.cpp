@@ -27,6 +27,17 @@ Result<PageBody> Page::body() const {
   return std::move(*body);
 }
 
+bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
+                          absl::FunctionRef<void(const Saved&)> on_saved) const {
+  static_assert(boost::pfr::tuple_size_v<PageBody> == 4);
+  Decoder decoder(encoded_body.view());
+  decoder.get_each<RunEvent>([](const RunEvent& /*event*/) {});
+  decoder.get_each<Accepted>(on_accepted);
+  decoder.get_each<PackRef>([](const PackRef& /*pack*/) {});
+  decoder.get_each<Saved>(on_saved);
+  return decoder.ok() && decoder.rest().empty();
+}
+
 Result<Page> parse_page(const BlobRef& ref, const Bytes& bytes) {
   Page page{.ref = ref};
   Decoder decoder(bytes.view());

@@ -8,6 +8,8 @@
 // of them, and the entries for the others are in that page's own catalog.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 #include <variant>
@@ -166,6 +168,10 @@ struct Page {
   Bytes encoded_body;
 
   Result<PageBody> body() const;
+  /// Shows the entries one at a time, since a whole body takes many times the memory of its bytes. False if
+  /// it turns out to be malformed.
+  bool for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
+                      absl::FunctionRef<void(const Saved&)> on_saved) const;
 };
 
 Result<Page> parse_page(const BlobRef& ref, const Bytes& bytes);

@@ -49,10 +49,7 @@ void OldDecisions::start_search_if_needed(const BlobRef& head) {
 void OldDecisions::finish_search_if_ready() {
   while (scan_) {
     if (const std::optional<Page> page = scan_->next()) {
-      const Result<PageBody> body = page->body();
-      if (body) {
-        take(*body);
-      } else {
+      if (!take(*page)) {
         scan_.reset();
       }
     } else if (!scan_->finished()) {
@@ -67,20 +64,18 @@ void OldDecisions::finish_search_if_ready() {
   }
 }
 
-void OldDecisions::take(const PageBody& body) {
-  if (seeks_records_) {
-    for (const Saved& saved : body.saved) {
-      if (const auto match = matches_.find(saved.trigger); match != matches_.end()) {
-        match->second.complete = saved.missing.empty();
-      }
-    }
-    return;
-  }
-  for (const Accepted& accepted : body.accepted) {
-    if (times_.contains(accepted.decision.t)) {
-      matches_[accepted.trigger] = {DecisionId::of(accepted.decision), fingerprint_of(accepted.decision)};
-    }
-  }
+bool OldDecisions::take(const Page& page) {
+  return page.for_each_entry(
+      [this](const Accepted& accepted) {
+        if (!seeks_records_ && times_.contains(accepted.decision.t)) {
+          matches_[accepted.trigger] = {DecisionId::of(accepted.decision), fingerprint_of(accepted.decision)};
+        }
+      },
+      [this](const Saved& saved) {
+        if (const auto match = matches_.find(saved.trigger); seeks_records_ && match != matches_.end()) {
+          match->second.complete = saved.missing.empty();
+        }
+      });
 }
 
 void OldDecisions::search_for_records() {

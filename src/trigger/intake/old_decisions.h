@@ -44,7 +44,8 @@ class OldDecisions {
     bool complete = false;
   };
 
-  void take(const PageBody& body);
+  /// False if the page is malformed.
+  bool take(const Page& page);
   void search_for_records();
   void finish_search();
 
