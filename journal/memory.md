@@ -80,6 +80,30 @@ use. The rest is holes that it touches again between trims, and pages that they 
 In the first, `trigger-0` also failed for growing, as leader and as standby: its lower quartiles as a standby went 9, 13, 23, 33, 30
 and 28. Not tried: to allocate the large holes after a trim and leave them untouched, so that malloc cannot wander there.
 
+## The leader's last 30 MB
+
+A leader still ended at nearly twice its first size, which failed the soak's rule in three runs of five. After each trim it had
+53 MB, of which 33 were in use, and five seconds later 80 to 90. The trial is `soak --seconds 160`, which has one long stall.
+Cells are the medians before and after it, one for each run.
+
+| Tried | Leader |
+|---|---|
+| Nothing | 48 to 77 |
+| A trim at every count | 50 to 76 |
+| The same, with blocks of 128 kB and more mapped by themselves | 41 to 74 |
+| The same, without fast bins | 48 to 76 |
+| The same, with one arena | 43 to 92 |
+| Watching the resident size each second (005bbaa) | 50 to 52, to between 68 and 81, in seven runs |
+| **Searching the log without decoding whole pages** | 43 to 66, 43 to 65, 43 to 66 |
+
+The first five guessed that malloc was to blame. Asking who touched the memory took one run: `perf record -e page-faults` put
+79 of 129 MB in `Page::body`. Each late retry made the leader decode the pages around its time, and a backlog's pages are the
+largest. It now looks at one entry at a time.
+
+At a stall's end the leader also let all waiting triggers go in one step, which took up to 165 and 252 ms in two runs. With 2,048
+for each step the longest took 66 and 126 ms, on a machine with a load of 50. A takeover had sometimes been seen at that moment.
+None was seen in these runs with either build, so this may not be its cause.
+
 ## Slow growth
 
 **Storage nodes** were filling their cache of footers. The soak reads records of any age, so every closed segment entered the cache,

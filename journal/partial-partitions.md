@@ -27,7 +27,9 @@ the protocol version stands: a node that does not know the message closes the co
 
 - Both standbys relay at once, and their two `Welcome`s can cross. The client then kept the session that the leader had just
   fenced, dropped the good one, and lost a second. It took 1 of the first 6 seeds. The client now orders sessions by epoch and
-  attempt, as the leader does, and the four scenarios pass on 300 seeds each.
+  attempt, as the leader does, and the four scenarios of that time passed on 300 seeds each.
+- A standby first kept every line that it had dialled, as all other connections are kept. The soak showed trigger nodes going
+  from 22 descriptors to 36. A line is now dialled once, and ends with its client.
 - The scenarios cut both ways only. The simulator's one-way cut lets heartbeats through for 10 s without acknowledgements, which
   TCP does not. Real one-way cuts are in the cluster tests.
 

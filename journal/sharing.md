@@ -154,3 +154,6 @@ With a record of 1 GB, a ring of 4.5 s and one readout node paused for 0.8 s, a 
 and one at 4.5 s fetched 1.969 GB, though 15 of 478 jobs were spoiled. Remembering longer would not cure it, since other
 traffic writes over the coverage's slots. The planner now keeps such a trigger's jobs by its number, and plans only the
 ranges of the spoiled ones. In the unit test the second plan fell from 40 MB to 4.2.
+
+On real processes, in turn, the old build fetched 1.91 and 1.98 GB and took 12 s, and the new one 1.00 and 0.98 GB in 6 and 7 s. In a
+third pair neither was handed back late. Those four records lacked samples, as the pause fell just when they left the ring.
