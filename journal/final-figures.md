@@ -185,3 +185,48 @@ more of the disk's moods than of Pluck.
 The same cuts as at 100 kHz above, on an otherwise idle machine. All 10,618,184 records were saved and verified, and none was
 refused. The longest wait was 725 ms, when the leader was cut off; the other cuts gave a second's p99 of at most 207 ms. One
 run; whether that etcd member led etcd was not recorded.
+
+## After the last reading
+
+### 13cf85e against 0.1.0: did giving memory back cost speed?
+
+700 kHz for 14 s on tmpfs, not verified, in turn. All six runs held.
+
+| Build | p99 | Trigger nodes' cores | Storage nodes' peak, MB |
+|---|---|---|---|
+| 0.1.0 | 212, 82, 38 | 2.75, 2.61, 2.43 | 94, 64, 58 |
+| 13cf85e | 92, 43, 52 | 3.12, 2.84, 2.96 | 35, 23, 24 |
+
+The standbys were taking page faults, which e0ebe23 then ended. At 590 kHz the trigger nodes now take 2.27 cores, against 2.23 in 0.1.0
+on another machine.
+
+### e2a85a8 against the baseline
+
+The staircase went up by 13% after a run that held, and down by 8% after one that did not. In order, the baseline was offered 140,
+150, 130 and 140 kHz, and Pluck 520, 580, 530 and 590. [Performance](../docs/performance.md) has each run. Both failures had stored over
+15 GB, though so had the run at 590 kHz. The disk was not traced. These rows of 0.1.0 were replaced there:
+
+| Offered, kHz | 460 | 500 | 520 | 550 | 590 |
+|---|---|---|---|---|---|
+| p99 | 40 | 1,544 | 36 | 1,510 | 44 |
+
+| Load | Baseline | Pluck |
+|---|---|---|
+| `mixed`, 8 s, verified: small p99 | 12.1, 13.6, 18.2, 12.4 | 15.5, 14.8, 14.7, 15.3 |
+| The same: full-detector p99 | 15.1, 18.0, 17.2, 11.9 | 14.9, 15.2, 14.9, 15.5 |
+| `overlap`, 2 s, not verified: times the union | 39.4, 38.5, 38.9 | 1.000 three times |
+| `hot`, 4 s, verified | | 1.000 times the union; bystanders' p99 15.1 |
+| `bench/incast.py --seconds 10` | | 28.0 ms alone and 37.2 beside large triggers, whose p99 was 96; nothing dropped |
+| `overload` of 520 kHz, not verified | | 107% at the peak, p99 491, normal within 1 s |
+| 1,500 readout processes, `mixed`, 10 s, verified | | 82; full detector 80 |
+
+The incast ratio of 1.33 is the worst since the credit took its present form. It is one run, so it is not known whether that is noise.
+
+`bench/faults.py` at 275 kHz saved 9,625,345 records and refused none. The longest wait was cut from its output. The worst second's p99:
+
+| Node | Paused | Killed |
+|---|---|---|
+| Leader | 801 | 713 |
+| etcd member | 170 | 28 |
+| Builder | 21 | 21 |
+| Storage | 192 | 23 |
