@@ -9,7 +9,8 @@
 namespace pluck {
 namespace {
 
-constexpr Duration connect_limit = 1s;
+/// Well under TCP's own second. Records go without a readout host that is back until it has been dialled.
+constexpr Duration connect_limit = 500ms;
 constexpr Duration name_lifetime = 5s;
 constexpr Duration accept_retry = 50ms;
 constexpr int socket_flags = SOCK_NONBLOCK | SOCK_CLOEXEC;

@@ -52,7 +52,7 @@ class Destination {
  public:
   Destination(std::string host, uint16_t port) : host_(std::move(host)), port_(port) {}
 
-  /// One attempt, of a second at most, with a socket that is not open.
+  /// One attempt, of half a second at most, with a socket that is not open.
   Async<bool> connect(Tcp::socket& socket);
 
  private:
