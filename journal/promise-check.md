@@ -145,3 +145,83 @@ Every changed or removed assertion since 834534a was read, up to 6edc804. None i
   of its reservation. They now bound the number saved by the quota, which is tighter than before.
 - The test of two bad copies damages only a piece's uncompressed head. It still fails unless the damage is noticed.
 - The test of `coarsen_gaps` went with that function, and the test of millions of gaps now wants them all exactly.
+
+## The last check
+
+A third model, which wrote none of the product or of the soak, ran these on one machine. **No run passed.** No limit
+was changed, and no run was repeated on the same build. c594dcf and e2a85a8 build the same binary, and cf29281 changes one constant of it.
+
+| Commit | Soak, seed | Episodes | Bulk records (incomplete) | Result |
+|---|---|---|---|---|
+| c594dcf | `--power`, 600 s, 7645 | 73, of which 47 cut power | 11,027,120 (646,856) | **Fails `no-gap`** in one episode |
+| e2a85a8 | 30 minutes, 747316 | 192 | 33,227,175 (139,721) | Every promise holds in 24 runs, 11 of them released. **Not flat:** `storage-0` |
+| cf29281 | `--power`, 200 s, 158971 | 22, of which 12 cut power | 3,765,873 (252,366) | **Fails `no-gap`** in the same way; the audit went no further |
+| cf29281 | `--power --only readout_host`, 180 s, 840031 | 12 | 3,579,232 (1,015,178) | Its answers show the same fault; its audit was not waited for |
+
+The first shared the machine with CI, at a load of 20 to 50. The second ran at a load of about 5 when it was looked at. The last two ran at
+once, at a load of 55 to 70 by their end. cf29281 has had no long soak.
+
+### A readout host that is back was given up on for too long
+
+After a power cut of 12 s, longer than the buffer, records listed the host's links as `readout_unreachable` until 1.07 s after its
+restart, though they had been written for the last 0.7 s. The audit allows 1 s. The leader dialled a silent host once in 1.05 s,
+as 0.1.0 does. That was taken for the cause, from the code and the timing, since nothing logs the connection.
+
+The audit stops at its first fault, so it was run again on a copy of the disks, listing such gaps instead. There were 1,794, all
+on that host and within 66 ms. Every other check passed.
+
+**Dialling twice as often, in cf29281, did not cure it.** In all eight outages longer than the buffer that could be told apart, records were
+incomplete until 1.13 to 1.36 s after the restart. So the dial was at most a part of the cause. In the failed run the link process took 0.64 s
+to start, and the audit's second begins when the processes are spawned. How long the readout process took is not known, and no run
+was made on a quiet machine. The fault is open.
+
+### Flatness
+
+| MB | Before any fault | At the end | Lower quartile of each sixth, for the node that is never killed |
+|---|---|---|---|
+| Leader | 41 | 69 (limit 82) | 41, 51, 47, 46, 44, 58 |
+| Standbys | 10 | 8 and 27 | 10, 23, 23, 24, 23, 27 |
+| Readout nodes | 1.7 | 2.7 and 4.1 | 1.7, 3.7, 2.7, 3.0, 2.8, 2.7 |
+| Builders | 2.0 | 2.8 to 2.9 | 2.0, 2.9, 2.9, 2.9, 2.6, 2.8 |
+| Storage nodes | 6.3 | 16 to 21 | **6.4, 10.6, 11.9, 13.7, 13.3, 14.5** |
+| etcd nodes | 18 | 20 to 23 | 20, 29, 28, 33, 36, 21 |
+| Links and the monitor | 1.4 and 1.6 | 1.4 and 1.7 | level |
+
+- **The storage node's usual step is 1.3 MB, and the limit is 1.** Its least value in each minute stayed between 6.8 and 13.3 MB
+  from the fourth minute on, and was 10.7 in the last. Storage nodes that had been restarted ended higher than it did. So this
+  looks more like the cost of reading a longer log than like a leak, but that was not proven.
+- No node ended with over 3 descriptors more than its role had at first.
+- **Waits pass the rule, but drift up.** By thirds, the median p99 was 18, 22 and 23 ms in steady seconds, and 22, 30 and 33 ms in
+  spills. The rule for steady growth does not apply to waits. The cause was not sought.
+
+### Longest waits for one fault, in the 30 minutes
+
+| Fault | Episodes | Longest, s |
+|---|---|---|
+| The leader killed, wiped, paused or wholly cut off | 17 | 0.82 |
+| The leader cut off from some hosts | 2 | 1.02, and 2.00 in the backlog of the stall before |
+| The leader slowed | 6 | 1.85 |
+| The leader losing packets | 5 | **2.38**, at 20% with half of the hosts |
+| A standby | 3 | 0.08 |
+| etcd | 17 | 0.67 |
+| A builder | 10 | 0.60 |
+| A storage node | 22 | 0.20 |
+| A readout node or a link | 19 | 5.41, since triggers wait for it |
+| No builder hears a readout node, for up to 18 s | 4 | 22.8 |
+
+### What the audit lets pass
+
+Every assertion that was changed or removed since 0.1.0 was read. Those in `tests/unit` were moved or are as strict. The one that
+`hold_test.cpp` lost, of no copy before the buffer's age, went with a change of behaviour, and two tests now pin both sides of it.
+`check_lateness` admits `no_run` and `paused`, which `check_dead_times` then judges. These are looser than the manual:
+
+- The excuse `rescue` allows a loss in any outage of a readout process in a stall, though one of under half the buffer should now
+  cost only late windows. Both such episodes of the 30 minutes lost nothing: all incomplete bulk records came with an outage of a link.
+- The excuse `power` allows any reason but `excluded`.
+- `busy` needs no cause, and was the answer to 7% of the bulk load. Waits under faults are printed and not judged.
+- Flatness judges a leader apart from a standby, which the old rule did not. Its two new rules are stricter.
+
+The relay, the client's search for the leader, dialling, the planning of a trigger that is handed back, the waiting room, the rescuer and
+`Page::for_each_entry` were read, and nothing was found that breaks a promise. The waiting room's limit for a step has no test of its own.
+The rescuer's earlier copying begins afresh whenever the oldest claim changes or the process restarts, so a stall in which some
+triggers are still saved may not get it.
