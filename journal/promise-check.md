@@ -148,7 +148,7 @@ Every changed or removed assertion since 834534a was read, up to 6edc804. None i
 
 ## The last check
 
-A third model, which wrote none of the product or of the soak, ran these on one machine. **No run passed.** No limit
+A third model, which wrote none of the product or of the soak, ran these on one machine. **Three of the four runs failed.** No limit
 was changed, and no run was repeated on the same build. c594dcf and e2a85a8 build the same binary, and cf29281 changes one constant of it.
 
 | Commit | Soak, seed | Episodes | Bulk records (incomplete) | Result |
@@ -156,7 +156,7 @@ was changed, and no run was repeated on the same build. c594dcf and e2a85a8 buil
 | c594dcf | `--power`, 600 s, 7645 | 73, of which 47 cut power | 11,027,120 (646,856) | **Fails `no-gap`** in one episode |
 | e2a85a8 | 30 minutes, 747316 | 192 | 33,227,175 (139,721) | Every promise holds in 24 runs, 11 of them released. **Not flat:** `storage-0` |
 | cf29281 | `--power`, 200 s, 158971 | 22, of which 12 cut power | 3,765,873 (252,366) | **Fails `no-gap`** in the same way; the audit went no further |
-| cf29281 | `--power --only readout_host`, 180 s, 840031 | 12 | 3,579,232 (1,015,178) | Its answers show the same fault; its audit was not waited for |
+| cf29281 | `--power --only readout_host`, 180 s, 840031 | 12 | 3,579,232 (1,015,178) | Passes, but only since each outage excuses the gaps of the one before |
 
 The first shared the machine with CI, at a load of 20 to 50. The second ran at a load of about 5 when it was looked at. The last two ran at
 once, at a load of 55 to 70 by their end. cf29281 has had no long soak.
@@ -171,8 +171,9 @@ The audit stops at its first fault, so it was run again on a copy of the disks, 
 on that host and within 66 ms. Every other check passed.
 
 **Dialling twice as often, in cf29281, did not cure it.** In all eight outages longer than the buffer that could be told apart, records were
-incomplete until 1.13 to 1.36 s after the restart. So the dial was at most a part of the cause. In the failed run the link process took 0.64 s
-to start, and the audit's second begins when the processes are spawned. How long the readout process took is not known, and no run
+incomplete until 1.13 to 1.36 s after the restart. So the dial was at most a part of the cause. The audit's second begins when the
+processes are spawned. In three of the eight, the link process took all that time to start. In the others, the failed run's among
+them, it was writing after 0.45 to 0.64 s. How long the readout process took is not known, and no run
 was made on a quiet machine. The fault is open.
 
 ### Flatness
@@ -217,7 +218,8 @@ Every assertion that was changed or removed since 0.1.0 was read. Those in `test
 
 - The excuse `rescue` allows a loss in any outage of a readout process in a stall, though one of under half the buffer should now
   cost only late windows. Both such episodes of the 30 minutes lost nothing: all incomplete bulk records came with an outage of a link.
-- The excuse `power` allows any reason but `excluded`.
+- The excuse `power` allows any reason but `excluded`, in any trigger that was accepted up to a buffer's length before the cut, saved or
+  not. So a cut hides the gaps of an episode just before it, and earlier power runs may have hidden the fault above.
 - `busy` needs no cause, and was the answer to 7% of the bulk load. Waits under faults are printed and not judged.
 - Flatness judges a leader apart from a standby, which the old rule did not. Its two new rules are stricter.
 
