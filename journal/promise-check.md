@@ -176,6 +176,9 @@ processes are spawned. In three of the eight, the link process took all that tim
 them, it was writing after 0.45 to 0.64 s. How long the readout process took is not known, and no run
 was made on a quiet machine. The fault is open.
 
+The author of cf29281 also ran the first soak on it, with the same seed and length, beside CI. It passed, with 67 episodes and
+10,649,861 bulk records. The episodes depend on timing as well as on the seed, so that does not outweigh the failure above.
+
 ### Flatness
 
 | MB | Before any fault | At the end | Lower quartile of each sixth, for the node that is never killed |
