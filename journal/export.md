@@ -153,5 +153,12 @@ It trusted three more things that it should not have. A cluster test of each end
 | EROFS from `fsync` for read-only media | ext4 answers 0 when it is merely read-only, and EROFS when it has aborted. Dirty pages outlive the advice to drop them, so the checksum would come from memory. The test injects the error. | It is a failure |
 | A successful `fsync` for a disk | tmpfs always succeeds | Refused, unless the storage nodes are in memory too |
 
-Comparing inode numbers and change times would also find a second mount, without writing. It would refuse a replica that
-was sent as a snapshot, which is a real copy.
+The new file cannot be made in two read-only mounts, so those still passed for two copies. There were two remedies:
+
+| Option | Lines | Finds | Price |
+|---|---|---|---|
+| Follow each file through the mount table and `/sys` to what holds it | About 280; drafted, never run | Overlays with `metacopy` too, and memory beneath a mount | A parser for each kind of mount. In a container, or with a server under two names, it still needs the other option. |
+| Compare inode numbers and change times (chosen) | 10 | Every mount that passes both on, and snapshots on the same disk | Refuses a clone on another disk, though that is a real copy |
+
+That price had ruled out the second at first. But a wrong refusal costs a `touch` or a `cp`, and a wrong release costs the run.
+Modification times would not do, since `cp -a` to two new disks can repeat both them and the inode numbers.

@@ -23,7 +23,7 @@ void drop_from_cache(const std::filesystem::path& file);
 /// Whether it exists on a file system that a reboot empties, such as /dev/shm.
 bool is_in_memory(const std::filesystem::path& path);
 /// Also through two mounts, as of NFS, whose device numbers differ. Finding that out takes a file for a
-/// moment in one of them, so two read-only mounts pass for two folders.
+/// moment in one of them, so this cannot tell it of two read-only mounts.
 bool are_one_folder(const std::filesystem::path& first, const std::filesystem::path& second);
 
 /// After a crash the file has its old text or the new one. A copy named `draft_of(file)` may be left.

@@ -21,6 +21,10 @@ struct FileState {
   std::pair<dev_t, ino_t> identity;
   Duration changed_at{};
   friend bool operator==(const FileState&, const FileState&) = default;
+
+  /// What stays the same through a second mount, which may give the file another device, and as an overlay
+  /// may put a layer's number into the upper half of the inode's. Copying a file gives it a new change time.
+  std::pair<uint32_t, Duration> stamp() const { return {static_cast<uint32_t>(identity.second), changed_at}; }
 };
 using FileStates = std::map<fs::path, FileState>;
 
@@ -102,15 +106,24 @@ Result<> check_separate(const Copy& first, const Copy& second) {
     return failure("{} and {} are the same folder, so there is only one copy", first.folder.native(),
                    second.folder.native());
   }
-  std::map<std::pair<dev_t, ino_t>, fs::path> of_first;
+  std::map<std::pair<uint32_t, Duration>, fs::path> by_stamp;
   for (const auto& [path, state] : first.files) {
-    of_first.emplace(state.identity, path);
+    by_stamp.emplace(state.stamp(), path);
   }
   for (const auto& [path, state] : second.files) {
-    if (const auto twin = of_first.find(state.identity); twin != of_first.end()) {
+    const auto twin = by_stamp.find(state.stamp());
+    if (twin == by_stamp.end()) {
+      continue;
+    }
+    if (first.files.at(twin->second).identity == state.identity) {
       return failure("{} and {} are links to the same file, so there is only one copy", twin->second.native(),
                      path.native());
     }
+    return failure(
+        "{} and {} have one inode number and change time, so they are the same file through two mounts, or "
+        "in a "
+        "snapshot or clone of its file system; give a copy that was made file by file",
+        twin->second.native(), path.native());
   }
   return {};
 }

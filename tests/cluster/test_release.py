@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+from pathlib import Path
 
 import h5py
 import pytest
@@ -75,6 +76,65 @@ def test_a_folder_that_is_mounted_twice_is_one_copy(cluster, cleanup):
     cleanup.callback(subprocess.run, ["umount", "--lazy", b], check=True)
     assert_refused(cluster, a, b, "same folder")
     assert cluster.verifies(1)
+
+
+class Mounts:
+    """Ways to show a folder somewhere else, so that nothing can be written to it there."""
+
+    def __init__(self, root, cleanup):
+        self._root, self._cleanup = root, cleanup
+
+    def _folder(self):
+        return Path(tempfile.mkdtemp(dir=self._root))
+
+    def _mount(self, *arguments):
+        point = self._folder()
+        if subprocess.run(["mount", *arguments, point]).returncode != 0:
+            pytest.skip(f"cannot mount {arguments}")
+        self._cleanup.callback(subprocess.run, ["umount", "--lazy", point], check=True)
+        return point
+
+    def bind(self, folder):
+        return self._mount("--bind", "-o", "ro", folder)
+
+    def overlay(self, folder, xino="off"):
+        memory = self._mount("-t", "tmpfs", "tmpfs")
+        return self._mount("-t", "overlay", "-o", f"ro,xino={xino},lowerdir={memory}:{folder}", "overlay")
+
+    def overlay_with_its_own_inode_numbers(self, folder):
+        return self.overlay(folder, xino="on")
+
+    def overlay_that_writes_elsewhere(self, folder):
+        layers = f"lowerdir={folder},upperdir={self._folder()},workdir={self._folder()}"
+        return self._mount("-t", "overlay", "-o", layers, "overlay")
+
+    def links_into_an_overlay(self, folder):
+        links = self._folder()
+        for file in self.overlay(folder).iterdir():
+            (links / file.name).symlink_to(file)
+        return links
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        Mounts.bind,
+        Mounts.overlay,
+        Mounts.overlay_with_its_own_inode_numbers,
+        Mounts.overlay_that_writes_elsewhere,
+        Mounts.links_into_an_overlay,
+    ],
+)
+def test_two_mounts_are_two_copies_only_if_they_show_two_folders(cluster, cleanup, way):
+    mounts = Mounts(cluster.root, cleanup)
+    play(cluster, 3)
+    cluster.stop_run()
+    a, b = two_copies(cluster)
+    view = way(mounts, a)
+    for again in (way(mounts, a), mounts.bind(a)):
+        assert_refused(cluster, view, again, "the same f")
+    assert cluster.verifies(1)
+    assert "It is released" in release(cluster, view, way(mounts, b)).stdout
 
 
 def test_a_copy_whose_file_system_has_aborted_is_refused(cluster):
