@@ -61,6 +61,9 @@ class Scratch {
   }
 
   void remove() const {
+    if (folder_.empty()) {
+      return;
+    }
     if (host_) {
       warn_of(bring_down(*host_, {.stop_run = false}));
     }
@@ -130,7 +133,7 @@ Result<Figures> bench_on_running_cluster(const fs::path& config_file, const Tria
   });
   PLUCK_TRY(run);
   return run_trial(*config, **client, *run, options).map([&](Figures figures) {
-    cleanup.on_exit([] {});
+    cleanup.on_exit([] {});  // The trial has stopped its run.
     figures.profile = config_file;
     return figures;
   });

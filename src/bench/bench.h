@@ -1,4 +1,7 @@
 // One trial from start to end, leaving nothing running and no run open.
+//
+// `Traffic` generates decisions as a `TrafficSpec` says, play() sends them and keeps a `Tally`, and
+// run_trial() adds what the log and the `UsageMeter` say to make the `Figures`.
 #pragma once
 
 #include <filesystem>

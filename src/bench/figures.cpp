@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration max_send_lag = 10ms;
 constexpr Duration max_backlog_growth = 50ms;
+/// At low rates, chance alone moves the backlog by a few decisions.
+constexpr double chance_backlog_growth = 10;
 
 double median(std::span<uint64_t> values) {
   std::ranges::sort(values);
@@ -33,8 +35,11 @@ bool Figures::backlog_is_flat() const {
   std::vector<uint64_t> backlog = tally.backlog();
   backlog.resize(traffic.length / 1s);
   const size_t third = (backlog.size() + 1) / 3;
-  return third == 0 || median(std::span(backlog).last(third)) - median(std::span(backlog).first(third)) <=
-                           std::max(10.0, traffic.rate_hz * seconds(max_backlog_growth));
+  if (third == 0) {
+    return true;
+  }
+  const double growth = median(std::span(backlog).last(third)) - median(std::span(backlog).first(third));
+  return growth <= std::max(chance_backlog_growth, traffic.rate_hz * seconds(max_backlog_growth));
 }
 
 double Figures::peak_saved_rate() const {

@@ -14,6 +14,11 @@ namespace pluck {
 /// At the sustained rate, the slowest 1% of each kind of trigger wait at most this long.
 inline constexpr Duration sustained_wait = 250ms;
 
+/// In whole microseconds, as both reports give a wait.
+inline double in_ms(Duration length) {
+  return static_cast<double>(length / 1us) / 1000;
+}
+
 /// What the run's log says, once the run has stopped.
 struct LoggedVolume {
   uint64_t records = 0;
@@ -47,6 +52,7 @@ struct Figures {
 
   /// Over the length of the traffic, or until the last record was saved if that is later.
   double per_second(uint64_t amount) const;
+  double gb_per_second(uint64_t bytes) const { return per_second(bytes) / 1e9; }
   /// Complete records a second.
   double saved_rate() const { return per_second(tally.total(&Second::saved) - tally.incomplete); }
   /// Both copies of each saved sample, before compression. A sample that was fetched again counts once.

@@ -6,18 +6,14 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-double ms(Duration length) {
-  return static_cast<double>(length / 1us) / 1000;
-}
-
 Json spread(const Histogram& lengths) {
   if (lengths.count() == 0) {
     return nullptr;
   }
   return {{"count", lengths.count()},
-          {"p50_ms", ms(lengths.quantile(0.5))},
-          {"p99_ms", ms(lengths.quantile(0.99))},
-          {"max_ms", ms(lengths.max())}};
+          {"p50_ms", in_ms(lengths.quantile(0.5))},
+          {"p99_ms", in_ms(lengths.quantile(0.99))},
+          {"max_ms", in_ms(lengths.max())}};
 }
 
 Json cluster(const Figures& figures) {
@@ -91,7 +87,7 @@ Json series(const Figures& figures) {
                     {"saved", second.saved},
                     {"refused", second.refused},
                     {"backlog", backlog[i]},
-                    {"p99_ms", second.waits.count() > 0 ? Json(ms(second.waits.quantile(0.99))) : Json()},
+                    {"p99_ms", second.waits.count() > 0 ? Json(in_ms(second.waits.quantile(0.99))) : Json()},
                     {"memory_bytes", figures.usage.memory_after(i)}});
   }
   return json;
@@ -121,38 +117,38 @@ Json verification(const Figures& figures) {
 
 std::string to_json(const Figures& figures) {
   const Tally& tally = figures.tally;
-  const Json json{{"profile", figures.profile},
-                  {"cluster", cluster(figures)},
-                  {"traffic", traffic(figures.traffic)},
-                  {"run", figures.run.value},
-                  {"series", series(figures)},
-                  {"generator",
-                   {{"clients", figures.clients},
-                    {"send_lag", spread(tally.send_lag)},
-                    {"held_back_s", seconds(tally.held_back)},
-                    {"limited", figures.generator_limited()}}},
-                  {"roles", roles(figures.usage)},
-                  {"died", figures.usage.died},
-                  {"shared_memory_bytes", figures.usage.shared_memory},
-                  {"offered", tally.total(&Second::offered)},
-                  {"saved", tally.total(&Second::saved)},
-                  {"incomplete", tally.incomplete},
-                  {"refused", tally.total(&Second::refused)},
-                  {"refusals", refusals(tally)},
-                  {"unanswered", figures.unanswered()},
-                  {"waits", waits(tally)},
-                  {"bytes", bytes(figures)},
-                  {"fragments_per_s", figures.per_second(figures.logged.fragments)},
-                  {"record_gb_per_s", figures.per_second(figures.logged.record_bytes) / 1e9},
-                  {"samples_gb_per_s", figures.per_second(figures.sample_bytes()) / 1e9},
-                  {"stored_gb_per_s",
-                   figures.stored_bytes ? Json(figures.per_second(*figures.stored_bytes) / 1e9) : Json()},
-                  {"overload", overload(figures)},
-                  {"verify", verification(figures)},
-                  {"failed_checks", figures.failed_checks()},
-                  {"shortfalls", figures.shortfalls()},
-                  {"held", figures.shortfalls().empty()},
-                  {"saved_hz", figures.saved_rate()}};
+  const Json json{
+      {"profile", figures.profile},
+      {"cluster", cluster(figures)},
+      {"traffic", traffic(figures.traffic)},
+      {"run", figures.run.value},
+      {"series", series(figures)},
+      {"generator",
+       {{"clients", figures.clients},
+        {"send_lag", spread(tally.send_lag)},
+        {"held_back_s", seconds(tally.held_back)},
+        {"limited", figures.generator_limited()}}},
+      {"roles", roles(figures.usage)},
+      {"died", figures.usage.died},
+      {"shared_memory_bytes", figures.usage.shared_memory},
+      {"offered", tally.total(&Second::offered)},
+      {"saved", tally.total(&Second::saved)},
+      {"incomplete", tally.incomplete},
+      {"refused", tally.total(&Second::refused)},
+      {"refusals", refusals(tally)},
+      {"unanswered", figures.unanswered()},
+      {"waits", waits(tally)},
+      {"bytes", bytes(figures)},
+      {"fragments_per_s", figures.per_second(figures.logged.fragments)},
+      {"record_gb_per_s", figures.gb_per_second(figures.logged.record_bytes)},
+      {"samples_gb_per_s", figures.gb_per_second(figures.sample_bytes())},
+      {"stored_gb_per_s", figures.stored_bytes ? Json(figures.gb_per_second(*figures.stored_bytes)) : Json()},
+      {"overload", overload(figures)},
+      {"verify", verification(figures)},
+      {"failed_checks", figures.failed_checks()},
+      {"shortfalls", figures.shortfalls()},
+      {"held", figures.shortfalls().empty()},
+      {"saved_hz", figures.saved_rate()}};
   return json_text(json);
 }
 

@@ -6,10 +6,6 @@
 namespace pluck {
 namespace {
 
-double ms(Duration length) {
-  return seconds(length) * 1e3;
-}
-
 std::string setup(const Figures& figures) {
   const TrafficSpec& spec = figures.traffic;
   return fmt::format(
@@ -29,7 +25,7 @@ std::string series(const Figures& figures) {
   for (size_t i = 0; i < backlog.size(); ++i) {
     const Second& second = figures.tally.series[i];
     const std::string p99 =
-        second.waits.count() > 0 ? fmt::format("{:.1f}", ms(second.waits.quantile(0.99))) : "-";
+        second.waits.count() > 0 ? fmt::format("{:.1f}", in_ms(second.waits.quantile(0.99))) : "-";
     text += fmt::format("{:6} {:9} {:9} {:9} {:9} {:>9} {:10.0f}\n", i + 1, second.offered, second.saved,
                         second.refused, backlog[i], p99, megabytes(figures.usage.memory_after(i)));
   }
@@ -52,7 +48,7 @@ std::string waits(const Tally& tally) {
   for (size_t kind = 0; kind < tally.waits.size(); ++kind) {
     if (const Histogram& lengths = tally.waits[kind]; lengths.count() > 0) {
       text += fmt::format("{:14} {:9} {:9.1f} {:9.1f} {:10.1f}\n", trigger_kind_names[kind], lengths.count(),
-                          ms(lengths.quantile(0.5)), ms(lengths.quantile(0.99)), ms(lengths.max()));
+                          in_ms(lengths.quantile(0.5)), in_ms(lengths.quantile(0.99)), in_ms(lengths.max()));
     }
   }
   return text;
@@ -73,14 +69,14 @@ std::string volume(const Figures& figures) {
   std::string text = fmt::format(
       "Records    {:.0f} fragments/s, {:.3f} GB/s\n"
       "Fetched    {:.1f} MB, {:.3f} times the union of the windows ({:.3f} times without sharing)\n",
-      figures.per_second(logged.fragments), figures.per_second(logged.record_bytes) / 1e9,
+      figures.per_second(logged.fragments), figures.gb_per_second(logged.record_bytes),
       megabytes(logged.fetched_bytes), logged.over_union(logged.fetched_bytes),
       logged.over_union(logged.record_bytes));
   text += fmt::format("Samples    {:.1f} MB, {:.3f} GB/s, with both copies\n",
-                      megabytes(figures.sample_bytes()), figures.per_second(figures.sample_bytes()) / 1e9);
+                      megabytes(figures.sample_bytes()), figures.gb_per_second(figures.sample_bytes()));
   if (figures.stored_bytes) {
     text += fmt::format("Stored     {:.1f} MB, {:.3f} GB/s, compressed, with both copies and the log\n",
-                        megabytes(*figures.stored_bytes), figures.per_second(*figures.stored_bytes) / 1e9);
+                        megabytes(*figures.stored_bytes), figures.gb_per_second(*figures.stored_bytes));
   }
   return text;
 }
@@ -99,7 +95,7 @@ std::string generator(const Figures& figures) {
   const Tally& tally = figures.tally;
   return fmt::format(
       "Generator  send lag p99 {:.1f} ms, max {:.1f} ms; held back by the cluster for {:.2f} s\n",
-      ms(tally.send_lag.quantile(0.99)), ms(tally.send_lag.max()), seconds(tally.held_back));
+      in_ms(tally.send_lag.quantile(0.99)), in_ms(tally.send_lag.max()), seconds(tally.held_back));
 }
 
 std::string verification(const Figures& figures) {
@@ -119,7 +115,7 @@ std::string headline(const Figures& figures) {
                                  seconds(figures.traffic.length), figures.saved_rate());
   for (size_t kind = 0; kind < figures.tally.waits.size(); ++kind) {
     if (const Histogram& lengths = figures.tally.waits[kind]; lengths.count() > 0) {
-      text += fmt::format(", {} p99 {:.1f} ms", trigger_kind_names[kind], ms(lengths.quantile(0.99)));
+      text += fmt::format(", {} p99 {:.1f} ms", trigger_kind_names[kind], in_ms(lengths.quantile(0.99)));
     }
   }
   const std::vector<std::string> shortfalls = figures.shortfalls();

@@ -8,10 +8,12 @@ namespace {
 // Half, because a backlog never drains at the full sustained rate.
 constexpr double overload_calm_factor = 0.5;
 constexpr double overload_peak_factor = 5;
+/// The rise to the peak takes one such part of the length, so 1 s of 30.
+constexpr int overload_parts = 30;
 
 double overload_factor(const TrafficSpec& spec, Duration elapsed) {
   const Range<Duration> peak = spec.overload_peak();
-  const Range<Duration> rise{peak.begin - spec.length / 30, peak.begin};
+  const Range<Duration> rise{peak.begin - spec.length / overload_parts, peak.begin};
   if (rise.contains(elapsed)) {
     return std::lerp(overload_calm_factor, overload_peak_factor,
                      seconds(elapsed - rise.begin) / seconds(rise.size()));

@@ -16,7 +16,7 @@ enum class Mix : uint8_t {
   bystanders,  ///< Exactly the bystanders that `hot` has with the same seed and rate.
   overlap,     ///< Chains of nested, staggered and identical windows on neighbouring modules.
   incast,      ///< `mixed`, with many more full-detector triggers.
-  bulk,        ///< One module each, evenly, with windows twice as long.
+  bulk,        ///< `single`, with windows twice as long.
   overload,    ///< `mixed` at half the rate, then five times the rate, then half again.
   single       ///< One module each, evenly.
 };

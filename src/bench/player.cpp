@@ -61,6 +61,13 @@ class Player final : public Machine {
  private:
   static constexpr uint64_t kinds = trigger_kind_names.size();
 
+  uint64_t tag_of(const Arrival& arrival) const {
+    const auto offset = static_cast<uint64_t>((arrival.send - tally_.origin).count());
+    return offset * kinds + static_cast<uint64_t>(arrival.kind);
+  }
+  static TriggerKind kind_in(uint64_t tag) { return static_cast<TriggerKind>(tag % kinds); }
+  DetectorTime send_in(uint64_t tag) const { return tally_.origin + Duration{tag / kinds}; }
+
   void send_due(DetectorTime clock) {
     if (held_at_) {
       tally_.held_back += clock - *held_at_;
@@ -70,7 +77,8 @@ class Player final : public Machine {
       send(std::move(*next_), clock);
       next_ = traffic_.next();
     }
-    held_at_ = is_due() && (held_at_ || !session_.has_room()) ? std::optional(clock) : std::nullopt;
+    const bool is_held_back = is_due() && (held_at_ || !session_.has_room());
+    held_at_ = is_held_back ? std::optional(clock) : std::nullopt;
     send_at_ = next_ && !is_due() ? std::max(next_->send, clock + send_tick) : clock;
   }
 
@@ -79,15 +87,13 @@ class Player final : public Machine {
     if (!held_at_) {
       tally_.send_lag.add(clock - arrival.send);
     }
-    const auto offset = static_cast<uint64_t>((arrival.send - tally_.origin).count());
-    session_.submit(offset * kinds + static_cast<uint64_t>(arrival.kind), std::move(arrival.decision));
+    session_.submit(tag_of(arrival), std::move(arrival.decision));
   }
 
   void count(const DecisionEvent& event) {
     progress_at_ = received_at_;
     if (event.kind == DecisionEvent::Kind::saved) {
-      tally_.count_saved(static_cast<TriggerKind>(event.tag % kinds),
-                         tally_.origin + Duration{event.tag / kinds}, event.decision.window(), received_at_,
+      tally_.count_saved(kind_in(event.tag), send_in(event.tag), event.decision.window(), received_at_,
                          event.complete);
     } else if (event.kind == DecisionEvent::Kind::refused) {
       tally_.count_refused(received_at_, event.reason, event.detail);

@@ -6,7 +6,9 @@
 namespace pluck {
 namespace {
 
-constexpr uint32_t max_modules = 10;
+constexpr Duration ranking_period = 3s;
+
+constexpr uint32_t max_count = 10;
 /// Each count of modules is this much as likely as the one before, which makes the mean 3.5.
 constexpr double count_ratio = 0.7627;
 constexpr uint32_t hot_modules = 5;
@@ -22,6 +24,7 @@ constexpr int64_t charge_spread = 4000;
 
 /// Redraws of a module that is already taken, before the next in rank is used. Steep skews need the bound.
 constexpr int max_redraws = 32;
+/// Above the streams that the shards draw from.
 constexpr uint64_t first_ranking_stream = uint64_t{1} << 32;
 
 template <class Weight>
@@ -40,18 +43,18 @@ SelectorSource::SelectorSource(const TrafficSpec& spec, const Geometry& detector
       detector_(detector),
       dice_(dice),
       zipf_(weights(detector.modules, [&](double rank) { return std::pow(rank, -spec.skew); })),
-      counts_(weights(max_modules, [](double count) { return std::pow(count_ratio, count); })),
+      counts_(weights(max_count, [](double count) { return std::pow(count_ratio, count); })),
       ranking_(detector.modules) {
-  rank(0);
+  shuffle_ranking(0);
 }
 
 void SelectorSource::shift_ranking(Duration elapsed) {
   if (elapsed / ranking_period != period_) {
-    rank(elapsed / ranking_period);
+    shuffle_ranking(elapsed / ranking_period);
   }
 }
 
-void SelectorSource::rank(int64_t period) {
+void SelectorSource::shuffle_ranking(int64_t period) {
   period_ = period;
   std::iota(ranking_.begin(), ranking_.end(), ModuleId{0});
   std::ranges::shuffle(ranking_, Dice(spec_.seed, first_ranking_stream + period).engine());

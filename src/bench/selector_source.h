@@ -15,8 +15,6 @@ namespace pluck {
 /// one traffic agree on it.
 class SelectorSource {
  public:
-  static constexpr Duration ranking_period = 3s;
-
   SelectorSource(const TrafficSpec& spec, const Geometry& detector, Dice dice);
 
   /// Moves on to the ranking that holds this long after the origin.
@@ -30,6 +28,7 @@ class SelectorSource {
   Selector bystander();
   /// Consecutive modules, among the five around the highest in rank.
   Selector neighbours();
+  /// Any one module, whatever its rank.
   Selector one();
 
  private:
@@ -42,7 +41,7 @@ class SelectorSource {
   template <class DrawRank>
   ListedModules distinct(uint32_t count, Range<uint32_t> ranks, DrawRank draw_rank);
   ListedModules evenly(uint32_t count, Range<uint32_t> ranks);
-  void rank(int64_t period);
+  void shuffle_ranking(int64_t period);
 
   TrafficSpec spec_;
   Geometry detector_;

@@ -7,10 +7,12 @@ namespace pluck {
 namespace {
 
 constexpr double precision = 1.05;
+/// Just within the precision, so that two long trials are enough if the short ones were right.
 constexpr double first_long_step = 1.049;
+constexpr double largest_step = 2;
 constexpr Duration short_trial = 6s;
 
-/// Moves the rate by a factor, which grows up to 2, until one has held and one has not, and then bisects.
+/// Moves the rate by a growing factor until one has held and one has not, and then bisects.
 Result<double> find_edge(double rate, double factor, Duration length, const RateTrial& trial) {
   double held = 0;
   double failed = INFINITY;
@@ -23,7 +25,7 @@ Result<double> find_edge(double rate, double factor, Duration length, const Rate
     }
     rate = held == 0 ? failed / factor : std::min(held * factor, std::sqrt(held * failed));
     rate = std::clamp(rate, least_searched_rate_hz, most_searched_rate_hz);
-    factor = std::min(2.0, factor * factor);
+    factor = std::min(largest_step, factor * factor);
   }
   return held;
 }
@@ -31,7 +33,7 @@ Result<double> find_edge(double rate, double factor, Duration length, const Rate
 }  // namespace
 
 Result<double> find_sustained_rate(double start_hz, Duration length, const RateTrial& trial) {
-  const Result<double> edge = find_edge(start_hz, 2, std::min(length, short_trial), trial);
+  const Result<double> edge = find_edge(start_hz, largest_step, std::min(length, short_trial), trial);
   return edge && length > short_trial ? find_edge(*edge, first_long_step, length, trial) : edge;
 }
 

@@ -1,4 +1,4 @@
-// Seeded streams of decisions, for benchmarks, the demo and the simulator. They read no clock.
+// Seeded streams of decisions, for benchmarks. They read no clock.
 //
 // A sum of Poisson processes is one too, so several threads can each generate a shard of one traffic without
 // talking to each other.

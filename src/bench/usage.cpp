@@ -39,7 +39,7 @@ uint64_t UsageMeter::read(Watched& watched) {
   const std::optional<Duration> cpu = watched.pid ? cpu_time(*watched.pid) : std::nullopt;
   const std::optional<uint64_t> memory = cpu ? private_memory(*watched.pid) : std::nullopt;
   if (memory) {
-    watched.cpu += usage_.memory.empty() ? 0ns : *cpu - watched.last_reading;
+    watched.cpu += started_at_ ? *cpu - watched.last_reading : 0ns;
     watched.last_reading = *cpu;
   } else if (watched.node != nullptr) {
     usage_.died.insert(watched.node->name);
@@ -50,8 +50,6 @@ uint64_t UsageMeter::read(Watched& watched) {
 
 void UsageMeter::sample() {
   const Instant now = std::chrono::steady_clock::now();
-  started_at_ = usage_.memory.empty() ? now : started_at_;
-  usage_.length = now - started_at_;
   std::map<std::string, uint64_t> by_role;
   uint64_t of_nodes = 0;
   for (Watched& watched : watched_) {
@@ -59,6 +57,8 @@ void UsageMeter::sample() {
     by_role[watched.role()] += memory;
     of_nodes += watched.node != nullptr ? memory : 0;
   }
+  started_at_ = started_at_.value_or(now);
+  usage_.length = now - *started_at_;
   usage_.memory.push_back(of_nodes);
   for (const auto& [role, memory] : by_role) {
     usage_.roles[role].peak_memory = std::max(usage_.roles[role].peak_memory, memory);

@@ -57,7 +57,7 @@ class UsageMeter {
 
   const Config& config_;
   std::vector<Watched> watched_;
-  Instant started_at_;
+  std::optional<Instant> started_at_;
   Usage usage_;
 };
 
