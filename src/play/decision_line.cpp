@@ -93,7 +93,10 @@ class LineReader {
   }
 
   static Result<> read_modules(JsonValue& value, Selector& selector) {
-    if (std::string_view word; value.get_string().get(word) == simdjson::SUCCESS) {
+    // A value may be read only once, and a string with a bad escape counts as read.
+    if (value.raw_json_token().starts_with('"')) {
+      std::string word;
+      PLUCK_TRY(read_value(value, "modules", word));
       selector = AllModules{};
       return word == "all" ? Result<>() : bad_input(R"(modules: the only word that it takes is "all")");
     }

@@ -64,6 +64,7 @@ TEST(DecisionLine, NamesTheFieldAndTheCauseAndStillKnowsTheKey) {
       {R"("t":1)", "there is no selector"},
       {R"("t":1,"modules":[1],"random":{"count":1})", "modules, random: there must be exactly one selector"},
       {R"("t":1,"modules":"ALL")", "modules: the only word"},
+      {R"("t":1,"modules":"al\l")", "modules: has an escape"},
       {R"("t":1,"modules":3)", "modules: must be a list of numbers or \"all\", not 3"},
       {R"("t":1,"modules":[-1])", "modules: -1 is negative"},
       {R"("t":1,"modules":[4294967296])", "modules: 4294967296 is too large"},
