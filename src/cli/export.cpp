@@ -3,6 +3,8 @@
 
 #include <unistd.h>
 
+#include <charconv>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cli/read_options.h"
@@ -12,7 +14,8 @@
 namespace pluck {
 namespace {
 
-constexpr double min_file_bytes = 1000000;
+constexpr double min_file_bytes = 1e6;
+constexpr double max_file_bytes = 1e15;
 constexpr unsigned max_workers = 256;
 
 /// Rewrites one line of a terminal. Elsewhere it prints a line now and then.
@@ -117,6 +120,28 @@ void add_folder(CLI::App& command, const std::string& name, std::filesystem::pat
   command.add_option_function<std::string>(name, take, purpose)->required()->type_name("DIR");
 }
 
+/// CLI11 knows the units, but takes only whole numbers of them.
+std::optional<double> bytes_in(const std::string& size) {
+  double count = 0;
+  const auto [unit, error] = std::from_chars(size.data(), size.data() + size.size(), count);
+  try {
+    std::string one = fmt::format("1{}", unit);
+    CLI::AsSizeValue(true)(one);
+    return error == std::errc() ? std::optional(count * std::stod(one)) : std::nullopt;
+  } catch (const CLI::ValidationError&) {
+    return std::nullopt;
+  }
+}
+
+uint64_t parse_file_size(const std::string& text) {
+  if (const std::optional<double> bytes = bytes_in(text);
+      bytes && *bytes >= min_file_bytes && *bytes <= max_file_bytes) {
+    return std::llround(*bytes);
+  }
+  throw CLI::ValidationError(
+      "--file-size", fmt::format("{:?} is not a size from 1MB to 1PB, such as 1.5GB or 512MiB", text));
+}
+
 void add_workers(CLI::App& command, unsigned& workers) {
   bind_integer<unsigned>(command, "--jobs", workers,
                          "How many files to work on at once (default: to fit the machine)")
@@ -140,11 +165,10 @@ void describe_export(CommandLine& line) {
       ->needs(follow)
       ->type_name("SECONDS");
   command
-      .add_option_function<uint64_t>(
-          "--file-size", [=](uint64_t bytes) { options->limits = {bytes, UINT64_MAX}; },
-          "Start a new file before one exceeds this, such as 4GB (default 256MiB or 250,000 fragments)")
-      ->transform(CLI::AsSizeValue(true).description(""))
-      ->check(within(min_file_bytes, 1e15))
+      .add_option_function<std::string>(
+          "--file-size",
+          [=](const std::string& text) { options->limits = {parse_file_size(text), UINT64_MAX}; },
+          "Start a new file before one exceeds this, such as 1.5GB (default 256MiB or 250,000 fragments)")
       ->type_name("SIZE");
   add_workers(command, options->workers);
 }

@@ -78,8 +78,12 @@ def test_selection(cluster):
 
 def test_bad_input_writes_nothing(cluster):
     (cluster.root / "file").touch()
-    for options in (["file"], [""], ["x", "--module", 8], ["x", "--file-size", 5], ["x", "--jobs", 0]):
+    for options in (["file"], [""], ["x", "--module", 8], ["x", "--jobs", 0]):
         export(cluster, *options, expect=2)
+    for size in ("5", "0.9MB", "2PB", "1,5GB", "1.5.5GB", "4 gigs", "-4GB", "nan", ""):
+        assert (
+            f'"{size}" is not a size from 1MB' in export(cluster, "x", f"--file-size={size}", expect=2).stderr
+        )
     assert "no run 2" in cluster.pluck("export", "--run", 2, "x", expect=1).stderr
     assert not (cluster.root / "x").exists()
 
@@ -124,6 +128,12 @@ def test_small_records_keep_to_the_file_size(cluster):
     export(cluster, "out", "--file-size", "1MB")
     sizes = [file["bytes"] for file in listed_files(cluster.root / "out")]
     assert max(sizes) <= 1_000_000 and min(sizes[:-1]) > 600_000
+
+    def cuts(size):
+        export(cluster, size, "--file-size", size)
+        return [file["last_trigger"] for file in listed_files(cluster.root / size)]
+
+    assert cuts("1.5MB") == cuts("1500000") == cuts("0.0015 gb") != cuts("1.5MiB") == cuts("1536KiB")
 
 
 def test_following_through_a_takeover_until_the_run_is_rolled(cluster):
