@@ -7,6 +7,7 @@
 
 #include "bench/sustained.h"
 #include "cli/command_line.h"
+#include "output/standard_output.h"
 
 namespace pluck {
 namespace {
@@ -66,10 +67,14 @@ Result<> search(const CommandLine& line, const BenchOptions& options) {
     PLUCK_TRY(figures);
     ++trial.traffic.seed;
     fmt::print("{}\n", options.json ? to_json(*figures) : headline(*figures));
-    std::fflush(stdout);
-    checked = checked ? check(*figures) : checked;
+    PLUCK_TRY(flush_output());
+    if (checked) {
+      checked = check(*figures);
+    }
     const bool held = figures->shortfalls().empty();
-    best = held ? *figures : best;
+    if (held) {
+      best = *figures;
+    }
     return held;
   };
   const Result<double> rate = find_sustained_rate(trial.traffic.rate_hz, trial.traffic.length, holds);

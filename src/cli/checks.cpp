@@ -75,14 +75,15 @@ struct VerifyArguments : RunOptions {
   VerifyPart part;
 };
 
-VerifyPart parse_part(std::string_view text) {
+VerifyPart parse_part(const std::string& text) {
   const size_t slash = text.find('/');
-  const auto place = parse_integer<uint32_t>(text.substr(0, slash));
-  const auto count = parse_integer<uint32_t>(text.substr(slash + 1));
-  if (slash == std::string_view::npos || !place || !count || *place < 1 || *place > *count) {
+  uint32_t place = 0;
+  uint32_t count = 0;
+  if (slash == std::string::npos || !absl::SimpleAtoi(text.substr(0, slash), &place) ||
+      !absl::SimpleAtoi(text.substr(slash + 1), &count) || place < 1 || place > count) {
     throw CLI::ValidationError("--part", fmt::format("{:?} is not K/N, with K from 1 to N", text));
   }
-  return {*place - 1, *count};
+  return {place - 1, count};
 }
 
 Result<> verify(const Config& config, const VerifyArguments& options) {

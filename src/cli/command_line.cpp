@@ -1,11 +1,10 @@
 #include "cli/command_line.h"
 
-#include <cerrno>
 #include <cstdio>
-#include <cstring>
 #include <vector>
 
 #include "config/load.h"
+#include "output/standard_output.h"
 
 namespace pluck {
 namespace {
@@ -16,14 +15,6 @@ constexpr int exit_bad_input = 2;
 std::vector<Registration::Describe>& registered() {
   static std::vector<Registration::Describe> all;
   return all;
-}
-
-Result<> flush_output() {
-  if (std::fflush(stdout) != 0) {
-    return failure("cannot write to standard output: {}", std::strerror(errno));
-  }
-  // The errno of an earlier write is long gone.
-  return std::ferror(stdout) != 0 ? failure("cannot write to standard output") : Result<>();
 }
 
 /// Last first, as CLI11 takes them. It would give `--type=` the next argument as its value.

@@ -10,14 +10,16 @@
 // A command's error is printed for it, and decides the exit status.
 #pragma once
 
+#include <absl/strings/numbers.h>
+
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
-#include <charconv>
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "core/config.h"
 #include "core/result.h"
@@ -61,25 +63,17 @@ class CommandLine {
 /// Checks an option's range. Unlike CLI::Range, it refuses NaN.
 CLI::Validator within(double least, double most);
 
-/// Decimal only, and nothing if it overflows.
-template <class Integer>
-std::optional<Integer> parse_integer(std::string_view text) {
-  Integer value{};
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
-}
-
 /// An option that passes a decimal integer to `take`. CLI11's own would read 010 as 8.
 template <class Integer, class Take>
 CLI::Option* add_integer(CLI::App& command, const std::string& name, const std::string& purpose, Take take) {
   const auto parse = [name, take](const std::string& text) {
-    const std::optional<Integer> value = parse_integer<Integer>(text);
-    if (!value) {
+    std::common_type_t<Integer, int> value = 0;
+    if (!absl::SimpleAtoi(text, &value) || !std::in_range<Integer>(value)) {
       throw CLI::ValidationError(
           name, fmt::format("{:?} is not a whole number from {} to {}", text,
                             std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max()));
     }
-    take(*value);
+    take(static_cast<Integer>(value));
   };
   return command.add_option_function<std::string>(name, parse, purpose);
 }

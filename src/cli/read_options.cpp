@@ -9,14 +9,15 @@ Result<RecordQuery> ReadOptions::query() const {
   if (query.time && query.time->end < query.time->begin) {
     return bad_input("--to is before --from");
   }
-  for (const std::string_view text : numbers_) {
+  for (const std::string& text : numbers_) {
     const size_t dash = text.find('-');
-    const auto first = parse_integer<int64_t>(text.substr(0, dash));
-    const auto last = dash == std::string_view::npos ? first : parse_integer<int64_t>(text.substr(dash + 1));
-    if (!first || !last || *last < *first) {
+    int64_t first = 0;
+    int64_t last = 0;
+    if (!absl::SimpleAtoi(text.substr(0, dash), &first) ||
+        !absl::SimpleAtoi(dash == std::string::npos ? text : text.substr(dash + 1), &last) || last < first) {
       return bad_input("{} is not a trigger number, or an ascending range such as 1-500", printable(text));
     }
-    query.numbers.add({static_cast<uint64_t>(*first), static_cast<uint64_t>(*last) + 1});
+    query.numbers.add({static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1});
   }
   return query;
 }

@@ -4,9 +4,10 @@
 #include <unistd.h>
 
 #include <array>
-#include <system_error>
+#include <stdexcept>
 
 #include "core/wording.h"
+#include "output/standard_output.h"
 
 namespace pluck {
 
@@ -27,7 +28,7 @@ void print_bulk(std::string_view text) {
   static std::array<char, 256U << 10> buffer;
   [[maybe_unused]] static const int once = std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
   if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) {
-    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    throw std::runtime_error(output_failure(errno).value().message);
   }
 }
 

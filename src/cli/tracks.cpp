@@ -1,11 +1,11 @@
 // pluck tracks
 #include "core/tracks.h"
 
-#include <cstring>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/terminal.h"
+#include "output/standard_output.h"
 
 namespace pluck {
 namespace {
@@ -59,9 +59,7 @@ Result<> print_tracks(const Config& config, const TrackOptions& options) {
     for (const Track& track : tracks.starting_in(detector.samples_in({from, std::min(from + lead, end)}))) {
       print_bulk(decision_for(track, detector, options.neighbours).dump() + "\n");
     }
-    if (std::fflush(stdout) != 0) {
-      return failure("cannot write to standard output: {}", std::strerror(errno));
-    }
+    PLUCK_TRY(flush_output());
   }
   return {};
 }

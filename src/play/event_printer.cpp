@@ -4,8 +4,9 @@
 #include <unistd.h>
 
 #include <array>
-#include <cstring>
+#include <cerrno>
 
+#include "output/standard_output.h"
 #include "play/line_source.h"
 
 namespace pluck {
@@ -27,7 +28,7 @@ Result<> write_all(int descriptor, std::string_view text) {
       pollfd output{.fd = descriptor, .events = POLLOUT};
       poll(&output, 1, -1);
     } else if (errno != EINTR) {
-      return failure("cannot write to standard output: {}", std::strerror(errno));
+      return output_failure(errno);
     }
   }
   return {};
