@@ -1,5 +1,7 @@
 #include "trigger/peers/readout_watch.h"
 
+#include <spdlog/spdlog.h>
+
 namespace pluck {
 namespace {
 
@@ -192,13 +194,17 @@ void ReadoutWatch::review_silences(Instant now) {
   const bool can_judge = now >= alone_at_ + time_to_reconnect;
   TriggerId secured = claimed_;
   bool outs_changed = false;
-  for (Readout& readout : readouts_) {
+  for (const Node& node : nodes_) {
+    Readout& readout = readouts_[node.index];
     if (!readout.silence.has_lasted(patience, now) || !(readout.is_out || can_judge)) {
       secured = std::min(secured, readout.acknowledged);
     }
     const bool is_out =
         readout.silence.has_lasted(context_.config.ring_length(), now) && (readout.is_out || can_judge);
-    outs_changed |= std::exchange(readout.is_out, is_out) != is_out;
+    if (std::exchange(readout.is_out, is_out) != is_out) {
+      spdlog::warn("records {} for {}", is_out ? "no longer wait" : "wait again", node.name);
+      outs_changed = true;
+    }
   }
   secured_ = std::max(secured_, secured);
   if (outs_changed) {
