@@ -1,9 +1,7 @@
 #include "readout/run.h"
 
-#include <spdlog/spdlog.h>
-
 #include <atomic>
-#include <thread>
+#include <future>
 
 #include "net/credentials.h"
 #include "net/socket_world.h"
@@ -20,6 +18,12 @@ bool outruns_cold_memory(const Config& config, const Node& node) {
   const uint64_t bytes = config.links_of_readout(node.index).size() * config.detector.sample_bytes();
   return static_cast<double>(bytes) / seconds(config.detector.sample_period) >
          Rescuer::cold_bytes_per_second * 3 / 4;
+}
+
+Result<> warm_up(const SharedFile& rings, const SharedFile& holds, bool touch_holds) {
+  PLUCK_TRY(holds.reserve_all());
+  PLUCK_TRY(rings.fault_in(1));
+  return touch_holds ? holds.fault_in(1) : Result<>{};
 }
 
 }  // namespace
@@ -42,18 +46,16 @@ Result<> run_readout(const Config& config, const Node& node) {
   PLUCK_TRY(machine);
 
   // In the background, so that a restarted node answers, and saves what is claimed, from its first moment.
-  const std::jthread mapper([&] {
-    Result<> mapped = (*rings)->fault_in(1);
-    if (mapped && outruns_cold_memory(config, node)) {
-      mapped = (*holds)->fault_in(1);
+  std::future<Result<>> warming = std::async(std::launch::async, [&] {
+    Result<> warmed = warm_up(**rings, **holds, outruns_cold_memory(config, node));
+    warm = warmed.has_value();
+    if (!warmed) {
+      (*world)->stop();
     }
-    if (!mapped) {
-      spdlog::error(mapped.error().message);
-    }
-    warm = true;
+    return warmed;
   });
   (*world)->run(**machine);
-  return {};
+  return warming.get();
 }
 
 }  // namespace pluck

@@ -69,19 +69,6 @@ void remove_unused_siblings(const fs::path& path) {
   }
 }
 
-/// Touching a hole of a full filesystem would end the process with SIGBUS, so the file gets none. This clears
-/// no page yet, and so takes far less time than a first touch.
-Result<> reserve(int descriptor, const fs::path& path, uint64_t size) {
-  struct stat status{};
-  if (::fstat(descriptor, &status) == 0 && std::cmp_greater_equal(status.st_blocks * S_BLKSIZE, size)) {
-    return {};
-  }
-  if (TEMP_FAILURE_RETRY(::fallocate(descriptor, 0, 0, static_cast<off_t>(size))) != 0) {
-    return system_failure(fmt::format("reserve {} MB of shared memory for", size / 1'000'000), path);
-  }
-  return {};
-}
-
 }  // namespace
 
 uint64_t ring_memory_bytes(const Config& config, uint32_t readout) {
@@ -95,39 +82,56 @@ bool link_is_writing(const Config& config, uint32_t readout) {
 
 Result<std::unique_ptr<SharedFile>> SharedFile::open(const Config& config, uint32_t readout,
                                                      const RingLayout& layout) {
-  return open(file_path(config, readout, "rings", layout.identity), layout.size);
+  return open(file_path(config, readout, "rings", layout.identity), layout.size, layout.size);
 }
 
 Result<std::unique_ptr<SharedFile>> SharedFile::open(const Config& config, uint32_t readout,
                                                      const HoldLayout& layout, std::string_view cluster) {
   const Checksum name = checksum(std::as_bytes(std::span(cluster)), layout.identity);
-  return open(file_path(config, readout, "holds", name), layout.size);
+  return open(file_path(config, readout, "holds", name), layout.size, layout.samples.offset);
 }
 
-Result<std::unique_ptr<SharedFile>> SharedFile::open(const fs::path& path, uint64_t size) {
-  PLUCK_TRY(make_private_dirs(path.parent_path()));
-  // With the folder locked, nobody removes the file between its opening and its being marked as in use.
-  const int folder = ::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const absl::Cleanup unlocker = [&] { ::close(folder); };
-  if (folder < 0 || ::flock(folder, LOCK_EX) != 0) {
-    return system_failure("lock", path.parent_path());
-  }
-  remove_unused_siblings(path);
-
-  std::unique_ptr<SharedFile> file(new SharedFile);
-  file->path_ = path;
-  file->descriptor_ = ::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (file->descriptor_ < 0 || !try_lock(file->descriptor_, Lock::in_use) ||
-      ::ftruncate(file->descriptor_, static_cast<off_t>(size)) != 0) {
+Result<std::unique_ptr<SharedFile>> SharedFile::open(const fs::path& path, uint64_t size, uint64_t reserved) {
+  std::unique_ptr<SharedFile> file(new SharedFile(path));
+  PLUCK_TRY(file->open_and_mark());
+  if (::ftruncate(file->descriptor_, static_cast<off_t>(size)) != 0) {
     return system_failure("open", path);
   }
-  PLUCK_TRY(reserve(file->descriptor_, path, size));
+  PLUCK_TRY(file->reserve_first(reserved));
   void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file->descriptor_, 0);
   if (address == MAP_FAILED) {
     return system_failure("map", path);
   }
   file->memory_ = {static_cast<std::byte*>(address), size};
   return file;
+}
+
+Result<> SharedFile::open_and_mark() {
+  PLUCK_TRY(make_private_dirs(path_.parent_path()));
+  // With the folder locked, nobody removes the file between its opening and its being marked as in use.
+  const int folder = ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const absl::Cleanup unlocker = [&] { ::close(folder); };
+  if (folder < 0 || ::flock(folder, LOCK_EX) != 0) {
+    return system_failure("lock", path_.parent_path());
+  }
+  remove_unused_siblings(path_);
+  descriptor_ = ::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor_ < 0 || !try_lock(descriptor_, Lock::in_use)) {
+    return system_failure("open", path_);
+  }
+  return {};
+}
+
+// This clears no page yet, and so takes far less time than a first touch.
+Result<> SharedFile::reserve_first(uint64_t bytes) const {
+  struct stat status{};
+  if (::fstat(descriptor_, &status) == 0 && status.st_blocks * S_BLKSIZE >= status.st_size) {
+    return {};
+  }
+  if (TEMP_FAILURE_RETRY(::fallocate(descriptor_, 0, 0, static_cast<off_t>(bytes))) != 0) {
+    return system_failure(fmt::format("reserve {} MB of shared memory for", bytes / 1'000'000), path_);
+  }
+  return {};
 }
 
 SharedFile::~SharedFile() {

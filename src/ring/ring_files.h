@@ -17,12 +17,13 @@ uint64_t ring_memory_bytes(const Config& config, uint32_t readout);
 /// Whether a live link process has called SharedFile::announce_writing() on this readout node's rings.
 bool link_is_writing(const Config& config, uint32_t readout);
 
-/// A mapped file. Opening one removes those of other configurations that no process has open, and reserves
-/// all of its memory, so that it stays usable whatever fills the filesystem later.
+/// A mapped file. Opening one removes those of other configurations that no process has open. It also
+/// reserves its memory, since touching a hole of a full filesystem would end the process with SIGBUS.
 class SharedFile {
  public:
   static Result<std::unique_ptr<SharedFile>> open(const Config& config, uint32_t readout,
                                                   const RingLayout& layout);
+  /// The samples of the hold areas are left to reserve_all(), which takes seconds for tens of gigabytes.
   /// `cluster` is anything that tells this cluster from an earlier one in the same folder, whose claims would
   /// have epochs that make this one's look outdated.
   static Result<std::unique_ptr<SharedFile>> open(const Config& config, uint32_t readout,
@@ -39,12 +40,16 @@ class SharedFile {
   /// Makes this the file's one writer for as long as it is open. Waits a few seconds for a dying one.
   Result<> become_writer();
   Result<> announce_writing();
+  Result<> reserve_all() const { return reserve_first(memory_.size()); }
   /// Has the kernel provide and map every page now, which is far too slow to do while data flows.
   Result<> fault_in(unsigned threads) const;
 
  private:
-  SharedFile() = default;
-  static Result<std::unique_ptr<SharedFile>> open(const std::filesystem::path& path, uint64_t size);
+  explicit SharedFile(std::filesystem::path path) : path_(std::move(path)) {}
+  static Result<std::unique_ptr<SharedFile>> open(const std::filesystem::path& path, uint64_t size,
+                                                  uint64_t reserved);
+  Result<> open_and_mark();
+  Result<> reserve_first(uint64_t bytes) const;
 
   std::filesystem::path path_;
   int descriptor_ = -1;

@@ -1,11 +1,13 @@
-// Preloaded into a node, this makes its writes and syncs fail while a file named after the fault exists in
-// the folder $FAILING_DISK_SWITCHES.
+// Preloaded into a node, this makes its writes, syncs and reservations fail while a file named after the
+// fault exists in the folder $FAILING_DISK_SWITCHES.
 #include <dlfcn.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
+#include <filesystem>
 #include <string>
+#include <utility>
 
 namespace {
 
@@ -24,10 +26,19 @@ Function* real(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-int sync_with(const char* name, int fd) {
-  while (is_on("sync-hangs")) {
+void hang_on(const char* fault) {
+  while (is_on(fault)) {
     usleep(10'000);
   }
+}
+
+bool is_all_of_hold_areas(int fd, off_t length) {
+  const std::filesystem::path file = "/proc/self/fd/" + std::to_string(fd);
+  return read_symlink(file).extension() == ".holds" && std::cmp_equal(length, file_size(file));
+}
+
+int sync_with(const char* name, int fd) {
+  hang_on("sync-hangs");
   if (is_on("aborted")) {
     return fail(EROFS);  // As ext4 answers once an error has made it read-only.
   }
@@ -38,6 +49,16 @@ int sync_with(const char* name, int fd) {
 
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   return is_on("read-only") ? fail(EROFS) : real<decltype(pwrite)>("pwrite")(fd, bytes, size, offset);
+}
+
+extern "C" int fallocate(int fd, int mode, off_t offset, off_t length) {
+  if (is_all_of_hold_areas(fd, length)) {
+    hang_on("holds-hang");
+    if (is_on("holds-lack-room")) {
+      return fail(ENOSPC);
+    }
+  }
+  return real<decltype(fallocate)>("fallocate")(fd, mode, offset, length);
 }
 
 extern "C" int fdatasync(int fd) {

@@ -55,7 +55,7 @@ TEST_F(RingFiles, ANewClusterInTheSameFolderInheritsNoClaims) {
 TEST_F(RingFiles, HaveNoHoleThatAFullFilesystemCouldRefuse) {
   const RingLayout rings(config, 0);
   ASSERT_TRUE(SharedFile::open(config, 0, rings));
-  ASSERT_TRUE(SharedFile::open(config, 0, HoldLayout(config, rings), "cluster"));
+  ASSERT_TRUE(SharedFile::open(config, 0, HoldLayout(config, rings), "cluster").value()->reserve_all());
   ASSERT_EQ(count_files(), 2);
   for (const auto& entry : std::filesystem::recursive_directory_iterator(shared_memory_dir(config))) {
     if (struct stat status{}; entry.is_regular_file()) {
