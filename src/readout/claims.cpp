@@ -20,20 +20,20 @@ bool Claims::is_outdated(const Keep& keep) const {
   return std::pair(keep.epoch, keep.serial) < std::pair(keep_.epoch, keep_.serial);
 }
 
-bool Claims::replace(Keep keep, ByteView encoded) {
+std::optional<Keep> Claims::replace(Keep keep, ByteView encoded) {
   const int64_t number = counters_->keeps + 1;
   const size_t copy = number & 1;
   if (encoded.size() > keep_copies_[copy].size()) {
-    return false;
+    return std::nullopt;
   }
   std::copy_n(encoded.data(), encoded.size(), keep_copies_[copy].data());
   counters_->keep_size[copy] = std::ssize(encoded);
   counters_->keeps = number;
 
-  keep_ = std::move(keep);
+  Keep before = std::exchange(keep_, std::move(keep));
   drop_superseded();
   summarise();
-  return true;
+  return before;
 }
 
 void Claims::add(const FetchClaim& claim) {
@@ -74,11 +74,9 @@ void Claims::drop_superseded() {
 
 void Claims::summarise() {
   oldest_.reset();
-  kept_samples_ = 0;
   for (const ModuleRanges& claim : keep_.claims) {
     for (const SampleRange range : claim.ranges) {
       note(range);
-      kept_samples_ += static_cast<double>(range.size());
     }
   }
   for_each_fetch_claim([this](const FetchClaim& claim) { note(claim.range); });

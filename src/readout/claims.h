@@ -20,8 +20,9 @@ class Claims {
   const Keep& keep() const { return keep_; }
   /// Whether a Keep is too old to be heeded. A repeat of the latest is not.
   bool is_outdated(const Keep& keep) const;
-  /// Replaces the Keep, and drops the fetches' claims that it supersedes. False if `encoded` is too large.
-  bool replace(Keep keep, ByteView encoded);
+  /// Replaces the Keep, drops the fetches' claims that it supersedes, and returns the Keep before. Nothing if
+  /// `encoded` is too large.
+  std::optional<Keep> replace(Keep keep, ByteView encoded);
 
   /// Does nothing for a claim that is already superseded. When the queue is full, the claim is dropped and
   /// counted; a trigger is not accepted on the strength of such a claim, only on that of a Keep.
@@ -38,8 +39,6 @@ class Claims {
   std::optional<SampleIndex> oldest() const { return oldest_; }
   int64_t fetch_claims() const { return counters_->end_claim - counters_->first_claim; }
   uint64_t dropped() const { return dropped_; }
-  /// The samples that the Keep claims, summed over modules.
-  double kept_samples() const { return kept_samples_; }
 
  private:
   FetchClaim& queued(int64_t place) const { return queue_[static_cast<uint64_t>(place) % queue_.size()]; }
@@ -54,7 +53,6 @@ class Claims {
   std::span<FetchClaim> queue_;
   Keep keep_;
   std::optional<SampleIndex> oldest_;
-  double kept_samples_ = 0;
   uint64_t dropped_ = 0;
 };
 

@@ -64,11 +64,13 @@ class ReadoutNode final : public Machine {
     if (claims_.is_outdated(keep)) {
       return true;
     }
-    Kept kept{keep.epoch, keep.serial, keep.through, world_.clock()};
-    if (!claims_.replace(std::move(keep), message.body.view())) {
+    Kept kept{.epoch = keep.epoch, .serial = keep.serial, .clock = world_.clock()};
+    const std::optional<Keep> before = claims_.replace(std::move(keep), message.body.view());
+    if (!before) {
       return false;
     }
-    rescuer_.review();
+    rescuer_.review(*before, world_.now(), kept.clock);
+    kept.through = rescuer_.secured();
     watch_links();
     for (const ServedModule& module : links_.modules()) {
       const auto slowest = std::ranges::min_element(module.links, {}, &ServedLink::answerable);

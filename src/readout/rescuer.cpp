@@ -8,6 +8,10 @@ constexpr Duration plan_interval = 25ms;
 /// A wake-up is reckoned from the host's clock, so it is checked this often in case that jumps.
 constexpr Duration longest_sleep = 250ms;
 
+/// How long a late claim may stand before it is copied early. That is time to save its trigger, and for the
+/// next Keep to say so.
+constexpr Duration grace = 250ms;
+
 constexpr uint64_t turn_bytes = 256U << 10;
 constexpr int64_t most_turn_frames = 256;
 constexpr int turns_per_step = 8;
@@ -40,31 +44,37 @@ Rescuer::Rescuer(const Config& config, const Claims& claims, ServedLinks& links)
       work_.push_back({&link, module});
     }
   }
+  // An earlier process may not have got round to any of it.
+  late_.note({}, claims.keep(), all_frames.end, Instant{});
 }
 
-void Rescuer::review() {
-  first_unsettled_ = claims_.oldest();
+void Rescuer::review(const Keep& before, Instant now, DetectorTime clock) {
+  const SampleIndex first_young = config_.detector.sample_from(clock + grace - early_age());
+  const SampleIndex first_on_time = late_.note(before, claims_.keep(), first_young, now + grace);
+  next_due_.reset();
+  if (const std::optional<SampleIndex> oldest = claims_.oldest()) {
+    expect(*oldest, config_.buffer);
+    expect(std::max(*oldest, first_on_time), early_age());
+  }
   must_plan_ = must_plan_ || has_settled_ || !busy_.empty();
   if (busy_.empty()) {
     next_plan_ = {};
   }
 }
 
-void Rescuer::notice(SampleIndex begin) {
-  first_unsettled_ = std::min(first_unsettled_.value_or(begin), begin);
+void Rescuer::expect(SampleIndex sample, Duration due_age) {
+  const DetectorTime due = config_.detector.time_of(sample) + due_age + 1ns;
+  next_due_ = std::min(next_due_.value_or(due), due);
 }
 
 Instant Rescuer::step(Instant now, DetectorTime clock) {
-  if (std::exchange(oldest_claim_, claims_.oldest()) != claims_.oldest()) {
-    oldest_claim_since_ = now;
-  }
-  const DetectorTime horizon = clock - due_age(now);
-  const auto until_due = [&] { return config_.detector.time_of(*first_unsettled_) + 1ns - horizon; };
+  must_plan_ = must_plan_ || late_.next_end(planned_at_) <= now;
   const bool is_copying = turns_owed_ > 0 || (!busy_.empty() && now < next_plan_);
-  const bool more_is_due = first_unsettled_ && now >= next_plan_ && until_due() <= Duration::zero();
+  const bool more_is_due = next_due_ && now >= next_plan_ && *next_due_ <= clock;
   if (!is_copying && (must_plan_ || more_is_due)) {
-    plan(config_.detector.sample_from(horizon));
+    plan(now, clock);
     must_plan_ = false;
+    planned_at_ = now;
     next_plan_ = now + plan_interval;
     turns_owed_ = busy_.size();
   }
@@ -84,7 +94,10 @@ Instant Rescuer::step(Instant now, DetectorTime clock) {
   if (!busy_.empty() || must_plan_) {
     return now;
   }
-  return first_unsettled_ ? std::max(next_plan_, now + std::min(until_due(), longest_sleep)) : never;
+  late_.settle(planned_at_);
+  const Instant due =
+      next_due_ ? std::max(next_plan_, now + std::min(*next_due_ - clock, longest_sleep)) : never;
+  return std::min(due, late_.next_end(planned_at_));
 }
 
 /// However long it takes: a fetch can wait, and these cannot.
@@ -101,19 +114,7 @@ bool Rescuer::is_overflowing() const {
   return std::ranges::any_of(work_, &LinkWork::overflowing);
 }
 
-/// The copying starts earlier when so much is claimed that the margin may be too short for it. It also does
-/// when saving has stalled, so that this process can be away for longer than the margin and lose nothing.
-Duration Rescuer::due_age(Instant now) const {
-  const double links_per_module = static_cast<double>(work_.size()) / static_cast<double>(modules_.size());
-  const double bytes =
-      claims_.kept_samples() * links_per_module * static_cast<double>(config_.detector.sample_bytes());
-  const double stall = oldest_claim_ ? seconds(now - oldest_claim_since_) : 0;
-  const std::chrono::duration<double> head_start{
-      std::min(std::max(bytes / cold_bytes_per_second, stall), seconds(config_.buffer) / 2)};
-  return config_.buffer - std::chrono::duration_cast<Duration>(head_start);
-}
-
-void Rescuer::gather_claims() {
+void Rescuer::gather_claims(Instant now) {
   std::vector<std::vector<SampleRange>> kept(modules_.size());
   std::vector<std::vector<SampleRange>> fetched(modules_.size());
   const auto collect = [&](auto& lists, ModuleId module, SampleRange range) {
@@ -142,21 +143,23 @@ void Rescuer::gather_claims() {
   const std::vector<Wanted> before = std::exchange(wanted_, {});
   for (size_t module = 0; module < modules_.size(); ++module) {
     Wanted& wanted = wanted_.emplace_back(union_of(kept[module]));
+    wanted.early = wanted.kept - late_.in_grace(modules_[module].id, now);
     wanted.all = wanted.kept;
     wanted.all.add(union_of(fetched[module]) - wanted.kept);
+    wanted.at_buffer = wanted.all - wanted.early;
     // An earlier process may have held anything.
     wanted.dropped = (before.empty() ? SampleSet{{all_frames}} : before[module].all) - wanted.all;
   }
 }
 
-void Rescuer::plan(SampleIndex horizon) {
-  gather_claims();
-  first_unsettled_.reset();
+void Rescuer::plan(Instant now, DetectorTime clock) {
+  gather_claims(now);
+  next_due_.reset();
   has_settled_ = false;
   busy_.clear();
   for (size_t place = 0; place < work_.size(); ++place) {
     LinkWork& work = work_[place];
-    plan(work, horizon);
+    plan(work, clock);
     if (!work.kept_due.empty() || !work.rest_due.empty()) {
       busy_.push_back(place);
     }
@@ -164,7 +167,7 @@ void Rescuer::plan(SampleIndex horizon) {
   }
 }
 
-void Rescuer::plan(LinkWork& work, SampleIndex horizon) {
+void Rescuer::plan(LinkWork& work, DetectorTime clock) {
   const Wanted& wanted = wanted_[work.module];
   const Ring& ring = work.link->ring;
   if (!wanted.dropped.empty()) {
@@ -173,14 +176,21 @@ void Rescuer::plan(LinkWork& work, SampleIndex horizon) {
   }
   work.overflowing = false;
 
-  SampleSet unsettled = wanted.all - work.settled;
-  if (!unsettled.empty()) {
-    notice(unsettled.ranges.front().begin);
+  SampleSet due = take_due(wanted.early - work.settled, early_age(), ring, clock);
+  due.add(take_due(wanted.at_buffer - work.settled, config_.buffer, ring, clock));
+  work.kept_due = due_part(due & wanted.kept, ring);
+  work.rest_due = due_part(due - wanted.kept, ring);
+}
+
+/// The frames that have this age, of those that the link has reached. A later plan looks at all of them
+/// again.
+SampleSet Rescuer::take_due(SampleSet frames, Duration due_age, const Ring& ring, DetectorTime clock) {
+  if (!frames.empty()) {
+    expect(frames.ranges.front().begin, due_age);
   }
-  const SampleIndex end = whole_frames({SampleIndex{0}, std::min(horizon, ring.written())}).end;
-  unsettled.remove({end, all_frames.end});
-  work.kept_due = due_part(unsettled & wanted.kept, ring);
-  work.rest_due = due_part(unsettled - wanted.kept, ring);
+  const SampleIndex end = std::min(config_.detector.sample_from(clock - due_age), ring.written());
+  frames.remove({whole_frames({SampleIndex{0}, end}).end, all_frames.end});
+  return frames;
 }
 
 void Rescuer::take_turn(LinkWork& work) {

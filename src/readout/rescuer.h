@@ -1,14 +1,21 @@
 // Moves claimed frames to the hold areas before the rings overwrite them, and frees those no longer claimed.
 //
-// A frame is due once it is Config::buffer old by the host's clock, which leaves the ring's margin for the
-// copy. Going by the clock, not by the link's progress, also covers a link that resumes after a stall and
-// overwrites slots out of turn. Nearly all claims end long before they are due, and then cost one comparison.
+// A frame that the Keep claims is due once it is half of Config::buffer old. So this process can be away for
+// the other half, at any moment, and still has the ring's margin for the copy. A claim that comes too late
+// for that is not acknowledged until it has ended or been copied (LateClaims). Every claimed frame is due at
+// the buffer's age, even one that is in grace or that only a fetch claims. The hold areas have room for the
+// whole Keep whatever its age (A1), so an early copy takes none that a later one needs.
+//
+// Ages go by the host's clock, not by the link's progress, which also covers a link that resumes after a
+// stall and overwrites slots out of turn. Nearly all claims end long before they are due, and then cost no
+// plan.
 #pragma once
 
 #include <deque>
 #include <vector>
 
 #include "readout/claims.h"
+#include "readout/late_claims.h"
 #include "readout/served_links.h"
 
 namespace pluck {
@@ -20,10 +27,12 @@ class Rescuer {
 
   Rescuer(const Config& config, const Claims& claims, ServedLinks& links);
 
-  /// The claims have changed in any way.
-  void review();
-  /// A claim has been added that begins here.
-  void notice(SampleIndex begin);
+  /// A new Keep has replaced this one.
+  void review(const Keep& before, Instant now, DetectorTime clock);
+  /// A fetch's claim has been added that begins here.
+  void notice(SampleIndex begin) { expect(begin, config_.buffer); }
+  /// The triggers up to this one lose nothing if the process now goes away for half the buffer.
+  TriggerId secured() const { return late_.last_safe().value_or(claims_.keep().through); }
 
   /// Copies what is in the rings' margins and a bounded amount more, and says when to be called again.
   Instant step(Instant now, DetectorTime clock);
@@ -44,13 +53,17 @@ class Rescuer {
   struct Wanted {
     SampleSet kept;
     SampleSet all;
-    SampleSet dropped;  ///< Since the plan before.
+    SampleSet early;      ///< What is kept and not in grace.
+    SampleSet at_buffer;  ///< The rest of `all`.
+    SampleSet dropped;    ///< Since the plan before.
   };
 
-  Duration due_age(Instant now) const;
-  void gather_claims();
-  void plan(SampleIndex horizon);
-  void plan(LinkWork& work, SampleIndex horizon);
+  Duration early_age() const { return config_.buffer / 2; }
+  void expect(SampleIndex sample, Duration due_age);
+  void gather_claims(Instant now);
+  void plan(Instant now, DetectorTime clock);
+  void plan(LinkWork& work, DetectorTime clock);
+  SampleSet take_due(SampleSet frames, Duration due_age, const Ring& ring, DetectorTime clock);
   void rescue_all_before(SampleIndex end);
   void take_turn(LinkWork& work);
   bool rescue_next(LinkWork& work, std::vector<SampleRange>& due);
@@ -63,14 +76,14 @@ class Rescuer {
   std::vector<Wanted> wanted_;
   std::deque<size_t> busy_;  ///< Places in `work_` with frames due, in the order of their turns.
 
-  std::optional<SampleIndex> oldest_claim_;
-  Instant oldest_claim_since_;
-  std::optional<SampleIndex> first_unsettled_;
-  bool has_settled_ = true;  ///< Whether any link may have something held or settled.
+  LateClaims late_;
+  std::optional<DetectorTime> next_due_;  ///< No unsettled frame is due sooner, unless a grace ends.
+  bool has_settled_ = true;               ///< Whether any link may have something held or settled.
   bool must_plan_ = true;
   /// Links that have not had a turn since the last plan. The next plan waits for them and for a while after,
   /// or else a plan that is slow to make would leave no time for the copying.
   size_t turns_owed_ = 0;
+  Instant planned_at_;
   Instant next_plan_;
   uint64_t frames_rescued_ = 0;
 };

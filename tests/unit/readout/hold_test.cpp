@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <map>
 #include <thread>
 
 #include "unit/readout/readout_rig.h"
@@ -60,6 +61,94 @@ TEST_F(HoldTest, AClaimThatStandsIsCopiedAtHalfTheBuffer) {
   EXPECT_EQ(metric("frames_held_total"), 0);
   run_until(700);
   EXPECT_EQ(metric("frames_held_total"), 4);
+}
+
+TEST_F(HoldTest, AnOutageLosesNothingThoughTheOldestClaimKeepsChanging) {
+  run_until(1024);
+  for (int64_t begin = 128; begin < 1024; begin += 64) {
+    keep({at(begin, begin + 64), at(1024, 1088)});
+    run_until(time + 64);
+  }
+  away_for(900);
+  EXPECT_EQ(fetch(on_link(0, 1024, 1088)), complete);
+}
+
+TEST_F(HoldTest, ASecondOutageSoonAfterARestartLosesNothing) {
+  keep({at(0, 64)});
+  run_until(400);
+  away_for(400);
+  run_until(time + 10);
+  away_for(900);
+  EXPECT_EQ(fetch(on_link(0, 0, 64)), complete);
+}
+
+TEST_F(HoldTest, ALateWindowIsSafeOnceItsClaimIsAcknowledged) {
+  run_until(700);
+  while (keep({at(0, 64)}, 1).through != TriggerId{1}) {
+    ASSERT_LT(time, 1000);
+    run_until(time + 10);
+  }
+  away_for(1000);
+  EXPECT_EQ(fetch(on_link(0, 0, 64)), complete);
+}
+
+TEST_F(HoldTest, ALateWindowIsCopiedThoughTheLeaderSaysNoMore) {
+  run_until(600);
+  keep({at(0, 64)});
+  run_until(900);
+  away_for(900);
+  EXPECT_EQ(fetch(on_link(0, 0, 64)), complete);
+}
+
+TEST_F(HoldTest, ALateWindowThatIsSavedAtOnceHoldsUpNoAcknowledgement) {
+  run_until(700);
+  EXPECT_EQ(keep({at(640, 704)}, 1).through, TriggerId{1});
+  EXPECT_EQ(keep({at(0, 64)}, 2).through, TriggerId{1});
+  run_until(800);
+  EXPECT_EQ(keep({at(768, 832)}, 3).through, TriggerId{3});
+  run_until(1200);
+  EXPECT_EQ(metric("frames_held_total"), 0);
+}
+
+TEST_F(HoldTest, AStreamOfLateWindowsIsAcknowledgedOneKeepBehind) {
+  run_until(704);
+  for (uint64_t trigger = 1; trigger < 20; ++trigger) {
+    EXPECT_EQ(keep({at(time - 704, time - 640)}, trigger).through, TriggerId{trigger - 1});
+    run_until(time + 128);
+  }
+  EXPECT_EQ(metric("frames_held_total"), 0);
+}
+
+TEST_F(HoldTest, AStallHoldsUpNoAcknowledgement) {
+  for (uint64_t trigger = 1; trigger < 20; ++trigger) {
+    EXPECT_EQ(keep({at(0, 640)}, trigger).through, TriggerId{trigger});
+    run_until(time + 100);
+  }
+}
+
+TEST_F(HoldTest, ANewLeaderIsNotToldOfItsPredecessorsTriggers) {
+  run_until(700);
+  keep({}, 8);
+  EXPECT_EQ(keep({at(0, 64)}, 9).through, TriggerId{8});
+  EXPECT_EQ(keep({at(0, 64)}, 5, 2).through, TriggerId{});
+  run_until(1000);
+  EXPECT_EQ(keep({at(0, 64)}, 5, 2).through, TriggerId{5});
+}
+
+TEST(Hold, ALateWindowIsNotAcknowledgedWhileItIsBeingCopied) {
+  constexpr uint32_t links = 32;
+  Config config = small_detector();
+  config.detector.modules = 1;
+  config.detector.links_per_module = links;
+  ReadoutRig rig(config);
+  rig.run_until(600);
+  rig.keep({at(0, 64)}, 1);
+  rig.paused = true;
+  rig.run_until(900);
+  rig.step_once();
+  EXPECT_EQ(rig.keep({at(0, 64)}, 1).through, TriggerId{});
+  EXPECT_EQ(rig.keep({at(0, 64)}, 1).through, TriggerId{1});
+  EXPECT_EQ(rig.metric("frames_held_total"), links);
 }
 
 TEST_F(HoldTest, AnEmptiedHoldAreaStartsAgainFromItsFirstSlot) {
@@ -224,8 +313,11 @@ TEST_F(HoldTest, FetchClaimsAreBounded) {
   EXPECT_EQ(fetch(on_link(0, 0, 1)), complete);
 }
 
+int64_t any(int64_t end) {
+  return *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, end));
+}
+
 RC_GTEST_PROP(HoldProperty, WhatIsClaimedInTimeAndFitsIsNeverLost, ()) {
-  const auto any = [](int64_t end) { return *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, end)); };
   ReadoutRig rig;
   rig.run_until(1000);
   SampleSet claimed;
@@ -247,6 +339,40 @@ RC_GTEST_PROP(HoldProperty, WhatIsClaimedInTimeAndFitsIsNeverLost, ()) {
     rig.run_until(rig.time + any(1000));
     for (const SampleRange window : windows) {
       RC_ASSERT(window.end > t0 + rig.time || rig.fetch({{LinkId{0}, LinkId{2}}, {window}}) == complete);
+    }
+  }
+}
+
+/// The buffer is long beside the ring's margin, which would otherwise cover the outages by itself.
+RC_GTEST_PROP(HoldProperty, WhatIsAcknowledgedOutlastsOutagesOfHalfTheBuffer, ()) {
+  Config config = small_detector();
+  config.detector.modules = 1;
+  config.detector.links_per_module = 1;
+  config.buffer = 4s;
+  ReadoutRig rig(config);
+  rig.run_until(4000);
+  std::map<uint64_t, SampleRange> unsaved;
+  for (uint64_t trigger = 1; trigger <= 12; ++trigger) {
+    if (unsaved.size() == 3) {
+      unsaved.erase(std::next(unsaved.begin(), any(3)));
+    }
+    const int64_t begin = rig.time - 4000 + any(4500);
+    unsaved[trigger] = at(begin, begin + 1 + any(128));
+    SampleSet claimed;
+    for (const auto& [id, window] : unsaved) {
+      claimed.add(whole_frames(window));
+    }
+    TriggerId acknowledged;
+    for (int64_t keeps = 1 + any(5); keeps > 0; --keeps) {
+      rig.run_until(rig.time + any(100));
+      acknowledged = rig.keep(claimed.ranges, trigger).through;
+    }
+    if (any(2) == 0) {
+      std::erase_if(unsaved, [&](const auto& entry) { return TriggerId{entry.first} > acknowledged; });
+      rig.away_for(2000);
+    }
+    for (const auto& [id, window] : unsaved) {
+      RC_ASSERT(window.end > t0 + rig.time || rig.fetch({{LinkId{0}, LinkId{1}}, {window}}) == complete);
     }
   }
 }

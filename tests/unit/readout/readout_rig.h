@@ -61,6 +61,14 @@ class ReadoutRig : public HeapRings, private World {
     }
   }
 
+  /// The process is dead for so long, while the links go on.
+  void away_for(int64_t length) {
+    paused = true;
+    run_until(time + length);
+    paused = false;
+    restart();
+  }
+
   void step_once() { wake = node_->step(); }
 
   /// Whether the node accepts the message.

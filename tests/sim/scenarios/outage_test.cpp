@@ -1,0 +1,52 @@
+// A readout process that is away for half the buffer costs an accepted trigger nothing, whatever came before.
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+using testing::IsEmpty;
+
+TEST_P(Scenario, AReadoutProcessMayBeAwayWhileOneTriggerWaitsAndOlderWindowsAreSaved) {
+  Trial& trial = begin();
+  const Duration buffer = trial.config.buffer;
+  const DetectorTime away_at = trial.loop.clock() + buffer * 17 / 20;
+  const Attempt& waiting = accepted(trial.submit(decision(module(0), buffer * 19 / 20, buffer * 19 / 20)));
+  while (trial.loop.clock() < away_at) {
+    EXPECT_EQ(answered(trial.submit(decision(module(1), -buffer * 9 / 10))).complete, true);
+    trial.run_for(buffer / 10);
+  }
+  trial.faults.crash(trial.node(Role::readout, 0), buffer / 2);
+  EXPECT_THAT(gaps_of(waiting), IsEmpty());
+}
+
+TEST_P(Scenario, InAStallAReadoutProcessMayBeAwayAgainSoonAfterARestart) {
+  Trial& trial = begin();
+  const Duration buffer = trial.config.buffer;
+  for (Duration away_at = 0s; away_at < buffer; away_at += buffer / 8) {
+    knock_out_all(Role::builder, 3 * buffer);
+    const Attempt& attempt = accepted(trial.submit(decision()));
+    trial.run_for(away_at);
+    for (int outage = 0; outage < 2; ++outage) {
+      trial.faults.crash(trial.node(Role::readout, 0), buffer / 2);
+      trial.run_for(buffer / 2 + 50ms);
+    }
+    EXPECT_THAT(gaps_of(attempt), IsEmpty()) << seconds(away_at);
+    trial.run_for(2 * buffer);
+  }
+}
+
+TEST_P(Scenario, AReadoutProcessMayGoAwayAsSoonAsALateWindowIsAccepted) {
+  Trial& trial = begin();
+  const Duration buffer = trial.config.buffer;
+  for (Duration late = 0s; late < buffer; late += buffer / 8) {
+    knock_out_all(Role::builder, 2 * buffer);
+    const Attempt& attempt = trial.submit(decision(AllModules{}, -late));
+    trial.loop.run_until([&] { return attempt.trigger.has_value(); });
+    trial.faults.pause(trial.node(Role::readout, 0).id, buffer / 2);
+    EXPECT_THAT(gaps_of(attempt), IsEmpty()) << seconds(late);
+    trial.run_for(2 * buffer);
+  }
+}
+
+}  // namespace
+}  // namespace pluck::sim
