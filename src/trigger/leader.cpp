@@ -51,7 +51,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
-      tally_(context.config.detector) {
+      counts_(context.config.detector) {
   inherit(mandate.ledger.settings.detector);
 }
 
@@ -153,7 +153,7 @@ void Leader::track(Trigger& trigger) {
   readouts_.claim(trigger);
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));
-  tally_.count_accepted(trigger);
+  counts_.count_accepted(trigger);
 }
 
 void Leader::on_job_done(JobDone report) {
@@ -192,7 +192,7 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
     keys_.mark_saved(trigger.decision, trigger.complete);
     readouts_.release(trigger);
     admission_.remove(trigger);
-    tally_.count_saved(trigger, now);
+    counts_.count_saved(trigger, now);
     unsaved_.erase(trigger.id);
   });
 }
@@ -250,14 +250,14 @@ void Leader::review() {
     }
   }
   const bool is_running = busy.phase == RunPhase::running;
-  tally_.count_dead_time(is_running && busy.everywhere ? elapsed : 0ns);
+  counts_.count_dead_time(is_running && busy.everywhere ? elapsed : 0ns);
   dead_time_.update(is_running ? admission_.inhibits() : std::vector<DeadTimeLog::Inhibit>{}, detector_now_);
   sessions_.publish(std::move(busy));
 }
 
 TriggerStatus Leader::status() const {
   const Config& config = context_.config;
-  TriggerStatus status = tally_.status();
+  TriggerStatus status = counts_.status();
   status.leading = serving_;
   status.epoch = log_.epoch();
   status.activity = serving_ ? "leading" : "taking over";

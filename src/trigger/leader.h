@@ -81,7 +81,7 @@ class Leader {
   TriggerId committed_;  ///< The last trigger whose acceptance is committed.
   TriggerId announced_;  ///< Clients have heard `accepted` for the triggers up to this one.
   Instant last_review_;
-  StatusCounts tally_;
+  StatusCounts counts_;
 };
 
 }  // namespace pluck
