@@ -111,7 +111,11 @@ stays missed**. Following 20 kHz of 10 links takes about 4 cores, computed.
 - `H5Sextent_equal` also compares maximum sizes, which are not part of the layout. The comparer now reads the sizes.
 - Any call of the library clears its error stack, and a dataspace was closed between a failed `H5Dcreate2` and the
   reading of its error. It now outlives the check.
-- The pybind11 module was read against the pages on exceptions and on the interpreter's lock. Nothing had to change.
+- Results of calls that only set a property are not checked. A breakpoint on the library's report of a failed call was never
+  reached while the unit tests wrote and compared their files.
+- The pybind11 module agrees with the pages on exceptions and on the interpreter's lock. But the library's test for an
+  iterable calls `__iter__` and clears any error, so a query whose triggers could be iterated only once selected nothing.
+- simdjson lets a value be read once. A `modules` string with a bad escape was read again as a list, and got the wrong message.
 
 ## Large records
 

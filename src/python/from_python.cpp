@@ -51,18 +51,28 @@ std::string text_from(const py::handle& value, const char* field) {
   return py::reinterpret_borrow<py::str>(value);
 }
 
+/// pybind11's test for an iterable would call `__iter__` a second time, and swallow what that raises.
+py::iterator iterator_from(const py::handle& values, const char* field) {
+  try {
+    if (!py::isinstance<py::str>(values) && !py::isinstance<py::bytes>(values)) {
+      return py::iter(values);
+    }
+  } catch (const py::error_already_set& error) {
+    if (!error.matches(PyExc_TypeError)) {
+      throw;
+    }
+  }
+  wrong_type(field, "a list", values);
+}
+
 template <class Take>
 void for_each_in(const py::handle& values, const char* field, Take take) {
-  if (!py::isinstance<py::iterable>(values) || py::isinstance<py::str>(values) ||
-      py::isinstance<py::bytes>(values)) {
-    wrong_type(field, "a list", values);
-  }
   size_t count = 0;
-  for (const py::handle value : values) {
+  for (py::iterator value = iterator_from(values, field); value != py::iterator::sentinel(); ++value) {
     if (++count > max_listed) {
       throw Failure(bad_input("{} has more than {} items", field, max_listed).value());
     }
-    take(value);
+    take(*value);
   }
 }
 

@@ -261,3 +261,25 @@ def test_mistakes_are_named(cluster, pluck):
     cluster.kill_everything()
     with pytest.raises(pluck.PluckError, match="is the cluster up"):
         pluck.Cluster(cluster.config, patience=0.2).submit([good])
+
+
+def test_an_iterable_is_opened_once_and_its_errors_pass(cluster, pluck):
+    class Queue:
+        def __init__(self, *items):
+            self.items = items
+
+        def __iter__(self):
+            taken, self.items = self.items, ()
+            return iter(taken)
+
+    class Unreadable:
+        def __iter__(self):
+            raise FileNotFoundError
+
+    client = pluck.Cluster(cluster.config)
+    client.submit([recent(pluck, "a"), recent(pluck, "b")])
+    assert [record.key for record in client.records(1, pluck.Query(triggers=Queue(2)))] == ["b"]
+    with pytest.raises(FileNotFoundError):
+        client.records(1, pluck.Query(triggers=Unreadable()))
+    with pytest.raises(TypeError, match="triggers must be a list, not int"):
+        client.records(1, pluck.Query(triggers=2))
