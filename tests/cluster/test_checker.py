@@ -9,13 +9,17 @@ import pytest
 from checker.detector import SECOND, Detector
 from checker.history import History, Reading, Run, any_gap, check_history
 from checker.records import Gap, header
-from checker.timing import DeadTime, Excuses, Outage, check_dead_times, check_lateness
+from checker.timing import DeadTime, Excuses, Heard, LinkStart, Outage, check_dead_times, check_lateness
 from checker.transcript import Transcript
-from checker.violation import PROMISES, Violation
+from checker.violation import PROMISES, Findings, Violation
 
 DETECTOR = Detector(modules=4, sample_period_ns=1000)
 T = 1_800_000_000 * SECOND
 FIRST = T // 1000
+
+
+def moment(seconds):
+    return T + round(seconds * SECOND)
 
 
 def span(link, first, count):
@@ -192,23 +196,61 @@ def test_a_listed_gap_passes_where_the_fault_allows_it():
         ("overwritten", 9, ("readout", range(4), 8, 12), True),
         ("overwritten", 9, ("readout", range(3), 8, 12), False),
         ("overwritten", 7, ("readout", range(4), 8, 12), False),
-        ("overwritten", 1, ("rescue", range(4), 9, 11), True),
+        ("overwritten", 1, ("rescue", range(4), 4, 11), True),
+        ("overwritten", 1, ("rescue", range(4), 9, 11), False),
+        ("overwritten", 1, ("rescue", range(4), 6, 9.5), False),
+        ("overwritten", 1, ("rescue", range(4), 8, 15), False),
+        ("overwritten", 8.5, ("rescue", range(4), 9, 11), True),
+        ("overwritten", 9, ("rescue", range(4), 5, 7), False),
         ("overwritten", 1, ("rescue", range(4), 12, 13), False),
         ("overwritten", 1, ("rescue", range(4), 5, 7), False),
         ("readout_unreachable", 11, None, False),
         ("readout_unreachable", 1, ("readout", range(4), 0, 4), False),
         ("readout_unreachable", 1, ("readout", range(4), 0, 11), True),
+        ("readout_unreachable", 9, ("readout", range(4), 8, 12), False),
         ("link_gap", 1, ("link", range(4), -1, 1), True),
         ("link_gap", 1, ("link", range(4), 2, 3), False),
         ("link_gap", 1, ("readout", range(4), -1, 1), False),
         ("link_gap", 1, ("power", range(4), 2, 3), True),
+        ("excluded", 1, ("readout", range(4), 0, 11), False),
+        ("link_gap", 1, ("rescue", range(4), 0, 11), False),
         ("link_gap", 1, ("power", range(4), -3, -2), False),
         ("link_gap", 1, ("power", range(4), 12, 13), False),
     ],
 )
 def test_a_gap_needs_the_cause_that_it_names(reason, accepted_s, outage, allowed):
-    outages = [Outage(*outage[:2], T + outage[2] * SECOND, T + outage[3] * SECOND)] if outage else []
-    assert Excuses(DETECTOR, outages).allow(Gap(3, FIRST, 10, reason), T + accepted_s * SECOND) == allowed
+    outages = [Outage(*outage[:2], moment(outage[2]), moment(outage[3]))] if outage else []
+    heard = Heard(moment(accepted_s), moment(60))
+    assert Excuses(DETECTOR, outages, []).allow(Gap(3, FIRST, 10, reason), heard) == allowed
+
+
+@pytest.mark.parametrize(
+    "role, reason, outage_s, writing_s, saved_s, allowed",
+    [
+        ("power", "link_gap", (2, 3), 3.5, 4, True),
+        ("power", "link_gap", (2, 3), 3.5, 1.9, False),
+        ("power", "overwritten", (2, 3), 3.5, 4, False),
+        ("power", "readout_unreachable", (2, 14), 14.5, 13, True),
+        ("power", "readout_unreachable", (2, 14), 14.5, 11, False),
+        ("power", "readout_unreachable", (2, 3), 3.5, 13, False),
+        ("power", "readout_unreachable", (-12, -0.9), -0.5, 1, True),
+        ("power", "readout_unreachable", (-12, -1.1), 0.1, 1, False),
+        ("power", "link_gap", (-2, -0.5), -0.1, 1, False),
+        ("power", "link_gap", (-3, -1.1), 0.1, 1, False),
+        ("link", "link_gap", (-2, -0.5), 0.1, 1, True),
+        ("link", "link_gap", (-2, -0.5), -0.1, 1, False),
+    ],
+)
+def test_an_outage_costs_no_saved_record_and_no_sample_once_it_is_over(
+    role, reason, outage_s, writing_s, saved_s, allowed
+):
+    starts = [
+        LinkStart(range(4), moment(-60)),
+        LinkStart(range(4), moment(writing_s)),
+        LinkStart(range(3), moment(-1)),
+    ]
+    excuses = Excuses(DETECTOR, [Outage(role, range(4), *map(moment, outage_s))], starts)
+    assert excuses.allow(Gap(3, FIRST, 10, reason), Heard(moment(0.5), moment(saved_s))) == allowed
 
 
 def test_only_a_retry_may_be_accepted_late():
@@ -250,3 +292,31 @@ def test_samples_follow_the_formula_across_the_32_bit_boundary():
 )
 def test_windows_are_half_open(begin, end, samples):
     assert list(DETECTOR.samples_in(begin, end)) == samples
+
+
+def collect(story):
+    with Findings().collecting() as findings:
+        check_history(story.history(), refusals=("busy", "conflict", "too_late"))
+    return {kind: tally.count for (kind, _), tally in findings.grouped().items()}
+
+
+def test_a_true_history_has_no_findings():
+    assert collect(Story()) == {}
+
+
+@pytest.mark.parametrize("name", DAMAGE)
+def test_damage_is_found_when_findings_are_collected(name):
+    promise, damage = DAMAGE[name]
+    story = Story()
+    damage(story)
+    assert promise in {kind.split()[0] for kind in collect(story)}
+
+
+def test_one_violation_hides_no_other():
+    story = Story()
+    cut_a_listed_gap(story)
+    for damaged in story.records[1:]:
+        damaged["fragments"][0]["spans"] = [span(99, FIRST, 10)]
+    story.events[1]["complete"] = story.retry_events[1]["complete"] = False
+    story.read, story.verified = copy.deepcopy(story.records), False
+    assert collect(story) == {"no-gap link_gap": 1, "samples": 2, "verify": 1}

@@ -1,8 +1,22 @@
-"""The soak's rules for flatness, on made-up samples of 30 minutes."""
+"""The soak's own rules and its report, on made-up evidence."""
 
 import pytest
 
+from checker.detector import SECOND
+from checker.violation import Findings, require, separately
+from soak.faults import Episode
 from soak.trends import Sample, find_growth, find_kept_peaks
+from soak.verdict import describe
+
+ORIGIN = 1_800_000_000 * SECOND
+
+
+def moment(seconds):
+    return ORIGIN + round(seconds * SECOND)
+
+
+def episode(begin, end, *faults):
+    return Episode(moment(begin), moment(end), list(faults))
 
 
 def judge(megabytes, name="storage-0", duty=lambda second: "storage", others=()):
@@ -48,3 +62,23 @@ def test_a_new_leader_may_use_what_the_first_one_did(name, leading_mb, is_flat):
         first_leader,
     )
     assert (not found) == is_flat
+
+
+def test_violations_are_counted_by_kind_and_episode():
+    findings = Findings()
+    for seconds in (12.5, 21), (1, 11, 11.01):
+        with Findings().collecting() as in_one_process:
+            for second in seconds:
+                with separately(moment(second), "overwritten"):
+                    require(False, "no-gap", f"at {second}")
+            require(False, "verify")
+        findings.merge(in_one_process)
+    episodes = [episode(10, 12, "kill link-1"), episode(20, 22, "pause etcd-0")]
+    gaps, *where, verify = (line.strip() for line in describe(findings, episodes, ORIGIN))
+    assert gaps.startswith("no-gap overwritten: 5 times") and "'at 1'" in gaps
+    assert where == [
+        "1 from 1.00 to 1.00 s, before any fault",
+        "3 from 11.00 to 12.50 s, in the episode of 10.00 to 12.00 s: kill link-1",
+        "1 from 21.00 to 21.00 s, in the episode of 20.00 to 22.00 s: pause etcd-0",
+    ]
+    assert verify.startswith("verify: 2 times")

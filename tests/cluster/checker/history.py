@@ -4,15 +4,17 @@ Times are those of the clients' clock, which they all share. Two things count as
 heard before the second can have been sent, so no race between clients is taken for a fault.
 """
 
+import functools
+import itertools
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from .decisions import Selections
 from .detector import SECOND, Detector
-from .records import check_record, gaps, header
+from .records import check_gaps, check_record, header
 from .transcript import outcomes
-from .violation import require
+from .violation import require, separately
 
 
 @dataclass
@@ -46,6 +48,10 @@ class History:
     is_whole: bool = True
 
     def outcomes(self):
+        return list(self._outcomes)
+
+    @functools.cached_property
+    def _outcomes(self):
         return [outcome for transcript in self.transcripts for outcome in outcomes(transcript, self.detector)]
 
     def records(self):
@@ -69,7 +75,7 @@ def check_history(history, refusals=(), may_miss=no_gap):
     valid = [outcome for outcome in heard if outcome.decision]
     first_accepted = _check_retries(valid)
     for number, run in history.runs.items():
-        _check_run(number, run, history.detector, may_miss)
+        _check_run(number, run, history.detector, may_miss, first_accepted)
     records = history.records()
     decisions = _check_records_match_decisions(valid, records)
     if history.is_whole:
@@ -77,14 +83,19 @@ def check_history(history, refusals=(), may_miss=no_gap):
     _check_order(valid)
     for outcome in heard:
         if outcome.last["event"] == "refused":
-            require(outcome.result in refusals, "reason", f"only {refusals} can apply", outcome)
-            _check_reason(outcome, first_accepted, history.detector)
+            with separately(outcome.sent):
+                require(outcome.result in refusals, "reason", f"only {refusals} can apply", outcome)
+                _check_reason(outcome, first_accepted, history.detector)
     _check_readings(history.readings, valid, records)
     if history.runs and history.is_whole:
-        count = len(history.runs[max(history.runs)].records)
-        require(
-            history.status["accepted"] == history.status["saved"] == count, "counts", count, history.status
-        )
+        with separately():
+            count = len(history.runs[max(history.runs)].records)
+            require(
+                history.status["accepted"] == history.status["saved"] == count,
+                "counts",
+                count,
+                history.status,
+            )
 
 
 def _check_retries(valid):
@@ -92,10 +103,15 @@ def _check_retries(valid):
     first_accepted = {}
     for outcome in sorted((o for o in valid if o.trigger), key=lambda o: o.events[0]["at"]):
         first = first_accepted.setdefault(outcome.decision.identity, outcome)
-        require(outcome.trigger == first.trigger, "same-trigger", first, outcome)
-        require(
-            outcome.decision.request == first.decision.request, "reason", "a conflict passed", first, outcome
-        )
+        with separately(outcome.sent):
+            require(outcome.trigger == first.trigger, "same-trigger", first, outcome)
+            require(
+                outcome.decision.request == first.decision.request,
+                "reason",
+                "a conflict passed",
+                first,
+                outcome,
+            )
     return first_accepted
 
 
@@ -116,20 +132,25 @@ def _check_reason(outcome, first_accepted, detector):
         require(False, "reason" if differs else "retry", accepted, outcome)
 
 
-def _check_run(number, run, detector, may_miss):
+def _check_run(number, run, detector, may_miss, first_accepted):
     for records in (run.listed, run.records):
         doubled = [trigger for trigger, times in Counter(r["trigger"] for r in records).items() if times > 1]
-        require(not doubled, "one-record", "doubled", number, doubled)
-        require(all(record["run"] == number for record in records), "request", "from another run", number)
+        with separately():
+            require(not doubled, "one-record", "doubled", number, doubled)
+            require(all(record["run"] == number for record in records), "request", "from another run", number)
     for record in run.records:
-        check_record(record, detector)
-        for gap in gaps(record):
-            require(may_miss(record, gap), "no-gap", header(record), gap)
-    require(not any("fragments" in record for record in run.listed), "shape", "list shows fragments")
+        accepted = first_accepted.get((record["key"], record["t"]))
+        at = accepted.events[0]["at"] if accepted else record["t"]
+        with separately(at):
+            check_record(record, detector)
+            check_gaps(record, may_miss, at)
+    with separately():
+        require(not any("fragments" in record for record in run.listed), "shape", "list shows fragments")
     listed = sorted(map(header, run.listed), key=lambda record: record["trigger"])
     _require_same(listed, [header(record) for record in run.records], "immutable", number)
     _require_same(_selections(run.replayed), _selections(run.records), "replay", number)
-    require(run.verified, "verify", number)
+    with separately():
+        require(run.verified, "verify", number)
 
 
 def _selections(records):
@@ -137,9 +158,9 @@ def _selections(records):
 
 
 def _require_same(these, those, promise, run):
-    require(len(these) == len(those), promise, run, len(these), len(those))
-    for this, that in zip(these, those):
-        require(this == that, promise, run, this, that)
+    for this, that in itertools.zip_longest(these, those):
+        with separately():
+            require(this == that, promise, run, this, that)
 
 
 def _check_records_match_decisions(valid, records):
@@ -147,21 +168,25 @@ def _check_records_match_decisions(valid, records):
     decisions = {}
     for outcome in valid:
         if outcome.trigger:
-            record = records.get(outcome.trigger)
-            require(record, "one-record", "lost", outcome)
-            require(is_record_of(record, outcome.decision), "request", header(record), outcome)
-            require(
-                outcome.last.get("complete", record["complete"]) == record["complete"], "complete", outcome
-            )
-            decisions[outcome.trigger] = outcome.decision
+            with separately(outcome.sent):
+                record = records.get(outcome.trigger)
+                require(record, "one-record", "lost", outcome)
+                decisions[outcome.trigger] = outcome.decision
+                require(is_record_of(record, outcome.decision), "request", header(record), outcome)
+                require(
+                    outcome.last.get("complete", record["complete"]) == record["complete"],
+                    "complete",
+                    outcome,
+                )
     unanswered = {o.decision.identity: o.decision for o in valid if o.result == "unknown"}
     seen = set()
     for trigger, record in sorted(records.items()):
         identity = record["key"], record["t"]
-        require(identity not in seen, "one-record", "two triggers for one decision", header(record))
-        seen.add(identity)
-        decision = decisions.setdefault(trigger, unanswered.get(identity))
-        require(decision and is_record_of(record, decision), "no-stray", header(record))
+        with separately(record["t"]):
+            require(identity not in seen, "one-record", "two triggers for one decision", header(record))
+            seen.add(identity)
+            decision = decisions.setdefault(trigger, unanswered.get(identity))
+            require(decision and is_record_of(record, decision), "no-stray", header(record))
     return decisions
 
 
@@ -174,9 +199,11 @@ def _check_sequence(records, decisions, detector):
     selections, counts = defaultdict(lambda: Selections(detector)), Counter()
     for (run, trigger), record in sorted(records.items()):
         counts[run] += 1
-        require(trigger == counts[run], "numbering", header(record))
-        decision = decisions[run, trigger]
-        require(selections[run].accept(decision, record["modules"]), "selection", header(record), decision)
+        with separately(record["t"]):
+            require(trigger == counts[run], "numbering", header(record))
+            if decision := decisions.get((run, trigger)):
+                is_right = selections[run].accept(decision, record["modules"])
+                require(is_right, "selection", header(record), decision)
 
 
 def _check_order(valid):
@@ -185,7 +212,8 @@ def _check_order(valid):
         first_sent.setdefault(outcome.decision.identity, outcome.sent)
     latest = 0  # of the first tries of all triggers with lower numbers
     for outcome in sorted((o for o in valid if o.trigger), key=lambda o: o.trigger):
-        require(latest <= outcome.events[0]["at"], "order", latest, outcome)
+        with separately(outcome.sent):
+            require(latest <= outcome.events[0]["at"], "order", latest, outcome)
         latest = max(latest, first_sent[outcome.decision.identity])
 
 
@@ -196,15 +224,18 @@ def _check_readings(readings, valid, records):
             known_saved[outcome.trigger] = min(outcome.last["at"], known_saved.get(outcome.trigger, 2**63))
     for reading in readings:
         seen = {record["trigger"] for record in reading.records}
-        require(len(seen) == len(reading.records), "one-record", "a reader saw one twice", reading.run)
+        with separately(reading.began):
+            require(len(seen) == len(reading.records), "one-record", "a reader saw one twice", reading.run)
         for record in reading.records:
-            final = records.get((reading.run, record["trigger"]))
-            require(final, "durable", "read once, and gone in the end", header(record))
-            view = (lambda whole: whole) if "fragments" in record else header
-            require(view(record) == view(final), "immutable", record, final)
+            with separately(reading.began):
+                final = records.get((reading.run, record["trigger"]))
+                require(final, "durable", "read once, and gone in the end", header(record))
+                view = (lambda whole: whole) if "fragments" in record else header
+                require(view(record) == view(final), "immutable", record, final)
         asked = (
             [t for run, t in known_saved if run == reading.run] if reading.asked is None else reading.asked
         )
         for trigger in asked:
             if known_saved.get((reading.run, trigger), 2**63) < reading.began:
-                require(trigger in seen, "durable", reading.run, trigger, reading.began)
+                with separately(reading.began):
+                    require(trigger in seen, "durable", reading.run, trigger, reading.began)

@@ -4,7 +4,7 @@ import base64
 from typing import NamedTuple
 
 from .decisions import is_integer
-from .violation import require
+from .violation import Violation, require, separately
 
 GAP_REASONS = {"link_gap", "overwritten", "not_arrived", "readout_unreachable", "excluded"}
 HEADER = ("run", "trigger", "key", "t", "begin", "end", "modules", "complete")
@@ -31,6 +31,14 @@ def gaps(record):
         for fragment in record["fragments"]
         for gap in fragment["missing"]
     ]
+
+
+def check_gaps(record, may_miss, accepted_at):
+    """A record counts once for each reason that it wrongly gives."""
+    unexcused = {gap.reason: gap for gap in gaps(record) if not may_miss(record, gap)}
+    for reason, gap in unexcused.items():
+        with separately(accepted_at, reason):
+            raise Violation("no-gap", (gap, header(record)))
 
 
 def check_record(record, detector):

@@ -1,9 +1,10 @@
 """The promises that depend on when things happened. The nodes' clocks must agree with the clients'."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from .detector import SECOND, Detector
-from .violation import require
+from .violation import require, separately
 
 # For a node to start or to notice, and for the leader's idea of the time.
 SLACK = SECOND
@@ -20,36 +21,88 @@ class Outage:
     end: int
 
 
+class LinkStart(NamedTuple):
+    """A link process was writing these links' rings by this time."""
+
+    links: range
+    at: int
+
+
+class Heard(NamedTuple):
+    """When a client first heard each event of a trigger."""
+
+    accepted: int
+    saved: int
+
+
+class _Loss(NamedTuple):
+    link: int
+    first: int  # the times of its first and last sample
+    last: int
+    accepted: int
+    saved: int
+
+
 @dataclass
 class Excuses:
     """Says whether a gap has the cause that it names."""
 
     detector: Detector
     outages: list
+    link_starts: list
 
-    def allow(self, gap, accepted_at):
-        begin, end = (n * self.detector.sample_period_ns for n in (gap.first, gap.end - 1))
-        outages = [outage for outage in self.outages if gap.link in outage.links]
-        if gap.reason != "excluded" and any(self._lost_in(o, end, accepted_at) for o in outages):
+    def allow(self, gap, heard):
+        period = self.detector.sample_period_ns
+        loss = _Loss(gap.link, gap.first * period, (gap.end - 1) * period, *heard)
+        if gap.reason == "overwritten" and loss.last + self.detector.buffer_ns <= loss.accepted:
             return True
-        if gap.reason in ("link_gap", "not_arrived"):
-            return any(
-                o.role == "link" and o.begin - SLACK <= begin and end <= o.end + SLACK for o in outages
-            )
-        unclaimed_until = [
-            o.end + SLACK for o in outages if o.role == "readout" and o.begin <= accepted_at <= o.end + SLACK
-        ]
-        if gap.reason == "overwritten":
-            unclaimed_until.append(accepted_at)
-            expiry = end + self.detector.buffer_ns
-            unclaimed_until += [
-                o.end + SLACK for o in outages if o.role == "rescue" and o.begin - SLACK <= expiry
-            ]
-        return any(end + self.detector.buffer_ns <= moment for moment in unclaimed_until)
+        rules = self._RULES.get(gap.reason, {})
+        return any(
+            all(rule(self, outage, loss) for rule in rules[outage.role])
+            for outage in self.outages
+            if outage.role in rules and gap.link in outage.links
+        )
 
-    def _lost_in(self, outage, sample_time, accepted_at):
-        may_be_unsaved = accepted_at >= outage.begin - self.detector.buffer_ns
-        return outage.role == "power" and may_be_unsaved and sample_time <= outage.end + SLACK
+    def _not_taken(self, outage, loss):
+        return outage.begin - SLACK <= loss.first
+
+    def _before_the_link_was_back(self, outage, loss):
+        starts = (s.at for s in self.link_starts if loss.link in s.links and s.at > outage.begin)
+        return loss.last <= outage.end + SLACK and all(loss.last <= at for at in starts)
+
+    def _not_claimed(self, outage, loss):
+        back = outage.end + SLACK
+        return outage.begin <= loss.accepted <= back and loss.last + self.detector.buffer_ns <= back
+
+    def _not_moved_aside(self, outage, loss):
+        """In a stall, a claimed sample is moved aside once it is half the buffer old."""
+        buffer, away, back = self.detector.buffer_ns, outage.begin - SLACK, outage.end + SLACK
+        came_late = loss.accepted >= away
+        was_not_due = back - outage.begin > buffer // 2 and loss.last + buffer // 2 >= away
+        return away <= loss.last + buffer <= back and (came_late or was_not_due)
+
+    def _unsaved_at_the_cut(self, outage, loss):
+        return loss.saved >= outage.begin and loss.accepted >= outage.begin - self.detector.buffer_ns
+
+    def _given_up(self, outage, loss):
+        """A node is given up once it has been silent for the length of the buffer, and until it is back."""
+        back = outage.end + SLACK
+        return outage.begin + self.detector.buffer_ns <= min(loss.saved, back) and loss.last <= back
+
+    _NO_SAMPLES = {
+        "link": (_not_taken, _before_the_link_was_back),
+        "power": (_unsaved_at_the_cut, _before_the_link_was_back),
+    }
+    # For each reason, the outages that can cause it, and all that must then hold.
+    _RULES = {
+        "link_gap": _NO_SAMPLES,
+        "not_arrived": _NO_SAMPLES,
+        "overwritten": {"readout": (_not_claimed,), "rescue": (_not_moved_aside,)},
+        "readout_unreachable": {
+            "readout": (_not_claimed, _given_up),
+            "power": (_unsaved_at_the_cut, _given_up),
+        },
+    }
 
 
 @dataclass(frozen=True)
@@ -74,9 +127,10 @@ def check_dead_times(outcomes, dead_times):
     """`no_run` and `paused` come only in a dead time, and nothing new is accepted in one."""
     for outcome, first_sent in _with_first_tries(outcomes):
         answered = outcome.events[0]["at"]
-        require(is_excused(outcome.result, outcome.sent, answered, dead_times), "reason", outcome)
-        if any(dead.surely_from < first_sent and answered < dead.surely_until for dead in dead_times):
-            require(outcome.result in ("no_run", "paused"), "reason", "no run is running", outcome)
+        with separately(outcome.sent):
+            require(is_excused(outcome.result, outcome.sent, answered, dead_times), "reason", outcome)
+            if any(dead.surely_from < first_sent and answered < dead.surely_until for dead in dead_times):
+                require(outcome.result in ("no_run", "paused"), "reason", "no run is running", outcome)
 
 
 def _with_first_tries(outcomes):
@@ -89,4 +143,7 @@ def check_lateness(outcomes, detector):
     """A decision that is older than the buffer at its first try is neither accepted nor `busy`."""
     for outcome, first_sent in _with_first_tries(outcomes):
         if outcome.decision.end + detector.buffer_ns + SLACK < first_sent:
-            require(outcome.result in ("no_run", "paused", "too_late"), "reason", "it is too late", outcome)
+            with separately(outcome.sent):
+                require(
+                    outcome.result in ("no_run", "paused", "too_late"), "reason", "it is too late", outcome
+                )

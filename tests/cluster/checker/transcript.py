@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from .decisions import Decision, parse_decision
-from .violation import require
+from .violation import require, separately
 
 REFUSALS = ("invalid", "conflict", "no_run", "paused", "too_large", "too_late", "busy")
 _ACCEPTED = {"line": int, "key": str, "run": int, "trigger": int, "at": int}
@@ -64,14 +64,16 @@ def outcomes(transcript, detector):
     for number, (given, text) in enumerate(transcript.lines, 1):
         if text.strip():
             decision = parse_decision(text, events[0]["origin"], detector)
-            found.append(
-                Outcome(decision, max(given, decision.send if decision else 0), by_line.pop(number, []))
-            )
-            _check_answer(found[-1], text, transcript.may_time_out)
-    require(not by_line, "answer", "events for no line", dict(by_line))
+            outcome = Outcome(decision, max(given, decision.send if decision else 0), by_line.pop(number, []))
+            with separately(outcome.sent):
+                _check_answer(outcome, text, transcript.may_time_out)
+                found.append(outcome)
+    with separately():
+        require(not by_line, "answer", "events for no line", dict(by_line))
     results = {outcome.result for outcome in found}
     allowed = {2} if "invalid" in results else {1} if "unknown" in results else {0}
-    require(transcript.exit_status in allowed, "exit-status", transcript.exit_status, results)
+    with separately():
+        require(transcript.exit_status in allowed, "exit-status", transcript.exit_status, results)
     return found
 
 

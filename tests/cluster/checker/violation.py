@@ -1,5 +1,11 @@
 """The promises that every history is checked against, and the error that names the broken one."""
 
+import contextlib
+import contextvars
+from dataclasses import dataclass
+
+from .detector import MS
+
 PROMISES = {
     "events": "submit prints only well-formed events, `start` first",
     "answer": "each decision line gets `accepted` and then `saved`, or else `refused`",
@@ -38,3 +44,63 @@ class Violation(AssertionError):
 def require(holds, promise, *evidence):
     if not holds:
         raise Violation(promise, evidence)
+
+
+@dataclass
+class Tally:
+    count: int
+    first: int  # times; 0 for what has none
+    last: int
+    example: str
+
+    def __add__(self, other):
+        earlier = min(self, other, key=lambda tally: tally.first)
+        return Tally(self.count + other.count, earlier.first, max(self.last, other.last), earlier.example)
+
+
+class Findings:
+    """Violations, by kind and by tenth of a second, so that millions take little room."""
+
+    def __init__(self):
+        self.tallies = {}
+
+    @contextlib.contextmanager
+    def collecting(self):
+        """Inside, a violation ends only the innermost `separately` block."""
+        token = _findings.set(self)
+        try:
+            with separately():
+                yield self
+        finally:
+            _findings.reset(token)
+
+    def add(self, kind, tally):
+        key = kind, tally.first // (100 * MS)
+        self.tallies[key] = self.tallies[key] + tally if key in self.tallies else tally
+
+    def merge(self, other):
+        for (kind, _), tally in other.tallies.items():
+            self.add(kind, tally)
+
+    def grouped(self, group_of=lambda time: None):
+        """Tallies by kind, and by what `group_of` makes of their time."""
+        groups = {}
+        for (kind, _), tally in sorted(self.tallies.items()):
+            key = kind, group_of(tally.first)
+            groups[key] = groups[key] + tally if key in groups else tally
+        return groups
+
+
+_findings = contextvars.ContextVar("findings", default=None)
+
+
+@contextlib.contextmanager
+def separately(at=0, detail=""):
+    """A check that later ones can do without. Unless findings are being collected, it changes nothing."""
+    try:
+        yield
+    except AssertionError as error:
+        if (findings := _findings.get()) is None:
+            raise
+        kind = f"{getattr(error, 'promise', 'other')} {detail}".strip()
+        findings.add(kind, Tally(1, at, at, str(error)))

@@ -21,6 +21,7 @@ from pathlib import Path
 from checker.detector import SECOND, Detector
 from checker.history import History
 from checker.timing import Excuses
+from checker.violation import Findings, separately
 from harness.cluster import Cluster
 from harness.disks import ImageDisk, keep_mounts_private
 from harness.exports import comparable, exported
@@ -28,8 +29,8 @@ from harness.layout import HOST_FOR_EACH_NODE, Layout
 from harness.network import Network
 from harness.waiting import now, sleep_until
 
-from . import bulk, trends
-from .audit import Audit, check_witnesses
+from . import bulk, trends, verdict
+from .audit import Audit, check_witnesses, link_starts
 from .crew import Crew
 from .faults import Faults
 from .power import PowerFaults
@@ -87,8 +88,17 @@ class Soak:
         self._play()
         print("bulk load:", self._answers.count_states())
         not_flat = self._report_trends()
-        self._audit()
-        assert not not_flat, f"not flat: {'; '.join(not_flat)}"
+        findings, episodes = bulk.findings_of_player(self._cluster.root), self._faults.episodes
+        try:
+            with findings.collecting():
+                self._audit(findings)
+        finally:
+            print(*verdict.describe(findings, episodes, self._traffic.origin), sep="\n")
+        failures = [f"broken: {kind}" for kind, _ in findings.grouped()]
+        if not failures:
+            print(f"every promise holds, under {len(episodes)} episodes of faults")
+        failures += [f"not flat: {what}" for what in not_flat]
+        assert not failures, "; ".join(failures)
 
     def _play(self) -> None:
         player, stop = bulk.start(self._cluster, self._traffic, self._answers), threading.Event()
@@ -110,7 +120,7 @@ class Soak:
             for chore in chores:
                 chore.result()
         player.join()
-        assert player.exitcode == 0, "the bulk load heard a wrong answer"
+        assert player.exitcode == 0, "the bulk load failed"
 
     def _sample(self) -> None:
         self._samples += trends.sample(self._cluster, self._traffic.origin)
@@ -144,9 +154,9 @@ class Soak:
             *trends.find_kept_peaks(self._samples, range(CALM_S // 2, CALM_S), range(end - CALM_S // 2, end)),
         ]
 
-    def _audit(self) -> None:
+    def _audit(self, findings: Findings) -> None:
         cluster, crew, episodes = self._cluster, self._crew, self._faults.episodes
-        excuses = Excuses(cluster.detector, self._faults.outages)
+        excuses = Excuses(cluster.detector, self._faults.outages, list(link_starts(cluster)))
         transcripts = [client.transcript() for client in cluster.clients]
         evidence = self._traffic.origin, excuses, episodes, self._samples, transcripts, cluster.readings
         (cluster.root / "evidence.pickle").write_bytes(pickle.dumps((*evidence, crew.dead_times)))
@@ -154,12 +164,12 @@ class Soak:
         cluster.stop_run()
         cluster.wait_for_two_copies()
         known = self._traffic, self._answers, excuses, transcripts, crew.dead_times, crew.released
-        history = Audit(cluster, *known).read_back()
+        history = Audit(cluster, *known).read_back(findings)
         results = Counter(outcome.result for outcome in check_witnesses(history, excuses, crew.dead_times))
-        self._check_export(history)
+        with separately():
+            self._check_export(history)
         print(f"witnesses: {dict(results)}, {len(history.readings)} reads, {cluster.failed_reads} failed")
         print(f"{len(cluster.runs)} runs, of which {len(crew.released)} were released")
-        print(f"every promise holds, under {len(episodes)} episodes of faults")
 
     def _check_export(self, history: History) -> None:
         """Of some witnesses' records, in the run that has been through the most faults since."""

@@ -4,6 +4,7 @@ the client heard about it is a few bytes in a file."""
 import json
 import mmap
 import multiprocessing
+import pickle
 import random
 import struct
 import subprocess
@@ -17,11 +18,12 @@ from typing import IO, NamedTuple
 from checker.decisions import Decision, parse_decision
 from checker.detector import MS, SECOND, US, Detector
 from checker.transcript import parse_event
-from checker.violation import require
+from checker.violation import Findings, require, separately
 from harness.cluster import Cluster
 from harness.waiting import now, sleep_until
 
 KEY_PREFIX = "bulk-"
+FINDINGS = "bulk-findings.pickle"
 PATTERN_S = 5
 # In a third of the seconds, all triggers come in the first twentieth. The planner then takes its own thread.
 SPILL_CYCLE_S, SPILLS_IN_CYCLE, SPILL_SQUEEZE = 15, 5, 20
@@ -98,12 +100,13 @@ class Answer(NamedTuple):
     run: int
     trigger: int
     heard_ms: int  # when it was accepted or refused, after the origin
+    saved_ms: int = 0
 
 
 class Answers:
     """What the client heard, by the decision's number."""
 
-    FORMAT = struct.Struct("<BHII")
+    FORMAT = struct.Struct("<BHIII")
 
     def __init__(self, path: Path, count: int) -> None:
         with open(path, "a+b") as file:
@@ -130,7 +133,7 @@ def start(cluster: Cluster, traffic: Traffic, answers: Answers) -> BaseProcess:
     """Returns the process that plays it. Call it before this process has threads."""
     traffic.origin = now() + 3 * SECOND
     submit = cluster.spawn("submit", "-", "--origin", 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    arguments = traffic, answers, submit.stdin, submit.stdout, cluster.root / "waits.jsonl"
+    arguments = traffic, answers, submit.stdin, submit.stdout, cluster.root
     player = multiprocessing.get_context("fork").Process(target=_play, args=arguments, daemon=True)
     player.start()
     submit.stdin.close()
@@ -138,9 +141,20 @@ def start(cluster: Cluster, traffic: Traffic, answers: Answers) -> BaseProcess:
     return player
 
 
-def _play(traffic: Traffic, answers: Answers, lines: IO[bytes], events: IO[bytes], waits_path: Path) -> None:
-    """Feeds a `pluck submit -`, and writes a line about each second once all of it has been answered."""
+def findings_of_player(root: Path) -> Findings:
+    return pickle.loads((root / FINDINGS).read_bytes())
+
+
+def _play(traffic: Traffic, answers: Answers, lines: IO[bytes], events: IO[bytes], root: Path) -> None:
+    """Feeds a `pluck submit -`."""
     threading.Thread(target=_feed, args=(traffic, lines), daemon=True).start()
+    with Findings().collecting() as findings:
+        _listen(traffic, answers, events, root / "waits.jsonl")
+    (root / FINDINGS).write_bytes(pickle.dumps(findings))
+
+
+def _listen(traffic: Traffic, answers: Answers, events: IO[bytes], waits_path: Path) -> None:
+    """Writes a line about each second once all of it has been answered."""
     waits: dict[int, list[int]] = defaultdict(list)
     refusals: Counter[int] = Counter()
     require(parse_event(next(events))["event"] == "start", "events")
@@ -148,9 +162,10 @@ def _play(traffic: Traffic, answers: Answers, lines: IO[bytes], events: IO[bytes
         for event in map(parse_event, events):
             number = event["line"] - 1
             second = number // traffic.rate_hz
-            answers[number] = _next_answer(answers[number], event, traffic.origin)
-            if event.get("reason") == "too_late":
-                require(traffic.decision(number).end + traffic.buffer_ns <= event["at"], "reason", event)
+            with separately(event["at"]):
+                answers[number] = _next_answer(answers[number], event, traffic.origin)
+                if event.get("reason") == "too_late":
+                    require(traffic.decision(number).end + traffic.buffer_ns <= event["at"], "reason", event)
             if event["event"] == "saved":
                 waits[second].append(event["at"] - traffic.send_time(number))
             elif event["event"] == "refused":
@@ -180,7 +195,8 @@ def _next_answer(answer: Answer, event: dict, origin: int) -> Answer:
         require(
             (answer.run, answer.trigger) == (event["run"], event["trigger"]), "same-trigger", answer, event
         )
-        return Answer(STATES.index("complete" if event["complete"] else "incomplete"), *answer[1:])
+        state = STATES.index("complete" if event["complete"] else "incomplete")
+        return answer._replace(state=state, saved_ms=heard_ms)
     require(event.get("reason") in REFUSALS, "reason", event)
     return Answer(STATES.index(event["reason"]), 0, 0, heard_ms)
 
