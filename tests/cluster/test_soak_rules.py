@@ -1,12 +1,16 @@
 """The soak's own rules and its report, on made-up evidence."""
 
+import numpy as np
 import pytest
 
-from checker.detector import SECOND
+from checker.detector import SECOND, Detector
+from checker.transcript import Outcome
 from checker.violation import Findings, require, separately
+from soak.bulk import STATES, Answer, Answers, Traffic
 from soak.faults import Episode
 from soak.trends import Sample, find_growth, find_kept_peaks
 from soak.verdict import describe
+from soak.waits import MachineStall, Waits, check_stretch
 
 ORIGIN = 1_800_000_000 * SECOND
 
@@ -82,3 +86,99 @@ def test_violations_are_counted_by_kind_and_episode():
         "1 from 21.00 to 21.00 s, in the episode of 20.00 to 22.00 s: pause etcd-0",
     ]
     assert verify.startswith("verify: 2 times")
+
+
+def judge_waits(episodes, stalls=(), busy=None, machine=(), witnessed=()):
+    """A decision each ms for 30 s. It takes 20 ms, or until the end of a stall. Returns what is broken."""
+    sent = np.arange(30_000, dtype=np.int32)
+    is_busy = (busy[0] * 1000 <= sent) & (sent < busy[1] * 1000) if busy else sent < 0
+    answered = sent + 20
+    for begin, end in stalls:
+        answered[(begin * 1000 <= sent) & (answered < end * 1000) & ~is_busy] = end * 1000
+    waits = Waits(ORIGIN, sent, answered, is_busy)
+    with Findings().collecting() as findings:
+        for stretch in waits.stretches(episodes, machine):
+            check_stretch(stretch)
+        waits.check_busy(episodes, witnessed)
+    return {kind for kind, _ in findings.grouped()}
+
+
+BOTH = {"wait longest", "wait p99"}
+
+
+@pytest.mark.parametrize(
+    "faults, stall_s, broken",
+    [
+        (["kill trigger-1 (leader)"], 1.9, set()),
+        (["kill trigger-1 (leader)"], 2.05, {"wait longest"}),
+        (["cut trigger-1 (leader) from clients trigger-0 etcd-1"], 3, BOTH),
+        (["cut trigger-1 (leader) from clients trigger-0 trigger-2"], 3, set()),
+        (["pause trigger-1"], 0.2, set()),
+        (["pause trigger-1"], 0.6, {"wait p99"}),
+        (["cut monitor-0 from etcd-0"], 0.6, {"wait p99"}),
+        (["kill builder-1"], 0.8, set()),
+        (["kill builder-1"], 1.2, {"wait p99"}),
+        (["deaf builder-1 from readout-0"], 1.2, set()),
+        (["wipe etcd-1"], 1.2, set()),
+        (["mute etcd-1"], 1.6, {"wait p99"}),
+        (["power storage-1"], 3, BOTH),
+        (["fill storage-1"], 3, BOTH),
+        (["power storage-1 storage-2"], 3, set()),
+        (["kill etcd-1", "kill builder-1"], 3, set()),
+        (["lossy trigger-1 (leader)"], 3, set()),
+        (["kill readout-1"], 3, set()),
+    ],
+)
+def test_one_fault_costs_no_more_than_the_manual_says(faults, stall_s, broken):
+    assert judge_waits([episode(10, 14, *faults)], [(10, 10 + stall_s)]) == broken
+
+
+def test_no_fault_costs_nothing():
+    assert judge_waits([episode(10, 14, "kill readout-1")], [(5, 5.6)]) == {"wait p99"}
+
+
+def test_a_fault_is_not_blamed_for_its_neighbours():
+    one, several = ["kill etcd-1"], ["kill etcd-1", "kill etcd-2"]
+    assert not judge_waits([episode(5, 8, *several), episode(10, 14, *one)], [(5, 13)])
+    assert not judge_waits([episode(5, 8, *one), episode(10, 14, *several)], [(9.99, 14)])
+    assert judge_waits([episode(5, 8, *several), episode(10, 14, *one)], [(5, 9), (10, 13)]) == BOTH
+
+
+@pytest.mark.parametrize("machine_at, broken", [(10, set()), (0, BOTH)])
+def test_a_slow_machine_extends_a_limit_only_at_that_time(machine_at, broken):
+    machine = [MachineStall(moment(machine_at), moment(machine_at + 5), 1100)]
+    assert judge_waits([episode(10, 14, "kill storage-1")], [(10, 13)], machine=machine) == broken
+
+
+@pytest.mark.parametrize(
+    "faults, stalls, busy, has_cause",
+    [
+        (["kill etcd-1", "kill etcd-2"], [(10, 14)], (12, 14.5), True),
+        (["kill etcd-1", "kill etcd-2"], [(10, 14)], (12, 15.5), False),
+        (["kill etcd-1", "kill etcd-2"], [(12, 14)], (11, 11.5), False),
+        (["kill etcd-1", "kill etcd-2"], [], (12, 13), False),
+        (["kill storage-1"], [(10, 11)], (10.5, 11), False),
+        (["fill storage-1", "fill storage-2"], [], (10, 15.5), True),
+        (["fill storage-1", "fill storage-2"], [], (10, 16.5), False),
+        (["fill storage-1", "kill storage-2"], [], (10, 14), True),
+        (["fill storage-1", "kill builder-1"], [], (10, 14), False),
+        (["fill storage-1"], [], (10, 14), False),
+    ],
+)
+def test_busy_needs_a_cause(faults, stalls, busy, has_cause):
+    assert judge_waits([episode(10, 14, *faults)], stalls, busy) == (set() if has_cause else {"reason busy"})
+
+
+@pytest.mark.parametrize("second, broken", [(13, set()), (20, {"reason busy"})])
+def test_a_witness_too_needs_a_cause_for_busy(second, broken):
+    refused = Outcome(None, moment(second), [{"event": "refused", "reason": "busy", "at": moment(second)}])
+    assert judge_waits([episode(10, 14, "kill readout-1")], [(10, 14)], witnessed=[refused]) == broken
+
+
+def test_the_bulk_load_as_arrays(tmp_path):
+    traffic, answers = Traffic(Detector(), 10, 40, seed=1), Answers(tmp_path / "answers", 3)
+    assert traffic.send_times_ms().tolist() == [-(-traffic.send_time(n) // 10**6) for n in range(400)]
+    answers[0] = Answer(STATES.index("complete"), 1, 1, heard_ms=70_000, saved_ms=80_000)
+    answers[2] = Answer(STATES.index("busy"), 0, 0, heard_ms=90_000)
+    assert answers.last_heard_ms().tolist() == [80_000, 0, 90_000]
+    assert answers.numbers_in("busy") == [2]

@@ -29,6 +29,7 @@ PROMISES = {
     "replay": "replay gives each record's window and modules",
     "verify": "verify passes",
     "counts": "status counts the latest run's accepted and saved triggers",
+    "wait": "one failure makes triggers wait no longer than the manual says",
 }
 
 

@@ -29,7 +29,7 @@ from harness.layout import HOST_FOR_EACH_NODE, Layout
 from harness.network import Network
 from harness.waiting import now, sleep_until
 
-from . import bulk, trends, verdict
+from . import bulk, trends, verdict, waits
 from .audit import Audit, check_witnesses, link_starts
 from .crew import Crew
 from .faults import Faults
@@ -81,6 +81,7 @@ class Soak:
         if options.only:
             self._faults.keep_only(options.only)
         self._samples: list[trends.Sample] = []
+        self._stalls: list[waits.MachineStall] = []
 
     def run(self) -> None:
         self._cluster.up()
@@ -112,6 +113,7 @@ class Soak:
             chores = [
                 pool.submit(repeat, self._crew.roll_and_release, self._options.run_seconds),
                 pool.submit(repeat, self._sample, SAMPLE_EVERY_S),
+                pool.submit(lambda: self._stalls.extend(waits.probe_machine(self._cluster.root, stop))),
             ]
             try:
                 self._play_faults(lambda: player.is_alive() and not any(chore.done() for chore in chores))
@@ -144,11 +146,10 @@ class Soak:
 
     def _report_trends(self) -> list[str]:
         """Returns what is not flat."""
-        waits = list(map(json.loads, (self._cluster.root / "waits.jsonl").read_text().splitlines()))
-        story, end = (waits, self._faults.episodes, self._traffic.origin), self._options.seconds
-        trends.report_single_faults(*story)
         if self._options.power:
             return []
+        seconds = list(map(json.loads, (self._cluster.root / "waits.jsonl").read_text().splitlines()))
+        story, end = (seconds, self._faults.episodes, self._traffic.origin), self._options.seconds
         return [
             *trends.find_growth([*self._samples, *trends.waits_between_faults(*story)]),
             *trends.find_kept_peaks(self._samples, range(CALM_S // 2, CALM_S), range(end - CALM_S // 2, end)),
@@ -159,17 +160,31 @@ class Soak:
         excuses = Excuses(cluster.detector, self._faults.outages, list(link_starts(cluster)))
         transcripts = [client.transcript() for client in cluster.clients]
         evidence = self._traffic.origin, excuses, episodes, self._samples, transcripts, cluster.readings
-        (cluster.root / "evidence.pickle").write_bytes(pickle.dumps((*evidence, crew.dead_times)))
+        (cluster.root / "evidence.pickle").write_bytes(
+            pickle.dumps((*evidence, crew.dead_times, self._stalls))
+        )
         cluster.wait_until_healthy()
         cluster.stop_run()
         cluster.wait_for_two_copies()
         known = self._traffic, self._answers, excuses, transcripts, crew.dead_times, crew.released
         history = Audit(cluster, *known).read_back(findings)
         results = Counter(outcome.result for outcome in check_witnesses(history, excuses, crew.dead_times))
+        self._check_waits(history)
         with separately():
             self._check_export(history)
         print(f"witnesses: {dict(results)}, {len(history.readings)} reads, {cluster.failed_reads} failed")
         print(f"{len(cluster.runs)} runs, of which {len(crew.released)} were released")
+
+    def _check_waits(self, history: History) -> None:
+        traffic, answers, episodes = self._traffic, self._answers, self._faults.episodes
+        heard = waits.Waits(
+            traffic.origin, traffic.send_times_ms(), answers.last_heard_ms(), answers.are("busy")
+        )
+        stretches = list(heard.stretches(episodes, self._stalls))
+        waits.report(stretches)
+        for stretch in stretches:
+            waits.check_stretch(stretch)
+        heard.check_busy(episodes, history.outcomes())
 
     def _check_export(self, history: History) -> None:
         """Of some witnesses' records, in the run that has been through the most faults since."""

@@ -2,6 +2,7 @@
 the client heard about it is a few bytes in a file."""
 
 import json
+import math
 import mmap
 import multiprocessing
 import pickle
@@ -10,10 +11,11 @@ import struct
 import subprocess
 import threading
 from collections import Counter, defaultdict
-from collections.abc import Iterator
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import IO, NamedTuple
+
+import numpy as np
 
 from checker.decisions import Decision, parse_decision
 from checker.detector import MS, SECOND, US, Detector
@@ -33,6 +35,11 @@ STATES = ("unanswered", "accepted", "complete", "incomplete", *REFUSALS)
 
 def has_spill(second: int) -> bool:
     return second % SPILL_CYCLE_S < SPILLS_IN_CYCLE
+
+
+def _ms_after(origin: int, time: int) -> int:
+    """Rounded up."""
+    return -((origin - time) // MS)
 
 
 class Pattern(NamedTuple):
@@ -84,6 +91,13 @@ class Traffic:
         second, offset = number // self.rate_hz, self.pattern(number).offset
         return self.origin + second * SECOND + (offset // SPILL_SQUEEZE if has_spill(second) else offset)
 
+    def send_times_ms(self) -> np.ndarray:
+        """Of all decisions, after the origin."""
+        cycle_s = math.lcm(PATTERN_S, SPILL_CYCLE_S)
+        cycle = [_ms_after(self.origin, self.send_time(n)) for n in range(cycle_s * self.rate_hz)]
+        begins = np.arange(0, self.seconds, cycle_s, dtype=np.int32) * 1000
+        return np.add.outer(begins, np.array(cycle, np.int32)).ravel()[: len(self)]
+
     def line(self, number: int) -> str:
         pattern, send = self.pattern(number), self.send_time(number)
         return f'{{"key":"{KEY_PREFIX}{number}","t":{send - pattern.lateness},"send":{send},{pattern.text}\n'
@@ -119,14 +133,21 @@ class Answers:
     def __setitem__(self, number: int, answer: Answer) -> None:
         self.FORMAT.pack_into(self._bytes, number * self.FORMAT.size, *answer)
 
-    def numbers_in(self, state: str) -> Iterator[int]:
-        states, number = self._bytes[:: self.FORMAT.size], -1
-        while (number := states.find(STATES.index(state), number + 1)) >= 0:
-            yield number
+    def numbers_in(self, state: str) -> list[int]:
+        return np.flatnonzero(self.are(state)).tolist()
+
+    def _column(self, name: str) -> np.ndarray:
+        fields = [(field, f"<{code}") for field, code in zip(Answer._fields, self.FORMAT.format[1:])]
+        return np.frombuffer(self._bytes, fields)[name]
+
+    def last_heard_ms(self) -> np.ndarray:
+        return np.maximum(self._column("heard_ms"), self._column("saved_ms")).astype(np.int32)
+
+    def are(self, state: str) -> np.ndarray:
+        return self._column("state") == STATES.index(state)
 
     def count_states(self) -> dict[str, int]:
-        states = self._bytes[:: self.FORMAT.size]
-        return {name: states.count(state) for state, name in enumerate(STATES)}
+        return {state: np.count_nonzero(self.are(state)) for state in STATES}
 
 
 def start(cluster: Cluster, traffic: Traffic, answers: Answers) -> BaseProcess:
@@ -184,7 +205,7 @@ def _feed(traffic: Traffic, pipe: IO[bytes]) -> None:
 
 
 def _next_answer(answer: Answer, event: dict, origin: int) -> Answer:
-    kind, heard_ms = event["event"], -((origin - event["at"]) // MS)
+    kind, heard_ms = event["event"], _ms_after(origin, event["at"])
     require(event["key"] == f"{KEY_PREFIX}{event['line'] - 1}", "answer", event)
     require(
         STATES[answer.state] == ("accepted" if kind == "saved" else "unanswered"), "answer", answer, event

@@ -48,17 +48,6 @@ def _seconds_of(episode: Episode, origin: int) -> range:
     return range((episode.begin - origin) // SECOND, (episode.end - origin) // SECOND + 2)
 
 
-def report_single_faults(waits: list[dict], episodes: list[Episode], origin: int) -> None:
-    longest, by_second = defaultdict(list), {second["second"]: second.get("max_ms", 0) for second in waits}
-    for episode in episodes:
-        if len(episode.faults) == 1:
-            kind = re.sub(r"-\d+", "", re.sub(r" from .*", " in part", episode.faults[0]))
-            longest[kind[:35]].append(max(by_second.get(s, 0) for s in _seconds_of(episode, origin)))
-    print(f"{'one fault':36}{'times':>8}{'longest wait, ms':>18}")
-    for kind, values in sorted(longest.items(), key=lambda item: item[0].split()[1:]):
-        print(f"{kind:36}{len(values):8}{max(values):18.0f}")
-
-
 def waits_between_faults(waits: list[dict], episodes: list[Episode], origin: int) -> Iterator[Sample]:
     disturbed = {second for episode in episodes for second in _seconds_of(episode, origin)}
     for second in waits:
