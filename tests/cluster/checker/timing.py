@@ -75,11 +75,10 @@ class Excuses:
         return outage.begin <= loss.accepted <= back and loss.last + self.detector.buffer_ns <= back
 
     def _not_moved_aside(self, outage, loss):
-        """In a stall, a claimed sample is moved aside once it is half the buffer old."""
+        """A claimed sample is moved aside once it is half the buffer old, so a shorter outage costs none."""
         buffer, away, back = self.detector.buffer_ns, outage.begin - SLACK, outage.end + SLACK
-        came_late = loss.accepted >= away
         was_not_due = back - outage.begin > buffer // 2 and loss.last + buffer // 2 >= away
-        return away <= loss.last + buffer <= back and (came_late or was_not_due)
+        return away <= loss.last + buffer <= back and was_not_due
 
     def _unsaved_at_the_cut(self, outage, loss):
         return loss.saved >= outage.begin and loss.accepted >= outage.begin - self.detector.buffer_ns
