@@ -15,9 +15,9 @@ std::optional<StoredCopy> Segment::place_of(const BlobId& id) const {
   return places && places->contains(id) ? std::optional(places->at(id)) : std::nullopt;
 }
 
-void Segment::forget_places() {
-  // A blob may be in a segment twice, and the footer does not say which copy is the damaged one.
-  if (has_footer && !damaged) {
+void Segment::rely_on_footer(std::span<const SegmentEntry> entries) {
+  if (FooterIndex index(entries, size); !may_be_misled_by(index)) {
+    footer = std::move(index);
     places.reset();
   }
 }

@@ -33,18 +33,20 @@ struct Segment {
   SegmentName name;
   uint64_t size = 0;    ///< As far as it is known to be synced.
   uint32_t copies = 0;  ///< How many of the inventory's copies lie in it.
-  /// Where they lie, and perhaps others. Nothing: only the footer says so, and a Locator reads it.
+  /// Where they lie, and perhaps others. Nothing: a Locator reads that from the footer.
   std::optional<absl::btree_map<BlobId, StoredCopy>> places{std::in_place};
+  std::optional<FooterIndex> footer;    ///< Whenever there are no `places`.
   std::optional<PageRank> newest_page;  ///< None of them is newer. It may have been lost since.
-  bool has_footer = false;
-  bool suspect = false;     ///< It may differ from what the inventory says, and must be scanned.
+  bool suspect = false;                 ///< It may differ from what the inventory says, and must be scanned.
   bool unreadable = false;  ///< The last scan met errors, so it may hold more than the inventory says.
   bool damaged = false;     ///< It has lost something, and takes no more.
 
   /// Where `places` has the blob.
   std::optional<StoredCopy> place_of(const BlobId& id) const;
-  /// Does nothing unless the footer can be trusted to give them back.
-  void forget_places();
+  /// A blob may be in a segment twice, and a footer does not say which copy is the damaged one.
+  bool may_be_misled_by(const FooterIndex& index) const { return damaged && index.may_list_a_blob_twice(); }
+  /// Drops `places` for the footer that ends the file and lists `entries`, if it can be trusted.
+  void rely_on_footer(std::span<const SegmentEntry> entries);
 };
 
 /// The blobs whose other copy one particular node should hold.

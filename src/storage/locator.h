@@ -1,17 +1,16 @@
 #pragma once
 
 #include <functional>
-#include <list>
 
 #include "net/world.h"
+#include "storage/footer_cache.h"
 #include "storage/segment_check.h"
 
 namespace pluck {
 
-/// Says where in its segment a blob lies, and reads the segment's footer if that is not in memory.
+/// Says where in its segment a blob lies, and reads a slice of the footer if that is not in memory.
 ///
-/// The few footers that were used last stay in memory, and more of them while they are in steady use. One
-/// that turns out damaged costs a scan of its segment, and no blob.
+/// A footer that turns out damaged costs a scan of its segment, and no blob.
 class Locator {
  public:
   /// An error means that the disk could not be read, and nothing that there is no copy. It may come from
@@ -27,29 +26,25 @@ class Locator {
   void step();
 
  private:
-  struct Opening {
+  using Askers = std::vector<std::pair<BlobId, Done>>;
+  struct Scan {
     SegmentCheck check;
-    std::vector<std::pair<BlobId, Done>> askers;
+    Askers askers;
   };
 
-  struct Remembered {
-    SegmentId segment;
-    size_t places = 0;
-    Instant used_at;
-  };
+  // These two start the work unless it is under way, and return those who wait for it.
+  Askers& read_slice(const FooterCache::Key& key, const SegmentName& name, ByteRange slice);
+  Askers& scan(SegmentId segment);
 
-  void remember(SegmentId id);
-  void note_use(SegmentId id);
-  void forget_unused();
+  void ask_again(Askers askers, const std::optional<Error>& error);
 
   World& world_;
   Disk& disk_;
   Inventory& inventory_;
-  std::map<SegmentId, Opening> openings_;
+  FooterCache cache_;
+  std::map<FooterCache::Key, Askers> readings_;
+  std::map<SegmentId, Scan> scans_;
   size_t waiting_ = 0;
-  std::list<Remembered> remembered_;  ///< The longest unused first.
-  std::map<SegmentId, std::list<Remembered>::iterator> remembered_by_segment_;
-  size_t remembered_places_ = 0;
 };
 
 }  // namespace pluck

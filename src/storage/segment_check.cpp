@@ -8,18 +8,19 @@ constexpr uint64_t first_tail_bytes = 64U << 10;
 
 }  // namespace
 
-void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::span<const SegmentEntry> entries,
+void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vector<SegmentEntry> entries,
                    Disk::Lane lane) {
+  std::ranges::sort(entries, {}, [](const SegmentEntry& entry) { return std::pair(entry.id, entry.offset); });
   const SegmentName name = inventory.segments().at(segment).name;
   const uint64_t offset = inventory.segments().at(segment).size;
   const Bytes footer = encode_footer(entries, offset, name.salt);
   disk.append(name.file(), offset, {footer}, lane,
-              [&inventory, segment, offset, end = offset + footer.size()](const Result<>& appended) {
+              [&inventory, segment, offset, end = offset + footer.size(),
+               entries = std::move(entries)](const Result<>& appended) {
                 Segment* closed = inventory.find_segment(segment);
                 if (appended && closed != nullptr && closed->size == offset) {
                   inventory.resize_segment(segment, end);
-                  closed->has_footer = true;
-                  closed->forget_places();
+                  closed->rely_on_footer(entries);
                 }
               });
 }
@@ -33,7 +34,7 @@ SegmentCheck::SegmentCheck(Disk& disk, Inventory& inventory, SegmentId segment, 
       copies_(inventory.segments().at(segment).copies),
       mode_(mode),
       fresh_(fresh),
-      stage_(mode == Mode::scan ? Stage::scan : Stage::footer),
+      stage_(mode == Mode::load ? Stage::footer : Stage::scan),
       tail_bytes_(std::min(first_tail_bytes, size_)),
       scanner_(name_.salt, size_) {}
 
@@ -83,7 +84,7 @@ void SegmentCheck::take_tail(const Result<Bytes>& tail) {
   } else if (const auto entries = decode_footer(bytes, size_, name_.salt)) {
     finish_with_footer(*entries);
   } else {
-    stage_ = mode_ == Mode::load ? Stage::sync : Stage::scan;
+    stage_ = Stage::sync;
   }
 }
 
@@ -102,12 +103,7 @@ void SegmentCheck::finish_with_footer(std::span<const SegmentEntry> entries) {
   if (segment == nullptr) {
     return;
   }
-  if (mode_ == Mode::open) {
-    fill_places(*segment, entries);
-    return;
-  }
-  segment->has_footer = true;
-  segment->forget_places();
+  segment->rely_on_footer(entries);
   segment->suspect = false;
   for (const SegmentEntry& entry : entries) {
     adopt(entry);
@@ -120,9 +116,8 @@ void SegmentCheck::finish_scan() {
   const std::vector<SegmentEntry>& entries = scanner_.entries();
   const bool was_cut = scanner_.size() < size_;
   const bool has_grown = !was_cut && segment.size > size_;
-  if (mode_ == Mode::open) {
-    segment.has_footer = false;
-    fill_places(segment, entries);
+  if (segment.footer && !has_grown && (mode_ == Mode::open || segment.may_be_misled_by(*segment.footer))) {
+    fill_places(segment);
   }
   segment.suspect = false;
   segment.unreadable = error_.has_value();
@@ -145,9 +140,10 @@ void SegmentCheck::finish_scan() {
   }
 }
 
-void SegmentCheck::fill_places(Segment& segment, std::span<const SegmentEntry> entries) const {
+void SegmentCheck::fill_places(Segment& segment) const {
+  segment.footer.reset();
   auto& places = segment.places.emplace();
-  for (const SegmentEntry& entry : entries) {
+  for (const SegmentEntry& entry : scanner_.entries()) {
     places[entry.id] = {id_, entry.offset, entry.size};
   }
 }

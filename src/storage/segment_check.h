@@ -5,7 +5,7 @@
 namespace pluck {
 
 /// Ends a segment with a footer that lists `entries`. If that fails, their places stay in memory.
-void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::span<const SegmentEntry> entries,
+void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vector<SegmentEntry> entries,
                    Disk::Lane lane);
 
 /// Makes the inventory agree with what one segment's file holds.
@@ -16,7 +16,7 @@ class SegmentCheck {
  public:
   enum class Mode : uint8_t {
     load,  ///< For a file that was found on the disk. It trusts a good footer, or else scans and adds one.
-    open,  ///< Fills Segment::places from the footer, or else scans.
+    open,  ///< A scan that fills Segment::places, for a segment whose footer has failed.
     scan   ///< Reads and checks every blob.
   };
 
@@ -39,7 +39,7 @@ class SegmentCheck {
   void take_window(const Result<Bytes>& bytes);
   void finish_with_footer(std::span<const SegmentEntry> entries);
   void finish_scan();
-  void fill_places(Segment& segment, std::span<const SegmentEntry> entries) const;
+  void fill_places(Segment& segment) const;
   void adopt(const SegmentEntry& entry);
   /// Before anything is adopted.
   void drop_lost(Segment& segment, bool has_grown);

@@ -1,5 +1,6 @@
 #include "storage/segment_format.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cinttypes>
@@ -154,16 +155,40 @@ std::optional<std::vector<SegmentEntry>> decode_footer(ByteView tail, uint64_t f
   if (!size || *size > tail.size()) {
     return std::nullopt;
   }
+  auto entries = decode_headers(tail.last(*size).first(*size - sizeof(StoredTrailer)), salt);
+  const auto fits = [&](const SegmentEntry& entry) { return entry.end() <= file_size; };
+  return entries && std::ranges::all_of(*entries, fits) ? std::move(entries) : std::nullopt;
+}
+
+std::optional<std::vector<SegmentEntry>> decode_headers(ByteView bytes, uint64_t salt) {
   std::vector<SegmentEntry> entries;
-  for (tail = tail.last(*size); tail.size() > sizeof(StoredTrailer);
-       tail = tail.subspan(entry_header_bytes)) {
-    const std::optional<SegmentEntry> entry = decode_header(tail, salt);
-    if (!entry || entry->end() > file_size) {
+  entries.reserve(bytes.size() / entry_header_bytes);
+  for (; !bytes.empty(); bytes = bytes.subspan(entry_header_bytes)) {
+    const std::optional<SegmentEntry> entry = decode_header(bytes, salt);
+    if (!entry) {
       return std::nullopt;
     }
     entries.push_back(*entry);
   }
   return entries;
+}
+
+FooterIndex::FooterIndex(std::span<const SegmentEntry> entries, uint64_t file_size)
+    : headers_{file_size - footer_bytes(entries.size()), file_size - sizeof(StoredTrailer)} {
+  if (std::ranges::is_sorted(entries, {}, &SegmentEntry::id)) {
+    may_list_a_blob_twice_ = std::ranges::adjacent_find(entries, {}, &SegmentEntry::id) != entries.end();
+    starts_.reserve(entries.size() / slice_entries);
+    for (size_t first = slice_entries; first < entries.size(); first += slice_entries) {
+      starts_.push_back(entries[first].id);
+    }
+  }
+}
+
+ByteRange FooterIndex::slice_for(const BlobId& id) const {
+  constexpr uint64_t slice_bytes = slice_entries * entry_header_bytes;
+  const auto next = std::ranges::upper_bound(starts_, id);
+  const uint64_t begin = headers_.begin + (next - starts_.begin()) * slice_bytes;
+  return {begin, next == starts_.end() ? headers_.end : begin + slice_bytes};
 }
 
 ByteRange SegmentScanner::wanted() const {

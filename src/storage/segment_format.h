@@ -58,6 +58,27 @@ Bytes encode_footer(std::span<const SegmentEntry> entries, uint64_t offset, uint
 std::optional<uint64_t> footer_size(ByteView tail, uint64_t file_size, uint64_t salt);
 /// Nothing, unless `tail` ends with a whole and good footer.
 std::optional<std::vector<SegmentEntry>> decode_footer(ByteView tail, uint64_t file_size, uint64_t salt);
+/// Nothing, unless `bytes`, which are from a footer, are all good headers.
+std::optional<std::vector<SegmentEntry>> decode_headers(ByteView bytes, uint64_t salt);
+
+/// Says which slice of a footer would list a blob, so that the rest need not be read. A footer that is not in
+/// the order of the blobs' names, as those of 0.1.0 are not, is one slice.
+class FooterIndex {
+ public:
+  static constexpr size_t slice_entries = 128;
+
+  /// `entries` are in the footer's order.
+  FooterIndex(std::span<const SegmentEntry> entries, uint64_t file_size);
+
+  /// Where in the file the slice lies. Of a blob that is listed twice, it has the later entry.
+  ByteRange slice_for(const BlobId& id) const;
+  bool may_list_a_blob_twice() const { return may_list_a_blob_twice_; }
+
+ private:
+  ByteRange headers_;
+  std::vector<BlobId> starts_;  ///< The first name in each slice but the first.
+  bool may_list_a_blob_twice_ = true;
+};
 
 /// Finds all the good entries in the first `size` bytes of a segment, whatever lies between them.
 class SegmentScanner {

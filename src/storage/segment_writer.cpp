@@ -52,7 +52,7 @@ Instant SegmentWriter::step() {
 }
 
 void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane) {
-  stream.open.remove_if([&](const OpenSegment& open) {
+  stream.open.remove_if([&](OpenSegment& open) {
     if (!open.writing.empty()) {
       return false;
     }
@@ -64,7 +64,7 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane) {
                           open.entries.size() >= full_segment_entries ||
                           world_.now() - open.used_at > idle_limit;
     if (finished) {
-      append_footer(disk_, inventory_, open.id, open.entries, lane);
+      append_footer(disk_, inventory_, open.id, std::move(open.entries), lane);
     }
     return finished;
   });

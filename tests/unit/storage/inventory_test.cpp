@@ -71,13 +71,16 @@ TEST(Inventory, TakesUnderThreeBytesForEachBlobOfAClosedSegment) {
   uint64_t serial = 0;
   for (uint64_t number = 0; number < 200; ++number) {
     const SegmentId id = inventory.add_segment({RunNumber{1}, number}, 0);
+    std::vector<SegmentEntry> entries;
     for (const uint64_t end = serial + 1000; serial < end; ++serial) {
       for (uint64_t writer = 0; writer < 4 && serial % 3 != 0; ++writer) {
-        inventory.add(id, {.id = {writer, serial}, .partner = StorageId(serial % 3)}, false);
+        entries.push_back({.id = {writer, serial}, .partner = StorageId(serial % 3)});
+        inventory.add(id, entries.back(), false);
       }
     }
-    inventory.find_segment(id)->has_footer = true;
-    inventory.find_segment(id)->forget_places();
+    std::ranges::sort(entries, {}, &SegmentEntry::id);
+    inventory.resize_segment(id, full_segment_bytes);
+    inventory.find_segment(id)->rely_on_footer(entries);
   }
   EXPECT_LT(growth.bytes(), 3 * inventory.size());
   EXPECT_EQ(inventory.segment_of({2, 1001}), SegmentId{2});

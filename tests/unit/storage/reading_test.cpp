@@ -229,7 +229,7 @@ TEST(Locating, ReadsAClosedSegmentsFooterOnce) {
     return static_cast<double>(storage.disks[0].bytes_read) - *storage.metric(0, "scrubbed_bytes_total") -
            before;
   };
-  EXPECT_GT(bytes_to_read_all(), 400 * (5000 + entry_header_bytes));
+  EXPECT_EQ(bytes_to_read_all(), 400 * (5000 + entry_header_bytes));
   EXPECT_EQ(bytes_to_read_all(), 400 * 5000);
 }
 
@@ -240,6 +240,7 @@ TEST(Locating, AFooterThatGoesBadLosesNoBlob) {
   storage.world(1).crash();
   for (auto& [name, file] : storage.disks[0].files) {
     file.bytes.back() ^= std::byte{1};
+    *(file.bytes.end() - entry_header_bytes) ^= std::byte{1};
   }
   EXPECT_TRUE(std::ranges::all_of(storage.blobs, [&](const Blob& blob) { return storage.reads_back(blob); }));
   EXPECT_EQ(storage.metric(0, "damaged_blobs_total"), 0);
