@@ -121,8 +121,7 @@ Result<> check_separate(const Copy& first, const Copy& second) {
     }
     return failure(
         "{} and {} have one inode number and change time, so they are the same file through two mounts, or "
-        "in a "
-        "snapshot or clone of its file system; give a copy that was made file by file",
+        "in a snapshot or clone of its file system; give a copy that was made file by file",
         twin->second.native(), path.native());
   }
   return {};
