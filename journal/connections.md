@@ -44,7 +44,7 @@ emptied the queue. So a connection remembers that it was asked about, and its ne
 
 TCP doubles its retransmission time, so after a long cut it may stay silent for as long again. The dialling end gives
 up after 2.5 s and dials afresh, with half a second for each attempt. A whole second was blamed when records gave up on a readout host 1.07 s after its power
-was back, but [halving it did not cure that](promise-check.md#a-readout-host-that-is-back-was-given-up-on-for-too-long). The accepting end waits 10 s, which lets a paused
+was back, but halving it did not cure that: the cause was [the node's start](rings.md#starting-after-a-power-cut). The accepting end waits 10 s, which lets a paused
 client come back to its replies.
 
 | Cut, s | 0.5 | 1.6 | 2.2 | 4.0 | 8.3 |

@@ -82,3 +82,33 @@ samples.
 
 etcd's files cannot be reserved. In the same trial its members ended several times with "no space left on device", and each
 came back empty and rejoined. The leader kept its epoch.
+
+## Starting after a power cut
+
+That reservation caused another fault. The soak found that records listed a readout host's links as `readout_unreachable` for
+up to 1.36 s after its restart, though the rings had some of those samples.
+
+The first guess, from reading alone, was the leader's dialling. Dialling twice as often changed nothing. Timing each step of the
+start took one run, and showed the cause. These are five restarts at a load of about 8, with 0.33 GB of rings and 1.19 GB of
+hold areas:
+
+| Step | Ends after, s |
+|---|---|
+| The rings are reserved | 0.09 to 0.10 |
+| The link has touched them, and writes | 0.17 to 0.19 |
+| The hold areas are reserved, and the readout node listens | 0.41 to 0.49 |
+| The leader has its answer | 0.46 to 0.54 |
+
+So the node was silent while it reserved memory that it could not need for half a buffer. It also held the folder's lock
+meanwhile, so a link process that came second would wait too. That fits the restarts in which the link took over a second.
+The time grows with the hold areas, at about 3.5 GB a second here.
+
+| Option | Why |
+|---|---|
+| Wait a little before giving up on a node that is marked out | Not built. The design wants the gap listed at once, and every trigger on a dead machine would pay. |
+| Dial every 100 ms, with several attempts in flight | Not built. The leader already answered within 0.06 s of the node's listening. |
+| Let the link write before it has touched its rings | Not built. A real link would overrun its socket in page faults. |
+| **Reserve the claims at once, and the hold areas in the background, outside the lock** | Chosen. The node is not `ready` until that is done, and exits with the cause if there is no room. |
+
+In eight restarts on a shared machine, the leader then had its answer after 0.16 to 0.23 s, and once after 0.41 s. That was never more than
+6 ms after the link's first write. The test holds up the reservation for as long as it likes, so it does not depend on speed.

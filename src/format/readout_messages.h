@@ -63,7 +63,7 @@ struct Kept {
   static constexpr MessageKind kind = 13;
   Epoch epoch;
   uint64_t serial = 0;
-  TriggerId through;
+  TriggerId through;  ///< At most the Keep's. It stays behind a late window until that is saved or held.
   DetectorTime clock;
   std::vector<ModuleProgress> modules;  ///< Each module that the node has a link of.
 };

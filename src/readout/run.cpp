@@ -6,18 +6,19 @@
 #include "net/credentials.h"
 #include "net/socket_world.h"
 #include "readout/readout_node.h"
-#include "readout/rescuer.h"
 #include "ring/ring_files.h"
 
 namespace pluck {
 
 namespace {
 
+/// The speed of copying into memory that has never been touched.
+constexpr double cold_bytes_per_second = 200e6;
+
 /// Whether an unbroken claim could outpace a copy into a hold area that has never been touched.
 bool outruns_cold_memory(const Config& config, const Node& node) {
   const uint64_t bytes = config.links_of_readout(node.index).size() * config.detector.sample_bytes();
-  return static_cast<double>(bytes) / seconds(config.detector.sample_period) >
-         Rescuer::cold_bytes_per_second * 3 / 4;
+  return static_cast<double>(bytes) / seconds(config.detector.sample_period) > cold_bytes_per_second * 3 / 4;
 }
 
 Result<> warm_up(const SharedFile& rings, const SharedFile& holds, bool touch_holds) {
