@@ -5,7 +5,7 @@ add_custom_target(installed)
 add_dependencies(installed pluck pluck_python pluck_headers)
 
 install(TARGETS pluck DESTINATION bin)
-install(DIRECTORY ../docs ../examples ../prometheus DESTINATION share/doc/pluck)
+install(DIRECTORY ../docs ../examples ../journal ../prometheus DESTINATION share/doc/pluck)
 install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/pluck OPTIONAL)
 
 # These have absolute paths, so only the Debian package has them.
