@@ -36,12 +36,15 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  /// The work goes back with its result, to be freed where it was allocated. Otherwise malloc would keep a
+  /// few small blocks of every size for each thread, scattered over the heap.
   template <class Callback, class Work>
   void run(Workers& workers, Callback done, Work work) {
     boost::asio::post(workers, [this, done = std::move(done), work = std::move(work)]() mutable {
       auto result = work();
-      world_.post(
-          [done = std::move(done), result = std::move(result)]() mutable { done(std::move(result)); });
+      world_.post([done = std::move(done), result = std::move(result), work = std::move(work)]() mutable {
+        done(std::move(result));
+      });
     });
   }
 

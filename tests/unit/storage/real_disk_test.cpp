@@ -6,6 +6,7 @@
 #include "storage/folder.h"
 #include "storage/folder_disk.h"
 #include "storage/storage_node.h"
+#include "support/heap_growth.h"
 #include "support/loopback_cluster.h"
 #include "support/temporary_folder.h"
 
@@ -71,6 +72,24 @@ TEST_F(FolderTest, SaysWhyItCannotWrite) {
   ASSERT_TRUE(Folder(parent_.path()).append("node", 0, {}, Disk::Lane::log));
   EXPECT_THAT(append(0, {counting_bytes(1)}).error().message, testing::HasSubstr("Not a directory"));
   EXPECT_FALSE(folder_.list());
+}
+
+TEST(FolderDisk, LeavesNoMemoryWithItsThreads) {
+  const LoopbackCluster cluster(Role::storage, 2);
+  const std::unique_ptr<SocketWorld> world = SocketWorld::create(cluster.config, std::nullopt).value();
+  const std::unique_ptr<BlobStore> idle = BlobStore::create(*world, cluster.config);
+  const std::unique_ptr<Disk> disk = open_folder_disk(*world, cluster.config.nodes[0].dir);
+  const HeapGrowth growth;
+  int unfinished = 0;
+  for (; unfinished < 40; ++unfinished) {
+    std::vector<Bytes> parts(1000);
+    std::ranges::generate(parts, [size = 0]() mutable { return counting_bytes(++size); });
+    const Disk::Lane lane = unfinished % 2 == 0 ? Disk::Lane::log : Disk::Lane::bulk;
+    disk->append(std::to_string(unfinished), 0, std::move(parts), lane,
+                 [&](const Result<>& appended) { unfinished -= appended ? 1 : 0; });
+  }
+  ASSERT_TRUE(run_until(*world, *idle, [&] { return unfinished == 0; }));
+  EXPECT_LT(growth.bytes(), 500'000);
 }
 
 class RunningNode {
