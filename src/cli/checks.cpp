@@ -64,11 +64,12 @@ void print_readable(const VerifyReport& report, RunNumber run, VerifyPart part) 
   const std::string what =
       part.count > 1 ? fmt::format("Part {} of {} of run", part.index + 1, part.count) : "Run";
   fmt::print("{} {} {}.\n", what, run, report.ok() ? "verifies" : "does NOT verify");
-  fmt::print("  {} records of {} accepted triggers, {} of them incomplete\n", report.records, report.accepted,
-             report.incomplete);
+  fmt::print("  {} of {}, {} of them incomplete\n", counted(report.records, "record"),
+             counted(report.accepted, "accepted trigger"), report.incomplete);
   fmt::print("  {} fragments with {:.1f} MB of samples, checked by {}\n", report.fragments,
              megabytes(report.sample_bytes), report.values_checked ? "checksum and value" : "checksum");
-  fmt::print("  {} log pages and {} packs, checked for two good copies\n", report.pages, report.packs);
+  fmt::print("  {} and {}, checked for two good copies\n", counted(report.pages, "log page"),
+             counted(report.packs, "pack"));
 }
 
 struct VerifyArguments : RunOptions {

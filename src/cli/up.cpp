@@ -23,9 +23,10 @@ struct UpOptions {
 
 void announce(const Host& host) {
   const auto is_in_service = [&](const Node* node) { return !is_left_out(host.config(), *node); };
-  fmt::print(stderr,
-             "{} nodes are ready. Their logs are in {}\n`pluck monitor` prints the web page's address.\n",
-             std::ranges::count_if(host.nodes(), is_in_service), log_dir(host.config()).native());
+  const auto count = std::ranges::count_if(host.nodes(), is_in_service);
+  fmt::print(stderr, "{} {} in {}\n`pluck monitor` prints the web page's address.\n", count,
+             count == 1 ? "node is ready. Its log is" : "nodes are ready. Their logs are",
+             log_dir(host.config()).native());
 }
 
 Result<> stay_up(const Host& host, const Launcher& launcher, Duration limit) {

@@ -43,6 +43,15 @@ def check_units(root):
     )
 
 
+def broken_links(manual):
+    return [
+        (page.name, target)
+        for page in manual.rglob("*.md")
+        for target in re.findall(r"\]\(([^):#]+)[)#]", page.read_text())
+        if not (page.parent / target).exists()
+    ]
+
+
 def test_the_unpacked_package_does_the_main_job(folder, monkeypatch, configured):
     run("cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder, cwd=folder)
     (package,) = folder.glob("pluck_*.deb")
@@ -53,6 +62,7 @@ def test_the_unpacked_package_does_the_main_job(folder, monkeypatch, configured)
     assert not re.search("RPATH|RUNPATH", run("readelf", "-d", root / "usr/bin/pluck", *root.rglob("*.so")))
     for path in ("docs/clients.md", "prometheus/alerts.yml", "examples/trigger_farm/CMakeLists.txt"):
         assert (root / "usr/share/doc/pluck" / path).is_file()
+    assert not broken_links(root / "usr/share/doc/pluck")
     assert "The HDF Group" in (root / "usr/share/doc/pluck/copyright").read_text()
     assert (root / "usr/lib/cmake/Pluck/PluckConfig.cmake").is_file()
     assert (root / "usr/lib/python3/dist-packages/pluck/py.typed").is_file()
