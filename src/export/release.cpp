@@ -1,6 +1,8 @@
 #include "export/release.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <cstring>
 #include <map>
@@ -20,11 +22,16 @@ namespace fs = std::filesystem;
 struct FileState {
   std::pair<dev_t, ino_t> identity;
   Duration changed_at{};
+  std::optional<Duration> born_at;  ///< Not every file system, or every mount of one, tells it.
   friend bool operator==(const FileState&, const FileState&) = default;
 
   /// What stays the same through a second mount, which may give the file another device, and as an overlay
   /// may put a layer's number into the upper half of the inode's. Copying a file gives it a new change time.
   std::pair<uint32_t, Duration> stamp() const { return {static_cast<uint32_t>(identity.second), changed_at}; }
+  /// Copies on two new disks have the same inode numbers, and one `chmod` gives them the same change time.
+  bool was_born_apart_from(const FileState& other) const {
+    return born_at && other.born_at && born_at != other.born_at;
+  }
 };
 using FileStates = std::map<fs::path, FileState>;
 
@@ -40,11 +47,15 @@ Result<FileStates> states_of(const fs::path& folder, const Manifest& manifest) {
     states.try_emplace(folder / file_name(manifest.run, file.index));
   }
   for (auto& [path, state] : states) {
-    struct stat facts{};
-    if (stat(path.c_str(), &facts) != 0) {
+    struct statx facts{};
+    if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_CTIME | STATX_BTIME, &facts) != 0) {
       return failure("cannot read {}: {}", path.native(), std::strerror(errno));
     }
-    state = {{facts.st_dev, facts.st_ino}, facts.st_ctim.tv_sec * 1s + facts.st_ctim.tv_nsec * 1ns};
+    const auto time_of = [](statx_timestamp time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; };
+    state = {{makedev(facts.stx_dev_major, facts.stx_dev_minor), facts.stx_ino}, time_of(facts.stx_ctime)};
+    if ((facts.stx_mask & STATX_BTIME) != 0) {
+      state.born_at = time_of(facts.stx_btime);
+    }
   }
   return states;
 }
@@ -112,7 +123,7 @@ Result<> check_separate(const Copy& first, const Copy& second) {
   }
   for (const auto& [path, state] : second.files) {
     const auto twin = by_stamp.find(state.stamp());
-    if (twin == by_stamp.end()) {
+    if (twin == by_stamp.end() || state.was_born_apart_from(first.files.at(twin->second))) {
       continue;
     }
     if (first.files.at(twin->second).identity == state.identity) {
@@ -120,8 +131,8 @@ Result<> check_separate(const Copy& first, const Copy& second) {
                      path.native());
     }
     return failure(
-        "{} and {} have one inode number and change time, so they are the same file through two mounts, or "
-        "in a snapshot or clone of its file system; give a copy that was made file by file",
+        "{} and {} have the same inode number and times, as the same file has through two mounts or in a "
+        "snapshot; if they are on two disks, `touch` the files of one copy",
         twin->second.native(), path.native());
   }
   return {};

@@ -25,7 +25,9 @@ def test_it_serves_samples_however_long_its_hold_areas_take_to_reserve(cluster, 
         cluster.start("readout-1", env=disk.env)
         eventually(lambda: list(folder.glob("*.holds")), "the readout node to begin")
         cluster.start("link-1")
-        eventually(lambda: "writing" in (cluster.root / "link-1.by-hand.log").read_text(), "the link to write")
+        eventually(
+            lambda: "writing" in (cluster.root / "link-1.by-hand.log").read_text(), "the link to write"
+        )
         (outcome,) = cluster.submit(decision("at once", now() + 50 * MS, modules="all"))
         assert outcome.last["complete"]
         eventually(lambda: "readout-1" in cluster.status()["not_ready"], "status to show it")

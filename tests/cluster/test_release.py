@@ -79,7 +79,7 @@ def test_a_folder_that_is_mounted_twice_is_one_copy(cluster, cleanup):
 
 
 class Mounts:
-    """Ways to show a folder somewhere else, so that nothing can be written to it there."""
+    """New disks, and ways to show a folder somewhere else, so that nothing can be written to it there."""
 
     def __init__(self, root, cleanup):
         self._root, self._cleanup = root, cleanup
@@ -93,6 +93,11 @@ class Mounts:
             pytest.skip(f"cannot mount {arguments}")
         self._cleanup.callback(subprocess.run, ["umount", "--lazy", point], check=True)
         return point
+
+    def new_disk(self):
+        image = self._folder() / "image"
+        subprocess.run(["/sbin/mkfs.ext4", "-q", image, "64m"], check=True)
+        return self._mount("-o", "loop", image)
 
     def bind(self, folder):
         return self._mount("--bind", "-o", "ro", folder)
@@ -135,6 +140,23 @@ def test_two_mounts_are_two_copies_only_if_they_show_two_folders(cluster, cleanu
         assert_refused(cluster, view, again, "the same f")
     assert cluster.verifies(1)
     assert "It is released" in release(cluster, view, way(mounts, b)).stdout
+
+
+def test_copies_on_two_new_disks_may_be_protected_together(cluster, cleanup):
+    play(cluster, 3)
+    cluster.stop_run()
+    folders = [Mounts(cluster.root, cleanup).new_disk() for _ in range(2)]
+    for folder in folders:
+        cluster.pluck("export", "--run", 1, folder)
+    twins = [next(folder.glob("*.hdf5")) for folder in folders]
+
+    def look_alike():
+        for file in twins * 2:  # The first change after a `stat` may get a finer time.
+            file.chmod(0o444)
+        return len({(file.stat().st_ino, file.stat().st_ctime_ns) for file in twins}) == 1
+
+    eventually(look_alike, "one tick of the clock to see both changes")
+    assert "It is released" in release(cluster, *folders).stdout
 
 
 def test_a_copy_whose_file_system_has_aborted_is_refused(cluster):
