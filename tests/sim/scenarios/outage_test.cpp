@@ -41,7 +41,9 @@ TEST_P(Scenario, AReadoutProcessMayGoAwayAsSoonAsALateWindowIsAccepted) {
   for (Duration late = 0s; late < buffer; late += buffer / 8) {
     knock_out_all(Role::builder, 2 * buffer);
     const Attempt& attempt = trial.submit(decision(AllModules{}, -late));
+    const Duration submitted_at = trial.loop.elapsed();
     trial.loop.run_until([&] { return attempt.trigger.has_value(); });
+    EXPECT_LT(trial.loop.elapsed() - submitted_at, 500ms) << seconds(late);
     trial.faults.pause(trial.node(Role::readout, 0).id, buffer / 2);
     EXPECT_THAT(gaps_of(attempt), IsEmpty()) << seconds(late);
     trial.run_for(2 * buffer);
