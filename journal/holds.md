@@ -32,8 +32,8 @@ Measured on a shared 32-core virtual machine, with the program that [rings.md](r
 ## What the starting design leaves out
 
 - **The margin can be too short.** Ten links of `deep` that are claimed without a break need 2 GB/s, and memory is slow
-  on first touch: usually 1.0 to 1.4 GB/s here, and 0.24 GB/s in the first run. So the more the leader claims, the
-  sooner the copying starts, by up to half the buffer. That was not enough: on a loaded machine an accepted 5 GB trigger
+  on first touch: usually 1.0 to 1.4 GB/s here, and 0.24 GB/s in the first run. Starting the copy up to half the buffer
+  sooner was not enough: on a loaded machine an accepted 5 GB trigger
   lost 1.87 GB as `overwritten`. So a node with fast links now touches its hold areas at the start, which costs half as
   much memory again. `up` had counted that memory all along.
 - **Touching takes seconds, and the node called itself ready meanwhile.** A 5 GB trigger straight after `up`, with the
@@ -41,15 +41,41 @@ Measured on a shared 32-core virtual machine, with the program that [rings.md](r
   read said `overwritten`. Now `ready` waits for the touching. The same trial was then complete at a load of up to 360,
   with `up` taking 25 s instead of 6. On all cores, at a load of 220, `up` took 7.8 s instead of 5.7, and all three tries
   were complete, one of them before the change. A node that is restarted still answers at once.
-- **The margin is too short for a second fault.** When saving had stalled for a buffer's length, claimed frames were crossing the
-  margin all the time, and a readout process that was away for a second lost some. Copying every claim at half the buffer would
-  cure that, but then each late trigger on a short buffer costs a plan and a copy. So the head start also grows with the time for
-  which the oldest claim has stood, which is about 0.1 s while records are being saved. In the simulator, with the process
-  away for half the buffer at each of 16 moments in a stall, two of the moments lost samples before, and none does now.
 - **Frames fall due by the host's clock, not the link's progress.** A link that resumes after a stall overwrites slots
   out of turn, with no warning.
 - **Old epochs outlive their cluster.** If a cluster's folder is deleted without `pluck down`, the stored `Keep` makes
   all of a new cluster's look outdated. So the file's name depends on the cluster's certificate.
+
+## The margin is too short for a second fault
+
+When saving has stalled, claimed frames cross the margin all the time, and a readout process that is away for a second loses some.
+
+| When a frame of the `Keep` is copied | Result |
+|---|---|
+| At the buffer's age, or sooner if much is claimed | In the simulator, an outage of half the buffer lost samples at 2 of 16 moments in a stall |
+| Sooner also by the time for which the oldest claim has stood | None of those 16. **A wrong guess:** the count began again whenever the oldest claim changed or the process restarted, and a late window had no time to earn it. Each of the three lost samples on 6 seeds of 6. |
+| Always at half the buffer | Not built. Every window that comes later than that costs a plan and a copy, though it is saved 10 ms on. |
+| At half the buffer, and not before it has been claimed for 0.25 s | **Chosen.** None of those cases loses a sample. |
+
+The 0.25 s lets the next `Keep` drop a late window. It leaves that window open to an outage meanwhile, so the node holds back
+`Kept::through`, and with it `accepted`. That saves no sample: it makes `accepted` true. If the process goes away before
+it has acknowledged, the leader waits a second and accepts all the same, as for any node that it cannot reach.
+
+Fetches' claims are copied only at the buffer's age, since no trigger is accepted on their strength. Nothing can be done for
+samples that a link has yet to write when the outage begins. The first version released the acknowledgement only when no new plan was
+waiting, which a stream of `Keep`s could put off for ever.
+
+Measured on a shared 32-core virtual machine at a load of about 20:
+
+| | Before | After |
+|---|---|---|
+| `deep`, builders frozen, a window 1.2 s late, readout nodes frozen for 0.7 s at `accepted`: complete records | 0 of 3 | 3 of 3 |
+| … and the wait for `accepted` | 0.09 to 0.11 s | 0.40 to 0.41 s |
+| `demo` with a 3 s buffer, 5 kHz for 10 s, 1% up to 2 s late: frames held, and readout CPU | 0; 0.74 and 0.74 s | 0; 0.76 and 0.78 s |
+| `wide`, 500 kHz for 6 s: the same | 0; 3.4 s | 0; 3.1 s |
+
+`soak --only fault_in_stall --seconds 300 --seed 416289` does not tell the two apart: neither had an incomplete record, and both
+failed flatness on the leader, which went from about 43 to 96 MB.
 
 ## Telling a stalled link from a paused node
 

@@ -91,10 +91,12 @@ Instant Rescuer::step(Instant now, DetectorTime clock) {
     }
     busy_.pop_front();
   }
+  if (busy_.empty() && !is_cut_short_) {
+    late_.settle(planned_at_);
+  }
   if (!busy_.empty() || must_plan_) {
     return now;
   }
-  late_.settle(planned_at_);
   const Instant due =
       next_due_ ? std::max(next_plan_, now + std::min(*next_due_ - clock, longest_sleep)) : never;
   return std::min(due, late_.next_end(planned_at_));
@@ -156,6 +158,7 @@ void Rescuer::plan(Instant now, DetectorTime clock) {
   gather_claims(now);
   next_due_.reset();
   has_settled_ = false;
+  is_cut_short_ = false;
   busy_.clear();
   for (size_t place = 0; place < work_.size(); ++place) {
     LinkWork& work = work_[place];
@@ -204,6 +207,7 @@ void Rescuer::take_turn(LinkWork& work) {
       }
     } else if (!rescue_next(work, work.kept_due)) {
       if (must_plan_) {
+        is_cut_short_ = true;
         work.kept_due.clear();  // A newer Keep may need what would make way.
         continue;
       }

@@ -7,8 +7,7 @@
 // whole Keep whatever its age (A1), so an early copy takes none that a later one needs.
 //
 // Ages go by the host's clock, not by the link's progress, which also covers a link that resumes after a
-// stall and overwrites slots out of turn. Nearly all claims end long before they are due, and then cost no
-// plan.
+// stall and overwrites slots out of turn. Nearly all claims end before they are due, and cost no plan.
 #pragma once
 
 #include <deque>
@@ -22,9 +21,6 @@ namespace pluck {
 
 class Rescuer {
  public:
-  /// The speed of copying into memory that has never been touched.
-  static constexpr double cold_bytes_per_second = 200e6;
-
   Rescuer(const Config& config, const Claims& claims, ServedLinks& links);
 
   /// A new Keep has replaced this one.
@@ -80,6 +76,7 @@ class Rescuer {
   std::optional<DetectorTime> next_due_;  ///< No unsettled frame is due sooner, unless a grace ends.
   bool has_settled_ = true;               ///< Whether any link may have something held or settled.
   bool must_plan_ = true;
+  bool is_cut_short_ = false;  ///< Whether some of the last plan was left to the next.
   /// Links that have not had a turn since the last plan. The next plan waits for them and for a while after,
   /// or else a plan that is slow to make would leave no time for the copying.
   size_t turns_owed_ = 0;

@@ -110,5 +110,22 @@ RC_GTEST_PROP(OutageModel, AcceptedComesSoonAndThenOutlastsAnOutage, ()) {
   }
 }
 
+TEST(OutageModel, ALateWindowIsAcknowledgedThoughTheCopyingNeverPauses) {
+  LeaderModel leader(1000, 64);
+  ReadoutRig& rig = leader.rig;
+  leader.admit(ModuleId{0}, at(1000, 3900));
+  leader.send_keep();
+  rig.run_until(1600);
+  leader.admit(ModuleId{1}, at(900, 901));
+  rig.paused = true;
+  while (rig.time < 3600) {
+    EXPECT_TRUE(rig.hand_over(leader.next_keep()));
+    rig.step_once();
+    rig.run_until(rig.time + 10);
+  }
+  EXPECT_EQ(decode<Kept>(rig.replies.back().body.view()).value().through, TriggerId{2});
+  EXPECT_TRUE(leader.is_whole(leader.unsaved.at(TriggerId{2})));
+}
+
 }  // namespace
 }  // namespace pluck
