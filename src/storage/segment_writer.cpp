@@ -11,6 +11,8 @@ constexpr uint64_t full_group_bytes = 4U << 20;
 constexpr size_t full_group_entries = 1024;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
+/// An open segment's entries are in memory, and a node that catches up writes to every run at once.
+constexpr size_t max_open_entries = 3 * full_segment_entries;
 constexpr Duration hung_after = 5s;
 constexpr Duration trial_interval = 250ms;
 /// So that a brief failure is seen too.
@@ -37,9 +39,10 @@ void SegmentWriter::release(const RangeSet<RunNumber>& runs) {
 }
 
 Instant SegmentWriter::step() {
+  const std::optional<SegmentId> surplus = find_surplus();
   for (auto& [run, stream] : streams_) {
     const Disk::Lane lane = run ? Disk::Lane::bulk : Disk::Lane::log;
-    close_finished(stream, lane);
+    close_finished(stream, lane, surplus);
     drain(run, stream, lane);
   }
   std::erase_if(streams_, [](const auto& entry) { return entry.second.open.empty(); });
@@ -51,7 +54,20 @@ Instant SegmentWriter::step() {
   return std::min(lanes_[0].next_trial, lanes_[1].next_trial);
 }
 
-void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane) {
+/// To close the one with the most entries makes the fewest files.
+std::optional<SegmentId> SegmentWriter::find_surplus() const {
+  size_t entries = 0;
+  std::pair<size_t, SegmentId> largest;
+  for (const auto& [run, stream] : streams_) {
+    for (const OpenSegment& open : stream.open) {
+      entries += open.entries.size();
+      largest = std::max(largest, {open.entries.size(), open.id});
+    }
+  }
+  return entries > max_open_entries ? std::optional(largest.second) : std::nullopt;
+}
+
+void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optional<SegmentId> surplus) {
   stream.open.remove_if([&](OpenSegment& open) {
     if (!open.writing.empty()) {
       return false;
@@ -60,7 +76,7 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane) {
     if (segment == nullptr || segment->damaged) {
       return true;
     }
-    const bool finished = segment->size >= full_segment_bytes ||
+    const bool finished = open.id == surplus || segment->size >= full_segment_bytes ||
                           open.entries.size() >= full_segment_entries ||
                           world_.now() - open.used_at > idle_limit;
     if (finished) {

@@ -68,7 +68,9 @@ class SegmentWriter {
   LaneState& state(Disk::Lane lane) { return lanes_[static_cast<size_t>(lane)]; }
   const LaneState& state(Disk::Lane lane) const { return lanes_[static_cast<size_t>(lane)]; }
 
-  void close_finished(Stream& stream, Disk::Lane lane);
+  /// The open segment that must be finished early to save memory, if any.
+  std::optional<SegmentId> find_surplus() const;
+  void close_finished(Stream& stream, Disk::Lane lane, std::optional<SegmentId> surplus);
   void drain(std::optional<RunNumber> run, Stream& stream, Disk::Lane lane);
   void append(Stream& stream, OpenSegments::iterator open, Disk::Lane lane);
   void on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane, const Result<>& result);

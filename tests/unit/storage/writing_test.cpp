@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulated_storage.h"
+#include "storage/segment_writer.h"
 
 namespace pluck {
 namespace {
@@ -250,6 +251,29 @@ TEST(Writing, CopiesOnOneHostCountOnceTheOtherHostIsRetired) {
     EXPECT_TRUE(storage.is_on_two_disks(pack, 2));
   }
   EXPECT_GT(hedged, 0);
+}
+
+/// As on a node that catches up.
+TEST(Writing, ToManyRunsAtOnceKeepsFewEntriesInMemoryAndMakesFewFiles) {
+  SimulatedStorage storage("ab");
+  SimDisk disk(storage.loop);
+  disk.mount(storage.client->world);
+  Inventory inventory(StorageId{0}, 2);
+  SegmentWriter writer(storage.client->world, disk, inventory);
+  constexpr uint32_t runs = 20;
+  constexpr uint64_t blobs = runs * 5000;
+  for (uint64_t serial = 0; inventory.size() < blobs; storage.loop.run_for(10ms)) {
+    for (const uint64_t end = std::min(serial + 500, blobs); serial < end; ++serial) {
+      writer.write({.id = {1, serial}, .label = pack_of(serial % runs)}, {}, [](bool) {});
+    }
+    writer.step();
+    size_t in_memory = 0;
+    for (const auto& [id, segment] : inventory.segments()) {
+      in_memory += segment.places ? segment.places->size() : 0;
+    }
+    ASSERT_LT(in_memory, 4 * full_segment_entries);
+  }
+  EXPECT_LT(disk.files.size(), blobs / 1000);
 }
 
 TEST(Writing, PutAgainKeepsTheNameAndTheNodes) {
