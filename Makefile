@@ -21,7 +21,7 @@ configure:
 python: configure
 	@scripts/install-packages python
 	cmake --build $(BUILD) --parallel $(JOBS) --target pluck_python
-	@echo "To use it: export PYTHONPATH=$(abspath $(BUILD))/python"
+	@echo "To use it: export PYTHONPATH='$(abspath $(BUILD))/python'"
 
 package: configure
 	@scripts/install-packages package
@@ -42,7 +42,7 @@ test: all
 	@scripts/install-packages python package test
 	@sync --file-system $(BUILD)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
-	PLUCK_BINARY=$(abspath $(BUILD))/pluck $(PYTHON) -m pytest tests/cluster -n $(CLUSTER_JOBS) $(PYTEST_FLAGS)
+	PLUCK_BINARY="$(abspath $(BUILD))/pluck" $(PYTHON) -m pytest tests/cluster -n $(CLUSTER_JOBS) $(PYTEST_FLAGS)
 
 fuzz:
 	@scripts/install-packages build fuzz
