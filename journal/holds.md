@@ -77,6 +77,19 @@ Measured on a shared 32-core virtual machine at a load of about 20:
 `soak --only fault_in_stall --seconds 300 --seed 416289` does not tell the two apart: neither had an incomplete record, and both
 failed flatness on the leader, which went from about 43 to 96 MB.
 
+## A Keep that outgrows its message
+
+Admission bounded the samples that are claimed, but not the number of separate ranges, and a message has at most 16 MiB. This was
+found by reading, and then provoked: 1,000 modules on one readout node, the builders frozen, and 5,000 short windows on all
+modules. The node was never told of them, and all 5,000 records were incomplete. Now 1,800 are complete and 3,200 are `busy`.
+
+| Option | Why |
+|---|---|
+| Merge neighbouring ranges until the Keep fits | Not built. The gaps between them would take hold space that admission had not set aside. |
+| Send a Keep in parts | Not built. It would no longer replace the one before in one step, and the node's stored copy has the same limit. |
+| Count the separate ranges | Not built. Saving a long window can split one range into many, and by then nothing can be refused. |
+| **Count each node's unsaved windows** | Chosen. It never undercounts. The counting and the check take 0.8% of `bench-sequencing`'s profile. |
+
 ## Telling a stalled link from a paused node
 
 `clock - written > link_wait` needs no state, but is wrong when a whole host was frozen and the readout process wakes

@@ -51,6 +51,10 @@ struct Keep {
   std::vector<ModuleRanges> claims;
 };
 
+/// A Keep must fit one message. So a node with this many unsaved windows, each counted once for each of the
+/// node's modules that it names, is given no more.
+inline constexpr int64_t max_claimed_windows = 1'800'000;
+
 struct ModuleProgress {
   ModuleId module;
   /// A fetch that ends here or earlier will not be answered "not yet". A stalled link counts as having

@@ -47,6 +47,20 @@ def test_a_hot_module_makes_only_its_own_triggers_busy(running):
     cluster.check(refusals=["busy"])
 
 
+def test_a_readout_node_is_given_no_more_windows_than_it_can_be_told_of(running):
+    """They end some seconds ahead, so that all of them are unsaved at once."""
+    detector = Detector(modules=2000, links_per_module=1, channels=1, sample_period_ns=MS)
+    cluster = running(detector=detector, settings={"admission.max_wait_s": 600})
+    start, first_half = now() + 9 * SECOND, list(range(1000))
+    client = cluster.client()
+    client.feed(*(window(f"k{n}", start, start + MS, send=0, modules=first_half) for n in range(1810)))
+    client.feed(window("on the other node", start, start + MS, send=0, modules=[1000]))
+    assert [outcome.result for outcome in client.finish()] == ["saved"] * 1800 + ["busy"] * 10 + ["saved"]
+    assert cluster.results(decision("after", modules=first_half)) == ["saved"]
+    cluster.stop_run()
+    assert cluster.verifies(1)
+
+
 def test_a_burst_that_fits_is_absorbed(cluster):
     t = now()
     cluster.submit(

@@ -37,6 +37,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
                        .wait = Duration{part_of(config.max_wait.count(), share)},
                        .hold_samples = part_of(hold_samples_, share),
                        .max_triggers = part_of(max_unsaved, share),
+                       .max_windows = part_of(max_claimed_windows, share),
                        .samples = std::vector<int64_t>(config.detector.modules)});
   }
 }
@@ -72,7 +73,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     return busy("storage has no room for this record");
   }
   for (const ModuleId module : modules) {
-    if (lane_is_full(module, share) || !fits(module, frames, share)) {
+    if (lane_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share)) {
       shares_[share].turned_away[module] = frames;
       return busy(fmt::format("module {}: readout backlog", module));
     }
@@ -96,7 +97,7 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
 bool Admission::is_busy(ModuleId module, uint32_t share) const {
   const int64_t margin = shares_[0].hold_samples / 20;
   const bool is_full = readouts_.demand().size(module) + margin > shares_[0].hold_samples;
-  return lane_is_full(module, share) ||
+  return lane_is_full(module, share) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
@@ -104,6 +105,10 @@ bool Admission::lane_is_full(ModuleId module, uint32_t share) const {
   const Lane lane = planner_.lane_of(module);
   return ((lane == Lane::slow && slow_lane_is_full_) || (lane == Lane::heavy && heavy_.is_full)) &&
          !has_own_room(share, module, shares_[share].hold_samples / 20);
+}
+
+bool Admission::node_is_full(ModuleId module, uint32_t share) const {
+  return !readouts_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {

@@ -52,6 +52,7 @@ class Admission {
     Duration wait{};
     int64_t hold_samples = 0;
     int64_t max_triggers = 0;
+    int64_t max_windows = 0;  ///< On one readout node.
     // What a reserved share's unsaved triggers take, without sharing. The common part counts all triggers.
     int64_t triggers = 0;
     int64_t bytes = 0;
@@ -71,6 +72,7 @@ class Admission {
   bool has_own_room(uint32_t share) const;
   bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
   bool lane_is_full(ModuleId module, uint32_t share) const;
+  bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
   uint64_t reserved_disk_bytes() const;
 

@@ -52,6 +52,7 @@ void ReadoutWatch::claim(const Trigger& trigger) {
   claimed_ = trigger.id;
   const SampleRange frames = whole_frames(trigger.samples);
   demand_.add(frames, trigger.modules);
+  count_windows(trigger, 1);
   if (frames.begin < endangered_) {
     for (const ModuleId module : trigger.modules) {
       hurry(modules_[module.value]);
@@ -61,6 +62,20 @@ void ReadoutWatch::claim(const Trigger& trigger) {
 
 void ReadoutWatch::release(const Trigger& trigger) {
   demand_.remove(whole_frames(trigger.samples), trigger.modules);
+  count_windows(trigger, -1);
+}
+
+void ReadoutWatch::count_windows(const Trigger& trigger, int64_t sign) {
+  for (const ModuleId module : trigger.modules) {
+    for (const uint32_t readout : modules_[module.value].readouts) {
+      readouts_[readout].windows += sign;
+    }
+  }
+}
+
+bool ReadoutWatch::has_fewer_windows(ModuleId module, int64_t limit) const {
+  return std::ranges::all_of(modules_[module.value].readouts,
+                             [&](uint32_t readout) { return readouts_[readout].windows < limit; });
 }
 
 void ReadoutWatch::hurry(const Module& module) {

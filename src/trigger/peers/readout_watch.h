@@ -23,6 +23,8 @@ class ReadoutWatch {
   /// Triggers are claimed in ascending order, and released once their records are committed.
   void claim(const Trigger& trigger);
   void release(const Trigger& trigger);
+  /// Whether each of the module's nodes has fewer windows claimed than this.
+  bool has_fewer_windows(ModuleId module, int64_t limit) const;
   const Demand& demand() const { return demand_; }
   /// Every readout node that answers has acknowledged the claims of the triggers up to this one.
   TriggerId secured() const { return secured_; }
@@ -51,6 +53,7 @@ class ReadoutWatch {
     bool is_urgent = false;
     bool is_out = false;
     TriggerId acknowledged;
+    int64_t windows = 0;  ///< As for max_claimed_windows.
   };
   struct Module {
     std::vector<uint32_t> readouts;
@@ -58,6 +61,7 @@ class ReadoutWatch {
     SampleIndex answerable;  ///< While it is suspect.
   };
 
+  void count_windows(const Trigger& trigger, int64_t sign);
   void send_keep(uint32_t readout);
   void hurry(const Module& module);
   void review();
