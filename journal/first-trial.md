@@ -1,6 +1,7 @@
-# The first trial by a newcomer
+# Trials by a newcomer
 
 A model that had written none of Pluck used it from the README and the manual, on a shared 32-core virtual machine.
+After 0.1.0, another did the same in [a second trial](#the-second-trial).
 
 ## A clean Debian 12
 
@@ -68,3 +69,50 @@ rolled before it was read. These are single timings at a load average of 20 to 3
 
 The searches were timed with `curl`. Repeated three times after the restart, the newest took 0.06 s, a number 0.04 to
 0.14 s, and the absent key 0.44 to 0.49 s.
+
+## The second trial
+
+It used new copies of the same kind of root, and an unpacked archive with no `.git`. Other work kept the load at 18 to 48, and
+at up to 92 in the last row.
+
+| Commit | As | Step | Result |
+|---|---|---|---|
+| 67b5c58 | root | `make demo`, on 8 cores | Works, in 134 s with the packages and the build. The rest compiles in 112 s. |
+| | | The README's own cluster | Every line works |
+| | | `make test`, on **2 cores** | At the first try, 83 of 83 CTest tests in 137 s, and 476 of 476 cluster tests in 19.4 min, with none skipped |
+| | | `make package`, then `apt install` in another root | The main job as `pluck`. As an ordinary user: the Python example, the C++ snippet, both C++ examples, and `dpkg -x`. A purge keeps the records. |
+| d490140 | a user with `sudo`, in `~/my pluck` | `make demo` | Works |
+| | | `make test`, on 8 cores | **Failed twice,** for the first two faults below. With both fixed: 83 of 83, and 468 cluster tests, with 44 skipped that need root. |
+
+| Fault | Done |
+|---|---|
+| In a folder with a space in its path, `make test` could not start the cluster tests, and `make python` printed a broken `export` line | Quoted |
+| For an ordinary user in a chroot, Chromium found no sandbox, and the web page's four tests failed | `make test` installs `chromium-sandbox` |
+| The package lacked the journal, so 11 links of its manual led nowhere | It has the journal, and a test follows every link |
+| `verify` said "1 records" and "1 packs", and `up` "1 nodes are ready" | Reworded |
+| The manual said that a link node counts lost packets, and it counts frames. It did not say that a plain `pluck bench` needs 20 GB. | The manual says so |
+
+### The manual's commands
+
+They were run at 67b5c58 and worked. Loads were cut to a few seconds and often to lower rates, the simulator to 200 seeds, the
+mutations to 6, and the soak to 60 s with power cuts. The 253 hosts of the deployment example were listed, and a copy cut to 11
+hosts ran on one machine's addresses. Prometheus scraped a cluster with the example file.
+
+Not run: the `systemctl` lines and the units, since no systemd runs in a chroot; the `ssh` tunnel; `.ci/run`; the soak without
+power cuts; and what needs separate machines.
+
+### Limits
+
+Commands ran under `ulimit -v 1500000`, and Python under 3000000. Nothing crashed, and each refusal named its cause.
+
+| Limit | Under it | Over it |
+|---|---|---|
+| The configuration's ranges, size, dots, links and hosts, in over 120 cases | Loads | Status 2 |
+| `key`, `type`, a line, hits, 1970, 24 hours, the buffer's age | Not refused for that | `invalid` or `too_late` |
+| A window's end | Saved at 10.2 s ahead | `invalid` at 10.3 s |
+| A window's length | Saved at `hold_s` less a frame | `too_large` at a frame more |
+| A record of 256 GiB, on `full` without readout nodes | `busy`, for lack of disk | `too_large` |
+| A module's part of a record in `get` | 260 MB, in 270 MB of memory | 280 MB in 282 MB, and the same output without `TMPDIR` |
+| Lines that are not due; unread events | | Reading stopped at 862,000 lines in 224 MB; at 519,000 in 115 MB |
+| Decisions without an answer: small; of 200 hits | | Reading stopped at 1,076,000 in 200 MB; at 52,000 in 332 MB |
+| The page: a request; connections; pictures at once | 16,384 bytes; 256; 8 | 400 at 16,500 bytes; the oldest is closed; 503 for 4 of 12 |
