@@ -43,6 +43,7 @@ class FolderDisk final : public Disk {
     boost::asio::post(workers, [this, done = std::move(done), work = std::move(work)]() mutable {
       auto result = work();
       world_.post([done = std::move(done), result = std::move(result), work = std::move(work)]() mutable {
+        std::ignore = work;
         done(std::move(result));
       });
     });
