@@ -20,13 +20,13 @@ The names are those of `tests/cluster/checker/violation.py`. **Bold** checks wer
 | Numbers and the cursor move on acceptance | **a decision gets a number below one that was accepted before it was sent** | **`order`** |
 | `roll` has no dead time | any `no_run` | **`check_dead_times`**: only between an operator's `stop` and `start` |
 | An export equals the records | any attribute, sample or gap differs | `harness/exports.py` |
-| One failure costs at most 2 s | a wait is longer, readout nodes and links aside | the cluster tests; the soak prints them |
+| One failure costs at most 2 s | a wait is longer, readout nodes and links aside | the cluster tests, and the soak's **`wait`** |
 | Full disks, release, retiring, wrong clocks, bad checksums | | their own cluster tests, with the checks above |
 | Unsynced writes are not relied on | a saved record is gone after a power loss | the simulator, and **the soak's `--power`** |
 
 The old histories ran for seconds at 300 Hz. They had no conflict under faults, hardly a key older than its entry, and no
 burst that moves the planner to its own thread. The soak has all three. Its bulk load is a function of the decision's
-number, with 11 bytes for each answer, so that every one of its records is checked too. Only their samples are left to
+number, with 15 bytes for each answer, so that every one of its records is checked too. Only their samples are left to
 `pluck verify`; those of the three recorded clients are recomputed.
 
 ## Faults found
@@ -213,11 +213,11 @@ The author of cf29281 also ran the first soak on it, with the same seed and leng
 | A readout node or a link | 19 | 5.41, since triggers wait for it |
 | No builder hears a readout node, for up to 18 s | 4 | 22.8 |
 
-### What the audit lets pass
+### What the audit let pass
 
 Every assertion that was changed or removed since 0.1.0 was read. Those in `tests/unit` were moved or are as strict. The one that
 `hold_test.cpp` lost, of no copy before the buffer's age, went with a change of behaviour, and two tests now pin both sides of it.
-`check_lateness` admits `no_run` and `paused`, which `check_dead_times` then judges. These are looser than the manual:
+`check_lateness` admits `no_run` and `paused`, which `check_dead_times` then judges. These were looser than the manual, and [the first three no longer are](#a-stricter-audit):
 
 - The excuse `rescue` allows a loss in any outage of a readout process in a stall, though one of under half the buffer should now
   cost only late windows. Both such episodes of the 30 minutes lost nothing: all incomplete bulk records came with an outage of a link.
@@ -230,3 +230,48 @@ The relay, the client's search for the leader, dialling, the planning of a trigg
 `Page::for_each_entry` were read, and nothing was found that breaks a promise. The waiting room's limit for a step has no test of its own.
 The rescuer's earlier copying begins afresh whenever the oldest claim changes or the process restarts, so a stall in which some
 triggers are still saved may not get it.
+
+## A stricter audit
+
+A model that changed none of the product did this. No limit, workload or timing was made more lenient. `docs/testing.md` has the rules.
+
+| Was | Is now | From |
+|---|---|---|
+| A power cut excused any reason, in saved records too | Only in records unsaved at the cut: `link_gap` and `not_arrived` until the link writes again, and `readout_unreachable` after a buffer's length of silence | The manual's rows for a readout machine and for power loss |
+| Any outage of a readout process in a stall excused `overwritten` | Only one of over half the buffer. The soak's last 3 s at most, so none of them does. | The promise of d3129a6 |
+| The first violation ended the audit | All are counted, by kind and episode | |
+| Waits were printed | 2 s under one fault. The p99 is 250 ms, plus what the manual says that a builder or an etcd member costs. | Target 9, the sustained rate's definition, and the table of single failures |
+| `busy` needed no cause | It needs a backlog or two disks without room, and under one fault a wait that reached `max_wait_s` | A1, and target 8's "normal 2 s after" |
+
+Stricter rules that were weighed and left out, since a correct product could break them:
+
+- No `readout_unreachable` for any sample in the new ring. The link can be writing before the readout process listens, so the limit stays at 1 s from the restart.
+- A wait of 2 s, or of 0.5 s, before every `busy`. Admission goes by a forecast, and a fault can end before it comes true. In the overload
+  benchmark, accepted triggers have a p99 near 0.3 s. So a backlog is any wait of over 250 ms.
+- A limit for the leader below 2 s. The manual's "about a second" is no number.
+
+### Rehearsals
+
+All ran on one machine beside builds and other soaks, and none was run twice on one build. The loads are those at the start and the end.
+
+| Build | Soak, seed | Load | Episodes | Result |
+|---|---|---|---|---|
+| de7d81d | `--power --only readout_host`, 180 s, 840031 | 5, 17 | 14 | **Fails `no-gap`, as it should.** After one of eight long outages, 15 records list `readout_unreachable` 1.01 to 1.32 s after the restart. Waits and `busy` were not yet judged. |
+| 67b5c58 | 400 s, 696954 | 17, 36 | 28 | Holds, and is flat. All 645,559 `busy` of the bulk load have a cause. |
+| b6edd68 | `--power`, 480 s, 8269 | 45, 41 | 60 | **Fails `wait`** once; see below. Nothing else is broken. |
+| b6edd68 | `--only one`, 400 s, 778039 | 36, 26 | 38 | Holds, and is flat. The longest of the judged waits is 0.72 s. |
+| b6edd68 | `--power`, 180 s, 542899, changed to pause only standbys | 23, 20 | 30 | Holds. The longest wait is 101 ms. |
+| 937a687 | `--power --only readout_host`, 180 s, 840031 | 20, 53 | 14 | Holds, with 4ca88df's faster start |
+| 937a687 | `--power --only fault_in_stall whole_role full_disks`, 300 s, 53859 | 53, 80 | 28 | Holds. No record is incomplete, and all 2,118,899 `busy` have a cause. |
+| 5615891 | `--power --only fault_in_stall`, 240 s, 343294 | 61, 12 | 12 | Holds. No record is incomplete, but only two episodes struck the readout process. |
+
+**The failed wait.** A standby was paused for 1.9 s. The spill that came 0.2 s after it woke took 308 ms, against 250 ms and 48 that the probe
+lost. The run was being rolled and exported, and just before the pause the median wait was already 105 ms, eight times the usual.
+Thirty more such pauses cost nothing, so the machine is the likelier cause, but that is not proven. The limit was not changed. A stretch lasts
+a few seconds, so one spill decides its p99, and the probe counts one sync where a trigger needs several. The soak thus needs a machine with cores to spare.
+
+### What still passes
+
+- Waits are not judged with lost packets, a slow port, a failed readout node or link, or an earlier backlog. Nor are the witnesses' waits.
+- Under several faults, any backlog of over 250 ms excuses `busy` on every module.
+- A gap in the second before a link's outage is excused, and a restarted node has 1 s.
