@@ -120,6 +120,41 @@ the same waits. In the soak a member now rises from 18 to 34 MB in about 9 minut
 
 Links, the monitor and etcd's supervisor stayed within 0.2 MB over 15 minutes.
 
+## A storage node's last 8 MB
+
+A storage node still failed the rule for steady growth in a soak of 30 minutes. A throwaway patch logged `mallinfo2` and the
+inventory's counts each second, and a script walked the heap through `/proc/PID/mem`. There was no leak. The resident size was
+about 1.25 times what was in use, plus 4 MB that spills and the scrub touch between trims, and three things raised what was in use.
+
+| Cause | Size | Now |
+|---|---|---|
+| Reads of any age kept eight whole footers, and loaded others again and again, at 590 kB each | 2.4 MB, and more while loading | Footers are sorted. A name for every 128 entries stays in memory, and a read takes one slice of 9 kB. |
+| Writing threads freed what the machine's thread had allocated, so malloc's cache for each filled with every size | 1.5 MB after 12 minutes | The request goes back with its result. |
+| A node that caught up kept up to four segments of every run open for a minute | 13 MB with seven long runs | The fullest is finished while they hold over 24,576 entries. |
+
+| Soak, seed 747316 | `storage-0`: lower quartile of each sixth | All three, at the end |
+|---|---|---|
+| 30 min, e2a85a8 | 6.4, 10.6, 11.9, 13.7, 13.3, 14.5 | 16 to 21 |
+| 10 min, de7d81d | 5.3, 8.1, 9.6, 10.9, 11.2, 11.7 | 10 to 12 |
+| 30 min, 29c583b, with the first two changes | 5.2, 6.9, 7.8, 7.9, 8.0, 8.3 | 8 to 13 |
+
+The third change was tried on a store of ten runs of 25 s. Half a minute after a wipe the node had 7.9 MB with it and 16.4
+without, and 96 files against 52. What still grows is the index, which took about 3 bytes for each blob with writers that restart often.
+
+**A slice costs a read.** On that store, 1,000 random records took 0.45 and 0.50 s, against 0.36 and 0.38 with whole footers,
+which all fitted the old cache. Verifying three runs took 4.4 and 4.5 s, against 3.5 and 4.6. With unsorted footers, the new
+code took 0.54 and 5.2 s, and the old 0.54 and 5.5. Each reads the other's files.
+
+The trimmer was a wrong guess. What it notes as stuck could have hidden later peaks, but that stayed under 2 MB.
+
+**That last soak is not flat either, because of `trigger-0`:** 10.7, 17.5, 18.9, 20.0, 24.3 and 27.4 as a standby, and 34.6, 40.1,
+40.7, 42.8, 43.2 and 55.5 as leader. A standby had 7 to 9 MB in use throughout, but what a trim left beyond that rose from 0.5 to
+15 MB over about 75 epochs. At the end the first arena held 9.8 MB, seven others 1 MB each, and one 3.3. This is open.
+
+The median p99 in spills went 18, 17, 19, 24, 40 and 22 ms by sixths, at load averages of 35, 20, 20, 40, 86 and 24. The best
+second of each stayed at 14 to 17 ms. A profile in the 28th minute showed no work that grows with the log, but a small drift
+would be lost in that noise.
+
 ## Overload
 
 At five times 300 kHz the leader had 140 to 167 MB allocated: 45 to 80 of waiting decisions, 47 to 56 of coverage, and 9 to 20 of
