@@ -18,7 +18,8 @@ Coverage::Coverage(const Config& config)
     : slot_bits_(std::min<int>(31, std::bit_width<uint64_t>(ring_samples(config) / most_slots))),
       slots_per_module_(std::min(most_slots, ring_samples(config) >> slot_bits_) + 2),
       modules_(config.detector.modules),
-      slots_(modules_ * slots_per_module_) {}
+      slots_(modules_ * slots_per_module_),
+      rows_(slots_per_module_) {}
 
 void Coverage::add_task(const std::shared_ptr<Task>& task) {
   task->serial = first_serial_ + tasks_.size();
@@ -32,30 +33,66 @@ void Coverage::forget_before(Instant created) {
   }
   if (had_tasks && tasks_.empty()) {
     // Nothing may come to write over them.
-    std::ranges::generate(slots_, [] { return Slot{}; });
+    std::ranges::fill(slots_, Slot{});
+    std::ranges::generate(rows_, [] { return Row{}; });
   }
 }
 
-size_t Coverage::place_of(ModuleId module, int64_t slot) const {
-  return slot % slots_per_module_ * modules_ + module.value;
+/// It will have about as many entries as the row before it.
+void Coverage::start_row(size_t row, int64_t number) {
+  const size_t expected = rows_[row_before(row)].entries.size();
+  std::fill_n(&slot_at(row, ModuleId{0}), modules_, Slot{});
+  rows_[row].newest = number;
+  std::vector<Entry>& entries = rows_[row].entries;
+  entries.clear();
+  if (entries.capacity() < expected || entries.capacity() > 2 * expected) {
+    entries = std::vector<Entry>();
+    entries.reserve(expected + expected / 4);
+  }
 }
 
 /// It will have about as many entries as the slot before it.
-void Coverage::start_slot(ModuleId module, int64_t number) {
-  const size_t expected = slots_[place_of(module, number + slots_per_module_ - 1)].entries.size();
-  Slot& slot = slots_[place_of(module, number)];
+void Coverage::start_slot(size_t row, ModuleId module, int64_t number) {
+  if (number > rows_[row].newest) {
+    start_row(row, number);
+  }
+  const uint32_t expected = slot_at(row_before(row), module).size;
+  Slot& slot = slot_at(row, module);
   slot.number = number;
-  slot.entries.clear();
-  if (slot.entries.capacity() < expected || slot.entries.capacity() > 2 * expected) {
-    slot.entries = std::vector<Entry>();
-    slot.entries.reserve(expected + expected / 4);
+  slot.size = 0;
+  if (slot.capacity == 0) {
+    rows_[row].reserve(slot, expected + expected / 4 + 2);
   }
 }
 
+void Coverage::Row::reserve(Slot& slot, uint32_t capacity) {
+  const size_t first = entries.size();
+  entries.resize(first + capacity);
+  std::ranges::copy(list(slot), &entries[first]);
+  slot.first = first;
+  slot.capacity = capacity;
+}
+
+void Coverage::Row::insert(Slot& slot, size_t place, Entry entry) {
+  if (slot.size == slot.capacity) {
+    reserve(slot, 2 * slot.size);
+  }
+  ++slot.size;
+  const std::span<Entry> rest = list(slot).subspan(place);
+  std::shift_right(rest.begin(), rest.end(), 1);
+  rest.front() = entry;
+}
+
+void Coverage::Row::erase(Slot& slot, size_t place) {
+  const std::span<Entry> rest = list(slot).subspan(place);
+  std::shift_left(rest.begin(), rest.end(), 1);
+  --slot.size;
+}
+
 /// A client's batch is in order of time, more or less, so the place is nearly always close to the last one.
-void Coverage::Slot::seek(uint32_t sample) {
+void Coverage::Slot::seek(std::span<const Entry> entries, uint32_t sample) {
   constexpr size_t near = 8;
-  cursor = std::min(cursor, entries.size());
+  cursor = std::min(cursor, size);
   if ((cursor > near && entries[cursor - near].end > sample) ||
       (cursor + near < entries.size() && entries[cursor + near].end <= sample)) {
     cursor = std::ranges::upper_bound(entries, sample, {}, &Entry::end) - entries.begin();
@@ -72,16 +109,18 @@ Coverage::Stretch Coverage::first_stretch(ModuleId module, SampleRange range) {
   const int64_t number = range.begin.value >> slot_bits_;
   const SampleIndex start{number << slot_bits_};
   range.end = std::min(range.end, SampleIndex{(number + 1) << slot_bits_});
-  Slot& slot = slots_[place_of(module, number)];
+  const size_t row = row_of(number);
+  Slot& slot = slot_at(row, module);
   if (slot.number != number) {
-    start_slot(module, number);
+    start_slot(row, module, number);
   }
-  searched_ = &slot;
-  slot.seek(range.begin - start);
-  if (slot.cursor == slot.entries.size()) {
+  searched_ = {&rows_[row], &slot};
+  const std::span<const Entry> entries = rows_[row].list(slot);
+  slot.seek(entries, range.begin - start);
+  if (slot.cursor == entries.size()) {
     return {range};
   }
-  const Entry entry = slot.entries[slot.cursor];
+  const Entry entry = entries[slot.cursor];
   if (start + entry.begin > range.begin) {
     return {{range.begin, std::min(range.end, start + entry.begin)}};
   }
@@ -91,29 +130,30 @@ Coverage::Stretch Coverage::first_stretch(ModuleId module, SampleRange range) {
 }
 
 void Coverage::assign(SampleRange range, const Task& task) {
-  Slot& slot = *searched_;
-  std::vector<Entry>& entries = slot.entries;
+  Row& row = *searched_.first;
+  Slot& slot = *searched_.second;
   const SampleIndex start{slot.number << slot_bits_};
   const Entry entry{static_cast<uint32_t>(range.begin - start), static_cast<uint32_t>(range.end - start),
                     task.serial};
-  auto next = entries.begin() + static_cast<ptrdiff_t>(slot.cursor);
+  size_t next = slot.cursor;
 
-  if (next != entries.end() && next->begin < entry.end) {
-    const Entry old = *next;
-    next->begin = entry.end;
+  if (next < slot.size && row.list(slot)[next].begin < entry.end) {
+    const Entry old = row.list(slot)[next];
+    row.list(slot)[next].begin = entry.end;
     if (old.end == entry.end) {
-      next = entries.erase(next);
+      row.erase(slot, next);
     }
     if (old.begin < entry.begin) {
-      next = entries.insert(next, {old.begin, entry.begin, old.task}) + 1;
+      row.insert(slot, next++, {old.begin, entry.begin, old.task});
     }
   }
-  if (next != entries.begin() && next[-1].end == entry.begin && next[-1].task == entry.task) {
-    next[-1].end = entry.end;
-  } else if (next != entries.end() && next->begin == entry.end && next->task == entry.task) {
-    next->begin = entry.begin;
+  const std::span<Entry> entries = row.list(slot);
+  if (next > 0 && entries[next - 1].end == entry.begin && entries[next - 1].task == entry.task) {
+    entries[next - 1].end = entry.end;
+  } else if (next < slot.size && entries[next].begin == entry.end && entries[next].task == entry.task) {
+    entries[next].begin = entry.begin;
   } else {
-    entries.insert(next, entry);
+    row.insert(slot, next, entry);
   }
 }
 

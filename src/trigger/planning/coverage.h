@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "core/config.h"
@@ -14,6 +15,9 @@ namespace pluck {
 ///
 /// Each module has a ring of time slots that is as long as the link's ring, and a slot has its ranges in a
 /// short sorted list. So nothing is searched but that list, and old entries go by being written over.
+///
+/// The lists of one time share a block of memory. Each in a block of its own, they would lie scattered among
+/// what a backlog has freed, and keep it from going back to the system.
 class Coverage {
  public:
   struct Stretch {
@@ -43,22 +47,39 @@ class Coverage {
   };
   struct Slot {
     int64_t number = -1;
-    std::vector<Entry> entries;  ///< Ascending and disjoint.
-
-    size_t cursor = 0;  ///< Where the last search ended.
+    uint32_t first = 0;  ///< Where its list begins in the row.
+    uint32_t size = 0;
+    uint32_t capacity = 0;
+    uint32_t cursor = 0;  ///< Where the last search ended.
 
     /// Moves the cursor to the first entry that ends after the sample.
-    void seek(uint32_t sample);
+    void seek(std::span<const Entry> entries, uint32_t sample);
+  };
+  /// The lists of all modules at one place in the ring.
+  struct Row {
+    int64_t newest = -1;  ///< The highest number that one of its slots has had.
+    std::vector<Entry> entries;
+
+    /// Ascending and disjoint.
+    std::span<Entry> list(const Slot& slot) { return std::span(entries).subspan(slot.first, slot.size); }
+    /// A list that lacks room moves to the end.
+    void reserve(Slot& slot, uint32_t capacity);
+    void insert(Slot& slot, size_t place, Entry entry);
+    void erase(Slot& slot, size_t place);
   };
 
-  size_t place_of(ModuleId module, int64_t slot) const;
-  void start_slot(ModuleId module, int64_t number);
+  size_t row_of(int64_t number) const { return number % slots_per_module_; }
+  size_t row_before(size_t row) const { return (row == 0 ? rows_.size() : row) - 1; }
+  Slot& slot_at(size_t row, ModuleId module) { return slots_[row * modules_ + module.value]; }
+  void start_row(size_t row, int64_t number);
+  void start_slot(size_t row, ModuleId module, int64_t number);
 
   int slot_bits_;
   int64_t slots_per_module_;
   size_t modules_;
   std::vector<Slot> slots_;
-  Slot* searched_ = nullptr;  ///< By the last first_stretch().
+  std::vector<Row> rows_;
+  std::pair<Row*, Slot*> searched_;  ///< By the last first_stretch().
   std::deque<std::shared_ptr<Task>> tasks_;
   uint32_t first_serial_ = 0;
 };

@@ -45,6 +45,26 @@ TEST(AfterABacklog, TheDemandIsSmall) {
   EXPECT_LT(growth.bytes(), most_kept_bytes);
 }
 
+/// A page that has one block in use cannot go back to the system.
+TEST(AfterABacklog, TheCoverageLeavesFewHolesInTheHeap) {
+  Config config{.detector = {100, 1, 1, 10us}};
+  config.buffer = 10s;
+  Coverage coverage(config);
+  const auto task = std::make_shared<Task>();
+  coverage.add_task(task);
+  const size_t holes_before = ::mallinfo2().ordblks;
+  std::vector<Buffer> waiting;
+  for (SampleIndex begin; begin.value < 200'000; begin = begin + 1000) {
+    for (ModuleId module; module.value < config.detector.modules; ++module) {
+      coverage.assign(coverage.first_stretch(module, {begin, begin + 10}).range, *task);
+      waiting.emplace_back(2000);
+    }
+  }
+  const size_t most_holes = waiting.size() / 20;
+  waiting.clear();
+  EXPECT_LT(::mallinfo2().ordblks, holes_before + most_holes);
+}
+
 TEST(AfterABacklog, ThePlannerIsSmall) {
   Config config{.detector = {1, 1, 50, 1us}};
   config.buffer = 10s;

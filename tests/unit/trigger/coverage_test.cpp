@@ -24,12 +24,14 @@ TEST(Coverage, NamesTheLastTaskAssignedToEachSample) {
     while (tasks.size() < 3) {
       coverage.add_task(tasks.emplace_back(std::make_shared<Task>()));
     }
-    std::vector<const Task*> model(400);
-    for (int turn = 0; turn < 100; ++turn) {
+    std::vector models(2, std::vector<const Task*>(400));
+    for (int turn = 0; turn < 200; ++turn) {
+      const ModuleId module(below(2));
+      std::vector<const Task*>& model = models[module.value];
       const SampleIndex begin{below(380)};
       const Task& task = *tasks[below(3)];
       for (SampleRange rest{begin, begin + 1 + below(20)}; !rest.empty();) {
-        const Coverage::Stretch stretch = coverage.first_stretch(ModuleId{1}, rest);
+        const Coverage::Stretch stretch = coverage.first_stretch(module, rest);
         RC_ASSERT(bool{stretch.range.begin == rest.begin && !stretch.range.empty() &&
                        stretch.range.end <= rest.end});
         const bool replaces = stretch.task == nullptr || below(2) == 0;
@@ -62,6 +64,19 @@ TEST(Coverage, DoesNotTakeOneTurnOfTheRingOrModuleForAnother) {
   assign();
   coverage.forget_before(never);
   EXPECT_EQ(coverage.first_stretch(ModuleId{0}, range).task, nullptr);
+}
+
+TEST(Coverage, AWindowFromAnEarlierTurnOfTheRingLeavesOtherModulesAlone) {
+  Coverage coverage(small_config());
+  const auto task = std::make_shared<Task>();
+  coverage.add_task(task);
+  const SampleRange recent{SampleIndex{65546}, SampleIndex{65556}};
+  coverage.assign(coverage.first_stretch(ModuleId{0}, recent).range, *task);
+  for (SampleIndex begin{10}; begin < recent.begin; begin = begin + 32) {
+    coverage.assign(coverage.first_stretch(ModuleId{1}, {begin, begin + 5}).range, *task);
+    const Coverage::Stretch stretch = coverage.first_stretch(ModuleId{0}, recent);
+    ASSERT_TRUE(stretch.task != nullptr && stretch.range == recent);
+  }
 }
 
 }  // namespace
