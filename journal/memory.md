@@ -150,6 +150,8 @@ The trimmer was a wrong guess. What it notes as stuck could have hidden later pe
 **That last soak is not flat either, because of `trigger-0`:** 10.7, 17.5, 18.9, 20.0, 24.3 and 27.4 as a standby, and 34.6, 40.1,
 40.7, 42.8, 43.2 and 55.5 as leader. A standby had 7 to 9 MB in use throughout, but what a trim left beyond that rose from 0.5 to
 15 MB over about 75 epochs. At the end the first arena held 9.8 MB, seven others 1 MB each, and one 3.3. This is open.
+In 5 minutes on 68fce9d, with seed 695570, storage nodes went from 5.7 MB to 6.5, and `trigger-0` failed for having grown as
+leader: 20.3, 39.0, 41.6, 44.9, 129.8 and 69.8.
 
 The median p99 in spills went 18, 17, 19, 24, 40 and 22 ms by sixths, at load averages of 35, 20, 20, 40, 86 and 24. The best
 second of each stayed at 14 to 17 ms. A profile in the 28th minute showed no work that grows with the log, but a small drift
