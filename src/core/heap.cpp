@@ -17,6 +17,8 @@ namespace {
 constexpr int most_free_at_arena_end = 1 << 20;
 constexpr uint64_t least_trim_bytes = 2U << 20;
 constexpr uint64_t steps_between_busy_counts = 30s / HeapTrimmer::interval;
+/// The blocks that kept pages from being given back are freed in their turn, and nothing shows that.
+constexpr uint64_t steps_while_stuck = 30s / HeapTrimmer::interval;
 
 /// Puts a gigabyte, which takes no memory until it is used, below a block that is never freed. What comes and
 /// goes there is then not at the end of its arena.
@@ -69,11 +71,15 @@ void HeapTrimmer::step() {
   for (; counted_steps_ < steps_; ++counted_steps_) {
     in_use_[counted_steps_ % in_use_.size()] = in_use;
   }
+  if (steps_ >= trimmed_step_ + steps_while_stuck) {
+    stuck_ = 0;
+  }
   const uint64_t needed = std::ranges::max(in_use_);
   const uint64_t surplus = resident_beyond(needed + stuck_);
   if (steps_ >= in_use_.size() && surplus > least_trim_bytes + needed / 4) {
     process_.trim();
     stuck_ = resident_beyond(in_use);
+    trimmed_step_ = steps_;
   }
 }
 

@@ -50,7 +50,8 @@ class HeapTrimmer {
   uint64_t steps_ = 0;
   uint64_t counted_steps_ = 0;        ///< Those that `in_use_` is up to date for.
   std::array<uint64_t, 3> in_use_{};  ///< At the last steps.
-  uint64_t stuck_ = 0;  ///< What the last trim left, mostly for sharing pages with what is in use.
+  uint64_t trimmed_step_ = 0;
+  uint64_t stuck_ = 0;  ///< What a recent trim left, mostly for sharing pages with what is in use.
 };
 
 /// Empties a vector that is filled again and again. It keeps its memory, unless that is a burst's.

@@ -69,11 +69,23 @@ TEST_F(Trimming, LeavesALargeHeapSomeSlack) {
   EXPECT_EQ(trims, 0);
 }
 
-TEST_F(Trimming, IsNotRepeatedForWhatItCannotGiveBack) {
+TEST_F(Trimming, IsRepeatedOnlyTwiceAMinuteForWhatItCouldNotGiveBack) {
   stuck = 30 * mb;
   use(300 * mb, 20s);
   use(10 * mb, 600s);
-  EXPECT_EQ(trims, 1);
+  EXPECT_LE(trims, 20);
+}
+
+TEST_F(Trimming, GivesPagesBackOnceTheirLastBlocksAreFreedAndThenRests) {
+  stuck = 30 * mb;
+  use(300 * mb, 20s);
+  use(10 * mb, 20s);
+  ASSERT_EQ(resident, 40 * mb);
+  stuck = 0;
+  use(10 * mb, 30s);
+  EXPECT_EQ(resident, 10 * mb);
+  use(10 * mb, 600s);
+  EXPECT_EQ(trims, 2);
 }
 
 TEST_F(Trimming, IsRareWhenABusyProcessNeedsTheMemoryAgainAtOnce) {
