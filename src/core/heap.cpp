@@ -14,7 +14,7 @@
 namespace pluck {
 namespace {
 
-constexpr int most_free_at_arena_end = 1 << 20;
+constexpr int most_free_at_arena_end = 128 << 10;
 constexpr uint64_t least_trim_bytes = 2U << 20;
 constexpr uint64_t steps_between_busy_counts = 30s / HeapTrimmer::interval;
 /// The blocks that kept pages from being given back are freed in their turn, and nothing shows that.
@@ -24,7 +24,7 @@ constexpr uint64_t steps_while_stuck = 30s / HeapTrimmer::interval;
 /// goes there is then not at the end of its arena.
 void make_room_in_first_arena() {
   void* volatile room = std::malloc(1U << 30);
-  [[maybe_unused]] static void* volatile const end = std::malloc(most_free_at_arena_end);
+  [[maybe_unused]] static void* volatile const end = std::malloc(1U << 20);
   std::free(room);
 }
 
@@ -36,7 +36,7 @@ void set_up_heap(Role role) {
   mallopt(M_MMAP_MAX, 0);
   if (role == Role::trigger) {
     mallopt(M_TRIM_THRESHOLD, most_free_at_arena_end);
-    mallopt(M_TOP_PAD, most_free_at_arena_end / 4);
+    mallopt(M_TOP_PAD, most_free_at_arena_end / 2);
     make_room_in_first_arena();
   } else {
     mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <string>
+#include <thread>
 
 namespace pluck {
 namespace {
@@ -112,6 +114,36 @@ TEST(OwnHeap, GivesBackWhatLiesBelowMemoryInUse) {
     trimmer.step();
   }
   EXPECT_LT(process.resident_bytes(), before + 8 * mb);
+}
+
+/// What stays of eight threads that have each used and freed 900 kB, all at once.
+uint64_t left_by_workers() {
+  constexpr int workers = 8;
+  const HeapTrimmer::Process process = HeapTrimmer::this_process();
+  process.trim();
+  const uint64_t before = process.resident_bytes();
+  std::latch all_in_use(workers);
+  std::vector<std::jthread> threads(workers);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      const std::string batch(900'000, 'x');
+      all_in_use.arrive_and_wait();
+    });
+  }
+  threads.clear();
+  process.trim();
+  return std::max(process.resident_bytes(), before) - before;
+}
+
+TEST(OwnHeap, KeepsLittleForATriggerNodesIdleWorkers) {
+  if (HeapTrimmer::this_process().bytes_in_use() == 0) {
+    GTEST_SKIP() << "a sanitizer has replaced malloc";
+  }
+  const auto in_a_process_of_its_own = [] {
+    set_up_heap(Role::trigger);
+    std::_Exit(left_by_workers() < 2 * mb ? 0 : 1);
+  };
+  EXPECT_EXIT(in_a_process_of_its_own(), testing::ExitedWithCode(0), "");
 }
 
 TEST(ClearForReuse, KeepsRoomForAsMuchAgainButNotForAPastBurst) {
