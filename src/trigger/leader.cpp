@@ -127,7 +127,7 @@ void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
     waiters.pop_back();
   }
   waiters.push_back(waiter);
-  if (known.trigger <= announced_) {
+  if (trigger->is_announced) {
     sessions_.tell_accepted(waiter, known.trigger);
   }
 }
@@ -199,14 +199,20 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit.
 void Leader::announce_accepted() {
+  if (readouts_.take_return()) {
+    considered_ = {};
+  }
   const TriggerId through = std::min(committed_, readouts_.secured());
-  for (const Trigger* next = unsaved_.after(announced_); next != nullptr && next->id <= through;
+  for (Trigger* next = unsaved_.after(considered_); next != nullptr && next->id <= through;
        next = unsaved_.after(next->id)) {
-    for (const Waiter waiter : next->waiters) {
-      sessions_.tell_accepted(waiter, next->id);
+    if (!next->is_announced && !readouts_.awaits_silent_node(*next)) {
+      next->is_announced = true;
+      for (const Waiter waiter : next->waiters) {
+        sessions_.tell_accepted(waiter, next->id);
+      }
     }
   }
-  announced_ = std::max(announced_, through);
+  considered_ = std::max(considered_, through);
 }
 
 Instant Leader::step() {

@@ -78,8 +78,8 @@ class Leader {
   /// The clocks, as read at the start of the event in hand.
   DetectorTime detector_now_;
   Instant now_;
-  TriggerId committed_;  ///< The last trigger whose acceptance is committed.
-  TriggerId announced_;  ///< Clients have heard `accepted` for the triggers up to this one.
+  TriggerId committed_;   ///< The last trigger whose acceptance is committed.
+  TriggerId considered_;  ///< The triggers up to this one are announced, or await a silent readout node.
   Instant last_review_;
   StatusCounts counts_;
 };

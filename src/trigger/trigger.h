@@ -22,9 +22,10 @@ struct Trigger {
   TimeRange window;
   SampleRange samples;
   ModuleList modules;
-  Instant ripe_at;       ///< The later of its arrival and the end of its window.
-  uint32_t share = 0;    ///< 0, or 1 + the place of its type in Config::shares.
-  bool complete = true;  ///< Until its record says otherwise.
+  Instant ripe_at;            ///< The later of its arrival and the end of its window.
+  uint32_t share = 0;         ///< 0, or 1 + the place of its type in Config::shares.
+  bool complete = true;       ///< Until its record says otherwise.
+  bool is_announced = false;  ///< Whether its clients have been told `accepted`.
   absl::InlinedVector<Waiter, 1> waiters;
 };
 

@@ -48,6 +48,7 @@ void TriggerTable::erase(TriggerId id) {
   PLUCK_CHECK(trigger != nullptr);
   trigger->waiters.clear();
   trigger->complete = true;
+  trigger->is_announced = false;
   if (recent_.second->present.reset(id.value % block_size).any()) {
     return;
   }

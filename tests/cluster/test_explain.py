@@ -4,7 +4,7 @@ import time
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
-from harness.waiting import now
+from harness.waiting import eventually, now
 
 
 def explain(cluster, key):
@@ -61,10 +61,11 @@ def test_a_late_trigger_and_a_slow_readout_node_are_told_apart(running):
 def test_a_trigger_that_waits_is_explained_before_and_after_it_is_saved(cluster):
     resume = cluster.pause("readout-1")
     client = cluster.client([decision("a", now() + 500 * MS, send=now(), modules=[7])])
-    client.wait_for("accepted")
+    eventually(lambda: cluster.status()["accepted"] == 1, "the log to have it")
     waiting = explain(cluster, "a")
     assert waiting["saved_at"] is None and waiting["complete"] is None
-    time.sleep(1)
+    time.sleep(2)
+    assert not client.heard("accepted")
     resume()
     client.finish()
     saved = explain(cluster, "a")

@@ -10,7 +10,7 @@ constexpr Duration review_interval = 10ms;
 /// Each node gets a Keep once a round. With very many nodes a round is longer, to bound the leader's work.
 constexpr Duration shortest_round = 100ms;
 constexpr Duration round_per_node = 150us;
-/// `accepted` does not wait for a node that has been silent for this long.
+/// A node that has been silent for this long holds up the `accepted` of its own triggers only.
 constexpr Duration patience = 1s;
 /// With this long between two reviews, the leader itself was held up.
 constexpr Duration own_pause = 500ms;
@@ -76,6 +76,13 @@ void ReadoutWatch::count_windows(const Trigger& trigger, int64_t sign) {
 bool ReadoutWatch::has_fewer_windows(ModuleId module, int64_t limit) const {
   return std::ranges::all_of(modules_[module.value].readouts,
                              [&](uint32_t readout) { return readouts_[readout].windows < limit; });
+}
+
+bool ReadoutWatch::awaits_silent_node(const Trigger& trigger) const {
+  const auto lags = [&](uint32_t readout) { return readouts_[readout].acknowledged < trigger.id; };
+  return any_passed_over_ && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
+           return std::ranges::any_of(modules_[module.value].readouts, lags);
+         });
 }
 
 void ReadoutWatch::hurry(const Module& module) {
@@ -180,6 +187,7 @@ void ReadoutWatch::review() {
   const Config& config = context_.config;
   endangered_ = config.detector.sample_from(detector_now() - config.buffer + round_);
 
+  review_secured(now);
   review_silences(now);
   for (ModuleId module; any_suspect() && module.value < modules_.size(); ++module) {
     review_suspect(module);
@@ -201,19 +209,30 @@ void ReadoutWatch::restart_silences(Instant now) {
   }
 }
 
+void ReadoutWatch::review_secured(Instant now) {
+  secured_ = claimed_;
+  any_passed_over_ = false;
+  for (Readout& readout : readouts_) {
+    const bool was_passed_over =
+        std::exchange(readout.is_passed_over, readout.silence.has_lasted(patience, now));
+    if (readout.is_passed_over) {
+      any_passed_over_ = true;
+    } else {
+      secured_ = std::min(secured_, readout.acknowledged);
+      has_return_ = has_return_ || was_passed_over;
+    }
+  }
+}
+
 void ReadoutWatch::review_silences(Instant now) {
   // Silence all round says that this node is cut off, and nothing about the readout nodes.
   if (!context_.builders.any_answers()) {
     alone_at_ = now;
   }
   const bool can_judge = now >= alone_at_ + time_to_reconnect;
-  TriggerId secured = claimed_;
   bool outs_changed = false;
   for (const Node& node : nodes_) {
     Readout& readout = readouts_[node.index];
-    if (!readout.silence.has_lasted(patience, now) || !(readout.is_out || can_judge)) {
-      secured = std::min(secured, readout.acknowledged);
-    }
     const bool is_out =
         readout.silence.has_lasted(context_.config.ring_length(), now) && (readout.is_out || can_judge);
     if (std::exchange(readout.is_out, is_out) != is_out) {
@@ -221,7 +240,6 @@ void ReadoutWatch::review_silences(Instant now) {
       outs_changed = true;
     }
   }
-  secured_ = std::max(secured_, secured);
   if (outs_changed) {
     unreachable_ = {};
     for (LinkId link; link.value < context_.config.detector.links(); ++link) {

@@ -26,8 +26,13 @@ class ReadoutWatch {
   /// Whether each of the module's nodes has fewer windows claimed than this.
   bool has_fewer_windows(ModuleId module, int64_t limit) const;
   const Demand& demand() const { return demand_; }
-  /// Every readout node that answers has acknowledged the claims of the triggers up to this one.
+  /// Every readout node has acknowledged the claims of the triggers up to this one, but for those that are
+  /// passed over for being silent.
   TriggerId secured() const { return secured_; }
+  /// For a trigger up to secured(): whether it still needs the word of a node that is passed over.
+  bool awaits_silent_node(const Trigger& trigger) const;
+  /// Whether a node that was passed over has answered since the last call.
+  bool take_return() { return std::exchange(has_return_, false); }
 
   DetectorTime detector_now() const { return clock_.now(); }
 
@@ -51,6 +56,7 @@ class ReadoutWatch {
     Instant asked_at;
     bool awaits_answer = false;
     bool is_urgent = false;
+    bool is_passed_over = false;
     bool is_out = false;
     TriggerId acknowledged;
     int64_t windows = 0;  ///< As for max_claimed_windows.
@@ -66,6 +72,7 @@ class ReadoutWatch {
   void hurry(const Module& module);
   void review();
   void restart_silences(Instant now);
+  void review_secured(Instant now);
   void review_silences(Instant now);
   void review_suspect(ModuleId id);
 
@@ -80,6 +87,8 @@ class ReadoutWatch {
   uint64_t serial_ = 0;
   TriggerId claimed_;
   TriggerId secured_;
+  bool any_passed_over_ = false;
+  bool has_return_ = false;
   size_t suspects_ = 0;
   RangeSet<LinkId> unreachable_;
   /// Samples before this one could leave the ring before the next round.

@@ -1,4 +1,4 @@
-// A readout process that is away for half the buffer costs an accepted trigger nothing, whatever came before.
+// What `accepted` is worth when a readout node is away. Half the buffer costs nothing, whatever came before.
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -48,6 +48,28 @@ TEST_P(Scenario, AReadoutProcessMayGoAwayAsSoonAsALateWindowIsAccepted) {
     EXPECT_THAT(gaps_of(attempt), IsEmpty()) << seconds(late);
     trial.run_for(2 * buffer);
   }
+}
+
+TEST_P(Scenario, OnlyItsOwnTriggersAwaitTheWordOfAReadoutNodeThatTheLeaderCannotReach) {
+  Trial& trial = begin();
+  const Config& config = trial.config;
+  const ModuleId far{config.detector.modules - 1};
+  const Node& silent = trial.node(Role::readout, config.readout_of(config.detector.links_of(far).begin));
+  ASSERT_NE(silent.index, config.readout_of(config.detector.links_of(ModuleId{0}).end - 1));
+  for (int earlier = 0; earlier < 300; ++earlier) {
+    accepted(trial.submit(decision(module(0), 200ms)));
+  }
+  for (const Node& trigger : config.nodes_of(Role::trigger)) {
+    trial.faults.cut(trigger.id, silent.id, 3s);
+  }
+  const Attempt& unclaimed = trial.submit(decision(module(far.value), 9s));
+  const Attempt& bystander = accepted(trial.submit(decision(module(0), 9s)));
+  trial.run_for(1s);
+  EXPECT_FALSE(unclaimed.trigger);
+  EXPECT_TRUE(bystander.is_open());
+  trial.await("the node's word", [&] { return unclaimed.trigger.has_value(); }, 5s);
+  EXPECT_TRUE(unclaimed.is_open());
+  EXPECT_THAT(gaps_of(unclaimed), IsEmpty());
 }
 
 }  // namespace
