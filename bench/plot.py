@@ -23,13 +23,13 @@ def columns(rows: list[Row], *names: str) -> list[list[float]]:
 def draw_waits(axes: Axes) -> None:
     rows = read("waits.csv")
     for build, color in (("Pluck", "C0"), ("Baseline", "C1")):
-        for stalled, style, label in (("no", "o-", build), ("yes", "x", f"{build}, disk stalled")):
-            runs = [row for row in rows if row["build"] == build and row["disk_stalled"] == stalled]
+        for failed, style, label in (("no", "o-", build), ("yes", "x", f"{build}, not held")):
+            runs = [row for row in rows if row["build"] == build and row["failed"] == failed]
             axes.plot(*columns(runs, "offered_khz", "p99_ms"), style, color=color, label=label)
     axes.axhline(250, color="gray", linestyle=":", label="Limit of a sustained rate")
     axes.set(xlabel="Offered, kHz", ylabel="Small triggers' p99, ms", yscale="log")
     axes.set_title("mixed on wide, one machine (30 s; 8 s at 20 kHz)")
-    axes.legend(loc="center right")
+    axes.legend(loc="center")
 
 
 def draw_machines(axes: Axes) -> None:

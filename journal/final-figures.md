@@ -203,7 +203,7 @@ on another machine.
 ### e2a85a8 against the baseline
 
 The staircase went up by 13% after a run that held, and down by 8% after one that did not. In order, the baseline was offered 140,
-150, 130 and 140 kHz, and Pluck 520, 580, 530 and 590. [Performance](../docs/performance.md) has each run. Both failures had stored over
+150, 130 and 140 kHz, and Pluck 520, 580, 530 and 590. Both failures had stored over
 15 GB, though so had the run at 590 kHz. The disk was not traced. These rows of 0.1.0 were replaced there:
 
 | Offered, kHz | 460 | 500 | 520 | 550 | 590 |
@@ -230,3 +230,23 @@ The incast ratio of 1.33 is the worst since the credit took its present form. It
 | etcd member | 170 | 28 |
 | Builder | 21 | 21 |
 | Storage | 192 | 23 |
+
+### fd2b15d against the baseline
+
+The same staircase, on two machines. On the first, the baseline was offered 140, 150, 160 and 180 kHz and held them all, while Pluck had
+520, 580, 530 and 590. That left the baseline's limit unknown, so a second series began higher: 200, 180 and 160 kHz against 660, 600 and 550.
+On that machine no run held. The baseline saved 174, 164 and 153 kHz there, and Pluck 587, 600 and 550. [Performance](../docs/performance.md) has each
+run. Every failure had stored over 15 GB and had the low median and the jump in p99 of earlier disk stalls, but the disk was not traced.
+In the failure at 580 kHz the storage nodes peaked at 124 MB, against 22 to 25 in the runs that held, so the queue was in front of the disk.
+
+| `mixed`, 20 kHz, 8 s, verified | Baseline | Pluck |
+|---|---|---|
+| Small p99 | 14.2, 13.3, 13.1, 16.0 | 15.3, 15.1, 18.6, 20.4 |
+| Full-detector p99 | 14.4, 12.9, 13.1, 15.1 | 14.9, 15.1, 17.4, 29.9 |
+
+These rows of e2a85a8 were replaced:
+
+| | Pluck | | | | Baseline | | | |
+|---|---|---|---|---|---|---|---|---|
+| Offered, kHz | 520 | 530 | 580 | 590 | 130 | 140 | 140 | 150 |
+| p99 | 35 | 38 | 1,938 | 34 | 28 | 29 | 20 | 1,627 |

@@ -59,7 +59,7 @@ When saving has stalled, claimed frames cross the margin all the time, and a rea
 
 The 0.25 s lets the next `Keep` drop a late window. It leaves that window open to an outage meanwhile, so the node holds back
 `Kept::through`, and with it `accepted`. That saves no sample: it makes `accepted` true. If the process goes away before
-it has acknowledged, the leader waits a second and accepts all the same, as for any node that it cannot reach.
+it has acknowledged, `accepted` waits for its return.
 
 Fetches' claims are copied only at the buffer's age, since no trigger is accepted on their strength. Nothing can be done for
 samples that a link has yet to write when the outage begins. The first version released the acknowledgement only when no new plan was
@@ -76,6 +76,20 @@ Measured on a shared 32-core virtual machine at a load of about 20:
 
 `soak --only fault_in_stall --seconds 300 --seed 416289` does not tell the two apart: neither had an incomplete record, and both
 failed flatness on the leader, which went from about 43 to 96 MB.
+
+## `accepted` without the node's word
+
+The leader used to stop waiting for a readout node after a second of silence, so that one dead node could not hold up every `accepted`. The manual
+named that as an exception, and the brief has none. One record in a soak of 21 minutes fell into it. The leader was cut off from the readout and storage nodes
+just after a commit, said `accepted` a second later, and had no successor for 11 s. The sample was `overwritten`.
+
+| Option | Why |
+|---|---|
+| Stop waiting only while the leader can commit | Not built. It would have covered that case, and left the exception. |
+| Check each trigger's own nodes at every review | Not built. At 500 kHz that is thousands of triggers, several times each. |
+| **Pass the silent node over as before, but skip its triggers, and look at all again when it answers** | Chosen. It costs one flag while all nodes answer. |
+
+No sample is saved by this. It makes `accepted` true, at the price that it may come only with `saved`.
 
 ## A Keep that outgrows its message
 

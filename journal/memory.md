@@ -149,13 +149,48 @@ The trimmer was a wrong guess. What it notes as stuck could have hidden later pe
 
 **That last soak is not flat either, because of `trigger-0`:** 10.7, 17.5, 18.9, 20.0, 24.3 and 27.4 as a standby, and 34.6, 40.1,
 40.7, 42.8, 43.2 and 55.5 as leader. A standby had 7 to 9 MB in use throughout, but what a trim left beyond that rose from 0.5 to
-15 MB over about 75 epochs. At the end the first arena held 9.8 MB, seven others 1 MB each, and one 3.3. This is open.
+15 MB over about 75 epochs. At the end the first arena held 9.8 MB, seven others 1 MB each, and one 3.3. The next section takes that up.
 In 5 minutes on 68fce9d, with seed 695570, storage nodes went from 5.7 MB to 6.5, and `trigger-0` failed for having grown as
 leader: 20.3, 39.0, 41.6, 44.9, 129.8 and 69.8.
 
 The median p99 in spills went 18, 17, 19, 24, 40 and 22 ms by sixths, at load averages of 35, 20, 20, 40, 86 and 24. The best
 second of each stayed at 14 to 17 ms. A profile in the 28th minute showed no work that grows with the log, but a small drift
 would be lost in that noise.
+
+## A standby's floor
+
+Two things kept it up. The trimmer noted what a trim had left and never tried for it again, though the blocks that pinned those pages
+were soon freed. And each worker's arena kept up to 1 MB at its end, which no trim takes. Three soaks of 21 minutes with seed 747316 ran at once,
+at loads of up to 130. All had [the leader's fix](leader-memory.md).
+
+| `trigger-0`: lower quartile of each sixth | As a standby | As leader |
+|---|---|---|
+| No change | 20.0, 21.0, 22.2, 20.8, 24.4, 23.3 | 39.8, 52.5, 48.7, 58.0, 52.8, 61.4: **fails** |
+| A trim is tried again after 30 s | 9.5, 19.8, 18.5, 18.3, 20.6, 20.0 | 41.0, 47.2, 46.1, 46.7, 42.4, 52.1 |
+| **That, and 128 kB at an arena's end** | 9.7, 13.4, 13.2, 13.3, 14.9, 15.8 | 32.7, 33.9, 39.7, 37.0, 37.6, 47.5 |
+
+The shorter end costs page faults. At 500 kHz for 8 s the leader took 71,000 and 79,000 against 65,000 twice, and 10.6 and 10.8 s of
+processor time against 9.9 and 10.4. Changing the limit with the load was not built for so little.
+
+## etcd still fails the rule in some runs
+
+In those three soaks `etcd-0` failed the rule for steady growth twice, with 18.9, 33.2, 29.2, 34.3, 35.6, 35.9 and with 19.1, 34.5, 35.6, 37.1, 37.1,
+37.0. **This is not fixed.** A member has about 21 MB in use from its start, mostly buffers for its peers. They become resident only as
+broken connections make it allocate them afresh, so the rise follows the faults.
+
+To hurry that, the other two members were killed in turn every 4 s, for 200 s:
+
+| Go's settings | After 5 kills, and after about 45 | Processor seconds |
+|---|---|---|
+| `GOGC=25`, as built | 29, 40 | 74 |
+| `GOGC=10` | 29, 37 | 87 |
+| `GOGC=5` | 28, 34 | 100 |
+| `GOMEMLIMIT=28MiB` | 26, 31 | 166 |
+
+None ends the rise, so none was taken. It looked like a leak for each change of members, and reached 82 MB after 250 kills. But of the 40 MB that a heap
+profile gained, 37 were entries of the raft log. The likely reason is that etcd skips compacting it for a while after it has sent a snapshot, as it does at each
+rejoin. That reason is from memory of its source, and the return to normal after such a storm was not measured. Not tried: a smaller
+`--snapshot-count`, which would give it more chances to compact.
 
 ## Overload
 
