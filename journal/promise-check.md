@@ -1,6 +1,7 @@
 # An independent check of the promises
 
 A model that wrote none of the product did this check, on a 32-core virtual machine that was shared with builds and tests.
+The sections are in order of time. [The final check](#the-final-check) has the present state.
 
 ## The promises, and how a history breaks each
 
@@ -21,6 +22,9 @@ The names are those of `tests/cluster/checker/violation.py`. **Bold** checks wer
 | `roll` has no dead time | any `no_run` | **`check_dead_times`**: only between an operator's `stop` and `start` |
 | An export equals the records | any attribute, sample or gap differs | `harness/exports.py` |
 | One failure costs at most 2 s | a wait is longer, readout nodes and links aside | the cluster tests, and the soak's **`wait`** |
+| `busy` only under overload | there is no backlog and no full disk | the soak's **`check_busy`** |
+| A readout process may be away for half the buffer | an accepted trigger's sample is `overwritten` in a shorter outage | **`Excuses`**, and the simulator's `outage_test.cpp` |
+| No `accepted` without the readout nodes' word | it comes before `saved` while one of them is silent | `outage_test.cpp` and `test_explain.py`; [not the soak](#what-the-final-audit-lets-pass) |
 | Full disks, release, retiring, wrong clocks, bad checksums | | their own cluster tests, with the checks above |
 | Unsynced writes are not relied on | a saved record is gone after a power loss | the simulator, and **the soak's `--power`** |
 
@@ -76,8 +80,8 @@ Medians of each third, for the nodes that are never killed, and for the seconds 
 | p99 of steady traffic, ms | 33, 25, 33 | 26, 36, 32 |
 
 - **Memory keeps its peak.** Only the last soak had stalls of up to 18 s in which the leader goes on accepting. Its memory
-  rose once and stayed level, which looks like a backlog's memory that is not given back. That was not proven or fixed.
-- **A storage node still grows,** by about 0.7 MB a minute. That passes the rule, but is not flat. The cause was not sought.
+  rose once and stayed level, which looks like a backlog's memory that is not given back. It has since been [fixed](memory.md).
+- **A storage node still grew,** by about 0.7 MB a minute. That passes the rule, but is not flat. [The causes](memory.md#a-storage-nodes-last-8-mb) were found later.
 - The rule first covered every node, and a rehearsal failed it on two trigger nodes that had been killed and had then
   begun to lead. It was narrowed to the nodes that are never killed, before any of these soaks.
 - A whole failure of one leader, builder, storage or etcd node cost at most 0.87 s. A leader that was cut off from only some
@@ -115,8 +119,8 @@ flipped bits, wrong clocks, `retire`, `exclude` and the supervisor's restarts. C
 - **The manual understated a loss.** In a stall longer than the buffer, readout processes that were out for 0.2 to 3 s cost 40,286
   incomplete records in five episodes. Only samples that left the ring meanwhile were lost, but the table of failures had said
   that this takes an outage longer than the buffer.
-- **Relay connections stay open.** Trigger nodes went from 22 descriptors to 31 to 36. A standby had 13 connections
-  with the other two that had been idle for over 100 s. `Relay::join` keeps each line dialled, up to 64 for each peer.
+- **Relay connections stayed open, until 988c232.** Trigger nodes went from 22 descriptors to 31 to 36. A standby had 13 connections
+  with the other two that had been idle for over 100 s. `Relay::join` kept each line dialled, up to 64 for each peer.
 - **A long stall takes seconds to clear.** One of 17.7 s cost 22 s. Two of 17 and 14 s, 2.6 s apart, cost 38 s.
 - One whole failure of a leader, builder, storage or etcd node cost at most 0.86 s, a partly cut leader 1.8 s, and a leader that
   lost packets 2.3 s.
@@ -146,7 +150,7 @@ Every changed or removed assertion since 834534a was read, up to 6edc804. None i
 - The test of two bad copies damages only a piece's uncompressed head. It still fails unless the damage is noticed.
 - The test of `coarsen_gaps` went with that function, and the test of millions of gaps now wants them all exactly.
 
-## The last check
+## The check up to cf29281
 
 A third model, which wrote none of the product or of the soak, ran these on one machine. **Three of the four runs failed.** No limit
 was changed, and no run was repeated on the same build. c594dcf and e2a85a8 build the same binary, and cf29281 changes one constant of it.
@@ -159,7 +163,7 @@ was changed, and no run was repeated on the same build. c594dcf and e2a85a8 buil
 | cf29281 | `--power --only readout_host`, 180 s, 840031 | 12 | 3,579,232 (1,015,178) | Passes, but only since each outage excuses the gaps of the one before |
 
 The first shared the machine with CI, at a load of 20 to 50. The second ran at a load of about 5 when it was looked at. The last two ran at
-once, at a load of 55 to 70 by their end. cf29281 has had no long soak.
+once, at a load of 55 to 70 by their end. cf29281 had no long soak.
 
 ### A readout host that is back was given up on for too long
 
@@ -174,7 +178,7 @@ on that host and within 66 ms. Every other check passed.
 incomplete until 1.13 to 1.36 s after the restart. So the dial was at most a part of the cause. The audit's second begins when the
 processes are spawned. In three of the eight, the link process took all that time to start. In the others, the failed run's among
 them, it was writing after 0.45 to 0.64 s. How long the readout process took is not known, and no run
-was made on a quiet machine. The fault is open.
+was made on a quiet machine. 4ca88df has since fixed it: the readout node did not listen until it had reserved its hold areas.
 
 The author of cf29281 also ran the first soak on it, with the same seed and length, beside CI. It passed, with 67 episodes and
 10,649,861 bulk records. The episodes depend on timing as well as on the seed, so that does not outweigh the failure above.
@@ -193,7 +197,7 @@ The author of cf29281 also ran the first soak on it, with the same seed and leng
 
 - **The storage node's usual step is 1.3 MB, and the limit is 1.** Its least value in each minute stayed between 6.8 and 13.3 MB
   from the fourth minute on, and was 10.7 in the last. Storage nodes that had been restarted ended higher than it did. So this
-  looks more like the cost of reading a longer log than like a leak, but that was not proven.
+  looks more like the cost of reading a longer log than like a leak. [It was none](memory.md#a-storage-nodes-last-8-mb), and three causes have been removed.
 - No node ended with over 3 descriptors more than its role had at first.
 - **Waits pass the rule, but drift up.** By thirds, the median p99 was 18, 22 and 23 ms in steady seconds, and 22, 30 and 33 ms in
   spills. The rule for steady growth does not apply to waits. The cause was not sought.
@@ -227,9 +231,8 @@ Every assertion that was changed or removed since 0.1.0 was read. Those in `test
 - Flatness judges a leader apart from a standby, which the old rule did not. Its two new rules are stricter.
 
 The relay, the client's search for the leader, dialling, the planning of a trigger that is handed back, the waiting room, the rescuer and
-`Page::for_each_entry` were read, and nothing was found that breaks a promise. The waiting room's limit for a step has no test of its own.
-The rescuer's earlier copying begins afresh whenever the oldest claim changes or the process restarts, so a stall in which some
-triggers are still saved may not get it.
+`Page::for_each_entry` were read, and nothing was found that breaks a promise. The waiting room's limit for a step had no test of its own until 289f7c8.
+The rescuer's earlier copying began afresh whenever the oldest claim changed or the process restarted, which d3129a6 [fixed](holds.md#the-margin-is-too-short-for-a-second-fault).
 
 ## A stricter audit
 
@@ -270,8 +273,91 @@ lost. The run was being rolled and exported, and just before the pause the media
 Thirty more such pauses cost nothing, so the machine is the likelier cause, but that is not proven. The limit was not changed. A stretch lasts
 a few seconds, so one spill decides its p99, and the probe counts one sync where a trigger needs several. The soak thus needs a machine with cores to spare.
 
-### What still passes
+### What still passed
 
 - Waits are not judged with lost packets, a slow port, a failed readout node or link, or an earlier backlog. Nor are the witnesses' waits.
 - Under several faults, any backlog of over 250 ms excuses `busy` on every module.
 - A gap in the second before a link's outage is excused, and a restarted node has 1 s.
+
+## The final check
+
+A model that wrote none of the product or of the soak ran these on **fd2b15d**, once each, with new seeds and no limit changed.
+**All four pass.** They ran on one machine, the first beside each of the others in turn. No separate machines were used.
+
+| Soak | Seed | Load average | Episodes | Bulk records (incomplete) | `busy` | Runs (released) | Result |
+|---|---|---|---|---|---|---|---|
+| 30 minutes | 778284 | 7 to 38 | 195 | 33,967,079 (116,575) | 1,833,410 | 26 (11) | Holds, and is flat |
+| `--power`, 600 s | 183431 | 20 to 38 | 70, of which 48 cut power | 10,784,507 (521,761) | 1,100,540 | 8 (3) | Holds |
+| `--power --only readout_host`, 180 s | 434899 | 15 to 21 | 15, of which 8 outlast the buffer | 3,600,000 (883,050) | 0 | 3 (1) | Holds |
+| `--only fault_in_stall whole_role several`, 400 s | 303086 | 7 to 17 | 30 | 7,696,557 (0) | 303,443 | 5 (2) | Holds, and is flat |
+
+The witnesses heard `saved` 205,096 times. Every incomplete bulk record was unsaved in, or sent within 3 s after, an outage of a link or
+a power cut of its host. The last soak drew only one fault in a stall, on the leader; the first drew eight.
+
+### Flatness in the 30 minutes
+
+| MB | Before any fault | At the end | Lower quartile of each sixth, for the node that is never killed | Its peak |
+|---|---|---|---|---|
+| Leader | 46 | 53 (limit 89) | 53, 48, 44, 44, 43, 47 | 255 |
+| Standbys | 10 | 18 and 20 | 10, 21, 18, 20, 21, 19 | 97 |
+| Readout nodes | 1.7 | 3.9 and 5.0 | 2.0, 2.6, 2.7, 3.8, 2.7, 2.9 | 60 |
+| Builders | 1.9 | 2.5 to 2.8 | 2.1, 2.5, 2.6, 2.5, 2.4, 2.8 | 7.6 |
+| Storage nodes | 6.1 | 9.4 to 9.8 | 5.5, 7.2, 7.6, 7.4, 7.8, 9.2 | 13 |
+| etcd nodes | 18 | 33 to 36 | 19, 35, 36, 37, 36, 36 | 40 |
+| Links and the monitor | 1.4 and 1.6 | 1.4 and 1.7 | level | 1.4 and 1.7 |
+
+No node ended with over 3 descriptors more than its role had at first. Two things pass the rule and still rise: the storage node, by
+2 MB after the second sixth, and the p99 in spills, whose lower quartiles were 19, 24, 27, 23, 26 and 28 ms. In steady seconds
+they were 19, 22, 22, 19, 22 and 22 ms.
+
+### Longest waits for one fault, on fd2b15d
+
+From the 30 minutes. In the 600 s, a power cut of one storage host cost at most 0.23 s, and one full disk 0.10 s.
+
+| Fault | Episodes | Judged | Longest, s |
+|---|---|---|---|
+| The leader killed, wiped, paused or wholly cut off | 20 | 20 | 0.75 |
+| The leader cut off from some hosts | 2 | 1 | 1.25, and 1.77 when it heard neither the client nor a standby |
+| The leader slowed | 6 | 0 | 1.58 |
+| The leader losing packets | 4 | 0 | 0.48 |
+| A standby or the monitor | 14 | 11 | 0.06 |
+| etcd | 12 | 11 | 0.54 |
+| A builder | 18 | 16 | 0.66, and 1.11 when cut off from some hosts |
+| A storage node | 16 | 15 | 0.26 |
+| A readout node | 13 | 0 | 3.73, since triggers wait for it |
+| No builder hears a readout node, for up to 18 s | 6 | 0 | 20.1 |
+
+### The changes since 4b8072d
+
+All changes to `src` were read, and nothing was found that breaks a promise. Three assertions were changed:
+
+- `test_explain.py` waited for `accepted` from a frozen readout node, and now requires that none comes in 2 s. That is stricter.
+- `IsNotRepeatedForWhatItCannotGiveBack` wanted one trim in 600 s, and its successor allows 20. That is looser, by just what the new rule
+  needs, and alone it would pass with no trim at all. The test beside it wants exactly two, and the memory back, so together they pin the rule.
+- The coverage's model test has two modules instead of one, and twice the turns.
+
+### What the final audit lets pass
+
+**The soak does not check that `accepted` awaits the readout nodes' word.** Its excuse `_not_claimed` still allows a loss to a trigger that
+was told `accepted` during its node's outage, which the manual no longer does. A build from before that change, de7d81d, passes
+`--power --only readout_host --seconds 25` (seed 119017). So a throwaway script went through the bulk client's answers. It took the triggers
+that name a module of a readout node, and were sent at least 0.3 s after that was killed, frozen or wholly cut off:
+
+| Build | Outages | Such triggers | Told `accepted` during the outage, over 50 ms before `saved` |
+|---|---|---|---|
+| de7d81d | 3 | 52,562 | 52,002 |
+| fd2b15d | 49 | 1,111,550 | 0 |
+
+The script first counted 25,767 on fd2b15d, in two cuts, since it guessed that a cut ends 0.3 s before its episode. Healing takes longer than
+that: one began 0.2 s before the first of those answers, and in the other the node's triggers were already being saved. In five
+outages within a stall, 35,444 triggers heard `accepted` after the node's return and over 0.5 s before `saved`, so it does come.
+
+The list at the end of [the stricter audit](#what-still-passed) still applies, and so do these:
+
+- Nothing bounds the wait for `accepted`, and any sample that has left the buffer by then may be `overwritten`. So a build that said it only
+  with `saved` could lose samples in a stall and pass. Nor is it checked that a silent node delays others' `accepted` by a second at most.
+- A builder or an etcd member that is cut off from only some hosts may cost 2 s. The manual's 0.6 s and "under a second" make no such exception.
+- A witness's read may fail without a cause. Twelve of 5,536 did in the 30 minutes, as many as the log has refusals of a released run beyond the audit's own.
+- No readout node that keeps its rings is away for longer than the buffer, and the limit of 1.8 million windows is never reached. Cluster tests have both.
+- Live time, `explain`, shares, the busy state and alarms are left to their own cluster tests.
+- In a third of the seconds all triggers come in the first 50 ms, so a fault's wait can be missed.
