@@ -308,7 +308,7 @@ a power cut of its host. The last soak drew only one fault in a stall, on the le
 
 No node ended with over 3 descriptors more than its role had at first. Two things pass the rule and still rise: the storage node, by
 2 MB after the second sixth, and the p99 in spills, whose lower quartiles were 19, 24, 27, 23, 26 and 28 ms. In steady seconds
-they were 19, 22, 22, 19, 22 and 22 ms.
+they were 19, 22, 22, 19, 22 and 22 ms. etcd doubled and then stayed level, but [fails the rule in some runs](memory.md#etcd-still-fails-the-rule-in-some-runs).
 
 ### Longest waits for one fault, on fd2b15d
 
