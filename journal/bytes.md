@@ -162,3 +162,24 @@ Quiet; `taskset -c 0-7 bench-building --seconds 3`, on two machines. Packs had n
 - **Stores that bypass the cache** (8d2cb19) were expected to halve the links' time, and added 40% to it. They went by way
   of a staging frame, with a fence for each frame. Taken back.
 - **Copying in the order of the rings' memory** (2327a16) changed the builders' time by less than the noise. Taken back.
+
+## Against a better-tuned flesnet
+
+The figures above set Pluck on one machine against flesnet on another, with the best of 14 settings. **That flattered Pluck,** which was said to be 1.4
+times as good. A sweep of about 90 runs found that flesnet wants messages of 8 MiB or more. It then had 4 senders, 1 builder, 16 microslices of 1 MiB in
+a message, `-O3 -march=native`, and no checksums to verify. Both were run in turn on the same 8 cores, counting every process's time for 3 s after 2 s of
+warming up. Pluck is fd2b15d.
+
+| GB per CPU-second | On an idle machine | GB/s there | Earlier, at loads of 38 to 65, with de7d81d |
+|---|---|---|---|
+| flesnet over TCP | 0.98, 0.97, 0.99 | 1.2 | 1.86, 1.77, 1.82 |
+| The same, kept to one core | 1.13, 1.42, 1.22 | 1.0 | 2.60, 2.14, 2.28 |
+| flesnet in one process | 2.59, 3.16, 2.84 | 2.6 | 5.37, 4.98, 6.10 |
+| **Pluck from local rings** | 1.22, 1.26, 1.38 | 6.9 | 1.97, 2.06, 1.74 |
+| `--over-tcp` | 0.71, 0.69, 0.59 | 5.4 | 1.03, 0.78, 0.59 |
+| `--uncompressed` | 1.94, 1.91 | 9.9 | 3.40, 3.40, 5.00 |
+| Both | 0.94, 0.91 | 7.0 | 1.41, 0.77, 0.87 |
+
+The series ran out of its time before the last two runs. Nearly everything was slower on the idle machine, and why is not known, so only figures in
+one column compare. flesnet was tuned for processor time, and other settings gave it up to 7.8 GB/s over TCP. Its rings are 256 MiB against
+15 GB, and it does not compress.
