@@ -14,6 +14,13 @@ namespace {
 
 using enum GapReason;
 
+Config one_module(uint32_t links) {
+  Config config = small_detector();
+  config.detector.modules = 1;
+  config.detector.links_per_module = links;
+  return config;
+}
+
 /// A hold area has 11 frames.
 class HoldTest : public testing::Test, public ReadoutRig {};
 
@@ -137,10 +144,7 @@ TEST_F(HoldTest, ANewLeaderIsNotToldOfItsPredecessorsTriggers) {
 
 TEST(Hold, ALateWindowIsNotAcknowledgedWhileItIsBeingCopied) {
   constexpr uint32_t links = 32;
-  Config config = small_detector();
-  config.detector.modules = 1;
-  config.detector.links_per_module = links;
-  ReadoutRig rig(config);
+  ReadoutRig rig(one_module(links));
   rig.run_until(600);
   rig.keep({at(0, 64)}, 1);
   rig.paused = true;
@@ -178,9 +182,7 @@ TEST(Hold, EveryLinkGetsItsTurnWhenEachStepIsSlow) {
   constexpr uint32_t links = 32;
   constexpr int64_t end = 40 * frame_samples;
   for (const bool keeps_come : {false, true}) {
-    Config config = small_detector();
-    config.detector.modules = 1;
-    config.detector.links_per_module = links;
+    Config config = one_module(links);
     config.hold = 3s;
     ReadoutRig rig(config);
     rig.keep({at(0, end)});
@@ -198,10 +200,7 @@ TEST(Hold, EveryLinkGetsItsTurnWhenEachStepIsSlow) {
 
 TEST(Hold, OneStepInTheRingsMarginIsEnough) {
   constexpr uint32_t links = 32;
-  Config config = small_detector();
-  config.detector.modules = 1;
-  config.detector.links_per_module = links;
-  ReadoutRig rig(config);
+  ReadoutRig rig(one_module(links));
   rig.keep({at(0, 256)});
   rig.paused = true;
   rig.run_until(1300);
@@ -345,9 +344,7 @@ RC_GTEST_PROP(HoldProperty, WhatIsClaimedInTimeAndFitsIsNeverLost, ()) {
 
 /// The buffer is long beside the ring's margin, which would otherwise cover the outages by itself.
 RC_GTEST_PROP(HoldProperty, WhatIsAcknowledgedOutlastsOutagesOfHalfTheBuffer, ()) {
-  Config config = small_detector();
-  config.detector.modules = 1;
-  config.detector.links_per_module = 1;
+  Config config = one_module(1);
   config.buffer = 4s;
   ReadoutRig rig(config);
   rig.run_until(4000);

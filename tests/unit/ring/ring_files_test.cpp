@@ -65,6 +65,17 @@ TEST_F(RingFiles, HaveNoHoleThatAFullFilesystemCouldRefuse) {
   }
 }
 
+// A readout node writes its claims and stamps from its first moment.
+TEST_F(RingFiles, ReserveAllButTheHeldSamplesOnceTheyAreOpen) {
+  const HoldLayout layout(config, RingLayout(config, 0));
+  ASSERT_TRUE(SharedFile::open(config, 0, layout, "cluster"));
+
+  const std::filesystem::directory_iterator file(shared_memory_dir(config) / "rings" / "0");
+  struct stat status{};
+  ASSERT_EQ(::stat(file->path().c_str(), &status), 0);
+  EXPECT_GE(status.st_blocks * S_BLKSIZE, layout.samples.offset);
+}
+
 TEST_F(RingFiles, MemoryOfAnotherGeometryIsRefused) {
   HeapRings rings(config);
   config.detector.sample_period += 1ns;
