@@ -166,3 +166,7 @@ The new file cannot be made in two read-only mounts, so those still passed for t
 
 That price had ruled out the second at first. But a wrong refusal costs a `touch` or a `cp`, and a wrong release costs the run.
 Modification times would not do, since `cp -a` to two new disks can repeat both them and the inode numbers.
+
+Change times were not enough either. Two exports to new ext4 disks had the same inode numbers, and one `chmod -R` over both gave them the same
+change times, so two real copies were refused in 2 tries of 2. Files whose times of birth differ now count as two. Where either mount
+does not tell that time, the refusal stands.
