@@ -5,6 +5,9 @@
 // previous value of their type, which takes a hit or a range down to a few bytes. An enum is checked against
 // `last_of(E)`, which must be declared beside it.
 //
+// A schema grows at its end: new fields follow a `Since` member (version.h), and new enumerators and
+// alternatives follow the old ones.
+//
 // Decoding trusts nothing: a list cannot claim more elements than there are bytes left, and it grows only as
 // its elements turn out to be there.
 #pragma once
@@ -21,6 +24,7 @@
 #include "core/bytes.h"
 #include "core/range.h"
 #include "core/units.h"
+#include "format/version.h"
 
 namespace pluck {
 namespace codec {
@@ -38,6 +42,19 @@ concept Delta = std::same_as<T, DetectorTime> || std::same_as<T, SampleIndex> ||
 /// A struct whose encoding depends on nothing round it, so that its bytes can be moved to another message.
 template <class T>
 concept StandsAlone = T::stands_alone;
+
+/// Calls `visit` with each field of the struct that the version has.
+template <class T, class Visit>
+void for_each_field(T& value, FormatVersion version, Visit visit) {
+  bool exists = true;
+  boost::pfr::for_each_field(value, [&]<class Field>(Field& field) {
+    if constexpr (requires { Field::added_in; }) {
+      exists = version >= Field::added_in;
+    } else if (exists) {
+      visit(field);
+    }
+  });
+}
 
 constexpr uint64_t zigzag(int64_t value) {
   return (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63);
@@ -61,6 +78,9 @@ struct Previous {
 
 class Encoder {
  public:
+  Encoder() = default;
+  explicit Encoder(FormatVersion version) : version_(version) {}
+
   template <class T>
   void put(const T& value) {
     if constexpr (std::same_as<T, Checksum>) {
@@ -123,7 +143,7 @@ class Encoder {
 
   template <class T>
   void put_fields(const T& value) {
-    boost::pfr::for_each_field(value, [this](const auto& field) { put(field); });
+    codec::for_each_field(value, version_, [this](const auto& field) { put(field); });
   }
 
   void put_varint(uint64_t value) {
@@ -149,6 +169,7 @@ class Encoder {
   }
   void grow(size_t length);
 
+  FormatVersion version_ = newest_version;
   Buffer buffer_;
   size_t size_ = 0;
   codec::Previous previous_;
@@ -156,7 +177,8 @@ class Encoder {
 
 class Decoder {
  public:
-  explicit Decoder(ByteView bytes) : at_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+  explicit Decoder(ByteView bytes, FormatVersion version = newest_version)
+      : version_(version), at_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
   /// Reads into a value that is still in its default state. After a failure the value means nothing.
   template <class T>
@@ -221,7 +243,7 @@ class Decoder {
 
   template <class T>
   void get_fields(T& value) {
-    boost::pfr::for_each_field(value, [this](auto& field) { get(field); });
+    codec::for_each_field(value, version_, [this](auto& field) { get(field); });
   }
 
   uint64_t get_varint() {
@@ -272,6 +294,7 @@ class Decoder {
     return 0;
   }
 
+  FormatVersion version_;
   const std::byte* at_;
   const std::byte* end_;
   bool ok_ = true;
@@ -279,16 +302,16 @@ class Decoder {
 };
 
 template <class T>
-Bytes encode(const T& value) {
-  Encoder encoder;
+Bytes encode(const T& value, FormatVersion version = newest_version) {
+  Encoder encoder(version);
   encoder.put(value);
   return encoder.bytes();
 }
 
 /// Nothing, unless the bytes are exactly one well-formed T.
 template <class T>
-std::optional<T> decode(ByteView bytes) {
-  Decoder decoder(bytes);
+std::optional<T> decode(ByteView bytes, FormatVersion version = newest_version) {
+  Decoder decoder(bytes, version);
   T value{};
   decoder.get(value);
   if (!decoder.ok() || !decoder.rest().empty()) {

@@ -13,8 +13,6 @@
 
 namespace pluck {
 
-/// Peers with different protocol versions refuse each other.
-inline constexpr uint32_t protocol_version = 7;
 inline constexpr uint64_t max_body_bytes = 16U << 20;
 inline constexpr uint64_t max_payload_bytes = max_blob_bytes;
 
@@ -24,6 +22,7 @@ struct Message {
   MessageKind kind = 0;
   Bytes body;
   Bytes payload;
+  FormatVersion version = newest_version;  ///< That of its connection.
 };
 
 /// Calls `handle` with the message decoded as the one of `Bodies` that has its kind. False if none has, or if
@@ -31,7 +30,7 @@ struct Message {
 template <class... Bodies, class Handle>
 bool dispatch(const Message& message, Handle handle) {
   const auto attempt = [&]<class Body>(std::type_identity<Body>) {
-    std::optional<Body> body = decode<Body>(message.body.view());
+    std::optional<Body> body = decode<Body>(message.body.view(), message.version);
     if (body) {
       handle(std::move(*body));
     }

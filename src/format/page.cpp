@@ -17,7 +17,7 @@ std::string_view name_of(DeadCause cause) {
 }
 
 Result<PageBody> Page::body() const {
-  std::optional<PageBody> body = decode<PageBody>(encoded_body.view());
+  std::optional<PageBody> body = decode<PageBody>(encoded_body.view(), header.format);
   const auto names_own_packs = [&](const Saved& saved) {
     return std::ranges::all_of(saved.packs, [&](uint32_t pack) { return pack < body->packs.size(); });
   };
@@ -30,7 +30,7 @@ Result<PageBody> Page::body() const {
 bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
                           absl::FunctionRef<void(const Saved&)> on_saved) const {
   static_assert(boost::pfr::tuple_size_v<PageBody> == 4);
-  Decoder decoder(encoded_body.view());
+  Decoder decoder(encoded_body.view(), header.format);
   decoder.get_each<RunEvent>([](const RunEvent& /*event*/) {});
   decoder.get_each<Accepted>(on_accepted);
   decoder.get_each<PackRef>([](const PackRef& /*pack*/) {});
@@ -39,13 +39,15 @@ bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
 }
 
 Result<Page> parse_page(const BlobRef& ref, const Bytes& bytes) {
-  Page page{.ref = ref};
-  Decoder decoder(bytes.view());
-  decoder.get(page.header);
-  if (page.header.format != page_format) {
-    return failure("a log page has format {}, and this version reads format {}", page.header.format,
-                   page_format);
+  FormatVersion format = 0;
+  Decoder(bytes.view()).get(format);
+  if (format < 1 || format > newest_version) {
+    return failure("a log page has format {}, and this version reads formats 1 to {}", format,
+                   newest_version);
   }
+  Page page{.ref = ref};
+  Decoder decoder(bytes.view(), format);
+  decoder.get(page.header);
   if (!decoder.ok()) {
     return failure("a log page has a malformed header");
   }

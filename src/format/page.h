@@ -19,10 +19,9 @@
 #include "format/blob.h"
 #include "format/decision.h"
 #include "format/pack.h"
+#include "format/version.h"
 
 namespace pluck {
-
-inline constexpr uint32_t page_format = 1;
 
 struct Accepted {
   TriggerId trigger;
@@ -146,10 +145,14 @@ struct LogState {
   RangeSet<RunNumber> draining;  ///< Runs that are in the phase `stopping`, earlier ones too.
   RangeSet<RunNumber> released;
   std::vector<StorageId> retired;  ///< Storage nodes that an operator has declared gone.
+
+  Since<2> version_2;
+  /// The version in which pages are written. A program that knows only earlier ones cannot read them.
+  FormatVersion version = 1;
 };
 
 struct PageHeader {
-  uint32_t format = page_format;
+  FormatVersion format = newest_version;
   Epoch epoch;
   PageNumber number;
   DetectorTime written_at;

@@ -15,6 +15,9 @@
 
 namespace pluck {
 
+/// Of the greeting and the framing. Peers with different ones refuse each other.
+inline constexpr uint32_t protocol_version = 8;
+
 struct Greeting {
   /// These two stay where they are in every version.
   std::array<char, 8> magic{'p', 'l', 'u', 'c', 'k', '\r', '\n', '\0'};

@@ -70,6 +70,8 @@ class World {
   /// Messages arrive whole and in order, until the connection closes. If it is not open they are dropped. A
   /// peer that lets too much queue up is closed.
   virtual void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> payload) = 0;
+  /// The version that the two ends have agreed to speak.
+  virtual FormatVersion version_of(Peer /*peer*/) const { return newest_version; }
   /// Bytes passed to transmit() that the connection has not taken yet.
   virtual size_t queued_bytes(Peer peer) const = 0;
   /// Nothing if the connection crosses no network. It costs a system call.
@@ -89,7 +91,7 @@ class World {
 
   template <class Body>
   void send(Peer peer, const Body& body, std::span<const Bytes> payload = {}) {
-    transmit(peer, Body::kind, encode(body), payload);
+    transmit(peer, Body::kind, encode(body, version_of(peer)), payload);
   }
 };
 

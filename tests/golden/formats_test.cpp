@@ -97,11 +97,12 @@ PageHeader page_header() {
 }
 
 TEST(Golden, Page) {
-  const std::string file = fmt::format("page.{}", page_format);
-  expect_golden(file, Bytes::join(std::array{encode(page_header()), encode(page_body())}));
+  PageHeader header = page_header();
+  header.format = 1;
+  expect_golden("page.1", Bytes::join(std::array{encode(header, 1), encode(page_body(), 1)}));
 
-  const Page page = parse_page(blob, read_golden(file)).value();
-  EXPECT_EQ(encode(page.header).text(), encode(page_header()).text());
+  const Page page = parse_page(blob, read_golden("page.1")).value();
+  EXPECT_EQ(encode(page.header).text(), encode(header).text());
   EXPECT_EQ(encode(page.body().value()).text(), encode(page_body()).text());
 }
 

@@ -34,6 +34,8 @@ LogWriter::LogWriter(const TriggerContext& context, const Office& office, const 
       started_beat_(office.beat),
       confirmed_beat_(office.beat),
       firmly_retired_(head.firmly_retired) {
+  // Every node that this one can talk to knows that version.
+  state_.version = std::max(state_.version, oldest_spoken_version);
   announce();
 }
 
@@ -177,7 +179,8 @@ Instant LogWriter::write_next_page(Instant now) {
   }
   const Sealed& sealed = uncommitted_[number - committed_page_ - 1];
   firmly_retired_ = firmly_retired(sealed.commit.state);
-  const PageHeader header{.epoch = epoch(),
+  const PageHeader header{.format = sealed.commit.state.version,
+                          .epoch = epoch(),
                           .number = number,
                           .written_at = hooks_.detector_now(),
                           .state = sealed.commit.state,
@@ -188,7 +191,7 @@ Instant LogWriter::write_next_page(Instant now) {
   writing_ = true;
   last_write_ = now;
   context_.blobs.put({.kind = kind, .epoch = epoch(), .page = number},
-                     {encode(header), sealed.events, sealed.entries},
+                     {encode(header, header.format), sealed.events, sealed.entries},
                      lifetime_.guard([this, header](const BlobRef& ref) {
                        writing_ = false;
                        written_page_ = header.number;
