@@ -1,6 +1,5 @@
 #include "export/files.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <linux/magic.h>
@@ -10,8 +9,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <cstring>
-#include <fstream>
 #include <vector>
 
 namespace pluck {
@@ -37,17 +34,6 @@ class Sha256 {
  private:
   std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
 };
-
-/// `use` gets a descriptor, and returns false with errno set if it fails.
-template <class Use>
-Result<> with_file(const fs::path& path, std::string_view verb, Use use) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const absl::Cleanup closer = [file] { close(file); };
-  if (file < 0 || !use(file)) {
-    return failure("cannot {} {}: {}", verb, path.native(), std::strerror(errno));
-  }
-  return {};
-}
 
 /// Whether a new file in `folder` appears in `view`. False if none can be made.
 bool shows_through(const fs::path& folder, const fs::path& view) {
@@ -83,23 +69,6 @@ Result<std::string> sha256_of_file(const fs::path& file) {
   return sum.finish();
 }
 
-Result<> sync_path(const fs::path& path) {
-  // Media such as discs have no sync, and say EINVAL. EROFS is ext4's word that it has given up writing.
-  return with_file(path, "sync", [](int file) { return fsync(file) == 0 || errno == EINVAL; });
-}
-
-Result<> sync_folder_and_parents(const fs::path& folder) {
-  PLUCK_TRY(sync_path(folder));
-  // A folder that this user cannot read was not made by this user.
-  for (fs::path above = fs::canonical(folder); above.has_relative_path();) {
-    above = above.parent_path();
-    if (access(above.c_str(), R_OK) == 0) {
-      PLUCK_TRY(sync_path(above));
-    }
-  }
-  return {};
-}
-
 void drop_from_cache(const fs::path& file) {
   std::ignore = with_file(
       file, "open", [](int descriptor) { return posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED) == 0; });
@@ -112,29 +81,6 @@ bool is_in_memory(const fs::path& path) {
 
 bool are_one_folder(const fs::path& first, const fs::path& second) {
   return fs::equivalent(first, second) || shows_through(first, second) || shows_through(second, first);
-}
-
-fs::path draft_of(const fs::path& file) {
-  return file.native() + ".partial";
-}
-
-Result<> publish_draft(const fs::path& file) {
-  if (rename(draft_of(file).c_str(), file.c_str()) != 0) {
-    return failure("cannot write {}: {}", file.native(), std::strerror(errno));
-  }
-  return {};
-}
-
-Result<> replace_file(const fs::path& file, std::string_view text) {
-  std::ofstream draft(draft_of(file));
-  draft << text;
-  draft.close();
-  if (!draft) {
-    return failure("cannot write {}: {}", file.native(), std::strerror(errno));
-  }
-  PLUCK_TRY(sync_path(draft_of(file)));
-  PLUCK_TRY(publish_draft(file));
-  return sync_path(file.parent_path());
 }
 
 }  // namespace pluck

@@ -1,0 +1,63 @@
+#include "core/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <fstream>
+
+namespace pluck {
+
+namespace fs = std::filesystem;
+
+Result<> with_file(const fs::path& path, std::string_view verb, absl::FunctionRef<bool(int)> use) {
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const absl::Cleanup closer = [file] { close(file); };
+  if (file < 0 || !use(file)) {
+    return failure("cannot {} {}: {}", verb, path.native(), std::strerror(errno));
+  }
+  return {};
+}
+
+Result<> sync_path(const fs::path& path) {
+  // Media such as discs have no sync, and say EINVAL. EROFS is ext4's word that it has given up writing.
+  return with_file(path, "sync", [](int file) { return fsync(file) == 0 || errno == EINVAL; });
+}
+
+Result<> sync_folder_and_parents(const fs::path& folder) {
+  PLUCK_TRY(sync_path(folder));
+  // A folder that this user cannot read was not made by this user.
+  for (fs::path above = fs::canonical(folder); above.has_relative_path();) {
+    above = above.parent_path();
+    if (access(above.c_str(), R_OK) == 0) {
+      PLUCK_TRY(sync_path(above));
+    }
+  }
+  return {};
+}
+
+fs::path draft_of(const fs::path& file) {
+  return file.native() + ".partial";
+}
+
+Result<> publish_draft(const fs::path& file) {
+  if (rename(draft_of(file).c_str(), file.c_str()) != 0) {
+    return failure("cannot write {}: {}", file.native(), std::strerror(errno));
+  }
+  return {};
+}
+
+Result<> replace_file(const fs::path& file, std::string_view text) {
+  std::ofstream draft(draft_of(file));
+  draft << text;
+  draft.close();
+  if (!draft) {
+    return failure("cannot write {}: {}", file.native(), std::strerror(errno));
+  }
+  PLUCK_TRY(sync_path(draft_of(file)));
+  PLUCK_TRY(publish_draft(file));
+  return sync_path(file.parent_path());
+}
+
+}  // namespace pluck

@@ -1,0 +1,29 @@
+// Files that must be whole and on their disk after a crash.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <filesystem>
+#include <string_view>
+
+#include "core/result.h"
+
+namespace pluck {
+
+/// Opens a file or folder for reading. `use` gets its descriptor, and returns false with errno set if it
+/// fails.
+Result<> with_file(const std::filesystem::path& path, std::string_view verb,
+                   absl::FunctionRef<bool(int)> use);
+
+/// Puts a file, or a folder's list of names, on its disk.
+Result<> sync_path(const std::filesystem::path& path);
+/// Syncs a folder and those above it, any of which may be new.
+Result<> sync_folder_and_parents(const std::filesystem::path& folder);
+
+/// After a crash the file has its old text or the new one. A copy named `draft_of(file)` may be left.
+Result<> replace_file(const std::filesystem::path& file, std::string_view text);
+std::filesystem::path draft_of(const std::filesystem::path& file);
+/// Gives a synced draft its name. The caller syncs the folder.
+Result<> publish_draft(const std::filesystem::path& file);
+
+}  // namespace pluck
