@@ -15,7 +15,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
     : context_(context),
       keys_(std::move(mandate.ledger.keys)),
       unsaved_(std::move(mandate.ledger.unsaved)),
-      readouts_(context, mandate.office.epoch),
+      claims_(context.config, mandate.office.epoch),
+      readouts_(context, mandate.office.epoch, claims_),
       log_(context, mandate.office, mandate.ledger.header,
            {.detector_now = [this] { return readouts_.detector_now(); },
             .oldest_unsaved_page =
@@ -42,7 +43,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                 .on_handed_back =
                     [this](TriggerId id) { waiting_room_.enter(*unsaved_.find(id), detector_now_); }}),
       waiting_room_(context.config.detector, readouts_, [this](Trigger& trigger) { planner_.plan(trigger); }),
-      admission_(context, log_, dispatcher_, planner_, readouts_),
+      admission_(context, log_, dispatcher_, planner_, claims_),
       judge_(context, keys_, log_, sessions_, runs_, admission_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
@@ -150,7 +151,7 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
 
 void Leader::track(Trigger& trigger) {
   trigger.ripe_at = now_ + std::max(0ns, trigger.window.end - detector_now_);
-  readouts_.claim(trigger);
+  claims_.claim(trigger);
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));
   counts_.count_accepted(trigger);
@@ -190,7 +191,7 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
       sessions_.tell_saved(waiter, trigger.id, trigger.complete);
     }
     keys_.mark_saved(trigger.decision, trigger.complete);
-    readouts_.release(trigger);
+    claims_.release(trigger);
     admission_.remove(trigger);
     counts_.count_saved(trigger, now);
     unsaved_.erase(trigger.id);
@@ -199,13 +200,13 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit.
 void Leader::announce_accepted() {
-  if (readouts_.take_return()) {
+  if (claims_.take_return()) {
     considered_ = {};
   }
-  const TriggerId through = std::min(committed_, readouts_.secured());
+  const TriggerId through = std::min(committed_, claims_.secured());
   for (Trigger* next = unsaved_.after(considered_); next != nullptr && next->id <= through;
        next = unsaved_.after(next->id)) {
-    if (!next->is_announced && !readouts_.awaits_silent_node(*next)) {
+    if (!next->is_announced && !claims_.awaits_silent_node(*next)) {
       next->is_announced = true;
       for (const Waiter waiter : next->waiters) {
         sessions_.tell_accepted(waiter, next->id);
@@ -277,7 +278,7 @@ TriggerStatus Leader::status() const {
   }
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];
-    const std::vector<SampleRange> wanted = readouts_.demand().ranges(id);
+    const std::vector<SampleRange> wanted = claims_.demand().ranges(id);
     const DetectorTime oldest =
         wanted.empty() ? detector_now_ : config.detector.time_of(wanted.front().begin);
     module.margin = config.buffer - std::max(0ns, detector_now_ - oldest);

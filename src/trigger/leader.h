@@ -61,6 +61,7 @@ class Leader {
   TriggerContext context_;
   KeyIndex keys_;
   TriggerTable unsaved_;
+  ClaimBook claims_;
   ReadoutWatch readouts_;
   LogWriter log_;
   Sessions sessions_;

@@ -18,12 +18,12 @@ int64_t part_of(int64_t whole, double share) {
 }  // namespace
 
 Admission::Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-                     const PlanningDesk& planner, const ReadoutWatch& readouts)
+                     const PlanningDesk& planner, const ClaimBook& claims)
     : context_(context),
       log_(log),
       dispatcher_(dispatcher),
       planner_(planner),
-      readouts_(readouts),
+      claims_(claims),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples) {
   const Config& config = context.config;
@@ -96,7 +96,7 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
 /// those that lie within unsaved ones.
 bool Admission::is_busy(ModuleId module, uint32_t share) const {
   const int64_t margin = shares_[0].hold_samples / 20;
-  const bool is_full = readouts_.demand().size(module) + margin > shares_[0].hold_samples;
+  const bool is_full = claims_.demand().size(module) + margin > shares_[0].hold_samples;
   return lane_is_full(module, share) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
@@ -108,11 +108,11 @@ bool Admission::lane_is_full(ModuleId module, uint32_t share) const {
 }
 
 bool Admission::node_is_full(ModuleId module, uint32_t share) const {
-  return !readouts_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
+  return !claims_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
-  const Demand& demand = readouts_.demand();
+  const Demand& demand = claims_.demand();
   const int64_t limit = has_own_room(share, module, frames.size()) ? hold_samples_ : shares_[0].hold_samples;
   const int64_t room = limit - demand.size(module);
   return frames.size() <= room || demand.growth(module, frames) <= room;
@@ -128,12 +128,11 @@ bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) c
 }
 
 double Admission::hold_used(ModuleId module) const {
-  return static_cast<double>(readouts_.demand().size(module)) / static_cast<double>(hold_samples_);
+  return static_cast<double>(claims_.demand().size(module)) / static_cast<double>(hold_samples_);
 }
 
 uint64_t Admission::reserved_disk_bytes() const {
-  return context_.config.detector.module_bytes(
-      {SampleIndex{0}, SampleIndex{readouts_.demand().total_size()}});
+  return context_.config.detector.module_bytes({SampleIndex{0}, SampleIndex{claims_.demand().total_size()}});
 }
 
 void Admission::count(const Trigger& trigger, int64_t sign) {

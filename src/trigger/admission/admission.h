@@ -9,7 +9,7 @@
 #include "trigger/commit/log_writer.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/sessions.h"
-#include "trigger/peers/readout_watch.h"
+#include "trigger/peers/claim_book.h"
 #include "trigger/planning/planning_desk.h"
 
 namespace pluck {
@@ -27,7 +27,7 @@ namespace pluck {
 class Admission {
  public:
   Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-            const PlanningDesk& planner, const ReadoutWatch& readouts);
+            const PlanningDesk& planner, const ClaimBook& claims);
 
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
@@ -80,7 +80,7 @@ class Admission {
   const LogWriter& log_;
   const Dispatcher& dispatcher_;
   const PlanningDesk& planner_;
-  const ReadoutWatch& readouts_;
+  const ClaimBook& claims_;
   BacklogGauge gauge_;
   int64_t hold_samples_;
   std::vector<Share> shares_;

@@ -21,14 +21,14 @@ constexpr Duration normal_lag = 50ms;
 
 }  // namespace
 
-ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch)
+ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims)
     : context_(context),
       nodes_(context.config.nodes_of(Role::readout)),
       epoch_(epoch),
+      claims_(claims),
       round_(std::max<Duration>(shortest_round, round_per_node * nodes_.size())),
       readouts_(nodes_.size()),
       modules_(context.config.detector.modules),
-      demand_(modules_.size()),
       clock_(context.world, nodes_.size()),
       last_review_(context.world.now() - review_interval) {
   ModuleId module;
@@ -46,43 +46,6 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch)
     context_.world.dial(node.id);
     readouts_[node.index].is_urgent = true;
   }
-}
-
-void ReadoutWatch::claim(const Trigger& trigger) {
-  claimed_ = trigger.id;
-  const SampleRange frames = whole_frames(trigger.samples);
-  demand_.add(frames, trigger.modules);
-  count_windows(trigger, 1);
-  if (frames.begin < endangered_) {
-    for (const ModuleId module : trigger.modules) {
-      hurry(modules_[module.value]);
-    }
-  }
-}
-
-void ReadoutWatch::release(const Trigger& trigger) {
-  demand_.remove(whole_frames(trigger.samples), trigger.modules);
-  count_windows(trigger, -1);
-}
-
-void ReadoutWatch::count_windows(const Trigger& trigger, int64_t sign) {
-  for (const ModuleId module : trigger.modules) {
-    for (const uint32_t readout : modules_[module.value].readouts) {
-      readouts_[readout].windows += sign;
-    }
-  }
-}
-
-bool ReadoutWatch::has_fewer_windows(ModuleId module, int64_t limit) const {
-  return std::ranges::all_of(modules_[module.value].readouts,
-                             [&](uint32_t readout) { return readouts_[readout].windows < limit; });
-}
-
-bool ReadoutWatch::awaits_silent_node(const Trigger& trigger) const {
-  const auto lags = [&](uint32_t readout) { return readouts_[readout].acknowledged < trigger.id; };
-  return any_passed_over_ && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
-           return std::ranges::any_of(modules_[module.value].readouts, lags);
-         });
 }
 
 void ReadoutWatch::hurry(const Module& module) {
@@ -122,7 +85,7 @@ void ReadoutWatch::on_kept(uint32_t index, const Kept& kept) {
   }
   readout.awaits_answer = false;
   readout.silence.heard();
-  readout.acknowledged = kept.through;
+  claims_.on_kept(index, kept);
   clock_.note(index, kept.clock, readout.asked_at);
   for (const ModuleProgress& progress : kept.modules) {
     const auto known =
@@ -148,13 +111,7 @@ void ReadoutWatch::send_keep(uint32_t index) {
   if (readout.awaits_answer || !context_.world.is_open(peer)) {
     return;
   }
-  Keep keep{epoch_, ++serial_, claimed_};
-  for (const ModuleProgress& served : readout.modules) {
-    if (demand_.size(served.module) > 0) {
-      keep.claims.push_back({served.module, demand_.ranges(served.module)});
-    }
-  }
-  context_.world.send(peer, keep);
+  context_.world.send(peer, claims_.next_keep(index));
   readout.asked_at = context_.world.now();
   readout.awaits_answer = true;
   readout.is_urgent = false;
@@ -185,7 +142,7 @@ void ReadoutWatch::review() {
     clock_.end_round();
   }
   const Config& config = context_.config;
-  endangered_ = config.detector.sample_from(detector_now() - config.buffer + round_);
+  claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + round_));
 
   review_secured(now);
   review_silences(now);
@@ -193,7 +150,7 @@ void ReadoutWatch::review() {
     review_suspect(module);
   }
   for (const Node& node : nodes_) {
-    if (readouts_[node.index].is_urgent) {
+    if (readouts_[node.index].is_urgent || claims_.is_urgent(node.index)) {
       send_keep(node.index);
     }
   }
@@ -210,18 +167,10 @@ void ReadoutWatch::restart_silences(Instant now) {
 }
 
 void ReadoutWatch::review_secured(Instant now) {
-  secured_ = claimed_;
-  any_passed_over_ = false;
-  for (Readout& readout : readouts_) {
-    const bool was_passed_over =
-        std::exchange(readout.is_passed_over, readout.silence.has_lasted(patience, now));
-    if (readout.is_passed_over) {
-      any_passed_over_ = true;
-    } else {
-      secured_ = std::min(secured_, readout.acknowledged);
-      has_return_ = has_return_ || was_passed_over;
-    }
+  for (const Node& node : nodes_) {
+    claims_.pass_over(node.index, readouts_[node.index].silence.has_lasted(patience, now));
   }
+  claims_.review();
 }
 
 void ReadoutWatch::review_silences(Instant now) {

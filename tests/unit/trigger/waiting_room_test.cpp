@@ -47,7 +47,9 @@ class WaitingRoomTest : public testing::Test {
   SimRegister register_{etcd_, world_};
   std::unique_ptr<BlobStore> blobs_ = BlobStore::create(world_, config_);
   BuilderWatch builders_{world_, config_};
-  ReadoutWatch readouts_{{world_, register_, *blobs_, builders_, config_, config_.nodes.back()}, epoch};
+  ClaimBook claims_{config_, epoch};
+  ReadoutWatch readouts_{
+      {world_, register_, *blobs_, builders_, config_, config_.nodes.back()}, epoch, claims_};
   std::vector<int64_t> ready_;
   WaitingRoom room_{config_.detector, readouts_,
                     [this](Trigger& trigger) { ready_.push_back(trigger.samples.end.value); }};

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <vector>
+
+#include "core/config.h"
+#include "format/readout_messages.h"
+#include "trigger/peers/demand.h"
+#include "trigger/trigger.h"
+
+namespace pluck {
+
+/// What the leader claims on each readout node for its unsaved triggers (R3), and how much of that each node
+/// has acknowledged. It writes the Keeps and reads the answers. When and how they travel is the
+/// ReadoutWatch's business: they may be lost, repeated, or overtake each other.
+class ClaimBook {
+ public:
+  ClaimBook(const Config& config, Epoch epoch);
+
+  /// Triggers are claimed in ascending order, and released once their records are committed.
+  void claim(const Trigger& trigger);
+  void release(const Trigger& trigger);
+  /// Whether each of the module's nodes has fewer windows claimed than this.
+  bool has_fewer_windows(ModuleId module, int64_t limit) const;
+  const Demand& demand() const { return demand_; }
+
+  Keep next_keep(uint32_t readout);
+  /// The answer must be of this epoch.
+  void on_kept(uint32_t readout, const Kept& kept);
+  /// Samples before this one could leave the ring before a node's next regular Keep.
+  void set_endangered(SampleIndex sample) { endangered_ = sample; }
+  /// Whether the node should get a Keep before its turn.
+  bool is_urgent(uint32_t readout) const { return readouts_[readout].is_urgent; }
+
+  /// A node that is passed over, for being silent, holds up the `accepted` of its own triggers only.
+  void pass_over(uint32_t readout, bool is_silent);
+  /// Brings secured() up to date.
+  void review();
+  /// Every readout node has acknowledged the claims of the triggers up to this one, but for those that are
+  /// passed over.
+  TriggerId secured() const { return secured_; }
+  /// For a trigger up to secured(): whether it still needs the word of a node that is passed over.
+  bool awaits_silent_node(const Trigger& trigger) const;
+  /// Whether a node that was passed over has answered since the last call.
+  bool take_return() { return std::exchange(has_return_, false); }
+
+ private:
+  struct Readout {
+    std::vector<ModuleId> modules;
+    bool is_urgent = false;
+    bool is_passed_over = false;
+    TriggerId acknowledged;
+    int64_t windows = 0;  ///< As for max_claimed_windows.
+  };
+
+  void count_windows(const Trigger& trigger, int64_t sign);
+
+  Epoch epoch_;
+  std::vector<Readout> readouts_;
+  std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
+  Demand demand_;
+  uint64_t serial_ = 0;
+  TriggerId claimed_;
+  TriggerId secured_;
+  bool any_passed_over_ = false;
+  bool has_return_ = false;
+  SampleIndex endangered_;
+};
+
+}  // namespace pluck
