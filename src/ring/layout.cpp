@@ -53,6 +53,8 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(written, links.size());
   carver.carve(started, links.size());
   carver.carve(history, links.size());
+  carver.carve(health, links.size());
+  carver.carve(port, 1);
   carver.carve(stamps, slots * links.size());
   carver.carve(samples, slots * links.size() * frame_bytes);
   size = carver.size();

@@ -6,25 +6,21 @@
 // other.
 #pragma once
 
-#include <atomic>
 #include <span>
 #include <vector>
 
 #include "core/bytes.h"
 #include "core/config.h"
 #include "core/result.h"
+#include "ring/link_health.h"
 
 namespace pluck {
 
 /// Raise it with any change to what either block holds.
-inline constexpr uint32_t shared_memory_format = 1;
+inline constexpr uint32_t shared_memory_format = 2;
 
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;
-
-/// A word that another process reads, or that must be whole after a crash.
-using SharedWord = std::atomic<int64_t>;
-static_assert(SharedWord::is_always_lock_free);
 
 /// An array inside a block.
 template <class T>
@@ -60,6 +56,8 @@ struct RingLayout {
   Region<SharedWord> written;     ///< By link.
   Region<SharedWord> started;     ///< By link.
   Region<WriterHistory> history;  ///< By link.
+  Region<LinkHealth> health;      ///< By link.
+  Region<PortHealth> port;        ///< One.
   Region<SharedWord> stamps;      ///< By slot, then link.
   Region<std::byte> samples;      ///< By slot, then link.
 

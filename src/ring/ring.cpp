@@ -9,6 +9,7 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       end_(layout.geometry.sample_from(end_of_time)),
       written_(&layout.written.in(memory)[index]),
       started_(&layout.started.in(memory)[index]),
+      health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),
       samples_(&layout.samples.in(memory)[index * layout.frame_bytes]) {}
 

@@ -30,6 +30,8 @@ class Ring {
   /// The first sample that the link ever wrote or skipped.
   SampleIndex started() const { return bounded(started_->load(std::memory_order_acquire)); }
 
+  const LinkHealth& health() const { return *health_; }
+
   bool has(SampleIndex sample) const {
     return slot_of(frame_of(sample)).load_stamp().samples().contains(sample);
   }
@@ -86,6 +88,7 @@ class Ring {
   SampleIndex end_;  ///< Of time.
   SharedWord* written_;
   SharedWord* started_;
+  LinkHealth* health_;
   SharedWord* stamps_;
   std::byte* samples_;
 };

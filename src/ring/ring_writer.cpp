@@ -14,9 +14,7 @@ RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
 void RingWriter::write(SampleIndex first, ByteView samples, DetectorTime now) {
   const uint64_t sample_bytes = ring_.sample_bytes();
   PLUCK_CHECK(samples.size() % sample_bytes == 0);
-  if (first >= geometry_.sample_from(end_of_time)) {
-    return;
-  }
+  first = std::min(first, geometry_.sample_from(end_of_time));
   const SampleRange range{first, first + static_cast<int64_t>(samples.size() / sample_bytes)};
   write(range, now, [&](SampleRange part, Memory room) {
     std::memcpy(room.data(), &samples[(part.begin - first) * sample_bytes], room.size());
@@ -26,7 +24,9 @@ void RingWriter::write(SampleIndex first, ByteView samples, DetectorTime now) {
 void RingWriter::write(SampleRange range, DetectorTime now, Fill fill) {
   for (SampleRange rest = admit(range, now); !rest.empty();) {
     const SampleRange part = first_frame_part(rest);
-    if (!earlier_.overlaps(part)) {
+    if (earlier_.overlaps(part)) {
+      health()[LinkCount::samples_lost].add(part.size());
+    } else {
       write_in_frame(part, fill);
     }
     set_written(part.end);
@@ -36,18 +36,36 @@ void RingWriter::write(SampleRange range, DetectorTime now, Fill fill) {
 
 void RingWriter::skip(SampleRange range, DetectorTime now) {
   if (const SampleRange admitted = admit(range, now); !admitted.empty()) {
+    health()[LinkCount::samples_lost].add(admitted.size());
     set_written(admitted.end);
+  }
+}
+
+void RingWriter::count_dropped(LinkCount cause, SampleRange range, DetectorTime now) {
+  if (!range.empty()) {
+    health()[cause].add(range.size());
+    const Duration offset = geometry_.time_of(ring_.bounded(range.end.value)) - now;
+    health().dropped_offset_ns.store(offset.count(), std::memory_order_relaxed);
+  }
+}
+
+void RingWriter::count_passed(SampleRange range, DetectorTime now) {
+  if (!range.empty()) {
+    const bool is_repeat = ring_.has(ring_.bounded(range.begin.value));
+    count_dropped(is_repeat ? LinkCount::samples_repeated : LinkCount::samples_late, range, now);
   }
 }
 
 /// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
 SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   const SampleIndex limit = geometry_.sample_from(std::min(now + max_link_clock_lead, end_of_time));
+  count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now);
   range = range & SampleRange{SampleIndex{0}, limit};
   const SampleIndex written = ring_.written();
   const bool host_clock_returned =
       written > limit && range.begin < stretch_begin_ && !earlier_.contains(range.begin);
   if (!host_clock_returned) {
+    count_passed({range.begin, std::min(range.end, written)}, now);
     range.begin = std::max(range.begin, written);
   }
   if (range.empty() || range.begin == written) {
@@ -59,6 +77,8 @@ SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   }
   if (written == SampleIndex{0} || range.begin < ring_.started()) {
     ring_.started_->store(range.begin.value, std::memory_order_release);
+  } else if (range.begin > written) {
+    health()[LinkCount::samples_lost].add(range.begin - written);
   }
   set_written(range.begin);
   return range;
@@ -88,9 +108,15 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
   }
   // The stamp may be ahead of `written`, if the previous writer died between the two.
   const SampleRange fresh{stamp.samples().end, part.end};
-  if (fresh.empty() || fresh.begin < part.begin) {
+  if (fresh.empty()) {
     return;
   }
+  if (fresh.begin < part.begin) {
+    // A link that starts within a frame has lost nothing.
+    health()[LinkCount::samples_lost].add(frame == frame_of(ring_.started()) ? 0 : part.size());
+    return;
+  }
+  health()[LinkCount::samples_written].add(fresh.size());
   fill(fresh, {slot.samples + ring_.offset_in_frame(fresh.begin), fresh.size() * ring_.sample_bytes()});
   stamp.count += fresh.size();
   slot.stamp->store(stamp.word(), std::memory_order_release);

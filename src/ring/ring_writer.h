@@ -34,6 +34,13 @@ class RingWriter {
   /// Says that these samples will never come, so that readers need not wait for the next ones to learn it.
   void skip(SampleRange range, DetectorTime now);
 
+  /// The writer keeps the counts of samples. A source adds what only it can see, such as damaged packets.
+  LinkHealth& health() { return *ring_.health_; }
+  /// Counts samples that a source drops itself, as early, late or repeated, and notes their clock offset.
+  void count_dropped(LinkCount cause, SampleRange range, DetectorTime now);
+  /// The same for samples whose place has been passed, which are repeated if the ring has them, or else late.
+  void count_passed(SampleRange range, DetectorTime now);
+
  private:
   SampleRange admit(SampleRange range, DetectorTime now);
   void begin_stretch(SampleIndex begin);

@@ -1,0 +1,79 @@
+// What a link's source tells its readout node besides samples: counts, senders and clock offsets. It lies in
+// the rings' memory, so it outlives both processes and costs the source no message.
+//
+// Each word has one writing thread, and stands for itself: a reader may see one word newer than another.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+
+#include "format/link_report.h"
+
+namespace pluck {
+
+/// A word that another process reads, or that must be whole after a crash.
+using SharedWord = std::atomic<int64_t>;
+static_assert(SharedWord::is_always_lock_free);
+
+class SharedCounter {
+ public:
+  /// For its one writer, which so needs no locked instruction.
+  void add(uint64_t amount) { value_.store(value() + amount, std::memory_order_relaxed); }
+  uint64_t value() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_;
+};
+
+class SharedPacketSource {
+ public:
+  void store(PacketSource source) {
+    word_.store(uint64_t{source.address} << 16 | source.port, std::memory_order_relaxed);
+  }
+  PacketSource load() const {
+    const uint64_t word = word_.load(std::memory_order_relaxed);
+    return {static_cast<uint32_t>(word >> 16), static_cast<uint16_t>(word)};
+  }
+
+ private:
+  std::atomic<uint64_t> word_;
+};
+
+struct LinkHealth {
+  SharedCounter& operator[](LinkCount count) { return counts[static_cast<size_t>(count)]; }
+  const SharedCounter& operator[](LinkCount count) const { return counts[static_cast<size_t>(count)]; }
+
+  /// The time of the last samples that were dropped as early, late or repeated, less the host's clock at that
+  /// moment. It is positive for a link that is ahead, and is news only while one of those counts rises.
+  Duration dropped_offset() const {
+    constexpr int64_t limit = INT64_MAX / 2;  // So that damaged memory cannot make a sum overflow.
+    return Duration{std::clamp(dropped_offset_ns.load(std::memory_order_relaxed), -limit, limit)};
+  }
+
+  std::array<SharedCounter, link_count_names.size()> counts;
+  SharedWord dropped_offset_ns;
+  SharedPacketSource sender;
+  SharedPacketSource second_sender;  ///< The last whose packets were dropped.
+  SharedCounter packets_fragmented;  ///< Those that came in IP fragments, and were used all the same.
+  SharedWord largest_fragment;       ///< Of the last such packet, in bytes.
+  std::array<SharedWord, 2> spare;   ///< Gives each link two cache lines of its own.
+};
+static_assert(sizeof(LinkHealth) == 128);
+
+/// The packets that came to a link node's port and belong to none of its links.
+struct PortHealth {
+  /// One that was sound, but is for another link node.
+  struct Stray {
+    SharedWord link;
+    SharedPacketSource sender;
+    SharedCounter packets;  ///< Grows, whichever link has this place.
+  };
+
+  SharedCounter packets_wrong_port;
+  std::array<Stray, 16> strays;      ///< The latest links. A module's worth of swapped cables fits.
+  SharedCounter packets_unreadable;  ///< Not even their link can be told.
+  SharedPacketSource unreadable_sender;
+  SharedCounter fragment_failures;  ///< Packets that the host's kernel could not put together again.
+};
+
+}  // namespace pluck
