@@ -1,10 +1,9 @@
 #include "client/client.h"
 
 #include <algorithm>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 
 #include "client/lockout.h"
+#include "net/address_book.h"
 
 namespace pluck {
 namespace {
@@ -99,14 +98,8 @@ void Client::work_until(const std::function<bool()>& done) {
 }
 
 Result<> Client::without_threads(const std::function<Result<>()>& work) {
-  using Context = boost::asio::io_context;
-  Context& io = world_->io();
-  io.notify_fork(Context::fork_prepare);
-  Result<> result = work();
-  io.notify_fork(Context::fork_parent);
-  // Asio starts the thread again only for a new look-up, and earlier ones may be waiting for it.
-  boost::asio::ip::tcp::resolver(io).async_resolve("127.0.0.1", "0", [](auto&&...) {});
-  return result;
+  wait_for_look_ups();
+  return work();
 }
 
 Result<> Client::await_leader(const std::function<bool()>& answered, bool may_take_long) {

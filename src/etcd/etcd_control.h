@@ -16,6 +16,10 @@ class LocalMember {
  public:
   virtual ~LocalMember() = default;
 
+  /// As in EtcdState.
+  virtual std::vector<std::string> peer_hosts() const = 0;
+  virtual void note_peer_hosts(uint32_t index, const std::vector<std::string>& hosts) = 0;
+
   /// Starts an empty member of a new cluster.
   virtual void found(const Founders& founders) = 0;
   /// Starts an empty member of the cluster of all the nodes, to which it has been added.

@@ -41,6 +41,9 @@ class EtcdNode final : public Machine {
     bool sensible = true;
     const auto handle = [&]<class Body>(Body body) {
       if constexpr (std::same_as<Body, EtcdState>) {
+        if (const std::optional<uint32_t> index = index_of(peer, nodes_)) {
+          member_.note_peer_hosts(*index, body.peer_hosts);
+        }
         sensible = peers_.hear(peer, std::move(body));
       } else if constexpr (std::same_as<Body, AskReport>) {
         world_.send(peer, report());
@@ -75,7 +78,8 @@ class EtcdNode final : public Machine {
   bool serves() const { return state_.phase == MemberPhase::voting && state_.health == MemberHealth::well; }
 
   void begin_life() {
-    state_ = {.life = Life{world_.random() | 1}, .retired = state_.retired};
+    state_ = {
+        .life = Life{world_.random() | 1}, .retired = state_.retired, .peer_hosts = member_.peer_hosts()};
     rejoin_.reset();
     calls_.emplace();
     probing_ = false;

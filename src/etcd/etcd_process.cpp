@@ -14,8 +14,8 @@
 #include "core/wording.h"
 #include "etcd/gateway_membership.h"
 #include "etcd/run.h"
+#include "net/address_book.h"
 #include "net/credentials.h"
-#include "net/tcp.h"
 
 namespace pluck {
 namespace {
@@ -78,6 +78,10 @@ tl::unexpected<Error> ending_of(int status) {
   return failure("etcd exited with status {}", WEXITSTATUS(status));
 }
 
+std::string urls_option(std::string_view name, std::span<const std::string> hosts, uint16_t port) {
+  return fmt::format("--{}={}", name, fmt::join(etcd_urls(hosts, port), ","));
+}
+
 fs::path retired_file(const Node& node) {
   return node.dir / "retired";
 }
@@ -105,9 +109,17 @@ EtcdProcess::~EtcdProcess() {
 }
 
 Result<> EtcdProcess::prepare() {
-  const Result<asio::ip::address> address = listening_address(config_, node_);
-  PLUCK_TRY(address);
-  listening_address_ = address->to_string();
+  const Result<AddressBook::Addresses> addresses = listening_addresses(config_, node_);
+  PLUCK_TRY(addresses);
+  for (const asio::ip::address& address : *addresses) {
+    listening_addresses_.push_back(address.to_string());
+  }
+  for (const Node& node : config_.nodes_of(Role::etcd)) {
+    peer_hosts_.push_back({node.address});
+  }
+  if (!addresses->front().is_unspecified()) {
+    note_peer_hosts(node_.index, listening_addresses_);
+  }
   ::mkdir(folder_.parent_path().c_str(), 0700);
   ::mkdir(folder_.c_str(), 0700);
   lock_ = ::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
@@ -122,7 +134,7 @@ Result<> EtcdProcess::prepare() {
 Result<> EtcdProcess::write_certificates() const {
   const Result<Credentials> credentials = load_credentials(config_);
   PLUCK_TRY(credentials);
-  const Result<Identity> identity = issue_identity(credentials->authority, std::span(&node_.address, 1));
+  const Result<Identity> identity = issue_identity(credentials->authority, peer_hosts());
   PLUCK_TRY(identity);
   PLUCK_TRY(replace_file(folder_ / "ca.pem", credentials->authority.certificate));
   PLUCK_TRY(replace_file(folder_ / "member.pem", identity->certificate));
@@ -148,10 +160,10 @@ std::vector<std::string> EtcdProcess::common_arguments() const {
       "etcd",
       "--name=" + node_.name,
       "--data-dir=" + (folder_ / "data").native(),
-      "--listen-client-urls=" + etcd_url(listening_address_, etcd_client_port(node_)),
-      "--advertise-client-urls=" + etcd_url(node_.address, etcd_client_port(node_)),
-      "--listen-peer-urls=" + etcd_url(listening_address_, etcd_peer_port(node_)),
-      "--initial-advertise-peer-urls=" + etcd_peer_url(node_)};
+      urls_option("listen-client-urls", listening_addresses_, etcd_client_port(node_)),
+      urls_option("advertise-client-urls", peer_hosts(), etcd_client_port(node_)),
+      urls_option("listen-peer-urls", listening_addresses_, etcd_peer_port(node_)),
+      urls_option("initial-advertise-peer-urls", peer_hosts(), etcd_peer_port(node_))};
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "trusted-ca-file=" + (folder_ / "ca.pem").native());
     arguments.push_back(prefix + "cert-file=" + (folder_ / "member.pem").native());
@@ -167,8 +179,11 @@ void EtcdProcess::start(const std::vector<Node>& members, const std::vector<std:
     return;
   }
   std::vector<std::string> urls;
-  std::ranges::transform(members, std::back_inserter(urls),
-                         [](const Node& member) { return member.name + "=" + etcd_peer_url(member); });
+  for (const Node& member : members) {
+    for (const std::string& url : etcd_urls(peer_hosts_.at(member.index), etcd_peer_port(member))) {
+      urls.push_back(member.name + "=" + url);
+    }
+  }
   std::vector<std::string> command = common_arguments();
   command.push_back(fmt::format("--initial-cluster={}", fmt::join(urls, ",")));
   command.insert(command.end(), arguments.begin(), arguments.end());

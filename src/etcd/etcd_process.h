@@ -26,6 +26,10 @@ class EtcdProcess final : public LocalMember {
   EtcdProcess& operator=(const EtcdProcess&) = delete;
   ~EtcdProcess() override;
 
+  std::vector<std::string> peer_hosts() const override { return peer_hosts_.at(node_.index); }
+  void note_peer_hosts(uint32_t index, const std::vector<std::string>& hosts) override {
+    peer_hosts_.at(index) = hosts;
+  }
   void found(const Founders& founders) override;
   void join() override;
   void wipe() override;
@@ -48,7 +52,8 @@ class EtcdProcess final : public LocalMember {
   const Config& config_;
   const Node& node_;
   std::filesystem::path folder_;
-  std::string listening_address_;
+  std::vector<std::string> listening_addresses_;
+  std::vector<std::vector<std::string>> peer_hosts_;  ///< By etcd node, as last heard.
   int lock_ = -1;
   std::optional<pid_t> child_;
   Result<> state_;

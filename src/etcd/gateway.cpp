@@ -4,8 +4,8 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
+#include "net/address_book.h"
 #include "net/credentials.h"
-#include "net/tcp.h"
 
 namespace pluck {
 namespace {
@@ -60,8 +60,9 @@ Result<std::shared_ptr<asio::ssl::context>> make_tls_context(const Config& confi
 
 class Gateway::Member {
  public:
-  Member(asio::io_context& io, std::shared_ptr<asio::ssl::context> tls, const Node& node)
-      : io_(io), tls_(std::move(tls)), destination_(node.address, etcd_client_port(node)) {}
+  Member(asio::io_context& io, std::shared_ptr<asio::ssl::context> tls, const Config& config,
+         const Node& node)
+      : io_(io), tls_(std::move(tls)), node_(node), addresses_(config) {}
 
   static Async<> serve(std::shared_ptr<Member> member, std::string path, std::string body,
                        std::shared_ptr<PendingCall> call) {
@@ -88,7 +89,7 @@ class Gateway::Member {
       co_return stream;
     }
     Tcp::socket socket(io_);
-    if (!co_await destination_.connect(socket)) {
+    if (!co_await addresses_.connect(socket, node_.address, etcd_client_port(node_))) {
       co_return nullptr;
     }
     auto stream = std::make_unique<Stream>(std::move(socket), *tls_);
@@ -130,7 +131,8 @@ class Gateway::Member {
 
   asio::io_context& io_;
   std::shared_ptr<asio::ssl::context> tls_;
-  Destination destination_;
+  Node node_;
+  AddressBook addresses_;
   std::vector<std::unique_ptr<Stream>> idle_;
   int exchanges_ = 0;
 };
@@ -140,7 +142,7 @@ Result<std::unique_ptr<Gateway>> Gateway::create(SocketWorld& world, const Confi
   PLUCK_TRY(tls);
   std::unique_ptr<Gateway> gateway(new Gateway(world));
   for (const Node& node : config.nodes_of(Role::etcd)) {
-    gateway->members_.push_back(std::make_shared<Member>(world.io(), *tls, node));
+    gateway->members_.push_back(std::make_shared<Member>(world.io(), *tls, config, node));
   }
   return gateway;
 }

@@ -21,7 +21,10 @@ std::optional<std::vector<Member>> parse_members(const Json& reply, std::span<co
   std::vector<Member> members;
   for (const Json& entry : reply.value("members", Json::array())) {
     const std::optional<MemberId> id = id_at(entry, "/ID");
-    const auto node = std::ranges::find(nodes, text_at(entry, "/peerURLs/0").value_or(""), etcd_peer_url);
+    // A member that has not started has no name. No two nodes have one port.
+    const std::string url = text_at(entry, "/peerURLs/0").value_or("");
+    const auto node = std::ranges::find_if(
+        nodes, [&](const Node& one) { return url.ends_with(fmt::format(":{}", etcd_peer_port(one))); });
     if (!id || node == nodes.end()) {
       return std::nullopt;
     }
@@ -32,13 +35,13 @@ std::optional<std::vector<Member>> parse_members(const Json& reply, std::span<co
 
 }  // namespace
 
-std::string etcd_url(const std::string& host, uint16_t port) {
-  const bool is_v6 = host.find(':') != std::string::npos;
-  return fmt::format("https://{}:{}", is_v6 ? "[" + host + "]" : host, port);
-}
-
-std::string etcd_peer_url(const Node& node) {
-  return etcd_url(node.address, etcd_peer_port(node));
+std::vector<std::string> etcd_urls(std::span<const std::string> hosts, uint16_t port) {
+  std::vector<std::string> urls;
+  for (const std::string& host : hosts) {
+    const bool is_v6 = host.find(':') != std::string::npos;
+    urls.push_back(fmt::format("https://{}:{}", is_v6 ? "[" + host + "]" : host, port));
+  }
+  return urls;
 }
 
 void GatewayMembership::status(uint32_t via, Callback<Status> done) {
@@ -60,7 +63,8 @@ void GatewayMembership::list(uint32_t via, Callback<std::vector<Member>> done) {
 }
 
 void GatewayMembership::add_learner(uint32_t via, uint32_t index, Callback<MemberId> done) {
-  const Json request{{"peerURLs", Json::array({etcd_peer_url(nodes_[index])})}, {"isLearner", true}};
+  const Json request{{"peerURLs", etcd_urls(peer_hosts_, etcd_peer_port(nodes_[index]))},
+                     {"isLearner", true}};
   gateway_.call(via, "/v3/cluster/member/add", request, call_limit,
                 [done](const auto& reply) { done(reply ? id_at(*reply, "/member/ID") : std::nullopt); });
 }

@@ -8,14 +8,13 @@
 
 namespace pluck {
 
-std::string etcd_url(const std::string& host, uint16_t port);
-/// etcd knows a node's member by this alone until it has started.
-std::string etcd_peer_url(const Node& node);
+std::vector<std::string> etcd_urls(std::span<const std::string> hosts, uint16_t port);
 
 class GatewayMembership final : public Membership {
  public:
-  GatewayMembership(Gateway& gateway, const Config& config)
-      : gateway_(gateway), nodes_(config.nodes_of(Role::etcd)) {}
+  /// It adds only its own node, whose member has these `peer_hosts`.
+  GatewayMembership(Gateway& gateway, const Config& config, std::vector<std::string> peer_hosts)
+      : gateway_(gateway), nodes_(config.nodes_of(Role::etcd)), peer_hosts_(std::move(peer_hosts)) {}
 
   void status(uint32_t via, Callback<Status> done) override;
   void list(uint32_t via, Callback<std::vector<Member>> done) override;
@@ -28,6 +27,7 @@ class GatewayMembership final : public Membership {
 
   Gateway& gateway_;
   std::span<const Node> nodes_;
+  std::vector<std::string> peer_hosts_;
 };
 
 }  // namespace pluck

@@ -58,7 +58,7 @@ Result<> run_etcd(const Config& config, const Node& node) {
   PLUCK_TRY(process);
   const auto gateway = Gateway::create(**world, config);
   PLUCK_TRY(gateway);
-  GatewayMembership membership(**gateway, config);
+  GatewayMembership membership(**gateway, config, (*process)->peer_hosts());
   const auto machine = make_etcd_node(**world, **process, membership, config, node);
   spawn((*world)->io(), stop_when_ended(**process, **world));
   if (may_borrow_descriptors()) {

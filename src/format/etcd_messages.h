@@ -44,6 +44,9 @@ struct EtcdState {
   MemberHealth health = MemberHealth::leaderless;
   Founders cluster;                 ///< Empty while the phase is.
   std::optional<uint32_t> retired;  ///< The index of the etcd node that an operator has declared gone.
+  /// Where its member listens for the others. They are IP addresses if possible, so that etcd looks up no
+  /// name.
+  std::vector<std::string> peer_hosts;
 };
 
 /// An operator's word, to every other etcd node, that new etcd clusters need not wait for this one. It holds

@@ -15,16 +15,22 @@ constexpr size_t max_strangers = 8192;
 }  // namespace
 
 Connector::Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected)
-    : io_(io), config_(config), handshake_(config, std::move(secret)), connected_(std::move(connected)) {}
+    : io_(io),
+      config_(config),
+      handshake_(config, std::move(secret)),
+      connected_(std::move(connected)),
+      addresses_(config) {}
 
 Result<> Connector::listen(NodeId self) {
   const Node& node = config_.node(self);
-  const Result<asio::ip::address> address = listening_address(config_, node);
-  PLUCK_TRY(address);
-  Result<Tcp::acceptor> acceptor = listen_at(io_, {*address, node.port});
-  PLUCK_TRY(acceptor);
+  const Result<AddressBook::Addresses> addresses = listening_addresses(config_, node);
+  PLUCK_TRY(addresses);
   self_ = self;
-  spawn(io_, keep_accepting(std::move(*acceptor)));
+  for (const asio::ip::address& address : *addresses) {
+    Result<Tcp::acceptor> acceptor = listen_at(io_, {address, node.port});
+    PLUCK_TRY(acceptor);
+    spawn(io_, keep_accepting(std::move(*acceptor)));
+  }
   return {};
 }
 
@@ -35,8 +41,7 @@ void Connector::keep_open(Peer peer) {
 }
 
 void Connector::dial_once(Peer peer) {
-  const Node& node = config_.node(dialled_node(peer));
-  if (dialled_.try_emplace(peer, node.address, node.port).second) {
+  if (dialled_.insert(peer).second) {
     spawn(io_, keep_dialling(peer, false));
   }
 }
@@ -77,7 +82,7 @@ Async<> Connector::admit(Tcp::socket socket) {
   const HandshakeOutcome outcome = co_await handshake_.perform(socket, Side::acceptor, *self_);
   --strangers_;
   if (outcome.passed && socket.is_open()) {
-    connected_(std::exchange(next_accepted_, next_accepted_ + 1), std::move(socket));
+    connected_(std::exchange(next_accepted_, next_accepted_ + 1), std::move(socket), outcome.version);
   } else if (!outcome.objection.empty()) {
     warn(fmt::format("refused a connection from {}: {}", origin.address().to_string(), outcome.objection));
   }
@@ -93,13 +98,13 @@ Async<> Connector::keep_dialling(Peer peer, bool pause_first) {
   while (true) {
     Tcp::socket socket(io_);
     HandshakeOutcome outcome;
-    if (co_await dialled_.at(peer).connect(socket)) {
+    if (co_await addresses_.connect(socket, config_.node(node).address, config_.node(node).port)) {
       outcome = co_await handshake_.perform(socket, Side::dialler, node);
     }
     note_refusal(node, outcome.objection);
     if (outcome.passed && socket.is_open()) {
       --dialling_;
-      connected_(peer, std::move(socket));
+      connected_(peer, std::move(socket), outcome.version);
       co_return;
     }
     hang_up(socket);

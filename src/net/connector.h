@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "net/address_book.h"
 #include "net/handshake.h"
 #include "net/world.h"
 
@@ -13,7 +14,7 @@ namespace pluck {
 /// Dials and accepts, and hands over the sockets whose handshake passes.
 class Connector {
  public:
-  using Connected = std::function<void(Peer, Tcp::socket)>;
+  using Connected = std::function<void(Peer, Tcp::socket, FormatVersion)>;
 
   /// `io` must not run once the Connector is gone.
   Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected);
@@ -44,7 +45,8 @@ class Connector {
   Connected connected_;
   std::optional<NodeId> self_;
 
-  std::map<Peer, Destination> dialled_;  ///< Open, or being dialled.
+  AddressBook addresses_;
+  std::set<Peer> dialled_;  ///< Open, or being dialled.
   std::set<Peer> kept_open_;
   std::map<NodeId, std::string> refusals_;
   int64_t dialling_ = 0;

@@ -49,7 +49,7 @@ bool FrameReader::take(size_t count, Room scratch, const Deliver& deliver) {
     if (lacking() > 0) {
       return true;
     }
-    if (!deliver(finish_message())) {
+    if (checksum(body_.span()) != header_.body_checksum || !deliver(finish_message())) {
       return false;
     }
   }

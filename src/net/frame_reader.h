@@ -18,12 +18,12 @@ class FrameReader {
  public:
   using Room = std::span<std::byte>;
   /// Returns whether to go on.
-  using Deliver = std::function<bool(const Message&)>;
+  using Deliver = std::function<bool(Message)>;
 
   /// Where the next read should put its bytes, in order. The last is a part of `scratch`.
   std::array<Room, 3> rooms(Room scratch);
-  /// Takes the `count` bytes that were read into rooms(scratch). False if they are malformed, or if `deliver`
-  /// said to stop. The reader must not be used after that.
+  /// Takes the `count` bytes that were read into rooms(scratch). False if they are damaged or malformed, or
+  /// if `deliver` said to stop. The reader must not be used after that.
   bool take(size_t count, Room scratch, const Deliver& deliver);
 
  private:

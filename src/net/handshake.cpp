@@ -18,11 +18,12 @@ constexpr std::array setting_names{"the detector's shape", "the layout of links"
                                    "the length of the buffer or hold area"};
 
 template <class T>
-Checksum digest(const T& value) {
-  return checksum(encode(value).view());
+uint32_t digest(const T& value) {
+  // In one version for good, so that programs of different ones agree.
+  return static_cast<uint32_t>(checksum(encode(value, 2).view()));
 }
 
-std::array<Checksum, 4> settings_of(const Config& config) {
+decltype(Greeting::settings) settings_of(const Config& config) {
   std::vector<Role> roles;
   std::ranges::transform(config.nodes, std::back_inserter(roles), &Node::role);
   return {digest(config.detector), digest(config.layout), digest(roles),
@@ -46,6 +47,10 @@ std::string protocol_objection(const Greeting& ours, const Greeting& theirs) {
   if (theirs.version != ours.version) {
     return fmt::format("it speaks version {} of Pluck's protocol, and this program version {}",
                        theirs.version, ours.version);
+  }
+  if (!theirs.spoken.overlaps(ours.spoken)) {
+    return fmt::format("it speaks versions {} to {} of Pluck's messages, and this program {} to {}",
+                       theirs.spoken.begin, theirs.spoken.end - 1, ours.spoken.begin, ours.spoken.end - 1);
   }
   return {};
 }
@@ -93,7 +98,9 @@ Async<HandshakeOutcome> Handshake::perform(Tcp::socket& socket, Side side, NodeI
     co_return outcome_of(
         "its credentials differ from these: every host needs a copy of the same credentials folder");
   }
-  co_return outcome_of(settings_objection(ours, theirs));
+  HandshakeOutcome outcome = outcome_of(settings_objection(ours, theirs));
+  outcome.version = (ours.spoken & theirs.spoken).end - 1;
+  co_return outcome;
 }
 
 Handshake::Proof Handshake::proof_by(Side side, const Greeting& sent, const Greeting& received) const {

@@ -23,8 +23,9 @@ struct Greeting {
   std::array<char, 8> magic{'p', 'l', 'u', 'c', 'k', '\r', '\n', '\0'};
   uint32_t version = protocol_version;
 
-  NodeId acceptor;                     ///< The node that accepts the connection, as the sender believes.
-  std::array<Checksum, 4> settings{};  ///< Of the parts of the configuration that must agree.
+  NodeId acceptor;  ///< The node that accepts the connection, as the sender believes.
+  Range<FormatVersion> spoken{oldest_spoken_version, newest_version + 1};
+  std::array<uint32_t, 6> settings{};  ///< Checksums of the parts of the configuration that must agree.
   std::array<unsigned char, 16> nonce{};
 };
 static_assert(sizeof(Greeting) == 64 && std::has_unique_object_representations_v<Greeting>);
@@ -33,7 +34,8 @@ enum class Side : uint8_t { dialler, acceptor };
 
 struct HandshakeOutcome {
   bool passed = false;
-  std::string objection;  ///< What is wrong with the other end. Empty if the connection merely broke.
+  std::string objection;      ///< What is wrong with the other end. Empty if the connection merely broke.
+  FormatVersion version = 0;  ///< The highest that both ends speak.
 };
 
 class Handshake {

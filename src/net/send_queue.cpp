@@ -9,9 +9,7 @@ bool SendQueue::push(MessageKind kind, Bytes body, std::span<const Bytes> payloa
       parts_.size() >= max_parts) {
     return false;
   }
-  const FrameHeader header{.kind = kind,
-                           .body_bytes = static_cast<uint32_t>(body.size()),
-                           .payload_bytes = static_cast<uint32_t>(payload_bytes)};
+  const FrameHeader header = FrameHeader::of(kind, body.view(), payload_bytes);
   parts_.push_back({header, std::move(body)});
   for (const Bytes& bytes : payload) {
     if (!bytes.empty()) {

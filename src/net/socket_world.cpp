@@ -59,8 +59,7 @@ Async<> keep_trimming_heap() {
 class AsioWorld final : public SocketWorld {
  public:
   AsioWorld(const Config& config, std::string secret)
-      : connector_(io_, config, std::move(secret),
-                   [this](Peer peer, Tcp::socket socket) { open(peer, std::move(socket)); }) {}
+      : connector_(io_, config, std::move(secret), std::bind_front(&AsioWorld::open, this)) {}
 
   Result<> listen(NodeId self, std::vector<Setting> settings) {
     is_node_ = true;
@@ -102,6 +101,11 @@ class AsioWorld final : public SocketWorld {
     } else if (was_idle && !write_if_large(found->second->connection)) {
       writable_.push_back(found->second);
     }
+  }
+
+  FormatVersion version_of(Peer peer) const override {
+    const auto found = channels_.find(peer);
+    return found == channels_.end() ? newest_version : found->second->version;
   }
 
   size_t queued_bytes(Peer peer) const override {
@@ -195,6 +199,7 @@ class AsioWorld final : public SocketWorld {
   struct Channel {
     Peer peer;
     Connection connection;
+    FormatVersion version = 0;
     bool is_local = stays_on_host(connection.socket());
     bool paused = false;
     bool watched = false;  ///< Whether the machine may be waiting for the unsent bytes to go.
@@ -205,8 +210,8 @@ class AsioWorld final : public SocketWorld {
     asio::post(io_, [] {});
   }
 
-  void open(Peer peer, Tcp::socket socket) {
-    const auto channel = std::make_shared<Channel>(Channel{peer, Connection(std::move(socket))});
+  void open(Peer peer, Tcp::socket socket, FormatVersion version) {
+    const auto channel = std::make_shared<Channel>(Channel{peer, Connection(std::move(socket)), version});
     channels_.emplace(peer, channel);
     await(channel, Tcp::socket::wait_read, readable_);
     machine_->on_open(peer);
@@ -270,7 +275,8 @@ class AsioWorld final : public SocketWorld {
   }
 
   void read(const std::shared_ptr<Channel>& channel) {
-    const auto deliver = [this, &channel](const Message& message) {
+    const auto deliver = [this, &channel](Message message) {
+      message.version = channel->version;
       step_due_ = true;
       if (is_node_ && message.kind == AskSetup::kind) {
         send(channel->peer, Setup{clock(), settings_});
@@ -286,7 +292,7 @@ class AsioWorld final : public SocketWorld {
     } else if (outcome == Connection::Outcome::done) {
       await(channel, Tcp::socket::wait_read, readable_);
     } else if (outcome == Connection::Outcome::rejected) {
-      drop(channel->peer, "it sent a malformed or oversized frame");
+      drop(channel->peer, "a frame from it was damaged, malformed or oversized");
     } else {
       close(channel->peer);
     }

@@ -3,7 +3,6 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 
 namespace pluck {
@@ -11,7 +10,6 @@ namespace {
 
 /// Well under TCP's own second. Records go without a readout host that is back until it has been dialled.
 constexpr Duration connect_limit = 500ms;
-constexpr Duration name_lifetime = 5s;
 constexpr Duration accept_retry = 50ms;
 constexpr int socket_flags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
@@ -60,16 +58,6 @@ ErrorCode open_socket(Socket& socket, Tcp protocol) {
   return error;
 }
 
-/// Both ends must choose alike among a name's addresses.
-std::optional<Tcp::endpoint> preferred(const Tcp::resolver::results_type& found) {
-  if (found.empty()) {
-    return std::nullopt;
-  }
-  const auto v4 = std::find_if(found.begin(), found.end(),
-                               [](const auto& entry) { return entry.endpoint().address().is_v4(); });
-  return (v4 != found.end() ? v4 : found.begin())->endpoint();
-}
-
 }  // namespace
 
 void spawn(asio::io_context& io, Async<> task) {
@@ -104,60 +92,20 @@ Deadline::Deadline(Tcp::socket& socket, Duration limit) : timer_(socket.get_exec
   timer_.async_wait(lifetime_.guard([&socket](ErrorCode) { hang_up(socket); }));
 }
 
-Async<bool> Destination::connect(Tcp::socket& socket) {
-  if (!endpoint_ || std::chrono::steady_clock::now() >= look_up_at_) {
-    co_await look_up();
-  }
-  if (!endpoint_ || open_socket(socket, endpoint_->protocol())) {
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint) {
+  if (open_socket(socket, endpoint.protocol())) {
     co_return false;
   }
   tune(socket.native_handle(), dialler_patience);
   const Deadline deadline(socket, connect_limit);
   ErrorCode error;
-  co_await socket.async_connect(*endpoint_, noting(error));
+  co_await socket.async_connect(endpoint, noting(error));
   // Dialling a local port on which nobody listens can connect a socket to itself.
-  const bool connected = !error && socket.local_endpoint(error) != *endpoint_ && !error;
+  const bool connected = !error && socket.local_endpoint(error) != endpoint && !error;
   if (!connected) {
     hang_up(socket);
   }
   co_return connected;
-}
-
-Async<> Destination::look_up() {
-  ErrorCode error;
-  if (const asio::ip::address address = asio::ip::make_address(host_, error); !error) {
-    endpoint_.emplace(address, port_);
-    look_up_at_ = never;
-    co_return;
-  }
-  Tcp::resolver resolver(co_await asio::this_coro::executor);
-  const std::string service = std::to_string(port_);
-  const auto found =
-      co_await resolver.async_resolve(host_, service, Tcp::resolver::numeric_service, noting(error));
-  if (!error) {
-    endpoint_ = preferred(found);
-  }
-  look_up_at_ = std::chrono::steady_clock::now() + name_lifetime;
-}
-
-Result<asio::ip::address> listening_address(const Config& config, const Node& node) {
-  ErrorCode error;
-  if (asio::ip::address address = asio::ip::make_address(node.address, error); !error) {
-    return address;
-  }
-  asio::io_context io;
-  const auto found =
-      preferred(Tcp::resolver(io).resolve(node.address, "0", Tcp::resolver::numeric_service, error));
-  if (!found) {
-    return failure("cannot look up {}, the address of {}: {}", node.address, node.name, error.message());
-  }
-  // Debian maps a machine's own name to 127.0.1.1, where no other machine could reach it.
-  const bool elsewhere =
-      std::ranges::any_of(config.nodes, [&](const Node& other) { return other.address != node.address; });
-  if (found->address().is_loopback() && node.address != "localhost" && elsewhere) {
-    return asio::ip::address(asio::ip::address_v4::any());
-  }
-  return found->address();
 }
 
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint) {

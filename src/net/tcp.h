@@ -8,8 +8,6 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <optional>
-#include <string>
 
 #include "core/config.h"
 #include "core/lifetime.h"
@@ -47,24 +45,9 @@ class Deadline {
   Lifetime lifetime_;
 };
 
-/// A host name or IP address, and a port. A name is looked up again every few seconds at most.
-class Destination {
- public:
-  Destination(std::string host, uint16_t port) : host_(std::move(host)), port_(port) {}
-
-  /// One attempt, of half a second at most, with a socket that is not open.
-  Async<bool> connect(Tcp::socket& socket);
-
- private:
-  Async<> look_up();
-
-  std::string host_;
-  uint16_t port_;
-  std::optional<Tcp::endpoint> endpoint_;
-  Instant look_up_at_;
-};
-
-/// The IP address for a node to bind to.
+/// One attempt, of half a second at most, with a socket that is not open.
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint);
+/// The first of listening_addresses(), for a service that has one socket.
 Result<asio::ip::address> listening_address(const Config& config, const Node& node);
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint);
 /// Waits out errors, such as a lack of file descriptors.

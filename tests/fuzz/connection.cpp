@@ -9,9 +9,7 @@ namespace pluck::fuzz {
 namespace {
 
 Bytes frame_of(const Message& message) {
-  const FrameHeader header{.kind = message.kind,
-                           .body_bytes = static_cast<uint32_t>(message.body.size()),
-                           .payload_bytes = static_cast<uint32_t>(message.payload.size())};
+  const FrameHeader header = FrameHeader::of(message.kind, message.body.view(), message.payload.size());
   return Bytes::join(std::array{bytes_of(header), message.body, message.payload});
 }
 

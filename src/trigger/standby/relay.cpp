@@ -47,7 +47,8 @@ bool Relay::pass_on(Peer from, const Message& message) {
   if (found == other_end_.end()) {
     return false;
   }
-  if (message.kind == NotLeader::kind) {
+  // The bytes pass unchanged, so both connections must speak one version.
+  if (message.kind == NotLeader::kind || message.version != world_.version_of(found->second)) {
     world_.close(from);
   } else {
     world_.transmit(found->second, message.kind, message.body, {});

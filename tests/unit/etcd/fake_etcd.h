@@ -159,6 +159,8 @@ class FakeEtcdControl final : public LocalMember, public Membership {
  public:
   FakeEtcdControl(FakeEtcd& etcd, SimWorld& world) : etcd_(etcd), world_(world), self_(world.self().value) {}
 
+  std::vector<std::string> peer_hosts() const override { return {}; }
+  void note_peer_hosts(uint32_t /*index*/, const std::vector<std::string>& /*hosts*/) override {}
   void found(const Founders& founders) override { etcd_.found(self_, founders); }
   void join() override { etcd_.join(self_); }
   void wipe() override { etcd_.stop(self_); }

@@ -41,5 +41,26 @@ TEST(Codec, NumbersOutOfRangeAreRefused) {
   EXPECT_FALSE(decode<std::vector<Job>>(encode(uint64_t{1} << 60).view()));
 }
 
+struct Earlier {
+  uint32_t first = 0;
+};
+
+struct Later {
+  uint32_t first = 0;
+  Since<2> version_2;
+  std::string added = "default";
+};
+
+TEST(Codec, AFieldExistsOnlyFromTheVersionThatAddedIt) {
+  const std::vector<Later> later{{.first = 7, .added = "new"}, {.first = 8}};
+  const Bytes old_bytes = encode(std::vector<Earlier>{{7}, {8}}, 1);
+  EXPECT_EQ(encode(later, 1).text(), old_bytes.text());
+  const std::vector<Later> from_old = decode<std::vector<Later>>(old_bytes.view(), 1).value();
+  EXPECT_EQ(from_old.at(0).added, "default");
+  EXPECT_EQ(from_old.at(1).first, 8);
+  EXPECT_EQ(decode<std::vector<Later>>(encode(later, 2).view(), 2).value().at(0).added, "new");
+  EXPECT_FALSE(decode<std::vector<Later>>(old_bytes.view(), 2));
+}
+
 }  // namespace
 }  // namespace pluck

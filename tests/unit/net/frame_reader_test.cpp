@@ -56,5 +56,23 @@ TEST(FrameReader, RebuildsMessagesWhereverTheStreamIsCut) {
   EXPECT_TRUE(expected.empty());
 }
 
+TEST(FrameReader, DeliversNoMessageWithAnyBitOfItsHeaderOrBodyFlipped) {
+  const Bytes body = Bytes::copy_of("the ranges of a job");
+  const size_t size = sizeof(FrameHeader) + body.size();
+  for (size_t bit = 0; bit < 8 * size; ++bit) {
+    SendQueue queue;
+    ASSERT_TRUE(queue.push(30, body, {}));
+    FrameReader reader;
+    std::array<std::byte, 200> scratch{};
+    ASSERT_EQ(carry(queue, reader.rooms(scratch), size), size);
+    scratch[bit / 8] ^= std::byte{1} << bit % 8;
+    const auto deliver = [&](const Message& /*message*/) {
+      ADD_FAILURE() << "bit " << bit;
+      return true;
+    };
+    EXPECT_FALSE(reader.take(size, scratch, deliver)) << "bit " << bit;
+  }
+}
+
 }  // namespace
 }  // namespace pluck

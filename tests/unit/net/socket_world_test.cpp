@@ -141,7 +141,7 @@ TEST_F(SocketWorldTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   for (MessageKind kind = first; kind < first + 900; ++kind) {
     sent.push_back({kind, some(17), some(21)});
   }
-  for (const auto& [kind, body, payload] : sent) {
+  for (const auto& [kind, body, payload, version] : sent) {
     const size_t half = payload.size() / 2;
     const std::array parts{payload.slice(0, half), Bytes(), payload.slice(half, payload.size() - half)};
     client.world->transmit(server_peer, kind, body, parts);
@@ -227,8 +227,9 @@ TEST_F(SocketWorldTest, ABadFrameClosesOnlyItsOwnConnection) {
   const EchoServer server(config);
   Client bystander(config);
   ASSERT_TRUE(bystander.connect());
-  for (const FrameHeader header : {FrameHeader{.mark = 1}, FrameHeader{.body_bytes = max_body_bytes + 1},
-                                   FrameHeader{.payload_bytes = max_payload_bytes + 1}}) {
+  const Bytes too_long = Bytes::copy_of(std::string(max_body_bytes + 1, ' '));
+  for (const FrameHeader header : {FrameHeader{}, FrameHeader::of(0, too_long.view(), 0),
+                                   FrameHeader::of(0, {}, max_payload_bytes + 1)}) {
     RawClient raw(config);
     ASSERT_TRUE(raw.authenticate(config));
     asio::write(raw.socket, asio::buffer(&header, sizeof header));
@@ -275,7 +276,7 @@ TEST_F(SocketWorldTest, AFloodStarvesNoOtherConnection) {
   const int socket = flood.socket.native_handle();
   flood.socket.native_non_blocking(false);
   const std::jthread writer([&] {
-    const std::vector<FrameHeader> frames(10'000);
+    const std::vector<FrameHeader> frames(10'000, FrameHeader::of(0, {}, 0));
     while (::send(socket, frames.data(), std::span(frames).size_bytes(), MSG_NOSIGNAL) > 0) {
     }
   });
@@ -353,7 +354,8 @@ TEST_F(SocketWorldTest, AnotherNodeAtTheDialledPortIsRefused) {
 
 TEST_F(SocketWorldTest, AnotherProtocolIsHungUpOn) {
   const EchoServer server(config);
-  for (const Greeting& greeting : {Greeting{.magic = {}}, Greeting{.version = protocol_version + 1}}) {
+  for (const Greeting& greeting : {Greeting{.magic = {}}, Greeting{.version = protocol_version + 1},
+                                   Greeting{.spoken = {newest_version + 1, newest_version + 3}}}) {
     RawClient raw(config);
     asio::write(raw.socket, asio::buffer(&greeting, sizeof greeting));
     EXPECT_EQ(raw.rest().size(), sizeof(Greeting));

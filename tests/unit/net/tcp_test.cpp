@@ -5,9 +5,9 @@
 namespace pluck {
 namespace {
 
-Async<> dial(asio::io_context& io, Destination& destination, std::optional<bool>& connected) {
+Async<> dial(asio::io_context& io, Tcp::endpoint endpoint, std::optional<bool>& connected) {
   Tcp::socket socket(io);
-  connected = co_await destination.connect(socket);
+  connected = co_await connect_to(socket, endpoint);
 }
 
 /// In short steps, so that a pause of this process delays it no less than the dialling.
@@ -19,16 +19,15 @@ Async<> stop_after(asio::io_context& io, Duration length) {
 }
 
 /// A listener whose queue is full drops connection requests, as a host without power does.
-TEST(Destination, GivesUpOnASilentHostBeforeTcpWouldAskAgain) {
+TEST(Tcp, GivesUpOnASilentHostBeforeTcpWouldAskAgain) {
   asio::io_context io;
   Tcp::acceptor silent(io, {asio::ip::address_v4::loopback(), 0});
   silent.listen(0);
   Tcp::socket queued(io);
   queued.connect(silent.local_endpoint());
 
-  Destination destination("127.0.0.1", silent.local_endpoint().port());
   std::optional<bool> connected;
-  spawn(io, dial(io, destination, connected));
+  spawn(io, dial(io, silent.local_endpoint(), connected));
   spawn(io, stop_after(io, 800ms));
   io.run();
   EXPECT_TRUE(connected.has_value());
