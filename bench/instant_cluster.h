@@ -41,6 +41,7 @@ class InstantCluster final : public World, public BlobStore, public Register {
                  std::function<void(BlobRef)> /*done*/) override {}
   void get(const BlobRef& /*ref*/, Read /*read*/, GetCallback /*done*/) override {}
   void find_copies(const BlobRef& /*ref*/, std::function<void(std::vector<StorageId>)> /*done*/) override {}
+  void find_page(const PageSearch& /*search*/, FindCallback /*done*/) override {}
   void survey(StorageId /*node*/, std::function<void(PageSurvey)> /*done*/) override {}
   void announce(StorageOrders /*orders*/) override {}
   bool can_store(BlobKind /*kind*/) const override { return true; }

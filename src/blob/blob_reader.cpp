@@ -11,10 +11,9 @@ constexpr Duration retry_interval = 50ms;
 /// How long a node that kept a search waiting stays the second choice.
 constexpr Duration slow_memory = 2s;
 constexpr Duration hopeless_silence = 5s;
+constexpr Duration hopeless_silence_of_retired = 1s;
 /// For a node that shows life, but whose disk hangs or whose index does not load.
 constexpr Duration hopeless_wait = 30s;
-/// The request number of a report of a bad copy, whose answer nobody waits for.
-constexpr uint64_t no_request = 0;
 
 }  // namespace
 
@@ -128,7 +127,9 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.attempts[node.value].state;
   const bool is_named = node == search.ref.first_copy || node == search.ref.second_copy;
-  const Duration longest_silence = search.read && is_named ? patience_ : hopeless_silence;
+  const Duration longest_silence = view_.is_retired(node)    ? hopeless_silence_of_retired
+                                   : search.read && is_named ? patience_
+                                                             : hopeless_silence;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
          view_.listened() - search.started > hopeless_wait;
 }
@@ -141,20 +142,26 @@ bool BlobReader::is_over(const Search& search) const {
 void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& payload) {
   using enum Attempt::State;
   const auto entry = active_.find(found.request);
-  if (entry == active_.end() || entry->second.attempts[node.value].state != asked) {
+  if (entry == active_.end()) {
     return;
   }
   Search& search = entry->second;
   Attempt& attempt = search.attempts[node.value];
-  if (found.found == StorageOutcome::later) {
+  if (attempt.state != asked && attempt.state != checking) {
+    return;
+  }
+  if (attempt.state == checking) {
+    attempt.state = found.found == StorageOutcome::no ? lacking : damaged;
+  } else if (found.found == StorageOutcome::later) {
     attempt = {put_off, world_.now()};
     window_.on_overload();
   } else if (found.found != StorageOutcome::yes) {
     attempt = {lacking, world_.now()};
   } else if (search.read &&
              (payload.size() != search.read->range.size() || !search.read->is_intact(payload))) {
-    attempt.state = damaged;
-    world_.send(view_.peer(node), CheckBlob{no_request, search.ref.id, search.ref.checksum});
+    attempt.state = checking;
+    world_.send(view_.peer(node), CheckBlob{found.request, search.ref.id, search.ref.checksum});
+    view_.expect_answer(node);
   } else {
     delay_.note(world_.now() - attempt.at);
     window_.on_answer(world_.now() - attempt.at);
@@ -175,7 +182,8 @@ void BlobReader::on_open() {
 
 void BlobReader::on_close(StorageId node) {
   for (auto& [request, search] : active_) {
-    if (search.attempts[node.value].state == Attempt::State::asked) {
+    if (const Attempt::State state = search.attempts[node.value].state;
+        state == Attempt::State::asked || state == Attempt::State::checking) {
       search.attempts[node.value] = {};
     }
   }
@@ -194,13 +202,14 @@ Error BlobReader::explain(const Search& search) const {
   std::vector<std::string> causes;
   for (const StorageId node : view_.all()) {
     const Attempt::State state = search.attempts[node.value].state;
-    if (state != Attempt::State::lacking) {
+    if (state != Attempt::State::lacking && !view_.is_retired(node)) {
       const char* cause = state == Attempt::State::damaged ? "has a damaged one" : "does not answer";
       causes.push_back(fmt::format("; {} {}", view_.name(node), cause));
     }
   }
-  return {.message = fmt::format("no storage node shows a good copy of blob {:x}-{}{}", search.ref.id.writer,
-                                 search.ref.id.serial, fmt::join(causes, ""))};
+  return {causes.empty() ? Error::Kind::lost : Error::Kind::failed,
+          fmt::format("no storage node shows a good copy of blob {:x}-{}{}", search.ref.id.writer,
+                      search.ref.id.serial, fmt::join(causes, ""))};
 }
 
 Instant BlobReader::step() {

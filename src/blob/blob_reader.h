@@ -16,7 +16,8 @@ namespace pluck {
 /// Searches the storage nodes for good copies: first the two that a blob's name gives, then all.
 ///
 /// One node's "I don't have it" proves nothing, so a search ends empty only when every node has said so or
-/// has been silent for long. Bytes are returned only if they pass the caller's test.
+/// has been silent for long, and only the former makes the blob lost. Bytes are returned only if they pass
+/// the caller's test.
 class BlobReader {
  public:
   BlobReader(World& world, StorageView& view, ReadSettings settings);
@@ -31,7 +32,15 @@ class BlobReader {
 
  private:
   struct Attempt {
-    enum class State : uint8_t { unasked, asked, put_off, lacking, damaged, good };
+    enum class State : uint8_t {
+      unasked,
+      asked,
+      put_off,
+      lacking,
+      checking,  ///< What it sent was bad, and it has been asked to check its copy.
+      damaged,   ///< What it sent was bad, but it has not given up its copy.
+      good
+    };
     State state = State::unasked;
     Instant at{};  ///< Of the latest request or answer.
   };

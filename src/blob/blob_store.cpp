@@ -2,6 +2,7 @@
 
 #include "blob/blob_reader.h"
 #include "blob/blob_writer.h"
+#include "blob/page_finder.h"
 #include "blob/storage_view.h"
 #include "blob/surveyor.h"
 
@@ -16,6 +17,7 @@ class RemoteBlobStore final : public BlobStore {
         view_(world, config),
         writer_(world, view_),
         reader_(world, view_, reading),
+        finder_(world, view_),
         surveyor_(world, view_) {}
 
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }
@@ -38,6 +40,10 @@ class RemoteBlobStore final : public BlobStore {
 
   void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) override {
     reader_.find_copies(ref, std::move(done));
+  }
+
+  void find_page(const PageSearch& search, FindCallback done) override {
+    finder_.find(search, std::move(done));
   }
 
   void survey(StorageId node, std::function<void(PageSurvey)> done) override {
@@ -81,13 +87,13 @@ class RemoteBlobStore final : public BlobStore {
   bool on_message(Peer peer, const Message& message) override {
     const StorageId node = view_.node_of(peer).value();
     view_.on_any_message(node);
-    return dispatch<StorageState, PutDone, BlobFound, Surveyed>(
+    return dispatch<StorageState, PutDone, BlobFound, PageFound, Surveyed>(
         message, [&](auto body) { handle(node, std::move(body), message.payload); });
   }
 
   Instant step() override {
-    // The reader goes first, because its callbacks may give the others more to do.
-    return std::min({reader_.step(), writer_.step(), surveyor_.step(), view_.step()});
+    // These two go first, because their callbacks may give the others more to do.
+    return std::min({finder_.step(), reader_.step(), writer_.step(), surveyor_.step(), view_.step()});
   }
 
  private:
@@ -98,6 +104,9 @@ class RemoteBlobStore final : public BlobStore {
   void handle(StorageId node, const BlobFound& found, const Bytes& payload) {
     reader_.on_found(node, found, payload);
   }
+  void handle(StorageId node, const PageFound& answer, const Bytes& /*payload*/) {
+    finder_.on_answer(node, answer);
+  }
   void handle(StorageId node, const Surveyed& answer, const Bytes& /*payload*/) {
     surveyor_.on_answer(node, answer);
   }
@@ -106,6 +115,7 @@ class RemoteBlobStore final : public BlobStore {
   StorageView view_;
   BlobWriter writer_;
   BlobReader reader_;
+  PageFinder finder_;
   Surveyor surveyor_;
 };
 

@@ -52,7 +52,8 @@ class BlobStore : public Machine {
     std::function<bool(const Bytes&)> is_intact;
   };
   /// Tries the two named nodes and then all others, until one returns bytes that pass the test. Fails when
-  /// each has said that it has no good copy or been silent for some seconds.
+  /// each has said that it has no good copy or been silent for some seconds. The error is `lost` only if all
+  /// but the retired ones have said so (S2).
   virtual void get(const BlobRef& ref, Read read, GetCallback done) = 0;
   /// The whole blob, checked against its checksum.
   void get(const BlobRef& ref, GetCallback done) {
@@ -62,6 +63,10 @@ class BlobStore : public Machine {
 
   /// Has the nodes read the blob from their disks, and lists those with a good copy, stopping at two.
   virtual void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) = 0;
+
+  using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
+  /// Finds a log page whose name was only in a lost one. Fails unless all but the retired nodes answer.
+  virtual void find_page(const PageSearch& search, FindCallback done) = 0;
 
   /// Asks one node, again and again until it answers. The answer reflects its disk at some time after the
   /// call.

@@ -11,8 +11,9 @@ namespace pluck {
 
 struct Error {
   enum class Kind : uint8_t {
-    failed,    ///< The operation did not succeed. Commands exit with 1.
-    bad_input  ///< The user must change what they gave. Commands exit with 2.
+    failed,     ///< The operation did not succeed. Commands exit with 1.
+    bad_input,  ///< The user must change what they gave. Commands exit with 2.
+    lost        ///< Every storage node has said that it has no good copy of some data. Commands exit with 1.
   };
   Kind kind = Kind::failed;
   std::string message;
@@ -29,6 +30,16 @@ tl::unexpected<Error> failure(fmt::format_string<Args...> format, Args&&... args
 template <class... Args>
 tl::unexpected<Error> bad_input(fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Error{Error::Kind::bad_input, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+template <class... Args>
+tl::unexpected<Error> loss(fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Error{Error::Kind::lost, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+template <class T>
+bool is_lost(const Result<T>& result) {
+  return !result && result.error().kind == Error::Kind::lost;
 }
 
 [[noreturn]] void check_failed(const char* condition, const char* file, int line);

@@ -142,6 +142,8 @@ class Explainer {
                             readouts_of(loss.links))};
       case GapReason::excluded:
         return {"excluded", "An operator had excluded the link. `pluck include` undoes that."};
+      case GapReason::lost:
+        return {"lost", "They were saved, but no storage node has a good copy of their pack any more."};
       case GapReason::overwritten:
         break;
     }

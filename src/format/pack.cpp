@@ -5,7 +5,8 @@
 namespace pluck {
 
 std::string_view name_of(GapReason reason) {
-  constexpr std::array names{"link_gap", "overwritten", "not_arrived", "readout_unreachable", "excluded"};
+  constexpr std::array names{"link_gap", "overwritten", "not_arrived", "readout_unreachable",
+                             "excluded", "lost"};
   return names.at(static_cast<size_t>(reason));
 }
 

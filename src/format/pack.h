@@ -13,7 +13,15 @@ namespace pluck {
 
 inline constexpr uint32_t pack_format = 1;
 
-enum class GapReason : uint8_t { link_gap, overwritten, not_arrived, readout_unreachable, excluded };
+enum class GapReason : uint8_t {
+  link_gap,
+  overwritten,
+  not_arrived,
+  readout_unreachable,
+  excluded,
+  lost  ///< Never stored. A reader lists it for saved samples whose pack has no copy left.
+};
+/// The last that may be stored or sent.
 constexpr GapReason last_of(GapReason /*type*/) {
   return GapReason::excluded;
 }

@@ -5,7 +5,8 @@
 //
 // Each page also carries the catalog of all the pages before it, folded eightfold at each level, so any entry
 // is found from the head in a logarithmic number of reads. A catalog entry for several pages names the last
-// of them, and the entries for the others are in that page's own catalog.
+// of them, and the entries for the others are in that page's own catalog. If that page is lost, the storage
+// nodes are asked for the one before it by number.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -68,6 +69,11 @@ std::string_view name_of(RunPhase phase);
 struct RunStarted {
   RunSettings settings;
 };
+/// Repeats a RunStarted, so that the loss of one page does not cost the run. The event has the start's time.
+struct RunRestated {
+  RunStarted start;
+  PageNumber first_page;  ///< The one with the RunStarted.
+};
 /// A run takes triggers from RunStarted until the phase `stopping`. That stretch is its length.
 struct PhaseChanged {
   RunPhase phase = RunPhase::stopped;
@@ -101,7 +107,7 @@ struct DeadTime {
 struct RunEvent {
   RunNumber run;
   DetectorTime at;
-  std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart> what;
+  std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated> what;
 };
 
 struct PageBody {
@@ -114,7 +120,7 @@ struct PageBody {
 /// What some pages may hold. Each set can be wider than the truth, and is never narrower.
 struct PageContents {
   Range<PageNumber> pages;
-  RangeSet<TriggerId> accepted;  ///< Trigger number 0 stands for the run's RunStarted.
+  RangeSet<TriggerId> accepted;  ///< Trigger number 0 stands for RunStarted and RunRestated.
   RangeSet<TriggerId> saved;
   RangeSet<DetectorTime> windows;  ///< The time and the window of each accepted decision.
   RangeSet<RunNumber> events;
@@ -123,6 +129,11 @@ struct PageContents {
 struct CatalogEntry {
   BlobRef last_page;
   PageContents contents;
+
+  Since<2> version_2;
+  /// The pages from this one up to `last_page` have consecutive names, which tells them from the pages that
+  /// a deposed leader left behind. Zero if that is not known.
+  PageNumber series_from;
 };
 
 struct RunCounts {

@@ -107,6 +107,29 @@ struct Surveyed {
   Epoch highest_epoch;
 };
 
+/// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other
+/// pages with the same numbers, so of those that fit, the highest by epoch and then number is the one.
+struct PageSearch {
+  BlobId lost_page;
+  Range<PageNumber> pages;  ///< Ends with the number of the lost page.
+  /// A page whose name is not in one series with the lost page's fits only below this.
+  PageNumber others_end;
+  Epoch latest_epoch;
+};
+
+/// A node that cannot tell yet does not answer.
+struct FindPage {
+  static constexpr MessageKind kind = 60;
+  uint64_t request = 0;
+  PageSearch search;
+};
+
+struct PageFound {
+  static constexpr MessageKind kind = 61;
+  uint64_t request = 0;
+  std::optional<LabelledBlob> page;
+};
+
 /// Stands for the blobs from `first` to `last` whose other copy the sender expects the receiver to hold.
 struct InventoryDigest {
   BlobId first;

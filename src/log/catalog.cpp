@@ -16,7 +16,7 @@ void coarsen(PageContents& contents, size_t limit) {
 }
 
 CatalogEntry fold(std::span<const CatalogEntry> entries) {
-  CatalogEntry folded{.last_page = entries.back().last_page};
+  CatalogEntry folded{.last_page = entries.back().last_page, .series_from = entries.back().series_from};
   PageContents& all = folded.contents;
   all.pages = {entries.front().contents.pages.begin, entries.back().contents.pages.end};
   for (const CatalogEntry& entry : entries) {
@@ -47,8 +47,11 @@ PageContents summarise(PageNumber number, const PageBody& body, PageContents con
       contents.saved.add({part->trigger, part->trigger + 1});
       continue;
     }
-    contents.events.add({event.run, event.run + 1});
-    if (std::holds_alternative<RunStarted>(event.what)) {
+    const bool is_restated = std::holds_alternative<RunRestated>(event.what);
+    if (!is_restated) {
+      contents.events.add({event.run, event.run + 1});
+    }
+    if (is_restated || std::holds_alternative<RunStarted>(event.what)) {
       contents.accepted.add({trigger_id(event.run, 0), trigger_id(event.run, 1)});
     }
   }
@@ -64,7 +67,11 @@ PageContents summarise(PageNumber number, const PageBody& body, PageContents con
 
 std::vector<CatalogEntry> catalog_after(const BlobRef& page, const PageHeader& header) {
   std::vector<CatalogEntry> catalog = header.catalog;
-  catalog.push_back({page, header.contents});
+  const bool continues_series =
+      !catalog.empty() && catalog.back().last_page.id == BlobId{page.id.writer, page.id.serial - 1};
+  catalog.push_back({.last_page = page,
+                     .contents = header.contents,
+                     .series_from = continues_series ? catalog.back().series_from : header.number});
   while (catalog.size() >= fan_out) {
     const std::span<const CatalogEntry> last = std::span(catalog).last(fan_out);
     if (last.front().contents.pages.size() != last.back().contents.pages.size()) {

@@ -7,17 +7,39 @@ namespace {
 constexpr size_t pages_ahead = 512;
 constexpr uint64_t bytes_ahead = 2U << 20;
 
+/// What is left of an entry's contents after one of its pages.
+PageContents contents_after(const PageHeader& page, PageContents contents) {
+  const LogState& state = page.state;
+  contents.pages.begin = page.number + 1;
+  const bool takes_triggers = state.phase == RunPhase::running || state.phase == RunPhase::paused;
+  contents.accepted.remove(
+      {{}, takes_triggers ? trigger_id(state.run, state.counts.accepted + 1) : trigger_id(state.run + 1, 0)});
+  if (state.draining.empty()) {
+    const RunNumber first_open = takes_triggers ? state.run : state.run + 1;
+    contents.saved.remove({{}, trigger_id(first_open, 0)});
+    contents.events.remove({{}, state.run});
+  }
+  return contents;
+}
+
+/// A folder from another history of this cluster may have pages with the same numbers and epochs.
+bool descends_from(const PageHeader& page, const std::optional<BlobId>& ancestor) {
+  return !ancestor || std::ranges::any_of(page.catalog, [&](const CatalogEntry& entry) {
+    return entry.last_page.id == *ancestor;
+  });
+}
+
 }  // namespace
 
-LogScan::LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted)
-    : blobs_(blobs), wanted_(std::move(wanted)) {
-  pending_.push_back(std::make_shared<Subtree>(Subtree{.last_page = head}));
+LogScan::LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole)
+    : blobs_(blobs), wanted_(std::move(wanted)), on_hole_(std::move(on_hole)) {
+  pending_.push_back(std::make_shared<Subtree>(Subtree{.entry = {.last_page = head}}));
   read_ahead();
 }
 
 LogScan::LogScan(OnePage /*tag*/, BlobStore& blobs, const BlobRef& page)
     : LogScan(blobs, page, [](const PageContents& /*contents*/) { return true; }) {
-  pending_.front()->first = PageNumber{std::numeric_limits<uint64_t>::max()};
+  pending_.front()->entry.contents.pages.begin = PageNumber{std::numeric_limits<uint64_t>::max()};
 }
 
 std::optional<Page> LogScan::next() {
@@ -26,11 +48,17 @@ std::optional<Page> LogScan::next() {
     if (!pending_.front()->expanded || ++taken_ > looked_at_ / 8) {
       read_ahead();
     }
-    if (!pending_.front()->expanded) {
+    Subtree& first = *pending_.front();
+    if (!first.expanded) {
       break;
     }
-    std::optional<Page> page = std::move(pending_.front()->page);
-    pending_.pop_front();
+    std::optional<Page> page = std::exchange(first.page, std::nullopt);
+    if (!page && first.hole && wanted_(first.hole->contents)) {
+      on_hole_(*first.hole);
+    }
+    if (!page || !first.hole) {
+      pending_.pop_front();
+    }
     if (page && wanted_(page->header.contents)) {
       return page;
     }
@@ -42,37 +70,106 @@ void LogScan::read_ahead() {
   uint64_t bytes = 0;
   size_t place = 0;
   while (place < std::min(pending_.size(), pages_ahead) && bytes < bytes_ahead) {
-    const std::shared_ptr<Subtree>& subtree = pending_[place];
-    if (subtree->page && !subtree->expanded) {
+    const Held& subtree = pending_[place];
+    if (subtree->has_arrived() && !subtree->expanded) {
       expand(place);
       continue;
     }
     if (!std::exchange(subtree->requested, true)) {
-      blobs_.get(subtree->last_page, lifetime_.guard([this, subtree](const Result<Bytes>& bytes_read) {
-        Result<Page> page =
-            bytes_read.and_then([&](const Bytes& got) { return parse_page(subtree->last_page, got); });
-        if (page) {
-          subtree->page = std::move(*page);
-        } else {
-          error_ = page.error();
-        }
-      }));
+      read(subtree, subtree->entry.last_page);
     }
-    bytes += subtree->last_page.size;
+    bytes += subtree->entry.last_page.size;
     ++place;
   }
   looked_at_ = place;
   taken_ = 0;
 }
 
+void LogScan::read(const Held& subtree, const BlobRef& ref) {
+  blobs_.get(ref, lifetime_.guard([this, subtree, ref](const Result<Bytes>& bytes) {
+    if (subtree->has_arrived()) {
+      return;
+    }
+    Result<Page> page = bytes.and_then([&](const Bytes& got) { return parse_page(ref, got); });
+    if (page) {
+      take(*subtree, std::move(*page));
+    } else if (is_lost(page) && on_hole_ && !subtree->is_head()) {
+      look_before_lost_page(subtree);
+    } else {
+      fail(*subtree, page.error());
+    }
+  }));
+}
+
+void LogScan::take(Subtree& subtree, Page page) {
+  if (subtree.is_head()) {
+    head_state_ = page.header.state;
+  }
+  if (page.ref.id == subtree.entry.last_page.id) {
+    subtree.page = std::move(page);
+  } else if (subtree.pages().contains(page.header.number + 1) &&
+             descends_from(page.header, subtree.follows)) {
+    subtree.hole = {contents_after(page.header, subtree.entry.contents)};
+    subtree.page = std::move(page);
+  } else {
+    subtree.hole = {subtree.entry.contents};
+  }
+}
+
+void LogScan::look_before_lost_page(const Held& subtree) {
+  const CatalogEntry& entry = subtree->entry;
+  const Range<PageNumber> earlier{subtree->pages().begin, subtree->pages().end - 1};
+  if (earlier.empty()) {
+    subtree->hole = {entry.contents};
+    return;
+  }
+  const PageNumber others_end = entry.series_from == PageNumber{0} ? earlier.end : entry.series_from;
+  blobs_.find_page({entry.last_page.id, earlier, others_end, subtree->latest_epoch},
+                   lifetime_.guard([this, subtree](const Result<std::optional<LabelledBlob>>& found) {
+                     if (subtree->has_arrived()) {
+                       return;
+                     }
+                     if (!found) {
+                       fail(*subtree, found.error());
+                     } else if (*found) {
+                       read(subtree, (*found)->ref);
+                     } else {
+                       subtree->hole = {subtree->entry.contents};
+                     }
+                   }));
+}
+
+void LogScan::fail(Subtree& subtree, const Error& error) {
+  if (passes_unreachable_ && !subtree.is_head()) {
+    subtree.hole = {subtree.entry.contents, error};
+  } else {
+    error_ = error;
+  }
+}
+
+void LogScan::stop_waiting() {
+  PLUCK_CHECK(passes_unreachable_);
+  for (const Held& subtree : pending_) {
+    if (subtree->requested && !subtree->expanded && !subtree->has_arrived()) {
+      fail(*subtree, failure("a log page is slow to arrive").value());
+    }
+  }
+}
+
 void LogScan::expand(size_t place) {
   Subtree& subtree = *pending_[place];
   subtree.expanded = true;
-  for (const CatalogEntry& entry : subtree.page.value().header.catalog) {
-    if (entry.contents.pages.begin >= subtree.first && wanted_(entry.contents)) {
+  if (!subtree.page) {
+    return;
+  }
+  std::optional<BlobId> follows;
+  for (const CatalogEntry& entry : subtree.page->header.catalog) {
+    if (entry.contents.pages.begin >= subtree.pages().begin && !entry.contents.pages.empty() &&
+        wanted_(entry.contents)) {
       pending_.insert(pending_.begin() + static_cast<ptrdiff_t>(place++),
-                      std::make_shared<Subtree>(Subtree{entry.last_page, entry.contents.pages.begin}));
+                      std::make_shared<Subtree>(Subtree{entry, follows, subtree.page->header.epoch}));
     }
+    follows = entry.last_page.id;
   }
 }
 

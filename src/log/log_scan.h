@@ -7,19 +7,23 @@
 
 #include "blob/blob_store.h"
 #include "core/lifetime.h"
-#include "format/page.h"
+#include "log/hole.h"
 
 namespace pluck {
 
 /// Reads the pages of the log that may hold something wanted, oldest first. It descends the catalog, skipping
 /// what cannot match, and keeps a bounded number of reads ahead of its consumer. This is the only way in
 /// which anything reads the log.
+///
+/// A lost page is passed to `on_hole` from inside next(), in its place among the pages. If it held the names
+/// of earlier pages, the storage nodes are asked for those by number. Without `on_hole` a lost page is an
+/// error, and so is a lost head in any case.
 class LogScan {
  public:
   /// Must hold for a set of pages if it holds for one of them.
   using Wanted = std::function<bool(const PageContents&)>;
 
-  LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted);
+  LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole = {});
   /// Reads just the page that is named.
   struct OnePage {};
   LogScan(OnePage tag, BlobStore& blobs, const BlobRef& page);
@@ -29,23 +33,44 @@ class LogScan {
   /// Whether there will be no more pages, because all were returned or because of error().
   bool finished() const { return error_ || pending_.empty(); }
   const std::optional<Error>& error() const { return error_; }
+  /// Known before anything is returned.
+  const LogState& head_state() const { return head_state_; }
+
+  /// From now on, pages that cannot be read for now are passed to `on_hole` too, as `unreachable`.
+  void pass_over_unreachable() { passes_unreachable_ = true; }
+  /// Does that at once with the pages that have been asked for and have not arrived.
+  void stop_waiting();
 
  private:
-  /// The pages from `first` up to the one that `last_page` names.
+  /// The pages of one catalog entry. That of the head has no contents.
   struct Subtree {
-    BlobRef last_page;
-    PageNumber first;
+    CatalogEntry entry;
+    std::optional<BlobId> follows;  ///< The page before them, if there is one.
+    Epoch latest_epoch;
     bool requested = false;
-    bool expanded = false;  ///< Whether its earlier pages stand before it in pending_.
-    std::optional<Page> page;
+    bool expanded = false;     ///< Whether its earlier pages stand before it in pending_.
+    std::optional<Page> page;  ///< The last of them that can be read.
+    std::optional<Hole> hole;  ///< Those after it.
+
+    Range<PageNumber> pages() const { return entry.contents.pages; }
+    bool is_head() const { return entry.contents.pages.end == PageNumber{0}; }
+    bool has_arrived() const { return page || hole; }
   };
+  using Held = std::shared_ptr<Subtree>;
 
   void read_ahead();
+  void read(const Held& subtree, const BlobRef& ref);
+  void take(Subtree& subtree, Page page);
+  void look_before_lost_page(const Held& subtree);
+  void fail(Subtree& subtree, const Error& error);
   void expand(size_t place);
 
   BlobStore& blobs_;
   Wanted wanted_;
-  std::deque<std::shared_ptr<Subtree>> pending_;
+  OnHole on_hole_;
+  bool passes_unreachable_ = false;
+  LogState head_state_;
+  std::deque<Held> pending_;
   size_t looked_at_ = 0;  ///< How many of pending_ the last read_ahead() covered.
   size_t taken_ = 0;      ///< How many have left since.
   std::optional<Error> error_;

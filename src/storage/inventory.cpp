@@ -64,6 +64,7 @@ void Inventory::add(SegmentId segment, const SegmentEntry& entry, bool fresh) {
   }
   if (entry.label.kind != BlobKind::pack) {
     highest_epoch_ = std::max(highest_epoch_, entry.label.epoch);
+    pages_.add(entry.id, entry.label);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "storage/blob_map.h"
 #include "storage/blob_set.h"
+#include "storage/page_index.h"
 #include "storage/segment_format.h"
 
 namespace pluck {
@@ -99,6 +100,9 @@ class Inventory {
   /// The highest by PageRank. An error if that is known only once a segment has been scanned, which is then
   /// marked as suspect.
   Result<std::optional<BlobId>> newest_page();
+  std::optional<BlobId> find_page(const PageSearch& search) const {
+    return pages_.find(search, [this](const BlobId& id) { return segment_of(id).has_value(); });
+  }
   Epoch highest_epoch() const { return highest_epoch_; }
 
  private:
@@ -108,6 +112,7 @@ class Inventory {
   StorageId self_;
   std::map<SegmentId, Segment> segments_;
   BlobMap copies_;
+  PageIndex pages_;
   SegmentId next_segment_;
   uint64_t next_segment_number_ = 0;
   uint64_t stored_bytes_ = 0;

@@ -57,8 +57,8 @@ class StorageNode final : public Machine {
         answer(peer, body);
       }
     };
-    return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, AskReport>(message,
-                                                                                            handle) &&
+    return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, FindPage, AskReport>(
+               message, handle) &&
            sensible;
   }
 
@@ -173,15 +173,31 @@ class StorageNode final : public Machine {
     if (!newest) {
       return;
     }
-    if (!*newest) {
-      world_.send(peer, Surveyed{ask.request, std::nullopt, inventory_.highest_epoch()});
+    describe(*newest, [this, peer, ask](const std::optional<LabelledBlob>& page) {
+      world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch()});
+    });
+  }
+
+  void answer(Peer peer, const FindPage& find) {
+    if (can_read_for(peer)) {
+      describe(inventory_.find_page(find.search),
+               [this, peer, find](const std::optional<LabelledBlob>& page) {
+                 world_.send(peer, PageFound{find.request, page});
+               });
+    }
+  }
+
+  /// Does not call back if the blob turns out to be unreadable.
+  void describe(const std::optional<BlobId>& id, std::function<void(std::optional<LabelledBlob>)> done) {
+    if (!id) {
+      done(std::nullopt);
       return;
     }
-    reader_.read_checked(**newest, [this, peer, ask](const auto& copy) {
+    reader_.read_checked(*id, [this, done = std::move(done)](const auto& copy) {
       if (copy && *copy) {
         const SegmentEntry& entry = (*copy)->entry;
         const BlobRef ref{entry.id, entry.size, entry.checksum, inventory_.self(), entry.partner};
-        world_.send(peer, Surveyed{ask.request, LabelledBlob{ref, entry.label}, inventory_.highest_epoch()});
+        done(LabelledBlob{ref, entry.label});
       }
     });
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/hole.h"
+
 namespace pluck {
 namespace {
 
@@ -9,11 +11,6 @@ constexpr size_t max_waiting_replies = 65536;
 
 bool is_open_phase(RunPhase phase) {
   return phase == RunPhase::running || phase == RunPhase::paused;
-}
-
-bool has_stopped(const LogState& state, RunNumber run) {
-  return run == state.run ? state.phase == RunPhase::stopped
-                          : run < state.run && !state.draining.contains(run);
 }
 
 RunSettings settings_of(const Config& config) {

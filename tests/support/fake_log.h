@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/simulated_samples.h"
 #include "format/piece_store.h"
@@ -45,6 +46,10 @@ class FakeBlobs final : public BlobStore {
     bytes_read += read.range.size();
     waiting_.emplace_back([=, this] {
       const auto found = blobs.find(ref.id);
+      if (lost.contains(ref.id)) {
+        done(loss("no copy"));
+        return;
+      }
       if (found == blobs.end() || read.range.begin > read.range.end ||
           read.range.end > found->second.size()) {
         done(failure("no copy"));
@@ -58,6 +63,14 @@ class FakeBlobs final : public BlobStore {
   void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) override {
     waiting_.emplace_back([=, this] { done(std::vector<StorageId>(ref.id == single_copy ? 1 : 2)); });
   }
+  void find_page(const PageSearch& search, FindCallback done) override {
+    waiting_.emplace_back([=, this] {
+      auto page = std::find_if(pages.rbegin(), pages.rend(), [&](const LabelledBlob& one) {
+        return search.pages.contains(one.label.page) && !lost.contains(one.ref.id);
+      });
+      done(page == pages.rend() ? std::nullopt : std::optional(*page));
+    });
+  }
 
   bool owns(Peer) const override { return false; }
   void put(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>) override {}
@@ -70,6 +83,8 @@ class FakeBlobs final : public BlobStore {
   Instant step() override { return never; }
 
   std::map<BlobId, Bytes> blobs;
+  std::vector<LabelledBlob> pages;  ///< Ascending.
+  std::set<BlobId> lost;            ///< Any other blob that cannot be read is only unreachable.
   std::optional<BlobId> single_copy;
   int failures = 0;  ///< This many reads fail first.
   uint64_t reads = 0;
@@ -114,6 +129,7 @@ class FakeLog {
     header_.contents = summarise(header_.number, body);
     header_.state = {.run = run, .phase = RunPhase::running, .run_page = PageNumber{1}};
     head = blobs.add(Bytes::join(std::array{encode(header_), encode(body)}));
+    blobs.pages.push_back({head, {.kind = BlobKind::page, .epoch = header_.epoch, .page = header_.number}});
   }
 
   /// `shift` gives it the values of other samples, under good checksums.

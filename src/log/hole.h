@@ -1,0 +1,29 @@
+// A hole is a stretch of the log of which no storage node has a copy. It costs only what its pages held.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "core/result.h"
+#include "format/page.h"
+
+namespace pluck {
+
+struct Hole {
+  /// What the catalog says that the pages may have held.
+  PageContents contents;
+  /// Set if the pages are not known to be lost, and only cannot be read for now.
+  std::optional<Error> unreachable;
+};
+using OnHole = std::function<void(const Hole&)>;
+
+/// Whether a run takes no more triggers and saves no more records.
+bool has_stopped(const LogState& state, RunNumber run);
+
+/// Whether no page after the one with this state will save a trigger, which the given page accepted. If the
+/// log then has no record of it, the record was in a hole, or a leader gave it up since it may have been.
+inline bool is_settled(const LogState& state, TriggerId trigger, PageNumber accepted_in) {
+  return accepted_in < state.unsaved_from || has_stopped(state, run_of(trigger));
+}
+
+}  // namespace pluck

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+
+#include "format/storage_messages.h"
+
+namespace pluck {
+
+/// Finds a node's log pages by their numbers.
+///
+/// A leader names its pages with consecutive serials, so one entry describes all the pages of an epoch,
+/// however long that lasts.
+class PageIndex {
+ public:
+  void add(const BlobId& id, const BlobLabel& label);
+  /// The page that best fits the search, of those that the node still holds.
+  std::optional<BlobId> find(const PageSearch& search, absl::FunctionRef<bool(const BlobId&)> is_held) const;
+
+ private:
+  struct Series {
+    Epoch epoch;
+    uint64_t writer = 0;
+    uint64_t offset = 0;  ///< A page's serial less its number, modulo 2^64.
+
+    friend auto operator<=>(const Series&, const Series&) = default;
+  };
+
+  std::map<Series, Range<PageNumber>> series_;
+};
+
+}  // namespace pluck
