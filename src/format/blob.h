@@ -39,12 +39,16 @@ constexpr BlobKind last_of(BlobKind /*type*/) {
   return BlobKind::page;
 }
 
+/// Tells a run from all others of its number (lineage.h). It is 0 for a run that version 1 started.
+using RunId = Ordinal<struct RunIdTag, uint64_t>;
+
 /// What a storage node knows of a blob's meaning.
 struct BlobLabel {
   BlobKind kind = BlobKind::pack;
   RunNumber run;    ///< For a pack: the run whose release deletes it.
   Epoch epoch;      ///< The epoch that it was written for.
   PageNumber page;  ///< For a page: its place in the log.
+  RunId run_id;     ///< For a pack.
 
   friend bool operator==(const BlobLabel&, const BlobLabel&) = default;
 };
