@@ -106,6 +106,11 @@ void Submitter::on_answers(const Answers& answers) {
       }
     }
   }
+  for (const uint64_t ticket : answers.unknown) {
+    if (Slot* slot = find(ticket)) {
+      finish(*slot, {unknown, slot->tag, slot->decision});
+    }
+  }
 }
 
 void Submitter::refuse_invalid() {

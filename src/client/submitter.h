@@ -10,7 +10,8 @@
 namespace pluck {
 
 /// Each decision gets `accepted` and then `saved`, or else `refused`, each exactly once. If its owner gives
-/// up first, it ends in `unknown`. The references are valid only during the callback.
+/// up first, or the log has lost what became of it, it ends in `unknown`. The references are valid only
+/// during the callback.
 struct DecisionEvent {
   enum class Kind : uint8_t { accepted, saved, refused, unknown };
   Kind kind = Kind::unknown;

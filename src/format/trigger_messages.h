@@ -72,6 +72,8 @@ struct Answers {
   std::vector<AcceptedAnswer> accepted;
   std::vector<SavedAnswer> saved;
   std::vector<RefusedAnswer> refused;
+  /// Final: the tags of decisions that may have been in a lost part of the log, or whose records may.
+  std::vector<uint64_t> unknown;
 };
 
 /// Commands name the run that they mean, so that repeating one after a takeover does no harm.
@@ -119,6 +121,7 @@ struct CommandDone {
 struct AskHead {
   static constexpr MessageKind kind = 77;
   uint64_t tag = 0;
+  bool wants_new_page = false;  ///< From a reader that has found the head lost.
 };
 
 /// The head includes everything that any client had been told before the AskHead was sent.

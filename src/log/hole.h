@@ -17,6 +17,12 @@ struct Hole {
 };
 using OnHole = std::function<void(const Hole&)>;
 
+/// What a run would log if it started now. It stands in for settings that are lost.
+RunSettings settings_of(const Config& config);
+
+/// The event as a RunRestated, if it is one or a RunStarted.
+std::optional<RunEvent> as_restatement(const RunEvent& event, PageNumber page);
+
 /// Whether a run takes no more triggers and saves no more records.
 bool has_stopped(const LogState& state, RunNumber run);
 

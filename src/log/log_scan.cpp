@@ -150,7 +150,7 @@ void LogScan::fail(Subtree& subtree, const Error& error) {
 void LogScan::stop_waiting() {
   PLUCK_CHECK(passes_unreachable_);
   for (const Held& subtree : pending_) {
-    if (subtree->requested && !subtree->expanded && !subtree->has_arrived()) {
+    if (subtree->requested && !subtree->is_head() && !subtree->expanded && !subtree->has_arrived()) {
       fail(*subtree, failure("a log page is slow to arrive").value());
     }
   }

@@ -38,7 +38,7 @@ class LogScan {
 
   /// From now on, pages that cannot be read for now are passed to `on_hole` too, as `unreachable`.
   void pass_over_unreachable() { passes_unreachable_ = true; }
-  /// Does that at once with the pages that have been asked for and have not arrived.
+  /// Does that at once with the pages that have been asked for and have not arrived, but for the head.
   void stop_waiting();
 
  private:

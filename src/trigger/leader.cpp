@@ -26,7 +26,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                 },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); }}),
       sessions_(context.world, log_),
-      runs_(context, log_, mandate.ledger.settings, [this] { return readouts_.detector_now(); }),
+      runs_(context, log_, mandate.ledger, [this] { return readouts_.detector_now(); }),
       inbox_(context.world, context.config,
              {.settings = [this] { return runs_.settings(); },
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
@@ -69,6 +69,7 @@ void Leader::inherit(const Geometry& detector) {
     }
     track(*trigger);
   }
+  runs_.settle_inheritance();
   if (detector_has_changed) {
     runs_.stop();
   }

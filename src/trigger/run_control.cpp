@@ -13,20 +13,38 @@ bool is_open_phase(RunPhase phase) {
   return phase == RunPhase::running || phase == RunPhase::paused;
 }
 
-RunSettings settings_of(const Config& config) {
-  return {config.detector, config.selection, config.simulation.seed, config.simulation.tracks_hz,
-          config.links.are_simulated()};
-}
-
 }  // namespace
 
-RunControl::RunControl(const TriggerContext& context, LogWriter& log, RunSettings settings,
+RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger,
                        std::function<DetectorTime()> detector_now)
     : context_(context),
       log_(log),
-      open_settings_(std::make_shared<RunSettings>(std::move(settings))),
+      open_settings_(std::make_shared<RunSettings>(ledger.settings)),
       next_settings_(std::make_shared<RunSettings>(settings_of(context.config))),
-      detector_now_(std::move(detector_now)) {}
+      detector_now_(std::move(detector_now)),
+      restatement_(ledger.restatement) {}
+
+void RunControl::settle_inheritance() {
+  for (const Range<RunNumber> runs : std::vector(log_.state().draining.ranges)) {
+    for (RunNumber run = runs.begin; run < runs.end; ++run) {
+      if (!unsaved_.contains(run)) {
+        change_phase(run, RunPhase::stopped, detector_now_());
+      }
+    }
+  }
+  if (!restatement_) {
+    stop();
+  } else if (is_open()) {
+    restate_after_ = PageNumber{};
+  }
+}
+
+/// The distance from the start grows fourfold each time, so a run of any length has a dozen copies or so.
+void RunControl::restate_start() {
+  const PageNumber page = log_.append(restatement_.value());
+  const PageNumber first = log_.state().run_page;
+  restate_after_ = is_open() ? std::optional(page + 3 * (page - first)) : std::nullopt;
+}
 
 bool RunControl::detector_has_changed() const {
   const auto data_of = [](const RunSettings& run) {
@@ -52,12 +70,19 @@ void RunControl::answer(Peer peer, uint64_t tag, const Result<>& result) {
 }
 
 void RunControl::on_ask_head(Peer peer, AskHead ask) {
-  replies_.push_back({peer, log_.after_confirmation(), [this, peer, ask] {
-                        context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state()});
-                      }});
+  if (ask.wants_new_page) {
+    log_.change_state();
+  }
+  replies_.push_back(
+      {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask] {
+         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state()});
+       }});
 }
 
 void RunControl::step() {
+  if (restate_after_ && log_.has_reached({.page = *restate_after_})) {
+    restate_start();
+  }
   std::erase_if(stops_, [&](const Stop& stop) {
     // Only after the commit, so that every client has been sent its last `saved` before this answer. A run
     // that was rolled over may outlast its successors.
@@ -110,7 +135,10 @@ Result<> RunControl::start(RunNumber run, DetectorTime at) {
   }
   spdlog::info("starting run {}", run);
   open_settings_ = next_settings_;
-  const PageNumber page = log_.append({run, at, RunStarted{*open_settings_}});
+  const RunEvent started{run, at, RunStarted{*open_settings_}};
+  const PageNumber page = log_.append(started);
+  restatement_ = as_restatement(started, page);
+  restate_after_ = page;
   LogState& state = log_.change_state();
   state.run = run;
   state.phase = RunPhase::running;
@@ -153,6 +181,9 @@ void RunControl::stop(DetectorTime at) {
   const RunNumber run = log_.state().run;
   if (is_open()) {
     change_phase(run, RunPhase::stopping, at);
+    if (restatement_) {
+      restate_start();
+    }
     if (!unsaved_.contains(run)) {
       change_phase(run, RunPhase::stopped, at);
     }

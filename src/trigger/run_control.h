@@ -7,6 +7,7 @@
 
 #include "format/trigger_messages.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/standby/follower.h"
 
 namespace pluck {
 
@@ -14,7 +15,7 @@ namespace pluck {
 /// an error too, waits until what it rests on is committed and etcd has confirmed the leader.
 class RunControl {
  public:
-  RunControl(const TriggerContext& context, LogWriter& log, RunSettings settings,
+  RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger,
              std::function<DetectorTime()> detector_now);
 
   /// Of the open run, or else of the next one.
@@ -29,6 +30,10 @@ class RunControl {
   void on_ask_head(Peer peer, AskHead ask);
   /// Stops taking triggers, if the run is open.
   void stop();
+
+  /// Call it once, after on_accepted() for all that is inherited. Ends the runs that a hole keeps from going
+  /// on.
+  void settle_inheritance();
 
   void on_accepted(RunNumber run) { ++unsaved_[run]; }
   /// Call it straight after appending the record, so that a run's end is in the same page as its last record.
@@ -59,6 +64,7 @@ class RunControl {
   void stop(DetectorTime at);
   void change_phase(RunNumber run, RunPhase phase, DetectorTime at);
   bool is_open() const;
+  void restate_start();
 
   void answer(Peer peer, uint64_t tag, const Result<>& result);
 
@@ -67,6 +73,8 @@ class RunControl {
   std::shared_ptr<const RunSettings> open_settings_;
   std::shared_ptr<const RunSettings> next_settings_;
   std::function<DetectorTime()> detector_now_;
+  std::optional<RunEvent> restatement_;  ///< Of the latest run's start.
+  std::optional<PageNumber> restate_after_;
   std::map<RunNumber, uint64_t> unsaved_;
   std::vector<Reply> replies_;
   std::vector<Stop> stops_;

@@ -14,23 +14,26 @@ constexpr Duration forgetting_interval = 10ms;
 
 Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
              const RunControl& runs, Admission& admission, Hooks hooks)
-    : config_(context.config),
+    : world_(context.world),
+      config_(context.config),
       keys_(keys),
       log_(log),
       sessions_(sessions),
       runs_(runs),
       admission_(admission),
       hooks_(std::move(hooks)),
-      old_decisions_(context.blobs, keys, std::bind_front(&Judge::on_old_decision, this)) {}
+      old_decisions_(context.blobs, keys,
+                     {.judge = std::bind_front(&Judge::on_old_decision, this),
+                      .on_unreadable_head = [this] { log_.change_state(); }}) {}
 
 void Judge::step(DetectorTime now) {
   now_ = now;
-  old_decisions_.finish_search_if_ready();
+  old_decisions_.finish_searches_if_ready(world_.now());
   if (!old_decisions_.is_searching() && std::chrono::abs(now - forgot_at_) >= forgetting_interval) {
     forgot_at_ = now;
     keys_.forget(now, key_retention(config_));
   }
-  old_decisions_.start_search_if_needed(log_.head().value());
+  old_decisions_.start_searches_if_needed(log_.head().value(), world_.now());
 }
 
 void Judge::on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates) {
@@ -46,10 +49,14 @@ void Judge::on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidate
   pass_on_refusals();
 }
 
-void Judge::on_old_decision(Waiter waiter, ByteView decision) {
+void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) {
   if (sessions_.is_open(waiter.session)) {
     Decoder decoder(decision);
     Candidate candidate = read_candidate(decoder, *runs_.settings(), config_).value();
+    if (may_be_lost && keys_.find(candidate.id) == nullptr) {
+      sessions_.tell_unknown(waiter);
+      return;
+    }
     judge(waiter, candidate, true);
     pass_on_refusals();
   }
@@ -67,7 +74,7 @@ void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
   if (known != nullptr && known->matches(candidate.fingerprint)) {
     hooks_.on_retry(waiter, *known);
   } else if (known == nullptr && !log_was_searched && !keys_.rules_out(candidate.id)) {
-    if (!old_decisions_.add(waiter, candidate.id.t, candidate.encoded)) {
+    if (!old_decisions_.add(waiter, candidate.id, candidate.encoded)) {
       sessions_.close(waiter.session);
     }
   } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr)) {

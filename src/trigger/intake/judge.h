@@ -12,7 +12,8 @@
 namespace pluck {
 
 /// Finds each decision to be a retry, a refusal or a new trigger. No decision is refused or accepted until it
-/// is known not to be a retry (T3), and none is judged once its session has ended (T1).
+/// is known not to be a retry (T3): one that may have been in a hole ends in `unknown`. None is judged once
+/// its session has ended (T1).
 class Judge {
  public:
   struct Hooks {
@@ -36,12 +37,13 @@ class Judge {
     std::vector<uint64_t> tags;
   };
 
-  void on_old_decision(Waiter waiter, ByteView decision);
+  void on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost);
   void judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
   std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
   void refuse(Waiter waiter, const Refusal& refusal);
   void pass_on_refusals();
 
+  World& world_;
   const Config& config_;
   KeyIndex& keys_;
   LogWriter& log_;

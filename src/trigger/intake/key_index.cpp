@@ -77,7 +77,7 @@ const KeyIndex::Entry* KeyIndex::find(const DecisionId& id) {
 
 bool KeyIndex::rules_out(const DecisionId& id) {
   const Slice* slice = find_slice(id.t);
-  return id.t >= horizon_ &&
+  return id.t >= horizon_ && (doubted_.empty() || !doubted_.contains(id.t)) &&
          (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace_of(id.hash)));
 }
 
@@ -107,8 +107,16 @@ void KeyIndex::mark_saved(const DecisionId& id, bool complete) {
   }
 }
 
+void KeyIndex::give_up(const DecisionId& id) {
+  Slice& slice = *find_slice(id.t);
+  --slice.unsaved;
+  slice.entries.erase(id.hash);
+  slice.traces.insert(trace_of(id.hash));
+}
+
 void KeyIndex::forget(DetectorTime now, Duration retention) {
   horizon_ = std::max(horizon_, now - retention);
+  doubted_.remove({DetectorTime{}, horizon_});
   recent_.reset();
   for (auto next = slices_.begin(); next != slices_.end() && next->first < slice_of(now - retention / 4);) {
     const auto place = next++;

@@ -53,6 +53,10 @@ class KeyIndex {
   /// The decision must not be there yet. It stays until mark_saved().
   void add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint);
   void mark_saved(const DecisionId& id, bool complete);
+  /// Instead of mark_saved(). The decision is then looked up in the log.
+  void give_up(const DecisionId& id);
+  /// Decisions with these times may have been accepted without being added.
+  void doubt(const RangeSet<DetectorTime>& times) { doubted_.add(times); }
 
   /// Entries of saved decisions last for a quarter of `retention`, and their traces for all of it.
   void forget(DetectorTime now, Duration retention);
@@ -67,6 +71,7 @@ class KeyIndex {
   Slice* find_slice(DetectorTime t);
 
   DetectorTime horizon_ = DetectorTime::min();
+  RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
   /// The last search among the slices, and what it found.
   std::optional<std::pair<int64_t, Slice*>> recent_;

@@ -5,102 +5,67 @@ namespace {
 
 constexpr size_t max_waiting = 1U << 20;
 constexpr size_t max_waiting_bytes = 256U << 20;
+constexpr Duration first_patience = 250ms;
+constexpr Duration second_search_pause = 250ms;
 
 }  // namespace
 
-OldDecisions::OldDecisions(BlobStore& blobs, KeyIndex& keys, Judge judge)
-    : blobs_(blobs), keys_(keys), judge_(std::move(judge)) {}
+OldDecisions::OldDecisions(BlobStore& blobs, KeyIndex& keys, Hooks hooks)
+    : blobs_(blobs), keys_(keys), hooks_(std::move(hooks)) {}
 
-bool OldDecisions::add(Waiter waiter, DetectorTime t, ByteView decision) {
-  if (next_.size() >= max_waiting || next_bytes_ >= max_waiting_bytes) {
+bool OldDecisions::Queue::add(OldDecision decision) {
+  if (waiting.size() >= max_waiting || bytes >= max_waiting_bytes) {
     return false;
   }
-  next_bytes_ += decision.size();
-  next_.push_back({waiter, t, Bytes::copy_of(decision)});
+  bytes += decision.encoded.size();
+  waiting.push_back(std::move(decision));
   return true;
 }
 
-void OldDecisions::start_search_if_needed(const BlobRef& head) {
-  if (scan_ || (next_.empty() && sought_.empty())) {
-    return;
-  }
-  if (sought_.empty()) {
-    sought_ = std::exchange(next_, {});
-    next_bytes_ = 0;
-  }
-  std::vector<DetectorTime> times;
-  times.reserve(sought_.size());
-  for (const Waiting& waiting : sought_) {
-    times.push_back(waiting.t);
-  }
-  std::ranges::sort(times);
-  times_ = {};
-  for (const DetectorTime t : times) {
-    times_.add({t, t + 1ns});
-  }
-  head_ = head;
-  seeks_records_ = false;
-  matches_.clear();
-  scan_ = std::make_unique<LogScan>(
-      blobs_, head_, [this](const PageContents& contents) { return times_.overlaps(contents.windows); });
+bool OldDecisions::add(Waiter waiter, const DecisionId& id, ByteView decision) {
+  return first_.add({waiter, id, Bytes::copy_of(decision)});
 }
 
-/// After an error the decisions go on waiting, and the search starts again.
-void OldDecisions::finish_search_if_ready() {
-  while (scan_) {
-    if (const std::optional<Page> page = scan_->next()) {
-      if (!take(*page)) {
-        scan_.reset();
-      }
-    } else if (!scan_->finished()) {
-      return;
-    } else if (scan_->error()) {
-      scan_.reset();
-    } else if (!seeks_records_ && !matches_.empty()) {
-      search_for_records();
-    } else {
-      finish_search();
+void OldDecisions::start_searches_if_needed(const BlobRef& head, Instant now) {
+  // Searches that overlapped without end would keep the index from ever forgetting.
+  if (!is_searching() && now >= second_due_) {
+    start(second_, head, now);
+  }
+  start(first_, head, now);
+}
+
+void OldDecisions::start(Queue& queue, const BlobRef& head, Instant now) {
+  if (!queue.search && !queue.waiting.empty()) {
+    queue.bytes = 0;
+    queue.search.emplace(blobs_, head, std::exchange(queue.waiting, {}), now);
+  }
+}
+
+void OldDecisions::finish_searches_if_ready(Instant now) {
+  if (first_.search && first_.search->advance(now, first_patience)) {
+    finish(first_);
+  }
+  if (second_.search && second_.search->advance(now, Duration::max())) {
+    finish(second_);
+    second_due_ = now + second_search_pause;
+  }
+}
+
+void OldDecisions::finish(Queue& queue) {
+  using enum DecisionSearch::Absence;
+  DecisionSearch& search = queue.search.value();
+  search.put_back(keys_);
+  for (const OldDecision& decision : search.take_sought()) {
+    const DecisionSearch::Absence absence = search.absence_of(decision.id);
+    const bool must_wait = absence == unreachable && keys_.find(decision.id) == nullptr;
+    if (!must_wait || !second_.add(decision)) {
+      hooks_.judge(decision.waiter, decision.encoded.view(), absence != is_new);
     }
   }
-}
-
-bool OldDecisions::take(const Page& page) {
-  return page.for_each_entry(
-      [this](const Accepted& accepted) {
-        if (!seeks_records_ && times_.contains(accepted.decision.t)) {
-          matches_[accepted.trigger] = {DecisionId::of(accepted.decision), fingerprint_of(accepted.decision)};
-        }
-      },
-      [this](const Saved& saved) {
-        if (const auto match = matches_.find(saved.trigger); seeks_records_ && match != matches_.end()) {
-          match->second.complete = saved.missing.empty();
-        }
-      });
-}
-
-void OldDecisions::search_for_records() {
-  RangeSet<TriggerId> triggers;
-  for (const auto& [trigger, match] : matches_) {
-    triggers.add({trigger, trigger + 1});
+  if (search.head_was_unreadable()) {
+    hooks_.on_unreadable_head();
   }
-  seeks_records_ = true;
-  scan_ = std::make_unique<LogScan>(blobs_, head_,
-                                    [triggers = std::move(triggers)](const PageContents& contents) {
-                                      return triggers.overlaps(contents.saved);
-                                    });
-}
-
-void OldDecisions::finish_search() {
-  scan_.reset();
-  for (const auto& [trigger, match] : matches_) {
-    if (keys_.find(match.id) == nullptr) {
-      keys_.add(match.id, trigger, match.fingerprint);
-      keys_.mark_saved(match.id, match.complete);
-    }
-  }
-  for (const Waiting& waiting : std::exchange(sought_, {})) {
-    judge_(waiting.waiter, waiting.decision.view());
-  }
+  queue.search.reset();
 }
 
 }  // namespace pluck

@@ -1,14 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
-#include <memory>
+#include <optional>
 #include <vector>
 
-#include "log/log_scan.h"
-#include "trigger/intake/key_index.h"
-#include "trigger/trigger.h"
+#include "trigger/intake/decision_search.h"
 
 namespace pluck {
 
@@ -16,51 +12,47 @@ namespace pluck {
 /// while the log is searched for them, many at a time. Those that are found are put back into the index, and
 /// then all are judged like any other decision.
 ///
+/// A page that is slow or cannot be reached delays only the decisions that may be in it: the first search
+/// passes over it, and leaves those to a second one, which waits and is repeated.
+///
 /// The index must forget nothing while is_searching(): then whatever it lacks was already in the log that is
 /// read.
 class OldDecisions {
  public:
-  using Judge = std::function<void(Waiter, ByteView decision)>;
+  struct Hooks {
+    /// With `may_be_lost`, a decision that the index lacks may have been accepted all the same.
+    std::function<void(Waiter, ByteView decision, bool may_be_lost)> judge;
+    std::function<void()> on_unreadable_head;
+  };
 
-  OldDecisions(BlobStore& blobs, KeyIndex& keys, Judge judge);
+  OldDecisions(BlobStore& blobs, KeyIndex& keys, Hooks hooks);
 
   /// False if too many are waiting.
-  bool add(Waiter waiter, DetectorTime t, ByteView decision);
-  bool is_searching() const { return scan_ != nullptr; }
+  bool add(Waiter waiter, const DecisionId& id, ByteView decision);
+  bool is_searching() const { return first_.search || second_.search; }
 
-  void finish_search_if_ready();
+  void finish_searches_if_ready(Instant now);
   /// `head` is the committed one.
-  void start_search_if_needed(const BlobRef& head);
+  void start_searches_if_needed(const BlobRef& head, Instant now);
 
  private:
-  struct Waiting {
-    Waiter waiter;
-    DetectorTime t;
-    Bytes decision;
-  };
-  struct Match {
-    DecisionId id;
-    uint64_t fingerprint = 0;
-    bool complete = false;
+  struct Queue {
+    std::vector<OldDecision> waiting;
+    size_t bytes = 0;
+    std::optional<DecisionSearch> search;
+
+    bool add(OldDecision decision);
   };
 
-  /// False if the page is malformed.
-  bool take(const Page& page);
-  void search_for_records();
-  void finish_search();
+  void start(Queue& queue, const BlobRef& head, Instant now);
+  void finish(Queue& queue);
 
   BlobStore& blobs_;
   KeyIndex& keys_;
-  Judge judge_;
-  std::vector<Waiting> next_;
-  size_t next_bytes_ = 0;
-
-  std::vector<Waiting> sought_;
-  RangeSet<DetectorTime> times_;
-  BlobRef head_;
-  bool seeks_records_ = false;
-  absl::btree_map<TriggerId, Match> matches_;
-  std::unique_ptr<LogScan> scan_;
+  Hooks hooks_;
+  Queue first_;
+  Queue second_;
+  Instant second_due_;
 };
 
 }  // namespace pluck

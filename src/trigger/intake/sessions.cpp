@@ -6,7 +6,7 @@ namespace {
 constexpr size_t answers_per_message = 16384;
 
 size_t count_of(const Answers& answers) {
-  return answers.accepted.size() + answers.saved.size() + answers.refused.size();
+  return answers.accepted.size() + answers.saved.size() + answers.refused.size() + answers.unknown.size();
 }
 
 }  // namespace
@@ -60,6 +60,16 @@ void Sessions::tell_saved(Waiter waiter, TriggerId trigger, bool complete) {
   if (Session* session = find(waiter.session)) {
     --session->unanswered;
     session->answers.saved.push_back({waiter.tag, trigger, complete});
+    if (count_of(session->answers) >= answers_per_message) {
+      send_answers(waiter.session, *session);
+    }
+  }
+}
+
+void Sessions::tell_unknown(Waiter waiter) {
+  if (Session* session = find(waiter.session)) {
+    --session->unanswered;
+    session->answers.unknown.push_back(waiter.tag);
     if (count_of(session->answers) >= answers_per_message) {
       send_answers(waiter.session, *session);
     }
@@ -143,6 +153,7 @@ void Sessions::send_answers(Peer peer, Session& session) {
   session.answers.accepted.clear();
   session.answers.saved.clear();
   session.answers.refused.clear();
+  session.answers.unknown.clear();
 }
 
 }  // namespace pluck

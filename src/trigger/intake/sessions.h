@@ -40,6 +40,7 @@ class Sessions {
   // Only for what is committed.
   void tell_accepted(Waiter waiter, TriggerId trigger);
   void tell_saved(Waiter waiter, TriggerId trigger, bool complete);
+  void tell_unknown(Waiter waiter);
   /// The refusal is sent once the log has reached the mark (T1).
   void refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, LogWriter::Mark mark);
 

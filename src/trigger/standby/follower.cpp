@@ -1,5 +1,7 @@
 #include "trigger/standby/follower.h"
 
+#include <spdlog/spdlog.h>
+
 #include "trigger/intake/candidate.h"
 
 namespace pluck {
@@ -10,11 +12,25 @@ constexpr uint64_t max_lag = 4096;
 
 }  // namespace
 
+void Ledger::give_up(TriggerRange triggers) {
+  const TriggerId before = std::max(triggers.begin, TriggerId{1}) - 1;
+  for (Trigger* next = unsaved.after(before); next != nullptr && next->id < triggers.end;) {
+    const TriggerId id = next->id;
+    keys.give_up(next->decision);
+    unsaved.erase(id);
+    next = unsaved.after(id);
+  }
+}
+
 bool Follower::advance_to(const std::optional<BlobRef>& head) {
   while (scan_) {
     std::optional<Page> page = scan_->next();
     if (!page && !scan_->finished()) {
       return false;
+    }
+    if (!page && !scan_->error() && stage_ == Stage::finding_settings) {
+      finish();
+      break;
     }
     const Result<> taken = page ? take(*page) : tl::unexpected(scan_->error().value_or(Error{}));
     if (!taken) {
@@ -39,7 +55,8 @@ bool Follower::advance_to(const std::optional<BlobRef>& head) {
 
 void Follower::scan(Stage stage, LogScan::Wanted wanted) {
   stage_ = stage;
-  scan_ = std::make_unique<LogScan>(blobs_, target_.ref, std::move(wanted));
+  scan_ = std::make_unique<LogScan>(blobs_, target_.ref, std::move(wanted),
+                                    std::bind_front(&Follower::on_hole, this));
 }
 
 Result<> Follower::take(const Page& page) {
@@ -47,22 +64,31 @@ Result<> Follower::take(const Page& page) {
     case Stage::reading_head:
       return on_head(page);
     case Stage::finding_start:
-      start_afresh_from(page.header.number);
+      start_afresh_from(std::min(first_page_, page.header.number));
       return {};
     case Stage::applying:
       return apply(page);
+    case Stage::finding_settings:
+      return page.body().map([&](const PageBody& body) {
+        note_settings(page, body);
+        if (knows_settings()) {
+          finish();
+        }
+      });
   }
   return {};
 }
 
 Result<> Follower::on_head(const Page& page) {
   target_ = page;
+  first_page_ = {};
   const PageNumber known = ledger_.header.number;
   if (ledger_.head && known < page.header.number && page.header.number - known <= max_lag) {
     scan(Stage::applying, [known](const PageContents& contents) { return contents.pages.end > known + 1; });
     return {};
   }
   ledger_ = {};
+  first_page_ = page.header.number;
   const DetectorTime horizon = page.header.written_at - retention_;
   ledger_.keys.forget(page.header.written_at, retention_);
   const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
@@ -82,15 +108,11 @@ void Follower::start_afresh_from(PageNumber first) {
 Result<> Follower::apply(const Page& page) {
   Result<PageBody> body = page.body();
   PLUCK_TRY(body);
-  for (RunEvent& event : body->events) {
-    if (auto* started = std::get_if<RunStarted>(&event.what)) {
-      ledger_.settings = std::move(started->settings);
-    }
-  }
+  note_settings(page, *body);
   if (page.header.number < first_page_) {
     return {};
   }
-  if (ledger_.head &&
+  if (!std::exchange(follows_hole_, false) && ledger_.head &&
       (page.header.catalog.empty() || page.header.catalog.back().last_page.id != ledger_.head->id)) {
     return failure("log page {} does not follow the page that was read before it", page.header.number);
   }
@@ -112,10 +134,67 @@ Result<> Follower::apply(const Page& page) {
   ledger_.keys.forget(page.header.written_at, retention_);
   ledger_.head = page.ref;
   ledger_.header = page.header;
-  if (page.ref.id == target_.ref.id) {
-    scan_.reset();
+  if (page.ref.id != target_.ref.id) {
+    return {};
+  }
+  if (knows_settings() || ledger_.lacks_settings_of == page.header.state.run) {
+    finish();
+  } else {
+    scan(Stage::finding_settings,
+         [start = trigger_id(page.header.state.run, 0)](const PageContents& contents) {
+           return contents.accepted.contains(start);
+         });
   }
   return {};
+}
+
+void Follower::on_hole(const Hole& hole) {
+  const PageContents& lost = hole.contents;
+  if (stage_ == Stage::finding_start) {
+    first_page_ = std::min(first_page_, lost.pages.begin);
+  } else if (stage_ == Stage::applying && lost.pages.end > first_page_) {
+    spdlog::error("log pages {} to {} are lost", lost.pages.begin, lost.pages.end - 1);
+    follows_hole_ = true;
+    ledger_.keys.doubt(lost.windows);
+    for (const TriggerRange triggers : lost.saved.ranges) {
+      ledger_.give_up(triggers);
+    }
+  }
+}
+
+void Follower::note_settings(const Page& page, const PageBody& body) {
+  for (const RunEvent& event : body.events) {
+    if (std::optional<RunEvent> restatement = as_restatement(event, page.header.number)) {
+      ledger_.settings = std::get<RunRestated>(restatement->what).start.settings;
+      ledger_.restatement = std::move(restatement);
+    }
+  }
+}
+
+bool Follower::knows_settings() const {
+  const RunNumber run = ledger_.header.state.run;
+  return run == RunNumber{0} || (ledger_.restatement && ledger_.restatement->run == run);
+}
+
+void Follower::finish() {
+  scan_.reset();
+  const LogState& state = ledger_.header.state;
+  if (!knows_settings()) {
+    ledger_.lacks_settings_of = state.run;
+    ledger_.restatement.reset();
+    ledger_.settings = settings_of(config_);
+    ledger_.give_up({{}, trigger_id(state.run + 1, 0)});
+  }
+  // A leader that met a hole may have given up triggers that this node, having read those pages, still has.
+  for (const Trigger* next = ledger_.unsaved.first(); next != nullptr;) {
+    const TriggerId id = next->id;
+    if (is_settled(state, id, next->page)) {
+      ledger_.give_up({id, id + 1});
+      next = ledger_.unsaved.after(id);
+    } else {
+      next = ledger_.unsaved.after(trigger_id(run_of(id) + 1, 0));
+    }
+  }
 }
 
 }  // namespace pluck

@@ -12,14 +12,21 @@ namespace pluck {
 /// All that a leader needs to know of the log up to some page.
 struct Ledger {
   std::optional<BlobRef> head;
-  PageHeader header;     ///< Of the head.
-  RunSettings settings;  ///< Of the latest run.
+  PageHeader header;                    ///< Of the head.
+  RunSettings settings;                 ///< Of the latest run, or the configured ones if those are lost.
+  std::optional<RunEvent> restatement;  ///< Of the latest run's start, unless that is lost.
+  RunNumber lacks_settings_of;          ///< The latest run whose start has been looked for in vain.
   KeyIndex keys;
   TriggerTable unsaved;  ///< With what the log says of them.
+
+  /// Drops the unsaved triggers among these, whose records may be lost. They get none, so that none gets a
+  /// second (T2), and a retry of one ends in `unknown`.
+  void give_up(TriggerRange triggers);
 };
 
 /// Keeps a standby's Ledger up with the log. It reads only the last seconds of the log and what is unsaved,
-/// so a takeover does not grow with the run.
+/// so a takeover does not grow with the run. It goes on across holes, but waits for a page that is only out
+/// of reach.
 class Follower {
  public:
   Follower(BlobStore& blobs, const Config& config)
@@ -34,13 +41,17 @@ class Follower {
   const std::optional<Error>& error() const { return error_; }
 
  private:
-  enum class Stage : uint8_t { reading_head, finding_start, applying };
+  enum class Stage : uint8_t { reading_head, finding_start, applying, finding_settings };
 
   void scan(Stage stage, LogScan::Wanted wanted);
   Result<> take(const Page& page);
   Result<> on_head(const Page& page);
   void start_afresh_from(PageNumber first);
   Result<> apply(const Page& page);
+  void on_hole(const Hole& hole);
+  void note_settings(const Page& page, const PageBody& body);
+  bool knows_settings() const;
+  void finish();
 
   BlobStore& blobs_;
   const Config& config_;
@@ -50,6 +61,7 @@ class Follower {
   Stage stage_ = Stage::reading_head;
   /// In a fresh ledger, earlier pages are read only for the run's settings.
   PageNumber first_page_;
+  bool follows_hole_ = false;
   std::unique_ptr<LogScan> scan_;
   std::optional<Error> error_;
 };
