@@ -35,6 +35,19 @@ bool Lineage::admits(const LogPosition& position) const {
          (position.cluster == cluster && eras.size() == max_eras && position.place <= eras.front().after);
 }
 
+std::optional<std::string> Lineage::objection_to(const LogPosition& position) const {
+  if (admits(position)) {
+    return std::nullopt;
+  }
+  if (position.cluster == ClusterId{}) {
+    return "is of format version 1, and is not one that this cluster was upgraded with";
+  }
+  if (position.cluster != cluster) {
+    return fmt::format("belongs to another cluster, {:016x}", position.cluster);
+  }
+  return "is from another history of this cluster, such as the one that a restored backup replaced";
+}
+
 RunId Lineage::id_of(RunNumber run) const {
   for (const Era& era : eras | std::views::reverse) {
     if (era.first_run <= run) {

@@ -7,6 +7,8 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "format/blob.h"
@@ -59,6 +61,8 @@ struct Lineage {
   /// Whether a folder that has reached the position may serve this history. So may one of this cluster from
   /// before the eras that are listed: its pages are older than any that matter.
   bool admits(const LogPosition& position) const;
+  /// Why it does not admit a folder, as the end of a sentence about that folder.
+  std::optional<std::string> objection_to(const LogPosition& position) const;
   /// 0 if the run is older than the eras that are listed.
   RunId id_of(RunNumber run) const;
 

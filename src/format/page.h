@@ -19,6 +19,7 @@
 #include "core/config.h"
 #include "format/blob.h"
 #include "format/decision.h"
+#include "format/lineage.h"
 #include "format/pack.h"
 #include "format/version.h"
 
@@ -160,6 +161,7 @@ struct LogState {
   Since<2> version_2;
   /// The version in which pages are written. A program that knows only earlier ones cannot read them.
   FormatVersion version = 1;
+  Lineage lineage;
 };
 
 struct PageHeader {

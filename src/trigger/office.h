@@ -5,6 +5,7 @@
 
 #include "format/blob.h"
 #include "format/codec.h"
+#include "format/lineage.h"
 
 namespace pluck {
 
@@ -25,6 +26,10 @@ struct Office {
   std::optional<DetectorTime> served_at;
   /// The holder cannot reach storage or builders, and invites a standby that can to take over.
   bool stalled = false;
+
+  Since<2> version_2;
+  /// With this etcd cluster's own era, until a page that has it is committed.
+  std::optional<Lineage> lineage;
 
   std::string text() const { return std::string(encode(*this).text()); }
 

@@ -164,7 +164,8 @@ TEST(Golden, Office) {
                                                                        .beat = 77,
                                                                        .head = blob,
                                                                        .served_at = t0,
-                                                                       .stalled = true}));
+                                                                       .stalled = true},
+                                                                1));
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ LogWriter::LogWriter(const TriggerContext& context, const Office& office, const 
       firmly_retired_(head.firmly_retired) {
   // Every node that this one can talk to knows that version.
   state_.version = std::max(state_.version, oldest_spoken_version);
+  state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
   announce();
 }
 
@@ -215,6 +216,7 @@ Instant LogWriter::swap_if_due(Instant now) {
   desired.stalled = !context_.is_fit_to_lead();
   if (written_page_ > committed_page_) {
     desired.head = uncommitted_[written_page_ - committed_page_ - 1].ref;
+    desired.lineage.reset();
   }
   if (is_open()) {
     desired.served_at = hooks_.detector_now();

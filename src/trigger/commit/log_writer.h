@@ -50,6 +50,7 @@ class LogWriter {
   bool is_out_of_touch() const;
   Epoch epoch() const { return office_.epoch; }
   const std::optional<BlobRef>& head() const { return office_.head; }
+  LogPlace committed_place() const { return {epoch(), committed_page_}; }
   const LogState& committed_state() const { return committed_state_; }
 
   /// The state with all that has been appended. Changes to it go into the next page.

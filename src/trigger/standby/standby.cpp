@@ -71,6 +71,9 @@ std::optional<Office> Standby::next_claim() {
     }
     desired.epoch = found->highest_epoch + 1;
     desired.head = found->head;
+    const PageHeader& head = follower_.ledger().header;
+    desired.lineage = head.state.lineage;
+    desired.lineage->begin({EraId{office_->token}, {head.epoch, head.number}, head.state.run + 1});
     return desired;
   }
   gone_.clear();
