@@ -21,16 +21,17 @@ Result<> write_ramps(const Config& config, uint32_t readout) {
 
   const Geometry& detector = config.detector;
   std::vector<uint16_t> values;
-  for (SampleIndex next = detector.sample_from(std::chrono::system_clock::now());;) {
+  for (SampleIndex next = detector.sample_from(detector_now(config.links.clock_offset));;) {
     std::this_thread::sleep_for(1ms);
-    const DetectorTime now = std::chrono::system_clock::now();
+    const DetectorTime host_now = std::chrono::system_clock::now();
+    const DetectorTime now = host_now + config.links.clock_offset;
     const SampleIndex first = std::max(next, detector.sample_from(now - config.buffer));
     values.clear();
     for (next = first; next < detector.sample_from(now); ++next) {
       values.insert(values.end(), detector.channels, next.value % 4096);
     }
     for (RingWriter& writer : writers) {
-      writer.write(first, std::as_bytes(std::span(values)), now);
+      writer.write(first, std::as_bytes(std::span(values)), host_now);
     }
   }
 }

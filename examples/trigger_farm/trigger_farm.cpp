@@ -65,7 +65,7 @@ Result<> work(const Config& config, const std::string& name, BusyBoard& board, T
       continue;
     }
     const Decision decision{.key = fmt::format("{}-{}", name, n),
-                            .t = std::chrono::system_clock::now(),
+                            .t = detector_now(config.links.clock_offset),
                             .before = 40us,
                             .after = 10us,
                             .selector = ListedModules{{module}}};

@@ -1,6 +1,6 @@
 """Pluck's client: run control, decisions, the busy state, records and waveforms. Start from Cluster.
 
-Times are integer nanoseconds, and detector time counts from the Unix epoch, as time.time_ns() does.
+Times are integer nanoseconds, and detector time counts from the Unix epoch. Cluster.now() reads it.
 """
 
 from ._cluster import Cluster

@@ -30,6 +30,10 @@ class Cluster:
     def detector(self) -> Detector:
         return self._target.detector()
 
+    def now(self) -> int:
+        """Detector time by this machine's clock: time.time_ns(), plus `clock_offset_s`."""
+        return self._target.now()
+
     def run_state(self) -> RunState:
         """It includes everything that any client has been told."""
         return self._target.run_state()

@@ -8,9 +8,9 @@ namespace {
 
 /// The links may have only just started, so the traffic begins once the rings hold its oldest window. The
 /// clients connect meanwhile.
-DetectorTime choose_origin(const TrafficSpec& spec) {
+DetectorTime choose_origin(const Config& config, const TrafficSpec& spec) {
   constexpr int longest_window_in_medians = 20;
-  return std::chrono::system_clock::now() + spec.history() +
+  return detector_now(config.links.clock_offset) + spec.history() +
          longest_window_in_medians * spec.median_window() + 500ms;
 }
 
@@ -58,8 +58,8 @@ Result<LoggedVolume> read_volume(Client& client, RunNumber number) {
 Result<> measure_load(const Config& config, Client& client, Figures& figures) {
   const std::optional<uint64_t> stored_before = stored_bytes(config, client);
   UsageMeter meter(config);
-  Result<Tally> tally =
-      play(config, figures.traffic, choose_origin(figures.traffic), figures.clients, [&] { meter.sample(); });
+  Result<Tally> tally = play(config, figures.traffic, choose_origin(config, figures.traffic), figures.clients,
+                             [&] { meter.sample(); });
   PLUCK_TRY(client.command(SetPhase{figures.run, RunPhase::stopped}));
   PLUCK_TRY(tally);
   figures.tally = std::move(*tally);

@@ -52,10 +52,10 @@ Result<> print_tracks(const Config& config, const TrackOptions& options) {
   }
   const Geometry& detector = config.detector;
   const Tracks tracks({config.simulation.seed, config.simulation.tracks_hz}, detector);
-  const DetectorTime start = std::chrono::system_clock::now();
+  const DetectorTime start = detector_now(config.links.clock_offset);
   const DetectorTime end = start + from_seconds(options.seconds);
   for (DetectorTime from = start; from < end; from += lead) {
-    std::this_thread::sleep_until(from - lead);
+    std::this_thread::sleep_for(from - lead - detector_now(config.links.clock_offset));
     for (const Track& track : tracks.starting_in(detector.samples_in({from, std::min(from + lead, end)}))) {
       print_bulk(decision_for(track, detector, options.neighbours).dump() + "\n");
     }

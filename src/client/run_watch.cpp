@@ -26,7 +26,7 @@ Result<> RunWatch::refresh() {
 }
 
 Result<> RunWatch::read_events() {
-  as_of_ = std::chrono::system_clock::now();
+  as_of_ = detector_now(config_.links.clock_offset);
   const auto has_events = [run = run_.number](const PageContents& pages) {
     return pages.events.contains(run);
   };

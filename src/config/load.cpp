@@ -108,6 +108,7 @@ void read_links(Section& section, Config& config) {
   // A link that waits for a packet must not be taken for stalled.
   const Duration longest = std::min<Duration>(config.link_wait / 4, 1s);
   links.reorder = section.duration("reorder_s", {0s, longest}, std::min(links.reorder, longest));
+  links.clock_offset = section.duration("clock_offset_s", {-24h, 24h}, 0s);
   if (links.source == LinkSettings::Source::udp && config.detector.channels > max_link_packet_channels) {
     section.refuse("source", fmt::format("a UDP packet has room for {} channels, and the links have {}",
                                          max_link_packet_channels, config.detector.channels));

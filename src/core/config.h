@@ -95,6 +95,8 @@ struct LinkSettings {
   Listen listen = Listen::loopback;
   /// How long a UDP receiver waits for a packet that others have overtaken.
   Duration reorder = 20ms;
+  /// Detector time less the hosts' time, such as 37 s for links on TAI.
+  Duration clock_offset{};
 
   bool are_simulated() const { return source == Source::simulated; }
 };
@@ -129,6 +131,10 @@ struct Config {
   /// The length of a ring: `buffer`, and a margin in which claimed samples move to the hold area.
   Duration ring_length() const { return buffer + std::max<Duration>(buffer / 16, 500ms); }
 
+  /// How far a link, or a readout host's clock, may be behind a window and still be waited for. It covers a
+  /// window that is announced as far ahead as it may be.
+  Duration longest_lag() const { return std::max<Duration>({buffer, link_wait, 11s}); }
+
   const Node& node(NodeId id) const { return nodes.at(id.value); }
   std::span<const Node> nodes_of(Role role) const;
   std::optional<NodeId> find_node(std::string_view name) const;
@@ -137,6 +143,11 @@ struct Config {
   uint32_t readout_of(LinkId link) const;
   std::vector<LinkId> links_of_readout(uint32_t readout) const;
 };
+
+/// Detector time by this host's clock. A Machine asks its World instead.
+inline DetectorTime detector_now(Duration clock_offset) {
+  return std::chrono::system_clock::now() + clock_offset;
+}
 
 /// Where this cluster keeps, on each host, what outlives a process but not the host: rings, claims and etcd's
 /// data.

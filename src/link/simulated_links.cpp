@@ -16,10 +16,11 @@ SampleIndex due_at(const Geometry& geometry, DetectorTime now) {
 SimulatedLinks::SimulatedLinks(const Config& config, const RingLayout& layout, Memory memory,
                                Range<size_t> share, DetectorTime start)
     : geometry_(config.detector),
+      clock_offset_(config.links.clock_offset),
       recipe_{config.simulation.seed, config.simulation.tracks_hz},
       catch_up_samples_((geometry_.frames_in(std::max(config.buffer, ordinary_delay)) + 1) * frame_samples),
-      start_(start),
-      next_(start_of_frame(due_at(geometry_, start) - 1)) {
+      start_(start + clock_offset_),
+      next_(start_of_frame(due_at(geometry_, start_) - 1)) {
   for (size_t index = share.begin; index < share.end; ++index) {
     Link& link = links_.emplace_back(Link{layout.links[index], RingWriter(layout, memory, index)});
     std::ranges::copy_if(config.simulation.faults, std::back_inserter(link.faults),
@@ -28,7 +29,7 @@ SimulatedLinks::SimulatedLinks(const Config& config, const RingLayout& layout, M
 }
 
 void SimulatedLinks::write_until(DetectorTime now) {
-  const SampleIndex due = due_at(geometry_, now);
+  const SampleIndex due = due_at(geometry_, now + clock_offset_);
   if (due < next_ || due - next_ > catch_up_samples_) {
     next_ = start_of_frame(due - 1);
   }

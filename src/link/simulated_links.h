@@ -12,7 +12,8 @@ namespace pluck {
 class SimulatedLinks {
  public:
   /// `share` is a range of places in `layout.links`, and attach_block() has accepted `memory`. The links
-  /// begin with the frame that `start` lies in, and their faults are timed from `start`.
+  /// begin with the frame that `start` lies in, and their faults are timed from `start`. Like `now`, it is
+  /// the host's own clock.
   SimulatedLinks(const Config& config, const RingLayout& layout, Memory memory, Range<size_t> share,
                  DetectorTime start);
 
@@ -31,6 +32,7 @@ class SimulatedLinks {
   bool affects(const LinkFault& fault, FrameIndex frame) const;
 
   Geometry geometry_;
+  Duration clock_offset_;
   SampleRecipe recipe_;
   int64_t catch_up_samples_;
   DetectorTime start_;

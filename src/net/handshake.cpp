@@ -15,7 +15,7 @@ constexpr Duration handshake_limit = 10s;
 
 /// In the order of Greeting::settings.
 constexpr std::array setting_names{"the detector's shape", "the layout of links", "the numbers of nodes",
-                                   "the length of the buffer or hold area"};
+                                   "the length of the buffer or hold area", "links.clock_offset_s"};
 
 template <class T>
 uint32_t digest(const T& value) {
@@ -27,7 +27,7 @@ decltype(Greeting::settings) settings_of(const Config& config) {
   std::vector<Role> roles;
   std::ranges::transform(config.nodes, std::back_inserter(roles), &Node::role);
   return {digest(config.detector), digest(config.layout), digest(roles),
-          digest(std::vector{config.buffer, config.hold})};
+          digest(std::vector{config.buffer, config.hold}), digest(config.links.clock_offset)};
 }
 
 template <class T>

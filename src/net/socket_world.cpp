@@ -59,7 +59,8 @@ Async<> keep_trimming_heap() {
 class AsioWorld final : public SocketWorld {
  public:
   AsioWorld(const Config& config, std::string secret)
-      : connector_(io_, config, std::move(secret), std::bind_front(&AsioWorld::open, this)) {}
+      : clock_offset_(config.links.clock_offset),
+        connector_(io_, config, std::move(secret), std::bind_front(&AsioWorld::open, this)) {}
 
   Result<> listen(NodeId self, std::vector<Setting> settings) {
     is_node_ = true;
@@ -69,7 +70,7 @@ class AsioWorld final : public SocketWorld {
   }
 
   Instant now() const override { return std::chrono::steady_clock::now(); }
-  DetectorTime clock() const override { return std::chrono::system_clock::now(); }
+  DetectorTime clock() const override { return detector_now(clock_offset_); }
   uint64_t random() override { return generator_(); }
   asio::io_context& io() override { return io_; }
   std::optional<Error> refusal() const override { return connector_.refusal(); }
@@ -323,6 +324,7 @@ class AsioWorld final : public SocketWorld {
     }
   }
 
+  Duration clock_offset_;
   asio::io_context io_{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
   Connector connector_;

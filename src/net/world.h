@@ -54,7 +54,7 @@ class World {
   virtual ~World() = default;
 
   virtual Instant now() const = 0;
-  /// The host's clock, which may be wrong and may jump.
+  /// Detector time by the host's clock, which may be wrong and may jump. Measure waits and lengths by now().
   virtual DetectorTime clock() const = 0;
   virtual uint64_t random() = 0;
 

@@ -59,7 +59,7 @@ void EventBatch::add(const DecisionEvent& event, bool has_key) {
   } else {
     ++(event.kind == accepted ? counts_.accepted : counts_.unknown);
   }
-  append_all(text_, R"(,"at":)", nanoseconds(host_clock()), "}\n");
+  append_all(text_, R"(,"at":)", nanoseconds(detector_now(clock_offset_)), "}\n");
 }
 
 void EventBatch::add_refusal(const DecisionEvent& event) {

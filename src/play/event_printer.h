@@ -22,6 +22,8 @@ struct EventCounts {
 /// The events that one thread has gathered, as lines of JSON.
 class EventBatch {
  public:
+  explicit EventBatch(Duration clock_offset = {}) : clock_offset_(clock_offset) {}
+
   void add_start(DetectorTime origin);
   /// The event's tag is its line number.
   void add(const DecisionEvent& event, bool has_key = true);
@@ -30,6 +32,7 @@ class EventBatch {
   friend class EventPrinter;
   void add_refusal(const DecisionEvent& event);
 
+  Duration clock_offset_;
   Text text_;
   EventCounts counts_;
 };

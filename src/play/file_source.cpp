@@ -42,7 +42,8 @@ struct Chunk {
 
 class FileSource final : public LineSource {
  public:
-  FileSource(std::string_view mapped, DetectorTime origin) : mapped_(mapped), survey_origin_(origin) {
+  FileSource(std::string_view mapped, DetectorTime origin, Duration clock_offset)
+      : mapped_(mapped), clock_offset_(clock_offset), survey_origin_(origin) {
     cut_into_chunks();
     survey();
   }
@@ -52,7 +53,7 @@ class FileSource final : public LineSource {
 
   void start(DetectorTime origin) override {
     origin_ = origin;
-    started_at_ = host_clock();
+    started_at_ = detector_now(clock_offset_);
   }
 
   std::optional<DetectorTime> next_due() override {
@@ -167,8 +168,9 @@ class FileSource final : public LineSource {
   using Head = std::pair<Duration, size_t>;
 
   std::string_view mapped_;
+  Duration clock_offset_;
   DetectorTime survey_origin_;
-  DetectorTime surveyed_at_ = host_clock();
+  DetectorTime surveyed_at_ = detector_now(clock_offset_);
   DetectorTime origin_;
   DetectorTime started_at_;
   std::vector<Chunk> chunks_;
@@ -179,7 +181,8 @@ class FileSource final : public LineSource {
 
 }  // namespace
 
-Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTime origin) {
+Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTime origin,
+                                                     Duration clock_offset) {
   struct stat facts{};
   if (fstat(descriptor, &facts) != 0 || facts.st_size == 0) {
     return open_stream_source(descriptor);
@@ -190,7 +193,8 @@ Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTim
     return failure("cannot map the file into memory: {}; `submit -` streams it instead",
                    std::strerror(errno));
   }
-  return std::make_unique<FileSource>(std::string_view(static_cast<const char*>(mapped), size), origin);
+  return std::make_unique<FileSource>(std::string_view(static_cast<const char*>(mapped), size), origin,
+                                      clock_offset);
 }
 
 }  // namespace pluck

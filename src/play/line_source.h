@@ -4,14 +4,11 @@
 #include <memory>
 #include <optional>
 
+#include "core/config.h"
 #include "core/result.h"
 #include "play/decision_line.h"
 
 namespace pluck {
-
-inline DetectorTime host_clock() {
-  return std::chrono::system_clock::now();
-}
 
 /// Lines of decisions, in the order in which they are due. Lines that are due together keep their order.
 class LineSource {
@@ -32,9 +29,10 @@ class LineSource {
 
 /// A regular file. It is surveyed before this returns, so that playing can begin at full speed wherever its
 /// first line is. `origin` is the one that start() will get, or a moment shortly before.
-Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTime origin);
+Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTime origin,
+                                                     Duration clock_offset);
 
 /// A pipe or a terminal. It reads ahead of what is due, up to a bound.
-std::unique_ptr<LineSource> open_stream_source(int descriptor);
+std::unique_ptr<LineSource> open_stream_source(int descriptor, Duration clock_offset);
 
 }  // namespace pluck

@@ -27,8 +27,12 @@ Instant now() {
 
 class Player {
  public:
-  Player(const PlayOptions& options, LineSource& source, EventPrinter& printer)
-      : options_(options), source_(source), printer_(printer) {}
+  Player(const PlayOptions& options, Duration clock_offset, LineSource& source, EventPrinter& printer)
+      : options_(options),
+        clock_offset_(clock_offset),
+        source_(source),
+        printer_(printer),
+        events_(clock_offset) {}
 
   Result<> run(std::unique_ptr<SubmitClient> client) {
     client_ = std::move(client);
@@ -57,7 +61,7 @@ class Player {
     }
     deadline_ = options_.timeout ? now() + *options_.timeout : never;
     show_at_ = now() + progress_every;
-    const DetectorTime origin = options_.origin.value_or(host_clock());
+    const DetectorTime origin = options_.origin.value_or(detector_now(clock_offset_));
     source_.start(origin);
     events_.add_start(origin);
     printer_.print(events_);
@@ -65,7 +69,7 @@ class Player {
   }
 
   void send_due() {
-    const DetectorTime time = host_clock();
+    const DetectorTime time = detector_now(clock_offset_);
     std::vector<Submission> batch;
     for (size_t lines = 0, bytes = 0; lines < max_batch_lines && bytes < max_batch_bytes &&
                                       source_.next_due().value_or(DetectorTime::max()) <= time;
@@ -111,7 +115,7 @@ class Player {
 
   std::optional<Duration> next_due_in() const {
     const std::optional<DetectorTime> due = source_.next_due();
-    return due ? std::optional(*due - host_clock()) : std::nullopt;
+    return due ? std::optional(*due - detector_now(clock_offset_)) : std::nullopt;
   }
 
   Duration time_to_wait() const {
@@ -136,6 +140,7 @@ class Player {
   }
 
   const PlayOptions& options_;
+  Duration clock_offset_;
   LineSource& source_;
   EventPrinter& printer_;
   std::unique_ptr<SubmitClient> client_;
@@ -148,16 +153,18 @@ class Player {
 Result<EventCounts> play_source(const Config& config, const PlayOptions& options, int descriptor,
                                 bool is_regular) {
   EventPrinter printer(STDOUT_FILENO);
-  EventBatch answers;
+  const Duration clock_offset = config.links.clock_offset;
+  EventBatch answers(clock_offset);
   Result<std::unique_ptr<SubmitClient>> client =
       SubmitClient::start(config, {.on_event = [&](const DecisionEvent& event) { answers.add(event); }},
                           [&] { printer.print(answers); });
   PLUCK_TRY(client);
   const Result<std::unique_ptr<LineSource>> source =
-      is_regular ? open_file_source(descriptor, options.origin.value_or(host_clock()))
-                 : open_stream_source(descriptor);
+      is_regular
+          ? open_file_source(descriptor, options.origin.value_or(detector_now(clock_offset)), clock_offset)
+          : open_stream_source(descriptor, clock_offset);
   PLUCK_TRY(source);
-  PLUCK_TRY(Player(options, **source, printer).run(std::move(*client)));
+  PLUCK_TRY(Player(options, clock_offset, **source, printer).run(std::move(*client)));
   printer.close();
   return printer.status().map([&] { return printer.counts(); });
 }

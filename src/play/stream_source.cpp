@@ -16,7 +16,8 @@ constexpr size_t max_waiting_bytes = 128U << 20;
 
 class StreamSource final : public LineSource {
  public:
-  explicit StreamSource(int descriptor) : descriptor_(descriptor) {}
+  StreamSource(int descriptor, Duration clock_offset)
+      : descriptor_(descriptor), clock_offset_(clock_offset) {}
 
   void start(DetectorTime origin) override { origin_ = origin; }
 
@@ -51,7 +52,7 @@ class StreamSource final : public LineSource {
 
  private:
   void add_text(std::string_view text) {
-    const DetectorTime now = host_clock();
+    const DetectorTime now = detector_now(clock_offset_);
     while (!text.empty()) {
       const size_t end = text.find('\n');
       // One byte more than the limit is enough for the parser to refuse the line.
@@ -70,6 +71,7 @@ class StreamSource final : public LineSource {
   }
 
   int descriptor_;
+  Duration clock_offset_;
   DetectorTime origin_;
   DecisionParser parser_;
   std::vector<char> buffer_ = std::vector<char>(read_bytes);
@@ -82,8 +84,8 @@ class StreamSource final : public LineSource {
 
 }  // namespace
 
-std::unique_ptr<LineSource> open_stream_source(int descriptor) {
-  return std::make_unique<StreamSource>(descriptor);
+std::unique_ptr<LineSource> open_stream_source(int descriptor, Duration clock_offset) {
+  return std::make_unique<StreamSource>(descriptor, clock_offset);
 }
 
 }  // namespace pluck

@@ -42,6 +42,8 @@ void bind_target(py::module_& module) {
   py::class_<Target, SharedTarget>(module, "Target")
       .def(py::init(&load_target))
       .def("detector", [](const Target& target) { return to_python(target.config.detector); })
+      .def("now",
+           [](const Target& target) { return nanoseconds(detector_now(target.config.links.clock_offset)); })
       .def("run_state", [](const Target& target) { return to_python(call(target, &Client::head).state); })
       .def("start_run", [](const Target& target) { return call(target, &Client::start_run).value; })
       .def("roll_run", [](const Target& target) { return call(target, &Client::roll_run).value; })

@@ -44,6 +44,7 @@ uint64_t count_modules(const RingLayout& rings) {
 
 RingLayout::RingLayout(const Config& config, uint32_t readout)
     : geometry(config.detector),
+      clock_offset(config.links.clock_offset),
       links(config.links_of_readout(readout)),
       // One frame is being written, and the ring's length may begin anywhere in another.
       slots(geometry.frames_in(config.ring_length()) + 2),
@@ -59,7 +60,7 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(samples, slots * links.size() * frame_bytes);
   size = carver.size();
   identity = identity_of(geometry, links, slots, config.simulation.seed, config.simulation.tracks_hz,
-                         config.links.are_simulated());
+                         config.links.are_simulated(), clock_offset);
 }
 
 // A window as long as Config::hold may begin anywhere in a frame, and so touch one more.

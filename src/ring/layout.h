@@ -48,6 +48,7 @@ struct RingLayout {
   RingLayout(const Config& config, uint32_t readout);
 
   Geometry geometry;
+  Duration clock_offset;      ///< As in LinkSettings.
   std::vector<LinkId> links;  ///< Ascending.
   int64_t slots = 0;          ///< The frames in each ring.
   uint64_t frame_bytes = 0;

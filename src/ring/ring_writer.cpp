@@ -3,7 +3,10 @@
 namespace pluck {
 
 RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
-    : ring_(layout, memory, index), geometry_(layout.geometry), history_(&layout.history.in(memory)[index]) {
+    : ring_(layout, memory, index),
+      geometry_(layout.geometry),
+      clock_offset_(layout.clock_offset),
+      history_(&layout.history.in(memory)[index]) {
   const WriterHistory::Version& current = history_->versions[history_->version.load() & 1];
   stretch_begin_ = ring_.bounded(current.stretch_begin.value);
   for (const SampleRange stretch : current.earlier) {
@@ -44,7 +47,7 @@ void RingWriter::skip(SampleRange range, DetectorTime now) {
 void RingWriter::count_dropped(LinkCount cause, SampleRange range, DetectorTime now) {
   if (!range.empty()) {
     health()[cause].add(range.size());
-    const Duration offset = geometry_.time_of(ring_.bounded(range.end.value)) - now;
+    const Duration offset = geometry_.time_of(ring_.bounded(range.end.value)) - (now + clock_offset_);
     health().dropped_offset_ns.store(offset.count(), std::memory_order_relaxed);
   }
 }
@@ -56,9 +59,23 @@ void RingWriter::count_passed(SampleRange range, DetectorTime now) {
   }
 }
 
+SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now) {
+  const auto limit_at = [&](DetectorTime host_time) {
+    return geometry_.sample_from(std::min(host_time + clock_offset_ + max_link_clock_lead, end_of_time));
+  };
+  if (const Duration back = std::exchange(last_now_, now) - now; back > max_link_clock_lead / 2) {
+    set_back_ += back;
+  }
+  if (const SampleIndex plain = limit_at(now); offered <= plain) {
+    set_back_ = {};
+    return plain;
+  }
+  return limit_at(now + set_back_);
+}
+
 /// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
 SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
-  const SampleIndex limit = geometry_.sample_from(std::min(now + max_link_clock_lead, end_of_time));
+  const SampleIndex limit = this->limit(range.end, now);
   count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now);
   range = range & SampleRange{SampleIndex{0}, limit};
   const SampleIndex written = ring_.written();

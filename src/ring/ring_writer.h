@@ -17,8 +17,10 @@ inline constexpr Duration max_link_clock_lead = 100ms;
 ///  - samples more than max_link_clock_lead ahead of `now`, so a link's wild clock cannot wipe the buffer;
 ///  - the rest of a frame whose earlier samples are missing.
 ///
-/// If the host's own clock leaps ahead and later returns, the writer returns with it, and leaves out the
-/// times of the excursion when they really come.
+/// Every `now` is the host's own clock, to which the writer adds `clock_offset_s`. If that clock is set back
+/// under a link that keeps its own time, the writer goes on with the link. If the link leaps ahead with the
+/// host's clock and later returns, the writer returns too, and leaves out the times of the excursion when
+/// they really come.
 class RingWriter {
  public:
   /// Puts a range of samples, all in one frame, into exactly as much room.
@@ -33,6 +35,9 @@ class RingWriter {
   void write(SampleRange range, DetectorTime now, Fill fill);
   /// Says that these samples will never come, so that readers need not wait for the next ones to learn it.
   void skip(SampleRange range, DetectorTime now);
+
+  /// The first sample that is too far ahead to be written. `offered` is the end of what the link has sent.
+  SampleIndex limit(SampleIndex offered, DetectorTime now);
 
   /// The writer keeps the counts of samples. A source adds what only it can see, such as damaged packets.
   LinkHealth& health() { return *ring_.health_; }
@@ -49,6 +54,9 @@ class RingWriter {
 
   Ring ring_;
   Geometry geometry_;
+  Duration clock_offset_;
+  DetectorTime last_now_;
+  Duration set_back_{};  ///< How far the host's clock has gone back since the link last agreed with it.
   WriterHistory* history_;
   SampleIndex stretch_begin_;
   SampleSet earlier_;  ///< Covers every timestamp that was written before the current stretch.

@@ -19,9 +19,9 @@ std::vector<uint64_t> play_order(const std::string& text, bool as_stream) {
   std::FILE* const file = std::tmpfile();
   std::fwrite(text.data(), 1, text.size(), file);
   std::rewind(file);
-  const DetectorTime origin = host_clock();
+  const DetectorTime origin = detector_now(0s);
   const auto source =
-      as_stream ? open_stream_source(fileno(file)) : open_file_source(fileno(file), origin).value();
+      as_stream ? open_stream_source(fileno(file), 0s) : open_file_source(fileno(file), origin, 0s).value();
   source->start(origin);
   for (size_t reads = 0; reads < text.size() / 4096 + 2; ++reads) {
     EXPECT_TRUE(source->wait(0ns));
@@ -61,15 +61,15 @@ TEST_P(LineSourceTest, SortsAShuffledFileOfManyChunks) {
 TEST(StreamSource, GivesALineAsSoonAsItEnds) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);
-  const auto source = open_stream_source(ends[0]);
-  source->start(host_clock());
+  const auto source = open_stream_source(ends[0], 0s);
+  source->start(detector_now(0s));
   const auto feed = [&](std::string_view text) {
     return write(ends[1], text.data(), text.size()) > 0 && source->wait(1s).has_value();
   };
   ASSERT_TRUE(feed(line_due(1h) + line_due(0s).substr(0, 9)));
-  EXPECT_GT(source->next_due().value(), host_clock());
+  EXPECT_GT(source->next_due().value(), detector_now(0s));
   ASSERT_TRUE(feed(line_due(0s).substr(9)));
-  EXPECT_LE(source->next_due().value(), host_clock());
+  EXPECT_LE(source->next_due().value(), detector_now(0s));
   EXPECT_EQ(source->take().number, 2);
   EXPECT_FALSE(source->finished());
   std::ranges::for_each(ends, close);
