@@ -37,6 +37,14 @@ class InstantCluster final : public World, public BlobStore, public Register {
            std::function<void(BlobRef)> done) override {
     after(delay, std::bind_front(std::move(done), new_blob()));
   }
+  void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
+                std::function<void(bool)> on_third) override {
+    put(label, std::move(parts),
+        [done = std::move(done), on_third = std::move(on_third)](const BlobRef& ref) {
+          done(ref);
+          on_third(true);
+        });
+  }
   void put_again(const BlobRef& /*ref*/, const BlobLabel& /*label*/, Bytes /*bytes*/,
                  std::function<void(BlobRef)> /*done*/) override {}
   void get(const BlobRef& /*ref*/, Read /*read*/, GetCallback /*done*/) override {}

@@ -23,9 +23,14 @@ class RemoteBlobStore final : public BlobStore {
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }
 
   void put(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done) override {
+    put_page(label, std::move(parts), std::move(done), nullptr);
+  }
+
+  void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
+                std::function<void(bool)> on_third) override {
     view_.watch_closely();
     const BlobRef ref{writer_.next_id(), total_size(parts), checksum(parts)};
-    writer_.put(ref, label, std::move(parts), false, std::move(done));
+    writer_.put(ref, label, std::move(parts), false, std::move(done), std::move(on_third));
   }
 
   void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,

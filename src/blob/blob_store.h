@@ -18,6 +18,7 @@ struct PageSurvey {
   std::optional<LabelledBlob> newest;
   /// The highest epoch of any page, opening pages included.
   Epoch highest_epoch;
+  PageCustody custody;
 };
 
 struct ReadSettings {
@@ -39,8 +40,12 @@ class BlobStore : public Machine {
   virtual bool owns(Peer peer) const = 0;
 
   /// Calls `done` once the blob is synced on two nodes, on different hosts where there are several. It never
-  /// gives up: a slow or failing node is written around. Pages overtake packs.
+  /// gives up: a slow or failing node is written around. Pages overtake packs, and a third copy follows them.
   virtual void put(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done) = 0;
+  /// The same for a page. After `done`, `on_third` hears whether a third node has synced it. It hears nothing
+  /// while that node is silent.
+  virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
+                        std::function<void(bool)> on_third) = 0;
   /// The same for a blob that already has a name, and may be down to one copy.
   virtual void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
                          std::function<void(BlobRef)> done) = 0;

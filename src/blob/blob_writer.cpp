@@ -24,16 +24,17 @@ constexpr Duration longest_shun = 16s;
 BlobWriter::BlobWriter(World& world, StorageView& view)
     : world_(world),
       view_(view),
+      third_copier_(world, view),
       writer_(world.random()),
       targets_(view.size()),
       delays_(urgencies, TypicalDelay(least_patience)) {}
 
 void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named,
-                     std::function<void(BlobRef)> done) {
+                     std::function<void(BlobRef)> done, ThirdCopier::Done on_third) {
   PLUCK_CHECK(ref.size <= max_blob_bytes && ref.size == total_size(parts));
   const Urgency packs = ref.size > most_small_pack_bytes ? large_packs : small_packs;
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
-  puts_.emplace(key, Put{ref, label, std::move(parts), prefer_named, std::move(done)});
+  puts_.emplace(key, Put{ref, label, std::move(parts), prefer_named, std::move(done), std::move(on_third)});
   waiting_.insert(key);
   place_waiting();
 }
@@ -92,7 +93,8 @@ void BlobWriter::send(Key key, Put& put, StorageId node, StorageId partner) {
   ++target.windows[key.urgency].flights;
   put.copies.push_back({node});
   const uint32_t lost = world_.counters(peer).value_or(TcpCounters{}).packets_lost;
-  world_.send(peer, PutBlob{request, put.ref.id, put.ref.checksum, put.label, partner, lost}, put.parts);
+  world_.send(peer, PutBlob{request, put.ref.id, put.ref.checksum, put.label, partner, lost, put.third},
+              put.parts);
 }
 
 bool BlobWriter::place(Key key, Put& put) {
@@ -109,6 +111,7 @@ bool BlobWriter::place(Key key, Put& put) {
       return false;
     }
     if (is_new) {
+      put.third = key.urgency == pages ? third_copier_.choose(*partner, *node) : std::nullopt;
       send(key, put, *partner, *node);
     }
     send(key, put, *node, *partner);
@@ -134,6 +137,7 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
   Target& target = targets_[node.value];
   const auto flight = target.flights.extract(done.request);
   if (flight.empty()) {
+    third_copier_.on_done(node, done);
     return;
   }
   if (done.stored == StorageOutcome::yes) {
@@ -146,6 +150,9 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
 }
 
 void BlobWriter::on_close(StorageId node, Peer peer) {
+  if (peer == view_.peer(node)) {
+    third_copier_.on_close(node);
+  }
   std::map<uint64_t, Flight>& flights = targets_[node.value].flights;
   for (const auto& [request, flight] : std::exchange(flights, {})) {
     if (flight.peer == peer) {
@@ -188,6 +195,9 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
   Put put = std::move(puts_.extract(entry).mapped());
   std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
   put.done(put.ref);
+  if (put.label.kind != BlobKind::pack) {
+    third_copier_.send(next_request_++, put.ref, put.label, put.parts, put.third, std::move(put.on_third));
+  }
   return true;
 }
 

@@ -7,11 +7,12 @@
 #include <vector>
 
 #include "blob/storage_view.h"
+#include "blob/third_copier.h"
 #include "blob/typical_delay.h"
 
 namespace pluck {
 
-/// Gets each blob onto two storage nodes.
+/// Gets each blob onto two storage nodes, and then hands a page on for its third copy.
 ///
 /// A put is done only when two nodes in different failure domains have acknowledged it. Everything else here,
 /// the choice of nodes, the pacing and the hedging, decides only how soon that happens.
@@ -28,7 +29,7 @@ class BlobWriter {
   BlobId next_id() { return {writer_, next_serial_++}; }
   /// With `prefer_named`, the copies go to the nodes that `ref` names if those are well.
   void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named,
-           std::function<void(BlobRef)> done);
+           std::function<void(BlobRef)> done, ThirdCopier::Done on_third = nullptr);
 
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node, Peer peer);
@@ -56,7 +57,9 @@ class BlobWriter {
     std::vector<Bytes> parts;
     bool prefer_named = false;
     std::function<void(BlobRef)> done;
+    ThirdCopier::Done on_third;
     absl::InlinedVector<Copy, 3> copies;
+    std::optional<StorageId> third;  ///< For a page: where its third copy is meant to go.
   };
   using Puts = std::map<Key, Put>;
   /// A copy that a node has not answered. It can outlast its put.
@@ -99,6 +102,7 @@ class BlobWriter {
 
   World& world_;
   StorageView& view_;
+  ThirdCopier third_copier_;
   uint64_t writer_;
   uint64_t next_serial_ = 0;
   uint64_t next_request_ = 0;

@@ -44,6 +44,8 @@ class StorageView {
   /// Whether it is connected, not retired, and last said that it takes this kind.
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
+  std::span<const uint32_t> domains() const { return domains_; }
+  const StorageOrders& orders() const { return orders_; }
   bool are_apart(StorageId a, StorageId b) const { return domains_[a.value] != domains_[b.value]; }
   /// Two of the nodes that are apart, if there are any.
   template <std::ranges::range Nodes>

@@ -16,7 +16,7 @@ void Surveyor::survey(StorageId node, std::function<void(PageSurvey)> done) {
 void Surveyor::on_answer(StorageId node, const Surveyed& answer) {
   const auto survey = surveys_.find(answer.request);
   if (survey != surveys_.end() && survey->second.node == node) {
-    surveys_.extract(survey).mapped().done({answer.newest, answer.highest_epoch});
+    surveys_.extract(survey).mapped().done({answer.newest, answer.highest_epoch, answer.custody});
   }
 }
 

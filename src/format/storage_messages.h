@@ -47,8 +47,10 @@ struct PutBlob {
   BlobId id;
   Checksum checksum{};
   BlobLabel label;
-  StorageId partner;          ///< Who should hold the other copy.
-  uint32_t packets_lost = 0;  ///< On this connection so far, as the sender has seen it.
+  StorageId partner;                        ///< Who should hold the other copy.
+  uint32_t packets_lost = 0;                ///< On this connection so far, as the sender has seen it.
+  std::optional<StorageId> second_partner;  ///< For a page: who should hold the third copy.
+  bool restores = false;                    ///< It comes from repair, and not from the blob's writer.
 };
 
 enum class StorageOutcome : uint8_t {
@@ -100,11 +102,19 @@ struct LabelledBlob {
   BlobLabel label;
 };
 
+/// What tells whether a node still has every page that it has acknowledged.
+struct PageCustody {
+  PageNumber highest_page;  ///< Opening pages count.
+  /// It has lost its newest page since it started, or cannot read a part of a file that may hold a newer one.
+  bool may_hide_pages = false;
+};
+
 struct Surveyed {
   static constexpr MessageKind kind = 48;
   uint64_t request = 0;
   std::optional<LabelledBlob> newest;
   Epoch highest_epoch;
+  PageCustody custody;
 };
 
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other

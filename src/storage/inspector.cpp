@@ -29,8 +29,14 @@ Inspector::Inspector(World& world, Disk& disk, Inventory& inventory, OrdersKeepe
 
 bool Inspector::knows_all_pages() const {
   return loaded_ && !listing_error_ && std::ranges::none_of(inventory_.segments(), [](const auto& entry) {
-           return !entry.second.name.run && (entry.second.suspect || entry.second.unreadable);
+           return !entry.second.name.run && entry.second.suspect;
          });
+}
+
+bool Inspector::may_miss_pages() const {
+  return std::ranges::any_of(inventory_.segments(), [](const auto& entry) {
+    return !entry.second.name.run && entry.second.unreadable && !entry.second.footer;
+  });
 }
 
 std::optional<std::string> Inspector::trouble() const {

@@ -21,8 +21,10 @@ class Inspector {
 
   /// Whether everything that was on the disk at the start is in the inventory.
   bool is_loaded() const { return loaded_; }
-  /// Whether the inventory is known to list every good page on the disk.
+  /// Whether the inventory lists every page on the disk that can be read.
   bool knows_all_pages() const;
+  /// Whether a part of a file cannot be read, and no footer says which pages lie there.
+  bool may_miss_pages() const;
   /// Why some of the disk cannot be read.
   std::optional<std::string> trouble() const;
   uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }

@@ -22,6 +22,15 @@ void Segment::rely_on_footer(std::span<const SegmentEntry> entries) {
   }
 }
 
+bool Pairing::erase(const BlobId& id) {
+  if (!blobs.erase(id)) {
+    return false;
+  }
+  fresh.erase(id);
+  lacking.erase(id);
+  return true;
+}
+
 SegmentId Inventory::add_segment(const SegmentName& name, uint64_t size) {
   const SegmentId id = ++next_segment_;
   segments_.emplace(id, Segment{name});
@@ -57,12 +66,22 @@ void Inventory::add(SegmentId segment, const SegmentEntry& entry, bool fresh) {
   }
   copies_.insert(entry.id, segment);
 
-  Pairing& partners = pairing(entry.partner.value < pairings_.size() ? entry.partner : self_);
-  partners.blobs.insert(entry.id);
-  if (fresh) {
-    partners.fresh.emplace(entry.id, 0);
+  size_t partners = 0;
+  for (const StorageId node : {entry.partner, entry.second_partner.value_or(self_)}) {
+    if (node != self_ && node.value < pairings_.size() && pairing(node).blobs.insert(entry.id)) {
+      ++partners;
+      if (fresh) {
+        pairing(node).fresh.emplace(entry.id, 0);
+      }
+    }
+  }
+  if (partners == 0) {
+    pairing(self_).blobs.insert(entry.id);
   }
   if (entry.label.kind != BlobKind::pack) {
+    note_partners(entry.id, partners);
+    highest_page_ = std::max(highest_page_, entry.label.page);
+    newest_ever_ = std::max(newest_ever_, PageRank::of(entry));
     highest_epoch_ = std::max(highest_epoch_, entry.label.epoch);
     pages_.add(entry.id, entry.label);
   }
@@ -104,10 +123,40 @@ void Inventory::pair_with(const BlobId& id, StorageId partner) {
   if (partners.blobs.contains(id)) {
     partners.fresh.erase(id);
     partners.lacking.erase(id);
+  } else if (is_page(id)) {
+    partners.blobs.insert(id);
+    note_partners(id, partners_of(id).size());
   } else {
     unpair(id);
     partners.blobs.insert(id);
   }
+}
+
+bool Inventory::is_page(const BlobId& id) const {
+  return !segments_.at(segment_of(id).value()).name.run;
+}
+
+std::vector<StorageId> Inventory::partners_of(const BlobId& id) const {
+  std::vector<StorageId> nodes;
+  for (StorageId node; node.value < pairings_.size(); ++node) {
+    if (node != self_ && pairings_[node.value].blobs.contains(id)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+void Inventory::unpair_page(const BlobId& id, StorageId partner) {
+  pairing(partner).erase(id);
+  note_partners(id, partners_of(id).size());
+}
+
+void Inventory::note_partners(const BlobId& page, size_t count) {
+  const auto set_membership = [&](BlobSet& set, bool is_member) {
+    return is_member ? set.insert(page) : set.erase(page);
+  };
+  set_membership(pairing(self_).blobs, count == 0);
+  set_membership(pages_with_one_partner_, count == 1);
 }
 
 Result<std::optional<BlobId>> Inventory::newest_page() {
@@ -131,10 +180,9 @@ void Inventory::drop(const BlobId& id) {
 }
 
 void Inventory::unpair(const BlobId& id) {
+  const bool has_one_partner = !is_page(id) || pages_with_one_partner_.erase(id);
   for (Pairing& partners : pairings_) {
-    if (partners.blobs.erase(id)) {
-      partners.fresh.erase(id);
-      partners.lacking.erase(id);
+    if (partners.erase(id) && has_one_partner) {
       return;
     }
   }

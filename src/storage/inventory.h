@@ -56,6 +56,9 @@ struct Pairing {
   /// Those that are so new that the partner may still be writing them, and how often it has been asked.
   absl::btree_map<BlobId, uint8_t> fresh;
   BlobSet lacking;  ///< Those that it could not show.
+
+  /// Says whether the blob was there.
+  bool erase(const BlobId& id);
 };
 
 /// Which blobs a storage node holds, and in which segments. It lists only what is synced.
@@ -63,8 +66,9 @@ struct Pairing {
 /// All that repair asks about is in memory, at a few bytes for each blob. Where in a finished segment a blob
 /// lies is left on the disk.
 ///
-/// Each copy has exactly one partner. A copy whose entry names no other node of the configuration is paired
-/// with this node itself, until repair finds it one.
+/// A pack has exactly one partner. A page should have two, and has every node that has shown it. A copy with
+/// no other node of the configuration for a partner is paired with this node itself, until repair finds it
+/// one.
 class Inventory {
  public:
   Inventory(StorageId self, uint32_t nodes) : self_(self), pairings_(nodes) {}
@@ -96,6 +100,11 @@ class Inventory {
   Pairing& pairing(StorageId partner) { return pairings_.at(partner.value); }
   /// The blob must be here. It starts out as neither fresh nor lacking.
   void pair_with(const BlobId& id, StorageId partner);
+  bool is_page(const BlobId& id) const;
+  /// Leaves out this node itself.
+  std::vector<StorageId> partners_of(const BlobId& id) const;
+  void unpair_page(const BlobId& id, StorageId partner);
+  const BlobSet& pages_with_one_partner() const { return pages_with_one_partner_; }
 
   /// The highest by PageRank. An error if that is known only once a segment has been scanned, which is then
   /// marked as suspect.
@@ -103,11 +112,16 @@ class Inventory {
   std::optional<BlobId> find_page(const PageSearch& search) const {
     return pages_.find(search, [this](const BlobId& id) { return segment_of(id).has_value(); });
   }
+  // These two count opening pages, and pages that have been lost since the start.
   Epoch highest_epoch() const { return highest_epoch_; }
+  PageNumber highest_page() const { return highest_page_; }
+  /// Whether the newest page that it has listed since the start is gone.
+  bool has_lost_newest_page() const { return newest_ever_ && !segment_of(newest_ever_->id); }
 
  private:
   void drop(const BlobId& id);
   void unpair(const BlobId& id);
+  void note_partners(const BlobId& page, size_t count);
 
   StorageId self_;
   std::map<SegmentId, Segment> segments_;
@@ -118,7 +132,10 @@ class Inventory {
   uint64_t stored_bytes_ = 0;
   uint64_t losses_ = 0;
   std::vector<Pairing> pairings_;  ///< By node.
+  BlobSet pages_with_one_partner_;
   Epoch highest_epoch_;
+  PageNumber highest_page_;
+  std::optional<PageRank> newest_ever_;
 };
 
 }  // namespace pluck

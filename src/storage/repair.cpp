@@ -1,6 +1,7 @@
 #include "storage/repair.h"
 
 #include "blob/storage_view.h"
+#include "blob/third_node.h"
 
 namespace pluck {
 namespace {
@@ -93,7 +94,7 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
   for (uint32_t place = 0; place < question.blobs.size(); ++place) {
     if (!inventory_.segment_of(question.blobs[place])) {
       answer.lacking.push_back(place);
-    } else if (can_be_partner(asker)) {
+    } else if (can_be_partner(asker) || (!is_lost(asker) && inventory_.is_page(question.blobs[place]))) {
       inventory_.pair_with(question.blobs[place], asker);
     }
   }
@@ -145,27 +146,72 @@ void Repair::find_new_partners() {
   }
   for (StorageId node; node.value < nodes_.size(); ++node) {
     if (is_lost(node) || partners_.at(node).silence() > replace_after) {
-      move_some(inventory_.pairing(node).blobs);
+      move_some(node, inventory_.pairing(node).blobs);
     } else if (partners_.at(node).refusal() > replace_after) {
-      move_some(inventory_.pairing(node).lacking);
+      move_some(node, inventory_.pairing(node).lacking);
     }
+  }
+  if (could_make_third_copies()) {
+    find_third_nodes();
   }
 }
 
-void Repair::move_some(const BlobSet& blobs) {
+bool Repair::has_room_for_more(StorageId node) const {
+  return !is_lost(node) && partners_.at(node).takes_blobs() &&
+         inventory_.pairing(node).lacking.size() < blobs_per_move;
+}
+
+void Repair::move_some(StorageId from, const BlobSet& blobs) {
   std::vector<StorageId> candidates;
   for (auto partner = partners_.begin(); !blobs.empty() && partner != partners_.end(); ++partner) {
     const StorageId node = partner->first;
-    if (can_be_partner(node) && partner->second.takes_blobs() &&
-        inventory_.pairing(node).lacking.size() < blobs_per_move) {
+    if (can_be_partner(node) && has_room_for_more(node)) {
       candidates.push_back(node);
     }
   }
   for (const BlobId& id : blobs.list({}, highest_blob_id, candidates.empty() ? 0 : blobs_per_move)) {
-    const StorageId node = candidates[world_.random() % candidates.size()];
-    inventory_.pair_with(id, node);
-    inventory_.pairing(node).lacking.insert(id);
+    if (from != inventory_.self() && inventory_.is_page(id)) {
+      inventory_.unpair_page(id, from);
+    } else {
+      expect_copy(id, candidates[world_.random() % candidates.size()]);
+    }
   }
+}
+
+void Repair::expect_copy(const BlobId& id, StorageId node) {
+  inventory_.pair_with(id, node);
+  inventory_.pairing(node).lacking.insert(id);
+}
+
+bool Repair::could_make_third_copies() const {
+  const auto answers = [&](const auto& entry) { return !is_lost(entry.first) && entry.second.takes_blobs(); };
+  return !inventory_.pages_with_one_partner().empty() && std::ranges::count_if(partners_, answers) >= 2;
+}
+
+/// Both holders of a page start from its name, so they pick the same node.
+void Repair::find_third_nodes() {
+  const std::vector<BlobId> pages =
+      inventory_.pages_with_one_partner().list(next_for_third_, highest_blob_id, blobs_per_move);
+  next_for_third_ = pages.size() < blobs_per_move ? BlobId{} : pages.back();
+  for (const BlobId& id : pages) {
+    const StorageId partner = inventory_.partners_of(id).at(0);
+    const std::optional<StorageId> third =
+        find_from(id.writer + id.serial, nodes_.size(), [&](StorageId node) {
+          return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) &&
+                 partners_.at(node).takes_blobs();
+        });
+    if (third && has_room_for_more(*third)) {
+      expect_copy(id, *third);
+    }
+  }
+}
+
+bool Repair::has_work() {
+  return could_make_third_copies() || std::ranges::any_of(partners_, [&](const auto& entry) {
+           const auto& [node, partner] = entry;
+           return !is_lost(node) && partner.takes_blobs() &&
+                  (!partner.is_verified() || !inventory_.pairing(node).lacking.empty());
+         });
 }
 
 Instant Repair::restore() {
@@ -211,11 +257,16 @@ void Repair::start_transfer(StorageId node, const BlobId& id, uint64_t bytes) {
   transfers_.emplace(request, Transfer{node, id, bytes});
   transfer_bytes_ += bytes;
   pace_.spend(bytes, world_.now());
-  reader_.read_checked(id, [this, request, peer = partners_.at(node).peer()](const auto& copy) {
+  reader_.read_checked(id, [this, request, node](const auto& copy) {
+    const Peer peer = partners_.at(node).peer();
     if (copy && *copy && transfers_.contains(request) && world_.is_open(peer)) {
       const auto& [entry, blob] = **copy;
-      world_.send(peer, PutBlob{request, entry.id, entry.checksum, entry.label, inventory_.self()},
-                  {&blob, 1});
+      PutBlob put{request, entry.id, entry.checksum, entry.label, inventory_.self()};
+      put.restores = true;
+      for (const StorageId other : inventory_.partners_of(entry.id)) {
+        put.second_partner = other != node && entry.label.kind != BlobKind::pack ? other : put.second_partner;
+      }
+      world_.send(peer, put, {&blob, 1});
     } else {
       end_transfer(request, false);
     }

@@ -10,11 +10,11 @@
 
 namespace pluck {
 
-/// Sees to it that each blob on this node has a second copy (S3).
+/// Sees to it that each blob on this node has a second copy, and each log page a third (S3).
 ///
-/// Every holder of a blob watches one partner for it. So if only one good copy is left, its holder finds its
-/// partner lacking, silent or retired, and sends the blob to that node or to another. It needs no agreement,
-/// and never deletes anything: at worst a blob gets a third copy.
+/// Every holder of a blob watches one partner for it, or two for a page. So if only one good copy is left,
+/// its holder finds its partner lacking, silent or retired, and sends the blob to that node or to another. It
+/// needs no agreement, and never deletes anything: at worst a blob gets a copy too many.
 ///
 /// The partner in a segment entry is only where to start. A node that shows that it holds the blob becomes
 /// the partner, which is how the copies of a hedged or repaired write find each other, again after each
@@ -25,12 +25,14 @@ class Repair {
   Repair(World& world, const Config& config, Inventory& inventory, Locator& locator, CopyReader& reader,
          OrdersKeeper& orders);
 
-  /// How many of this node's blobs have no other copy that can be shown. Nothing while there may be some that
-  /// have not been noticed.
+  /// How many of this node's blobs a partner cannot show, which leaves a pack with one copy. Nothing
+  /// while there may be some that have not been noticed.
   std::optional<uint64_t> single_copy_blobs();
   /// The silent partners that single_copy_blobs() fully accounts for, because this node had all that they
   /// expected of it and has lost nothing since.
   uint64_t covered_partners();
+  /// Whether it has, or may have, copies to make that the nodes which answer could take.
+  bool has_work();
   uint64_t restored_blobs() const { return restored_blobs_; }
 
   /// Nothing if the question makes no sense.
@@ -51,7 +53,11 @@ class Repair {
   bool is_lost(StorageId node) const;
   bool can_be_partner(StorageId node) const;
   void find_new_partners();
-  void move_some(const BlobSet& blobs);
+  bool has_room_for_more(StorageId node) const;
+  void move_some(StorageId from, const BlobSet& blobs);
+  bool could_make_third_copies() const;
+  void find_third_nodes();
+  void expect_copy(const BlobId& id, StorageId node);
   Instant restore();
   void locate_and_transfer(StorageId node, const BlobId& id);
   void start_transfer(StorageId node, const BlobId& id, uint64_t bytes);
@@ -69,6 +75,7 @@ class Repair {
   std::map<StorageId, PartnerWatch> partners_;
   std::vector<uint32_t> domains_;
   Instant next_move_{};
+  BlobId next_for_third_;  ///< Where find_third_nodes() goes on.
 
   std::map<uint64_t, Transfer> transfers_;  ///< By request.
   bool locating_ = false;

@@ -12,7 +12,8 @@ namespace {
 
 constexpr uint32_t header_magic = 0x454b4c50;   // "PLKE"
 constexpr uint32_t trailer_magic = 0x464b4c50;  // "PLKF"
-constexpr uint64_t scan_window_bytes = 1U << 20;
+/// No run's number has this bit.
+constexpr uint32_t partner_flag = 1U << 31;
 
 struct StoredHeader {
   uint32_t magic = header_magic;
@@ -21,7 +22,7 @@ struct StoredHeader {
   uint32_t offset = 0;
   uint32_t size = 0;
   uint32_t partner = 0;
-  uint32_t run = 0;
+  uint32_t run = 0;  ///< Pages have no run, and keep their second partner here.
   uint64_t epoch = 0;
   uint64_t page = 0;
   BlobId id;
@@ -63,15 +64,16 @@ std::optional<Stored> load(ByteView bytes, uint64_t salt) {
 }
 
 StoredHeader header_of(const SegmentEntry& entry, uint64_t salt) {
-  StoredHeader header{.kind = static_cast<uint16_t>(entry.label.kind),
-                      .offset = entry.offset,
-                      .size = entry.size,
-                      .partner = entry.partner.value,
-                      .run = entry.label.run.value,
-                      .epoch = entry.label.epoch.value,
-                      .page = entry.label.page.value,
-                      .id = entry.id,
-                      .blob_checksum = entry.checksum};
+  StoredHeader header{
+      .kind = static_cast<uint16_t>(entry.label.kind),
+      .offset = entry.offset,
+      .size = entry.size,
+      .partner = entry.partner.value,
+      .run = entry.second_partner ? entry.second_partner->value | partner_flag : entry.label.run.value,
+      .epoch = entry.label.epoch.value,
+      .page = entry.label.page.value,
+      .id = entry.id,
+      .blob_checksum = entry.checksum};
   header.seal = seal_of(header, salt);
   return header;
 }
@@ -84,8 +86,13 @@ std::optional<SegmentEntry> decode_header(ByteView bytes, uint64_t salt) {
   }
   const BlobLabel label{static_cast<BlobKind>(header->kind), RunNumber{header->run}, Epoch{header->epoch},
                         PageNumber{header->page}};
-  return SegmentEntry{header->id,   label,          header->blob_checksum,
-                      header->size, header->offset, StorageId{header->partner}};
+  SegmentEntry entry{header->id,   label,          header->blob_checksum,
+                     header->size, header->offset, StorageId{header->partner}};
+  if (label.kind != BlobKind::pack && (header->run & partner_flag) != 0) {
+    entry.label.run = {};
+    entry.second_partner = StorageId{header->run & ~partner_flag};
+  }
+  return entry;
 }
 
 std::optional<StoredTrailer> decode_trailer(ByteView tail, uint64_t file_size, uint64_t salt) {
@@ -192,7 +199,7 @@ ByteRange FooterIndex::slice_for(const BlobId& id) const {
 }
 
 ByteRange SegmentScanner::wanted() const {
-  const uint64_t end = std::max(position_ + scan_window_bytes, entry_end_ + entry_header_bytes);
+  const uint64_t end = std::max(position_ + window_, entry_end_ + entry_header_bytes);
   return {position_, std::min(end, size_)};
 }
 
@@ -201,6 +208,8 @@ void SegmentScanner::feed(ByteView bytes) {
   if (got.end < wanted().end) {
     size_ = got.end;
   }
+  window_ = std::min(2 * window_, most_window_bytes);
+  stride_ = block_bytes;
   while (position_ + entry_header_bytes <= got.end) {
     const ByteView rest = bytes.subspan(position_ - got.begin);
     const std::optional<SegmentEntry> header = decode_header(rest, salt_);
@@ -223,7 +232,11 @@ void SegmentScanner::feed(ByteView bytes) {
 }
 
 void SegmentScanner::skip() {
-  position_ = entry_end_ > position_ ? entry_end_ : position_ + scan_window_bytes;
+  if (std::exchange(window_, block_bytes) > block_bytes) {
+    return;
+  }
+  position_ = entry_end_ > position_ ? entry_end_ : (position_ + stride_) / block_bytes * block_bytes;
+  stride_ = std::min(2 * stride_, most_window_bytes);
 }
 
 }  // namespace pluck

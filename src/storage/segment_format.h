@@ -41,6 +41,7 @@ struct SegmentEntry {
   uint32_t size = 0;    ///< Of the blob.
   uint32_t offset = 0;  ///< Of the header.
   StorageId partner;
+  std::optional<StorageId> second_partner;  ///< For a page.
 
   /// Where the next entry may start.
   uint64_t end() const { return round_up(offset + entry_header_bytes + size, entry_alignment); }
@@ -89,7 +90,7 @@ class SegmentScanner {
   ByteRange wanted() const;
   /// Takes the bytes of wanted(), or fewer if the file ends early.
   void feed(ByteView bytes);
-  /// Goes on after a part of wanted(), which could not be read.
+  /// Takes the news that wanted() could not be read. It asks for less, and then goes on after a bad block.
   void skip();
 
   /// Less than at first if the file ended early.
@@ -98,10 +99,14 @@ class SegmentScanner {
   const std::vector<SegmentEntry>& entries() const { return entries_; }
 
  private:
+  static constexpr uint64_t most_window_bytes = 1U << 20;
+
   uint64_t salt_;
   uint64_t size_;
   uint64_t position_ = 0;
-  uint64_t entry_end_ = 0;  ///< Of the entry at position_, if its header has been seen.
+  uint64_t window_ = most_window_bytes;
+  uint64_t stride_ = block_bytes;  ///< It grows while nothing can be read.
+  uint64_t entry_end_ = 0;         ///< Of the entry at position_, if its header has been seen.
   std::vector<SegmentEntry> entries_;
 };
 

@@ -123,19 +123,34 @@ class StorageNode final : public Machine {
 
   void put(Peer peer, const PutBlob& put, const Bytes& blob) {
     const auto reply = [this, peer, put](bool stored) {
+      if (put.restores) {
+        restoring_.erase(put.id);
+      }
       const bool done = stored || is_released(put.label);
       world_.send(peer, PutDone{put.request, done ? StorageOutcome::yes : StorageOutcome::no});
     };
-    if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes) {
+    if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes ||
+        is_second_offer(put)) {
       world_.send(peer, PutDone{put.request, StorageOutcome::later});
     } else if (is_released(put.label) || !takes(put.label.kind, blob.size()) ||
                blob.size() > max_blob_bytes || checksum(blob.view()) != put.checksum) {
       reply(false);
     } else {
       // A blob that is here already is written again, since the copy may have gone bad unnoticed.
-      writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner},
+      const bool is_page = put.label.kind != BlobKind::pack;
+      if (put.restores && is_page) {
+        restoring_.insert(put.id);
+      }
+      writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner,
+                     is_page ? put.second_partner : std::nullopt},
                     blob, reply);
     }
+  }
+
+  /// Both of the other holders send a page that this node lacks.
+  bool is_second_offer(const PutBlob& put) const {
+    return put.restores && put.label.kind != BlobKind::pack &&
+           (restoring_.contains(put.id) || inventory_.segment_of(put.id));
   }
 
   void answer(Peer peer, const GetBlob& get) {
@@ -170,11 +185,14 @@ class StorageNode final : public Machine {
       return;
     }
     const Result<std::optional<BlobId>> newest = inventory_.newest_page();
-    if (!newest) {
+    const PageCustody custody{inventory_.highest_page(),
+                              inspector_.may_miss_pages() || inventory_.has_lost_newest_page()};
+    // A disk that yields no page at all is failing as a whole, and may do better later.
+    if (!newest || (!*newest && inspector_.may_miss_pages())) {
       return;
     }
-    describe(*newest, [this, peer, ask](const std::optional<LabelledBlob>& page) {
-      world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch()});
+    describe(*newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page) {
+      world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch(), custody});
     });
   }
 
@@ -224,6 +242,7 @@ class StorageNode final : public Machine {
       add("single_copy_blobs", *single);
     }
     add("covered_partners", repair_ ? repair_->covered_partners() : 0);
+    add("repairing", !repair_ || repair_->has_work() ? 1 : 0);
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
@@ -267,6 +286,7 @@ class StorageNode final : public Machine {
   Inspector inspector_;
   SpaceWatch space_;
   std::optional<Repair> repair_;  ///< Once the node is ready.
+  std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
   std::set<Peer> listeners_;
   uint64_t told_room_ = 0;
   uint64_t noticed_losses_ = 0;

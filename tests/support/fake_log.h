@@ -74,6 +74,8 @@ class FakeBlobs final : public BlobStore {
 
   bool owns(Peer) const override { return false; }
   void put(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>) override {}
+  void put_page(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>,
+                std::function<void(bool)>) override {}
   void put_again(const BlobRef&, const BlobLabel&, Bytes, std::function<void(BlobRef)>) override {}
   void survey(StorageId, std::function<void(PageSurvey)>) override {}
   void announce(StorageOrders) override {}

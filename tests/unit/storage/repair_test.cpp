@@ -10,6 +10,13 @@ void expect_repaired(SimulatedStorage& storage, Duration limit, std::optional<ui
   EXPECT_TRUE(storage.all_on_two_disks(lost));
 }
 
+void put_packs(SimulatedStorage& storage, size_t count) {
+  for (size_t i = 0; i < count; ++i) {
+    storage.start_put(pack_of(1), 5000);
+  }
+  EXPECT_TRUE(storage.loop.run_until([&] { return storage.all_acknowledged(); }));
+}
+
 /// From then on, no other node may give a count from before the restart.
 void wait_for_first_count(SimulatedStorage& storage, uint32_t restarted) {
   while (!storage.metric(restarted, "single_copy_blobs")) {
@@ -29,7 +36,7 @@ TEST(SingleCopyBlobs, IsZeroUnderLoad) {
 
 TEST(SingleCopyBlobs, CountsTheBlobsOfADeadOrFrozenNode) {
   SimulatedStorage storage;
-  storage.put_many(100);
+  put_packs(storage, 100);
   const std::optional<double> held = storage.metric(2, "stored_blobs");
   storage.world(2).pause();
   EXPECT_TRUE(storage.within(3s, [&] { return storage.single_copies() == held; }));
@@ -122,7 +129,7 @@ TEST(Repair, GivesAnOrphanItsSecondCopy) {
 TEST(Repair, TheCopiesOfHedgedWritesFindEachOther) {
   SimulatedStorage storage;
   storage.world(2).power_off();
-  storage.put_many(50);
+  put_packs(storage, 50);
   storage.loop.run_for(3s);
   expect_repaired(storage, 1s, 2);
   storage.restart(0);
@@ -133,7 +140,7 @@ TEST(Repair, TheCopiesOfHedgedWritesFindEachOther) {
 
 TEST(Repair, ReplacesAPartnerThatStaysSilent) {
   SimulatedStorage storage("abcd");
-  storage.put_many(200);
+  put_packs(storage, 200);
   storage.world(3).crash();
   storage.loop.run_for(25s);
   EXPECT_EQ(storage.total("restored_blobs_total"), 0);
@@ -179,7 +186,7 @@ TEST(Repair, NeverBringsBackReleasedPacks) {
     const bool kept = place >= 40 || place % 4 == 0;
     EXPECT_EQ(storage.is_on_two_disks(storage.blobs[place]), kept);
   }
-  EXPECT_EQ(storage.total("stored_blobs"), 2 * 50);
+  EXPECT_EQ(storage.total("stored_blobs"), 2 * 30 + 3 * 20);
 }
 
 /// A fault that loses nothing that was synced.

@@ -1,0 +1,81 @@
+#include "blob/third_copier.h"
+
+#include "blob/third_node.h"
+
+namespace pluck {
+namespace {
+
+/// For each node.
+constexpr uint64_t window_bytes = 16U << 20;
+/// What a page counts for beside its bytes, which bounds the number of small ones.
+constexpr uint64_t overhead_bytes = 16U << 10;
+constexpr Duration longest_silence = 1s;
+
+void tell(const ThirdCopier::Done& done, bool stored) {
+  if (done) {
+    done(stored);
+  }
+}
+
+}  // namespace
+
+bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) {
+  return view_.takes(node, BlobKind::page) && view_.silence(node) < longest_silence &&
+         bytes_in_flight_[node] < window_bytes &&
+         is_fit_third(view_.domains(), view_.orders(), node, first, second);
+}
+
+std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) {
+  return find_from(world_.random(), view_.size(),
+                   [&](StorageId node) { return can_take(node, first, second); });
+}
+
+void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& label,
+                       const std::vector<Bytes>& parts, std::optional<StorageId> planned, Done done) {
+  const std::optional<StorageId> node = planned && can_take(*planned, ref.first_copy, ref.second_copy)
+                                            ? planned
+                                            : choose(ref.first_copy, ref.second_copy);
+  if (!node) {
+    tell(done, false);
+    return;
+  }
+  const Peer peer = view_.peer(*node);
+  flights_.emplace(request, Flight{*node, ref.size + overhead_bytes, std::move(done)});
+  bytes_in_flight_[*node] += ref.size + overhead_bytes;
+  world_.send(peer,
+              PutBlob{.request = request,
+                      .id = ref.id,
+                      .checksum = ref.checksum,
+                      .label = label,
+                      .partner = ref.first_copy,
+                      .packets_lost = world_.counters(peer).value_or(TcpCounters{}).packets_lost,
+                      .second_partner = ref.second_copy},
+              parts);
+}
+
+void ThirdCopier::on_done(StorageId node, const PutDone& done) {
+  if (const auto flight = flights_.find(done.request);
+      flight != flights_.end() && flight->second.node == node) {
+    land(done.request, done.stored == StorageOutcome::yes);
+  }
+}
+
+void ThirdCopier::on_close(StorageId node) {
+  std::vector<uint64_t> lost;
+  for (const auto& [request, flight] : flights_) {
+    if (flight.node == node) {
+      lost.push_back(request);
+    }
+  }
+  for (const uint64_t request : lost) {
+    land(request, false);
+  }
+}
+
+void ThirdCopier::land(uint64_t request, bool stored) {
+  const Flight flight = std::move(flights_.extract(request).mapped());
+  bytes_in_flight_[flight.node] -= flight.bytes;
+  tell(flight.done, stored);
+}
+
+}  // namespace pluck

@@ -1,0 +1,43 @@
+// Where the third copy of a log page may lie. Writers and repair follow the same rule.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "format/storage_messages.h"
+
+namespace pluck {
+
+/// Whether `node` may join `first` and `second` in holding a page. It must be in a third failure domain,
+/// unless the nodes in service have no third.
+inline bool is_fit_third(std::span<const uint32_t> domains, const StorageOrders& orders, StorageId node,
+                         StorageId first, StorageId second) {
+  const auto is_apart = [&](StorageId other) {
+    return domains[other.value] != domains[first.value] && domains[other.value] != domains[second.value];
+  };
+  if (node == first || node == second || orders.is_retired(node)) {
+    return false;
+  }
+  if (is_apart(node)) {
+    return true;
+  }
+  for (StorageId other; other.value < domains.size(); ++other) {
+    if (is_apart(other) && !orders.is_retired(other)) {
+      return false;
+    }
+  }
+  return domains[first.value] != domains[second.value];
+}
+
+/// The first of `nodes` nodes that is wanted, going round from the one that `start` falls on.
+template <class Wanted>
+std::optional<StorageId> find_from(uint64_t start, uint32_t nodes, Wanted wanted) {
+  for (uint32_t step = 0; step < nodes; ++step) {
+    if (const StorageId node{static_cast<uint32_t>((start % nodes + step) % nodes)}; wanted(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pluck
