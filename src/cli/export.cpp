@@ -183,6 +183,8 @@ void describe_release(CommandLine& line) {
   add_folder(command, "second", options->copies[1], "Another folder with a copy of it");
   run->add_to(command);
   command.add_flag("--dry-run", options->dry_run, "Check the copies, and release nothing");
+  command.add_flag("--same-filesystem", options->same_filesystem,
+                   "Accept two folders on one filesystem or disk, as safe all the same");
   add_workers(command, options->workers);
 }
 

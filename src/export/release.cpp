@@ -9,6 +9,7 @@
 #include <set>
 
 #include "client/run_watch.h"
+#include "core/mounts.h"
 #include "export/file_tasks.h"
 #include "export/files.h"
 #include "export/workers.h"
@@ -138,6 +139,30 @@ Result<> check_separate(const Copy& first, const Copy& second) {
   return {};
 }
 
+/// A file may be a symbolic link to another disk than its folder's.
+std::set<std::string> disks_of(const Copy& copy, const MountTable& mounts) {
+  std::set<fs::path> folders;
+  for (const auto& [path, state] : copy.files) {
+    folders.insert(fs::canonical(path).parent_path());
+  }
+  std::set<std::string> disks;
+  for (const fs::path& folder : folders) {
+    disks.merge(mounts.disks_under(folder));
+  }
+  return disks;
+}
+
+Result<> check_disks_differ(const Copy& first, const Copy& second) {
+  const MountTable mounts;
+  if (const std::optional<std::string> disk = common_disk(disks_of(first, mounts), disks_of(second, mounts))) {
+    return failure(
+        "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to another "
+        "disk, or give --same-filesystem if they are safe there",
+        first.folder.native(), second.folder.native(), *disk);
+  }
+  return {};
+}
+
 /// A file with the same bytes and the same place in its manifest needs no comparison of its own.
 bool has_twin(const ExportFile& file, const Copy& other) {
   return file.index < other.manifest.files.size() && other.manifest.files[file.index] == file;
@@ -190,6 +215,9 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
     copies.push_back(std::move(*copy));
   }
   PLUCK_TRY(check_separate(copies[0], copies[1]));
+  if (!options.same_filesystem) {
+    PLUCK_TRY(check_disks_differ(copies[0], copies[1]));
+  }
   Result<Progress> checked = compare_files(config, options, client, run, copies);
   PLUCK_TRY(checked);
   for (const Copy& copy : copies) {

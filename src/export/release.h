@@ -18,6 +18,8 @@ struct ReleaseOptions {
   RunNumber run;
   std::array<std::filesystem::path, 2> copies;
   bool dry_run = false;  ///< Whether to stop after checking the copies.
+  /// An operator's word that the copies are safe, although they seem to share a filesystem or a disk.
+  bool same_filesystem = false;
   unsigned workers = 0;  ///< Or 0 to fit the machine.
   OnProgress on_progress = [](Progress) {};
 };
@@ -27,7 +29,7 @@ struct ReleaseReport {
   Progress checked;           ///< In each copy.
 };
 
-/// Deletes a stopped run's samples, if both copies are whole and share no file.
+/// Deletes a stopped run's samples, if both copies are whole and share no file and no disk.
 Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& options);
 
 }  // namespace pluck

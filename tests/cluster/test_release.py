@@ -25,7 +25,7 @@ def two_copies(cluster, run=1):
 
 
 def release(cluster, *arguments, **options):
-    return cluster.pluck("release", "--run", 1, *arguments, **options)
+    return cluster.pluck("release", "--run", 1, "--same-filesystem", *arguments, **options)
 
 
 def assert_refused(cluster, good, bad, cause):
