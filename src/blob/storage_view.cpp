@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "blob/assured_room.h"
+
 namespace pluck {
 namespace {
 
@@ -75,35 +77,22 @@ bool StorageView::can_store(BlobKind kind) const {
   return find_two_apart(all() | std::views::filter(takes_kind)).has_value();
 }
 
-uint64_t StorageView::room_outside(std::optional<uint32_t> domain) const {
-  std::map<std::pair<std::string_view, uint64_t>, uint64_t> counted;
-  uint64_t total = 0;
-  for (const StorageId node : all_) {
-    if (domains_[node.value] != domain && is_usable(node, BlobKind::pack)) {
-      const StorageRoom& room = links_[node.value].state.room;
-      uint64_t& taken = counted[{nodes_[node.value].host, room.filesystem}];
-      const uint64_t more = std::min(room.own, room.shared - std::min(room.shared, taken));
-      taken += more;
-      total += more;
-    }
-  }
-  return total;
-}
-
 uint64_t StorageView::free_bytes() const {
   if (!free_bytes_) {
-    std::map<uint32_t, uint64_t> room_of_domain;
-    for (const StorageId node : all_) {
-      if (is_usable(node, BlobKind::pack)) {
-        room_of_domain[domains_[node.value]] += links_[node.value].state.room.own;
-      }
+    const auto takes_packs = [this](StorageId node) { return is_usable(node, BlobKind::pack); };
+    const auto filesystem = [this](StorageId node) {
+      return std::pair(std::string_view(nodes_[node.value].host), links_[node.value].state.room.filesystem);
+    };
+    std::map<std::pair<std::string_view, uint64_t>, uint64_t> users;
+    for (const StorageId node : all() | std::views::filter(takes_packs)) {
+      ++users[filesystem(node)];
     }
-    // Every pack needs a copy outside the roomiest domain.
-    const auto roomiest =
-        std::ranges::max_element(room_of_domain, {}, [](auto& entry) { return entry.second; });
-    free_bytes_ = roomiest == room_of_domain.end()
-                      ? 0
-                      : std::min(room_outside(std::nullopt) / 2, room_outside(roomiest->first));
+    std::vector<NodeRoom> rooms;
+    for (const StorageId node : all() | std::views::filter(takes_packs)) {
+      const StorageRoom& room = links_[node.value].state.room;
+      rooms.push_back({domains_[node.value], std::min(room.own, room.shared / users[filesystem(node)])});
+    }
+    free_bytes_ = assured_room(rooms);
   }
   return *free_bytes_;
 }

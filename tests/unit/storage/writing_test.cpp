@@ -203,7 +203,7 @@ TEST(Space, AQuotaIsLikeASmallerDisk) {
   fill_and_release(storage);
 }
 
-TEST(Space, CountsEachFilesystemOnceAndEachPackTwice) {
+TEST(Space, CountsOnlyWhatFitsWhereverTheCopiesGo) {
   constexpr uint64_t unit = 64U << 20;
   const auto free_units = [](std::string_view hosts, std::vector<uint64_t> units, uint64_t filesystem) {
     SimulatedStorage storage(hosts);
@@ -214,11 +214,12 @@ TEST(Space, CountsEachFilesystemOnceAndEachPackTwice) {
     storage.loop.run_for(1s);
     return static_cast<double>(storage.client->blobs->free_bytes()) / (unit * 7 / 8);
   };
-  EXPECT_EQ(free_units("aaa", {2, 2, 2}, 0), 3);
-  EXPECT_EQ(free_units("aaa", {2, 2, 2}, 7), 1);
-  EXPECT_EQ(free_units("abc", {2, 2, 2}, 7), 3);
-  EXPECT_EQ(free_units("abc", {9, 1, 1}, 0), 2);
+  EXPECT_EQ(free_units("aaa", {2, 2, 2}, 0), 2);
+  EXPECT_EQ(free_units("aaa", {3, 3, 3}, 7), 1);
+  EXPECT_EQ(free_units("abc", {2, 2, 2}, 7), 2);
+  EXPECT_EQ(free_units("abc", {9, 1, 1}, 0), 1);
   EXPECT_EQ(free_units("aab", {2, 2, 1}, 0), 1);
+  EXPECT_NEAR(free_units("abcdefg", {2, 2, 2, 2, 2, 2, 2}, 0), 5.8, 0.1);
 }
 
 TEST(Writing, OtherWritersLearnOfARetiredNode) {
@@ -279,6 +280,9 @@ TEST(Writing, ToManyRunsAtOnceKeepsFewEntriesInMemoryAndMakesFewFiles) {
 TEST(Writing, PutAgainKeepsTheNameAndTheNodes) {
   SimulatedStorage storage("abcde");
   const Blob& page = storage.put(page_at(1, 1));
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.disks[node].conditions.read_only = !names(page, node);
+  }
   storage.restart(page.ref->first_copy.value, [](SimDisk& disk) { disk.wipe(); });
   storage.network.cut(NodeId{page.ref->second_copy.value}, NodeId{page.ref->first_copy.value});
   storage.loop.run_for(1s);

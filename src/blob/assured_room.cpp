@@ -1,0 +1,39 @@
+#include "blob/assured_room.h"
+
+#include <algorithm>
+#include <map>
+
+namespace pluck {
+namespace {
+
+/// A node is full once the next pack does not fit, and a pack seldom has more than two usual jobs' bytes.
+constexpr uint64_t stranded_bytes = 4U << 20;
+
+}  // namespace
+
+uint64_t assured_room(std::span<const NodeRoom> nodes) {
+  struct Domain {
+    uint64_t roomiest_node = 0;
+    uint64_t usable = 0;
+  };
+  std::map<uint32_t, Domain> domains;
+  for (const auto& [domain, bytes] : nodes) {
+    domains[domain].roomiest_node = std::max(domains[domain].roomiest_node, bytes);
+    domains[domain].usable += bytes - std::min(bytes, stranded_bytes);
+  }
+  uint64_t first = 0;
+  uint64_t second = 0;
+  uint64_t usable = 0;
+  uint64_t most_usable = 0;
+  for (const auto& [number, domain] : domains) {
+    second = std::max(second, std::min(first, domain.roomiest_node));
+    first = std::max(first, domain.roomiest_node);
+    usable += domain.usable;
+    most_usable = std::max(most_usable, domain.usable);
+  }
+  // Two nodes that could each take everything are enough. And writers are stuck only when all domains but one
+  // are full, at two copies for each pack.
+  return std::max(second, (usable - most_usable) / 2);
+}
+
+}  // namespace pluck

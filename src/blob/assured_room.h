@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace pluck {
+
+/// How many more bytes of packs one storage node takes, whatever the others get.
+struct NodeRoom {
+  uint32_t domain = 0;
+  uint64_t bytes = 0;
+};
+
+/// How many bytes of packs are sure to get two copies in different failure domains, wherever the writers
+/// choose to put them.
+///
+/// More would fit if every pack went to the roomiest nodes. But writers choose by speed, and two small disks
+/// that fill each other leave a large one with no partner.
+uint64_t assured_room(std::span<const NodeRoom> nodes);
+
+}  // namespace pluck
