@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "check/storage_checks.h"
 #include "launch/memory.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
@@ -94,6 +95,7 @@ Findings check_host(const Host& host) {
   }
   findings.push_back(finding_of("memory", check_memory(host), "the nodes fit, and their rings fit /dev/shm"));
   findings.push_back(finding_of("folders", check_folders(host), "each node's can be written"));
+  std::ranges::move(check_disks(host), std::back_inserter(findings));
   if (std::ranges::any_of(host.nodes(), [](const Node* node) { return node->role == Role::etcd; })) {
     findings.push_back(finding_of("etcd", check_etcd_installed(), "it is installed"));
   }

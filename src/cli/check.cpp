@@ -2,6 +2,7 @@
 
 #include "check/cluster_checks.h"
 #include "check/host_checks.h"
+#include "check/storage_checks.h"
 #include "cli/command_line.h"
 #include "core/wording.h"
 #include "net/credentials.h"
@@ -49,6 +50,7 @@ Result<> check(const Config& config, const std::string& host_name, bool json) {
   Findings findings =
       host ? check_host(*host)
            : Findings{{"host", Verdict::note, "checked as a client only, since " + host.error().message}};
+  findings.push_back(check_spare_storage(config));
   std::ranges::move(check_others(config, host), std::back_inserter(findings));
   for (const Finding& finding : findings) {
     print(finding, json);

@@ -16,6 +16,7 @@
 #include "monitor/run.h"
 #include "net/credentials.h"
 #include "readout/run.h"
+#include "storage/mount_guard.h"
 #include "storage/run.h"
 #include "trigger/run.h"
 
@@ -54,8 +55,8 @@ Result<> run_role(const Config& config, const Node& node) {
 Result<> prepare_and_run(const Config& config, const Node& node) {
   std::error_code error;
   std::filesystem::remove(error_file(config, node), error);
-  std::filesystem::create_directories(node.dir, error);
-  if (error) {
+  // A storage node whose disk is not mounted starts all the same, raises an alarm and waits for it.
+  if (check_mount(config, node) && !std::filesystem::create_directories(node.dir, error) && error) {
     return failure("cannot create {}: {}", node.dir.native(), error.message());
   }
   PLUCK_TRY(ensure_credentials(config));

@@ -156,7 +156,7 @@ std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& sta
   bool is_covered = true;
   for (const Node& node : config_.nodes_of(Role::storage)) {
     const std::optional<Report>& report = reports_[node.id.value];
-    if (!report) {
+    if (!report || find_metric(*report, "disk_out")) {
       silent += status.is_retired(node.id) ? 0 : 1;
       continue;
     }

@@ -16,6 +16,7 @@
 #include "launch/process_lock.h"
 #include "net/credentials.h"
 #include "ring/ring_files.h"
+#include "storage/mount_guard.h"
 
 namespace pluck {
 namespace {
@@ -80,10 +81,13 @@ bool is_ready(const Host& host, const Node& node, const ClusterStatus& status) {
   // Real links and other hosts start when they will.
   const bool needs_others =
       node.role == Role::readout ? !host.config().links.are_simulated() : !host.is_whole_cluster();
-  return report && (report->ready || needs_others);
+  return report && (report->ready || needs_others) && check_mount(host.config(), node);
 }
 
 std::string last_error_of(const Config& config, const Node& node) {
+  if (const Result<> mounted = check_mount(config, node); !mounted) {
+    return mounted.error().message;
+  }
   std::string error;
   std::getline(std::ifstream(error_file(config, node)), error, '\0');
   return error;

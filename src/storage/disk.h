@@ -7,6 +7,7 @@
 #include "core/bytes.h"
 #include "core/range.h"
 #include "core/result.h"
+#include "core/units.h"
 
 namespace pluck {
 
@@ -20,7 +21,8 @@ constexpr uint64_t round_up(uint64_t size, uint64_t unit) {
 /// One storage node's folder of append-only files.
 ///
 /// Each callback comes exactly once, later, on the machine's thread, and is followed by Machine::step.
-/// Requests may finish in any order. The files may change behind the node's back at any time.
+/// Requests may finish in any order. The files may change behind the node's back at any time. While
+/// the disk is not mounted, every request fails.
 class Disk {
  public:
   using Done = std::function<void(Result<>)>;
@@ -33,11 +35,19 @@ class Disk {
     uint64_t size = 0;
   };
 
+  /// Another storage node of this host, which is meant to have a disk of its own.
+  struct Neighbour {
+    StorageId node;
+    bool shares_disk = false;
+  };
+
   struct Space {
     uint64_t total_bytes = 0;
     uint64_t free_bytes = 0;
     /// Equal for two nodes of one host if they draw on the same free bytes.
     uint64_t filesystem = 0;
+    uint64_t free_inodes = UINT64_MAX;
+    std::vector<Neighbour> neighbours;
   };
 
   virtual ~Disk() = default;

@@ -17,9 +17,6 @@ namespace fs = std::filesystem;
 constexpr uint64_t small_write_bytes = 256U << 10;
 constexpr uint64_t large_write_bytes = 1U << 20;
 constexpr uint64_t long_append_bytes = 4U << 20;
-constexpr uint32_t all_ballast_files = 8;
-constexpr uint64_t ballast_file_bytes = 256U << 10;
-constexpr uint64_t room_for_ballast_bytes = 4 * all_ballast_files * ballast_file_bytes;
 /// Stands for a file that something else has cut, grown or replaced.
 constexpr int changed_error = ESTALE;
 
@@ -109,7 +106,7 @@ int Folder::create() {
   std::error_code error;
   if (fs::create_directories(path_, error)) {
     created_ = false;
-    ballast_files_ = 0;
+    ballast_.distrust();
   }
   if (error || created_) {
     return error.value();
@@ -152,10 +149,19 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
   return offset == 0 ? sync_path(path_) : 0;
 }
 
+bool Folder::make_room(const std::string& file, uint64_t bytes, Disk::Lane lane) {
+  if (::access((path_ / file).c_str(), F_OK) != 0) {
+    return ballast_.free_inode(lane);
+  }
+  return lane == Disk::Lane::log && ballast_.free_bytes(bytes);
+}
+
 Result<> Folder::append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
                         Disk::Lane lane) {
   int error = try_append(file, offset, parts);
-  while ((error == ENOSPC || error == EDQUOT) && lane == Disk::Lane::log && drop_ballast()) {
+  // The filesystem may need blocks for itself as well.
+  for (uint64_t bytes = round_up(total_size(parts), block_bytes);
+       (error == ENOSPC || error == EDQUOT) && make_room(file, bytes, lane); bytes += block_bytes) {
     error = try_append(file, offset, parts);
   }
   return error == 0 ? Result<>() : failed("write", file, error);
@@ -230,37 +236,13 @@ Result<Disk::Space> Folder::measure() {
   if (::statvfs(nearest.c_str(), &filesystem) != 0) {
     return failed("measure", "", errno);
   }
-  const Disk::Space space{filesystem.f_blocks * filesystem.f_frsize,
-                          filesystem.f_bavail * filesystem.f_frsize, status.st_dev};
-  if (nearest == path_ && space.free_bytes > room_for_ballast_bytes) {
-    add_ballast();
+  // A filesystem that makes inodes as it needs them says that it has none.
+  const Disk::Space space{filesystem.f_blocks * filesystem.f_frsize, filesystem.f_bavail * filesystem.f_frsize,
+                          status.st_dev, filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
+  if (nearest == path_) {
+    ballast_.replenish(space);
   }
   return space;
-}
-
-fs::path Folder::ballast_file(uint32_t number) const {
-  return path_ / fmt::format("ballast-{}", number);
-}
-
-void Folder::add_ballast() {
-  const std::lock_guard lock(mutex_);
-  for (; ballast_files_ < all_ballast_files; ++ballast_files_) {
-    const OpenFile open(ballast_file(ballast_files_), O_WRONLY | O_CREAT);
-    if (!open.ok() || ::posix_fallocate(open.fd(), 0, ballast_file_bytes) != 0) {
-      return;
-    }
-  }
-}
-
-bool Folder::drop_ballast() {
-  const std::lock_guard lock(mutex_);
-  ballast_files_ = 0;
-  for (uint32_t number = 0; number < all_ballast_files; ++number) {
-    if (::unlink(ballast_file(number).c_str()) == 0) {
-      return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace pluck

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "storage/ballast.h"
 #include "storage/disk.h"
 
 namespace pluck {
@@ -11,11 +12,9 @@ namespace pluck {
 ///
 /// Each call opens its file anew, by name. So a file that was deleted or replaced is noticed, and no open
 /// file keeps a filesystem from being remounted. Files bypass the page cache where the filesystem allows it.
-///
-/// A few small files of ballast hold space for the log even if something else fills the filesystem.
 class Folder {
  public:
-  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)), ballast_(path_) {}
 
   Result<> append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, Disk::Lane lane);
   Result<> sync(const std::string& file) const;
@@ -30,15 +29,14 @@ class Folder {
   int create();
   int try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts);
 
-  std::filesystem::path ballast_file(uint32_t number) const;
-  void add_ballast();
-  bool drop_ballast();
+  /// Whether the ballast had something to give for an append that found no room.
+  bool make_room(const std::string& file, uint64_t bytes, Disk::Lane lane);
   tl::unexpected<Error> failed(std::string_view verb, const std::string& file, int error) const;
 
   const std::filesystem::path path_;
   std::mutex mutex_;
   bool created_ = false;
-  uint32_t ballast_files_ = 0;
+  Ballast ballast_;
 };
 
 }  // namespace pluck

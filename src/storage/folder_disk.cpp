@@ -4,15 +4,19 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "storage/folder.h"
+#include "storage/mount_guard.h"
 
 namespace pluck {
 namespace {
 
 using Workers = boost::asio::thread_pool;
 
+constexpr Duration mount_review_interval = 1s;
+
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(SocketWorld& world, std::filesystem::path path) : world_(world), folder_(std::move(path)) {}
+  FolderDisk(SocketWorld& world, const Config& config, const Node& node)
+      : world_(world), config_(config), node_(node), guard_(config, node), folder_(blob_folder(node)) {}
 
   void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane lane,
               Done done) override {
@@ -32,16 +36,45 @@ class FolderDisk final : public Disk {
     run(keepers_, std::move(done), [this] { return folder_.list(); });
   }
   void measure(std::function<void(Result<Space>)> done) override {
-    run(keepers_, std::move(done), [this] { return folder_.measure(); });
+    const bool reviews = world_.now() >= next_review_;
+    if (reviews) {
+      next_review_ = world_.now() + mount_review_interval;
+    }
+    const auto add_neighbours = [this, reviews, done = std::move(done)](Result<Space> space) {
+      if (space && reviews) {
+        neighbours_ = space->neighbours;
+      } else if (space) {
+        space->neighbours = neighbours_;
+      }
+      done(std::move(space));
+    };
+    run(keepers_, add_neighbours, [this, reviews] { return reviews ? review() : folder_.measure(); });
   }
 
  private:
+  Result<Space> review() {
+    PLUCK_TRY(guard_.refresh());
+    return folder_.measure().map([this](Space space) {
+      space.neighbours = find_neighbours(config_, node_);
+      return space;
+    });
+  }
+
+  /// The second check catches a disk that was unmounted between the first and the work.
+  template <class Work>
+  auto while_mounted(Work& work) -> decltype(work()) {
+    PLUCK_TRY(guard_.check());
+    auto result = work();
+    PLUCK_TRY(guard_.check());
+    return result;
+  }
+
   /// The work goes back with its result, to be freed where it was allocated. Otherwise malloc would keep a
   /// few small blocks of every size for each thread, scattered over the heap.
   template <class Callback, class Work>
   void run(Workers& workers, Callback done, Work work) {
     boost::asio::post(workers, [this, done = std::move(done), work = std::move(work)]() mutable {
-      auto result = work();
+      auto result = while_mounted(work);
       world_.post([done = std::move(done), result = std::move(result), work = std::move(work)]() mutable {
         std::ignore = work;
         done(std::move(result));
@@ -50,7 +83,12 @@ class FolderDisk final : public Disk {
   }
 
   SocketWorld& world_;
+  const Config& config_;
+  const Node& node_;
+  MountGuard guard_;
   Folder folder_;
+  Instant next_review_{};
+  std::vector<Neighbour> neighbours_;  ///< As of the last review.
   Workers log_writers_{2};
   Workers bulk_writers_{4};
   Workers readers_{6};
@@ -59,8 +97,8 @@ class FolderDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_folder_disk(SocketWorld& world, std::filesystem::path folder) {
-  return std::make_unique<FolderDisk>(world, std::move(folder));
+std::unique_ptr<Disk> open_folder_disk(SocketWorld& world, const Config& config, const Node& node) {
+  return std::make_unique<FolderDisk>(world, config, node);
 }
 
 }  // namespace pluck

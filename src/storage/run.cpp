@@ -9,7 +9,7 @@ namespace pluck {
 Result<> run_storage(const Config& config, const Node& self) {
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, self.id);
   PLUCK_TRY(world);
-  const std::unique_ptr<Disk> disk = open_folder_disk(**world, self.dir / "blobs");
+  const std::unique_ptr<Disk> disk = open_folder_disk(**world, config, self);
   const std::unique_ptr<Machine> node = make_storage_node(**world, *disk, config, self);
   (*world)->run(*node);
   return {};

@@ -6,9 +6,9 @@
 
 namespace pluck {
 
-/// Says how much room there is for packs, on the filesystem and within the quota.
+/// Says how much room there is for packs, on the filesystem, in its inodes and within the quota.
 ///
-/// Both keep a reserve that is not offered. Packs that the leader has already counted on may use half of it,
+/// The filesystem and the quota each keep a reserve that is not offered. Packs that the leader has already counted on may use half of it,
 /// so that accepted triggers are saved even if its estimate was off. The rest is for the log, without which a
 /// run could be neither stopped nor released; for the same reason pages are never refused for the quota's
 /// sake.
@@ -18,11 +18,13 @@ class SpaceWatch {
              uint64_t quota)
       : world_(world), disk_(disk), inventory_(inventory), writer_(writer), quota_(quota) {}
 
-  bool is_known() const { return space_.has_value(); }
+  bool is_known() const { return is_known_; }
   StorageRoom room() const;
   bool has_room_for_pack(uint64_t size) const;
-  /// Whether less than one more reserve is left.
-  bool is_nearly_full() const;
+  /// What is short, once less than one more reserve is left.
+  std::optional<std::string> shortage() const;
+  bool is_nearly_full() const { return shortage().has_value(); }
+  std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }
 
   Instant step();
 
@@ -35,13 +37,16 @@ class SpaceWatch {
   };
   Budget filesystem_budget() const;
   Budget quota_budget() const;
+  /// How many bytes of packs the free inodes are sure to do for.
+  uint64_t inode_room() const;
 
   World& world_;
   Disk& disk_;
   const Inventory& inventory_;
   const SegmentWriter& writer_;
   uint64_t quota_;
-  std::optional<Disk::Space> space_;
+  Disk::Space space_;
+  bool is_known_ = false;
   uint64_t written_before_ = 0;  ///< SegmentWriter::written_bytes when the space was measured.
   bool measuring_ = false;
   Instant next_measure_{};

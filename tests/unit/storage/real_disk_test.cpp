@@ -78,7 +78,7 @@ TEST(FolderDisk, LeavesNoMemoryWithItsThreads) {
   const LoopbackCluster cluster(Role::storage, 2);
   const std::unique_ptr<SocketWorld> world = SocketWorld::create(cluster.config, std::nullopt).value();
   const std::unique_ptr<BlobStore> idle = BlobStore::create(*world, cluster.config);
-  const std::unique_ptr<Disk> disk = open_folder_disk(*world, cluster.config.nodes[0].dir);
+  const std::unique_ptr<Disk> disk = open_folder_disk(*world, cluster.config, cluster.config.nodes[0]);
   const HeapGrowth growth;
   int unfinished = 0;
   for (; unfinished < 40; ++unfinished) {
@@ -96,7 +96,7 @@ class RunningNode {
  public:
   RunningNode(const Config& config, const Node& node)
       : world_(SocketWorld::create(config, node.id).value()),
-        disk_(open_folder_disk(*world_, node.dir)),
+        disk_(open_folder_disk(*world_, config, node)),
         machine_(make_storage_node(*world_, *disk_, config, node)),
         thread_([this] { world_->run(*machine_); }) {}
   ~RunningNode() {
