@@ -143,7 +143,9 @@ def time_all(cluster: OwnCluster, folder: Path, count: int) -> None:
     time_page(cluster, records, moment)
     time_command(cluster, "export", "--run", 1, folder / "a", records=records)
     subprocess.run(["cp", "-r", folder / "a", folder / "b"], check=True)
-    time_command(cluster, "release", "--same-filesystem", "--run", 1, folder / "a", folder / "b", records=records)
+    time_command(
+        cluster, "release", "--same-filesystem", "--run", 1, folder / "a", folder / "b", records=records
+    )
     time_command(cluster, "down")
     print(f"\n{records} of {count} decisions were saved.")
 

@@ -51,10 +51,11 @@ Finding check_spare_storage(const Config& config) {
     }
   }
   if (hosts.size() == 2) {
-    return {"copies", Verdict::note,
-            fmt::format("each record needs both storage hosts, so nothing is saved while either {} or {} has no "
-                        "storage node at work; put a storage node on a third host",
-                        hosts.begin()->first, hosts.rbegin()->first)};
+    return {
+        "copies", Verdict::note,
+        fmt::format("each record needs both storage hosts, so nothing is saved while either {} or {} has no "
+                    "storage node at work; put a storage node on a third host",
+                    hosts.begin()->first, hosts.rbegin()->first)};
   }
   if (hosts.size() == 1 && hosts.begin()->second < 3) {
     return {"copies", Verdict::note,

@@ -30,7 +30,8 @@ void add_disks(const fs::path& device, std::set<std::string>& disks) {
 
 }  // namespace
 
-std::optional<std::string> common_disk(const std::set<std::string>& some, const std::set<std::string>& others) {
+std::optional<std::string> common_disk(const std::set<std::string>& some,
+                                       const std::set<std::string>& others) {
   const auto disk = std::ranges::find_first_of(some, others);
   return disk == some.end() ? std::nullopt : std::optional(*disk);
 }

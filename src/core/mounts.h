@@ -43,7 +43,8 @@ class MountTable {
   std::filesystem::path sys_;
 };
 
-std::optional<std::string> common_disk(const std::set<std::string>& some, const std::set<std::string>& others);
+std::optional<std::string> common_disk(const std::set<std::string>& some,
+                                       const std::set<std::string>& others);
 
 /// Whether `path` is `folder` or lies in it, judged by the names alone.
 bool lies_in(const std::filesystem::path& path, const std::filesystem::path& folder);

@@ -154,9 +154,11 @@ std::set<std::string> disks_of(const Copy& copy, const MountTable& mounts) {
 
 Result<> check_disks_differ(const Copy& first, const Copy& second) {
   const MountTable mounts;
-  if (const std::optional<std::string> disk = common_disk(disks_of(first, mounts), disks_of(second, mounts))) {
+  if (const std::optional<std::string> disk =
+          common_disk(disks_of(first, mounts), disks_of(second, mounts))) {
     return failure(
-        "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to another "
+        "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to "
+        "another "
         "disk, or give --same-filesystem if they are safe there",
         first.folder.native(), second.folder.native(), *disk);
   }

@@ -237,8 +237,9 @@ Result<Disk::Space> Folder::measure() {
     return failed("measure", "", errno);
   }
   // A filesystem that makes inodes as it needs them says that it has none.
-  const Disk::Space space{filesystem.f_blocks * filesystem.f_frsize, filesystem.f_bavail * filesystem.f_frsize,
-                          status.st_dev, filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
+  const Disk::Space space{filesystem.f_blocks * filesystem.f_frsize,
+                          filesystem.f_bavail * filesystem.f_frsize, status.st_dev,
+                          filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
   if (nearest == path_) {
     ballast_.replenish(space);
   }

@@ -31,7 +31,8 @@ Result<fs::path> mount_within(const std::optional<fs::path>& noted, const Config
   Result<fs::path> point = mount_point_of(blob_folder(node));
   if (point && noted && !lies_in(*point, *noted)) {
     return failure(
-        "its disk is not mounted: {} was on the mount point {}, and is now on {}; mount the disk, or delete {} "
+        "its disk is not mounted: {} was on the mount point {}, and is now on {}; mount the disk, or delete "
+        "{} "
         "if the folder has really moved",
         node.dir.native(), noted->native(), point->native(), note_file(config, node).native());
   }
@@ -76,7 +77,8 @@ std::vector<Disk::Neighbour> find_neighbours(const Config& config, const Node& n
   std::vector<Disk::Neighbour> neighbours;
   for (const Node& other : config.nodes_of(Role::storage)) {
     // By the other's note, since a look at its folder would hang if its disk does.
-    const auto point = other.host == node.host && other.id != node.id ? noted_mount(config, other) : std::nullopt;
+    const auto point =
+        other.host == node.host && other.id != node.id ? noted_mount(config, other) : std::nullopt;
     if (point && mounts.is_mounted(*point)) {
       const bool shares = common_disk(own_disks, mounts.disks_under(*point)).has_value();
       neighbours.push_back({StorageId{other.index}, shares});

@@ -20,8 +20,8 @@ namespace pluck {
 
 std::filesystem::path blob_folder(const Node& node);
 
-/// The mount point of a storage node's folder. Fails, with the cause and the remedy, unless it is the one that
-/// was noted.
+/// The mount point of a storage node's folder. Fails, with the cause and the remedy, unless it is the one
+/// that was noted.
 Result<std::filesystem::path> checked_mount_point(const Config& config, const Node& node);
 /// The same check, which nodes of other roles always pass.
 Result<> check_mount(const Config& config, const Node& node);
@@ -48,7 +48,8 @@ class MountGuard {
   const std::filesystem::path folder_;
   std::atomic<dev_t> device_ = 0;
   std::mutex mutex_;
-  std::optional<std::filesystem::path> unnoted_;  ///< The mount point, for as long as its note cannot be written.
+  std::optional<std::filesystem::path>
+      unnoted_;  ///< The mount point, for as long as its note cannot be written.
 };
 
 }  // namespace pluck

@@ -8,10 +8,10 @@ namespace pluck {
 
 /// Says how much room there is for packs, on the filesystem, in its inodes and within the quota.
 ///
-/// The filesystem and the quota each keep a reserve that is not offered. Packs that the leader has already counted on may use half of it,
-/// so that accepted triggers are saved even if its estimate was off. The rest is for the log, without which a
-/// run could be neither stopped nor released; for the same reason pages are never refused for the quota's
-/// sake.
+/// The filesystem and the quota each keep a reserve that is not offered. Packs that the leader has already
+/// counted on may use half of it, so that accepted triggers are saved even if its estimate was off. The rest
+/// is for the log, without which a run could be neither stopped nor released; for the same reason pages are
+/// never refused for the quota's sake.
 class SpaceWatch {
  public:
   SpaceWatch(World& world, Disk& disk, const Inventory& inventory, const SegmentWriter& writer,

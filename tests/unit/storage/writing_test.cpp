@@ -166,7 +166,7 @@ void fill_and_release(SimulatedStorage& storage) {
   storage.announce({PageNumber{100}, {{{RunNumber{1}, RunNumber{2}}}}});
   storage.loop.run_for(1s);
   EXPECT_TRUE(waiting.ref);
-  EXPECT_GT(store.free_bytes(), 4U << 20);
+  EXPECT_GT(store.free_bytes() + waiting.bytes.size(), 6U << 20) << "of the 7 MiB that one node offers";
   EXPECT_THAT(storage.report(0).alarms, testing::IsEmpty());
 }
 
