@@ -13,7 +13,7 @@ Result<RunWatch> RunWatch::open(Client& client, const Config& config, RunNumber 
   Result<RunInfo> found = client.find_run(run);
   PLUCK_TRY(found);
   RunWatch watch(client, config, std::move(*found));
-  PLUCK_TRY(watch.read_events());
+  PLUCK_TRY(watch.refresh());
   return watch;
 }
 
@@ -22,11 +22,11 @@ Result<> RunWatch::refresh() {
   PLUCK_TRY(head);
   run_.head = head->page;
   run_.released = head->state.released.contains(run_.number);
+  as_of_ = head->run_clock;
   return read_events();
 }
 
 Result<> RunWatch::read_events() {
-  as_of_ = detector_now(config_.links.clock_offset);
   const auto has_events = [run = run_.number](const PageContents& pages) {
     return pages.events.contains(run);
   };

@@ -16,8 +16,8 @@ class RunWatch {
 
   const RunInfo& run() const { return run_; }
   bool has_stopped() const { return history_.has_stopped(); }
-  /// An open run is counted until the head was asked for, by this machine's clock.
-  Livetime livetime() const { return history_.livetime(as_of_, config_.shares); }
+  /// An open run is counted until the head was asked for.
+  Livetime livetime() const { return history_.livetime(as_of_); }
 
  private:
   RunWatch(Client& client, const Config& config, RunInfo run);

@@ -12,7 +12,8 @@ std::string_view name_of(RunPhase phase) {
 }
 
 std::string_view name_of(DeadCause cause) {
-  constexpr std::array names{"paused", "leaderless", "storage", "backlog", "module", "large_backlog"};
+  constexpr std::array names{"paused", "leaderless",    "storage", "backlog",
+                             "module", "large_backlog", "readout", "link"};
   return names.at(static_cast<size_t>(cause));
 }
 

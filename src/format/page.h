@@ -66,6 +66,9 @@ constexpr RunPhase last_of(RunPhase /*type*/) {
   return RunPhase::stopping;
 }
 std::string_view name_of(RunPhase phase);
+constexpr bool is_open(RunPhase phase) {
+  return phase == RunPhase::running || phase == RunPhase::paused;
+}
 
 struct RunStarted {
   RunSettings settings;
@@ -83,17 +86,18 @@ struct ExclusionsChanged {
   RangeSet<LinkId> excluded;
 };
 
-/// In order of precedence, where several apply at once.
 enum class DeadCause : uint8_t {
   paused,
   leaderless,
   storage,
   backlog,
   module,
-  large_backlog  ///< Only large triggers were turned away.
+  large_backlog,  ///< Only large triggers were turned away.
+  readout,        ///< Triggers were taken, but a readout node of the module was silent.
+  link            ///< Triggers were taken, but a link of the module delivered nothing.
 };
 constexpr DeadCause last_of(DeadCause /*type*/) {
-  return DeadCause::large_backlog;
+  return DeadCause::link;
 }
 std::string_view name_of(DeadCause cause);
 
@@ -105,10 +109,31 @@ struct DeadTime {
   std::optional<std::string> type;  ///< Nothing: all types. Empty: the types that have no share of their own.
 };
 
+/// Whom a stretch of dead time concerns, and why, as in DeadTime.
+struct Inhibit {
+  DeadCause cause = DeadCause::leaderless;
+  std::optional<ModuleId> module;
+  std::optional<std::string> type;
+
+  friend auto operator<=>(const Inhibit&, const Inhibit&) = default;
+};
+
+/// It lasts until a DeadTime of the same Inhibit, an AccountingBegan or the end of the run.
+struct DeadTimeBegan {
+  Inhibit inhibit;
+};
+
+/// A leader has begun to log the run's dead time, and these trigger types have a share of their own with it.
+struct AccountingBegan {
+  std::vector<std::string> shared_types;
+};
+
 struct RunEvent {
   RunNumber run;
-  DetectorTime at;
-  std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated> what;
+  DetectorTime at;  ///< By the run clock, which ignores steps of the detector time within a run.
+  std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated, DeadTimeBegan,
+               AccountingBegan>
+      what;
 };
 
 struct PageBody {
@@ -162,6 +187,9 @@ struct LogState {
   /// The version in which pages are written. A program that knows only earlier ones cannot read them.
   FormatVersion version = 1;
   Lineage lineage;
+  /// By the run clock: the log has the dead time until then.
+  std::optional<DetectorTime> accounted_until;
+  Duration run_clock_lead{};  ///< Over the detector time.
 };
 
 struct PageHeader {

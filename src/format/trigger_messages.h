@@ -130,6 +130,7 @@ struct Head {
   uint64_t tag = 0;
   BlobRef page;
   LogState state;
+  DetectorTime run_clock;  ///< The time that an event of the open run would get now.
 };
 
 /// The whole state, sent when it changes and with each heartbeat, so a lost update does no lasting harm.

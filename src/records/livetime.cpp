@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::array causes_by_precedence{DeadCause::paused, DeadCause::leaderless, DeadCause::storage,
                                           DeadCause::backlog, DeadCause::module};
+/// Triggers are still taken then, so an exclusion comes before these.
+constexpr std::array failures_to_deliver{DeadCause::readout, DeadCause::link};
 
 Duration length_of(const TimeSet& set) {
   Duration length{};
@@ -53,15 +55,40 @@ void RunHistory::note(DetectorTime at, const ExclusionsChanged& change) {
 }
 
 void RunHistory::note(DetectorTime /*at*/, const DeadTime& dead) {
-  dead_[{dead.module, dead.type, dead.cause}].add(dead.during);
+  const Inhibit inhibit{dead.cause, dead.module, dead.type};
+  dead_[inhibit].add(dead.during);
+  end_spell(inhibit, dead.during.end);
 }
 
-Livetime RunHistory::livetime(DetectorTime now, std::span<const TypeShare> shares) const {
+void RunHistory::note(DetectorTime at, const DeadTimeBegan& spell) {
+  dead_.try_emplace(spell.inhibit);
+  open_spells_.try_emplace(spell.inhibit, at);
+}
+
+void RunHistory::note(DetectorTime at, const AccountingBegan& accounting) {
+  while (!open_spells_.empty()) {
+    end_spell(open_spells_.begin()->first, at);
+  }
+  for (auto& [type, during] : shared_) {
+    switch_from(at, false, during);
+  }
+  for (const std::string& type : accounting.shared_types) {
+    switch_from(at, true, shared_[type]);
+  }
+}
+
+void RunHistory::end_spell(const Inhibit& inhibit, DetectorTime at) {
+  if (const auto spell = open_spells_.extract(inhibit)) {
+    dead_[spell.key()].add({spell.mapped(), at});
+  }
+}
+
+Livetime RunHistory::livetime(DetectorTime now) const {
   Livetime result{
       .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !ended_at_};
   std::set<std::string> types{""};
-  for (const TypeShare& share : shares) {
-    types.insert(share.type);
+  for (const auto& [type, during] : shared_) {
+    types.insert(type);
   }
   for (const auto& [inhibit, during] : dead_) {
     types.insert(inhibit.type.value_or(""));
@@ -92,18 +119,30 @@ TimeAccount RunHistory::account(TimeRange span, std::optional<ModuleId> module,
   }
   const LinkRange links = module ? detector_.links_of(*module) : LinkRange{{}, LinkId{detector_.links()}};
   account.excluded = shrink_to(live - excluded_throughout(links, live));
+  for (const DeadCause cause : failures_to_deliver) {
+    account.dead[cause] = shrink_to(without(live, cause, module, type));
+  }
   account.live = length_of(live);
   account.large_backlog = shrink_to(without(live, DeadCause::large_backlog, module, type));
   return account;
 }
 
+TimeSet RunHistory::dead_time_of(const Inhibit& inhibit) const {
+  const auto ended = dead_.find(inhibit);
+  TimeSet dead = ended == dead_.end() ? TimeSet{} : ended->second;
+  if (const auto open = open_spells_.find(inhibit); open != open_spells_.end()) {
+    switch_from(open->second, true, dead);
+  }
+  return dead;
+}
+
 TimeSet RunHistory::without(TimeSet live, DeadCause cause, std::optional<ModuleId> module,
                             const std::string& type) const {
   for (const std::optional<ModuleId> where : {std::optional<ModuleId>(), module}) {
-    for (const std::optional<std::string>& whom : {std::optional<std::string>(), std::optional(type)}) {
-      if (const auto found = dead_.find({where, whom, cause}); found != dead_.end()) {
-        live = live - found->second;
-      }
+    live = live - dead_time_of({cause, where, std::nullopt}) - dead_time_of({cause, where, type});
+    // While a type has no share, it is one of the others.
+    if (const auto shared = shared_.find(type); shared != shared_.end()) {
+      live = live - (dead_time_of({cause, where, ""}) - shared->second);
     }
   }
   return live;

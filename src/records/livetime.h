@@ -18,7 +18,7 @@ using TimeSet = RangeSet<DetectorTime>;
 /// `live`, `dead` and `excluded` add up to the run's length.
 struct TimeAccount {
   Duration live{};
-  std::map<DeadCause, Duration> dead;  ///< Has every cause that turns away triggers of any size.
+  std::map<DeadCause, Duration> dead;  ///< Has every cause that concerns triggers of any size.
   Duration excluded{};                 ///< Triggers were taken, but all of the module's links were excluded.
   Duration large_backlog{};            ///< The part of `live` in which large triggers were turned away.
 
@@ -50,25 +50,21 @@ class RunHistory {
 
   /// Whether the run has ended, and every trigger that it accepted is saved.
   bool has_stopped() const { return stopped_; }
-  /// An open run is counted until `now`. Types in `shares` are listed even if they were never turned away.
-  Livetime livetime(DetectorTime now, std::span<const TypeShare> shares) const;
+  /// An open run is counted until `now`, by its own clock.
+  Livetime livetime(DetectorTime now) const;
 
  private:
-  /// Whom a stretch of dead time concerns, and why, as in DeadTime.
-  struct Inhibit {
-    std::optional<ModuleId> module;
-    std::optional<std::string> type;
-    DeadCause cause = DeadCause::paused;
-    friend auto operator<=>(const Inhibit&, const Inhibit&) = default;
-  };
-
   void note(DetectorTime /*at*/, const RunStarted& /*start*/) {}
   void note(DetectorTime /*at*/, const RunRestated& /*start*/) {}
   void note(DetectorTime /*at*/, const GapPart& /*part*/) {}
   void note(DetectorTime at, const PhaseChanged& change);
   void note(DetectorTime at, const ExclusionsChanged& change);
   void note(DetectorTime at, const DeadTime& dead);
+  void note(DetectorTime at, const DeadTimeBegan& spell);
+  void note(DetectorTime at, const AccountingBegan& accounting);
+  void end_spell(const Inhibit& inhibit, DetectorTime at);
 
+  TimeSet dead_time_of(const Inhibit& inhibit) const;
   TimeSet without(TimeSet live, DeadCause cause, std::optional<ModuleId> module,
                   const std::string& type) const;
   TimeSet excluded_throughout(LinkRange links, TimeSet during) const;
@@ -83,6 +79,8 @@ class RunHistory {
   // A pause or an exclusion lasts for ever, until an event ends it.
   std::map<Inhibit, TimeSet> dead_;
   std::map<LinkId, TimeSet> excluded_;
+  std::map<std::string, TimeSet> shared_;        ///< When each type had a share.
+  std::map<Inhibit, DetectorTime> open_spells_;  ///< With their beginnings.
 };
 
 }  // namespace pluck

@@ -8,6 +8,10 @@ namespace pluck {
 namespace {
 
 constexpr Duration review_interval = 5ms;
+/// How long a new leader's clients wait for a readout node to tell it the time.
+constexpr Duration clock_patience = 250ms;
+/// A leader that has been held up for so long that it could have been replaced was no leader meanwhile.
+constexpr Duration longest_hold_up = 600ms;
 
 }  // namespace
 
@@ -17,7 +21,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       unsaved_(std::move(mandate.ledger.unsaved)),
       claims_(context.config, mandate.office.epoch),
       readouts_(context, mandate.office.epoch, claims_),
-      log_(context, mandate.office, mandate.ledger.header,
+      run_clock_(context.world, mandate.run_clock, [this] { return readouts_.detector_now(); }),
+      log_(context, run_clock_, mandate.office, mandate.ledger.header,
            {.detector_now = [this] { return readouts_.detector_now(); },
             .oldest_unsaved_page =
                 [this] {
@@ -26,7 +31,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                 },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); }}),
       sessions_(context.world, log_),
-      runs_(context, log_, mandate.ledger, [this] { return readouts_.detector_now(); }),
+      runs_(context, log_, mandate.ledger, run_clock_),
       inbox_(context.world, context.config,
              {.settings = [this] { return runs_.settings(); },
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
@@ -47,8 +52,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       judge_(context, keys_, log_, sessions_, runs_, admission_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
-      dead_time_(log_),
-      leaderless_since_(mandate.office.served_at.value_or(mandate.ledger.header.written_at)),
+      dead_time_(log_, run_clock_, context.config),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
@@ -87,10 +91,7 @@ void Leader::inherit(const Geometry& detector) {
 void Leader::begin_serving() {
   spdlog::info("leading in epoch {}", log_.epoch());
   serving_ = true;
-  if (log_.state().phase == RunPhase::running) {
-    log_.append({log_.state().run, detector_now_,
-                 DeadTime{DeadCause::leaderless, {leaderless_since_, detector_now_}}});
-  }
+  serving_since_ = last_review_ = now_;
   admission_.review(inbox_);
   for (Trigger* trigger = unsaved_.first(); trigger != nullptr; trigger = unsaved_.after(trigger->id)) {
     if (!trigger->modules.empty()) {
@@ -172,6 +173,7 @@ void Leader::on_job_done(JobDone report) {
 }
 
 void Leader::record(TriggerId id, std::span<const PackRef* const> packs, std::vector<Gap> missing) {
+  std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
   if (!missing.empty()) {
     unsaved_.find(id)->complete = false;
   }
@@ -228,11 +230,12 @@ Instant Leader::step() {
   }
   Instant due = readouts_.step();
 
+  set_run_clock();
   if (now_ >= last_review_ + review_interval) {
     review();
   }
   judge_.step(detector_now_);
-  if (!planner_.is_full() && inbox_.step()) {
+  if (run_clock_.is_set() && !planner_.is_full() && inbox_.step()) {
     due = now_;
   }
   due = std::min(due, now_ + waiting_room_.step(detector_now_));
@@ -246,8 +249,35 @@ Instant Leader::step() {
   return std::min(due, sessions_.step());
 }
 
+void Leader::set_run_clock() {
+  if (!run_clock_.is_set() && (readouts_.knows_time() || now_ >= serving_since_ + clock_patience)) {
+    const DetectorTime leaderless_since = log_.state().accounted_until.value();
+    run_clock_.set();
+    dead_time_.take_over(leaderless_since);
+  }
+}
+
+/// What is found now may have begun just after the last review.
+DeadTimeLog::Inhibits Leader::inhibits(Instant reviewed_before) const {
+  DeadTimeLog::Inhibits inhibits;
+  if (log_.state().phase != RunPhase::running) {
+    return inhibits;
+  }
+  if (now_ - reviewed_before >= longest_hold_up) {
+    inhibits[{DeadCause::leaderless}] = reviewed_before;
+  }
+  if (now_ - log_.confirmed_at() >= longest_hold_up) {
+    inhibits[{DeadCause::leaderless}] = std::min(reviewed_before, log_.confirmed_at());
+  }
+  for (Inhibit& inhibit : admission_.inhibits()) {
+    inhibits[std::move(inhibit)] = reviewed_before;
+  }
+  return inhibits;
+}
+
 void Leader::review() {
-  const Duration elapsed = now_ - std::exchange(last_review_, now_);
+  const Instant reviewed_before = std::exchange(last_review_, now_);
+  const Duration elapsed = now_ - reviewed_before;
   announce_accepted();
   admission_.review(inbox_);
 
@@ -259,7 +289,9 @@ void Leader::review() {
   }
   const bool is_running = busy.phase == RunPhase::running;
   counts_.count_dead_time(is_running && busy.everywhere ? elapsed : 0ns);
-  dead_time_.update(is_running ? admission_.inhibits() : std::vector<DeadTimeLog::Inhibit>{}, detector_now_);
+  if (run_clock_.is_set()) {
+    dead_time_.update(inhibits(reviewed_before), now_);
+  }
   sessions_.publish(std::move(busy));
 }
 

@@ -56,13 +56,16 @@ class Leader {
   void record(TriggerId id, std::span<const PackRef* const> packs, std::vector<Gap> missing);
   void on_commit(const LogWriter::Commit& commit);
   void announce_accepted();
+  void set_run_clock();
   void review();
+  DeadTimeLog::Inhibits inhibits(Instant reviewed_before) const;
 
   TriggerContext context_;
   KeyIndex keys_;
   TriggerTable unsaved_;
   ClaimBook claims_;
   ReadoutWatch readouts_;
+  RunClock run_clock_;
   LogWriter log_;
   Sessions sessions_;
   RunControl runs_;
@@ -75,7 +78,7 @@ class Leader {
   DeadTimeLog dead_time_;
 
   bool serving_ = false;
-  DetectorTime leaderless_since_;
+  Instant serving_since_;
   /// The clocks, as read at the start of the event in hand.
   DetectorTime detector_now_;
   Instant now_;

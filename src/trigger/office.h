@@ -9,7 +9,7 @@
 
 namespace pluck {
 
-inline constexpr uint32_t office_format = 1;
+inline constexpr uint32_t office_format = 2;
 
 /// The value in etcd: who leads, and where the log ends. Every write swaps the whole value, so it is
 /// conditional on the token, the epoch and the head at once.
@@ -22,8 +22,10 @@ struct Office {
   uint32_t holder = 0;  ///< The index of the leading trigger node.
   uint64_t beat = 0;    ///< Counts the holder's writes.
   std::optional<BlobRef> head;
-  /// When a leader last took triggers, if one has in this etcd cluster.
+  /// By the run clock: the log up to `head` has the dead time until then. Nothing if no leader has served in
+  /// this etcd cluster.
   std::optional<DetectorTime> served_at;
+  std::optional<DetectorTime> run_clock;  ///< When that leader wrote this.
   /// The holder cannot reach storage or builders, and invites a standby that can to take over.
   bool stalled = false;
 

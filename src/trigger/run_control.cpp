@@ -9,26 +9,21 @@ namespace {
 
 constexpr size_t max_waiting_replies = 65536;
 
-bool is_open_phase(RunPhase phase) {
-  return phase == RunPhase::running || phase == RunPhase::paused;
-}
-
 }  // namespace
 
-RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger,
-                       std::function<DetectorTime()> detector_now)
+RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock)
     : context_(context),
       log_(log),
       open_settings_(std::make_shared<RunSettings>(ledger.settings)),
       next_settings_(std::make_shared<RunSettings>(settings_of(context.config))),
-      detector_now_(std::move(detector_now)),
+      clock_(clock),
       restatement_(ledger.restatement) {}
 
 void RunControl::settle_inheritance() {
   for (const Range<RunNumber> runs : std::vector(log_.state().draining.ranges)) {
     for (RunNumber run = runs.begin; run < runs.end; ++run) {
       if (!unsaved_.contains(run)) {
-        change_phase(run, RunPhase::stopped, detector_now_());
+        change_phase(run, RunPhase::stopped, clock_.now());
       }
     }
   }
@@ -75,7 +70,7 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
   }
   replies_.push_back(
       {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask] {
-         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state()});
+         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state(), clock_.now()});
        }});
 }
 
@@ -113,7 +108,7 @@ Result<> RunControl::carry_out(StartRun command, bool repeated) {
   if (state.phase != RunPhase::stopped) {
     return failure("run {} is still {}; stop it first", state.run, name_of(state.phase));
   }
-  return start(command.run, detector_now_());
+  return start(command.run, clock_.now());
 }
 
 Result<> RunControl::carry_out(RollRun roll, bool repeated) {
@@ -124,7 +119,7 @@ Result<> RunControl::carry_out(RollRun roll, bool repeated) {
   if (state.phase != RunPhase::running || roll.run != state.run + 1 || roll.run.value > max_run_number) {
     return failure("run {} is not running", roll.run - 1);
   }
-  const DetectorTime now = detector_now_();
+  const DetectorTime now = clock_.now();
   stop(now);
   return start(roll.run, now);
 }
@@ -134,6 +129,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at) {
     return failure("run {} cannot follow run {}", run, log_.state().run);
   }
   spdlog::info("starting run {}", run);
+  at = clock_.begin_run(at);
   open_settings_ = next_settings_;
   const RunEvent started{run, at, RunStarted{*open_settings_}};
   const PageNumber page = log_.append(started);
@@ -158,7 +154,7 @@ Result<> RunControl::carry_out(SetPhase set, bool /*repeated*/) {
   if (set.run > state.run) {
     return failure("there is no run {}", set.run);
   }
-  if (!is_open_phase(set.phase)) {
+  if (!pluck::is_open(set.phase)) {
     if (set.run == state.run) {
       stop();
     }
@@ -168,13 +164,13 @@ Result<> RunControl::carry_out(SetPhase set, bool /*repeated*/) {
     return failure("no run is open");
   }
   if (set.phase != state.phase) {
-    change_phase(set.run, set.phase, detector_now_());
+    change_phase(set.run, set.phase, clock_.now());
   }
   return {};
 }
 
 void RunControl::stop() {
-  stop(detector_now_());
+  stop(clock_.now());
 }
 
 void RunControl::stop(DetectorTime at) {
@@ -195,7 +191,7 @@ void RunControl::on_saved(RunNumber run) {
   if (--found->second == 0) {
     unsaved_.erase(found);
     if (run != log_.state().run || log_.state().phase == RunPhase::stopping) {
-      change_phase(run, RunPhase::stopped, detector_now_());
+      change_phase(run, RunPhase::stopped, clock_.now());
     }
   }
 }
@@ -214,7 +210,7 @@ void RunControl::change_phase(RunNumber run, RunPhase phase, DetectorTime at) {
 }
 
 bool RunControl::is_open() const {
-  return is_open_phase(log_.state().phase);
+  return pluck::is_open(log_.state().phase);
 }
 
 Result<> RunControl::carry_out(SetExcluded set, bool /*repeated*/) {
@@ -228,7 +224,7 @@ Result<> RunControl::carry_out(SetExcluded set, bool /*repeated*/) {
     state.excluded.remove(set.links);
   }
   if (state.phase != RunPhase::stopped) {
-    log_.append({state.run, detector_now_(), ExclusionsChanged{state.excluded}});
+    log_.append({state.run, clock_.now(), ExclusionsChanged{state.excluded}});
   }
   return {};
 }

@@ -15,8 +15,7 @@ namespace pluck {
 /// an error too, waits until what it rests on is committed and etcd has confirmed the leader.
 class RunControl {
  public:
-  RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger,
-             std::function<DetectorTime()> detector_now);
+  RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock);
 
   /// Of the open run, or else of the next one.
   const std::shared_ptr<const RunSettings>& settings() const {
@@ -72,7 +71,7 @@ class RunControl {
   LogWriter& log_;
   std::shared_ptr<const RunSettings> open_settings_;
   std::shared_ptr<const RunSettings> next_settings_;
-  std::function<DetectorTime()> detector_now_;
+  RunClock& clock_;
   std::optional<RunEvent> restatement_;  ///< Of the latest run's start.
   std::optional<PageNumber> restate_after_;
   std::map<RunNumber, uint64_t> unsaved_;

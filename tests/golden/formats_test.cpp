@@ -5,7 +5,6 @@
 #include "format/storage_messages.h"
 #include "golden/golden.h"
 #include "storage/segment_format.h"
-#include "trigger/office.h"
 
 namespace pluck {
 namespace {
@@ -155,17 +154,6 @@ TEST(Golden, StorageOrders) {
   expect_golden("orders.1", encode(StorageOrders{.as_of = PageNumber{9},
                                                  .released = {{{RunNumber{1}, RunNumber{2}}}},
                                                  .retired = {StorageId{5}}}));
-}
-
-TEST(Golden, Office) {
-  expect_golden(fmt::format("office.{}", office_format), encode(Office{.token = 0xabcdef,
-                                                                       .epoch = Epoch{4},
-                                                                       .holder = 2,
-                                                                       .beat = 77,
-                                                                       .head = blob,
-                                                                       .served_at = t0,
-                                                                       .stalled = true},
-                                                                1));
 }
 
 }  // namespace

@@ -173,8 +173,8 @@ void Admission::review(const Inbox& inbox) {
   }
 }
 
-std::vector<DeadTimeLog::Inhibit> Admission::inhibits() const {
-  std::vector<DeadTimeLog::Inhibit> inhibits;
+std::vector<Inhibit> Admission::inhibits() const {
+  std::vector<Inhibit> inhibits;
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     const std::optional<std::string> type =
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;

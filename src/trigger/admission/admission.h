@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "trigger/admission/backlog_gauge.h"
-#include "trigger/admission/dead_time_log.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/sessions.h"
@@ -43,7 +42,7 @@ class Admission {
   bool is_busy(ModuleId module, uint32_t share = 0) const;
   double hold_used(ModuleId module) const;
   /// All that is turning triggers away now.
-  std::vector<DeadTimeLog::Inhibit> inhibits() const;
+  std::vector<Inhibit> inhibits() const;
 
  private:
   /// The first is the common part.

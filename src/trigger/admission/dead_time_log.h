@@ -1,40 +1,37 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
+#include "trigger/admission/run_clock.h"
 #include "trigger/commit/log_writer.h"
 
 namespace pluck {
 
-/// Writes the stretches in which triggers would be refused as busy into the log. A long one is written piece
-/// by piece, so little of it is lost with a leader.
+/// Writes the open run's dead time into the log. A spell is logged when it begins and when it ends, so a long
+/// one takes no more room than a short one, and one whose leader dies lasts until the next leader's first
+/// word.
 class DeadTimeLog {
  public:
-  /// Who is turned away, and why, as in DeadTime.
-  struct Inhibit {
-    DeadCause cause = DeadCause::backlog;
-    std::optional<ModuleId> module;
-    std::optional<std::string> type;
-    friend auto operator<=>(const Inhibit&, const Inhibit&) = default;
-  };
+  /// Each with the moment from which it has held, as far as that is known.
+  using Inhibits = std::map<Inhibit, Instant>;
 
-  explicit DeadTimeLog(LogWriter& log) : log_(log) {}
+  DeadTimeLog(LogWriter& log, const RunClock& clock, const Config& config);
 
-  /// These, and no others, hold from now on.
-  void update(std::vector<Inhibit> inhibits, DetectorTime now);
+  /// A new leader's first word: nobody has led since then.
+  void take_over(DetectorTime leaderless_since);
+  /// These, and no others, hold now. Call it every few milliseconds.
+  void update(const Inhibits& inhibits, Instant now);
 
  private:
-  struct Spell {
-    DetectorTime began;
-    DetectorTime logged_until;
-  };
+  void restate(DetectorTime at);
 
   LogWriter& log_;
+  const RunClock& clock_;
+  std::vector<std::string> shared_types_;
   RunNumber run_;
-  std::map<Inhibit, Spell> spells_;
+  std::map<Inhibit, DetectorTime> spells_;  ///< With their beginnings.
 };
 
 }  // namespace pluck

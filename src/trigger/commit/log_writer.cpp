@@ -19,8 +19,10 @@ constexpr size_t max_uncommitted_bytes = 256U << 20;
 
 }  // namespace
 
-LogWriter::LogWriter(const TriggerContext& context, const Office& office, const PageHeader& head, Hooks hooks)
+LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,
+                     const PageHeader& head, Hooks hooks)
     : context_(context),
+      run_clock_(run_clock),
       hooks_(std::move(hooks)),
       state_(head.state),
       last_accepted_(trigger_id(head.state.run, head.state.counts.accepted)),
@@ -34,6 +36,7 @@ LogWriter::LogWriter(const TriggerContext& context, const Office& office, const 
       started_beat_(office.beat),
       confirmed_beat_(office.beat),
       firmly_retired_(head.firmly_retired) {
+  state_.accounted_until = office.served_at.value_or(state_.accounted_until.value_or(head.written_at));
   // Every node that this one can talk to knows that version.
   state_.version = std::max(state_.version, oldest_spoken_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
@@ -112,7 +115,10 @@ void LogWriter::append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps) {
 PageNumber LogWriter::append(RunEvent event) {
   // Dead time piles up while the log stalls. Other events must stay in the page of the change that they
   // report.
-  const size_t bytes = std::holds_alternative<DeadTime>(event.what) ? sizeof event + max_type_bytes : 0;
+  const size_t bytes =
+      std::holds_alternative<DeadTime>(event.what) || std::holds_alternative<DeadTimeBegan>(event.what)
+          ? sizeof event + max_type_bytes
+          : 0;
   draft_with_room(bytes).add_event(std::move(event));
   return draft_page_;
 }
@@ -140,6 +146,10 @@ bool LogWriter::is_full() const {
 }
 
 void LogWriter::seal() {
+  if (run_clock_.is_set()) {
+    state_.accounted_until = run_clock_.now();
+    state_.run_clock_lead = run_clock_.lead();
+  }
   state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
   PageDraft::Finished page = draft_.finish(draft_page_);
   uncommitted_bytes_ += page.events.size() + page.entries.size();
@@ -218,15 +228,31 @@ Instant LogWriter::swap_if_due(Instant now) {
     desired.head = uncommitted_[written_page_ - committed_page_ - 1].ref;
     desired.lineage.reset();
   }
-  if (is_open()) {
-    desired.served_at = hooks_.detector_now();
-  }
+  date(desired);
   swapping_ = true;
   last_swap_ = now;
   context_.etcd.swap(
       office_.text(), desired.text(),
       lifetime_.guard([this, desired](const Register::Reply& reply) { on_swap(desired, reply); }));
   return never;
+}
+
+/// What is not in the pages that the swap commits may be lost with this leader, dead time too.
+void LogWriter::date(Office& desired) const {
+  const LogState& written = written_page_ > committed_page_
+                                ? uncommitted_[written_page_ - committed_page_ - 1].commit.state
+                                : committed_state_;
+  // A run may begin with a step of the clock, which must not be applied to the run before it.
+  if (!run_clock_.is_set() || written.run != state_.run) {
+    return;
+  }
+  desired.run_clock = run_clock_.now();
+  const bool is_all_written = draft_since_ == never && written_page_ + 1 == draft_page_;
+  if (is_all_written) {
+    desired.served_at = desired.run_clock;
+  } else if (written_page_ > committed_page_) {
+    desired.served_at = written.accounted_until;
+  }
 }
 
 /// A swap that timed out may still have happened. Then the next one fails, and shows a value of this epoch.

@@ -7,6 +7,7 @@
 
 #include "core/lifetime.h"
 #include "format/page.h"
+#include "trigger/admission/run_clock.h"
 #include "trigger/commit/page_draft.h"
 #include "trigger/context.h"
 #include "trigger/intake/candidate.h"
@@ -42,12 +43,14 @@ class LogWriter {
     std::function<void(const Commit&)> on_commit;
   };
 
-  LogWriter(const TriggerContext& context, const Office& office, const PageHeader& head, Hooks hooks);
+  LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,
+            const PageHeader& head, Hooks hooks);
 
   bool is_open() const { return committed_page_ > opening_page_; }
   bool is_deposed() const { return deposed_; }
   /// Whether etcd has not answered for so long that another node may be leading.
   bool is_out_of_touch() const;
+  Instant confirmed_at() const { return confirmed_at_; }
   Epoch epoch() const { return office_.epoch; }
   const std::optional<BlobRef>& head() const { return office_.head; }
   LogPlace committed_place() const { return {epoch(), committed_page_}; }
@@ -93,11 +96,13 @@ class LogWriter {
   Instant write_next_page(Instant now);
   Instant swap_if_due(Instant now);
   void on_swap(const Office& desired, const Register::Reply& reply);
+  void date(Office& desired) const;
   void adopt(const Office& office);
   void announce();
   std::vector<StorageId> firmly_retired(const LogState& state) const;
 
   TriggerContext context_;
+  const RunClock& run_clock_;
   Hooks hooks_;
 
   LogState state_;

@@ -14,6 +14,7 @@ class DetectorClock {
   DetectorClock(const World& world, size_t readouts) : world_(world), offsets_(readouts) {}
 
   DetectorTime now() const { return DetectorTime{world_.now().time_since_epoch()} + offset_; }
+  bool is_measured() const { return last_measured_.has_value(); }
 
   /// The node read its clock at some moment since `asked_at`.
   void note(uint32_t readout, DetectorTime reading, Instant asked_at);

@@ -17,6 +17,8 @@ class ReadoutWatch {
   ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims);
 
   DetectorTime detector_now() const { return clock_.now(); }
+  /// Whether that comes from the readout nodes yet, and not from this host's clock.
+  bool knows_time() const { return clock_.is_measured(); }
 
   /// A builder got no answer for this module. Until it has caught up, can_answer() relies on its nodes' word.
   void suspect(ModuleId module);

@@ -45,6 +45,11 @@ void Standby::observe(const Register::Reply& reply) {
   if (same_cluster && std::pair(office->epoch, office->beat) < std::pair(office_->epoch, office_->beat)) {
     return;
   }
+  if (!office || !office->run_clock) {
+    run_clock_.reset();
+  } else if (!run_clock_ || run_clock_->reading != *office->run_clock) {
+    run_clock_ = {*office->run_clock, now, same_cluster ? std::optional(seen_at_) : std::nullopt};
+  }
   seen_at_ = now;
   if (reply.value != value_) {
     value_ = reply.value;
@@ -106,11 +111,19 @@ void Standby::claim(const Office& desired) {
                          if (desired.epoch != Epoch{0}) {
                            spdlog::info("taking over in epoch {}", desired.epoch);
                            mandate_ = {desired, follower_.take_ledger()};
+                           mandate_->run_clock = run_clock_after(mandate_->ledger.header);
                            return;
                          }
                        }
                        observe(reply);
                      }));
+}
+
+RunClock::Handover Standby::run_clock_after(const PageHeader& head) const {
+  RunClock::Handover handover = run_clock_.value_or(
+      RunClock::Handover{head.state.accounted_until.value_or(head.written_at), context_.world.now()});
+  handover.lead = head.state.run_clock_lead;
+  return handover;
 }
 
 bool Standby::another_leads() const {

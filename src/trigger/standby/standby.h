@@ -7,6 +7,7 @@
 
 #include "core/lifetime.h"
 #include "format/trigger_messages.h"
+#include "trigger/admission/run_clock.h"
 #include "trigger/office.h"
 #include "trigger/standby/follower.h"
 #include "trigger/standby/head_search.h"
@@ -22,6 +23,7 @@ class Standby {
   struct Mandate {
     Office office;  ///< As it now stands in etcd.
     Ledger ledger;
+    RunClock::Handover run_clock;
   };
 
   explicit Standby(const TriggerContext& context);
@@ -40,6 +42,7 @@ class Standby {
 
  private:
   void observe(const Register::Reply& reply);
+  RunClock::Handover run_clock_after(const PageHeader& head) const;
   bool another_leads() const;
   std::optional<Office> next_claim();
   bool leader_has_failed(const Office& office);
@@ -57,6 +60,7 @@ class Standby {
   bool etcd_answers_ = false;
   Instant changed_at_;
   Instant seen_at_;
+  std::optional<RunClock::Handover> run_clock_;  ///< From the office.
   Silence stall_;
   bool calling_ = false;
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.

@@ -24,9 +24,8 @@ struct LivetimeTest : testing::Test {
     links.add({LinkId{first}, LinkId{end}});
     history.add({run, detector_time(at), ExclusionsChanged{links}});
   }
-  Livetime livetime(const std::vector<TypeShare>& shares = {}) const {
-    return history.livetime(detector_time(1000), shares);
-  }
+  Livetime livetime() const { return history.livetime(detector_time(1000)); }
+  void add(int64_t at, const auto& what) { history.add({run, detector_time(at), what}); }
 };
 
 TEST_F(LivetimeTest, ARunEndsWhenItStopsTakingTriggers) {
@@ -57,7 +56,8 @@ TEST_F(LivetimeTest, AModuleIsDeadOnlyWhileAllItsLinksAreExcluded) {
 
 TEST_F(LivetimeTest, ATypeWithAShareIsListedThoughItWasNeverTurnedAway) {
   dead({DeadCause::backlog, during(200, 300), std::nullopt, ""});
-  const Livetime result = livetime({{"beam", 0.5}});
+  add(0, AccountingBegan{{"beam"}});
+  const Livetime result = livetime();
   EXPECT_EQ(result.types.at(0).detector.live, 800ns);
   EXPECT_EQ(result.types.at(1).type, "beam");
   EXPECT_EQ(result.types.at(1).detector.live, 900ns);
@@ -69,6 +69,35 @@ TEST_F(LivetimeTest, TurningAwayLargeTriggersIsPartOfTheLiveTime) {
   const TimeAccount account = livetime().types.at(0).modules.at(0);
   EXPECT_EQ(account.live, 860ns);
   EXPECT_EQ(account.large_backlog, 80ns);
+}
+
+TEST_F(LivetimeTest, ATypeIsOneOfTheOthersWhileItHasNoShare) {
+  add(0, AccountingBegan{{"calibration"}});
+  dead({DeadCause::backlog, during(200, 300), std::nullopt, ""});
+  add(400, AccountingBegan{{"beam"}});
+  dead({DeadCause::backlog, during(500, 530), std::nullopt, ""});
+  const Livetime result = livetime();
+  EXPECT_EQ(result.types.at(0).detector.live, 770ns);
+  EXPECT_EQ(result.types.at(1).detector.live, 800ns);
+  EXPECT_EQ(result.types.at(2).detector.live, 870ns);
+}
+
+TEST_F(LivetimeTest, ASpellThatItsLeaderDidNotEndIsDeadUntilTheNextLeaderSpeaks) {
+  add(200, DeadTimeBegan{{DeadCause::backlog}});
+  EXPECT_EQ(livetime().types.at(0).detector.live, 100ns);
+  dead({DeadCause::leaderless, during(450, 500)});
+  add(500, AccountingBegan{});
+  const TimeAccount account = livetime().types.at(0).detector;
+  EXPECT_EQ(account.dead.at(DeadCause::backlog), 250ns);
+  EXPECT_EQ(account.live, 600ns);
+}
+
+TEST_F(LivetimeTest, AnExclusionComesBeforeAFailureToDeliver) {
+  dead({DeadCause::link, during(200, 500), ModuleId{1}});
+  exclude(400, 2, 4);
+  const TimeAccount account = livetime().types.at(0).modules.at(1);
+  EXPECT_EQ(account.dead.at(DeadCause::link), 200ns);
+  EXPECT_EQ(account.excluded, 600ns);
 }
 
 /// The cause that a trigger would have met at that nanosecond.
@@ -102,7 +131,7 @@ TEST_F(LivetimeTest, OverlappingStretchesAgreeWithCountingEachNanosecond) {
   ASSERT_EQ(result.types.size(), 2);
   for (const TypeLivetime& type : result.types) {
     for (ModuleId module; module.value < detector.modules; ++module) {
-      TimeAccount counted;
+      TimeAccount counted{.dead = {{DeadCause::readout, 0ns}, {DeadCause::link, 0ns}}};
       for (int64_t time = 100; time < 900; ++time) {
         const std::optional<DeadCause> cause = cause_at(time, module, type.type, stretches);
         ++(cause ? counted.dead[*cause] : counted.live);

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "net/world.h"
+
+namespace pluck {
+
+/// The clock that dates a run's events, so that the lengths between them are true whatever happens to the
+/// hosts' clocks. It shows the detector time at a run's start, and from then on follows the steady clock.
+///
+/// Steady clocks of two hosts cannot be compared, so a new leader has to work out how long nobody led. It
+/// takes that from the detector time, within what it has seen for itself.
+class RunClock {
+ public:
+  /// What a new leader knows of its predecessor's clock.
+  struct Handover {
+    DetectorTime reading;
+    Instant read_before;
+    std::optional<Instant> read_after;  ///< Known if this node was watching then.
+    Duration lead{};                    ///< Over the detector time.
+  };
+
+  RunClock(const World& world, const Handover& handover, std::function<DetectorTime()> detector_now);
+
+  /// Until it is set, it shows the earliest time that is possible.
+  DetectorTime now() const { return at(world_.now()); }
+  DetectorTime at(Instant instant) const { return DetectorTime{instant.time_since_epoch() + offset_}; }
+  Duration lead() const { return now() - detector_now_(); }
+
+  bool is_set() const { return is_set_; }
+  /// Call it once, as soon as the detector time is known.
+  void set();
+  /// The time at which a run begins if its predecessor ended at `end`. That is `end`, unless the detector
+  /// time has been stepped. Then this clock follows it.
+  DetectorTime begin_run(DetectorTime end);
+
+ private:
+  const World& world_;
+  Handover handover_;
+  std::function<DetectorTime()> detector_now_;
+  Duration offset_;
+  bool is_set_ = false;
+};
+
+}  // namespace pluck
