@@ -185,7 +185,7 @@ Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTim
                                                      Duration clock_offset) {
   struct stat facts{};
   if (fstat(descriptor, &facts) != 0 || facts.st_size == 0) {
-    return open_stream_source(descriptor);
+    return open_stream_source(descriptor, clock_offset);
   }
   const auto size = static_cast<size_t>(facts.st_size);
   const void* const mapped = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, descriptor, 0);
