@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "config/limits.h"
+#include "config/parse.h"
 #include "config/placement.h"
 #include "config/section.h"
 #include "core/tracks.h"
@@ -169,9 +170,10 @@ Result<> check_nesting(std::string_view text, const std::filesystem::path& file)
 
 }  // namespace
 
-Result<Config> parse_config(std::string_view text, const std::filesystem::path& file) {
-  PLUCK_TRY(check_nesting(text, file));
-  Document document(text, file);
+Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesystem::path& file,
+                                  const std::optional<std::filesystem::path>& dir) {
+  PLUCK_TRY(check_nesting(source.text, file));
+  Document document(source.text, file);
   PLUCK_TRY(document.verdict());
 
   Config config;
@@ -185,6 +187,7 @@ Result<Config> parse_config(std::string_view text, const std::filesystem::path& 
     config.detector = {max_modules, max_links / max_modules, 1, 1us};
   }
   read_cluster(cluster, config);
+  config.dir = dir.value_or(config.dir);
   read_simulation(root.section("simulation"), config);
   read_links(root.section("links"), config);
   read_selection(root.section("selection"), config);
@@ -195,12 +198,26 @@ Result<Config> parse_config(std::string_view text, const std::filesystem::path& 
 
   check_detector(detector, config);
   PLUCK_TRY(document.verdict());
-  config.nodes = placement.nodes();
+  config.source = {source.text, placement.places(source.places)};
   PLUCK_TRY(document.verdict());
-  return config;
+  config.nodes = placement.nodes(config.source.places);
+
+  KeyValues values = document.values();
+  values["cluster.dir"] = config.dir;
+  placement.describe(config, values);
+  return ParsedConfig{std::move(config), std::move(values)};
 }
 
-Result<Config> load_config(const std::filesystem::path& file) {
+Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
+                            const std::optional<std::filesystem::path>& dir) {
+  return parse_values(source, file, dir).map([](ParsedConfig parsed) { return std::move(parsed.config); });
+}
+
+Result<Config> parse_config(std::string_view text, const std::filesystem::path& file) {
+  return parse_source({std::string(text)}, file);
+}
+
+Result<std::string> read_config_file(const std::filesystem::path& file) {
   std::ifstream stream(file, std::ios::binary);
   std::string text;
   for (std::array<char, 4096> piece{}; stream && text.size() <= max_config_bytes;) {
@@ -213,7 +230,7 @@ Result<Config> load_config(const std::filesystem::path& file) {
   if (!stream.eof()) {
     return bad_input("{}: cannot read the configuration: {}", file.native(), std::strerror(errno));
   }
-  return parse_config(text, file);
+  return text;
 }
 
 }  // namespace pluck

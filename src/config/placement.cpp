@@ -8,6 +8,7 @@
 #include <set>
 
 #include "config/limits.h"
+#include "config/numbering.h"
 
 namespace pluck {
 namespace {
@@ -62,13 +63,16 @@ std::vector<std::string> read_host_names(Section& host, std::string_view key) {
 }  // namespace
 
 Placement::Placement(Section& root, Section& cluster, const Config& config)
-    : root_(root), cluster_(cluster), base_port_(cluster.integer("base_port", {1, last_port}, 7000)) {
+    : root_(root),
+      cluster_(cluster),
+      base_port_(cluster.integer("base_port", {1, last_port}, 7000)),
+      folders_{{"", config.dir}} {
   const std::vector<Section*> hosts = root.sections("host");
   const auto counted = [&](Role role, std::string_view key, Bounds<int64_t> total, uint32_t usual) {
     return Kind{role, key, total,
                 static_cast<uint32_t>(cluster.integer(key, total, hosts.empty() ? usual : 0))};
   };
-  // Ports count up in this order, so that the web page's port is fixed and a new storage node moves no other.
+  // A new cluster's ports count up in this order, so that those of the first three kinds are fixed.
   kinds_ = {{Role::monitor, "monitor", {1, 1}, 1},
             {Role::trigger, "triggers", {3, 3}, 3},
             {Role::etcd, "etcd", {3, 3}, 3},
@@ -78,7 +82,7 @@ Placement::Placement(Section& root, Section& cluster, const Config& config)
 
   size_t machines = 0;
   for (Section* host : hosts) {
-    groups_.push_back(read_group(*host, config.dir));
+    groups_.push_back(read_group(*host));
     machines += groups_.back().machines.size();
     if (machines > max_hosts) {
       host->refuse("name", fmt::format("the limit is {} hosts", max_hosts));
@@ -86,7 +90,7 @@ Placement::Placement(Section& root, Section& cluster, const Config& config)
     }
   }
   if (hosts.empty()) {
-    Group& only = groups_.emplace_back(Group{&cluster, {{"localhost", "127.0.0.1"}}, config.dir});
+    Group& only = groups_.emplace_back(Group{&cluster, {{"localhost", "127.0.0.1"}}});
     for (const Kind& kind : kinds_) {
       only.shares.push_back({kind.wanted});
     }
@@ -112,11 +116,15 @@ std::vector<Placement::Machine> Placement::read_machines(Section& host) {
   return machines;
 }
 
-Placement::Group Placement::read_group(Section& host, const std::filesystem::path& cluster_dir) const {
-  Group group{&host, read_machines(host),
-              host.has("dir") ? host.folder("dir", host.text("dir")) : cluster_dir};
+std::string Placement::read_folder(Section& host, std::string_view key, std::string written) {
+  folders_.emplace(written, host.folder(key, written));
+  return written;
+}
+
+Placement::Group Placement::read_group(Section& host) {
+  Group group{&host, read_machines(host), host.has("dir") ? read_folder(host, "dir", host.text("dir")) : ""};
   for (const std::string& written : host.texts("storage_dirs")) {
-    group.storage_dirs.push_back(host.folder("storage_dirs", written));
+    group.storage_dirs.push_back(read_folder(host, "storage_dirs", written));
   }
   for (const Kind& kind : kinds_) {
     Share& share = group.shares.emplace_back();
@@ -136,20 +144,46 @@ Placement::Group Placement::read_group(Section& host, const std::filesystem::pat
   return group;
 }
 
-std::vector<Node> Placement::nodes() const {
+std::vector<NodePlace> Placement::places(std::span<const NodePlace> earlier) const {
   check_names();
-  std::vector<Node> nodes;
+  std::vector<NodePlace> places;
   for (size_t kind = 0; kind < kinds_.size(); ++kind) {
     if (check_total(kind)) {
-      std::ranges::move(nodes_of(kind), std::back_inserter(nodes));
+      std::ranges::move(places_of(kind, earlier), std::back_inserter(places));
     }
   }
-  assign_ports(nodes);
-  for (size_t i = 0, with_ports = nodes.size(); i < with_ports; ++i) {
-    if (Node link = nodes[i]; link.role == Role::readout) {
-      link.role = Role::link;
-      link.port = 0;
-      nodes.push_back(std::move(link));
+  assign_ports(places, earlier);
+  uint64_t ports = 0;
+  for (const NodePlace& place : places) {
+    ports = std::max(ports, uint64_t{place.port_offset} + ports_of(place.role));
+  }
+  if (base_port_ + ports - 1 > last_port) {
+    cluster_.refuse("base_port",
+                    fmt::format("the cluster needs {} ports, which would run past {}", ports, last_port));
+  }
+  return places;
+}
+
+std::vector<Node> Placement::nodes(std::span<const NodePlace> places) const {
+  std::map<std::string_view, const Machine*> machines;
+  for (const Group& group : groups_) {
+    for (const Machine& machine : group.machines) {
+      machines[machine.name] = &machine;
+    }
+  }
+  std::vector<Node> nodes;
+  for (const NodePlace& place : places) {
+    Node node{.role = place.role,
+              .index = place.index,
+              .host = place.host,
+              .address = machines.at(place.host)->address,
+              .port = static_cast<uint16_t>(base_port_ + place.port_offset),
+              .dir = folders_.at(place.disk)};
+    nodes.push_back(node);
+    if (node.role == Role::readout) {
+      node.role = Role::link;
+      node.port = 0;
+      nodes.push_back(std::move(node));
     }
   }
   std::ranges::stable_sort(nodes, {}, &Node::role);
@@ -193,51 +227,44 @@ bool Placement::check_total(size_t kind) const {
   return true;
 }
 
-std::vector<Node> Placement::nodes_of(size_t kind) const {
+std::vector<NodePlace> Placement::places_of(size_t kind, std::span<const NodePlace> earlier) const {
   const Role role = kinds_[kind].role;
-  std::vector<Node> nodes;
-  std::set<int64_t> taken;
-  for (const Group& group : groups_) {
-    taken.insert(group.shares[kind].numbers.begin(), group.shares[kind].numbers.end());
-  }
-  uint32_t next = 0;
+  std::vector<NodePlace> places;
   for (const Group& group : groups_) {
     const Share& share = group.shares[kind];
     for (const Machine& machine : group.machines) {
       for (uint32_t i = 0; i < share.count; ++i) {
-        while (taken.contains(next)) {
-          ++next;
-        }
         const bool own_folder = role == Role::storage && !group.storage_dirs.empty();
-        nodes.push_back({.role = role,
-                         .index = share.numbers.empty() ? next++ : static_cast<uint32_t>(share.numbers[i]),
-                         .host = machine.name,
-                         .address = machine.address,
-                         .dir = own_folder ? group.storage_dirs[i] : group.dir});
+        places.push_back(
+            {.role = role,
+             .index = share.numbers.empty() ? unnumbered : static_cast<uint32_t>(share.numbers[i]),
+             .host = machine.name,
+             .disk = own_folder ? group.storage_dirs[i] : group.dir});
       }
     }
   }
-  std::ranges::stable_sort(nodes, {}, &Node::index);
-  for (uint32_t index = 0; index < nodes.size(); ++index) {
-    if (nodes[index].index != index) {
-      const bool twice = nodes[index].index < index;
+  assign_numbers(places, earlier);
+  std::ranges::stable_sort(places, {}, &NodePlace::index);
+  for (uint32_t index = 0; index < places.size(); ++index) {
+    if (places[index].index != index) {
+      const bool twice = places[index].index < index;
       root_.refuse("host", fmt::format("{}-{} is placed {}", name_of(role), twice ? index - 1 : index,
                                        twice ? "twice" : "nowhere"));
       break;
     }
   }
-  return nodes;
+  return places;
 }
 
-void Placement::assign_ports(std::vector<Node>& nodes) const {
-  uint32_t port = base_port_;
-  for (Node& node : nodes) {
-    node.port = static_cast<uint16_t>(port);
-    port += ports_of(node.role);
+void Placement::describe(const Config& config, KeyValues& values) const {
+  std::erase_if(values, [](const auto& entry) { return entry.first.starts_with("host."); });
+  for (const Kind& kind : kinds_) {
+    values[fmt::format("cluster.{}", kind.key)] = fmt::to_string(config.nodes_of(kind.role).size());
   }
-  if (port - 1 > last_port) {
-    cluster_.refuse("base_port", fmt::format("the cluster needs {} ports, which would run past {}",
-                                             port - base_port_, last_port));
+  for (const NodePlace& place : config.source.places) {
+    const Node& node = config.nodes_of(place.role)[place.index];
+    values[fmt::format("host of {}", node.name)] =
+        fmt::format("{} at {}{}{}", node.host, node.address, place.disk.empty() ? "" : ", in ", place.disk);
   }
 }
 

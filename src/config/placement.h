@@ -2,6 +2,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,8 +18,13 @@ class Placement {
   /// Reads the counts in [cluster], and the [[host]] tables.
   Placement(Section& root, Section& cluster, const Config& config);
 
-  /// Notes in the document what does not add up.
-  std::vector<Node> nodes() const;
+  /// Nodes keep their `earlier` numbers and ports where they can. Notes in the document what does not add up.
+  std::vector<NodePlace> places(std::span<const NodePlace> earlier) const;
+  std::vector<Node> nodes(std::span<const NodePlace> places) const;
+
+  /// Replaces the values of the [[host]] tables, whose order and grouping do not matter, by each node's
+  /// place.
+  void describe(const Config& config, KeyValues& values) const;
 
  private:
   /// The nodes of one role that each host of a table runs: the next `count` free numbers, or `numbers`.
@@ -33,8 +40,8 @@ class Placement {
   struct Group {
     Section* section = nullptr;
     std::vector<Machine> machines;
-    std::filesystem::path dir;
-    std::vector<std::filesystem::path> storage_dirs;
+    std::string dir;  ///< As written, like the next, and empty for cluster.dir.
+    std::vector<std::string> storage_dirs;
     std::vector<Share> shares;  ///< In the order of `kinds_`.
   };
   /// A role that the configuration counts.
@@ -47,17 +54,18 @@ class Placement {
   };
 
   static std::vector<Machine> read_machines(Section& host);
-  Group read_group(Section& host, const std::filesystem::path& cluster_dir) const;
+  std::string read_folder(Section& host, std::string_view key, std::string written);
+  Group read_group(Section& host);
   bool check_total(size_t kind) const;
   void check_names() const;
-  std::vector<Node> nodes_of(size_t kind) const;
-  void assign_ports(std::vector<Node>& nodes) const;
+  std::vector<NodePlace> places_of(size_t kind, std::span<const NodePlace> earlier) const;
 
   Section& root_;
   Section& cluster_;
   uint32_t base_port_;
   std::vector<Kind> kinds_;
   std::vector<Group> groups_;
+  std::map<std::string, std::filesystem::path> folders_;  ///< By how they are written.
 };
 
 }  // namespace pluck

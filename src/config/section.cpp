@@ -66,6 +66,13 @@ size_t edit_distance(std::string_view from, std::string_view to) {
 
 }  // namespace
 
+template <class T>
+T Section::noted(std::string_view key, T value) {
+  std::string& text = document_.values_[path_of(key)];
+  text += fmt::format("{}{}", text.empty() ? "" : ", ", value);
+  return value;
+}
+
 bool Section::has_list(std::string_view key) {
   const toml::node* node = find(key);
   return node != nullptr && node->is_array();
@@ -83,17 +90,17 @@ std::vector<std::string> Section::keys() const {
 
 int64_t Section::integer(std::string_view key, Bounds<int64_t> bounds, std::optional<int64_t> fallback) {
   const toml::node* node = find(key, fallback.has_value());
-  return node != nullptr ? integer_of(*node, key, bounds) : fallback.value_or(bounds.least);
+  return noted(key, node != nullptr ? integer_of(*node, key, bounds) : fallback.value_or(bounds.least));
 }
 
 double Section::number(std::string_view key, Bounds<double> bounds, std::optional<double> fallback) {
   const toml::node* node = find(key, fallback.has_value());
   if (node == nullptr) {
-    return fallback.value_or(bounds.least);
+    return noted(key, fallback.value_or(bounds.least));
   }
   const double value = node->is_number() ? node->value_or(double{NAN}) : NAN;
   if (value >= bounds.least && value <= bounds.most) {
-    return value;
+    return noted(key, value);
   }
   refuse(key,
          fmt::format("must be a number from {} to {}, not {}", bounds.least, bounds.most, describe(*node)));
@@ -102,6 +109,7 @@ double Section::number(std::string_view key, Bounds<double> bounds, std::optiona
 
 Duration Section::duration(std::string_view key, Bounds<Duration> bounds, std::optional<Duration> fallback) {
   if (!has(key) && fallback) {
+    noted(key, seconds(*fallback));
     return *fallback;
   }
   return from_seconds(number(key, {seconds(bounds.least), seconds(bounds.most)}));
@@ -109,13 +117,14 @@ Duration Section::duration(std::string_view key, Bounds<Duration> bounds, std::o
 
 std::string Section::text(std::string_view key, std::optional<std::string> fallback) {
   const toml::node* node = find(key, fallback.has_value());
-  return node != nullptr ? text_of(*node, key) : std::move(fallback).value_or("");
+  return noted(key, node != nullptr ? text_of(*node, key) : std::move(fallback).value_or(""));
 }
 
 size_t Section::choice(std::string_view key, std::initializer_list<std::string_view> names,
                        std::optional<size_t> fallback) {
   const toml::node* node = find(key, fallback.has_value());
   if (node == nullptr) {
+    noted(key, std::data(names)[fallback.value_or(0)]);
     return fallback.value_or(0);
   }
   const auto* found = std::ranges::find(names, node->value_or(std::string_view{}));
@@ -123,6 +132,7 @@ size_t Section::choice(std::string_view key, std::initializer_list<std::string_v
     refuse(key, fmt::format("must be \"{}\", not {}", fmt::join(names, "\" or \""), describe(*node)));
     return 0;
   }
+  noted(key, *found);
   return found - names.begin();
 }
 
@@ -144,7 +154,7 @@ std::filesystem::path Section::folder(std::string_view key, const std::string& w
 std::vector<int64_t> Section::integers(std::string_view key, Bounds<int64_t> bounds) {
   std::vector<int64_t> values;
   for (const toml::node* item : items(key)) {
-    values.push_back(integer_of(*item, key, bounds));
+    values.push_back(noted(key, integer_of(*item, key, bounds)));
   }
   return values;
 }
@@ -152,7 +162,7 @@ std::vector<int64_t> Section::integers(std::string_view key, Bounds<int64_t> bou
 std::vector<std::string> Section::texts(std::string_view key) {
   std::vector<std::string> values;
   for (const toml::node* item : items(key)) {
-    values.push_back(text_of(*item, key));
+    values.push_back(noted(key, text_of(*item, key)));
   }
   return values;
 }

@@ -15,6 +15,7 @@
 #include <string_view>
 #include <vector>
 
+#include "config/parse.h"
 #include "core/result.h"
 #include "core/units.h"
 
@@ -70,6 +71,8 @@ class Section {
   std::string text_of(const toml::node& node, std::string_view key);
   void refuse(const toml::node* node, std::string_view key, std::string_view cause);
   std::string path_of(std::string_view key) const;
+  template <class T>
+  T noted(std::string_view key, T value);
 
   Document& document_;
   const toml::table* table_;
@@ -89,6 +92,8 @@ class Document {
   void refuse_unknown_keys();
   /// The mistakes noted so far, if any.
   Result<> verdict() const;
+  /// What the getters have returned. Those of a list, or of tables that repeat, are joined by commas.
+  const KeyValues& values() const { return values_; }
 
  private:
   friend class Section;
@@ -100,6 +105,7 @@ class Document {
   toml::table table_;
   std::deque<Section> sections_;
   std::vector<std::string> mistakes_;
+  KeyValues values_;
 };
 
 }  // namespace pluck

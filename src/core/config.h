@@ -13,6 +13,9 @@
 namespace pluck {
 
 enum class Role : uint8_t { link, readout, trigger, etcd, builder, storage, monitor };
+constexpr Role last_of(Role /*type*/) {
+  return Role::monitor;
+}
 std::string_view name_of(Role role);
 
 struct Node {
@@ -101,6 +104,30 @@ struct LinkSettings {
   bool are_simulated() const { return source == Source::simulated; }
 };
 
+/// The part of a node's placement that depends on the cluster's past, and not on the file alone.
+struct NodePlace {
+  Role role = Role::link;
+  uint32_t index = 0;
+  std::string host;
+  std::string disk;          ///< The folder that the host's table gives for it, as written, if it gives one.
+  uint32_t port_offset = 0;  ///< From cluster.base_port.
+};
+
+/// What a Config is made from, in a form that means the same on every host.
+struct ConfigSource {
+  std::string text;
+  std::vector<NodePlace> places;  ///< Link nodes have none.
+};
+
+enum class Standing : uint8_t {
+  first_proposal,  ///< Taken from the file by a host that knows nothing of the cluster's past.
+  proposal,        ///< Taken from the file after `pluck down`. The first leader logs it.
+  in_force         ///< A leader has been seen to work with it.
+};
+constexpr Standing last_of(Standing /*type*/) {
+  return Standing::in_force;
+}
+
 struct Config {
   Geometry detector;
   /// At least this much of each link is always readable.
@@ -127,6 +154,8 @@ struct Config {
   LinkSettings links;
   /// Grouped by role, in the order of Role, and by index within a role.
   std::vector<Node> nodes;
+  ConfigSource source;
+  Standing standing = Standing::first_proposal;
 
   /// The length of a ring: `buffer`, and a margin in which claimed samples move to the hold area.
   Duration ring_length() const { return buffer + std::max<Duration>(buffer / 16, 500ms); }

@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "config/host_copy.h"
 #include "format/codec.h"
 
 namespace pluck {
@@ -43,13 +44,6 @@ std::optional<Badge> badge_of(pid_t pid) {
 }
 
 }  // namespace
-
-std::string full_path_of(const fs::path& config_file) {
-  std::error_code ignored;
-  const fs::path folder = fs::absolute(config_file, ignored).parent_path();
-  const fs::path resolved = fs::weakly_canonical(folder, ignored);
-  return (resolved.empty() ? folder : resolved) / config_file.filename();
-}
 
 void wear_badge(const std::string& name, const fs::path& config_file, const Config& config) {
   const Bytes badge = encode(Badge{name, full_path_of(config_file), config.dir});

@@ -21,10 +21,6 @@ struct Badge {
   std::string dir;          ///< Config::dir when the process started.
 };
 
-/// The same for every spelling of the file's folder. A link is not followed, since a configuration's folders
-/// are relative to where it lies.
-std::string full_path_of(const std::filesystem::path& config_file);
-
 /// For the rest of this process's life.
 void wear_badge(const std::string& name, const std::filesystem::path& config_file, const Config& config);
 

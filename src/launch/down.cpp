@@ -6,6 +6,7 @@
 #include <csignal>
 #include <set>
 
+#include "config/host_copy.h"
 #include "launch/badge.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"

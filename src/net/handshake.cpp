@@ -24,6 +24,9 @@ uint32_t digest(const T& value) {
 }
 
 decltype(Greeting::settings) settings_of(const Config& config) {
+  if (config.detector.modules == 0) {
+    return {};  // A program that asks what the configuration is.
+  }
   std::vector<Role> roles;
   std::ranges::transform(config.nodes, std::back_inserter(roles), &Node::role);
   return {digest(config.detector), digest(config.layout), digest(roles),
@@ -56,6 +59,9 @@ std::string protocol_objection(const Greeting& ours, const Greeting& theirs) {
 }
 
 std::string settings_objection(const Greeting& ours, const Greeting& theirs) {
+  if (ours.settings == Greeting().settings || theirs.settings == Greeting().settings) {
+    return {};
+  }
   for (size_t i = 0; i < setting_names.size(); ++i) {
     if (theirs.settings.at(i) != ours.settings.at(i)) {
       return fmt::format("its configuration differs from this one in {}", setting_names.at(i));

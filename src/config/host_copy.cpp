@@ -1,0 +1,186 @@
+#include "config/host_copy.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "config/parse.h"
+#include "core/files.h"
+#include "format/codec.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view in_force_suffix = ".copy";
+constexpr std::string_view ended_suffix = ".down";
+/// The package's cluster.dir. Its service cannot leave a link beside its file in /etc.
+constexpr std::string_view packaged_dir = "/var/lib/pluck";
+
+struct Contents {
+  ConfigSource source;
+  std::string file;  ///< What it is a copy of.
+  std::string dir;   ///< Where it was stored.
+  Standing standing = Standing::first_proposal;
+  std::vector<NodePlace> settled;
+};
+
+struct Envelope {
+  FormatVersion version = newest_version;
+  Checksum sum{};
+  Bytes contents;
+};
+
+fs::path copies_dir(const fs::path& dir) {
+  return dir / "in-force";
+}
+
+fs::path copy_path(const fs::path& dir, const fs::path& file) {
+  return copies_dir(dir) / file.filename().concat(in_force_suffix);
+}
+
+/// It leads to cluster.dir, whatever becomes of the file's text.
+fs::path link_beside(const fs::path& file) {
+  return file.parent_path() / fmt::format(".{}.in-force", file.filename().native());
+}
+
+std::vector<fs::path> all_copies(const fs::path& dir) {
+  std::error_code absent;
+  std::vector<fs::path> copies{fs::directory_iterator(copies_dir(dir), absent), fs::directory_iterator()};
+  std::erase_if(copies, [](const fs::path& copy) {
+    return copy.extension() != in_force_suffix && copy.extension() != ended_suffix;
+  });
+  return copies;
+}
+
+std::optional<Contents> read_contents(const fs::path& path) {
+  const std::ifstream stream(path, std::ios::binary);
+  if (!stream) {
+    return std::nullopt;
+  }
+  const std::string bytes = (std::ostringstream() << stream.rdbuf()).str();
+  const std::optional<Envelope> envelope = decode<Envelope>(std::as_bytes(std::span(bytes)));
+  if (!envelope || checksum(envelope->contents.view()) != envelope->sum) {
+    spdlog::warn("{} is damaged, and is not used", path.native());
+    return std::nullopt;
+  }
+  return decode<Contents>(envelope->contents.view(), envelope->version);
+}
+
+std::optional<HostCopy> open_copy(Contents contents, const fs::path& dir, const fs::path& file) {
+  // A copy that has moved with its cluster must not lead back to the folders that it left.
+  const fs::path origin = contents.dir == dir ? fs::path(contents.file) : file;
+  Result<Config> config = parse_source(contents.source, origin, dir);
+  if (!config) {
+    spdlog::warn("the copy in {} is not used: {}", copies_dir(dir).native(), config.error().message);
+    return std::nullopt;
+  }
+  config->standing = contents.standing;
+  return HostCopy{std::move(*config), std::move(contents.settled)};
+}
+
+/// Where the copy may be, judging by the link, and by any line that sets a `dir`.
+std::vector<fs::path> likely_dirs(const fs::path& file, const std::string& text) {
+  std::error_code absent;
+  std::vector<fs::path> dirs{fs::read_symlink(link_beside(file), absent).parent_path(), packaged_dir};
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    const std::vector<std::string> parts = absl::StrSplit(line, absl::ByAnyChar("\"'"));
+    if (parts.size() > 2 && parts[0].find("dir") != std::string_view::npos) {
+      dirs.push_back(file.parent_path() / parts[1]);
+    }
+  }
+  return dirs;
+}
+
+/// Several hosts may share a machine and a folder.
+Result<> with_copies_locked(const fs::path& dir, absl::FunctionRef<Result<>()> work) {
+  Result<> result;
+  PLUCK_TRY(with_file(copies_dir(dir), "lock", [&](int folder) {
+    if (flock(folder, LOCK_EX) != 0) {
+      return false;
+    }
+    result = work();
+    return true;
+  }));
+  return result;
+}
+
+}  // namespace
+
+std::string full_path_of(const fs::path& config_file) {
+  std::error_code ignored;
+  const fs::path folder = fs::absolute(config_file, ignored).parent_path();
+  const fs::path resolved = fs::weakly_canonical(folder, ignored);
+  return (resolved.empty() ? folder : resolved) / config_file.filename();
+}
+
+std::optional<HostCopy> copy_in_force(const fs::path& dir, const fs::path& file) {
+  std::optional<Contents> contents = read_contents(copy_path(dir, file));
+  return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
+}
+
+std::optional<HostCopy> trace_copy_in_force(const fs::path& file, const std::string& text) {
+  const std::string full_path = full_path_of(file);
+  for (const fs::path& dir : likely_dirs(full_path, text)) {
+    std::optional<Contents> contents = read_contents(copy_path(dir, file));
+    if (std::error_code ignored;
+        contents && contents->file == full_path && fs::weakly_canonical(dir, ignored) == contents->dir) {
+      const fs::path found = contents->dir;
+      return open_copy(std::move(*contents), found, file);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<HostCopy> latest_copy(const fs::path& dir, const fs::path& file) {
+  std::vector<fs::path> copies = all_copies(dir);
+  const auto written = [](const fs::path& copy) {
+    std::error_code ignored;
+    return fs::last_write_time(copy, ignored);
+  };
+  const auto latest = std::ranges::max_element(copies, {}, written);
+  std::optional<Contents> contents = latest != copies.end() ? read_contents(*latest) : std::nullopt;
+  return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
+}
+
+Result<> store_copy(const Config& config, const fs::path& file) {
+  std::error_code ignored;
+  fs::create_directories(copies_dir(config.dir), ignored);
+  return with_copies_locked(config.dir, [&]() -> Result<> {
+    Contents contents{config.source, full_path_of(file), config.dir, config.standing, config.source.places};
+    if (config.standing != Standing::in_force) {
+      contents.settled = latest_copy(config.dir, file).value_or(HostCopy{}).settled;
+    }
+    const Bytes bytes = encode(contents);
+    const Envelope envelope{.sum = checksum(bytes.view()), .contents = bytes};
+    const fs::path path = copy_path(config.dir, file);
+    PLUCK_TRY(replace_file(path, encode(envelope).text()));
+    fs::remove(fs::path(path).replace_extension(ended_suffix), ignored);
+    if (fs::read_symlink(link_beside(file), ignored) != copies_dir(config.dir)) {
+      fs::remove(link_beside(file), ignored);
+      fs::create_directory_symlink(copies_dir(config.dir), link_beside(file), ignored);
+    }
+    return sync_folder_and_parents(config.dir);
+  });
+}
+
+Result<> end_copies(const fs::path& dir) {
+  if (all_copies(dir).empty()) {
+    return {};
+  }
+  return with_copies_locked(dir, [&]() -> Result<> {
+    for (const fs::path& copy : all_copies(dir)) {
+      std::error_code error;
+      if (fs::rename(copy, fs::path(copy).replace_extension(ended_suffix), error); error) {
+        return failure("cannot rename {}: {}", copy.native(), error.message());
+      }
+    }
+    return sync_path(copies_dir(dir));
+  });
+}
+
+}  // namespace pluck

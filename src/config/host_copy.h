@@ -1,0 +1,41 @@
+// Each host's copy of the configuration, from which its nodes start and its commands work.
+//
+// The copy of pluck.toml is <cluster dir>/in-force/pluck.toml.copy. `pluck down` renames it, which needs no
+// room on the disk, and from then on it only remembers the nodes' numbers and ports. A power cut renames
+// nothing, so the copy stays in force.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/config.h"
+#include "core/result.h"
+
+namespace pluck {
+
+/// The same for every spelling of the file's folder. A link is not followed, since a configuration's folders
+/// are relative to where it lies.
+std::string full_path_of(const std::filesystem::path& config_file);
+
+struct HostCopy {
+  Config config;
+  /// The places that the log was last known to hold. Hosts agree on these, whatever each has tried since.
+  std::vector<NodePlace> settled;
+};
+
+/// The copy in force for the file, if it lies in `dir`.
+std::optional<HostCopy> copy_in_force(const std::filesystem::path& dir, const std::filesystem::path& file);
+/// The copy in force that was made of this very file, though the file is gone, is half edited or names
+/// another cluster.dir now. `text` is what the file has.
+std::optional<HostCopy> trace_copy_in_force(const std::filesystem::path& file, const std::string& text);
+/// The copy that was written last, of any file, whether or not it is in force.
+std::optional<HostCopy> latest_copy(const std::filesystem::path& dir, const std::filesystem::path& file);
+
+/// Puts the configuration in force on this host.
+Result<> store_copy(const Config& config, const std::filesystem::path& file);
+/// After this the files are proposals that the next start takes up.
+Result<> end_copies(const std::filesystem::path& dir);
+
+}  // namespace pluck

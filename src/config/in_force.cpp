@@ -1,0 +1,121 @@
+#include "config/in_force.h"
+
+#include <algorithm>
+#include <set>
+
+#include "config/host_copy.h"
+#include "config/inquiry.h"
+#include "config/load.h"
+#include "config/parse.h"
+#include "core/wording.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t max_keys_named = 5;
+
+std::vector<Difference> compare(const KeyValues& in_force, const KeyValues& proposed) {
+  std::set<std::string> keys;
+  for (const KeyValues* values : {&in_force, &proposed}) {
+    for (const auto& [key, value] : *values) {
+      keys.insert(key);
+    }
+  }
+  std::vector<Difference> differences;
+  for (const std::string& key : keys) {
+    const auto value_in = [&](const KeyValues& values) {
+      return values.contains(key) ? values.at(key) : "none";
+    };
+    if (value_in(in_force) != value_in(proposed)) {
+      differences.push_back({key, value_in(in_force), value_in(proposed)});
+    }
+  }
+  return differences;
+}
+
+}  // namespace
+
+Result<LoadedConfig> find_config(const fs::path& file) {
+  const Result<std::string> text = read_config_file(file);
+  if (std::optional<HostCopy> copy = trace_copy_in_force(file, text.value_or(""))) {
+    return LoadedConfig{std::move(copy->config), true};
+  }
+  PLUCK_TRY(text);
+  Result<Config> config = parse_config(*text, file);
+  PLUCK_TRY(config);
+  if (std::optional<HostCopy> copy = copy_in_force(config->dir, file)) {
+    return LoadedConfig{std::move(copy->config), true};
+  }
+  if (const std::optional<HostCopy> copy = latest_copy(config->dir, file)) {
+    config = parse_source({*text, copy->settled}, file);
+    PLUCK_TRY(config);
+    config->standing = copy->settled.empty() ? Standing::first_proposal : Standing::proposal;
+    return LoadedConfig{std::move(*config)};
+  }
+  // A new host, or a machine that only runs clients, cannot tell from the file what ports the nodes have
+  // kept.
+  const auto knows_past = [](const KnownConfiguration& known) {
+    return known.standing != Standing::first_proposal;
+  };
+  if (const auto known = inquire(*config, inquiry_limit, knows_past); known && must_follow(*config, *known)) {
+    config = config_from(*known, *config, file);
+    PLUCK_TRY(config);
+  }
+  return LoadedConfig{std::move(*config)};
+}
+
+Result<Config> load_config(const fs::path& file) {
+  return read_config_file(file).and_then([&](const std::string& text) { return parse_config(text, file); });
+}
+
+Result<Config> config_from(const KnownConfiguration& known, const Config& own, const fs::path& file) {
+  Result<Config> config = parse_source(known.source, file, own.dir);
+  if (!config) {
+    return failure("this program cannot read the cluster's configuration: {}", config.error().message);
+  }
+  config->standing = known.standing;
+  return config;
+}
+
+bool must_follow(const Config& own, const KnownConfiguration& known) {
+  const bool knows_better = own.standing == Standing::first_proposal && known.standing != own.standing;
+  return (known.is_logged || knows_better) && known.shape != shape_of(own);
+}
+
+Result<Proposal> read_proposal(const Config& in_force, const fs::path& file) {
+  const Result<std::string> text = read_config_file(file);
+  PLUCK_TRY(text);
+  Result<ParsedConfig> proposed = parse_values({*text, in_force.source.places}, file, std::nullopt);
+  PLUCK_TRY(proposed);
+  const Result<ParsedConfig> present = parse_values(in_force.source, file, in_force.dir);
+  PLUCK_TRY(present);
+  return Proposal{std::move(proposed->config), compare(present->values, proposed->values)};
+}
+
+std::optional<std::string> describe_edits(const Config& own, const fs::path& file, bool ask_leader) {
+  if (std::error_code ignored; fs::is_other(file, ignored)) {
+    return std::nullopt;  // A pipe cannot be read again.
+  }
+  const std::optional<KnownConfiguration> logged = ask_leader ? logged_configuration(own) : std::nullopt;
+  const Result<Proposal> proposal =
+      read_proposal(logged ? config_from(*logged, own, file).value_or(own) : own, file);
+  if (!proposal) {
+    const std::string& mistake = proposal.error().message;
+    return fmt::format("the file differs from the configuration in force, and cannot be used: {}",
+                       mistake.substr(0, mistake.find('\n')));
+  }
+  if (proposal->differences.empty()) {
+    return std::nullopt;
+  }
+  std::vector<std::string_view> keys;
+  std::ranges::transform(proposal->differences, std::back_inserter(keys), &Difference::key);
+  return fmt::format("{} differs from the configuration in force in {}; {} takes it into use", file.native(),
+                     some_of(keys, max_keys_named),
+                     std::ranges::all_of(proposal->differences, &Difference::is_live)
+                         ? "`pluck apply`"
+                         : "`pluck down` and then `pluck up`, on every host,");
+}
+
+}  // namespace pluck

@@ -1,0 +1,23 @@
+// Asking a running cluster for its configuration. The asker needs only the credentials, and the addresses of
+// the trigger nodes' hosts in any order.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "format/configuration.h"
+
+namespace pluck {
+
+/// Enough for a connection and one question, and all that is lost when the cluster is down.
+inline constexpr Duration inquiry_limit = 750ms;
+
+/// Asks the trigger nodes again and again, and returns the first answer that is `wanted`. Nothing if `limit`
+/// runs out first, or if there are no credentials.
+std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
+                                          const std::function<bool(const KnownConfiguration&)>& wanted);
+
+/// The same, for the leader's answer.
+std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);
+
+}  // namespace pluck

@@ -1,0 +1,31 @@
+// From a configuration's text to a Config. Most programs want load_config() instead.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "core/config.h"
+#include "core/result.h"
+
+namespace pluck {
+
+/// The value of each key, written or by default, and where each node runs.
+using KeyValues = std::map<std::string, std::string>;
+
+struct ParsedConfig {
+  Config config;
+  KeyValues values;
+};
+
+Result<std::string> read_config_file(const std::filesystem::path& file);
+
+/// Nodes keep the numbers and ports of `source.places` where they can. `dir` overrides cluster.dir, which
+/// each machine has for itself.
+Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesystem::path& file,
+                                  const std::optional<std::filesystem::path>& dir);
+Result<Config> parse_source(const ConfigSource& source, const std::filesystem::path& file,
+                            const std::optional<std::filesystem::path>& dir = std::nullopt);
+
+}  // namespace pluck

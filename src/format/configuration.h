@@ -1,0 +1,39 @@
+// The configuration as the log holds it, and as hosts ask for it.
+#pragma once
+
+#include "core/bytes.h"
+#include "core/config.h"
+#include "format/message.h"
+
+namespace pluck {
+
+/// A log entry: this configuration is in force, and its selection holds for each run that starts after it.
+struct Configured {
+  ConfigSource source;
+  Checksum shape{};  ///< As shape_of() gives it.
+  SelectionSettings selection;
+  bool is_applied = false;  ///< By `pluck apply`, so that the nodes started with another.
+};
+
+Configured configured_by(const Config& config);
+
+/// Stands for all that two hosts must agree on to work together: the detector, its rings, where its samples
+/// come from, and each node's host and port.
+Checksum shape_of(const Config& config);
+Checksum checksum_of(const ConfigSource& source);
+
+/// To any trigger node, from a program whose own configuration may be wrong. It needs no session.
+struct AskConfiguration {
+  static constexpr MessageKind kind = 88;
+};
+
+struct KnownConfiguration {
+  static constexpr MessageKind kind = 89;
+  ConfigSource source;
+  Checksum shape{};
+  Standing standing = Standing::first_proposal;
+  bool is_logged = false;  ///< Whether the leader answers from the log. A standby tells what it started with.
+  bool is_applied = false;
+};
+
+}  // namespace pluck
