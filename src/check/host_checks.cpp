@@ -5,12 +5,13 @@
 #include <cstring>
 #include <fstream>
 
+#include "check/link_checks.h"
 #include "check/storage_checks.h"
 #include "launch/memory.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
 #include "launch/up.h"
-#include "link/udp_socket.h"
+#include "link/link_port.h"
 
 namespace pluck {
 namespace {
@@ -27,7 +28,7 @@ Finding finding_of(std::string_view topic, const Result<>& result, std::string a
 
 Result<> check_all_ports(const Config& config, const Node& node) {
   if (node.role == Role::link && config.links.source == LinkSettings::Source::udp) {
-    if (const auto socket = UdpSocket::listen(config, node.index); !socket) {
+    if (const auto socket = LinkPort::listen(config, node.index); !socket) {
       return failure("{} {}", node.name, socket.error().message);
     }
   }
@@ -96,6 +97,7 @@ Findings check_host(const Host& host) {
   findings.push_back(finding_of("memory", check_memory(host), "the nodes fit, and their rings fit /dev/shm"));
   findings.push_back(finding_of("folders", check_folders(host), "each node's can be written"));
   std::ranges::move(check_disks(host), std::back_inserter(findings));
+  std::ranges::move(check_links(host), std::back_inserter(findings));
   if (std::ranges::any_of(host.nodes(), [](const Node* node) { return node->role == Role::etcd; })) {
     findings.push_back(finding_of("etcd", check_etcd_installed(), "it is installed"));
   }

@@ -9,7 +9,7 @@ namespace {
 
 struct SendOptions {
   std::vector<std::string> names;
-  Mistreatment mistreatment;
+  SenderOptions sender;
   double seconds = 1e9;
 };
 
@@ -38,7 +38,7 @@ Result<> send(const Config& config, const SendOptions& options) {
   std::vector<std::future<bool>> senders;
   for (const uint32_t readout : *readouts) {
     senders.push_back(std::async(std::launch::async, [&, readout] {
-      const Result<> sent = send_links(config, readout, options.mistreatment, end);
+      const Result<> sent = send_links(config, readout, options.sender, end);
       if (!sent) {
         fmt::print(stderr, "link-{}: {}\n", readout, sent.error().message);
       }
@@ -57,11 +57,21 @@ void describe(CommandLine& line) {
   command.add_option("names", options->names, "Such as link-2 (default: all link nodes)");
   command.add_option("--seconds", options->seconds, "How long to go on (default: until interrupted)")
       ->check(within(0, 1e9));
-  Mistreatment& chances = options->mistreatment;
+  command
+      .add_option("--mtu", options->sender.mtu, "The largest IP packet (default: the route's, up to 9000)")
+      ->check(within(576, 65535));
+  command.add_flag_callback(
+      "--one-by-one", [options] { options->sender.batched = false; },
+      "Give the kernel one packet at a time, like a network card without GRO");
+  Mistreatment& chances = options->sender.mistreatment;
   command.add_option("--loss", chances.loss, "The chance that a packet is left out")->check(within(0, 1));
   command.add_option("--duplicate", chances.duplicate, "The chance that it is sent twice")
       ->check(within(0, 1));
   command.add_option("--reorder", chances.reorder, "The chance that it follows the next one")
+      ->check(within(0, 1));
+  command.add_option("--damage", chances.damage, "The chance that a bit of it is flipped")
+      ->check(within(0, 1));
+  command.add_option("--misstamp", chances.misstamp, "The chance that it is stamped 90 ms ahead")
       ->check(within(0, 1));
 }
 

@@ -34,6 +34,7 @@ StatusPoll::StatusPoll(World& world, const Config& config) : world_(world), conf
 void StatusPoll::start() {
   reports_.assign(config_.nodes.size(), std::nullopt);
   triggers_.assign(config_.nodes_of(Role::trigger).size(), std::nullopt);
+  links_.assign(config_.nodes_of(Role::readout).size(), {});
   retired_etcd_.reset();
   started_at_ = heard_at_ = world_.now();
   during_.begin = world_.clock();
@@ -70,6 +71,9 @@ bool StatusPoll::on_message(Peer peer, const Message& message) {
       dispatch<Report>(message, [&](Report report) { reports_[node.id.value] = std::move(report); }) ||
       dispatch<EtcdState>(
           message, [&](const EtcdState& state) { retired_etcd_ = std::max(retired_etcd_, state.retired); }) ||
+      (node.role == Role::readout &&
+       dispatch<LinkReports>(message,
+                             [&](LinkReports reports) { links_[node.index] = std::move(reports.links); })) ||
       (node.role == Role::trigger && dispatch<TriggerStatus>(message, [&](TriggerStatus status) {
          triggers_[node.index] = std::move(status);
        }));
@@ -102,6 +106,9 @@ Instant StatusPoll::step() {
 
 ClusterStatus StatusPoll::result() const {
   ClusterStatus status{.reports = reports_, .during = during_};
+  for (const std::vector<LinkReport>& links : links_) {
+    status.links.insert(status.links.end(), links.begin(), links.end());
+  }
   find_best_trigger(status);
   find_retired(status);
   for (const Node& node : config_.nodes) {

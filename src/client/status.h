@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/result.h"
+#include "format/link_report.h"
 #include "format/trigger_messages.h"
 #include "net/world.h"
 
@@ -20,8 +21,9 @@ struct ClusterStatus {
   /// The leader's word, or else that of the trigger node that knows most.
   std::optional<TriggerStatus> trigger;
   std::optional<uint64_t> single_copy_blobs;
-  std::optional<Error> refusal;  ///< As SocketWorld::refusal. StatusPoll leaves it to its owner.
-  TimeRange during;              ///< When the nodes were asked and answered, by this host's clock.
+  std::vector<LinkReport> links;  ///< Of the readout nodes that answered, unless links are simulated.
+  std::optional<Error> refusal;   ///< As SocketWorld::refusal. StatusPoll leaves it to its owner.
+  TimeRange during;               ///< When the nodes were asked and answered, by this host's clock.
 
   bool is_retired(NodeId node) const { return std::ranges::find(retired, node) != retired.end(); }
 };
@@ -55,6 +57,7 @@ class StatusPoll final : public Machine {
   const Config& config_;
   std::vector<std::optional<Report>> reports_;
   std::vector<std::optional<TriggerStatus>> triggers_;
+  std::vector<std::vector<LinkReport>> links_;  ///< By readout node.
   std::optional<uint32_t> retired_etcd_;
   size_t awaited_ = 0;
   TimeRange during_;

@@ -25,41 +25,56 @@ T load(ByteView bytes) {
 
 }  // namespace
 
-tl::expected<LinkPacket, std::string_view> parse_link_packet(ByteView datagram, const Geometry& geometry) {
-  using Refusal = tl::unexpected<std::string_view>;
-  if (datagram.size() < link_packet_overhead ||
-      load<LinkPacketHeader>(datagram).magic != LinkPacketHeader{}.magic) {
-    return Refusal("it is no link packet");
+std::optional<LinkId> link_named_in(ByteView datagram) {
+  if (datagram.size() < sizeof(LinkPacketHeader)) {
+    return std::nullopt;
   }
   const auto header = load<LinkPacketHeader>(datagram);
-  if (header.version != link_packet_version) {
-    return Refusal("it has another version of the format");
-  }
-  if (load<uint32_t>(datagram.last(sizeof(uint32_t))) != crc_of(datagram)) {
-    return Refusal("its checksum is wrong");
-  }
-  const ByteView samples = datagram.subspan(sizeof header, datagram.size() - link_packet_overhead);
-  if (header.channels != geometry.channels || samples.size() != header.count * geometry.sample_bytes()) {
-    return Refusal("its channels or its length do not fit the detector");
-  }
-  if (header.count == 0 || header.count % frame_samples != 0 || header.first % frame_samples != 0 ||
-      header.first > INT64_MAX / 2) {
-    return Refusal("its samples are not whole frames of detector time");
-  }
-  const SampleIndex first{static_cast<int64_t>(header.first)};
-  return LinkPacket{LinkId{header.link}, {first, first + header.count}, samples};
+  return header.magic == LinkPacketHeader{}.magic ? std::optional(LinkId{header.link}) : std::nullopt;
 }
 
-void seal_link_packet(std::span<std::byte> datagram, const Geometry& geometry, LinkId link,
-                      SampleRange range) {
-  PLUCK_CHECK(datagram.size() == link_packet_overhead + range.size() * geometry.sample_bytes());
-  const LinkPacketHeader header{.channels = static_cast<uint16_t>(geometry.channels),
-                                .link = link.value,
-                                .count = static_cast<uint32_t>(range.size()),
-                                .first = static_cast<uint64_t>(range.begin.value)};
+std::optional<LinkPacket> parse_link_packet(ByteView datagram, const Geometry& geometry) {
+  if (!link_named_in(datagram)) {
+    return std::nullopt;
+  }
+  const auto header = load<LinkPacketHeader>(datagram);
+  const bool has_whole_frames = header.count % frame_samples == 0 && header.first % frame_samples == 0;
+  const bool is_known = header.version == 2 || (header.version == 1 && has_whole_frames);
+  const uint64_t sample_bytes = header.count * geometry.sample_bytes();
+  if (!is_known || header.channels != geometry.channels || header.count == 0 ||
+      header.first > INT64_MAX / 2 ||
+      datagram.size() != link_packet_overhead(header.version) + sample_bytes ||
+      load<uint32_t>(datagram.last(sizeof(uint32_t))) != crc_of(datagram)) {
+    return std::nullopt;
+  }
+  const SampleIndex first{static_cast<int64_t>(header.first)};
+  return LinkPacket{.version = header.version,
+                    .link = LinkId{header.link},
+                    .board = header.version == 1 ? 0 : load<uint64_t>(datagram.subspan(sizeof header)),
+                    .range = {first, first + header.count},
+                    .samples = datagram.subspan(link_packet_header_bytes(header.version), sample_bytes)};
+}
+
+void seal_link_packet(std::span<std::byte> datagram, const Geometry& geometry, const LinkPacket& packet) {
+  PLUCK_CHECK(datagram.size() ==
+              link_packet_overhead(packet.version) + packet.range.size() * geometry.sample_bytes());
+  const LinkPacketHeader header{.version = packet.version,
+                                .channels = static_cast<uint16_t>(geometry.channels),
+                                .link = packet.link.value,
+                                .count = static_cast<uint32_t>(packet.range.size()),
+                                .first = static_cast<uint64_t>(packet.range.begin.value)};
   std::memcpy(datagram.data(), &header, sizeof header);
+  if (packet.version != 1) {
+    std::memcpy(&datagram[sizeof header], &packet.board, sizeof packet.board);
+  }
   const uint32_t crc = crc_of(datagram);
   std::memcpy(datagram.last(sizeof crc).data(), &crc, sizeof crc);
+}
+
+int64_t samples_fitting_mtu(const Geometry& geometry, size_t mtu) {
+  const size_t overhead = udp_header_bytes + link_packet_overhead(2);
+  const uint64_t fitting = (std::max(mtu, overhead) - overhead) / geometry.sample_bytes();
+  return static_cast<int64_t>(std::bit_floor(std::max<uint64_t>(fitting, 1)));
 }
 
 }  // namespace pluck

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -19,25 +20,29 @@ enum class LinkCount : uint8_t {
   samples_early,           ///< Dropped, since they were too far ahead of the host's clock.
   samples_misstamped,      ///< Dropped, since their timestamps were at odds with the link's other packets.
   packets_damaged,         ///< With a wrong checksum, length or header.
-  packets_second_sender,   ///< From another address or port than the link's sender.
+  packets_second_sender,   ///< From another board, address or port than the link's sender.
   packets_queue_overflow,  ///< Dropped by the kernel, whose queue for the link was full.
 };
 inline constexpr auto link_count_names = std::to_array<std::string_view>(
     {"samples_written", "samples_lost", "samples_repeated", "samples_late", "samples_early",
      "samples_misstamped", "packets_damaged", "packets_second_sender", "packets_queue_overflow"});
 
-/// An IPv4 address and UDP port, in the host's byte order. All zeros is nobody.
+/// Who sends a link. All zeros is nobody.
 struct PacketSource {
-  uint32_t address = 0;
+  uint32_t address = 0;  ///< IPv4, in the host's byte order.
   uint16_t port = 0;
+  uint64_t board = 0;  ///< From the packet's header. Version 1 has none.
 
   friend bool operator==(PacketSource, PacketSource) = default;
 };
+/// Such as "10.0.0.7:4000" or "10.0.0.7:4000 (board 17)".
+std::string name_of(PacketSource source);
 
 struct LinkReport {
   LinkId link;
   PacketSource sender;           ///< Nobody, unless the link comes over UDP.
   std::vector<uint64_t> counts;  ///< By LinkCount.
+  bool is_fragmented = false;    ///< Whether its packets have lately come in IP fragments.
 };
 
 struct AskLinks {

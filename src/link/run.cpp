@@ -42,6 +42,16 @@ Result<> simulate_links(const Config& config, const Pacing& pacing, LinkRings& r
   write_forever(shares.front(), pacing.interval);
 }
 
+Result<> receive_links(const Config& config, uint32_t readout, LinkRings& rings) {
+  Result<LinkPort> port = LinkPort::listen(config, readout);
+  PLUCK_TRY(port);
+  UdpReceiver receiver(config, rings.layout(), rings.memory(), std::move(*port));
+  PLUCK_TRY(rings.announce());
+  for (;; std::this_thread::sleep_for(200ms)) {
+    receiver.count_losses();
+  }
+}
+
 }  // namespace
 
 Result<> run_link(const Config& config, const Node& node) {

@@ -1,115 +1,136 @@
 #include "link/udp_receiver.h"
 
+#include <fmt/ranges.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
-#include "format/link_packet.h"
-#include "link/frame_sorter.h"
-#include "link/udp_socket.h"
+#include <fstream>
+#include <sstream>
 
 namespace pluck {
 namespace {
 
-constexpr Duration expiry_interval = 1ms;
-constexpr Duration report_interval = 5s;
+/// A thread that has emptied its queues sleeps for up to this long, rather than be woken for each packet.
+constexpr Duration longest_nap = 1ms;
+/// How often holes and silent senders are looked at while nothing comes.
+constexpr int idle_poll_ms = 5;
+constexpr Duration log_interval = 5s;
 
-class Receiver {
- public:
-  Receiver(const Config& config, const LinkRings& rings) : geometry_(config.detector), links_(rings.links()) {
-    for (size_t index = 0; index < links_.size(); ++index) {
-      sorters_.emplace_back(rings.writer(index), geometry_, config.links.reorder, counts_);
-    }
+/// The packets of any program that this host's kernel has failed to put together from IP fragments.
+uint64_t host_fragment_failures() {
+  std::ifstream table("/proc/net/snmp");
+  std::string names;
+  std::string values;
+  std::getline(std::getline(table, names), values);
+  std::istringstream columns(names);
+  std::istringstream row(values);
+  for (std::string name; columns >> name && name != "ReasmFails";) {
+    row >> name;
   }
-
-  [[noreturn]] void run(UdpSocket& socket) {
-    for (;;) {
-      const Instant before = std::chrono::steady_clock::now();
-      const std::span<const ByteView> datagrams = socket.receive();
-      const Moment moment{std::chrono::steady_clock::now(), std::chrono::system_clock::now()};
-      for (const ByteView datagram : datagrams) {
-        take(datagram, moment);
-      }
-      report(moment.now);
-      // Only an empty queue shows that a frame had not come by `before`, however long this process was held
-      // up.
-      if (datagrams.size() < UdpSocket::max_batch) {
-        expire({before, moment.clock});
-        socket.wait(is_waiting_ ? expiry_interval : report_interval);
-      }
-    }
-  }
-
- private:
-  void take(ByteView datagram, Moment moment) {
-    const auto packet = parse_link_packet(datagram, geometry_);
-    if (!packet) {
-      refuse(packet.error());
-      return;
-    }
-    const auto link = std::ranges::lower_bound(links_, packet->link);
-    if (link == links_.end() || *link != packet->link) {
-      refuse("its link is not one of this node's");
-      return;
-    }
-    FrameSorter& sorter = sorters_[link - links_.begin()];
-    const size_t frame_bytes = geometry_.frame_bytes();
-    FrameIndex frame = frame_of(packet->range.begin);
-    for (ByteView rest = packet->samples; !rest.empty(); rest = rest.subspan(frame_bytes), ++frame) {
-      sorter.add(frame, rest.first(frame_bytes), moment);
-    }
-    is_waiting_ = is_waiting_ || sorter.is_waiting();
-  }
-
-  void refuse(std::string_view cause) {
-    ++refused_;
-    last_refusal_ = cause;
-  }
-
-  void expire(Moment moment) {
-    if (is_waiting_ && moment.now >= expire_at_) {
-      expire_at_ = moment.now + expiry_interval;
-      for (FrameSorter& sorter : sorters_) {
-        sorter.expire(moment);
-      }
-      is_waiting_ = std::ranges::any_of(sorters_, &FrameSorter::is_waiting);
-    }
-  }
-
-  void report(Instant now) {
-    if (now < report_at_) {
-      return;
-    }
-    report_at_ = now + report_interval;
-    if (const FrameCounts counts = std::exchange(counts_, {});
-        counts.lost + counts.stale + counts.early > 0) {
-      spdlog::warn("frames: {} written, {} lost, {} repeated or too late, {} ahead of this host's clock",
-                   counts.written, counts.lost, counts.stale, counts.early);
-    }
-    if (refused_ > 0) {
-      spdlog::warn("dropped {} datagrams, the last because {}", std::exchange(refused_, 0), last_refusal_);
-    }
-  }
-
-  Geometry geometry_;
-  std::span<const LinkId> links_;
-  FrameCounts counts_;  ///< Since the last report, as is refused_.
-  uint64_t refused_ = 0;
-  std::string_view last_refusal_;
-  std::vector<FrameSorter> sorters_;
-  bool is_waiting_ = false;
-  Instant expire_at_;
-  Instant report_at_;
-};
+  uint64_t failures = 0;
+  row >> failures;
+  return failures;
+}
 
 }  // namespace
 
-Result<> receive_links(const Config& config, uint32_t readout, LinkRings& rings) {
-  Receiver receiver(config, rings);
-  const Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::listen(config, readout);
-  PLUCK_TRY(socket);
-  PLUCK_TRY(rings.announce());
-  spdlog::info("receiving {} links on the UDP port {}, with a queue of {} bytes", rings.links().size(),
-               (*socket)->name(), (*socket)->queue_bytes());
-  receiver.run(**socket);
+UdpReceiver::UdpReceiver(const Config& config, const RingLayout& layout, Memory memory, LinkPort port)
+    : links_(layout.links.size()),
+      health_(layout.health.in(memory)),
+      port_(std::move(port)),
+      intake_(layout, memory, config.links.reorder, std::chrono::steady_clock::now()),
+      nap_(std::min(longest_nap, queue_length(config.detector, links_, port_.queue_bytes) / 16)),
+      drops_(port_.sockets.size()),
+      fragment_failures_(host_fragment_failures()) {
+  const size_t threads = threads_for(config.detector, links_);
+  spdlog::info("receiving {} links on the UDP port {}, with {} threads and {} queues of {} bytes", links_,
+               port_.name, threads, port_.sockets.size(), port_.queue_bytes);
+  log_losses();
+  for (size_t thread = 0; thread < threads; ++thread) {
+    threads_.emplace_back([=, this](const std::stop_token& stop) { receive(thread, threads, stop); });
+  }
+}
+
+void UdpReceiver::receive(size_t thread, size_t threads, const std::stop_token& stop) {
+  const size_t sockets = port_.sockets.size();
+  std::vector<pollfd> polled;
+  for (size_t socket = thread; socket < sockets; socket += threads) {
+    polled.push_back({.fd = port_.sockets[socket].descriptor(), .events = POLLIN});
+  }
+  ReceiveBatch batch;
+  while (!stop.stop_requested()) {
+    // Only an empty queue shows that a packet had not come by `before`, however long this thread was held up.
+    const Instant before = std::chrono::steady_clock::now();
+    const int readable = ::poll(polled.data(), polled.size(), idle_poll_ms);
+    bool has_more = false;
+    for (size_t place = 0; place < polled.size() && readable >= 0; ++place) {
+      const size_t socket = thread + place * threads;
+      if (polled[place].revents != 0 && receive_batch(socket, batch)) {
+        has_more = true;
+        continue;
+      }
+      const Moment moment{before, std::chrono::system_clock::now()};
+      for (size_t link = socket; link < links_; link += sockets) {
+        intake_.caught_up(link, moment);
+      }
+    }
+    if (!has_more) {
+      std::this_thread::sleep_until(before + nap_);
+    }
+  }
+}
+
+/// Returns whether more may be queued.
+bool UdpReceiver::receive_batch(size_t socket, ReceiveBatch& batch) {
+  const std::span<const ReceiveBatch::Entry> entries = batch.receive(port_.sockets[socket]);
+  const Moment moment{std::chrono::steady_clock::now(), std::chrono::system_clock::now()};
+  for (const ReceiveBatch::Entry& entry : entries) {
+    ByteView rest = entry.bytes;
+    do {
+      const ByteView bytes = rest.first(std::min(entry.segment, rest.size()));
+      rest = rest.subspan(bytes.size());
+      const std::optional<size_t> link = intake_.take({bytes, entry.source, entry.was_fragmented}, moment);
+      const bool is_misplaced = link && *link % port_.sockets.size() != socket;
+      if (is_misplaced && bytes.data() != entry.bytes.data() && is_joining_.exchange(false)) {
+        spdlog::info("{} sends several links from one port, so packets are now received one by one",
+                     name_of(entry.source));
+        port_.allow_joining(false);
+      }
+    } while (!rest.empty());
+  }
+  return entries.size() == ReceiveBatch::capacity;
+}
+
+void UdpReceiver::count_losses() {
+  for (size_t socket = 0; socket < drops_.size(); ++socket) {
+    const uint32_t drops = port_.sockets[socket].drops();
+    const bool has_one_link = socket < links_ && socket + drops_.size() >= links_;
+    intake_.count_queue_overflow(has_one_link ? std::optional(socket) : std::nullopt,
+                                 drops - std::exchange(drops_[socket], drops));
+  }
+  const uint64_t failures = std::max(host_fragment_failures(), fragment_failures_);
+  intake_.count_fragment_failures(failures - std::exchange(fragment_failures_, failures));
+  if (std::chrono::steady_clock::now() >= log_at_) {
+    log_losses();
+  }
+}
+
+void UdpReceiver::log_losses() {
+  std::vector<std::string> losses;
+  for (size_t count = static_cast<size_t>(LinkCount::samples_lost); count < logged_.size(); ++count) {
+    uint64_t total = 0;
+    for (const LinkHealth& link : health_) {
+      total += link.counts[count].value();
+    }
+    if (const uint64_t rise = total - std::exchange(logged_[count], total); rise > 0) {
+      losses.push_back(fmt::format("{} {}", link_count_names[count], rise));
+    }
+  }
+  // The first call only takes note of what earlier processes had counted.
+  if (std::exchange(log_at_, std::chrono::steady_clock::now() + log_interval) != Instant{} &&
+      !losses.empty()) {
+    spdlog::warn("in the last {:g} s: {}", seconds(log_interval), fmt::join(losses, ", "));
+  }
 }
 
 }  // namespace pluck

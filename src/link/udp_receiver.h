@@ -1,12 +1,39 @@
+// Writes the link packets that come to a link node's port into its rings, on threads of its own.
 #pragma once
 
-#include "core/config.h"
-#include "ring/link_rings.h"
+#include <thread>
+
+#include "link/link_port.h"
+#include "link/packet_intake.h"
 
 namespace pluck {
 
-/// Writes the link packets that come to a link node's port into its rings, until the process is killed.
-/// Whatever else comes is counted and dropped.
-Result<> receive_links(const Config& config, uint32_t readout, LinkRings& rings);
+class UdpReceiver {
+ public:
+  /// attach_block() has accepted `memory`. The threads run until the receiver is destroyed.
+  UdpReceiver(const Config& config, const RingLayout& layout, Memory memory, LinkPort port);
+
+  /// Counts what the kernel has dropped, and now and then logs the losses. Call it a few times a second.
+  void count_losses();
+
+ private:
+  void receive(size_t thread, size_t threads, const std::stop_token& stop);
+  bool receive_batch(size_t socket, ReceiveBatch& batch);
+  void log_losses();
+
+  size_t links_;
+  std::span<const LinkHealth> health_;
+  LinkPort port_;
+  PacketIntake intake_;
+  Duration nap_;
+  std::atomic<bool> is_joining_ = true;
+
+  std::vector<uint32_t> drops_;  ///< By socket, as last counted.
+  uint64_t fragment_failures_;
+  std::array<uint64_t, link_count_names.size()> logged_{};
+  Instant log_at_;
+
+  std::vector<std::jthread> threads_;
+};
 
 }  // namespace pluck

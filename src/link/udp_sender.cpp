@@ -1,51 +1,95 @@
 #include "link/udp_sender.h"
 
+#include <unistd.h>
+
+#include <future>
 #include <random>
 #include <thread>
 
 #include "core/simulated_samples.h"
 #include "format/link_packet.h"
-#include "link/udp_socket.h"
+#include "link/link_port.h"
 #include "ring/frame.h"
 
 namespace pluck {
 namespace {
 
-/// Packets grow to fill a jumbo Ethernet frame, unless that would delay their samples by more than this.
+/// Packets grow to fill the MTU, unless that would delay their samples by more than this.
 constexpr Duration longest_packet = 5ms;
-constexpr uint64_t jumbo_payload_bytes = 8972;
+constexpr size_t jumbo_mtu = 9000;
+constexpr Duration shortest_sleep = 1ms;
+constexpr Duration misstamp_lead = 90ms;
 
-int64_t samples_per_packet(const Geometry& geometry) {
-  const auto fitting =
-      static_cast<int64_t>((jumbo_payload_bytes - link_packet_overhead) / geometry.sample_bytes());
-  return std::max<int64_t>(std::min(fitting, longest_packet / geometry.sample_period) / frame_samples, 1) *
-         frame_samples;
+struct Plan {
+  UdpAddress to;
+  uint16_t version = 1;
+  int64_t samples = 0;  ///< In each packet.
+  size_t packet_bytes = 0;
+  size_t packets_per_call = 1;
+};
+
+/// Whole frames in version 1 where they fit, and otherwise parts of one in version 2.
+Result<Plan> make_plan(const Config& config, uint32_t readout, const SenderOptions& options) {
+  const Result<UdpAddress> to = link_port_to_reach(config, readout);
+  PLUCK_TRY(to);
+  const Result<size_t> route_mtu = mtu_towards(*to);
+  PLUCK_TRY(route_mtu);
+  const size_t mtu = options.mtu != 0 ? options.mtu : std::min(*route_mtu, jumbo_mtu);
+  const Geometry& geometry = config.detector;
+  const auto frames =
+      static_cast<int64_t>((mtu - udp_header_bytes - link_packet_overhead(1)) / geometry.frame_bytes());
+  Plan plan{.to = *to};
+  if (frames > 0) {
+    plan.samples = std::clamp<int64_t>(longest_packet / geometry.frame_period(), 1, frames) * frame_samples;
+  } else {
+    plan.version = 2;
+    plan.samples = samples_fitting_mtu(geometry, mtu);
+  }
+  plan.packet_bytes = link_packet_overhead(plan.version) + plan.samples * geometry.sample_bytes();
+  if (options.batched && plan.packet_bytes + udp_header_bytes <= *route_mtu) {
+    plan.packets_per_call = std::min(max_link_packet_bytes / plan.packet_bytes, UdpSocket::max_segments);
+  }
+  return plan;
 }
 
+/// One thread's links, from one socket.
 class Sender {
  public:
-  Sender(const Config& config, uint32_t readout, const Mistreatment& mistreatment, const UdpSocket& socket)
+  Sender(const Config& config, const Plan& plan, const Mistreatment& mistreatment,
+         std::span<const LinkId> links, UdpSocket socket)
       : config_(config),
+        plan_(plan),
         mistreatment_(mistreatment),
-        socket_(socket),
-        dice_(config.simulation.seed + readout) {
-    for (const LinkId link : config.links_of_readout(readout)) {
+        socket_(std::move(socket)),
+        board_(::getpid()),
+        dice_(config.simulation.seed + links.front().value),
+        batch_(plan.packets_per_call * plan.packet_bytes) {
+    for (const LinkId link : links) {
       links_.push_back({link});
     }
   }
 
-  Result<> send_all(SampleRange range) {
-    for (Link& link : links_) {
-      if (!link.delayed && happens(mistreatment_.reorder)) {
-        link.delayed = range;
-        continue;
+  Result<> run(DetectorTime end) {
+    const Geometry& geometry = config_.detector;
+    const int64_t most = plan_.samples * std::max<int64_t>(plan_.packets_per_call, 8);
+    for (SampleIndex first;;) {
+      if (std::chrono::system_clock::now() >= end) {
+        return {};
       }
-      PLUCK_TRY(send(link.id, range));
-      if (const std::optional<SampleRange> delayed = std::exchange(link.delayed, std::nullopt)) {
-        PLUCK_TRY(send(link.id, *delayed));
+      const DetectorTime now = detector_now(config_.links.clock_offset);
+      if (now - geometry.time_of(first + plan_.samples) >
+          config_.buffer) {  // At the start, or after a long pause.
+        first = start_of_frame(geometry.sample_from(now));
+      }
+      const int64_t due = std::min((geometry.sample_from(now) - first) / plan_.samples * plan_.samples, most);
+      for (Link& link : links_) {
+        PLUCK_TRY(send_all(link, {first, first + due}));
+      }
+      first = first + std::max<int64_t>(due, 0);
+      if (due < most) {
+        std::this_thread::sleep_for(std::max(geometry.time_of(first + plan_.samples) - now, shortest_sleep));
       }
     }
-    return {};
   }
 
  private:
@@ -54,50 +98,85 @@ class Sender {
     std::optional<SampleRange> delayed;
   };
 
-  bool happens(double chance) { return std::bernoulli_distribution(chance)(dice_); }
+  bool happens(double chance) { return chance > 0 && std::bernoulli_distribution(chance)(dice_); }
 
-  Result<> send(LinkId link, SampleRange range) {
+  Result<> send_all(Link& link, SampleRange samples) {
+    for (SampleIndex first = samples.begin; first < samples.end; first = first + plan_.samples) {
+      const SampleRange range{first, first + plan_.samples};
+      if (!link.delayed && happens(mistreatment_.reorder)) {
+        link.delayed = range;
+        continue;
+      }
+      PLUCK_TRY(mistreat(link.id, range));
+      if (const std::optional<SampleRange> delayed = std::exchange(link.delayed, std::nullopt)) {
+        PLUCK_TRY(mistreat(link.id, *delayed));
+      }
+    }
+    return flush();  // A batch is steered by its first packet, so it has those of one link only.
+  }
+
+  Result<> mistreat(LinkId link, SampleRange range) {
     if (happens(mistreatment_.loss)) {
       return {};
     }
+    PLUCK_TRY(add(link, range));
+    return happens(mistreatment_.duplicate) ? add(link, range) : Result<>();
+  }
+
+  Result<> add(LinkId link, SampleRange range) {
     const Geometry& geometry = config_.detector;
-    const size_t sample_bytes = range.size() * geometry.sample_bytes();
-    datagram_.resize(link_packet_overhead + sample_bytes);
-    simulate_samples({config_.simulation.seed, config_.simulation.tracks_hz}, geometry, link, range,
-                     std::span(datagram_).subspan(sizeof(LinkPacketHeader), sample_bytes));
-    seal_link_packet(datagram_, geometry, link, range);
-    PLUCK_TRY(socket_.send(datagram_));
-    return happens(mistreatment_.duplicate) ? socket_.send(datagram_) : Result<>();
+    const std::span<std::byte> datagram = std::span(batch_).subspan(used_, plan_.packet_bytes);
+    const std::span<std::byte> samples =
+        datagram.subspan(link_packet_header_bytes(plan_.version), range.size() * geometry.sample_bytes());
+    simulate_samples({config_.simulation.seed, config_.simulation.tracks_hz}, geometry, link, range, samples);
+    const int64_t lead =
+        happens(mistreatment_.misstamp) ? geometry.frames_in(misstamp_lead) * frame_samples : 0;
+    seal_link_packet(datagram, geometry,
+                     {plan_.version, link, board_, {range.begin + lead, range.end + lead}});
+    if (happens(mistreatment_.damage)) {
+      samples.front() ^= std::byte{1};
+    }
+    used_ += datagram.size();
+    return used_ == batch_.size() ? flush() : Result<>();
+  }
+
+  Result<> flush() {
+    const ByteView bytes = std::span(batch_).first(std::exchange(used_, 0));
+    return bytes.empty() ? Result<>() : socket_.send(plan_.to, bytes, plan_.packet_bytes);
   }
 
   const Config& config_;
+  const Plan& plan_;
   Mistreatment mistreatment_;
-  const UdpSocket& socket_;
+  UdpSocket socket_;
+  uint64_t board_;
   std::mt19937_64 dice_;
   std::vector<Link> links_;
-  std::vector<std::byte> datagram_;
+  std::vector<std::byte> batch_;
+  size_t used_ = 0;
 };
 
 }  // namespace
 
-Result<> send_links(const Config& config, uint32_t readout, const Mistreatment& mistreatment,
-                    DetectorTime end) {
-  const Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::sending_to(config, readout);
-  PLUCK_TRY(socket);
-  Sender sender(config, readout, mistreatment, **socket);
-  const Geometry& geometry = config.detector;
-  const int64_t samples = samples_per_packet(geometry);
-  for (SampleIndex first;; first = first + samples) {
-    const DetectorTime now = std::chrono::system_clock::now();
-    if (now >= end) {
-      return {};
-    }
-    if (now - geometry.time_of(first + samples) > config.buffer) {  // At the start, or after a long pause.
-      first = start_of_frame(geometry.sample_from(now));
-    }
-    std::this_thread::sleep_until(geometry.time_of(first + samples));
-    PLUCK_TRY(sender.send_all({first, first + samples}));
+Result<> send_links(const Config& config, uint32_t readout, const SenderOptions& options, DetectorTime end) {
+  const Result<Plan> plan = make_plan(config, readout, options);
+  PLUCK_TRY(plan);
+  const std::vector<LinkId> links = config.links_of_readout(readout);
+  const size_t threads = std::min(threads_for(config.detector, links.size()), links.size());
+  std::vector<std::future<Result<>>> shares;
+  for (size_t thread = 0; thread < threads; ++thread) {
+    const size_t first = links.size() * thread / threads;
+    const auto share = std::span(links).subspan(first, links.size() * (thread + 1) / threads - first);
+    shares.push_back(std::async(std::launch::async, [&, share] {
+      return UdpSocket::open().and_then([&](UdpSocket socket) {
+        return Sender(config, *plan, options.mistreatment, share, std::move(socket)).run(end);
+      });
+    }));
   }
+  for (std::future<Result<>>& share : shares) {
+    PLUCK_TRY(share.get());
+  }
+  return {};
 }
 
 }  // namespace pluck

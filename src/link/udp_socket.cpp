@@ -1,78 +1,40 @@
 #include "link/udp_socket.h"
 
+#include <linux/sock_diag.h>
 #include <netdb.h>
-#include <poll.h>
-#include <sys/socket.h>
+#include <netinet/udp.h>
 #include <unistd.h>
 
 #include <cstring>
 
-#include "format/link_packet.h"
-#include "net/tcp.h"
-
 namespace pluck {
 namespace {
 
-/// The kernel grants at most net.core.rmem_max of it.
-constexpr int wanted_queue_bytes = 64 << 20;
-
-constexpr const char* loopback = "127.0.0.1";
-
-Result<std::string> address_to_bind(const Config& config, const Node& readout) {
-  if (config.links.listen != LinkSettings::Listen::host) {
-    return config.links.listen == LinkSettings::Listen::any ? "0.0.0.0" : loopback;
-  }
-  const Result<asio::ip::address> address = listening_address(config, readout);
-  PLUCK_TRY(address);
-  // The node's TCP port is then open on all addresses. But link packets are not authenticated.
-  if (address->is_unspecified()) {
-    return failure(
-        "cannot listen for links on {}, which here means a loopback address that no link can reach: give the "
-        "[[host]] its IP address, or set links.listen to \"any\"",
-        readout.address);
-  }
-  return address->to_string();
-}
+/// The most that the kernel joins, and a little more, so that the rooms do not all begin in the same cache
+/// sets.
+constexpr size_t room_bytes = (64U << 10) + 1088;
 
 }  // namespace
 
-Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const std::string& address, uint16_t port) {
+Result<UdpAddress> UdpAddress::find(const std::string& host, uint16_t port) {
   const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
   addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(address.c_str(), std::to_string(port).c_str(), &wanted, &found);
+  if (const int error = ::getaddrinfo(host.c_str(), std::to_string(port).c_str(), &wanted, &found);
       error != 0) {
-    return failure("cannot find {}: {}", address, ::gai_strerror(error));
+    return failure("cannot find {}: {}", host, ::gai_strerror(error));
   }
-  std::unique_ptr<UdpSocket> socket(new UdpSocket);
-  std::memcpy(&socket->address_, found->ai_addr, sizeof socket->address_);
+  UdpAddress result{.name = fmt::format("{}:{}", host, port)};
+  std::memcpy(&result.address, found->ai_addr, sizeof result.address);
   ::freeaddrinfo(found);
-  socket->name_ = fmt::format("{}:{}", address, port);
-  socket->descriptor_ = ::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
-  if (socket->descriptor_ < 0) {
+  return result;
+}
+
+Result<UdpSocket> UdpSocket::open() {
+  const int descriptor = ::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) {
     return failure("cannot open a UDP socket: {}", std::strerror(errno));
   }
-  return socket;
-}
-
-Result<std::unique_ptr<UdpSocket>> UdpSocket::listen(const Config& config, uint32_t readout) {
-  const Node& node = config.nodes_of(Role::readout)[readout];
-  const Result<std::string> address = address_to_bind(config, node);
-  PLUCK_TRY(address);
-  Result<std::unique_ptr<UdpSocket>> opened = open(*address, node.port);
-  PLUCK_TRY(opened);
-  UdpSocket& socket = **opened;
-  ::setsockopt(socket.descriptor_, SOL_SOCKET, SO_RCVBUF, &wanted_queue_bytes, sizeof wanted_queue_bytes);
-  if (::bind(socket.descriptor_, reinterpret_cast<const sockaddr*>(&socket.address_),
-             sizeof socket.address_) != 0) {
-    return failure("cannot listen on the UDP port {}: {}", socket.name_, std::strerror(errno));
-  }
-  socket.rooms_.resize(max_batch * max_link_packet_bytes);
-  return opened;
-}
-
-Result<std::unique_ptr<UdpSocket>> UdpSocket::sending_to(const Config& config, uint32_t readout) {
-  const Node& node = config.nodes_of(Role::readout)[readout];
-  return open(config.links.listen == LinkSettings::Listen::loopback ? loopback : node.address, node.port);
+  return UdpSocket(descriptor);
 }
 
 UdpSocket::~UdpSocket() {
@@ -81,39 +43,93 @@ UdpSocket::~UdpSocket() {
   }
 }
 
-std::span<const ByteView> UdpSocket::receive() {
-  std::array<iovec, max_batch> rooms{};
-  std::array<mmsghdr, max_batch> messages{};
-  for (size_t i = 0; i < max_batch; ++i) {
-    rooms[i] = {&rooms_[i * max_link_packet_bytes], max_link_packet_bytes};
-    messages[i].msg_hdr = {.msg_iov = &rooms[i], .msg_iovlen = 1};
+template <class Value>
+Value UdpSocket::get(int level, int option) const {
+  Value value{};
+  socklen_t size = sizeof value;
+  ::getsockopt(descriptor_, level, option, &value, &size);
+  return value;
+}
+
+int UdpSocket::ask_for_queue(int bytes) const {
+  if (!set(SOL_SOCKET, SO_RCVBUFFORCE, bytes)) {
+    set(SOL_SOCKET, SO_RCVBUF, bytes);
   }
-  const int count = ::recvmmsg(descriptor_, messages.data(), max_batch, MSG_DONTWAIT, nullptr);
-  received_.clear();
-  for (int i = 0; i < count; ++i) {
-    received_.emplace_back(static_cast<const std::byte*>(rooms[i].iov_base), messages[i].msg_len);
+  return get<int>(SOL_SOCKET, SO_RCVBUF) / 2;  // The kernel doubles what it grants, for its own bookkeeping.
+}
+
+uint32_t UdpSocket::drops() const {
+  return get<std::array<uint32_t, SK_MEMINFO_VARS>>(SOL_SOCKET, SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+Result<> UdpSocket::send(const UdpAddress& to, ByteView bytes, size_t segment) const {
+  sockaddr_in address = to.address;
+  iovec data{const_cast<std::byte*>(bytes.data()), bytes.size()};
+  msghdr message{.msg_name = &address, .msg_namelen = sizeof address, .msg_iov = &data, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(uint16_t))> control{};
+  if (bytes.size() > segment) {
+    const cmsghdr header{
+        .cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
+    const auto length = static_cast<uint16_t>(segment);
+    std::memcpy(control.data(), &header, sizeof header);
+    std::memcpy(&control[CMSG_LEN(0)], &length, sizeof length);
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
   }
-  return received_;
-}
-
-void UdpSocket::wait(Duration limit) const {
-  pollfd readable{.fd = descriptor_, .events = POLLIN};
-  ::poll(&readable, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(limit).count()));
-}
-
-int UdpSocket::queue_bytes() const {
-  int bytes = 0;
-  socklen_t size = sizeof bytes;
-  ::getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &bytes, &size);
-  return bytes / 2;  // The kernel doubles what it grants, for its own bookkeeping.
-}
-
-Result<> UdpSocket::send(ByteView datagram) const {
-  const auto* to = reinterpret_cast<const sockaddr*>(&address_);
-  if (::sendto(descriptor_, datagram.data(), datagram.size(), 0, to, sizeof address_) < 0) {
-    return failure("cannot send to {}: {}", name_, std::strerror(errno));
+  if (::sendmsg(descriptor_, &message, 0) < 0) {
+    return failure("cannot send to {}: {}", to.name, std::strerror(errno));
   }
   return {};
+}
+
+Result<size_t> mtu_towards(const UdpAddress& address) {
+  const Result<UdpSocket> socket = UdpSocket::open();
+  PLUCK_TRY(socket);
+  if (::connect(socket->descriptor(), address.raw(), sizeof address.address) != 0) {
+    return failure("cannot send to {}: {}", address.name, std::strerror(errno));
+  }
+  return socket->get<int>(IPPROTO_IP, IP_MTU);
+}
+
+ReceiveBatch::ReceiveBatch() : rooms_(capacity * room_bytes) {
+  for (size_t index = 0; index < capacity; ++index) {
+    slots_[index].room = {&rooms_[index * room_bytes], room_bytes};
+    prepare(index);
+  }
+}
+
+/// The kernel overwrites the lengths.
+void ReceiveBatch::prepare(size_t index) {
+  Slot& slot = slots_[index];
+  messages_[index].msg_hdr = {.msg_name = &slot.source,
+                              .msg_namelen = sizeof slot.source,
+                              .msg_iov = &slot.room,
+                              .msg_iovlen = 1,
+                              .msg_control = slot.control.data(),
+                              .msg_controllen = slot.control.size()};
+}
+
+std::span<const ReceiveBatch::Entry> ReceiveBatch::receive(const UdpSocket& socket) {
+  const size_t count =
+      std::max(::recvmmsg(socket.descriptor(), messages_.data(), capacity, MSG_DONTWAIT, nullptr), 0);
+  for (size_t index = 0; index < count; ++index) {
+    const Slot& slot = slots_[index];
+    const ByteView bytes{static_cast<const std::byte*>(slot.room.iov_base), messages_[index].msg_len};
+    Entry& entry = entries_[index];
+    entry = {bytes, bytes.size(), {ntohl(slot.source.sin_addr.s_addr), ntohs(slot.source.sin_port)}};
+    msghdr& header = messages_[index].msg_hdr;
+    for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
+      int value = 0;
+      std::memcpy(&value, CMSG_DATA(note), sizeof value);
+      if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {
+        entry.segment = value;
+      } else if (note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_RECVFRAGSIZE) {
+        entry.was_fragmented = true;
+      }
+    }
+    prepare(index);
+  }
+  return std::span(entries_).first(count);
 }
 
 }  // namespace pluck

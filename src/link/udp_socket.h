@@ -1,47 +1,99 @@
-// The two ends of a link node's UDP port, which has the same number as its readout node's TCP port.
+// An IPv4 UDP socket that moves datagrams in batches, since a call for each costs more than its bytes.
 #pragma once
 
 #include <netinet/in.h>
+#include <sys/socket.h>
 
-#include <memory>
+#include <array>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "core/bytes.h"
-#include "core/config.h"
+#include "core/result.h"
+#include "format/link_report.h"
 
 namespace pluck {
 
+struct UdpAddress {
+  static Result<UdpAddress> find(const std::string& host, uint16_t port);
+
+  const sockaddr* raw() const { return reinterpret_cast<const sockaddr*>(&address); }
+
+  sockaddr_in address{};
+  std::string name;
+};
+
 class UdpSocket {
  public:
-  static Result<std::unique_ptr<UdpSocket>> listen(const Config& config, uint32_t readout);
-  static Result<std::unique_ptr<UdpSocket>> sending_to(const Config& config, uint32_t readout);
-  UdpSocket(const UdpSocket&) = delete;
-  UdpSocket& operator=(const UdpSocket&) = delete;
+  static Result<UdpSocket> open();
+  UdpSocket(UdpSocket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  UdpSocket& operator=(UdpSocket&&) = delete;
   ~UdpSocket();
 
-  static constexpr size_t max_batch = 32;
-  /// Some of the datagrams that have come, which are valid until the next call. It does not wait, and returns
-  /// fewer than max_batch only if there are no more.
-  std::span<const ByteView> receive();
-  /// Returns when a datagram has come, or after `limit`.
-  void wait(Duration limit) const;
-  /// How much the kernel queues for a receiver that is held up.
-  int queue_bytes() const;
+  int descriptor() const { return descriptor_; }
 
-  /// Succeeds whether or not anyone listens.
-  Result<> send(ByteView datagram) const;
+  /// On failure, errno says why.
+  template <class Value>
+  bool set(int level, int option, const Value& value) const {
+    return ::setsockopt(descriptor_, level, option, &value, sizeof value) == 0;
+  }
 
-  const std::string& name() const { return name_; }
+  /// Asks the kernel to queue this much for a receiver that is held up, and returns what it grants: at most
+  /// net.core.rmem_max, unless the process has CAP_NET_ADMIN.
+  int ask_for_queue(int bytes) const;
+  /// The datagrams that the kernel has dropped instead of queueing them. The count wraps round.
+  uint32_t drops() const;
+
+  static constexpr size_t max_segments = 64;
+  /// Sends `bytes` as datagrams of `segment` bytes each, which must fit the MTU if there are several. It
+  /// succeeds whether or not anyone listens.
+  Result<> send(const UdpAddress& to, ByteView bytes, size_t segment) const;
 
  private:
-  UdpSocket() = default;
-  static Result<std::unique_ptr<UdpSocket>> open(const std::string& address, uint16_t port);
+  explicit UdpSocket(int descriptor) : descriptor_(descriptor) {}
+  template <class Value>
+  Value get(int level, int option) const;
+  friend Result<size_t> mtu_towards(const UdpAddress& address);
 
-  int descriptor_ = -1;
-  sockaddr_in address_{};
-  std::string name_;
+  int descriptor_;
+};
+
+/// The MTU of this host's route to an address.
+Result<size_t> mtu_towards(const UdpAddress& address);
+
+/// Room for what one call receives.
+class ReceiveBatch {
+ public:
+  /// One datagram, or several of one sender that the kernel has joined (GRO).
+  struct Entry {
+    ByteView bytes;
+    size_t segment = 0;  ///< The length of each datagram but the last.
+    PacketSource source;
+    bool was_fragmented = false;
+  };
+  static constexpr size_t capacity = 32;
+
+  ReceiveBatch();
+  ReceiveBatch(const ReceiveBatch&) = delete;
+  ReceiveBatch& operator=(const ReceiveBatch&) = delete;
+
+  /// The entries are valid until the next call. It does not wait, and returns fewer than `capacity` only if
+  /// there are no more.
+  std::span<const Entry> receive(const UdpSocket& socket);
+
+ private:
+  struct Slot {
+    iovec room{};
+    sockaddr_in source{};
+    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control{};
+  };
+  void prepare(size_t index);
+
   std::vector<std::byte> rooms_;
-  std::vector<ByteView> received_;
+  std::array<Slot, capacity> slots_;
+  std::array<mmsghdr, capacity> messages_{};
+  std::array<Entry, capacity> entries_;
 };
 
 }  // namespace pluck

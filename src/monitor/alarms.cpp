@@ -37,6 +37,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"slow_records", warning, "Look for a hot module, a silent node or a slow disk."},
     {"disk_filling", warning, "Export and release a run."},
     {"clock_skew", warning, "Fix time synchronisation on these hosts."},
+    {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
     {"links_excluded", warning, "Include the links again once they are repaired."},
 });
 
@@ -50,6 +51,7 @@ class AlarmFinder {
     check_reports();
     check_modules();
     check_copies();
+    check_fragments();
     check_exclusions();
     check_clocks();
     check_trends();
@@ -171,6 +173,18 @@ class AlarmFinder {
       raise("single_copies", fmt::format("some saved data is on one disk only until it is copied ({} blobs)",
                                          *status_.single_copy_blobs));
     }
+  }
+
+  void check_fragments() {
+    RangeSet<LinkId> links;
+    for (const LinkReport& report : status_.links) {
+      if (report.is_fragmented) {
+        links.add({report.link, report.link + 1});
+      }
+    }
+    raise_for(
+        range_names(links), "links_fragmented",
+        "packets of link {} come in IP fragments, so a little loss can silence their host's links for 30 s");
   }
 
   void check_exclusions() {

@@ -108,6 +108,18 @@ void add_node(Families& out, const Node& node, const std::optional<Report>& repo
   }
 }
 
+void add_link(Families& out, const LinkReport& report) {
+  const std::string link = fmt::to_string(report.link.value);
+  for (size_t count = 0; count < std::min(report.counts.size(), link_count_names.size()); ++count) {
+    out.add(fmt::format("link_{}_total", link_count_names[count]), "Counted for each real link.",
+            report.counts[count], {{"link", link}});
+  }
+  if (report.sender != PacketSource{}) {
+    out.add("link_sender", "1 for the sender whose packets the link takes.", 1,
+            {{"link", link}, {"sender", name_of(report.sender)}});
+  }
+}
+
 }  // namespace
 
 std::string prometheus_text(const ClusterStatus& status, const Config& config) {
@@ -126,6 +138,9 @@ std::string prometheus_text(const ClusterStatus& status, const Config& config) {
     if (node.role != Role::link && !status.is_retired(node.id)) {
       add_node(out, node, status.reports.at(node.id.value));
     }
+  }
+  for (const LinkReport& link : status.links) {
+    add_link(out, link);
   }
   return out.text();
 }

@@ -1,7 +1,8 @@
 // What a link's source tells its readout node besides samples: counts, senders and clock offsets. It lies in
 // the rings' memory, so it outlives both processes and costs the source no message.
 //
-// Each word has one writing thread, and stands for itself: a reader may see one word newer than another.
+// Each word has one writing thread at a time, and stands for itself: a reader may see one word newer than
+// another.
 #pragma once
 
 #include <algorithm>
@@ -29,14 +30,17 @@ class SharedPacketSource {
  public:
   void store(PacketSource source) {
     word_.store(uint64_t{source.address} << 16 | source.port, std::memory_order_relaxed);
+    board_.store(source.board, std::memory_order_relaxed);
   }
   PacketSource load() const {
     const uint64_t word = word_.load(std::memory_order_relaxed);
-    return {static_cast<uint32_t>(word >> 16), static_cast<uint16_t>(word)};
+    return {static_cast<uint32_t>(word >> 16), static_cast<uint16_t>(word),
+            board_.load(std::memory_order_relaxed)};
   }
 
  private:
   std::atomic<uint64_t> word_;
+  std::atomic<uint64_t> board_;
 };
 
 struct LinkHealth {
@@ -55,12 +59,12 @@ struct LinkHealth {
   SharedPacketSource sender;
   SharedPacketSource second_sender;  ///< The last whose packets were dropped.
   SharedCounter packets_fragmented;  ///< Those that came in IP fragments, and were used all the same.
-  SharedWord largest_fragment;       ///< Of the last such packet, in bytes.
-  std::array<SharedWord, 2> spare;   ///< Gives each link two cache lines of its own.
+  SharedWord spare;
 };
-static_assert(sizeof(LinkHealth) == 128);
+static_assert(sizeof(LinkHealth) % 64 == 0,
+              "links are written by different threads, so they share no cache line");
 
-/// The packets that came to a link node's port and belong to none of its links.
+/// What befell packets on their way to a link node's port that cannot be put down to one of its links.
 struct PortHealth {
   /// One that was sound, but is for another link node.
   struct Stray {
@@ -73,6 +77,8 @@ struct PortHealth {
   std::array<Stray, 16> strays;      ///< The latest links. A module's worth of swapped cables fits.
   SharedCounter packets_unreadable;  ///< Not even their link can be told.
   SharedPacketSource unreadable_sender;
+  SharedCounter
+      packets_queue_overflow;       ///< Of all links, also those that share a queue and cannot be told apart.
   SharedCounter fragment_failures;  ///< Packets that the host's kernel could not put together again.
 };
 

@@ -1,0 +1,93 @@
+#include "link/packet_intake.h"
+
+#include "format/link_packet.h"
+
+namespace pluck {
+
+PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now)
+    : geometry_(layout.geometry), ids_(layout.links), port_(layout.port.in(memory).front()) {
+  for (size_t index = 0; index < ids_.size(); ++index) {
+    links_.emplace_back(layout, memory, index, patience, now);
+  }
+}
+
+std::optional<size_t> PacketIntake::take(const Datagram& datagram, Moment moment) {
+  const std::optional<LinkPacket> packet = parse_link_packet(datagram.bytes, geometry_);
+  if (!packet) {
+    count_damaged(datagram);
+    return std::nullopt;
+  }
+  const PacketSource source{datagram.source.address, datagram.source.port, packet->board};
+  const std::optional<size_t> index = place_of(packet->link);
+  if (!index) {
+    count_stray(packet->link, source);
+    return std::nullopt;
+  }
+  Link& link = links_[*index];
+  const std::lock_guard lock(link.mutex);
+  if (datagram.was_fragmented) {
+    link.sorter.health().packets_fragmented.add(1);
+  }
+  const SenderGate::Verdict verdict =
+      link.gate.judge(source, packet->range.size() * geometry_.sample_period, moment.now);
+  if (verdict == SenderGate::Verdict::new_sender) {
+    link.sorter.break_stream(moment);
+  }
+  if (verdict != SenderGate::Verdict::refused) {
+    link.sorter.add(packet->range, packet->samples, moment);
+  }
+  return index;
+}
+
+void PacketIntake::caught_up(size_t index, Moment moment) {
+  Link& link = links_[index];
+  const std::lock_guard lock(link.mutex);
+  link.gate.caught_up(moment.now);
+  link.sorter.expire(moment);
+}
+
+void PacketIntake::count_queue_overflow(std::optional<size_t> index, uint64_t packets) {
+  if (index) {
+    const std::lock_guard lock(links_[*index].mutex);
+    links_[*index].sorter.health()[LinkCount::packets_queue_overflow].add(packets);
+  }
+  const std::lock_guard lock(port_mutex_);
+  port_.packets_queue_overflow.add(packets);
+}
+
+void PacketIntake::count_fragment_failures(uint64_t packets) {
+  const std::lock_guard lock(port_mutex_);
+  port_.fragment_failures.add(packets);
+}
+
+std::optional<size_t> PacketIntake::place_of(std::optional<LinkId> link) const {
+  const auto found = link ? std::ranges::lower_bound(ids_, *link) : ids_.end();
+  return found != ids_.end() && *found == link ? std::optional<size_t>(found - ids_.begin()) : std::nullopt;
+}
+
+void PacketIntake::count_damaged(const Datagram& datagram) {
+  if (const std::optional<size_t> index = place_of(link_named_in(datagram.bytes))) {
+    const std::lock_guard lock(links_[*index].mutex);
+    links_[*index].sorter.health()[LinkCount::packets_damaged].add(1);
+    return;
+  }
+  const std::lock_guard lock(port_mutex_);
+  port_.unreadable_sender.store(datagram.source);
+  port_.packets_unreadable.add(1);
+}
+
+void PacketIntake::count_stray(LinkId link, PacketSource source) {
+  const std::lock_guard lock(port_mutex_);
+  auto* stray = std::ranges::find_if(port_.strays, [&](const PortHealth::Stray& known) {
+    return known.packets.value() > 0 && known.link == link.value;
+  });
+  if (stray == port_.strays.end()) {
+    stray = &port_.strays[next_stray_++ % port_.strays.size()];
+    stray->link = link.value;
+  }
+  stray->sender.store(source);
+  stray->packets.add(1);
+  port_.packets_wrong_port.add(1);
+}
+
+}  // namespace pluck

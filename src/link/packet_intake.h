@@ -1,0 +1,57 @@
+// Takes a link node's datagrams to its rings, and counts whatever is dropped on the way by cause and link. It
+// has no socket and no clock of its own.
+//
+// Any thread may call it. Each link has a lock, which is free as long as one thread gets all of its packets.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "link/packet_sorter.h"
+#include "link/sender_gate.h"
+
+namespace pluck {
+
+struct Datagram {
+  ByteView bytes;
+  PacketSource source;
+  bool was_fragmented = false;
+};
+
+class PacketIntake {
+ public:
+  /// attach_block() has accepted `memory`.
+  PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now);
+
+  /// Returns the place of the datagram's link in the layout, if it is a sound packet of this node.
+  std::optional<size_t> take(const Datagram& datagram, Moment moment);
+  /// Says that all packets of the link at this place that had come by `moment.now` have been taken.
+  void caught_up(size_t index, Moment moment);
+
+  /// `index` is the place of the queue's link, if it has only one.
+  void count_queue_overflow(std::optional<size_t> index, uint64_t packets);
+  void count_fragment_failures(uint64_t packets);
+
+ private:
+  struct alignas(64) Link {
+    Link(const RingLayout& layout, Memory memory, size_t index, Duration patience, Instant now)
+        : sorter(layout, memory, index, patience), gate(sorter.health(), now) {}
+
+    std::mutex mutex;
+    PacketSorter sorter;
+    SenderGate gate;
+  };
+
+  std::optional<size_t> place_of(std::optional<LinkId> link) const;
+  void count_damaged(const Datagram& datagram);
+  void count_stray(LinkId link, PacketSource source);
+
+  Geometry geometry_;
+  std::vector<LinkId> ids_;
+  std::deque<Link> links_;
+  std::mutex port_mutex_;
+  PortHealth& port_;
+  size_t next_stray_ = 0;
+};
+
+}  // namespace pluck

@@ -1,0 +1,224 @@
+#include "link/packet_sorter.h"
+
+#include <algorithm>
+
+namespace pluck {
+namespace {
+
+/// What a held packet costs besides its samples.
+constexpr uint64_t bookkeeping_bytes = 128;
+/// A few of the largest packets, for links that send less than that in their patience.
+constexpr uint64_t spare_bytes = 256U << 10;
+/// A sender that is quiet for less than this may only have been held up.
+constexpr Duration ordinary_pause = 250ms;
+
+uint64_t bytes_in(const Geometry& geometry, Duration length) {
+  return geometry.frames_in(length) * (geometry.frame_bytes() + bookkeeping_bytes);
+}
+
+}  // namespace
+
+PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience)
+    : ring_(layout, memory, index),
+      writer_(layout, memory, index),
+      geometry_(layout.geometry),
+      patience_(patience),
+      max_held_bytes_(bytes_in(geometry_, 3 * patience) + spare_bytes),
+      scratch_(geometry_.frame_bytes()) {}
+
+void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
+  const SampleIndex limit = writer_.limit(range.end, moment.clock);
+  if (range.end > limit) {
+    writer_.count_dropped(LinkCount::samples_early, range, moment.clock);
+    return;
+  }
+  if (next_ > limit) {  // The host's clock was set back. The writer knows which times it may use.
+    held_.clear();
+    held_bytes_ = 0;
+    next_ = {};
+    latest_ = {};
+  }
+  if (const SampleRange passed{range.begin, std::min(range.end, next_)}; !passed.empty()) {
+    drop_passed(passed, part_of(samples, range, passed), moment.clock);
+    samples = samples.subspan(passed.size() * geometry_.sample_bytes());
+    range.begin = passed.end;
+    if (range.empty()) {
+      return;
+    }
+  }
+  const Arrival arrival{.range = range,
+                        .at = moment.now,
+                        .samples_before = samples_brought_,
+                        .in_sequence = std::ranges::count(latest_, range.begin, &SampleRange::end) > 0,
+                        .ahead_of_clock = limit - range.end < max_link_clock_lead / geometry_.sample_period};
+  const bool is_wanted = settle_conflicts(arrival, samples);
+  // A repeat must not give one timestamp a second vote on where the link is.
+  if (std::ranges::count(latest_, range) == 0) {
+    latest_ = {range, latest_[0], latest_[1]};
+    latest_at_ = moment.now;
+    samples_brought_ += range.size();
+  }
+  if (is_wanted && range.begin == next_) {
+    write(arrival, samples, moment.clock);
+  } else if (is_wanted) {
+    hold(arrival, samples, moment.clock);
+  }
+  release_ready(moment.clock);
+}
+
+void PacketSorter::expire(Moment moment) {
+  while (!held_.empty()) {
+    const Arrival& first = held_.begin()->second.arrival;
+    if (moment.now - first.at < patience_) {
+      return;
+    }
+    const bool is_confirmed = front() >= first.range.begin;
+    if (!is_confirmed && moment.now - latest_at_ < lone_wait(first)) {
+      return;
+    }
+    // The link has fallen silent, so nothing will confirm this timestamp. One from the past is believed.
+    if (!is_confirmed && first.ahead_of_clock && !first.in_sequence) {
+      discard(held_.begin());
+    } else {
+      release_first(moment.clock);
+    }
+    release_ready(moment.clock);
+  }
+}
+
+void PacketSorter::break_stream(Moment moment) {
+  expire({never, moment.clock});
+  next_ = std::max(next_, ring_.written());
+  next_ = next_ == SampleIndex{0} ? next_ : samples_of(frame_of(next_)).end;
+  latest_ = {};
+}
+
+ByteView PacketSorter::part_of(ByteView samples, SampleRange range, SampleRange part) const {
+  return samples.subspan((part.begin - range.begin) * geometry_.sample_bytes(),
+                         part.size() * geometry_.sample_bytes());
+}
+
+/// Where the link has got to: the middle one of the latest packets, which no single packet can move far.
+SampleIndex PacketSorter::front() const {
+  const auto [lower, higher] = std::minmax(latest_[0].begin, latest_[1].begin);
+  return std::clamp(latest_[2].begin, lower, higher);
+}
+
+/// Whether the link went on in sequence below it for longer than packets are ever reordered. That shows a
+/// wrong timestamp even if the true packet for its place is lost.
+bool PacketSorter::was_overtaken(const Arrival& arrival) const {
+  const int64_t most = patience_ / geometry_.sample_period + 3 * arrival.range.size();
+  return last_written_.in_sequence && last_written_.samples_before - arrival.samples_before > most;
+}
+
+/// How long a link must be silent before its next packet is no longer expected.
+Duration PacketSorter::lone_wait(const Arrival& arrival) const {
+  return std::max(patience_, ordinary_pause) + 2 * arrival.range.size() * geometry_.sample_period;
+}
+
+/// A repeat with other values shows a wrong timestamp, or two boards behind one address.
+void PacketSorter::drop_passed(SampleRange range, ByteView samples, DetectorTime clock) {
+  const SampleRange part = first_frame_part(range);
+  const ByteView known{scratch_.data(), ring_.copy(part, scratch_.data()) * geometry_.sample_bytes()};
+  if (std::ranges::equal(known, samples.first(known.size()))) {
+    writer_.count_passed(range, clock);
+  } else {
+    health()[LinkCount::samples_misstamped].add(range.size());
+  }
+}
+
+/// Returns whether a new packet is wanted. Of two with other values for the same samples, the one that came
+/// in sequence is true. If that does not decide, neither is kept.
+bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
+  const SampleRange range = arrival.range;
+  bool is_wanted = true;
+  for (auto held = held_.upper_bound(range.begin);
+       held != held_.end() && held->second.arrival.range.begin < range.end;) {
+    const Arrival& rival = held->second.arrival;
+    const SampleRange both = rival.range & range;
+    if (!std::ranges::equal(part_of(held->second.samples, rival.range, both),
+                            part_of(samples, range, both))) {
+      const bool rival_is_true = rival.in_sequence && !arrival.in_sequence;
+      is_wanted = is_wanted && arrival.in_sequence && !rival.in_sequence;
+      held = rival_is_true ? std::next(held) : discard(held);
+    } else if (both == range) {
+      health()[LinkCount::samples_repeated].add(range.size());
+      return false;
+    } else {
+      ++held;
+    }
+  }
+  health()[LinkCount::samples_misstamped].add(is_wanted ? 0 : range.size());
+  return is_wanted;
+}
+
+/// Holds the parts that no other packet has brought.
+void PacketSorter::hold(const Arrival& arrival, ByteView samples, DetectorTime clock) {
+  for (SampleRange rest = arrival.range; !rest.empty();) {
+    const auto above = held_.upper_bound(rest.begin);
+    const SampleRange taken =
+        above == held_.end() ? SampleRange{rest.end, rest.end} : above->second.arrival.range;
+    if (const SampleRange part{rest.begin, std::min(rest.end, taken.begin)}; !part.empty()) {
+      const ByteView bytes = part_of(samples, arrival.range, part);
+      Held& held = held_.emplace_hint(above, part.end, Held{arrival, {bytes.begin(), bytes.end()}})->second;
+      held.arrival.range = part;
+      held_bytes_ += bytes.size() + bookkeeping_bytes;
+    }
+    rest.begin = taken.end;
+  }
+  while (held_bytes_ > max_held_bytes_) {
+    if (front() >= held_.begin()->second.arrival.range.begin) {
+      release_first(clock);
+    } else {
+      discard(std::prev(held_.end()));
+    }
+  }
+}
+
+/// Writes the held packets that follow without a hole. One that came out of sequence must wait until the link
+/// is past it, in case the true packet for its place is still to come.
+void PacketSorter::release_ready(DetectorTime clock) {
+  while (!held_.empty()) {
+    const Arrival& first = held_.begin()->second.arrival;
+    if (first.range.begin > next_ || (!first.in_sequence && front() < first.range.begin)) {
+      return;
+    }
+    release_first(clock);
+  }
+}
+
+void PacketSorter::release_first(DetectorTime clock) {
+  const auto first = held_.begin();
+  if (was_overtaken(first->second.arrival)) {
+    discard(first);
+    return;
+  }
+  if (first->first > next_) {
+    write(first->second.arrival, first->second.samples, clock);
+  }
+  forget(first);
+}
+
+PacketSorter::HeldPackets::iterator PacketSorter::discard(HeldPackets::iterator held) {
+  health()[LinkCount::samples_misstamped].add(held->second.arrival.range.size());
+  const SampleIndex end = held->first;
+  const auto following = forget(held);
+  if (following != held_.end() && following->second.arrival.range.begin == end) {
+    following->second.arrival.in_sequence = false;  // It may share the wrong timestamp.
+  }
+  return following;
+}
+
+PacketSorter::HeldPackets::iterator PacketSorter::forget(HeldPackets::iterator held) {
+  held_bytes_ -= held->second.samples.size() + bookkeeping_bytes;
+  return held_.erase(held);
+}
+
+void PacketSorter::write(const Arrival& arrival, ByteView samples, DetectorTime clock) {
+  PLUCK_CHECK(arrival.range.end > next_);
+  writer_.write(arrival.range.begin, samples, clock);
+  next_ = arrival.range.end;
+  last_written_ = arrival;
+}
+
+}  // namespace pluck

@@ -1,0 +1,84 @@
+// Puts one link's packets back in order, as a RingWriter needs them, and keeps out those with a wrong
+// timestamp.
+//
+// A packet that is next goes straight to the ring. Any other is held, and the ring moves on to it only once
+// the link itself has: when most of the link's latest packets lie beyond it. So one timestamp cannot drag the
+// link ahead. A packet that is stamped too late is still held when the true one for its place comes, and
+// loses to it.
+//
+// A hole is waited for until the packet after it has been held for `patience`, or no more can be held. It is
+// then a gap for good, since records may already list it.
+#pragma once
+
+#include <array>
+#include <map>
+#include <vector>
+
+#include "ring/ring_writer.h"
+
+namespace pluck {
+
+/// Both of the host's clocks, read together.
+struct Moment {
+  Instant now;
+  DetectorTime clock;
+};
+
+class PacketSorter {
+ public:
+  PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience);
+
+  void add(SampleRange range, ByteView samples, Moment moment);
+  /// Gives up the holes that have been waited for long enough. All that had come by then has been added.
+  void expire(Moment moment);
+  /// Leaves a gap before whatever is added next, so that no complete record has samples from both sides.
+  void break_stream(Moment moment);
+
+  LinkHealth& health() { return writer_.health(); }
+
+ private:
+  struct Arrival {
+    SampleRange range;
+    Instant at;
+    int64_t samples_before =
+        0;  ///< That the link had brought. It is a clock that no pause of this process moves.
+    bool in_sequence = false;  ///< It began where one of the last few packets had ended.
+    bool ahead_of_clock = false;
+  };
+  struct Held {
+    Arrival arrival;
+    std::vector<std::byte> samples;
+  };
+  using HeldPackets = std::map<SampleIndex, Held>;  ///< By their end. They do not overlap.
+
+  ByteView part_of(ByteView samples, SampleRange range, SampleRange part) const;
+  SampleIndex front() const;
+  bool was_overtaken(const Arrival& arrival) const;
+  Duration lone_wait(const Arrival& arrival) const;
+
+  void drop_passed(SampleRange range, ByteView samples, DetectorTime clock);
+  bool settle_conflicts(const Arrival& arrival, ByteView samples);
+  void hold(const Arrival& arrival, ByteView samples, DetectorTime clock);
+  void release_ready(DetectorTime clock);
+  void release_first(DetectorTime clock);
+  HeldPackets::iterator discard(HeldPackets::iterator held);
+  HeldPackets::iterator forget(HeldPackets::iterator held);
+  void write(const Arrival& arrival, ByteView samples, DetectorTime clock);
+
+  Ring ring_;
+  RingWriter writer_;
+  Geometry geometry_;
+  Duration patience_;
+  uint64_t max_held_bytes_;
+
+  SampleIndex next_;  ///< The samples before this one are written or given up.
+  Arrival last_written_;
+  int64_t samples_brought_ = 0;
+  HeldPackets held_;
+  uint64_t held_bytes_ = 0;
+  std::array<SampleRange, 3> latest_{};  ///< The last packets to come, the newest first.
+  Instant latest_at_;
+  std::vector<std::byte> scratch_;  ///< One frame.
+};
+
+}  // namespace pluck

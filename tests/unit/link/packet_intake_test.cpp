@@ -1,0 +1,125 @@
+#include "link/packet_intake.h"
+
+#include <gmock/gmock.h>
+
+#include "readout/link_losses.h"
+#include "unit/link/link_datagrams.h"
+
+namespace pluck {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr SampleIndex start{1'800'000'000'000};
+constexpr int64_t packet_samples = 8;
+constexpr PacketSource first_board{0x0a000001, 4000, 1};
+constexpr PacketSource restarted_board{0x0a000001, 4001, 1};
+constexpr PacketSource cloned_board{0x0a000001, 4000, 2};
+
+/// A sample lasts a millisecond.
+struct IntakeTest : testing::Test {
+  struct Board {
+    PacketSource source;
+    LinkId values_of;
+    LinkId link{0};
+  };
+
+  Moment moment() const { return {Instant{(next - start) * 1ms}, rings.config.detector.time_of(next)}; }
+
+  /// The boards send in turn for that long.
+  void play(Duration length, const std::vector<Board>& boards) {
+    for (const SampleIndex end = next + length / 1ms; next < end;) {
+      const SampleRange range{next, next + packet_samples};
+      next = range.end;
+      for (const Board& board : boards) {
+        const LinkPacket packet{2, board.link, board.source.board, range};
+        intake->take({link_datagram(rings.config, packet, board.values_of), board.source}, moment());
+      }
+      intake->caught_up(0, moment());
+      losses.observe(moment().now, false);
+    }
+  }
+  /// It also checks that they are the values of link 0.
+  std::vector<SampleRange> readable() { return rings.readable(0, {start, next}).ranges; }
+  std::vector<std::string> alarms() {
+    losses.observe(moment().now, true);
+    std::vector<std::string> raised;
+    losses.add_alarms(raised);
+    return raised;
+  }
+  void restart() { intake.emplace(rings.layout, rings.memory, 20ms, moment().now); }
+  void SetUp() override { restart(); }
+
+  static Config long_buffer() {
+    Config config = small_detector();
+    config.buffer = 60s;
+    return config;
+  }
+  HeapRings rings{long_buffer()};
+  SampleIndex next = start;
+  std::optional<PacketIntake> intake;
+  LinkLosses losses{rings.layout, rings.memory};
+  const Board right{first_board, LinkId{0}};
+  const Board wrong{cloned_board, LinkId{1}};
+};
+
+TEST_F(IntakeTest, ASecondSenderIsKeptOutAndNamedUntilItStops) {
+  play(1s, {right, wrong});
+  EXPECT_THAT(readable(), ElementsAre(SampleRange{start, next}));
+  EXPECT_THAT(alarms(), ElementsAre(HasSubstr("link 0 from 10.0.0.1:4000 (board 2) beside")));
+  play(11s, {right});
+  EXPECT_THAT(alarms(), IsEmpty());
+}
+
+TEST_F(IntakeTest, NeitherAHiccupNorARestartOfTheReceiverHandsTheLinkToTheSecondSender) {
+  play(1s, {right, wrong});
+  play(800ms, {wrong});
+  play(1s, {wrong, right});
+  restart();
+  play(1s, {wrong, right});
+  EXPECT_EQ(readable().size(), 2);
+  EXPECT_EQ(losses.reports().links[0].sender, first_board);
+}
+
+TEST_F(IntakeTest, AReceiverThatWasHeldUpDoesNotTakeThatForSilence) {
+  play(1s, {right});
+  const LinkPacket packet{2, LinkId{0}, cloned_board.board, {next, next + packet_samples}};
+  intake->take({link_datagram(rings.config, packet, LinkId{1}), cloned_board},
+               {moment().now + 1min, moment().clock + 1min});
+  EXPECT_EQ(rings.ring(0).health().sender.load(), first_board);
+}
+
+TEST_F(IntakeTest, ABoardOnANewPortIsTakenUpQuicklyAndIsNoSecondSender) {
+  play(1s, {right});
+  play(1s, {{restarted_board, LinkId{0}}});
+  const std::vector<SampleRange> ranges = readable();
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_LT(ranges[1].begin - ranges[0].end, 300);
+  EXPECT_THAT(alarms(), ElementsAre(HasSubstr("to 10.0.0.1:4001"), HasSubstr("lost on link 0")));
+}
+
+TEST_F(IntakeTest, TwoSendersSamplesNeverAdjoin) {
+  play(640ms, {right});
+  intake->caught_up(0, {moment().now + 1s, moment().clock});
+  play(640ms, {{restarted_board, LinkId{0}}});
+  EXPECT_THAT(readable(), ElementsAre(SampleRange{start, start + 640}, SampleRange{start + 704, next}));
+}
+
+TEST_F(IntakeTest, SwappedCablesAreNamedByLinkAndSender) {
+  play(1s, {{first_board, LinkId{7}, LinkId{7}}, {restarted_board, LinkId{9}, LinkId{9}}});
+  EXPECT_THAT(alarms(),
+              ElementsAre(HasSubstr("link 7 from 10.0.0.1:4000 (board 1), link 9 from 10.0.0.1:4001")));
+}
+
+TEST_F(IntakeTest, ALostPacketCostsTheRestOfItsFrameAndNoMore) {
+  play(80ms, {right});
+  play(8ms, {});
+  play(1s, {right});
+  EXPECT_THAT(readable(), ElementsAre(SampleRange{start, start + 80}, SampleRange{start + 128, next}));
+  EXPECT_THAT(alarms(), ElementsAre("48 samples lost on link 0"));
+}
+
+}  // namespace
+}  // namespace pluck

@@ -1,0 +1,200 @@
+#include "link/packet_sorter.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "unit/ring/heap_rings.h"
+
+namespace pluck {
+namespace {
+
+using Frames = std::vector<int64_t>;
+
+constexpr Duration patience = 100ms;
+constexpr Duration long_silence = 1s;
+constexpr FrameIndex start{28'000'000'000};
+
+struct SorterTest : testing::Test {
+  void add(SampleRange range) { sorter.add(range, true_samples(rings.config, LinkId{0}, range), moment); }
+  void add(int64_t frame) { add(samples_of(start + frame)); }
+  void pass(Duration time) {
+    moment.now += time;
+    sorter.expire(moment);
+  }
+  /// Those of the 20 frames from `from` that are in the ring.
+  Frames readable(int64_t from = 0) {
+    Frames frames;
+    for (int64_t frame = from; frame < from + 20; ++frame) {
+      if (!rings.readable(0, samples_of(start + frame)).empty()) {
+        frames.push_back(frame);
+      }
+    }
+    return frames;
+  }
+  void set_clock(int64_t frame) {
+    moment.clock = rings.config.detector.time_of(samples_of(start + frame).end);
+  }
+  uint64_t frames(LinkCount count) { return sorter.health()[count].value() / frame_samples; }
+
+  /// Leaves frame 0 written and nothing held.
+  void SetUp() override {
+    set_clock(21);
+    add(0);
+    pass(long_silence);
+  }
+
+  HeapRings rings;
+  PacketSorter sorter{rings.layout, rings.memory, 0, patience};
+  Moment moment;
+};
+
+TEST_F(SorterTest, AnyOrderWithRepeatsGivesAllFramesOnceTheLinkGoesOn) {
+  Frames all(20);
+  std::iota(all.begin(), all.end(), 0);
+  Frames sent = all;
+  sent.insert(sent.end(), all.begin(), all.end());
+  std::ranges::shuffle(sent, std::mt19937(1));
+  for (const int64_t frame : sent) {
+    add(frame);
+  }
+  add(20);
+  add(21);
+  EXPECT_EQ(readable(), all);
+  EXPECT_EQ(frames(LinkCount::samples_repeated), 21);
+  EXPECT_EQ(frames(LinkCount::samples_written), 22);
+}
+
+TEST_F(SorterTest, EachHoleIsWaitedForOnceAndThenStays) {
+  add(2);
+  pass(patience - 1ns);
+  add(5);
+  add(6);
+  EXPECT_EQ(readable(), (Frames{0}));
+  pass(1ns);
+  add(1);
+  add(3);
+  EXPECT_EQ(readable(), (Frames{0, 2, 3}));
+  pass(patience);
+  EXPECT_EQ(readable(), (Frames{0, 2, 3, 5, 6}));
+  EXPECT_EQ(frames(LinkCount::samples_lost), 2);
+  EXPECT_EQ(frames(LinkCount::samples_late), 1);
+}
+
+TEST_F(SorterTest, ALinksLastPacketIsKeptAlsoAfterAHole) {
+  add(2);
+  pass(long_silence);
+  EXPECT_EQ(readable(), (Frames{0, 2}));
+}
+
+TEST_F(SorterTest, ALonePacketFromTheFutureIsNeverBelieved) {
+  add(22);
+  pass(long_silence);
+  add(1);
+  EXPECT_EQ(readable(5), Frames{});
+  EXPECT_EQ(readable(), (Frames{0, 1}));
+  EXPECT_EQ(frames(LinkCount::samples_misstamped), 1);
+}
+
+TEST_F(SorterTest, AHoleIsGivenUpWhenNoMoreCanBeHeld) {
+  set_clock(10'000);
+  for (int64_t frame = 2; frame < 2'000; ++frame) {
+    add(frame);
+  }
+  EXPECT_EQ(readable(1'997), (Frames{1'997, 1'998, 1'999}));
+  EXPECT_EQ(frames(LinkCount::samples_lost), 1);
+}
+
+TEST_F(SorterTest, AWildTimestampDisturbsNothing) {
+  add(1'000'000);
+  add(1);
+  EXPECT_EQ(readable(), (Frames{0, 1}));
+  EXPECT_EQ(frames(LinkCount::samples_early), 1);
+}
+
+TEST_F(SorterTest, ItReturnsWithTheHostsClock) {
+  set_clock(10'000);
+  add(10'000);
+  pass(long_silence);
+  set_clock(20);
+  add(5);
+  pass(long_silence);
+  EXPECT_EQ(readable(1), (Frames{5}));
+}
+
+TEST_F(SorterTest, OverlappingPacketsOfAnyLengthGiveEachSampleOnce) {
+  const SampleIndex first = samples_of(start + 1).begin;
+  for (const Range<int64_t> part :
+       {Range<int64_t>{30, 41}, {50, 60}, {20, 100}, {0, 11}, {5, 25}, {100, 130}}) {
+    add({first + part.begin, first + part.end});
+  }
+  pass(long_silence);
+  EXPECT_EQ(rings.readable(0, {first, first + 200}).ranges, (std::vector<SampleRange>{{first, first + 130}}));
+}
+
+TEST_F(SorterTest, ARepeatWithOtherValuesIsToldFromATrueOne) {
+  add(0);
+  sorter.add(samples_of(start), true_samples(rings.config, LinkId{1}, samples_of(start)), moment);
+  EXPECT_EQ(frames(LinkCount::samples_repeated), 1);
+  EXPECT_EQ(frames(LinkCount::samples_misstamped), 1);
+}
+
+/// A link in real time, with a packet each millisecond, of which some get a wrong timestamp.
+struct Misstamping {
+  int64_t shift = 0;  ///< In packets.
+  int64_t burst = 1;
+  bool place_is_lost = false;  ///< Whether the true packets for the stamped place never come.
+  bool sender_pauses = false;
+
+  static constexpr int64_t wrong = 150;
+  static constexpr int64_t packets = 400;
+
+  /// Reading them also checks every value.
+  int64_t frames_missing() const {
+    Config config = small_detector();
+    config.detector.sample_period = Duration{1ms} / frame_samples;
+    HeapRings rings(config);
+    PacketSorter sorter(rings.layout, rings.memory, 0, 20ms);
+    const FrameIndex first = start + 1'000'000'000'000;
+    const Range<int64_t> wrong_ones{wrong, wrong + burst};
+    for (int64_t packet = 0; packet < packets; ++packet) {
+      const int64_t tick = packet + (sender_pauses && packet >= wrong_ones.end ? 150 : 0);
+      const Moment moment{Instant{tick * 1ms}, config.detector.time_of(samples_of(first + tick).end)};
+      sorter.expire(moment);
+      if (!place_is_lost || !wrong_ones.contains(packet - shift)) {
+        sorter.add(samples_of(first + packet + (wrong_ones.contains(packet) ? shift : 0)),
+                   true_samples(config, LinkId{0}, samples_of(first + packet)), moment);
+      }
+    }
+    int64_t missing = 0;
+    for (int64_t packet = 0; packet < packets; ++packet) {
+      missing += rings.readable(0, samples_of(first + packet)).empty() ? 1 : 0;
+    }
+    return missing;
+  }
+};
+
+TEST(Misstamping, OnePacketCostsItsOwnSamplesHoweverFarItIsOut) {
+  for (int64_t shift = -120; shift <= 120; ++shift) {
+    // One that is stamped as its successor cannot be told from it, so both go.
+    const int64_t cost = shift == 0 ? 0 : shift == 1 ? 2 : 1;
+    EXPECT_EQ((Misstamping{shift}).frames_missing(), cost) << shift;
+    EXPECT_EQ((Misstamping{.shift = shift, .sender_pauses = true}).frames_missing(), cost) << shift;
+  }
+}
+
+TEST(Misstamping, ABurstCostsItsOwnSamples) {
+  for (int64_t shift = 10; shift <= 95; ++shift) {
+    EXPECT_EQ((Misstamping{shift, 5}).frames_missing(), 5) << shift;
+  }
+}
+
+TEST(Misstamping, ItDoesNotStandInForAPacketThatIsLost) {
+  for (int64_t shift = 30; shift <= 95; ++shift) {
+    EXPECT_EQ((Misstamping{.shift = shift, .place_is_lost = true}).frames_missing(), 2) << shift;
+  }
+}
+
+}  // namespace
+}  // namespace pluck
