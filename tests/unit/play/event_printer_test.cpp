@@ -54,7 +54,7 @@ TEST(EventPrinter, AnEventIsNotDatedBeforeItCameThoughItJoinsAnOlderBatch) {
   const Decision decision{.key = "k"};
   EventBatch batch;
   batch.add({DecisionEvent::Kind::unknown, 1, decision});
-  const DetectorTime before_second = host_clock();
+  const DetectorTime before_second = detector_now(0s);
   batch.add({DecisionEvent::Kind::unknown, 2, decision});
 
   const std::string text = through_pipe(batch);
