@@ -38,7 +38,7 @@ class Gap(NamedTuple):
 
     link: int
     samples: range
-    reason: Literal["link_gap", "overwritten", "not_arrived", "readout_unreachable", "excluded"]
+    reason: Literal["link_gap", "overwritten", "not_arrived", "readout_unreachable", "excluded", "lost"]
 
 
 class Record(NamedTuple):

@@ -5,6 +5,7 @@
 #include "client/client.h"
 #include "core/wording.h"
 #include "output/json.h"
+#include "output/losses_json.h"
 #include "output/record_json.h"
 #include "verify/replay.h"
 
@@ -31,11 +32,20 @@ Result<> replay(const Config& config, const RunOptions& options) {
   const Result<RunInfo> run = (*client)->find_run(options.run);
   PLUCK_TRY(run);
   Replay selections(run->settings);
-  PLUCK_TRY(
-      (*client)->read_records(*run, {.unsaved = RecordQuery::Unsaved::include}, [&](const Record& record) {
+  Losses losses;
+  PLUCK_TRY((*client)->read_records(
+      *run, {.unsaved = RecordQuery::Unsaved::include},
+      [&](const Record& record) {
+        if (losses.records.contains(record.number() - 1)) {
+          selections.resume_at(record.accepted);
+        }
         print_selection(record, selections.next(record.accepted), options.json);
         return Result<>();
-      }));
+      },
+      &losses));
+  if (selections.faults().count == 0 || losses.settings) {
+    PLUCK_TRY(losses.check(options.run));
+  }
   if (!options.json && selections.faults().count == 0) {
     print_bulk(
         fmt::format("All {} selections of run {} agree with the log.\n", selections.triggers(), options.run));
@@ -55,6 +65,7 @@ void print_json(const VerifyReport& report, RunNumber run) {
                                        {"values_checked", report.values_checked},
                                        {"pages", report.pages},
                                        {"packs", report.packs},
+                                       {"lost", losses_json(report.losses)},
                                        {"faults", report.faults.count},
                                        {"first_faults", report.faults.described}};
   fmt::print("{}\n", json_text(summary));

@@ -58,6 +58,7 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   json["selection"] = explanation.selection;
   json["accepted_at"] = nanoseconds(trace.accepted.written_at);
   json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->written_at)) : Json();
+  json["lost"] = trace.record.lost;
   json["released"] = run.released;
   json["delays"] = json["missing"] = json["blobs"] = Json::array();
   for (const Conclusion& delay : explanation.delays) {
@@ -82,7 +83,9 @@ void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
   const Decision& decision = record.accepted.decision;
   const std::string_view saved = record.complete() ? "saved and complete" : "saved, with samples missing";
   print_row("Trigger", fmt::format("{} of run {}: {}", record.number(), run_of(record.accepted.trigger),
-                                   trace.saved ? saved : "accepted, and not saved yet"));
+                                   trace.saved   ? saved
+                                   : record.lost ? "accepted, and its record is lost"
+                                                 : "accepted, and not saved yet"));
   print_row("Key",
             printable(decision.key) + (decision.type.empty() ? "" : ", of type " + printable(decision.type)));
   print_row("Window", fmt::format("from {} before to {} after {}", in_words(decision.before),
@@ -101,8 +104,9 @@ void print_timings(const TriggerTrace& trace, const Explanation& explanation) {
                        since < 0ns ? "before" : "after", entry.page, entry.epoch);
   };
   print_row("Accepted", describe(trace.accepted));
-  print_row("Saved", trace.saved
-                         ? describe(*trace.saved)
+  print_row("Saved", trace.saved ? describe(*trace.saved)
+                     : trace.record.lost
+                         ? "unknown, since a log page that may have held the record is lost"
                          : "not yet. Unless its window lies ahead, `pluck status` shows what it waits for.");
   for (const Conclusion& delay : explanation.delays) {
     print_row("Delay", delay.text);
@@ -140,7 +144,22 @@ void print_copies(const TriggerTrace& trace, const RunInfo& run) {
   }
 }
 
-Result<> explain_one(Client& client, const Config& config, const RunInfo& run, Record record, bool json) {
+/// Lists the samples of lost packs among the record's missing ones.
+Result<> note_losses(Client& client, const RunInfo& run, Record& record, Losses& losses) {
+  const RangeSet<uint64_t> own{{{record.number(), record.number() + 1}}};
+  if (record.lost) {
+    losses.records.add(own);
+  }
+  if (!record.saved || run.released) {
+    return {};
+  }
+  HeaderSink sink([&](Record&& found) { record.missing = std::move(found.missing); });
+  return client.read_samples(run, {.numbers = own}, sink, &losses);
+}
+
+Result<> explain_one(Client& client, const Config& config, const RunInfo& run, Record record, bool json,
+                     Losses& losses) {
+  PLUCK_TRY(note_losses(client, run, record, losses));
   const Result<TriggerTrace> trace = trace_trigger(client, run, std::move(record));
   PLUCK_TRY(trace);
   const Explanation explanation = explain_trigger(*trace, run.settings, config);
@@ -155,15 +174,23 @@ Result<> explain_one(Client& client, const Config& config, const RunInfo& run, R
   return {};
 }
 
-Result<std::vector<Record>> find_triggers(Client& client, const RunInfo& run, const RecordQuery& query) {
+Result<std::vector<Record>> find_triggers(Client& client, const RunInfo& run, const RecordQuery& query,
+                                          Losses& losses) {
   std::vector<Record> found;
-  PLUCK_TRY(client.read_records(run, query, [&](Record&& record) -> Result<> {
-    found.push_back(std::move(record));
-    if (found.size() > max_explained) {
-      return failure("over {} triggers have this key; `pluck list --key` gives their numbers", max_explained);
-    }
-    return {};
-  }));
+  PLUCK_TRY(client.read_records(
+      run, query,
+      [&](Record&& record) -> Result<> {
+        found.push_back(std::move(record));
+        if (found.size() > max_explained) {
+          return failure("over {} triggers have this key; `pluck list --key` gives their numbers",
+                         max_explained);
+        }
+        return {};
+      },
+      &losses));
+  if (found.empty() && !losses.records.empty()) {
+    return found;
+  }
   if (found.empty() && query.key) {
     return failure(
         "run {} accepted no decision with the key {}. It was refused, sent in another run (see --run), or "
@@ -186,15 +213,16 @@ Result<> explain(const Config& config, const ExplainOptions& options) {
   const Result<RunInfo> run = client.head().and_then(
       [&](const Head& head) { return client.find_run(options.run.value_or(head.state.run)); });
   PLUCK_TRY(run);
-  Result<std::vector<Record>> found = find_triggers(client, *run, options.query);
+  Losses losses;
+  Result<std::vector<Record>> found = find_triggers(client, *run, options.query, losses);
   PLUCK_TRY(found);
   for (Record& record : *found) {
     if (!options.json && &record != &found->front()) {
       fmt::print("\n");
     }
-    PLUCK_TRY(explain_one(client, config, *run, std::move(record), options.json));
+    PLUCK_TRY(explain_one(client, config, *run, std::move(record), options.json, losses));
   }
-  return {};
+  return losses.check(run->number);
 }
 
 void describe(CommandLine& line) {

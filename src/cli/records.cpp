@@ -55,25 +55,45 @@ Result<> list(const Config& config, const ReadOptions& options) {
 /// Prints each record, and remembers which there were.
 class RecordPrinter final : public RecordJsonWriter {
  public:
-  explicit RecordPrinter(const Geometry& detector)
-      : RecordJsonWriter(detector, print_bulk), detector_(detector) {}
+  RecordPrinter(const Geometry& detector, bool with_damaged)
+      : RecordJsonWriter(detector,
+                         [this](std::string_view text) {
+                           print_bulk(text);
+                           is_in_line_ = !text.ends_with('\n');
+                         }),
+        detector_(detector),
+        with_damaged_(with_damaged) {}
+
+  std::vector<Record> prepare(Record record) override {
+    const bool is_damaged = std::ranges::count(record.missing, GapReason::lost, &Gap::reason) > 0;
+    return is_damaged && !with_damaged_ ? std::vector<Record>() : SampleSink::prepare(std::move(record));
+  }
+
+  /// Keeps a record that was cut off from spoiling the next line.
+  Result<> on_unreadable(const Record& record, Error error) override {
+    if (std::exchange(is_in_line_, false)) {
+      print_bulk("\n");
+    }
+    return RecordJsonWriter::on_unreadable(record, std::move(error));
+  }
 
   void end_record(const Record& record) override {
     RecordJsonWriter::end_record(record);
     printed_.add({record.number(), record.number() + 1});
   }
 
-  Result<> print_readable(const Record& record) {
+  void print_readable(const Record& record) {
     print_bulk(describe_record(record) + describe_fragments(record, detector_));
     printed_.add({record.number(), record.number() + 1});
-    return {};
   }
 
   const RangeSet<uint64_t>& printed() const { return printed_; }
 
  private:
   Geometry detector_;
+  bool with_damaged_;
   RangeSet<uint64_t> printed_;
+  bool is_in_line_ = false;
 };
 
 Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64_t>& found, RunNumber run) {
@@ -84,7 +104,13 @@ Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64
   return failure("run {} has no record {}", run, some_of(range_names(missing), max_named_ranges));
 }
 
-Result<> get(const Config& config, const ReadOptions& options) {
+struct GetOptions : ReadOptions {
+  /// Prints what is left of records that have lost a pack. It is off so that a record that is printed is
+  /// always the one that was saved; turn it on to rescue samples. See journal/lost-packs-are-gaps.md.
+  bool with_damaged = false;
+};
+
+Result<> get(const Config& config, const GetOptions& options) {
   const Result<RecordQuery> query = options.query();
   PLUCK_TRY(query);
   if (query->numbers.empty() && !options.has_filter()) {
@@ -95,10 +121,19 @@ Result<> get(const Config& config, const ReadOptions& options) {
   const Result<RunInfo> run = (*client)->find_run(options.run);
   PLUCK_TRY(run);
   PLUCK_TRY(check_not_released(*run));
-  RecordPrinter printer(run->settings.detector);
-  const auto print_readable = [&](const Record& record) { return printer.print_readable(record); };
-  PLUCK_TRY(options.json ? (*client)->read_samples(*run, *query, printer)
-                         : (*client)->read_records(*run, *query, print_readable));
+  RecordPrinter printer(run->settings.detector, options.with_damaged);
+  HeaderSink readable([&](const Record& record) { printer.print_readable(record); });
+  SampleSink& sink = options.json ? static_cast<SampleSink&>(printer) : readable;
+  Losses losses;
+  PLUCK_TRY(again_after_loss([&] {
+    const uint64_t next = printer.printed().empty() ? 1 : printer.printed().ranges.back().end;
+    return (*client)->read_samples(*run, query->from(next), sink, &losses);
+  }));
+  if (options.json && !options.with_damaged && !losses.damaged.empty()) {
+    return loss("{}. --with-damaged prints what is left of records that lack samples",
+                losses.check(options.run).error().message);
+  }
+  PLUCK_TRY(losses.check(options.run));
   if (options.has_filter()) {
     return printer.printed().empty() ? failure("no record of run {} matches", options.run) : Result<>();
   }
@@ -109,9 +144,12 @@ void describe(CommandLine& line) {
   auto listing = std::make_shared<ReadOptions>();
   listing->add_to(line.add("list", "List a run's saved records",
                            [listing](const Config& config) { return list(config, *listing); }));
-  auto getting = std::make_shared<ReadOptions>();
-  getting->add_to(line.add("get", "Print records; with --json, their samples too",
-                           [getting](const Config& config) { return get(config, *getting); }));
+  auto getting = std::make_shared<GetOptions>();
+  CLI::App& command = line.add("get", "Print records; with --json, their samples too",
+                               [getting](const Config& config) { return get(config, *getting); });
+  getting->add_to(command);
+  command.add_flag("--with-damaged", getting->with_damaged,
+                   "With --json, also print records that have lost samples from storage");
 }
 
 const Registration registration(describe);

@@ -72,8 +72,10 @@ Result<> submit(const Config& config, PlayOptions options) {
         counts->invalid > 1 ? fmt::format(" ({} lines were invalid in all)", counts->invalid) : "");
   }
   if (counts->unknown > 0) {
-    return failure("the timeout ran out with {} unknown; submit them again with the same origin to find out",
-                   counts->unknown);
+    return failure(
+        "{} ended in unknown; submit them again with the same origin to find out, which works unless the "
+        "`data_lost` alarm names their part of the log",
+        counts->unknown);
   }
   return {};
 }

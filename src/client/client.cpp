@@ -127,8 +127,12 @@ Result<> Client::await_leader(const std::function<bool()>& answered, bool may_ta
 }
 
 Result<Head> Client::head() {
+  return ask_head(false);
+}
+
+Result<Head> Client::ask_head(bool wants_new_page) {
   std::optional<Head> answer;
-  session().ask_head([&](Head head) { answer = std::move(head); });
+  session().ask_head([&](Head head) { answer = std::move(head); }, wants_new_page);
   PLUCK_TRY(await_leader([&] { return answer.has_value(); }));
   return std::move(*answer);
 }
@@ -205,23 +209,35 @@ Result<ClusterStatus> Client::status() {
 }
 
 Result<RunInfo> Client::find_run(RunNumber run) {
+  // The leader has the catalog in memory, so a new page makes up for a lost head.
+  Result<RunInfo> found = find_run(run, false);
+  return is_lost(found) ? find_run(run, true) : found;
+}
+
+Result<RunInfo> Client::find_run(RunNumber run, bool wants_new_page) {
   BlobStore& store = blobs();  // It connects while the leader is asked.
-  const Result<Head> now = head();
+  const Result<Head> now = ask_head(wants_new_page);
   PLUCK_TRY(now);
-  RunLookup lookup(store, *now, run);
+  RunLookup lookup(store, *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
   return std::move(*answer);
 }
 
 Result<> Client::read_records(const RunInfo& run, RecordQuery query,
-                              const std::function<Result<>(Record&&)>& visit) {
+                              const std::function<Result<>(Record&&)>& visit, Losses* losses) {
   RecordScan scan(blobs(), run, std::move(query));
+  const auto note_losses = [&] {
+    if (losses != nullptr) {
+      losses->add(scan.take_losses());
+    }
+  };
   Result<> result;
   work_until([&] {
     size_t visited = 0;
     for (std::optional<Record> record; result && visited < records_at_once && (record = scan.next());
          ++visited) {
+      note_losses();
       result = visit(std::move(*record));
     }
     if (visited == records_at_once) {
@@ -229,28 +245,44 @@ Result<> Client::read_records(const RunInfo& run, RecordQuery query,
     }
     return !result || scan.finished();
   });
-  return scan.status().and_then([&] { return result; });
+  note_losses();
+  return result.and_then([&] { return scan.status(); });
 }
 
-Result<> Client::read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink) {
+Result<> Client::read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses) {
   PLUCK_TRY(check_not_released(run));
   RecordScan scan(blobs(), run, std::move(query));
   const std::unique_ptr<SampleReader> reader = SampleReader::create(blobs(), run.settings.detector);
-  return deliver_all(*reader, sink,
-                     [&] {
-                       for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
-                         if (record->saved) {
-                           reader->add(std::move(*record));
-                         }
-                       }
-                       return scan.finished();
-                     })
-      .and_then([&] { return scan.status(); });
+  const Result<> delivered = deliver_all(*reader, sink, [&] {
+    for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
+      if (record->saved) {
+        reader->add(std::move(*record));
+      }
+    }
+    return scan.finished();
+  });
+  Losses found = reader->losses();
+  if (!found.empty() || is_lost(delivered)) {
+    PLUCK_TRY(check_still_stored(run));
+  }
+  found.add(scan.take_losses());
+  if (losses != nullptr) {
+    losses->add(std::exchange(found, {}));
+  }
+  PLUCK_TRY(delivered);
+  PLUCK_TRY(scan.status());
+  return found.check(run.number);
+}
+
+Result<> Client::check_still_stored(const RunInfo& run) {
+  return head().and_then([&](const Head& now) {
+    return check_not_released({.number = run.number, .released = now.state.released.contains(run.number)});
+  });
 }
 
 Result<> Client::read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
-                            const std::function<void(const Page&, const PageBody&)>& visit) {
-  PatientScan scan(blobs(), run.head, from, std::move(wanted));
+                            const std::function<void(const Page&, const PageBody&)>& visit, OnHole on_hole) {
+  PatientScan scan(blobs(), run.head, from, std::move(wanted), std::move(on_hole));
   Result<> result;
   work_until([&] {
     for (std::optional<Page> page; result && (page = scan.next());) {

@@ -44,13 +44,16 @@ class Client {
 
   /// The run as it is now. Reading with it sees no later records.
   Result<RunInfo> find_run(RunNumber run);
-  /// An error from `visit` stops the reading, and is returned.
-  Result<> read_records(const RunInfo& run, RecordQuery query,
-                        const std::function<Result<>(Record&&)>& visit);
-  Result<> read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink);
+  /// An error from `visit` stops the reading, and is returned. If part of the answer is lost, these two give
+  /// all the rest and then an error of the kind `lost`, unless there are `losses` to add it to.
+  Result<> read_records(const RunInfo& run, RecordQuery query, const std::function<Result<>(Record&&)>& visit,
+                        Losses* losses = nullptr);
+  Result<> read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses = nullptr);
   /// The pages from `from` on that may hold something wanted, oldest first.
   Result<> read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
-                      const std::function<void(const Page&, const PageBody&)>& visit);
+                      const std::function<void(const Page&, const PageBody&)>& visit, OnHole on_hole = {});
+  /// For a reader that has missed packs, which a release during the reading would explain too.
+  Result<> check_still_stored(const RunInfo& run);
 
   /// For readers that drive a scan or a SampleReader themselves.
   BlobStore& blobs();
@@ -72,6 +75,8 @@ class Client {
   Client(const Config& config, Duration patience, std::unique_ptr<SocketWorld> world);
   Session& session();
   Result<> await_leader(const std::function<bool()>& answered, bool may_take_long = false);
+  Result<Head> ask_head(bool wants_new_page);
+  Result<RunInfo> find_run(RunNumber run, bool wants_new_page);
   Result<> set_phase(RunPhase phase);
 
   const Config& config_;

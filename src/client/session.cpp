@@ -24,9 +24,9 @@ void Session::command(Action action, std::function<void(Result<>)> done) {
   requests_[tag] = {submitter_.added(), Command{.tag = tag, .action = action}, std::move(done), nullptr};
 }
 
-void Session::ask_head(std::function<void(Head)> done) {
+void Session::ask_head(std::function<void(Head)> done, bool wants_new_page) {
   const uint64_t tag = next_tag_++;
-  requests_[tag] = {submitter_.added(), AskHead{tag}, nullptr, std::move(done)};
+  requests_[tag] = {submitter_.added(), AskHead{tag, wants_new_page}, nullptr, std::move(done)};
 }
 
 /// The leader still counts what was given up as open, so its session ends too.

@@ -37,7 +37,7 @@ class Session final : public Machine {
   size_t open_decisions() const { return submitter_.open(); }
 
   void command(Action action, std::function<void(Result<>)> done);
-  void ask_head(std::function<void(Head)> done);
+  void ask_head(std::function<void(Head)> done, bool wants_new_page = false);
 
   /// Ends each open decision in `unknown`, at once, and drops the commands and questions without calling
   /// back. Not from inside a callback.

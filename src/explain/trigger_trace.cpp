@@ -23,7 +23,8 @@ Result<> find_entries(Client& client, const RunInfo& run, TriggerTrace& trace) {
   const auto has_entry = [trigger = trace.record.accepted.trigger](const PageContents& pages) {
     return pages.accepted.contains(trigger) || pages.saved.contains(trigger);
   };
-  return client.read_pages(run, run.first_page, has_entry, std::bind_front(note_entries, std::ref(trace)));
+  return client.read_pages(run, run.first_page, has_entry, std::bind_front(note_entries, std::ref(trace)),
+                           [](const Hole& /*hole*/) {});
 }
 
 void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {

@@ -36,9 +36,7 @@ Result<> tell_records(const FileTask& task, Client& client, ObjectTree& tree, Re
   const auto reader = SampleReader::create(client.blobs(), task.run.settings.detector, cache_bytes);
   const auto feed = [&] {
     for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
-      for (Record& slice : layout.prepare(std::move(*record))) {
-        reader->add(std::move(slice));
-      }
+      reader->add(std::move(*record));
     }
     return tree.status().map([&] { return scan.finished(); });
   };

@@ -18,7 +18,7 @@ class RecordLayout final : public SampleSink {
   static uint64_t bytes_of(const Record& record, const Geometry& detector);
 
   /// Returns the slices to give to the SampleReader, in order.
-  std::vector<Record> prepare(Record record);
+  std::vector<Record> prepare(Record record) override;
   uint64_t records() const { return records_; }
 
   void begin_record(const Record& slice) override;

@@ -48,7 +48,7 @@ Json record_json(const Record& record) {
 Json search_json(const SearchResult& result) {
   Json records = Json::array();
   std::ranges::transform(result.records, std::back_inserter(records), record_json);
-  return {{"records", std::move(records)}, {"before", result.before}};
+  return {{"records", std::move(records)}, {"before", result.before}, {"lost", result.losses.in_words()}};
 }
 
 /// Neighbouring links that lack the same samples for the same reason share an entry.
@@ -74,7 +74,7 @@ Json picture_json(const Record& record, const Picture& picture, const Geometry& 
   const SampleRange window = detector.samples_in(record.window());
   const View& view = picture.view();
   Json reasons = Json::array();
-  for (uint8_t reason = 0; reason <= static_cast<uint8_t>(last_of(GapReason{})); ++reason) {
+  for (uint8_t reason = 0; reason <= static_cast<uint8_t>(GapReason::lost); ++reason) {
     reasons.push_back(name_of(static_cast<GapReason>(reason)));
   }
   return {{"record", record_json(record)},
@@ -95,10 +95,12 @@ Json picture_json(const Record& record, const Picture& picture, const Geometry& 
 
 Result<Record> find_record(Client& client, const RunInfo& run, uint64_t number) {
   Result<Record> found = failure("run {} has no saved record {}", run.number, number);
-  PLUCK_TRY(client.read_records(run, {.numbers = {{{number, number + 1}}}}, [&](Record&& record) {
-    found = std::move(record);
-    return Result<>();
-  }));
+  HeaderSink sink([&](Record&& record) { found = std::move(record); });
+  Losses losses;
+  PLUCK_TRY(client.read_samples(run, {.numbers = {{{number, number + 1}}}}, sink, &losses));
+  if (!found) {
+    PLUCK_TRY(losses.check(run.number));
+  }
   return found;
 }
 
@@ -163,7 +165,7 @@ Result<ClientJob> prepare_picture(Parameters& parameters) {
   view.rows = parameters.integer("rows", 1).value_or(view.rows);
   view.columns = parameters.integer("columns", 1).value_or(view.columns);
   PLUCK_TRY(parameters.check());
-  return [=](Client& client) { return draw(client, run, trigger, view); };
+  return [=](Client& client) { return again_after_loss([&] { return draw(client, run, trigger, view); }); };
 }
 
 Result<ClientJob> prepare_control(Parameters& parameters) {

@@ -63,6 +63,16 @@ void Picture::mark(const Gap& gap) {
   }
 }
 
+std::vector<Record> Picture::prepare(Record record) {
+  part_.missing = record.missing;
+  for (const Gap& gap : part_.missing) {
+    if (gap.reason == GapReason::lost) {
+      mark(gap);
+    }
+  }
+  return SampleSink::prepare(std::move(record));
+}
+
 void Picture::on_samples(const Record& /*record*/, LinkId link, SampleRange range, ByteView samples) {
   const Range<int64_t> wires = visible_wires_of(link);
   if (wires.empty()) {

@@ -29,7 +29,7 @@ class Picture final : public SampleSink {
   Picture(const Geometry& detector, const Record& record, const View& wanted);
 
   const View& view() const { return view_; }
-  /// The part of the record to pass to a SampleReader, with this as its sink.
+  /// The part of the record to pass to a SampleReader, with this as its sink. It then lists lost samples too.
   const Record& part() const { return part_; }
 
   /// Row by row.
@@ -37,6 +37,7 @@ class Picture final : public SampleSink {
   /// Likewise: 0, or 1 + the GapReason.
   const std::vector<uint8_t>& gaps() const { return gaps_; }
 
+  std::vector<Record> prepare(Record record) override;
   void on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) override;
 
  private:

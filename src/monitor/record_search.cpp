@@ -23,28 +23,36 @@ Result<uint64_t> count_triggers(Client& client, const RunInfo& run) {
     const uint64_t middle = std::midpoint(present, absent);
     bool is_found = false;
     const RecordQuery query{.numbers = {{{middle, middle + 1}}}, .unsaved = RecordQuery::Unsaved::include};
-    PLUCK_TRY(client.read_records(run, query, [&](const Record& /*record*/) {
-      is_found = true;
-      return Result<>();
-    }));
-    (is_found ? present : absent) = middle;
+    Losses losses;
+    PLUCK_TRY(client.read_records(
+        run, query,
+        [&](const Record& /*record*/) {
+          is_found = true;
+          return Result<>();
+        },
+        &losses));
+    (is_found || (!losses.records.empty() && !losses.has_open_end()) ? present : absent) = middle;
   }
   return present;
 }
 
 /// Appends the newest matches among `numbers` for as long as there is room.
 Result<> search_block(Client& client, const RunInfo& run, const Search& search, Range<uint64_t> numbers,
-                      std::vector<Record>& found) {
+                      SearchResult& result) {
+  std::vector<Record>& found = result.records;
   RecordQuery query = search.query;
   query.numbers = {{numbers}};
   std::deque<Record> newest;
-  PLUCK_TRY(client.read_records(run, std::move(query), [&](Record&& record) {
-    if (!search.only_incomplete || !record.complete()) {
-      newest.push_front(std::move(record));
-      newest.resize(std::min(newest.size(), max_results - found.size()));
-    }
-    return Result<>();
-  }));
+  PLUCK_TRY(client.read_records(
+      run, std::move(query),
+      [&](Record&& record) {
+        if (!search.only_incomplete || !record.complete()) {
+          newest.push_front(std::move(record));
+          newest.resize(std::min(newest.size(), max_results - found.size()));
+        }
+        return Result<>();
+      },
+      &result.losses));
   std::ranges::move(newest, std::back_inserter(found));
   return {};
 }
@@ -63,7 +71,7 @@ Result<SearchResult> find_newest(Client& client, const Search& search) {
        !left.empty() && result.records.size() < max_results && std::chrono::steady_clock::now() < deadline;
        block = std::min(4 * block, largest_block)) {
     const uint64_t size = std::min(block, left.size());
-    PLUCK_TRY(search_block(client, *run, search, {left.end - size, left.end}, result.records));
+    PLUCK_TRY(search_block(client, *run, search, {left.end - size, left.end}, result));
     left.end = result.records.size() < max_results ? left.end - size : result.records.back().number();
   }
   result.before = left.empty() ? std::nullopt : std::optional(left.end);

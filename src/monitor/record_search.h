@@ -10,6 +10,7 @@ struct SearchResult {
   std::vector<Record> records;  ///< Newest first.
   /// Where the search stopped: it has not looked at lower trigger numbers. Nothing if none are left.
   std::optional<uint64_t> before;
+  Losses losses;  ///< Among the triggers that were searched.
 };
 
 struct Search {

@@ -37,8 +37,11 @@ std::vector<StreamedRecord> RecordStream::next_batch() {
     await_later_head();
     gather();
   }
-  if (options_.with_samples) {
-    read_samples();
+  if (batch_.empty()) {
+    losses_.add(scan_.take_losses());
+    or_raise(losses_.check(run_.number));
+  } else if (options_.with_samples) {
+    or_raise(again_after_loss([this] { return read_samples(); }));
   }
   return std::exchange(batch_, {});
 }
@@ -65,23 +68,33 @@ void RecordStream::await_later_head() {
   scan_.continue_to(watch_->run().head);
 }
 
-void RecordStream::read_samples() {
-  std::deque<Record> slices;
+Result<> RecordStream::read_samples() {
   for (StreamedRecord& each : batch_) {
     // One byte more, since calloc may answer a request for none with null.
     each.samples.reset(static_cast<std::byte*>(std::calloc(sample_bytes_of(each.record) + 1, 1)));
     if (!each.samples) {
       throw std::bad_alloc();
     }
-    std::ranges::move(slices_of(each.record, detector()), std::back_inserter(slices));
   }
-  filling_ = 0;
-  or_raise(client_->deliver_all(*reader_, *this, [&] {
-    for (; !slices.empty() && reader_->has_room(); slices.pop_front()) {
-      reader_->add(std::move(slices.front()));
+  filling_ = prepared_ = 0;
+  size_t added = 0;
+  const Result<> result = client_->deliver_all(*reader_, *this, [&] {
+    for (; added < batch_.size() && reader_->has_room(); ++added) {
+      reader_->add(batch_[added].record);
     }
-    return slices.empty();
-  }));
+    return added == batch_.size();
+  });
+  const Losses known = losses_;
+  losses_.add(reader_->losses());
+  if (!result) {
+    reader_ = SampleReader::create(client_->blobs(), detector());
+  }
+  return losses_ == known ? result : client_->check_still_stored(run_).and_then([&] { return result; });
+}
+
+std::vector<Record> RecordStream::prepare(Record record) {
+  batch_.at(prepared_++).record = record;
+  return slices_of(std::move(record), detector());
 }
 
 void RecordStream::on_samples(const Record& slice, LinkId link, SampleRange range, ByteView samples) {

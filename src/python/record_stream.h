@@ -30,13 +30,14 @@ class RecordStream final : private SampleSink {
   RecordStream(SharedTarget target, RunNumber run, RecordQuery query, Options options);
 
   const Geometry& detector() const { return run_.settings.detector; }
-  /// Waits for at least one record. Empty at the end.
+  /// Waits for at least one record. Empty at the end, where it throws if anything was lost.
   std::vector<StreamedRecord> next_batch();
 
  private:
   void gather();
-  void read_samples();
+  Result<> read_samples();
   void await_later_head();
+  std::vector<Record> prepare(Record record) override;
   void on_samples(const Record& slice, LinkId link, SampleRange range, ByteView samples) override;
   uint64_t sample_bytes_of(const Record& record) const;
 
@@ -48,7 +49,9 @@ class RecordStream final : private SampleSink {
   RecordScan scan_;
   std::unique_ptr<SampleReader> reader_;
   std::vector<StreamedRecord> batch_;
-  size_t filling_ = 0;  ///< The record of the batch that samples last came for.
+  Losses losses_;
+  size_t prepared_ = 0;  ///< How many of the batch have had their lost samples listed.
+  size_t filling_ = 0;   ///< The record of the batch that samples last came for.
 };
 
 }  // namespace pluck

@@ -14,8 +14,8 @@ uint64_t index_footprint(const PackRef& ref) {
 
 }  // namespace
 
-bool PackCache::can_open() const {
-  return index_reads_ < max_reads;
+bool PackCache::can_open(const PackRef& ref) const {
+  return index_reads_ < max_reads || packs_.contains(ref.blob.id);
 }
 
 std::shared_ptr<OpenPack> PackCache::open(const PackRef& ref) {
@@ -108,7 +108,7 @@ void PackCache::read(const BlobRef& blob, const BlobStore::Read& part, BlobStore
                      int attempt) {
   blobs_.get(blob, part,
              lifetime_.guard([this, blob, part, attempt, done = std::move(done)](Result<Bytes> bytes) {
-               if (bytes || attempt == read_attempts) {
+               if (bytes || is_lost(bytes) || attempt == read_attempts) {
                  done(std::move(bytes));
                } else {
                  read(blob, part, done, attempt + 1);

@@ -17,7 +17,9 @@ class PackCache {
   PackCache(BlobStore& blobs, const Geometry& detector, uint64_t budget_bytes)
       : blobs_(blobs), detector_(detector), budget_bytes_(budget_bytes) {}
 
-  bool can_open() const;
+  uint64_t budget_bytes() const { return budget_bytes_; }
+
+  bool can_open(const PackRef& ref) const;
   /// Starts reading the index, unless it is known.
   std::shared_ptr<OpenPack> open(const PackRef& ref);
 

@@ -65,6 +65,16 @@ bool RecordQuery::matches(const Accepted& accepted) const {
          (!key || *key == decision.key) && (modules.empty() || std::ranges::any_of(modules, is_selected));
 }
 
+RecordQuery RecordQuery::from(uint64_t first) const {
+  const RangeSet<uint64_t> later{{{first, max_trigger_number + 1}}};
+  RecordQuery rest = *this;
+  rest.numbers = numbers.empty() ? later : numbers & later;
+  if (rest.numbers.empty()) {
+    rest.numbers.add({0, 1});  // No trigger has this number, while an empty set would mean all.
+  }
+  return rest;
+}
+
 size_t footprint(const Decision& decision) {
   size_t bytes = sizeof decision + decision.key.size() + decision.type.size();
   if (const auto* active = std::get_if<ActiveModules>(&decision.selector)) {

@@ -18,6 +18,9 @@ struct RunInfo {
   BlobRef head;
   bool open = false;  ///< Whether it may still gain records.
   bool released = false;
+  /// Whether the log has lost the run's start. The settings are then the configured ones, and `started_at` is
+  /// the time of the first page that survives.
+  bool start_is_lost = false;
 };
 
 Result<> check_not_released(const RunInfo& run);
@@ -32,6 +35,8 @@ struct Record {
   bool saved = false;
   absl::InlinedVector<PackRef, 2> packs;
   std::vector<Gap> missing;  ///< By link, then by sample.
+  PageNumber accepted_in;
+  bool lost = false;  ///< Not `saved`, and never will be, since its Saved entry may have been in a hole.
 
   uint64_t number() const { return number_of(accepted.trigger); }
   TimeRange window() const { return accepted.decision.window(); }
@@ -50,7 +55,7 @@ std::vector<Record> slices_of(Record record, const Geometry& detector);
 
 /// A record must pass every filter that is set.
 struct RecordQuery {
-  /// What to do with a trigger that is accepted and not yet saved.
+  /// What to do with a trigger that is accepted and not yet saved. Only `include` returns lost records.
   enum class Unsaved : uint8_t {
     skip,
     include,  ///< Return it, with `saved` false.
@@ -65,6 +70,8 @@ struct RecordQuery {
   Unsaved unsaved = Unsaved::skip;
 
   bool matches(const Accepted& accepted) const;
+  /// The same without the triggers before this one.
+  RecordQuery from(uint64_t first) const;
 };
 
 /// Roughly the memory that a decision takes. It is more than its size in a message.

@@ -35,8 +35,9 @@ bool may_match(const Page& page, const RecordQuery& query) {
 
 }  // namespace
 
-PatientScan::PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted)
-    : blobs_(blobs), head_(head), from_(from), wanted_(std::move(wanted)) {
+PatientScan::PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
+                         OnHole on_hole)
+    : blobs_(blobs), head_(head), from_(from), wanted_(std::move(wanted)), on_hole_(std::move(on_hole)) {
   start();
 }
 
@@ -44,7 +45,10 @@ void PatientScan::start() {
   const auto wanted = [from = from_, also = wanted_](const PageContents& contents) {
     return contents.pages.end > from && also(contents);
   };
-  scan_ = std::make_unique<LogScan>(blobs_, head_, wanted);
+  scan_ = std::make_unique<LogScan>(blobs_, head_, wanted, [this](const Hole& hole) {
+    from_ = hole.contents.pages.end;
+    on_hole_(hole);
+  });
 }
 
 std::optional<Page> PatientScan::next() {
@@ -67,19 +71,22 @@ std::optional<Error> PatientScan::error() const {
   if (!finished() || !scan_->error()) {
     return std::nullopt;
   }
-  return failure("cannot read the run log: {}", scan_->error()->message).value();
+  return Error{scan_->error()->kind, "cannot read the run log: " + scan_->error()->message};
 }
 
-RunLookup::RunLookup(BlobStore& blobs, const Head& head, RunNumber run)
-    : latest_(head.state.run),
+RunLookup::RunLookup(BlobStore& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in)
+    : blobs_(blobs),
+      stand_in_(std::move(stand_in)),
+      latest_(head.state.run),
       run_{.number = run,
            .head = head.page,
-           .open = run == latest_ ? head.state.phase != RunPhase::stopped : head.state.draining.contains(run),
+           .open = !has_stopped(head.state, run),
            .released = head.state.released.contains(run)} {
   if (run > RunNumber{0} && run <= latest_) {
     scan_.emplace(
         blobs, head.page, run == latest_ ? head.state.run_page : PageNumber{},
-        [start = trigger_id(run, 0)](const PageContents& pages) { return pages.accepted.contains(start); });
+        [start = trigger_id(run, 0)](const PageContents& pages) { return pages.accepted.contains(start); },
+        [this](const Hole& hole) { first_hole_ = first_hole_.value_or(hole.contents.pages); });
   }
 }
 
@@ -89,35 +96,57 @@ std::optional<Result<RunInfo>> RunLookup::poll() {
                                    : failure("there is no run {}; the latest is {}", run_.number, latest_);
   }
   while (const std::optional<Page> page = scan_->next()) {
-    const Result<PageBody> body = page->body();
-    PLUCK_TRY(body);
-    for (const RunEvent& event : body->events) {
-      const auto* started = std::get_if<RunStarted>(&event.what);
-      if (started != nullptr && event.run == run_.number) {
-        if (!is_possible(started->settings)) {
-          return failure("log page {} gives run {} impossible settings", page->header.number, run_.number);
-        }
-        run_.settings = started->settings;
-        run_.started_at = event.at;
-        run_.first_page = page->header.number;
-        return run_;
-      }
+    if (std::optional<Result<RunInfo>> found = find_start(*page)) {
+      return found;
     }
   }
   if (!scan_->finished()) {
     return std::nullopt;
   }
-  return tl::unexpected(
-      scan_->error().value_or(failure("the log has no start of run {}", run_.number).value()));
+  if (scan_->error() || !first_hole_ || !stand_in_ || std::exchange(run_.start_is_lost, true)) {
+    return tl::unexpected(
+        scan_->error().value_or(failure("the log has no start of run {}", run_.number).value()));
+  }
+  run_.settings = *stand_in_;
+  run_.first_page = first_hole_->begin;
+  scan_.emplace(
+      blobs_, run_.head, first_hole_->end, [](const PageContents& /*pages*/) { return true; },
+      [](const Hole& /*hole*/) {});
+  return std::nullopt;
+}
+
+std::optional<Result<RunInfo>> RunLookup::find_start(const Page& page) {
+  if (run_.start_is_lost) {
+    run_.started_at = page.header.written_at;
+    return run_;
+  }
+  const Result<PageBody> body = page.body();
+  PLUCK_TRY(body);
+  for (const RunEvent& event : body->events) {
+    const std::optional<RunEvent> restatement = as_restatement(event, page.header.number);
+    if (restatement && event.run == run_.number) {
+      const auto& [start, first_page] = std::get<RunRestated>(restatement->what);
+      if (!is_possible(start.settings)) {
+        return failure("log page {} gives run {} impossible settings", page.header.number, run_.number);
+      }
+      run_.settings = start.settings;
+      run_.started_at = event.at;
+      run_.first_page = first_page;
+      return run_;
+    }
+  }
+  return std::nullopt;
 }
 
 RecordScan::RecordScan(BlobStore& blobs, const RunInfo& run, RecordQuery query)
     : blobs_(blobs),
+      run_(run.number),
       detector_(run.settings.detector),
       query_(std::move(query)),
       triggers_(triggers_of(run.number, query_.numbers)),
       first_page_(run.first_page),
-      next_page_(run.first_page) {
+      next_page_(run.first_page),
+      losses_{.settings = run.start_is_lost} {
   continue_to(run.head);
 }
 
@@ -125,19 +154,48 @@ void RecordScan::continue_to(const BlobRef& head) {
   head_ = head;
   looked_up_through_ = {};
   straggler_scan_.reset();
-  accepted_scan_.emplace(blobs_, head_, next_page_, [this](const PageContents& pages) {
-    return triggers_.overlaps(pages.accepted) && (!query_.time || pages.windows.overlaps(*query_.time));
-  });
+  accepted_scan_.emplace(
+      blobs_, head_, next_page_,
+      [this](const PageContents& pages) {
+        return triggers_.overlaps(pages.accepted) && (!query_.time || pages.windows.overlaps(*query_.time));
+      },
+      std::bind_front(&RecordScan::on_hole, this));
+}
+
+void RecordScan::on_hole(const Hole& hole) {
+  next_page_ = hole.contents.pages.end;
+  RangeSet<TriggerId> lost = hole.contents.accepted & triggers_;
+  lost.remove({{}, unseen_from_});
+  if (lost.empty()) {
+    return;
+  }
+  losses_.pages.add(hole.contents.pages);
+  const TriggerId zero = trigger_id(run_, 0);
+  for (const TriggerRange triggers : lost.ranges) {
+    losses_.records.add({triggers.begin - zero, triggers.end - zero});
+  }
+  if (hole.contents.accepted.contains(zero + max_trigger_number)) {
+    losses_.records.add({lost.ranges.back().begin - zero, max_trigger_number + 1});
+  }
+}
+
+/// Only for a record that has been looked up.
+bool RecordScan::is_lost(const Record& record) const {
+  return !record.saved && is_settled(head_state_, record.accepted.trigger, record.accepted_in);
 }
 
 std::optional<Record> RecordScan::next() {
   while (!finished()) {
     if (!held_.empty() && (held_.front().saved || held_.front().accepted.trigger <= looked_up_through_)) {
+      held_.front().lost = is_lost(held_.front());
       held_bytes_ -= footprint(held_.front());
       std::optional<Record> record = std::move(held_.front());
       held_.pop_front();
       if (record->saved || query_.unsaved == RecordQuery::Unsaved::include) {
         return record;
+      }
+      if (record->lost) {
+        losses_.records.add({record->number(), record->number() + 1});
       }
     } else if (!read_more()) {
       break;
@@ -154,13 +212,14 @@ bool RecordScan::finished() const {
     return accepted_scan_->finished();
   }
   return query_.unsaved == RecordQuery::Unsaved::stop && !held_.front().saved &&
-         held_.front().accepted.trigger <= looked_up_through_;
+         held_.front().accepted.trigger <= looked_up_through_ && !is_lost(held_.front());
 }
 
 /// False if it has to wait for a page.
 bool RecordScan::read_more() {
   if (straggler_scan_ && straggler_scan_->finished()) {
     looked_up_through_ = stragglers_.ranges.back().end - 1;
+    head_state_ = straggler_scan_->head_state();
     straggler_scan_.reset();
     return true;
   }
@@ -182,6 +241,7 @@ bool RecordScan::read_page(PatientScan& scan, bool take_accepted) {
   }
   if (take_accepted) {
     next_page_ = page->header.number + 1;
+    unseen_from_ = std::max(unseen_from_, page->header.contents.accepted.ranges.back().end);
   }
   if (held_.empty() && !may_match(*page, query_)) {
     return true;
@@ -192,7 +252,7 @@ bool RecordScan::read_page(PatientScan& scan, bool take_accepted) {
     return true;
   }
   if (take_accepted) {
-    hold(body->accepted);
+    hold(body->accepted, page->header.number);
   }
   gaps_.complete(page->header, *body);
   join(*body);
@@ -206,11 +266,13 @@ void RecordScan::look_up_stragglers() {
       stragglers_.add({record.accepted.trigger, record.accepted.trigger + 1});
     }
   }
-  straggler_scan_.emplace(blobs_, head_, first_page_,
-                          [this](const PageContents& pages) { return stragglers_.overlaps(pages.saved); });
+  straggler_scan_.emplace(
+      blobs_, head_, first_page_,
+      [this](const PageContents& pages) { return stragglers_.overlaps(pages.saved); },
+      [](const Hole& /*hole*/) {});
 }
 
-void RecordScan::hold(std::span<Accepted> entries) {
+void RecordScan::hold(std::span<Accepted> entries, PageNumber page) {
   for (Accepted& accepted : entries) {
     if (!triggers_.contains(accepted.trigger)) {
       continue;
@@ -219,7 +281,7 @@ void RecordScan::hold(std::span<Accepted> entries) {
       error_ = failure("the log gives trigger {} an impossible window or module", number_of(accepted.trigger))
                    .value();
     } else if (query_.matches(accepted)) {
-      held_.emplace_back().accepted = std::move(accepted);
+      held_.push_back({.accepted = std::move(accepted), .accepted_in = page});
       held_bytes_ += footprint(held_.back());
     }
   }

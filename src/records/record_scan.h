@@ -7,6 +7,7 @@
 #include "format/trigger_messages.h"
 #include "log/gap_collector.h"
 #include "log/log_scan.h"
+#include "records/losses.h"
 #include "records/record.h"
 
 namespace pluck {
@@ -14,11 +15,12 @@ namespace pluck {
 /// A LogScan that starts again from where it was when a read fails, up to read_attempts times.
 class PatientScan {
  public:
-  PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted);
+  PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted, OnHole on_hole);
 
   std::optional<Page> next();
   bool finished() const;
   std::optional<Error> error() const;
+  const LogState& head_state() const { return scan_->head_state(); }
 
  private:
   void start();
@@ -27,18 +29,28 @@ class PatientScan {
   BlobRef head_;
   PageNumber from_;
   LogScan::Wanted wanted_;
+  OnHole on_hole_;
   int failures_ = 0;
   std::unique_ptr<LogScan> scan_;
 };
 
 class RunLookup {
  public:
-  RunLookup(BlobStore& blobs, const Head& head, RunNumber run);
+  /// `stand_in` is for a run whose settings are lost. Without it, that is an error.
+  RunLookup(BlobStore& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in = {});
+  RunLookup(const RunLookup&) = delete;
+  RunLookup& operator=(const RunLookup&) = delete;
 
   /// The answer, once it is known.
   std::optional<Result<RunInfo>> poll();
 
  private:
+  /// Nothing if the page does not have the run's start.
+  std::optional<Result<RunInfo>> find_start(const Page& page);
+
+  BlobStore& blobs_;
+  std::optional<RunSettings> stand_in_;
+  std::optional<Range<PageNumber>> first_hole_;
   RunNumber latest_;
   RunInfo run_;
   std::optional<PatientScan> scan_;
@@ -49,6 +61,8 @@ class RunLookup {
 /// It reads the pages that accept matching triggers, and holds each trigger until its Saved entry turns up.
 /// Most do within a few pages. When too many are held, or those pages are through, a second scan looks up the
 /// Saved entries of the stragglers. So its memory is bounded however late a record was saved.
+///
+/// It goes on across holes, and notes the records that they may have cost.
 class RecordScan {
  public:
   RecordScan(BlobStore& blobs, const RunInfo& run, RecordQuery query);
@@ -60,7 +74,10 @@ class RecordScan {
   /// Whether this head has no more records to give, or there is an error().
   bool finished() const;
   const std::optional<Error>& error() const { return error_; }
-  Result<> status() const { return error_ ? tl::unexpected(*error_) : Result<>(); }
+  /// An error() if there is one, or else the losses that have not been taken.
+  Result<> status() const { return error_ ? tl::unexpected(*error_) : losses_.check(run_); }
+  /// They include all before the last record that was returned.
+  Losses take_losses() { return std::exchange(losses_, {}); }
 
   /// Goes on with a later head, to follow an open run. Meant for RecordQuery::Unsaved::stop.
   void continue_to(const BlobRef& head);
@@ -68,12 +85,15 @@ class RecordScan {
  private:
   bool read_more();
   bool read_page(PatientScan& scan, bool take_accepted);
+  void on_hole(const Hole& hole);
   void look_up_stragglers();
-  void hold(std::span<Accepted> entries);
+  bool is_lost(const Record& record) const;
+  void hold(std::span<Accepted> entries, PageNumber page);
   Record* find_held(TriggerId trigger);
   void join(PageBody& body);
 
   BlobStore& blobs_;
+  RunNumber run_;
   Geometry detector_;
   RecordQuery query_;
   RangeSet<TriggerId> triggers_;
@@ -85,6 +105,9 @@ class RecordScan {
   RangeSet<TriggerId> stragglers_;
   /// A held trigger up to this one that is still unsaved has no Saved entry under this head.
   TriggerId looked_up_through_;
+  LogState head_state_;    ///< As of that look-up.
+  TriggerId unseen_from_;  ///< The pages that were read accept none from this one on.
+  Losses losses_;
   GapCollector gaps_;
   std::deque<Record> held_;
   size_t held_bytes_ = 0;

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "records/pack_cache.h"
+#include "records/lost_packs.h"
+#include "records/record_queue.h"
 #include "records/spooling_reader.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t max_queued_records = 8192;
 constexpr size_t max_steps_ahead = 1U << 15;
 /// So that the network is served now and then, even while all that is wanted is in the cache.
 constexpr size_t max_steps_at_once = 1U << 14;
@@ -18,21 +18,15 @@ constexpr uint64_t max_bytes_at_once = 4U << 20;
 /// planned, module by module, into steps; the steps' blocks are read; and the steps are played to the sink.
 class PipelinedReader final : public SampleReader {
  public:
-  PipelinedReader(BlobStore& blobs, const Geometry& detector, uint64_t cache_bytes)
-      : detector_(detector), cache_(blobs, detector, cache_bytes), max_queued_bytes_(cache_bytes / 8) {}
+  PipelinedReader(std::shared_ptr<PackCache> cache, const Geometry& detector)
+      : detector_(detector), cache_(std::move(cache)), queue_(*cache_) {}
 
-  bool has_room() const override {
-    return queue_.size() < max_queued_records && queued_bytes_ <= max_queued_bytes_;
-  }
+  bool has_room() const override { return queue_.has_room(); }
   bool idle() const override { return queue_.empty(); }
-
-  void add(Record record) override {
-    queued_bytes_ += weight(record);
-    queue_.push_back({std::move(record)});
-  }
+  void add(Record record) override { queue_.add(std::move(record)); }
 
   Result<bool> deliver(SampleSink& sink) override {
-    open_packs();
+    queue_.open_packs();
     plan();
     read_blocks();
     size_t played = 0;
@@ -48,12 +42,6 @@ class PipelinedReader final : public SampleReader {
   }
 
  private:
-  struct Queued {
-    Record record;
-    absl::InlinedVector<std::shared_ptr<OpenPack>, 2> packs;
-    size_t planned_modules = 0;
-    std::optional<Error> unplannable;
-  };
   struct Source {
     const OpenPack::Extent* extent = nullptr;
     const std::shared_ptr<OpenPack>* pack = nullptr;  ///< Points into queue_.
@@ -70,51 +58,25 @@ class PipelinedReader final : public SampleReader {
     OpenPack::Block& block() const { return (*source.pack)->block(source.extent->block); }
   };
 
-  /// A queued record keeps its packs' indexes in memory, but shares them with hundreds of its neighbours.
-  static uint64_t weight(const Record& record) {
-    uint64_t bytes = footprint(record);
-    for (const PackRef& pack : record.packs) {
-      bytes += pack.index_size / 256;
-    }
-    return bytes;
-  }
-
-  void open_packs() {
-    for (; opened_ < queue_.size(); ++opened_) {
-      Queued& queued = queue_[opened_];
-      while (queued.packs.size() < queued.record.packs.size()) {
-        if (!cache_.can_open()) {
-          return;
-        }
-        queued.packs.push_back(cache_.open(queued.record.packs[queued.packs.size()]));
-      }
-    }
-  }
-
   void plan() {
-    while (planned_ < opened_ && steps_.size() < max_steps_ahead) {
-      Queued& queued = queue_[planned_];
+    while (steps_.size() < max_steps_ahead && (planned_modules_ > 0 || queue_.has_indexes(planned_))) {
+      const RecordQueue::Entry& queued = queue_[planned_];
       const ModuleList& modules = queued.record.accepted.modules;
-      if (queued.planned_modules == 0) {
-        if (!std::ranges::all_of(queued.packs,
-                                 [](const auto& pack) { return pack->outcome().has_value(); })) {
-          return;
-        }
+      if (planned_modules_ == 0) {
         steps_.push_back({Step::Kind::begin_record});
       }
-      if (!modules.empty()) {
-        if (const Result<> planned = plan_module(queued, modules[queued.planned_modules++]); !planned) {
-          queued.unplannable = planned.error();
-        }
-      }
-      if (queued.unplannable || queued.planned_modules == modules.size()) {
+      const Result<> planned =
+          modules.empty() ? Result<>() : plan_module(queued, modules[planned_modules_++]);
+      if (!planned || planned_modules_ == modules.size()) {
         steps_.push_back({Step::Kind::end_record});
+        plan_outcomes_.push_back(planned);
+        planned_modules_ = 0;
         ++planned_;
       }
     }
   }
 
-  Result<> plan_module(const Queued& queued, ModuleId module) {
+  Result<> plan_module(const RecordQueue::Entry& queued, ModuleId module) {
     const SampleRange window = detector_.samples_in(queued.record.window());
     sources_.clear();
     for (const std::shared_ptr<OpenPack>& pack : queued.packs) {
@@ -187,17 +149,17 @@ class PipelinedReader final : public SampleReader {
       if (!step->has_samples()) {
         continue;
       }
-      if (step->block().users == 0 && !cache_.can_use()) {
+      if (step->block().users == 0 && !cache_->can_use()) {
         return;
       }
-      cache_.use(*step->source.pack, step->block());
+      cache_->use(*step->source.pack, step->block());
     }
   }
 
   static bool is_ready(const Step& step) { return !step.has_samples() || step.block().bytes; }
 
   Result<> play(const Step& step, SampleSink& sink) {
-    const Record& record = queue_.front().record;
+    const Record& record = queue_[0].record;
     if (step.has_samples()) {
       play_samples(step, sink);
     } else if (step.kind == Step::Kind::end_record) {
@@ -219,11 +181,11 @@ class PipelinedReader final : public SampleReader {
     } else if (!unreadable_) {
       cut_out(step, bytes->view(), sink);
     }
-    cache_.release(step.block());
+    cache_->release(step.block());
   }
 
   void cut_out(const Step& step, ByteView block, SampleSink& sink) const {
-    const Record& record = queue_.front().record;
+    const Record& record = queue_[0].record;
     const OpenPack::Extent& extent = *step.source.extent;
     const size_t size = step.range.size() * detector_.sample_bytes();
     const size_t start = extent.offset + (step.range.begin - extent.range.begin) * detector_.sample_bytes();
@@ -241,30 +203,28 @@ class PipelinedReader final : public SampleReader {
   }
 
   Result<> end_record(SampleSink& sink) {
-    const Record& record = queue_.front().record;
-    Result<> result;
-    if (const std::optional<Error>& error = unreadable_ ? unreadable_ : queue_.front().unplannable) {
-      result = sink.on_unreadable(record, failure("record {} of run {} cannot be read: {}", record.number(),
-                                                  run_of(record.accepted.trigger), error->message)
-                                              .value());
+    const Record& record = queue_[0].record;
+    Result<> result = unreadable_ ? tl::unexpected(*unreadable_) : plan_outcomes_.front();
+    if (!result) {
+      const std::string message = fmt::format("record {} of run {} cannot be read: {}", record.number(),
+                                              run_of(record.accepted.trigger), result.error().message);
+      result = sink.on_unreadable(record, {result.error().kind, message});
     } else {
       sink.end_record(record);
     }
     unreadable_.reset();
-    queued_bytes_ -= weight(record);
-    queue_.pop_front();
-    --opened_;
+    queue_.take();
+    plan_outcomes_.pop_front();
     --planned_;
     return result;
   }
 
   Geometry detector_;
-  PackCache cache_;
-  uint64_t max_queued_bytes_;
-  std::deque<Queued> queue_;
-  uint64_t queued_bytes_ = 0;
-  size_t opened_ = 0;   ///< How many of queue_ have asked for all their indexes.
-  size_t planned_ = 0;  ///< How many of queue_ have all their steps.
+  std::shared_ptr<PackCache> cache_;
+  RecordQueue queue_;
+  size_t planned_ = 0;                  ///< How many of queue_ have all their steps.
+  std::deque<Result<>> plan_outcomes_;  ///< Of those.
+  size_t planned_modules_ = 0;          ///< Of the next one.
   std::deque<Step> steps_;
   size_t read_ = 0;  ///< How many of steps_ have asked for their block.
   std::vector<Source> sources_;
@@ -275,8 +235,16 @@ class PipelinedReader final : public SampleReader {
 
 std::unique_ptr<SampleReader> SampleReader::create(BlobStore& blobs, const Geometry& detector,
                                                    uint64_t cache_bytes) {
-  return with_spooling(std::make_unique<PipelinedReader>(blobs, detector, cache_bytes), detector,
-                       cache_bytes);
+  const auto cache = std::make_shared<PackCache>(blobs, detector, cache_bytes);
+  return with_lost_packs_as_gaps(
+      with_spooling(std::make_unique<PipelinedReader>(cache, detector), detector, cache_bytes), cache,
+      detector);
+}
+
+std::vector<Record> SampleSink::prepare(Record record) {
+  std::vector<Record> whole;
+  whole.push_back(std::move(record));
+  return whole;
 }
 
 }  // namespace pluck

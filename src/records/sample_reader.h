@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "blob/blob_store.h"
+#include "records/losses.h"
 #include "records/record.h"
 
 namespace pluck {
@@ -12,6 +14,10 @@ namespace pluck {
 class SampleSink {
  public:
   virtual ~SampleSink() = default;
+
+  /// Gets each record some time before its samples, with those of lost packs listed as missing. Returns what
+  /// is to be delivered in its place, such as its slices_of().
+  virtual std::vector<Record> prepare(Record record);
 
   virtual void begin_record(const Record& /*record*/) {}
   virtual void begin_fragment(const Record& /*record*/, LinkId /*link*/) {}
@@ -25,6 +31,22 @@ class SampleSink {
   virtual Result<> on_unreadable(const Record& /*record*/, Error error) {
     return tl::unexpected(std::move(error));
   }
+};
+
+/// Takes records with their lost samples listed, and has no samples read.
+class HeaderSink final : public SampleSink {
+ public:
+  explicit HeaderSink(std::function<void(Record&&)> visit) : visit_(std::move(visit)) {}
+
+  std::vector<Record> prepare(Record record) override {
+    visit_(std::move(record));
+    return {};
+  }
+  void on_samples(const Record& /*record*/, LinkId /*link*/, SampleRange /*range*/,
+                  ByteView /*samples*/) override {}
+
+ private:
+  std::function<void(Record&&)> visit_;
 };
 
 /// The one place that cuts records' samples out of packs.
@@ -47,6 +69,8 @@ class SampleReader {
   /// once if it returns true, which says that it got further.
   virtual Result<bool> deliver(SampleSink& sink) = 0;
   virtual bool idle() const = 0;
+  /// The records so far that lack samples because a pack is lost.
+  virtual Losses losses() const { return {}; }
 };
 
 }  // namespace pluck

@@ -14,8 +14,9 @@ LogAudit::LogAudit(BlobStore& blobs, const RunInfo& run, VerifyPart part, Verify
       run_(run),
       part_(part),
       report_(report),
-      scan_(blobs, run.head, run.first_page, [this](const PageContents& pages) { return is_wanted(pages); }) {
-}
+      scan_(
+          blobs, run.head, run.first_page, [this](const PageContents& pages) { return is_wanted(pages); },
+          std::bind_front(&LogAudit::note_hole, this)) {}
 
 bool LogAudit::is_wanted(const PageContents& pages) const {
   const TriggerRange triggers{trigger_id(run_.number, 0), trigger_id(run_.number + 1, 0)};
@@ -38,6 +39,15 @@ bool LogAudit::poll() {
     check_totals();
   }
   return true;
+}
+
+void LogAudit::note_hole(const Hole& hole) {
+  report_.losses.pages.add(hole.contents.pages);
+  const TriggerId zero = trigger_id(run_.number, 0);
+  const RangeSet<TriggerId> due{{{zero + last_accepted_ + 1, zero + max_trigger_number + 1}}};
+  for (const TriggerRange lost : (hole.contents.accepted & due).ranges) {
+    lost_decisions_.add({lost.begin - zero, lost.end - zero});
+  }
 }
 
 void LogAudit::check_page(const Page& page) {
@@ -68,7 +78,7 @@ void LogAudit::check_page(const Page& page) {
 void LogAudit::check_accepted(const Accepted& accepted) {
   ++report_.accepted;
   const uint64_t number = number_of(accepted.trigger);
-  if (number != last_accepted_ + 1) {
+  if (number != last_accepted_ + 1 && (number <= last_accepted_ || !lost_decisions_.contains(number - 1))) {
     report_.faults.add(fmt::format("trigger {} was accepted where {} was due", number, last_accepted_ + 1));
   }
   last_accepted_ = std::max(last_accepted_, number);
@@ -76,6 +86,9 @@ void LogAudit::check_accepted(const Accepted& accepted) {
 
 void LogAudit::check_saved(const Saved& saved, const PageBody& body, PageNumber page) {
   const uint64_t number = number_of(saved.trigger);
+  if (lost_decisions_.contains(number)) {
+    return;
+  }
   if (number == 0 || number > last_accepted_) {
     report_.faults.add(fmt::format("trigger {} has a record, but had not been accepted", number));
   } else if (saved_.contains(number)) {
@@ -120,6 +133,10 @@ void LogAudit::check_copies(const Blob& blob) {
 }
 
 void LogAudit::check_totals() {
+  // What holes have cost is named by those who read the records.
+  if (!report_.losses.pages.empty()) {
+    return;
+  }
   if (logged_counts_ &&
       (logged_counts_->accepted > report_.accepted || logged_counts_->saved > report_.records)) {
     report_.faults.add(fmt::format("the log counts {} accepted and {} saved, but its pages hold {} and {}",

@@ -29,6 +29,7 @@ class LogAudit {
   };
 
   bool is_wanted(const PageContents& pages) const;
+  void note_hole(const Hole& hole);
   void check_page(const Page& page);
   void check_accepted(const Accepted& accepted);
   void check_saved(const Saved& saved, const PageBody& body, PageNumber page);
@@ -43,6 +44,7 @@ class LogAudit {
   VerifyReport& report_;
   uint64_t last_accepted_ = 0;
   RangeSet<uint64_t> saved_;
+  RangeSet<uint64_t> lost_decisions_;
   std::optional<RunCounts> logged_counts_;
   bool past_the_run_ = false;
   absl::flat_hash_set<BlobId> packs_;

@@ -6,6 +6,11 @@
 
 namespace pluck {
 
+void Replay::resume_at(const Accepted& accepted) {
+  last_number_ = number_of(accepted.trigger) - 1;
+  cursor_ = accepted.cursor;
+}
+
 ModuleList Replay::next(const Accepted& accepted) {
   const Selector& selector = accepted.decision.selector;
   const uint64_t number = number_of(accepted.trigger);

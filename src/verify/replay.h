@@ -13,6 +13,8 @@ class Replay {
 
   /// Takes every accepted trigger in turn, and returns the modules that it should have.
   ModuleList next(const Accepted& accepted);
+  /// Call it before next() if the triggers before this one are lost.
+  void resume_at(const Accepted& accepted);
   uint64_t triggers() const { return last_number_; }
   const Faults& faults() const { return faults_; }
 

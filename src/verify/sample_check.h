@@ -15,7 +15,7 @@ class SampleCheck final : public SampleSink {
   SampleCheck(RunSettings settings, VerifyReport& report) : settings_(std::move(settings)), report_(report) {}
 
   /// Checks the record's header, and returns the slices to give to the SampleReader.
-  std::vector<Record> prepare(Record record);
+  std::vector<Record> prepare(Record record) override;
 
   void begin_record(const Record& /*record*/) override { found_wrong_value_ = false; }
   void on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) override;

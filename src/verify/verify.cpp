@@ -65,7 +65,7 @@ class Shares {
 
 /// False if the share lies beyond the end of the run.
 Result<bool> check_share(Client& client, const RunInfo& run, Shares& shares, SampleReader& reader,
-                         SampleCheck& check) {
+                         SampleCheck& check, Losses& losses) {
   RecordScan scan(client.blobs(), run,
                   {.numbers = {{shares.take()}}, .unsaved = RecordQuery::Unsaved::include});
   bool found_any = false;
@@ -74,15 +74,17 @@ Result<bool> check_share(Client& client, const RunInfo& run, Shares& shares, Sam
     for (std::optional<Record> record; reader.has_room() && (record = scan.next()); found_any = true) {
       if (record->saved) {
         ++records;
-        for (Record& slice : check.prepare(std::move(*record))) {
-          reader.add(std::move(slice));
-        }
+        reader.add(std::move(*record));
+      } else if (record->lost) {
+        losses.records.add({record->number(), record->number() + 1});
       }
     }
     shares.records_read += records;
     return scan.finished();
   }));
-  return scan.status().map([&] { return found_any; });
+  const Losses lost = scan.take_losses();
+  losses.add(lost);
+  return scan.status().map([&] { return (found_any || !lost.records.empty()) && !lost.has_open_end(); });
 }
 
 VerifyReport check_samples(const Config& config, const RunInfo& run, Shares& shares, uint64_t cache_bytes) {
@@ -90,11 +92,14 @@ VerifyReport check_samples(const Config& config, const RunInfo& run, Shares& sha
   const Result<> result =
       Client::connect(config).and_then([&](const std::unique_ptr<Client>& client) -> Result<> {
         const auto reader = SampleReader::create(client->blobs(), run.settings.detector, cache_bytes);
-        SampleCheck check(run.settings, report);
+        RunSettings settings = run.settings;
+        settings.simulated = settings.simulated && !run.start_is_lost;
+        SampleCheck check(settings, report);
         Result<bool> more = true;
         while (more.value_or(false)) {
-          more = check_share(*client, run, shares, *reader, check);
+          more = check_share(*client, run, shares, *reader, check, report.losses);
         }
+        report.losses.add(reader->losses());
         return more.map([](bool) {});
       });
   if (!result) {
@@ -106,6 +111,7 @@ VerifyReport check_samples(const Config& config, const RunInfo& run, Shares& sha
 void add_up(VerifyReport& total, VerifyReport part) {
   total.fragments += part.fragments;
   total.sample_bytes += part.sample_bytes;
+  total.losses.add(part.losses);
   const uint64_t undescribed = part.faults.count - part.faults.described.size();
   for (std::string& description : part.faults.described) {
     total.faults.add(std::move(description));
@@ -139,7 +145,7 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
       show_at = std::chrono::steady_clock::now() + progress_every;
     }
   };
-  VerifyReport report{.values_checked = info->settings.simulated};
+  VerifyReport report{.values_checked = info->settings.simulated && !info->start_is_lost};
   LogAudit audit(client.blobs(), *info, options.part, report);
   client.work_until([&] {
     show_progress();
@@ -150,6 +156,9 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
       show_progress();
     }
     add_up(report, part.get());
+  }
+  if (!report.losses.empty()) {
+    report.faults.add_first("no storage node has a copy of " + report.losses.in_words());
   }
   if (report.ok() && shares.records_read != report.records_checked) {
     report.faults.add(fmt::format("the log holds {} records, but looking them up by number finds {}",

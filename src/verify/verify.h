@@ -6,6 +6,7 @@
 
 #include "core/config.h"
 #include "core/result.h"
+#include "records/losses.h"
 
 namespace pluck {
 
@@ -19,6 +20,11 @@ struct Faults {
     if (++count <= max_described) {
       described.push_back(std::move(description));
     }
+  }
+  void add_first(std::string description) {
+    ++count;
+    described.insert(described.begin(), std::move(description));
+    described.resize(std::min(described.size(), max_described));
   }
 };
 
@@ -45,6 +51,7 @@ struct VerifyReport {
   uint64_t fragments = 0;
   uint64_t sample_bytes = 0;
   bool values_checked = false;  ///< Whether the links were simulated, so that each sample was recomputed.
+  Losses losses;                ///< They count as one fault.
   Faults faults;
 
   bool ok() const { return faults.count == 0; }

@@ -63,7 +63,7 @@ class TwoRuns : public FakeLog {
     read({record}, its_settings.detector, writer);
     VerifyReport report;
     SampleCheck check(its_settings, report);
-    read(check.prepare(record), its_settings.detector, check);
+    read({record}, its_settings.detector, check);
   }
 
   PackRef pack;

@@ -12,6 +12,7 @@ export const gapReasons = {
   not_arrived: {colour: [255, 140, 200], meaning: 'the link had stalled'},
   readout_unreachable: {colour: [197, 140, 255], meaning: 'the readout node did not answer'},
   excluded: {colour: [147, 162, 184], meaning: 'an operator had excluded the link'},
+  lost: {colour: [255, 255, 255], meaning: 'no storage node has a copy any more'},
 };
 
 /** @param {string} base64 */

@@ -59,10 +59,10 @@ function rowOf(record) {
  * @param {SearchResult} result
  * @param {string|number} run
  */
-function summarise({records, before}, run) {
+function summarise({records, before, lost}, run) {
   const found = records.length === 0 ? 'No record found' : `${records.length} found`;
-  return before === null ? `${found} in run ${run}.` :
-                           `${found} in run ${run}, back to trigger ${count(before)}.`;
+  const reach = before === null ? '' : `, back to trigger ${count(before)}`;
+  return `${found} in run ${run}${reach}.${lost && ` Lost from storage: ${lost}.`}`;
 }
 
 /** @param {Record<string, string|number>} filters */
@@ -71,7 +71,7 @@ async function search(filters) {
   const startedAt = performance.now();
   isSearching = true;
   /** @type {SearchResult} */
-  let result = {records: [], before: null};
+  let result = {records: [], before: null, lost: ''};
   let summary = 'No run has been started.';
   if (filters.run !== 0) {
     try {

@@ -71,6 +71,8 @@ interface SavedRecord {
 interface SearchResult {
   records: SavedRecord[];
   before: number|null;
+  /** What no storage node has any more, in words, or nothing. */
+  lost: string;
 }
 
 /** Wires count from the record's first, and samples from the first of its window. */

@@ -93,7 +93,7 @@ TEST_F(ReadingTest, StreamsARecordThatIsLargerThanTheCache) {
   blobs.bytes_read = 0;
   VerifyReport report;
   SampleCheck checker(settings, report);
-  ASSERT_TRUE(read(checker.prepare(large), checker));
+  ASSERT_TRUE(read({large}, checker));
   EXPECT_TRUE(report.ok());
   EXPECT_LT(blobs.bytes_read, 25'000'000);
 }

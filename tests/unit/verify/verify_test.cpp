@@ -17,7 +17,7 @@ class VerifyTest : public testing::Test, public FakeLog {
   std::vector<std::string> check(const Record& one) {
     VerifyReport report;
     SampleCheck checker(settings, report);
-    EXPECT_TRUE(read(checker.prepare(one), checker));
+    EXPECT_TRUE(read({one}, checker));
     return report.faults.described;
   }
 
