@@ -60,3 +60,29 @@ TLS on every connection would put a cipher in the path of every sample. Pluck on
 it has the cluster's secret. So someone who can read or rewrite packets on the way can read or change messages. etcd
 has only TLS to offer, so the credentials also hold a certificate authority. Each member issues its own certificate
 when it starts, which keeps host names out of the folder that is copied around.
+
+## Damaged messages
+
+Bodies had no checksum, so a `Job` or `JobDone` that TCP's 16 bits let through could be committed as `saved`. A checksum over
+the whole frame would read every sample twice more, and payloads are checked from end to end already. So the body has a CRC-64,
+and the header a checksum of its own: with one for both, a damaged length makes the reader wait for bytes that never come.
+A unit test flips every bit of a frame.
+
+## Names
+
+A look-up stood in the way of every redial, Asio does them one at a time on one thread, and only one address of a name was tried.
+
+| Option | Against it |
+|---|---|
+| c-ares | It ignores `nsswitch.conf` |
+| `getaddrinfo_a` | Its threads belong to glibc, and export forks |
+| Asio's resolver, in the background | 150 names at 5 s each take over 12 minutes, and a command could not end before its look-up |
+| A thread for each look-up, 64 at most (chosen) | |
+
+A restarted node needs its own address before it can listen, so what was found is also kept in files.
+
+etcd looks names up by itself, so while the name server was away a member that had been cut off could not come back. Each etcd node
+now tells the others the IP addresses that its member listens on. Resolving on each side was not enough: the members' URLs
+must be the same everywhere, and two hosts may see a name differently. The tests of `test_host_names.py` fail on 88ce916
+already at the start, as their names are unknown to etcd and one address is not the host's, so they do not show how long
+its redials took. None of these options but the last was built.

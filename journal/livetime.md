@@ -15,3 +15,36 @@ module was logged as busy only with 95% of the common hold area taken, and these
 Making the module busy for all triggers after such a refusal would let one long window shut out short ones that fit.
 Counting the time as dead would be wrong for those short ones. So the leader remembers the window that it refused, and logs
 `large_backlog` for that module until it would fit. The test had expected the cause `module`, and now accepts either.
+
+## Live time that was wrong
+
+Four faults were reported against 88ce916. Each has a test in `tests/cluster/test_livetime_faults.py` that fails on that build.
+
+| Fault | 88ce916 logged | Cause |
+|---|---|---|
+| All trigger nodes frozen for 2 s; etcd frozen for 1.5 s | 0 s dead | Only a takeover logged `leaderless` |
+| The leader killed 0.25 s into a busy spell | 0 s of `backlog` | A spell was logged in pieces of 0.5 s, after the fact |
+| All clocks set back an hour | A run of length 0 | Events were dated by the detector time |
+| A new leader whose clock is 20 s ahead | Up to 20 s `leaderless` | It logged before any readout node had told it the time |
+| `shares` changed after a run | Another table of types | The reader took the types from today's file |
+
+**Spells are logged when they begin.** Shorter pieces would only have made the error smaller, and cost pages on full disks,
+where six minutes of them used up the room that `run stop` needs. A spell is now two events however long it is, and one
+that is never ended is dead until the next leader speaks. The other half is the time up to which the log is trusted: the
+value in etcd used to say "served until now" even when the page with a spell was not committed, and a second takeover
+could lose the first one's gap that way. It now says how far the committed pages account.
+
+**A run has its own clock.** The options:
+
+| Option | Against it |
+|---|---|
+| Detector time, made monotonic | After a step back of an hour it stands still for an hour |
+| Log each step of the clock, and let readers undo it | Every reader needs that, and a step during a takeover is seen by nobody |
+| Steady time since the run's start, handed from leader to leader (chosen) | Two hosts' steady clocks cannot be compared |
+
+For the handover, a standby notes on its own steady clock when it saw each reading in etcd. That alone is off by up to one
+poll, 40 ms, for each takeover, so the detector time refines it, within those bounds. A node that was not watching has only
+the lower bound, and the detector time. Clients wait for that first reading, 250 ms at most.
+
+A wrong guess: the first test of the 20 s passed on 88ce916, because the run was stopped at once and its end cut the false
+stretch short. The test now lets the run go on for 3 s.

@@ -80,6 +80,7 @@ def test_a_leader_whose_clock_is_ahead_logs_the_true_length_of_its_takeover(conf
 
     outage = bracket(replace_them)
     assert cluster.results(decision("after")) == ["saved"]
+    time.sleep(3)
     stopped = bracket(cluster.stop_run)
     assert 0 < dead(cluster, "leaderless") <= outage[1] - outage[0] + cluster.allow(0.5) * SECOND
     assert abs(livetime(cluster)["end"] - stopped[0]) <= cluster.allow(1) * SECOND
