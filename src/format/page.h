@@ -189,7 +189,13 @@ struct LogState {
   Lineage lineage;
   /// By the run clock: the log has the dead time until then.
   std::optional<DetectorTime> accounted_until;
-  Duration run_clock_lead{};  ///< Over the detector time.
+  Duration run_clock_lead{};   ///< Over the detector time.
+  uint32_t storage_nodes = 0;  ///< How many the configuration has. 0 if that is not known.
+  /// The cluster is about to stop. The next page, if there is one after all, waits for its third copy.
+  bool is_clean_end = false;
+  RunNumber reserved_through;     ///< A page that is on three nodes has reserved the run numbers up to this.
+  RangeSet<RunNumber> skipped;    ///< Numbers that a lost tail of the log may have used.
+  RangeSet<RunNumber> cut_short;  ///< Runs that had not stopped where a lost tail began.
 };
 
 struct PageHeader {

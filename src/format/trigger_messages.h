@@ -35,9 +35,23 @@ struct Welcome {
   Epoch epoch;
 };
 
+struct LastPage {
+  BlobRef ref;
+  PageNumber number;
+  DetectorTime written_at;
+  LogState state;
+};
+
+/// The log may have gone on beyond what is left of it, so no trigger node leads until an operator says so.
+struct UnknownEnd {
+  std::string cause;
+  std::optional<LastPage> last;
+};
+
 /// The answer to Hello from a node that does not lead, or not yet.
 struct NotLeader {
   static constexpr MessageKind kind = 72;
+  std::optional<UnknownEnd> unknown_end;
 };
 
 struct Submission {
@@ -101,7 +115,9 @@ struct SetRetired {
   StorageId storage;
   bool retired = false;
 };
-using Action = std::variant<StartRun, RollRun, SetPhase, SetExcluded, ReleaseRun, SetRetired>;
+/// Sets LogState::is_clean_end for one page.
+struct MarkCleanEnd {};
+using Action = std::variant<StartRun, RollRun, SetPhase, SetExcluded, ReleaseRun, SetRetired, MarkCleanEnd>;
 
 struct Command {
   static constexpr MessageKind kind = 75;
@@ -163,6 +179,7 @@ struct TriggerStatus {
   Epoch epoch;
   std::string activity;           ///< In plain words, such as what a new leader is waiting for.
   std::optional<LogState> state;  ///< As last committed.
+  std::optional<UnknownEnd> unknown_end;
   // The rest comes from the leader only.
   std::optional<DeadCause> busy;
   uint64_t backlog_bytes = 0;
@@ -178,6 +195,13 @@ struct TriggerStatus {
 struct GoOnWithout {
   static constexpr MessageKind kind = 82;
   StorageId storage;
+};
+
+/// An operator's word, to every trigger node, to go on from this page although the log's end is unknown.
+/// Answered with TriggerStatus.
+struct Salvage {
+  static constexpr MessageKind kind = 88;
+  BlobId last_page;
 };
 
 /// From a client that was told NotLeader. If the leader is one of these trigger nodes, the standby relays the

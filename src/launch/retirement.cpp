@@ -4,78 +4,32 @@
 
 #include "client/client.h"
 #include "format/etcd_messages.h"
+#include "launch/errand.h"
 
 namespace pluck {
 namespace {
 
-constexpr Duration repeat_every = 200ms;
 /// Long enough for etcd nodes to find that a node which has just died is silent.
 constexpr Duration etcd_patience = 5s;
-
-/// Repeats a word to the nodes of one role until their latest answers are as wanted, or time runs out.
-template <class Word, class Answer>
-class Errand final : public Machine {
- public:
-  using Answers = std::map<uint32_t, Answer>;  ///< By the nodes' index.
-  using IsDone = std::function<bool(const Answers&)>;
-
-  static Result<Answers> run(const Config& config, Role role, Word word, Duration limit, IsDone is_done) {
-    const Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
-    PLUCK_TRY(world);
-    Errand errand(**world, config.nodes_of(role), word, limit, std::move(is_done));
-    (*world)->run(errand);
-    if (const std::optional<Error> refusal = (*world)->refusal(); refusal && errand.answers_.empty()) {
-      return tl::unexpected(*refusal);
-    }
-    return std::move(errand.answers_);
-  }
-
-  void on_open(Peer peer) override { world_.send(peer, word_); }
-
-  bool on_message(Peer peer, const Message& message) override {
-    return dispatch<Answer>(
-        message, [&](Answer answer) { answers_[index_of(peer, nodes_).value()] = std::move(answer); });
-  }
-
-  Instant step() override {
-    if (is_done_(answers_) || world_.now() >= deadline_) {
-      world_.stop();
-    } else if (world_.now() >= repeat_at_) {
-      repeat_at_ = world_.now() + repeat_every;
-      for (const Node& node : nodes_) {
-        world_.dial(node.id);
-        world_.send(peer_of(node), word_);
-      }
-    }
-    return repeat_at_;
-  }
-
- private:
-  Errand(SocketWorld& world, std::span<const Node> nodes, Word word, Duration limit, IsDone is_done)
-      : world_(world),
-        nodes_(nodes),
-        word_(word),
-        deadline_(world.now() + limit),
-        is_done_(std::move(is_done)) {}
-
-  SocketWorld& world_;
-  std::span<const Node> nodes_;
-  Word word_;
-  Instant deadline_;
-  IsDone is_done_;
-  Instant repeat_at_;
-  Answers answers_;
-};
 
 Result<> go_on_without(const Config& config, StorageId storage) {
   const auto one_leads = [](const auto& answers) {
     return std::ranges::any_of(answers, [](const auto& entry) { return entry.second.leading; });
   };
+  const auto is_decided = [&](const auto& answers) {
+    return one_leads(answers) || std::ranges::any_of(answers, [](const auto& entry) {
+             return entry.second.unknown_end.has_value();
+           });
+  };
   const auto answers = Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {storage},
-                                                               Client::default_patience, one_leads);
+                                                               Client::default_patience, is_decided);
   PLUCK_TRY(answers);
   if (one_leads(*answers)) {
     return {};
+  }
+  if (is_decided(*answers)) {
+    return failure(
+        "without it the end of the log is unknown. Run `pluck salvage`, and then repeat this command");
   }
   return failure("no trigger node leads even without it ({}); repeat the command once that is mended",
                  answers->empty() ? "none answers" : answers->begin()->second.activity);

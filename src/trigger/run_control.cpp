@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/hole.h"
+#include "log/reserve.h"
 
 namespace pluck {
 namespace {
@@ -17,7 +18,36 @@ RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledg
       open_settings_(std::make_shared<RunSettings>(ledger.settings)),
       next_settings_(std::make_shared<RunSettings>(settings_of(context.config))),
       clock_(clock),
-      restatement_(ledger.restatement) {}
+      restatement_(ledger.restatement) {
+  if (is_salvage(log.epoch(), ledger.header)) {
+    skip_lost_tail(ledger.header);
+  }
+}
+
+/// Any later trigger of the open run may have been numbered already, so the run ends where the log does.
+void RunControl::skip_lost_tail(const PageHeader& last) {
+  stop(last.state.accounted_until.value_or(last.written_at));
+  LogState& state = log_.change_state();
+  state.cut_short.add(last.state.draining);
+  if (last.state.phase != RunPhase::stopped) {
+    state.cut_short.add({state.run, state.run + 1});
+  }
+  state.skipped.add({state.run + 1, reserve_of(state) + 1});
+  spdlog::warn("salvaged: going on from log page {}, and the next run is run {}", last.number,
+               next_run(state));
+}
+
+Result<> RunControl::check_reserved(RunNumber run) {
+  const LogState& state = log_.state();
+  if (run <= state.reserved_through || state.storage_nodes < state.retired.size() + 3) {
+    return {};
+  }
+  log_.change_state();  // The next page may reach three nodes.
+  return failure(
+      "run {} needs the log on a third storage node first. Bring back or retire the one that is out, and try "
+      "again",
+      run);
+}
 
 void RunControl::settle_inheritance() {
   for (const Range<RunNumber> runs : std::vector(log_.state().draining.ranges)) {
@@ -108,6 +138,10 @@ Result<> RunControl::carry_out(StartRun command, bool repeated) {
   if (state.phase != RunPhase::stopped) {
     return failure("run {} is still {}; stop it first", state.run, name_of(state.phase));
   }
+  if (command.run != next_run(state) || command.run.value > max_run_number) {
+    return failure("run {} cannot follow run {}", command.run, state.run);
+  }
+  PLUCK_TRY(check_reserved(command.run));
   return start(command.run, clock_.now());
 }
 
@@ -119,15 +153,13 @@ Result<> RunControl::carry_out(RollRun roll, bool repeated) {
   if (state.phase != RunPhase::running || roll.run != state.run + 1 || roll.run.value > max_run_number) {
     return failure("run {} is not running", roll.run - 1);
   }
+  PLUCK_TRY(check_reserved(roll.run));
   const DetectorTime now = clock_.now();
   stop(now);
   return start(roll.run, now);
 }
 
 Result<> RunControl::start(RunNumber run, DetectorTime at) {
-  if (run != log_.state().run + 1 || run.value > max_run_number) {
-    return failure("run {} cannot follow run {}", run, log_.state().run);
-  }
   spdlog::info("starting run {}", run);
   at = clock_.begin_run(at);
   open_settings_ = next_settings_;
@@ -237,6 +269,11 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
     return failure("run {} is still open", release.run);
   }
   log_.change_state().released.add({release.run, release.run + 1});
+  return {};
+}
+
+Result<> RunControl::carry_out(MarkCleanEnd /*mark*/, bool /*repeated*/) {
+  log_.change_state().is_clean_end = true;
   return {};
 }
 

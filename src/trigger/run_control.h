@@ -58,7 +58,10 @@ class RunControl {
   Result<> carry_out(SetExcluded set, bool repeated);
   Result<> carry_out(ReleaseRun release, bool repeated);
   Result<> carry_out(SetRetired set, bool repeated);
+  Result<> carry_out(MarkCleanEnd mark, bool repeated);
 
+  void skip_lost_tail(const PageHeader& last);
+  Result<> check_reserved(RunNumber run);
   Result<> start(RunNumber run, DetectorTime at);
   void stop(DetectorTime at);
   void change_phase(RunNumber run, RunPhase phase, DetectorTime at);

@@ -64,15 +64,17 @@ class TriggerNode : public Machine {
         }
       });
     }
-    if (dispatch<AskStatus, AskReport, GoOnWithout, Detour>(message,
-                                                            [&](auto body) { answer(peer, body); })) {
+    if (dispatch<AskStatus, AskReport, GoOnWithout, Salvage, Detour>(
+            message, [&](auto body) { answer(peer, body); })) {
       return true;
     }
     if (is_serving()) {
       return leader_->on_client_message(peer, message);
     }
     return (standby_ && standby_->relay().pass_on(peer, message)) ||
-           dispatch<Hello>(message, [&](const Hello& /*hello*/) { context_.world.send(peer, NotLeader{}); });
+           dispatch<Hello>(message, [&](const Hello& /*hello*/) {
+             context_.world.send(peer, NotLeader{standby_ ? standby_->unknown_end() : std::nullopt});
+           });
   }
 
   Instant step() override {
@@ -123,6 +125,13 @@ class TriggerNode : public Machine {
     context_.world.send(peer, status());
   }
 
+  void answer(Peer peer, Salvage word) {
+    if (standby_) {
+      standby_->salvage(word.last_page);
+    }
+    context_.world.send(peer, status());
+  }
+
   void answer(Peer peer, const Detour& detour) {
     if (standby_) {
       standby_->on_detour(peer, detour);
@@ -134,7 +143,8 @@ class TriggerNode : public Machine {
     Report report{.ready = now.leading || (standby_ && standby_->is_ready()),
                   .clock = context_.world.clock()};
     report.metrics = {{"leading", now.leading ? 1.0 : 0.0}, {"epoch", static_cast<double>(now.epoch.value)}};
-    if (!report.ready) {
+    // An unknown end has an alarm of its own.
+    if (!report.ready && !now.unknown_end) {
       report.alarms.push_back(now.activity);
     }
     context_.world.send(peer, report);

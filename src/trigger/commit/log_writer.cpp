@@ -1,6 +1,7 @@
 #include "trigger/commit/log_writer.h"
 
 #include "log/catalog.h"
+#include "log/reserve.h"
 #include "log/selection.h"
 
 namespace pluck {
@@ -13,6 +14,8 @@ constexpr Duration idle_page_interval = 1s;
 constexpr Duration swap_interval = 5ms;
 constexpr Duration idle_swap_interval = 100ms;
 constexpr Duration out_of_touch_after = 500ms;
+/// A cluster that goes on after a clean end takes it back, before a node that holds it can drop out unseen.
+constexpr Duration clean_end_lifetime = 10s;
 constexpr size_t page_bytes = 4U << 20;
 constexpr size_t gap_bytes = 24;
 constexpr size_t max_uncommitted_bytes = 256U << 20;
@@ -29,7 +32,9 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
       draft_page_(head.number + 1),
       catalog_(office.head ? catalog_after(*office.head, head) : std::vector<CatalogEntry>{}),
       opening_page_(draft_page_),
+      stored_page_(head.number),
       written_page_(head.number),
+      third_copy_(office.epoch, head),
       office_(office),
       committed_page_(head.number),
       committed_state_(head.state),
@@ -40,6 +45,11 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   // Every node that this one can talk to knows that version.
   state_.version = std::max(state_.version, oldest_spoken_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
+  state_.storage_nodes = context.config.nodes_of(Role::storage).size();
+  state_.is_clean_end = false;
+  if (state_.reserved_through == RunNumber{0}) {
+    state_.reserved_through = reserve_of(state_);
+  }
   announce();
 }
 
@@ -158,6 +168,7 @@ void LogWriter::seal() {
                           page.entries,
                           {last_accepted_, std::move(page.saved), state_, draft_page_},
                           draft_since_});
+  state_.is_clean_end = false;
   draft_bytes_ = 0;
   draft_since_ = never;
   ++draft_page_;
@@ -170,13 +181,20 @@ Instant LogWriter::step() {
 }
 
 Instant LogWriter::write_next_page(Instant now) {
+  if (stored_page_ > written_page_) {
+    if (const std::optional<Instant> until = third_copy_.held_until(now)) {
+      return *until;
+    }
+    written_page_ = stored_page_;
+  }
   const PageNumber number = written_page_ + 1;
   if (writing_ || (number > opening_page_ && committed_page_ < opening_page_)) {
     return never;
   }
   if (number == draft_page_) {
-    const bool has_news =
-        draft_since_ != never || number <= opening_page_ + 1 || firmly_retired_ != firmly_retired(state_);
+    const bool has_news = draft_since_ != never || number <= opening_page_ + 1 ||
+                          firmly_retired_ != firmly_retired(state_) ||
+                          (now >= clean_end_lapses_at_ && !is_out_of_touch());
     // On full disks, idle pages would use up the room that stop and release need.
     if (!has_news && (state_.phase == RunPhase::stopped || context_.blobs.free_bytes() < least_free_bytes)) {
       return never;
@@ -198,18 +216,34 @@ Instant LogWriter::write_next_page(Instant now) {
                           .firmly_retired = firmly_retired_,
                           .contents = sealed.contents,
                           .catalog = std::move(catalog_)};
-  const BlobKind kind = number == opening_page_ ? BlobKind::opening_page : BlobKind::page;
-  writing_ = true;
   last_write_ = now;
-  context_.blobs.put({.kind = kind, .epoch = epoch(), .page = number},
-                     {encode(header, header.format), sealed.events, sealed.entries},
-                     lifetime_.guard([this, header](const BlobRef& ref) {
-                       writing_ = false;
-                       written_page_ = header.number;
-                       catalog_ = catalog_after(ref, header);
-                       uncommitted_[header.number - committed_page_ - 1].ref = ref;
-                     }));
+  clean_end_lapses_at_ = header.state.is_clean_end ? now + clean_end_lifetime : never;
+  store(header, sealed);
   return never;
+}
+
+void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
+  const BlobKind kind = header.number == opening_page_ ? BlobKind::opening_page : BlobKind::page;
+  const auto on_two = [this, header](const BlobRef& ref) {
+    writing_ = false;
+    stored_page_ = header.number;
+    third_copy_.on_stored(context_.world.now());
+    catalog_ = catalog_after(ref, header);
+    uncommitted_[header.number - committed_page_ - 1].ref = ref;
+  };
+  // The page may never be committed, so it reserves only what follows from the state that is.
+  const auto on_third = [this, kind, page = header.number,
+                         reserve = reserve_of(committed_state_)](bool stored) {
+    third_copy_.on_third(page);
+    if (stored && kind == BlobKind::page) {
+      state_.reserved_through = std::max(state_.reserved_through, reserve);
+    }
+  };
+  writing_ = true;
+  third_copy_.begin_page(header);
+  context_.blobs.put_page({.kind = kind, .epoch = epoch(), .page = header.number},
+                          {encode(header, header.format), sealed.events, sealed.entries},
+                          lifetime_.guard(on_two), lifetime_.guard(on_third));
 }
 
 Instant LogWriter::swap_if_due(Instant now) {

@@ -9,6 +9,7 @@
 #include "format/page.h"
 #include "trigger/admission/run_clock.h"
 #include "trigger/commit/page_draft.h"
+#include "trigger/commit/third_copy_wait.h"
 #include "trigger/context.h"
 #include "trigger/intake/candidate.h"
 #include "trigger/office.h"
@@ -94,6 +95,7 @@ class LogWriter {
   void append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps);
   void seal();
   Instant write_next_page(Instant now);
+  void store(const PageHeader& header, const Sealed& sealed);
   Instant swap_if_due(Instant now);
   void on_swap(const Office& desired, const Register::Reply& reply);
   void date(Office& desired) const;
@@ -116,9 +118,12 @@ class LogWriter {
 
   std::vector<CatalogEntry> catalog_;  ///< For the next page to be written.
   PageNumber opening_page_;
-  PageNumber written_page_;
+  PageNumber stored_page_;   ///< On two nodes.
+  PageNumber written_page_;  ///< The same, unless that page waits for its third copy.
+  ThirdCopyWait third_copy_;
   bool writing_ = false;
   Instant last_write_;
+  Instant clean_end_lapses_at_ = never;
 
   Office office_;  ///< As last known to stand in etcd.
   PageNumber committed_page_;

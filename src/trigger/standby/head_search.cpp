@@ -1,65 +1,111 @@
 #include "trigger/standby/head_search.h"
 
-namespace pluck {
+#include <algorithm>
+#include <ranges>
 
-HeadSearch::HeadSearch(const TriggerContext& context) : blobs_(context.blobs) {
+#include "log/reserve.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration doubt_lifetime = 1s;
+
+}  // namespace
+
+HeadSearch::HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_head)
+    : world_(context.world), blobs_(context.blobs), lost_head_(lost_head) {
   for (const Node& node : context.config.nodes_of(Role::storage)) {
     const StorageId id{node.index};
-    unheard_.insert(id);
-    blobs_.survey(id, lifetime_.guard([this, id](const PageSurvey& survey) { on_survey(id, survey); }));
+    surveys_[id];
+    blobs_.survey(id, lifetime_.guard([this, id](const PageSurvey& survey) {
+      if (!concluded_at_) {
+        surveys_[id] = survey;
+      }
+    }));
   }
 }
 
-void HeadSearch::on_survey(StorageId node, const PageSurvey& survey) {
-  if (restoring_) {
-    return;
-  }
-  unheard_.erase(node);
-  highest_epoch_ = std::max(highest_epoch_, survey.highest_epoch);
+std::optional<LabelledBlob> HeadSearch::newest() const {
   const auto rank = [](const LabelledBlob& page) { return std::pair(page.label.epoch, page.label.page); };
-  if (survey.newest && (!newest_ || rank(*survey.newest) > rank(*newest_))) {
-    newest_ = survey.newest;
-    newest_bytes_.reset();
-    retired_.clear();
+  std::optional<LabelledBlob> newest;
+  for (const std::optional<PageSurvey>& survey : surveys_ | std::views::values) {
+    if (survey && survey->newest && (!newest || rank(*survey->newest) > rank(*newest))) {
+      newest = survey->newest;
+    }
   }
+  return newest;
+}
+
+Epoch HeadSearch::highest_epoch() const {
+  Epoch highest = lost_head_.value_or(Epoch{});
+  for (const std::optional<PageSurvey>& survey : surveys_ | std::views::values) {
+    highest = std::max(highest, survey ? survey->highest_epoch : Epoch{});
+  }
+  return highest;
 }
 
 std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) const {
   std::vector<StorageId> nodes;
-  std::ranges::copy_if(unheard_, std::back_inserter(nodes), [&](StorageId node) {
-    return !gone.contains(node) && std::ranges::find(retired_, node) == retired_.end();
-  });
+  for (const auto& [node, survey] : surveys_) {
+    const bool is_retired = page_ && std::ranges::count(page_->header.firmly_retired, node) > 0;
+    if (!survey && !gone.contains(node) && !is_retired) {
+      nodes.push_back(node);
+    }
+  }
   return nodes;
 }
 
-std::optional<HeadSearch::Found> HeadSearch::advance(const std::set<StorageId>& gone) {
-  if (newest_ && !newest_bytes_) {
-    read_newest();
-  } else if (!restoring_ && awaited(gone).empty()) {
-    restoring_ = true;
-    if (newest_ && newest_bytes_) {
-      blobs_.put_again(newest_->ref, newest_->label, *newest_bytes_,
-                       lifetime_.guard([this](const BlobRef& head) { found_ = {head, highest_epoch_}; }));
-    } else {
-      found_ = {std::nullopt, highest_epoch_};
+bool HeadSearch::is_spent() const {
+  return has_failed_ || (doubt_ && !found_ && world_.now() > *concluded_at_ + doubt_lifetime);
+}
+
+std::optional<HeadSearch::Found> HeadSearch::advance(const Consent& consent) {
+  if (!concluded_at_) {
+    if (const std::optional<LabelledBlob> head = newest();
+        head && (!page_ || page_->ref.id != head->ref.id)) {
+      read(head->ref);
+    } else if (awaited(consent.gone).empty()) {
+      conclude();
     }
+  }
+  // The page gets no second copy here, which would make an empty folder look like a witness.
+  if (doubt_ && page_ && consent.salvage == page_->ref.id) {
+    found_ = {page_->ref, highest_epoch() + reserved_epochs + 1};
   }
   return found_;
 }
 
-void HeadSearch::read_newest() {
-  if (!newest_ || std::exchange(reading_, true)) {
+void HeadSearch::read(const BlobRef& ref) {
+  if (std::exchange(reading_, true)) {
     return;
   }
-  blobs_.get(newest_->ref, lifetime_.guard([this, ref = newest_->ref](const Result<Bytes>& bytes) {
+  blobs_.get(ref, lifetime_.guard([this, ref](const Result<Bytes>& bytes) {
     reading_ = false;
     const Result<Page> page = bytes.and_then([&](const Bytes& got) { return parse_page(ref, got); });
-    if (page && newest_ && newest_->ref == ref) {
-      newest_bytes_ = *bytes;
-      retired_ = page->header.firmly_retired;
+    if (page) {
+      page_ = *page;
+      page_bytes_ = *bytes;
     }
     has_failed_ = !page;
   }));
+}
+
+void HeadSearch::conclude() {
+  concluded_at_ = world_.now();
+  const std::optional<std::string> cause = lost_head_
+                                               ? "no storage node has the newest page"
+                                               : doubt_about_end(page_ ? &page_->header : nullptr, surveys_);
+  if (cause) {
+    doubt_ = {*cause};
+    if (page_) {
+      doubt_->last = {page_->ref, page_->header.number, page_->header.written_at, page_->header.state};
+    }
+  } else if (const std::optional<LabelledBlob> head = newest()) {
+    blobs_.put_again(head->ref, head->label, page_bytes_,
+                     lifetime_.guard([this](const BlobRef& ref) { found_ = {ref, highest_epoch() + 1}; }));
+  } else {
+    found_ = {std::nullopt, highest_epoch() + 1};
+  }
 }
 
 }  // namespace pluck

@@ -1,13 +1,13 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "core/lifetime.h"
-#include "format/page.h"
+#include "format/trigger_messages.h"
 #include "trigger/context.h"
+#include "trigger/standby/end_verdict.h"
 
 namespace pluck {
 
@@ -16,38 +16,51 @@ namespace pluck {
 ///
 /// A page is written only when its predecessor is on two disks, and an epoch writes a second page only when
 /// its opening page is committed. So the newest page that is not an opening page has every answered commit
-/// behind it. The search hears from every node, but for those that an operator has declared gone.
+/// behind it, unless too many disks are lost (T9). Then the search changes nothing on any disk, so the real
+/// end is still found if those disks come back. It hears from every node, but for those that an operator has
+/// declared gone.
 class HeadSearch {
  public:
+  /// What operators have said.
+  struct Consent {
+    std::set<StorageId> gone;       ///< Nodes not to wait for.
+    std::optional<BlobId> salvage;  ///< The page to go on from, although the log may have gone further.
+  };
   struct Found {
-    std::optional<BlobRef> head;  ///< On two disks.
-    Epoch highest_epoch;
+    std::optional<BlobRef> head;  ///< On two disks, unless it is salvaged.
+    Epoch epoch;                  ///< For the next leader.
   };
 
-  explicit HeadSearch(const TriggerContext& context);
+  /// `lost_head` is the epoch of a living etcd cluster whose head no storage node has. That ends in doubt.
+  HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_head);
 
-  /// `gone` has the nodes that an operator has said not to wait for.
-  std::optional<Found> advance(const std::set<StorageId>& gone);
+  std::optional<Found> advance(const Consent& consent);
+  bool has_found() const { return found_.has_value(); }
+  /// Set if it has heard all and cannot tell.
+  const std::optional<UnknownEnd>& doubt() const { return doubt_; }
 
-  /// Whether the newest page could not be read after all. Then it takes a new search.
-  bool has_failed() const { return has_failed_; }
+  /// Whether it takes a new search: the newest page could not be read after all, or a doubt has grown old.
+  bool is_spent() const;
 
   /// The nodes that it is waiting for.
   std::vector<StorageId> awaited(const std::set<StorageId>& gone) const;
 
  private:
-  void on_survey(StorageId node, const PageSurvey& survey);
-  void read_newest();
+  std::optional<LabelledBlob> newest() const;
+  Epoch highest_epoch() const;
+  void read(const BlobRef& ref);
+  void conclude();
 
+  World& world_;
   BlobStore& blobs_;
-  std::set<StorageId> unheard_;
-  Epoch highest_epoch_;
-  std::optional<LabelledBlob> newest_;
+  std::optional<Epoch> lost_head_;
+  Surveys surveys_;
   bool reading_ = false;
   bool has_failed_ = false;
-  std::optional<Bytes> newest_bytes_;
-  std::vector<StorageId> retired_;  ///< According to the newest page.
-  bool restoring_ = false;
+  std::optional<Page> page_;  ///< The newest that has been read.
+  Bytes page_bytes_;
+  std::optional<Instant> concluded_at_;
+  std::optional<UnknownEnd> doubt_;
   std::optional<Found> found_;
   Lifetime lifetime_;
 };

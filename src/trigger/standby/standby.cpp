@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "log/reserve.h"
+
 namespace pluck {
 namespace {
 
@@ -55,7 +57,19 @@ void Standby::observe(const Register::Reply& reply) {
     value_ = reply.value;
     office_ = office;
     changed_at_ = now;
-    search_.reset();
+    end_search();
+  }
+}
+
+void Standby::end_search() {
+  search_.reset();
+  unknown_end_.reset();
+  consent_.salvage.reset();
+}
+
+void Standby::salvage(const BlobId& last_page) {
+  if (unknown_end_) {
+    consent_.salvage = last_page;
   }
 }
 
@@ -66,27 +80,47 @@ std::optional<Office> Standby::next_claim() {
   Office desired = *office_;
   desired.holder = context_.self.index;
   desired.stalled = false;
-  if (office_->epoch == Epoch{0}) {
-    if (!search_ || search_->has_failed()) {
-      search_ = std::make_unique<HeadSearch>(context_);
-    }
-    const std::optional<HeadSearch::Found> found = search_->advance(gone_);
-    if (!found || !follower_.advance_to(found->head)) {
-      return std::nullopt;
-    }
-    desired.epoch = found->highest_epoch + 1;
-    desired.head = found->head;
-    const PageHeader& head = follower_.ledger().header;
-    desired.lineage = head.state.lineage;
-    desired.lineage->begin({EraId{office_->token}, {head.epoch, head.number}, head.state.run + 1});
-    return desired;
+  if (office_->epoch == Epoch{0} || (search_ && search_->has_found())) {
+    return claim_after_search(desired);
   }
-  gone_.clear();
   const bool caught_up = follower_.advance_to(office_->head);
-  if (!leader_has_failed(*office_) || !caught_up || !context_.blobs.can_store(BlobKind::page)) {
+  const bool is_vacant = leader_has_failed(*office_);
+  if (is_vacant && follower_.error() && follower_.error()->kind == Error::Kind::lost) {
+    return claim_after_search(desired);
+  }
+  end_search();
+  consent_.gone.clear();
+  if (!is_vacant || !caught_up || !context_.blobs.can_store(BlobKind::page)) {
     return std::nullopt;
   }
   ++desired.epoch;
+  return desired;
+}
+
+std::optional<Office> Standby::claim_after_search(Office desired) {
+  if (!search_ || search_->is_spent()) {
+    const bool is_new_cluster = office_->epoch == Epoch{0};
+    search_ =
+        std::make_unique<HeadSearch>(context_, is_new_cluster ? std::nullopt : std::optional(office_->epoch));
+  }
+  const std::optional<HeadSearch::Found> found = search_->advance(consent_);
+  if (search_->doubt() && !unknown_end_) {
+    spdlog::error("the end of the log is unknown: {}", search_->doubt()->cause);
+  }
+  if (search_->doubt() || found) {
+    unknown_end_ = search_->doubt();
+  }
+  if (!found || !follower_.advance_to(found->head)) {
+    return std::nullopt;
+  }
+  desired.epoch = found->epoch;
+  desired.head = found->head;
+  desired.served_at.reset();
+  const PageHeader& head = follower_.ledger().header;
+  desired.lineage = head.state.lineage;
+  if (const EraId era{office_->token}; desired.lineage->position({}).era != era) {
+    desired.lineage->begin({era, {head.epoch, head.number}, head.state.run + 1});
+  }
   return desired;
 }
 
@@ -103,20 +137,23 @@ bool Standby::leader_has_failed(const Office& office) {
 void Standby::claim(const Office& desired) {
   calling_ = true;
   claiming_ = true;
-  context_.etcd.swap(value_.value_or(""), desired.text(),
-                     lifetime_.guard([this, desired](Register::Reply reply) {
-                       claiming_ = false;
-                       if (reply.outcome == Register::Reply::Outcome::swapped) {
-                         reply = {Register::Reply::Outcome::seen, desired.text()};
-                         if (desired.epoch != Epoch{0}) {
-                           spdlog::info("taking over in epoch {}", desired.epoch);
-                           mandate_ = {desired, follower_.take_ledger()};
-                           mandate_->run_clock = run_clock_after(mandate_->ledger.header);
-                           return;
-                         }
-                       }
-                       observe(reply);
-                     }));
+  context_.etcd.swap(
+      value_.value_or(""), desired.text(), lifetime_.guard([this, desired](Register::Reply reply) {
+        claiming_ = false;
+        if (reply.outcome == Register::Reply::Outcome::swapped) {
+          reply = {Register::Reply::Outcome::seen, desired.text()};
+          if (desired.epoch != Epoch{0}) {
+            spdlog::info("taking over in epoch {}", desired.epoch);
+            mandate_ = {desired, follower_.take_ledger()};
+            mandate_->run_clock = run_clock_after(mandate_->ledger.header);
+            if (is_salvage(desired.epoch, mandate_->ledger.header)) {
+              mandate_->ledger.give_up({{}, trigger_id(mandate_->ledger.header.state.run + 1, 0)});
+            }
+            return;
+          }
+        }
+        observe(reply);
+      }));
 }
 
 RunClock::Handover Standby::run_clock_after(const PageHeader& head) const {
@@ -148,6 +185,10 @@ TriggerStatus Standby::status() const {
   if (follower_.ledger().head) {
     status.state = follower_.ledger().header.state;
   }
+  status.unknown_end = unknown_end();
+  if (!status.state && unknown_end_ && unknown_end_->last) {
+    status.state = unknown_end_->last->state;
+  }
   return status;
 }
 
@@ -158,9 +199,12 @@ std::string Standby::activity() const {
   if (!office_ && value_ != "") {
     return "etcd holds a value that this version cannot read";
   }
-  if (search_ && !search_->awaited(gone_).empty()) {
+  if (unknown_end_ && !consent_.salvage) {
+    return "the end of the log is unknown; see `pluck salvage`";
+  }
+  if (search_ && !search_->awaited(consent_.gone).empty()) {
     return fmt::format("looking for the end of the log, and waiting for storage-{}",
-                       fmt::join(search_->awaited(gone_), ", storage-"));
+                       fmt::join(search_->awaited(consent_.gone), ", storage-"));
   }
   if (follower_.error()) {
     return fmt::format("cannot read the log: {}", follower_.error()->message);

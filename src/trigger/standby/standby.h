@@ -32,7 +32,10 @@ class Standby {
   /// Something once this node has won the office.
   std::optional<Mandate> take_mandate() { return std::exchange(mandate_, std::nullopt); }
 
-  void go_on_without(StorageId storage) { gone_.insert(storage); }
+  void go_on_without(StorageId storage) { consent_.gone.insert(storage); }
+  void salvage(const BlobId& last_page);
+  /// Nothing unless etcd confirms that no node leads.
+  std::optional<UnknownEnd> unknown_end() const { return etcd_answers_ ? unknown_end_ : std::nullopt; }
   void on_detour(Peer client, const Detour& detour);
   Relay& relay() { return relay_; }
 
@@ -45,6 +48,8 @@ class Standby {
   RunClock::Handover run_clock_after(const PageHeader& head) const;
   bool another_leads() const;
   std::optional<Office> next_claim();
+  std::optional<Office> claim_after_search(Office desired);
+  void end_search();
   bool leader_has_failed(const Office& office);
   void claim(const Office& desired);
   std::string activity() const;
@@ -52,7 +57,8 @@ class Standby {
   TriggerContext context_;
   Follower follower_;
   std::unique_ptr<HeadSearch> search_;
-  std::set<StorageId> gone_;
+  HeadSearch::Consent consent_;
+  std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
   Relay relay_;
 
   std::optional<std::string> value_;  ///< As last seen in etcd.

@@ -1,0 +1,98 @@
+#include "trigger/standby/end_verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "core/wording.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_named = 6;
+
+std::optional<LogPlace> reached_by(const PageSurvey& /*survey*/) {
+  return std::nullopt;
+}
+
+/// What the nodes that were heard say together.
+struct Summary {
+  Epoch highest_epoch;
+  std::optional<LogPlace> reached;  ///< The furthest place that a leader has reported as committed.
+};
+
+Summary summarise(const Surveys& surveys) {
+  Summary all;
+  for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
+    if (survey) {
+      all.highest_epoch = std::max(all.highest_epoch, survey->highest_epoch);
+      all.reached = std::max(all.reached, reached_by(*survey));
+    }
+  }
+  return all;
+}
+
+/// Whether the newest page names the node as a holder of a later page than any that it knows of.
+bool is_behind(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
+  const PageNumber known =
+      std::max(survey.custody.highest_page, reached_by(survey).value_or(LogPlace{}).page);
+  return std::ranges::any_of(newest.catalog, [&](const CatalogEntry& entry) {
+    const bool held_it = node == entry.last_page.first_copy || node == entry.last_page.second_copy;
+    return held_it && entry.contents.pages.end - 1 > known;
+  });
+}
+
+/// Why the node is no witness.
+std::optional<std::string_view> flaw_of(StorageId node, const std::optional<PageSurvey>& survey,
+                                        const PageHeader& newest, const Summary& all) {
+  if (!survey) {
+    return "is gone";
+  }
+  if (survey->custody.may_hide_pages) {
+    return "cannot read all of its pages";
+  }
+  // Until the first folder is stamped, some may be empty only because the log is short.
+  if (!survey->newest && !reached_by(*survey) && all.reached) {
+    return "is empty";
+  }
+  return is_behind(node, *survey, newest) ? std::optional("has lost its newest pages") : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys) {
+  const Summary all = summarise(surveys);
+  if (newest == nullptr) {
+    return all.reached ? std::optional("no storage node has a page of it") : std::nullopt;
+  }
+  if (all.reached > LogPlace{newest->epoch, newest->number}) {
+    return fmt::format("it had reached page {}, which no storage node has", all.reached->page);
+  }
+
+  const bool has_successor = all.highest_epoch > newest->epoch;
+  const uint32_t members = newest->state.storage_nodes;
+  std::vector<std::string> flaws;
+  size_t witnesses = 0;
+  for (const auto& [node, survey] : surveys) {
+    const bool is_retired = std::ranges::count(newest->firmly_retired, node) > 0;
+    // The first page that a new node could have is an opening page, which waits for its third copy.
+    const bool is_new = members > 0 && node.value >= members && !has_successor;
+    if (is_retired || is_new) {
+      continue;
+    }
+    if (const std::optional<std::string_view> flaw = flaw_of(node, survey, *newest, all)) {
+      flaws.push_back(fmt::format("storage-{} {}", node, *flaw));
+    } else {
+      ++witnesses;
+    }
+  }
+  const bool has_ended_cleanly = newest->state.is_clean_end && !has_successor && witnesses > 0;
+  if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
+    return std::nullopt;
+  }
+  return some_of(flaws, max_named);
+}
+
+}  // namespace pluck

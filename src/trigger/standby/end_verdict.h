@@ -1,0 +1,26 @@
+// Whether the newest page that the storage nodes show is the end of the log (T9).
+//
+// A node is a witness unless something shows that it may have lost pages. The newest committed page was on
+// two nodes, so if at most one node is no witness, nothing that was answered lies beyond the newest page. The
+// page after a clean end is on three nodes before it counts, so a clean end allows for two.
+//
+// The signs outlast restarts, since no folder is stamped or repaired until a leader has opened the log.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "blob/blob_store.h"
+#include "format/page.h"
+
+namespace pluck {
+
+/// Every storage node, with nothing for those that have not been heard.
+using Surveys = std::map<StorageId, std::optional<PageSurvey>>;
+
+/// Why the log may have gone on beyond `newest`, or nothing if it has not. `newest` is null if no node shows
+/// a page.
+std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys);
+
+}  // namespace pluck
