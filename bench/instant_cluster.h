@@ -33,8 +33,10 @@ class InstantCluster final : public World, public BlobStore, public Register {
   bool owns(Peer /*peer*/) const override { return false; }
   bool on_message(Peer /*peer*/, const Message& /*message*/) override { return false; }
   Instant step() override { return never; }
-  void put(const BlobLabel& /*label*/, std::vector<Bytes> /*parts*/,
-           std::function<void(BlobRef)> done) override {
+  void put(const BlobLabel& /*label*/, std::vector<Bytes> parts, std::function<void(BlobRef)> done) override {
+    for (const Bytes& part : parts) {
+      bytes_put_ += part.size();
+    }
     after(delay, std::bind_front(std::move(done), new_blob()));
   }
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
@@ -60,6 +62,7 @@ class InstantCluster final : public World, public BlobStore, public Register {
     after(delay, std::bind_front(std::move(done), Reply{Reply::Outcome::swapped}));
   }
 
+  uint64_t bytes_put() const { return bytes_put_; }
   BlobRef new_blob() { return {.id = {1, ++serial_}, .size = 1}; }
   void after(Duration wait, std::function<void()> event) { events_.emplace(now_ + wait, std::move(event)); }
   std::vector<std::pair<Peer, Message>> take_sent() { return std::exchange(sent_, {}); }
@@ -84,6 +87,7 @@ class InstantCluster final : public World, public BlobStore, public Register {
  private:
   Instant now_{std::chrono::days{20'000}};
   uint64_t serial_ = 0;
+  uint64_t bytes_put_ = 0;
   std::multimap<Instant, std::function<void()>> events_;
   std::vector<std::pair<Peer, Message>> sent_;
   std::vector<std::function<void()>> offloaded_;

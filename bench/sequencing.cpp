@@ -1,7 +1,9 @@
-// Measures the leader's sequencing thread alone, in processor time for each trigger of `mixed` on `wide`.
-// Time is simulated and there are no sockets, so other work on the machine disturbs the figure little.
+// Measures the leader's sequencing thread alone, in processor time for each trigger of `mixed` on `wide`, or
+// of overlapping windows on a hot region. Time is simulated and there are no sockets, so other work on the
+// machine disturbs the figure little.
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <random>
 
 #include "bench/traffic.h"
 #include "config/load.h"
@@ -24,6 +26,30 @@ Duration thread_time() {
   return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
 }
 
+/// A client's next decision, if it has one.
+using Source = std::function<std::optional<Arrival>()>;
+
+/// Windows of one length, evenly spaced, each on some of the first few modules and sent when it ends.
+struct HotRegion {
+  double window_s = 0;
+  uint32_t modules = 5;
+  uint32_t chosen = 5;
+
+  Source source(const TrafficSpec& spec, DetectorTime origin, Shard shard) const {
+    return [*this, spec, origin, number = uint64_t{shard.index}, shard,
+            random = std::mt19937_64(spec.seed + shard.index)]() mutable {
+      const DetectorTime end = origin + from_seconds(static_cast<double>(number) / spec.rate_hz);
+      ListedModules listed;
+      while (listed.modules.size() < std::min(chosen, modules)) {
+        listed.modules.emplace_back(random() % modules);
+        listed.modules = sorted_once_each(std::move(listed.modules));
+      }
+      number += shard.count;
+      return Arrival{end, {}, {std::to_string(number), end, from_seconds(window_s), 0ns, "hot", listed}};
+    };
+  }
+};
+
 class Rig {
  public:
   explicit Rig(const Config& config)
@@ -43,18 +69,21 @@ class Rig {
     }
   }
 
-  void play(const TrafficSpec& spec) {
-    std::vector<Traffic> shards;
-    for (uint32_t client = 0; client < clients; ++client) {
-      shards.emplace_back(spec, config_.detector, cluster_.clock(), Shard{client, clients});
+  void play(const TrafficSpec& spec, const HotRegion& hot) {
+    std::vector<Source> shards;
+    for (Shard shard{0, clients}; shard.index < clients; ++shard.index) {
+      const auto traffic = std::make_shared<Traffic>(spec, config_.detector, cluster_.clock(), shard);
+      shards.push_back(hot.window_s > 0 ? hot.source(spec, cluster_.clock(), shard)
+                                        : std::bind_front(&Traffic::next, traffic));
     }
-    busy_ = {};
+    busy_ = longest_ = {};
     for (int64_t turn = 0; turn < spec.length / tick; ++turn) {
       deliver(turn % clients, batch_of(shards[turn % clients]));
       run_tick();
     }
-    fmt::print("{} offered, {} saved, {} ns of the thread for each\n", offered_, saved_,
-               busy_.count() / std::max<uint64_t>(saved_, 1));
+    fmt::print("{} offered, {} saved, {} ns of the thread and {} bytes of log for each; longest step {} us\n",
+               offered_, saved_, busy_.count() / std::max<uint64_t>(saved_, 1),
+               cluster_.bytes_put() / std::max<uint64_t>(saved_, 1), longest_ / 1us);
   }
 
  private:
@@ -63,11 +92,11 @@ class Rig {
     return {Body::kind, encode(body)};
   }
 
-  Message batch_of(Traffic& traffic) {
+  Message batch_of(Source& source) {
     Submit submit;
     for (DetectorTime send;
          send < cluster_.clock() - tick && submit.submissions.size() < max_submit_decisions;) {
-      std::optional<Arrival> arrival = traffic.next();
+      std::optional<Arrival> arrival = source();
       if (!arrival) {
         break;
       }
@@ -81,7 +110,9 @@ class Rig {
   [[gnu::noinline]] void timed(Work work) {
     const Duration before = thread_time();
     work();
-    busy_ += thread_time() - before;
+    const Duration taken = thread_time() - before;
+    busy_ += taken;
+    longest_ = std::max(longest_, taken);
   }
 
   void deliver(uint32_t client, const Message& message) {
@@ -89,12 +120,16 @@ class Rig {
   }
 
   void run_tick() {
-    timed([this] {
+    bool more_is_due = false;
+    const auto step = [&] { more_is_due = leader_.step() <= cluster_.now(); };
+    timed([&] {
       cluster_.advance(tick);
       builders_.step();
-      while (leader_.step() <= cluster_.now()) {
-      }
+      step();
     });
+    while (more_is_due) {
+      timed(step);
+    }
     cluster_.do_offloaded_work();
     for (const auto& [peer, message] : cluster_.take_sent()) {
       dispatch<AskBuilder, Job, Keep, Answers>(message, [&](const auto& body) { answer(peer, body); });
@@ -119,6 +154,7 @@ class Rig {
   Leader leader_;
   const Config& config_;
   Duration busy_{};
+  Duration longest_{};
   uint64_t offered_ = 0;
   uint64_t saved_ = 0;
 };
@@ -133,10 +169,18 @@ int main(int count, char** arguments) {
   app.option_defaults()->always_capture_default();
   app.add_option("--rate", spec.rate_hz)->check(CLI::PositiveNumber);
   app.add_option("--seconds", seconds)->check(CLI::PositiveNumber);
+  pluck::HotRegion hot;
+  app.add_option("--seed", spec.seed);
+  app.add_option("--window", hot.window_s, "Seconds. With it the traffic is a hot region, sampled at 640 ns");
+  app.add_option("--modules", hot.modules, "The size of that region")->check(CLI::Range(1, 150));
+  app.add_option("--chosen", hot.chosen, "How many of those each trigger names")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, count, arguments);
   spec.length = pluck::from_seconds(seconds);
   pluck::set_up_heap(pluck::Role::trigger);
-  const pluck::Config config =
-      pluck::parse_config(pluck::config_text(*pluck::find_profile("wide")), "pluck.toml").value();
-  pluck::Rig(config).play(spec);
+  pluck::Profile profile = *pluck::find_profile("wide");
+  if (hot.window_s > 0) {
+    profile.detector.sample_period = std::chrono::nanoseconds{640};
+  }
+  const pluck::Config config = pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
+  pluck::Rig(config).play(spec, hot);
 }

@@ -40,6 +40,16 @@ struct ModuleRanges {
   std::vector<SampleRange> ranges;
 };
 
+/// Makes a Keep speak of only some spans of time. Outside them the node's claims stay as they are.
+struct KeepChanges {
+  /// The serial of a Keep of this epoch that the node has answered, and that the changes build on. With 0
+  /// they build on nothing, and the spans of all parts together are all of time.
+  uint64_t base = 0;
+  std::vector<ModuleRanges> spans;
+  /// Until the last part, the node only gathers the changes, and `through` means nothing.
+  bool is_last = true;
+};
+
 /// The leader's claims: all that unsaved triggers up to `through` need from this node, in whole frames,
 /// ascending. It replaces the Keep before it, and is ignored unless its epoch and serial are the highest so
 /// far. The leader sends one several times a second, and claims no more of a link than fits in Config::hold.
@@ -49,10 +59,16 @@ struct Keep {
   uint64_t serial = 0;
   TriggerId through;
   std::vector<ModuleRanges> claims;
+
+  Since<2> version_2;
+  std::optional<KeepChanges> changes;
 };
 
-/// A Keep must fit one message. So a node with this many unsaved windows, each counted once for each of the
-/// node's modules that it names, is given no more.
+/// A node keeps its claims in shared memory as one Keep of this version, which has no `changes`.
+inline constexpr FormatVersion stored_keep_version = 1;
+
+/// That Keep has room for max_body_bytes. So a node with this many unsaved windows, each counted once for
+/// each of the node's modules that it names, is given no more.
 inline constexpr int64_t max_claimed_windows = 1'800'000;
 
 struct ModuleProgress {
@@ -70,6 +86,8 @@ struct Kept {
   TriggerId through;  ///< At most the Keep's. It stays behind a late window until that is saved or held.
   DetectorTime clock;
   std::vector<ModuleProgress> modules;  ///< Each module that the node has a link of.
+  /// The node lacks what the Keep's changes build on, and has taken none of them.
+  bool lacks_base = false;
 };
 
 }  // namespace pluck

@@ -7,7 +7,8 @@ Claims::Claims(const HoldLayout& layout, Memory memory)
       keep_copies_{layout.keeps[0].in(memory), layout.keeps[1].in(memory)},
       queue_(layout.fetch_claims.in(memory)) {
   const size_t copy = counters_->keeps & 1;
-  keep_ = decode<Keep>(keep_copies_[copy].first(counters_->keep_size[copy])).value_or(Keep{});
+  keep_ = decode<Keep>(keep_copies_[copy].first(counters_->keep_size[copy]), stored_keep_version)
+              .value_or(Keep{});
   // A crash in drop_superseded() may have left the queue's spare place taken, by a double of its first claim.
   if (std::cmp_equal(fetch_claims(), queue_.size())) {
     ++counters_->first_claim;
@@ -20,7 +21,9 @@ bool Claims::is_outdated(const Keep& keep) const {
   return std::pair(keep.epoch, keep.serial) < std::pair(keep_.epoch, keep_.serial);
 }
 
-std::optional<Keep> Claims::replace(Keep keep, ByteView encoded) {
+std::optional<Keep> Claims::replace(Keep keep) {
+  PLUCK_CHECK(!keep.changes);
+  const Bytes encoded = encode(keep, stored_keep_version);
   const int64_t number = counters_->keeps + 1;
   const size_t copy = number & 1;
   if (encoded.size() > keep_copies_[copy].size()) {

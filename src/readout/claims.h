@@ -21,8 +21,8 @@ class Claims {
   /// Whether a Keep is too old to be heeded. A repeat of the latest is not.
   bool is_outdated(const Keep& keep) const;
   /// Replaces the Keep, drops the fetches' claims that it supersedes, and returns the Keep before. Nothing if
-  /// `encoded` is too large.
-  std::optional<Keep> replace(Keep keep, ByteView encoded);
+  /// it is too large. It must have no `changes`.
+  std::optional<Keep> replace(Keep keep);
 
   /// Does nothing for a claim that is already superseded. When the queue is full, the claim is dropped and
   /// counted; a trigger is not accepted on the strength of such a claim, only on that of a Keep.

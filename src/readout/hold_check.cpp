@@ -26,7 +26,7 @@ bool has_sound_keep(const HoldLayout& layout, const Geometry& geometry, Memory m
   if (!is_between(0, counters.keeps, most_counted) || !is_between(0, size, std::ssize(copy))) {
     return false;
   }
-  const Keep keep = decode<Keep>(copy.first(size)).value_or(Keep{});
+  const Keep keep = decode<Keep>(copy.first(size), stored_keep_version).value_or(Keep{});
   return std::ranges::all_of(keep.claims, [&](const ModuleRanges& claim) {
     return std::ranges::all_of(claim.ranges, [&](SampleRange range) { return is_sound(range, geometry); });
   });

@@ -4,6 +4,7 @@
 
 #include "readout/fetch_server.h"
 #include "readout/hold_check.h"
+#include "readout/keep_assembler.h"
 #include "readout/rescuer.h"
 
 namespace pluck {
@@ -26,8 +27,7 @@ class ReadoutNode final : public Machine {
 
   bool on_message(Peer peer, const Message& message) override {
     bool valid = false;
-    dispatch<Fetch, Keep, AskReport>(message,
-                                     [&](auto body) { valid = handle(peer, std::move(body), message); });
+    dispatch<Fetch, Keep, AskReport>(message, [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;
   }
 
@@ -46,7 +46,7 @@ class ReadoutNode final : public Machine {
   }
 
  private:
-  bool handle(Peer peer, Fetch fetch, const Message& /*message*/) {
+  bool handle(Peer peer, Fetch fetch) {
     if (!server_.is_valid(fetch)) {
       return false;
     }
@@ -57,20 +57,19 @@ class ReadoutNode final : public Machine {
     return true;
   }
 
-  bool handle(Peer peer, Keep keep, const Message& message) {
+  bool handle(Peer peer, Keep keep) {
     if (!is_valid(keep)) {
       return false;
     }
-    if (claims_.is_outdated(keep)) {
+    if (claims_.is_outdated(keep) || assembler_.is_outdated(keep)) {
       return true;
     }
     Kept kept{.epoch = keep.epoch, .serial = keep.serial, .clock = world_.clock()};
-    const std::optional<Keep> before = claims_.replace(std::move(keep), message.body.view());
-    if (!before) {
+    kept.lacks_base = !assembler_.has_base(keep, claims_.keep());
+    if (!kept.lacks_base && !take(std::move(keep))) {
       return false;
     }
-    rescuer_.review(*before, world_.now(), kept.clock);
-    kept.through = rescuer_.secured();
+    kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
     watch_links();
     for (const ServedModule& module : links_.modules()) {
       const auto slowest = std::ranges::min_element(module.links, {}, &ServedLink::answerable);
@@ -80,7 +79,20 @@ class ReadoutNode final : public Machine {
     return true;
   }
 
-  bool handle(Peer peer, AskReport /*ask*/, const Message& /*message*/) {
+  /// False if the claims have no room.
+  bool take(Keep keep) {
+    std::optional<Keep> whole = assembler_.add(std::move(keep), claims_.keep());
+    if (!whole) {
+      return true;
+    }
+    const std::optional<Keep> before = claims_.replace(std::move(*whole));
+    if (before) {
+      rescuer_.review(*before, world_.now(), world_.clock());
+    }
+    return before.has_value();
+  }
+
+  bool handle(Peer peer, AskReport /*ask*/) {
     watch_links();
     world_.send(peer, report());
     return true;
@@ -177,6 +189,7 @@ class ReadoutNode final : public Machine {
   int64_t hold_slots_;
   ServedLinks links_;
   Claims claims_;
+  KeepAssembler assembler_;
   Rescuer rescuer_;
   FetchServer server_;
   Instant next_look_;

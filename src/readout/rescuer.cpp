@@ -1,5 +1,7 @@
 #include "readout/rescuer.h"
 
+#include "readout/keep_assembler.h"
+
 namespace pluck {
 namespace {
 
@@ -132,22 +134,12 @@ void Rescuer::gather_claims(Instant now) {
   }
   claims_.for_each_fetch_claim([&](const FetchClaim& claim) { collect(fetched, claim.module, claim.range); });
 
-  const auto union_of = [](std::vector<SampleRange>& ranges) {
-    if (!std::ranges::is_sorted(ranges)) {
-      std::ranges::sort(ranges);
-    }
-    SampleSet set;
-    for (const SampleRange range : ranges) {
-      set.add(range);
-    }
-    return set;
-  };
   const std::vector<Wanted> before = std::exchange(wanted_, {});
   for (size_t module = 0; module < modules_.size(); ++module) {
-    Wanted& wanted = wanted_.emplace_back(union_of(kept[module]));
+    Wanted& wanted = wanted_.emplace_back(union_of(std::move(kept[module])));
     wanted.early = wanted.kept - late_.in_grace(modules_[module].id, now);
     wanted.all = wanted.kept;
-    wanted.all.add(union_of(fetched[module]) - wanted.kept);
+    wanted.all.add(union_of(std::move(fetched[module])) - wanted.kept);
     wanted.at_buffer = wanted.all - wanted.early;
     // An earlier process may have held anything.
     wanted.dropped = (before.empty() ? SampleSet{{all_frames}} : before[module].all) - wanted.all;

@@ -12,7 +12,17 @@ constexpr uint64_t max_events_per_second = 400'000;
 void BoundsChecker::on_transmit(NodeId from, NodeId to, const Message& message) {
   findings_.require(network_.world(from).queued_bytes(peer_of(to)) <= max_queued_bytes, "bounded",
                     "{} goes on queuing for {}", network_.name(from), network_.name(to));
-  dispatch<Keep>(message, [this](const Keep& keep) { check(keep); });
+  dispatch<Keep>(message, [&](Keep keep) { listen(listeners_[{from, to}], std::move(keep)); });
+}
+
+void BoundsChecker::listen(Listener& listener, Keep keep) {
+  if (!listener.assembler.has_base(keep, listener.in_force)) {
+    return;  // Its base went by another route.
+  }
+  if (std::optional<Keep> whole = listener.assembler.add(std::move(keep), listener.in_force)) {
+    listener.in_force = std::move(*whole);
+    check(listener.in_force);
+  }
 }
 
 void BoundsChecker::check(const Keep& keep) {

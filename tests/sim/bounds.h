@@ -1,7 +1,9 @@
 // Rules A1 and A2: however long the rest stalls, nothing piles up without a limit, and nothing spins.
 #pragma once
 
-#include "format/readout_messages.h"
+#include <map>
+
+#include "readout/keep_assembler.h"
 #include "sim/ledger.h"
 
 namespace pluck::sim {
@@ -16,12 +18,20 @@ class BoundsChecker {
   void check_pace();
 
  private:
+  /// A readout node that gets each Keep of one leader.
+  struct Listener {
+    KeepAssembler assembler;
+    Keep in_force;
+  };
+
+  void listen(Listener& listener, Keep keep);
   void check(const Keep& keep);
 
   SimLoop& loop_;
   const Config& config_;
   SimNetwork& network_;
   Findings& findings_;
+  std::map<std::pair<NodeId, NodeId>, Listener> listeners_;  ///< By sender and receiver.
   uint64_t events_before_ = 0;
 };
 

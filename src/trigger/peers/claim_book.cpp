@@ -1,6 +1,23 @@
 #include "trigger/peers/claim_book.h"
 
 namespace pluck {
+namespace {
+
+/// The Keeps between two reviews share this many ranges, which is a few milliseconds of work. Each may have a
+/// few in any case.
+constexpr size_t ranges_per_review = 1U << 17;
+constexpr size_t least_ranges = 256;
+constexpr size_t most_unanswered = 8;
+constexpr size_t most_spans = 256;
+
+void widen(SampleSet& spans, const SampleSet& more) {
+  spans.add(more);
+  if (spans.ranges.size() > most_spans) {
+    spans.coarsen(most_spans / 4);
+  }
+}
+
+}  // namespace
 
 ClaimBook::ClaimBook(const Config& config, Epoch epoch)
     : epoch_(epoch),
@@ -18,12 +35,19 @@ ClaimBook::ClaimBook(const Config& config, Epoch epoch)
     }
     ++module;
   }
+  std::ranges::for_each(readouts_, start_afresh);
 }
 
-void ClaimBook::claim(const Trigger& trigger) {
+void ClaimBook::start_afresh(Readout& readout) {
+  readout.base = 0;
+  readout.behind.assign(readout.modules.size(), {{all_time}});
+  readout.unanswered.clear();
+  readout.is_urgent = true;
+}
+
+int64_t ClaimBook::claim(const Trigger& trigger) {
   claimed_ = trigger.id;
   const SampleRange frames = whole_frames(trigger.samples);
-  demand_.add(frames, trigger.modules);
   count_windows(trigger, 1);
   if (frames.begin < endangered_) {
     for (const ModuleId module : trigger.modules) {
@@ -32,6 +56,7 @@ void ClaimBook::claim(const Trigger& trigger) {
       }
     }
   }
+  return demand_.add(frames, trigger.modules);
 }
 
 void ClaimBook::release(const Trigger& trigger) {
@@ -52,19 +77,77 @@ bool ClaimBook::has_fewer_windows(ModuleId module, int64_t limit) const {
                              [&](uint32_t readout) { return readouts_[readout].windows < limit; });
 }
 
-Keep ClaimBook::next_keep(uint32_t readout) {
-  Keep keep{epoch_, ++serial_, claimed_};
-  for (const ModuleId module : readouts_[readout].modules) {
-    if (demand_.size(module) > 0) {
-      keep.claims.push_back({module, demand_.ranges(module)});
+void ClaimBook::spread_changes(ModuleId module) {
+  const SampleSet changed = demand_.take_changed(module);
+  if (changed.empty()) {
+    return;
+  }
+  for (const uint32_t index : readouts_of_[module.value]) {
+    Readout& readout = readouts_[index];
+    const auto place = std::ranges::lower_bound(readout.modules, module) - readout.modules.begin();
+    widen(readout.behind[place], changed);
+    for (Unanswered& keep : readout.unanswered) {
+      widen(keep.behind[place], changed);
     }
   }
-  readouts_[readout].is_urgent = false;
+}
+
+/// Adds the module's claims within the spans, as far as there is room. Returns the spans that are left.
+SampleSet ClaimBook::put_claims(ModuleId module, SampleSet spans, size_t& room, Keep& keep) const {
+  SampleSet covered;
+  std::vector<SampleRange> claims;
+  for (auto span = spans.ranges.begin(); span != spans.ranges.end() && room > 0; ++span) {
+    const std::vector<SampleRange> needed = demand_.ranges(module, *span, room);
+    claims.insert(claims.end(), needed.begin(), needed.end());
+    room -= needed.size();
+    covered.add({span->begin, room > 0 ? span->end : needed.back().end});
+  }
+  spans = spans - covered;
+  if (!covered.empty()) {
+    keep.changes->spans.push_back({module, std::move(covered.ranges)});
+  }
+  if (!claims.empty()) {
+    keep.claims.push_back({module, std::move(claims)});
+  }
+  return spans;
+}
+
+Keep ClaimBook::next_keep(uint32_t index) {
+  Readout& readout = readouts_[index];
+  Keep keep{.epoch = epoch_, .serial = ++serial_, .through = claimed_, .changes = KeepChanges{readout.base}};
+  size_t room = ranges_left_ + least_ranges;
+  Unanswered sent{keep.serial};
+  for (size_t place = 0; place < readout.modules.size(); ++place) {
+    spread_changes(readout.modules[place]);
+    sent.behind.push_back(put_claims(readout.modules[place], readout.behind[place], room, keep));
+  }
+  ranges_left_ = std::min(ranges_left_, room - std::min(room, least_ranges));
+  keep.changes->is_last = std::ranges::all_of(sent.behind, &SampleSet::empty);
+  readout.is_urgent = !keep.changes->is_last;
+  readout.unanswered.push_back(std::move(sent));
+  if (readout.unanswered.size() > most_unanswered) {
+    readout.unanswered.pop_front();
+  }
   return keep;
 }
 
-void ClaimBook::on_kept(uint32_t readout, const Kept& kept) {
-  readouts_[readout].acknowledged = kept.through;
+void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
+  Readout& readout = readouts_[index];
+  if (kept.serial < readout.base) {
+    return;
+  }
+  readout.acknowledged = kept.through;
+  const auto answered = std::ranges::find(readout.unanswered, kept.serial, &Unanswered::serial);
+  if (answered == readout.unanswered.end()) {
+    return;
+  }
+  if (kept.lacks_base) {
+    start_afresh(readout);
+    return;
+  }
+  readout.base = kept.serial;
+  readout.behind = std::move(answered->behind);
+  readout.unanswered.erase(readout.unanswered.begin(), std::next(answered));
 }
 
 void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
@@ -73,6 +156,7 @@ void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
 }
 
 void ClaimBook::review() {
+  ranges_left_ = ranges_per_review;
   secured_ = claimed_;
   any_passed_over_ = false;
   for (const Readout& readout : readouts_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "core/config.h"
@@ -12,20 +13,25 @@ namespace pluck {
 /// What the leader claims on each readout node for its unsaved triggers (R3), and how much of that each node
 /// has acknowledged. It writes the Keeps and reads the answers. When and how they travel is the
 /// ReadoutWatch's business: they may be lost, repeated, or overtake each other.
+///
+/// For each node and module it knows the spans of time in which the node may be behind, as of the last Keep
+/// that the node answered. A Keep has the claims within those spans, so its size follows the changes and not
+/// the backlog. Where that is still too much, as after a takeover, the changes go in parts.
 class ClaimBook {
  public:
   ClaimBook(const Config& config, Epoch epoch);
 
-  /// Triggers are claimed in ascending order, and released once their records are committed.
-  void claim(const Trigger& trigger);
+  /// Triggers are claimed in ascending order, and released once their records are committed. Returns at least
+  /// the number of samples, over all modules, that no other trigger claims.
+  int64_t claim(const Trigger& trigger);
   void release(const Trigger& trigger);
   /// Whether each of the module's nodes has fewer windows claimed than this.
   bool has_fewer_windows(ModuleId module, int64_t limit) const;
   const Demand& demand() const { return demand_; }
 
-  Keep next_keep(uint32_t readout);
+  Keep next_keep(uint32_t index);
   /// The answer must be of this epoch.
-  void on_kept(uint32_t readout, const Kept& kept);
+  void on_kept(uint32_t index, const Kept& kept);
   /// Samples before this one could leave the ring before a node's next regular Keep.
   void set_endangered(SampleIndex sample) { endangered_ = sample; }
   /// Whether the node should get a Keep before its turn.
@@ -33,7 +39,7 @@ class ClaimBook {
 
   /// A node that is passed over, for being silent, holds up the `accepted` of its own triggers only.
   void pass_over(uint32_t readout, bool is_silent);
-  /// Brings secured() up to date.
+  /// Brings secured() up to date, and allows the next few Keeps more ranges.
   void review();
   /// Every readout node has acknowledged the claims of the triggers up to this one, but for those that are
   /// passed over.
@@ -44,8 +50,16 @@ class ClaimBook {
   bool take_return() { return std::exchange(has_return_, false); }
 
  private:
+  using Spans = std::vector<SampleSet>;  ///< For each module of a node.
+  struct Unanswered {
+    uint64_t serial = 0;
+    Spans behind;  ///< Where the node is behind if it has taken that Keep.
+  };
   struct Readout {
     std::vector<ModuleId> modules;
+    uint64_t base = 0;
+    Spans behind;  ///< Where the node is behind, given the Keep `base`.
+    std::deque<Unanswered> unanswered;
     bool is_urgent = false;
     bool is_passed_over = false;
     TriggerId acknowledged;
@@ -53,11 +67,15 @@ class ClaimBook {
   };
 
   void count_windows(const Trigger& trigger, int64_t sign);
+  static void start_afresh(Readout& readout);
+  void spread_changes(ModuleId module);
+  SampleSet put_claims(ModuleId module, SampleSet spans, size_t& room, Keep& keep) const;
 
   Epoch epoch_;
   std::vector<Readout> readouts_;
   std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
   Demand demand_;
+  size_t ranges_left_ = 0;  ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
   TriggerId secured_;

@@ -1,108 +1,90 @@
 #include "trigger/peers/demand.h"
 
-#include <bit>
+#include "core/result.h"
 
 namespace pluck {
 namespace {
 
-uint64_t bits_between(int64_t first, int64_t end) {
-  return (~uint64_t{0} >> (64 - (end - first))) << first;
+/// Changes are noted this coarsely, so that neighbouring windows make one entry.
+constexpr int64_t change_samples = 64 * frame_samples;
+constexpr size_t most_changes = 64;
+
+SampleRange hull_of(SampleRange a, SampleRange b) {
+  return {std::min(a.begin, b.begin), std::max(a.end, b.end)};
 }
 
 }  // namespace
 
-template <class Visit>
-void Demand::for_each_block(SampleRange range, Visit visit) {
-  const int64_t end = range.end.value / frame_samples;
-  for (int64_t frame = range.begin.value / frame_samples; frame < end;) {
-    const int64_t block = frame / block_frames;
-    const int64_t start = block * block_frames;
-    visit(block, frame - start, std::min(end - start, block_frames));
-    frame = start + block_frames;
-  }
-}
-
-Demand::Block& Demand::block_at(int64_t number) {
-  Shortcut& shortcut = shortcut_to(number);
-  if (shortcut.number != number) [[unlikely]] {
-    shortcut = {number, &blocks_[number]};
-    shortcut.block->rows.resize(sizes_.size());
-  }
-  return *shortcut.block;
-}
-
-void Demand::add(SampleRange range, std::span<const ModuleId> modules) {
-  if (modules.empty()) {
+void Demand::Module::note_change(SampleRange range) {
+  is_exact = false;
+  if (last_changed.begin <= range.begin && range.end <= last_changed.end) {
     return;
   }
-  for_each_block(range, [&](int64_t number, int64_t first, int64_t end) {
-    Block& block = block_at(number);
-    const uint64_t bits = bits_between(first, end);
-    for (const ModuleId module : modules) {
-      std::unique_ptr<Row>& row = block.rows[module.value];
-      if (row == nullptr) [[unlikely]] {
-        row = std::make_unique<Row>();
-        ++block.used_rows;
-      }
-      int64_t grown = 0;
-      for (int64_t frame = first; frame < end; ++frame) {
-        grown += row->counts[frame]++ == 0 ? frame_samples : 0;
-      }
-      row->needed |= bits;
-      sizes_[module.value] += grown;
-      total_size_ += grown;
-    }
-  });
+  range = {SampleIndex{range.begin.value / change_samples * change_samples},
+           SampleIndex{(range.end.value + change_samples - 1) / change_samples * change_samples}};
+  changed.add(range);
+  if (changed.ranges.size() > most_changes) {
+    changed.coarsen(most_changes / 4);
+  }
+  last_changed = *std::ranges::upper_bound(changed.ranges, range.begin, {}, &SampleRange::end);
+}
+
+int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
+  if (range.empty()) {
+    return 0;
+  }
+  int64_t total_growth = 0;
+  for (const ModuleId id : modules) {
+    Module& module = modules_[id.value];
+    const int64_t most_growth = module.most_growth(range);
+    module.most_size += most_growth;
+    total_growth += most_growth;
+    module.counted = range.overlaps(module.counted) ? hull_of(range, module.counted) : range;
+    module.windows.add(range);
+    module.note_change(range);
+  }
+  most_total_size_ += total_growth;
+  return total_growth;
 }
 
 void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
-  for_each_block(range, [&](int64_t number, int64_t first, int64_t end) {
-    Block& block = block_at(number);
-    for (const ModuleId module : modules) {
-      std::unique_ptr<Row>& row = block.rows[module.value];
-      int64_t shrunk = 0;
-      for (int64_t frame = first; frame < end; ++frame) {
-        const uint64_t is_free = --row->counts[frame] == 0 ? 1 : 0;
-        row->needed ^= is_free << frame;
-        shrunk += static_cast<int64_t>(is_free) * frame_samples;
-      }
-      sizes_[module.value] -= shrunk;
-      total_size_ -= shrunk;
-      if (row->needed == 0) [[unlikely]] {
-        row.reset();
-        --block.used_rows;
-      }
-    }
-    if (block.used_rows == 0) {
-      shortcut_to(number) = {};
-      blocks_.erase(number);
-    }
-  });
+  if (range.empty()) {
+    return;
+  }
+  for (const ModuleId id : modules) {
+    modules_[id.value].windows.remove(range);
+    modules_[id.value].note_change(range);
+  }
+}
+
+int64_t Demand::size(ModuleId id) const {
+  const Module& module = modules_[id.value];
+  if (!std::exchange(module.is_exact, true)) {
+    const int64_t size = module.windows.covered(all_time);
+    PLUCK_CHECK(size <= module.most_size);
+    most_total_size_ -= std::exchange(module.most_size, size) - size;
+    const std::vector<SampleRange> still_needed = module.windows.stretches(module.counted, 1);
+    module.counted = still_needed.empty() ? SampleRange{} : still_needed.front();
+  }
+  return module.most_size;
+}
+
+int64_t Demand::total_size() const {
+  for (ModuleId module; module.value < modules_.size(); ++module) {
+    size(module);
+  }
+  return most_total_size_;
 }
 
 int64_t Demand::growth(ModuleId module, SampleRange range) const {
-  int64_t frames = 0;
-  for_each_block(range, [&](int64_t number, int64_t first, int64_t end) {
-    const auto found = blocks_.find(number);
-    const Row* row = found == blocks_.end() ? nullptr : found->second.rows[module.value].get();
-    frames += std::popcount(bits_between(first, end) & ~(row == nullptr ? 0 : row->needed));
-  });
-  return frames * frame_samples;
+  return range.empty() ? 0 : range.size() - modules_[module.value].windows.covered(range);
 }
 
-std::vector<SampleRange> Demand::ranges(ModuleId module) const {
-  SampleSet needed;
-  for (const auto& [number, block] : blocks_) {
-    const SampleIndex start{number * block_frames * frame_samples};
-    const Row* row = block.rows[module.value].get();
-    for (uint64_t bits = row == nullptr ? 0 : row->needed; bits != 0;) {
-      const int first = std::countr_zero(bits);
-      const int end = first + std::countr_one(bits >> first);
-      needed.add({start + first * frame_samples, start + end * frame_samples});
-      bits &= ~bits_between(first, end);
-    }
-  }
-  return std::move(needed.ranges);
+SampleSet Demand::take_changed(ModuleId id) {
+  size(id);  // This keeps the bound close, and frees what is no longer needed.
+  Module& module = modules_[id.value];
+  module.last_changed = {};
+  return std::exchange(module.changed, {});
 }
 
 }  // namespace pluck

@@ -1,65 +1,62 @@
 #pragma once
 
-#include <array>
-#include <map>
-#include <memory>
 #include <span>
 #include <vector>
 
-#include "core/geometry.h"
+#include "trigger/peers/window_count.h"
 
 namespace pluck {
 
-/// How many unsaved triggers need each frame of each module. Overlapping windows count once towards a
-/// module's size, which is what its hold areas would have to keep. All ranges are of whole frames.
+/// The frames of each module that unsaved triggers need. Overlapping windows count once towards a module's
+/// size, which is what its hold areas would have to keep. All ranges are of whole frames.
 ///
-/// Time is cut into blocks, which all modules share, so a trigger costs one search however many it has.
+/// No call takes longer for a longer window. An exact size costs a microsecond or so after a change, so each
+/// module also has a bound on its size, which settles nearly all of admission's questions.
 class Demand {
  public:
-  explicit Demand(size_t modules) : sizes_(modules) {}
+  explicit Demand(size_t modules) : modules_(modules) {}
 
-  void add(SampleRange range, std::span<const ModuleId> modules);
+  /// Returns at least the number of samples by which the total size has grown.
+  int64_t add(SampleRange range, std::span<const ModuleId> modules);
   /// They must have been added.
   void remove(SampleRange range, std::span<const ModuleId> modules);
 
   /// The number of samples that are needed.
-  int64_t size(ModuleId module) const { return sizes_[module.value]; }
-  int64_t total_size() const { return total_size_; }
+  int64_t size(ModuleId module) const;
+  int64_t total_size() const;
   /// By how much size() would grow with this range.
   int64_t growth(ModuleId module, SampleRange range) const;
-  /// What is needed, ascending.
-  std::vector<SampleRange> ranges(ModuleId module) const;
+  /// Whether size() would be at most `limit` with this range added, which may be empty.
+  bool fits(ModuleId id, SampleRange range, int64_t limit) const {
+    const Module& module = modules_[id.value];
+    return module.most_size + module.most_growth(range) <= limit || size(id) + growth(id, range) <= limit;
+  }
+  /// Whether total_size() is at most `limit`.
+  bool total_fits(int64_t limit) const { return most_total_size_ <= limit || total_size() <= limit; }
+  /// The first `most` ranges that are needed within this one.
+  std::vector<SampleRange> ranges(ModuleId module, SampleRange within = all_time,
+                                  size_t most = SIZE_MAX) const {
+    return modules_[module.value].windows.stretches(within, most);
+  }
+  /// A set that includes all frames whose need may have changed since the last call.
+  SampleSet take_changed(ModuleId module);
 
  private:
-  static constexpr int64_t block_frames = 64;
-  struct Row {
-    uint64_t needed = 0;  ///< A bit for each count that is not 0.
-    std::array<uint32_t, block_frames> counts{};
-  };
-  struct Block {
-    std::vector<std::unique_ptr<Row>> rows;  ///< By module, and null if nothing is needed.
-    size_t used_rows = 0;
-  };
-  struct Shortcut {
-    int64_t number = -1;
-    Block* block = nullptr;
+  struct Module {
+    /// The size when it was last worked out, and all that may have been added since.
+    mutable int64_t most_size = 0;
+    mutable bool is_exact = true;
+    mutable SampleRange counted;  ///< The latest windows that adjoin. `most_size` includes them.
+    SampleRange last_changed;     ///< A part of `changed`.
+    WindowCount windows;
+    SampleSet changed;
+
+    int64_t most_growth(SampleRange range) const { return range.size() - (range & counted).size(); }
+    void note_change(SampleRange range);
   };
 
-  /// Calls `visit` with the number of each block that the range touches, and its first and end frame in
-  /// there.
-  template <class Visit>
-  static void for_each_block(SampleRange range, Visit visit);
-
-  Shortcut& shortcut_to(int64_t number) {
-    return shortcuts_[static_cast<size_t>(number) % shortcuts_.size()];
-  }
-  /// Makes the block if there is none.
-  Block& block_at(int64_t number);
-
-  std::vector<int64_t> sizes_;
-  int64_t total_size_ = 0;
-  std::map<int64_t, Block> blocks_;
-  std::array<Shortcut, 256> shortcuts_;
+  std::vector<Module> modules_;
+  mutable int64_t most_total_size_ = 0;
 };
 
 }  // namespace pluck

@@ -42,6 +42,7 @@ TEST(AfterABacklog, TheDemandIsSmall) {
   for (int64_t number = 0; number < backlog; ++number) {
     demand.remove(range(number), modules);
   }
+  demand.take_changed(modules.front());  // As each Keep does.
   EXPECT_LT(growth.bytes(), most_kept_bytes);
 }
 

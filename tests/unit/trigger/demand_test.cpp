@@ -7,7 +7,8 @@ namespace pluck {
 namespace {
 
 SampleIndex any_frame() {
-  return SampleIndex{frame_samples * *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, 300))};
+  const int64_t stride = *rc::gen::element<int64_t>(1, 1, 1, 64, 1001, int64_t{1} << 40);
+  return SampleIndex{frame_samples * stride * *rc::gen::resize(100, rc::gen::inRange<int64_t>(0, 300))};
 }
 
 SampleRange any_range() {
@@ -51,14 +52,24 @@ TEST(Demand, EqualsTheUnionOfEachModulesRanges) {
   EXPECT_TRUE(rc::check([] {
     Demand demand(modules);
     std::vector<Claim> added;
+    std::array<SampleSet, modules> before;
     for (int turn = 0; turn < 60; ++turn) {
-      if (added.empty() || *rc::gen::arbitrary<bool>()) {
-        added.push_back(any_claim());
-        demand.add(added.back().range, added.back().modules);
-      } else {
-        std::swap(added[*rc::gen::inRange<size_t>(0, added.size())], added.back());
-        demand.remove(added.back().range, added.back().modules);
-        added.pop_back();
+      for (int changes = *rc::gen::inRange(1, 4); changes > 0; --changes) {
+        if (added.empty() || *rc::gen::arbitrary<bool>()) {
+          added.push_back(any_claim());
+          demand.add(added.back().range, added.back().modules);
+        } else {
+          std::swap(added[*rc::gen::inRange<size_t>(0, added.size())], added.back());
+          demand.remove(added.back().range, added.back().modules);
+          added.pop_back();
+        }
+      }
+      for (ModuleId module; module.value < modules; ++module) {
+        SampleSet model = union_on(module, added);
+        const SampleRange more = any_range();
+        model.add(more);
+        RC_ASSERT(!demand.fits(module, more, size_of(model) - 1));
+        RC_ASSERT(demand.fits(module, more, size_of(model)));
       }
       int64_t total = 0;
       for (ModuleId module; module.value < modules; ++module) {
@@ -66,6 +77,8 @@ TEST(Demand, EqualsTheUnionOfEachModulesRanges) {
         total += size_of(model);
         RC_ASSERT(demand.size(module) == size_of(model));
         RC_ASSERT(bool{demand.ranges(module) == model.ranges});
+        const SampleSet changed = demand.take_changed(module);
+        RC_ASSERT(bool{model - changed == std::exchange(before[module.value], model) - changed});
         const SampleRange more = any_range();
         model.add(more);
         RC_ASSERT(demand.size(module) + demand.growth(module, more) == size_of(model));

@@ -1,0 +1,141 @@
+#include "trigger/peers/window_count.h"
+
+namespace pluck {
+
+void WindowCount::Profile::extend(Profile next) {
+  next.least += last;
+  if (frames_at_least == 0 || next.least < least) {
+    least = next.least;
+    frames_at_least = next.frames_at_least;
+  } else if (next.least == least) {
+    frames_at_least += next.frames_at_least;
+  }
+  last += next.last;
+}
+
+/// Makes the leaf if there is none, and marks it stale.
+WindowCount::Leaf& WindowCount::open_leaf(int64_t number) {
+  Node* node = root_.get();
+  for (int shift = root_bits - leaf_bits - branch_bits; shift >= 0; shift -= branch_bits) {
+    node->is_stale = true;
+    auto& children = static_cast<Branch*>(node)->children;
+    std::unique_ptr<Node>& child = children[static_cast<uint64_t>(number >> shift) % children.size()];
+    if (child == nullptr && shift == 0) {
+      child = std::make_unique<Leaf>();
+    } else if (child == nullptr) {
+      child = std::make_unique<Branch>();
+    }
+    node = child.get();
+  }
+  node->is_stale = true;
+  shortcut_to(number) = {number, static_cast<Leaf*>(node)};
+  return *static_cast<Leaf*>(node);
+}
+
+/// Also frees the nodes below in which the count never changes.
+void WindowCount::refresh(Node& node, int bits) {
+  if (!std::exchange(node.is_stale, false)) {
+    return;
+  }
+  Profile profile;
+  if (bits == leaf_bits) {
+    for (const int32_t step : static_cast<Leaf&>(node).steps) {
+      profile.extend({step, step, 1});
+    }
+  } else {
+    const Profile level{0, 0, int64_t{1} << (bits - branch_bits)};
+    for (std::unique_ptr<Node>& child : static_cast<Branch&>(node).children) {
+      if (child != nullptr) {
+        refresh(*child, bits - branch_bits);
+      }
+      profile.extend(child == nullptr ? level : child->profile);
+      if (child != nullptr && child->profile == level) {
+        child.reset();
+      }
+    }
+  }
+  node.profile = profile;
+}
+
+/// Gives `visit.take` the covered parts of the range in ascending order, until it returns false. First it
+/// offers `visit.take_sum` just the number of covered frames in a whole node, which spares it that node's
+/// parts.
+template <class Visit>
+void WindowCount::walk(SampleRange within, Visit& visit) const {
+  if (root_->is_stale) {
+    shortcuts_ = {};
+    refresh(*root_, root_bits);
+  }
+  walk({root_.get(), 0, root_bits, 0}, {within.begin.value / frame_samples, within.end.value / frame_samples},
+       visit);
+}
+
+template <class Visit>
+bool WindowCount::walk(Place place, Range<int64_t> within, Visit& visit) {
+  const Range<int64_t> all{place.first, place.first + (int64_t{1} << place.bits)};
+  const Range<int64_t> part = all & within;
+  if (part.empty()) {
+    return true;
+  }
+  const Profile profile = place.node == nullptr ? Profile{0, 0, all.size()} : place.node->profile;
+  const int64_t bare = place.count + profile.least > 0 ? 0 : profile.frames_at_least;
+  if (bare == 0 || bare == all.size()) {
+    return bare > 0 || visit.take(part);
+  }
+  if (part == all && visit.take_sum(all.size() - bare)) {
+    return true;
+  }
+  int32_t count = place.count;
+  int64_t first = place.first;
+  if (place.bits == leaf_bits) {
+    for (const int32_t step : static_cast<const Leaf*>(place.node)->steps) {
+      count += step;
+      if (count > 0 && within.contains(first) && !visit.take({first, first + 1})) {
+        return false;
+      }
+      ++first;
+    }
+    return true;
+  }
+  const int bits = place.bits - branch_bits;
+  for (const std::unique_ptr<Node>& child : static_cast<const Branch*>(place.node)->children) {
+    if (!walk({child.get(), first, bits, count}, within, visit)) {
+      return false;
+    }
+    count += child == nullptr ? 0 : child->profile.last;
+    first += int64_t{1} << bits;
+  }
+  return true;
+}
+
+int64_t WindowCount::covered(SampleRange within) const {
+  struct Counter {
+    int64_t frames = 0;
+
+    bool take(Range<int64_t> part) { return take_sum(part.size()); }
+    bool take_sum(int64_t sum) {
+      frames += sum;
+      return true;
+    }
+  } counter;
+  walk(within, counter);
+  return counter.frames * frame_samples;
+}
+
+std::vector<SampleRange> WindowCount::stretches(SampleRange within, size_t most) const {
+  struct Lister {
+    size_t most;
+    SampleSet found;
+
+    bool take(Range<int64_t> part) {
+      found.add({SampleIndex{part.begin * frame_samples}, SampleIndex{part.end * frame_samples}});
+      return found.ranges.size() <= most;
+    }
+    static bool take_sum(int64_t /*sum*/) { return false; }
+  } lister{most, {}};
+  walk(within, lister);
+  lister.found.ranges.resize(std::min(most, lister.found.ranges.size()));
+  return std::move(lister.found.ranges);
+}
+
+}  // namespace pluck

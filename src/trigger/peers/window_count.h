@@ -1,0 +1,95 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "core/geometry.h"
+
+namespace pluck {
+
+/// From the first frame to the last that any detector has.
+inline constexpr SampleRange all_time{SampleIndex{0}, SampleIndex{int64_t{1} << 62}};
+
+/// How many windows cover each frame of one module. All ranges are of whole frames.
+///
+/// Only the two ends of a window are noted, as a rise and a fall of the count, so its length costs nothing.
+/// The ends lie in the leaves of a sparse radix tree. Each node sums up its part of time in a Profile, which
+/// is worked out when a question needs it, and not with each change.
+class WindowCount {
+ public:
+  void add(SampleRange range) { change(range, 1); }
+  /// It must have been added.
+  void remove(SampleRange range) { change(range, -1); }
+
+  /// The number of samples in the range that some window covers.
+  int64_t covered(SampleRange within) const;
+  /// The first `most` stretches of the range that windows cover.
+  std::vector<SampleRange> stretches(SampleRange within, size_t most) const;
+
+ private:
+  static constexpr int leaf_bits = 6;
+  static constexpr int branch_bits = 3;
+  /// Enough for each frame of a detector that takes a sample every nanosecond.
+  static constexpr int root_bits = leaf_bits + 17 * branch_bits;
+
+  /// The count over some frames, taken from what it is just before them.
+  struct Profile {
+    int32_t last = 0;
+    int32_t least = 0;
+    int64_t frames_at_least = 0;
+
+    void extend(Profile next);
+    friend bool operator==(const Profile&, const Profile&) = default;
+  };
+  struct Node {
+    virtual ~Node() = default;
+
+    bool is_stale = true;  ///< Whether `profile` is out of date. If so, those above are too.
+    Profile profile;
+  };
+  struct Leaf : Node {
+    std::array<int32_t, 1 << leaf_bits> steps{};  ///< By how much the count changes at each frame.
+  };
+  struct Branch : Node {
+    std::array<std::unique_ptr<Node>, 1 << branch_bits> children;  ///< Null where no window begins or ends.
+  };
+  /// The 2^bits frames from `first` on. Just before them the count is `count`.
+  struct Place {
+    const Node* node;
+    int64_t first;
+    int bits;
+    int32_t count;
+  };
+  struct Shortcut {
+    int64_t number = -1;
+    Leaf* leaf = nullptr;
+  };
+
+  void change(SampleRange range, int32_t by) {
+    step_at(range.begin, by);
+    step_at(range.end, -by);
+  }
+  void step_at(SampleIndex sample, int32_t by) {
+    const uint64_t frame = static_cast<uint64_t>(sample.value) / frame_samples;
+    const auto number = static_cast<int64_t>(frame >> leaf_bits);
+    const Shortcut shortcut = shortcut_to(number);
+    Leaf& leaf = shortcut.number == number ? *shortcut.leaf : open_leaf(number);
+    leaf.steps[frame % leaf.steps.size()] += by;
+  }
+  Shortcut& shortcut_to(int64_t number) const {
+    return shortcuts_[static_cast<uint64_t>(number) % shortcuts_.size()];
+  }
+  Leaf& open_leaf(int64_t number);
+  static void refresh(Node& node, int bits);
+  template <class Visit>
+  void walk(SampleRange within, Visit& visit) const;
+  template <class Visit>
+  static bool walk(Place place, Range<int64_t> within, Visit& visit);
+
+  /// To stale leaves only, so that a change through one has nothing to mark.
+  mutable std::array<Shortcut, 8> shortcuts_;
+  std::unique_ptr<Branch> root_ = std::make_unique<Branch>();
+};
+
+}  // namespace pluck

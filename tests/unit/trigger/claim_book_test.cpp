@@ -1,0 +1,138 @@
+// A ClaimBook against one readout node's KeepAssembler, over a network that loses, repeats and reorders.
+#include "trigger/peers/claim_book.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "readout/keep_assembler.h"
+#include "support/sim_config.h"
+
+namespace pluck {
+namespace {
+
+constexpr uint32_t modules = 2;
+using Frames = std::array<SampleSet, modules>;
+
+class ClaimBookTest : public testing::Test {
+ protected:
+  void claim(int64_t frame, int64_t frames, uint32_t module) {
+    const SampleIndex begin{frame * frame_samples};
+    book_.claim(unsaved_.emplace_back(Trigger{
+        .id = ++last_, .samples = {begin, begin + frames * frame_samples}, .modules = {ModuleId{module}}}));
+  }
+
+  void release(size_t place) {
+    std::swap(unsaved_[place], unsaved_.back());
+    book_.release(unsaved_.back());
+    unsaved_.pop_back();
+  }
+
+  Frames needed() const {
+    std::array<std::vector<SampleRange>, modules> ranges;
+    for (const Trigger& trigger : unsaved_) {
+      ranges[trigger.modules.front().value].push_back(trigger.samples);
+    }
+    return {union_of(ranges[0]), union_of(ranges[1])};
+  }
+
+  Frames in_force() const {
+    Frames frames;
+    for (const ModuleRanges& claim : in_force_.claims) {
+      frames[claim.module.value].ranges = claim.ranges;
+    }
+    return frames;
+  }
+
+  std::optional<Kept> deliver(const Keep& keep) {
+    if (keep.serial < in_force_.serial || assembler_.is_outdated(keep)) {
+      return std::nullopt;
+    }
+    const bool has_base = assembler_.has_base(keep, in_force_);
+    if (has_base) {
+      in_force_ = assembler_.add(keep, in_force_).value_or(in_force_);
+    }
+    return Kept{.serial = keep.serial, .through = in_force_.through, .lacks_base = !has_base};
+  }
+
+  /// Returns the number of ranges in the Keep.
+  size_t exchange() {
+    book_.review();
+    const Keep keep = book_.next_keep(0);
+    book_.on_kept(0, deliver(keep).value());
+    size_t ranges = 0;
+    for (const ModuleRanges& claim : keep.claims) {
+      ranges += claim.ranges.size();
+    }
+    return ranges;
+  }
+
+  Config config_{.detector = {modules, 1, 1, 1us}, .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
+  ClaimBook book_{config_, Epoch{2}};
+  std::vector<Trigger> unsaved_;
+  TriggerId last_;
+  KeepAssembler assembler_;
+  /// What an earlier leader has left.
+  Keep in_force_{.epoch = Epoch{1}, .claims = {{ModuleId{1}, {{SampleIndex{640}, SampleIndex{6400}}}}}};
+};
+
+TEST_F(ClaimBookTest, ABacklogGoesInPartsAndIsNotSentAgain) {
+  for (int64_t number = 0; number < 400'000; ++number) {
+    claim(2 * number, 1, number % modules);
+  }
+  const Frames inherited = in_force();
+  EXPECT_LT(exchange(), 140'000);
+  EXPECT_EQ(in_force(), inherited);
+  for (int part = 0; part < 3; ++part) {
+    EXPECT_TRUE(book_.is_urgent(0));
+    EXPECT_EQ(book_.secured(), TriggerId{});
+    EXPECT_LT(exchange(), 140'000);
+  }
+  EXPECT_TRUE(in_force() == needed());
+  EXPECT_EQ(exchange(), 0);
+  EXPECT_EQ(book_.secured(), last_);
+
+  release(0);
+  claim(900'000, 1'000'000, 0);
+  EXPECT_LT(exchange(), 64);
+  EXPECT_TRUE(in_force() == needed());
+}
+
+TEST_F(ClaimBookTest, TheClaimsInForceAreAlwaysWhatWasNeededWhenTheirKeepWasWritten) {
+  std::mt19937 random(1);
+  std::map<uint64_t, Frames> needed_at;
+  std::deque<Keep> keeps;
+  std::deque<Kept> answers;
+  std::set<uint64_t> came_into_force;
+  for (int turn = 0; turn < 4000; ++turn) {
+    for (auto changes = random() % 8 == 0 ? random() % 1000 : random() % 4; changes > 0; --changes) {
+      if (random() % 3000 < unsaved_.size()) {
+        release(random() % unsaved_.size());
+      } else {
+        claim(random() % 100'000, 1 + (random() % 500 == 0 ? random() % 5000 : 0), random() % modules);
+      }
+    }
+    // With no review, a Keep has room for few ranges.
+    needed_at[keeps.emplace_back(book_.next_keep(0)).serial] = needed();
+    if (const auto kept = deliver(random() % 4 > 0 ? keeps.back() : keeps[random() % keeps.size()])) {
+      answers.push_back(*kept);
+    }
+    if (!answers.empty()) {
+      book_.on_kept(0, random() % 4 > 0 ? answers.back() : answers[random() % answers.size()]);
+    }
+    if (in_force_.serial > 0 && came_into_force.insert(in_force_.serial).second) {
+      ASSERT_TRUE(in_force() == needed_at[in_force_.serial]) << "in turn " << turn;
+    }
+    if (random() % 30 == 0) {
+      assembler_ = {};  // The process restarts, and now and then its host.
+      in_force_ = random() % 4 == 0 ? Keep{} : in_force_;
+    }
+    keeps.erase(keeps.begin(), keeps.end() - std::min<ptrdiff_t>(std::ssize(keeps), 4));
+    answers.erase(answers.begin(), answers.end() - std::min<ptrdiff_t>(std::ssize(answers), 4));
+  }
+  EXPECT_GT(came_into_force.size(), 200);
+}
+
+}  // namespace
+}  // namespace pluck
