@@ -10,6 +10,7 @@
 #include "cli/read_options.h"
 #include "core/wording.h"
 #include "export/release.h"
+#include "output/losses_json.h"
 
 namespace pluck {
 namespace {
@@ -57,11 +58,14 @@ void print_summary(const Manifest& manifest, const std::filesystem::path& folder
     bytes += file.bytes;
   }
   if (json) {
-    const nlohmann::ordered_json summary{{"run", manifest.run.value},
-                                         {"finished", manifest.finished},
-                                         {"records", records},
-                                         {"files", manifest.files.size()},
-                                         {"bytes", bytes}};
+    nlohmann::ordered_json summary{{"run", manifest.run.value},
+                                   {"finished", manifest.finished},
+                                   {"records", records},
+                                   {"files", manifest.files.size()},
+                                   {"bytes", bytes}};
+    if (!manifest.losses.empty()) {
+      summary["lost"] = losses_json(manifest.losses);
+    }
     fmt::print("{}\n", summary.dump());
     return;
   }
@@ -83,7 +87,7 @@ Result<> export_command(const Config& config, const ReadOptions& reading, Export
   progress.clear();
   PLUCK_TRY(manifest);
   print_summary(*manifest, options.folder, reading.json);
-  return {};
+  return manifest->losses.check(manifest->run);
 }
 
 Result<> release_command(const Config& config, const RunOptions& run, ReleaseOptions options) {
@@ -101,8 +105,8 @@ Result<> release_command(const Config& config, const RunOptions& run, ReleaseOpt
   } else if (report->was_released) {
     fmt::print("Run {} was released before. The copies were not checked.\n", run.run);
   } else {
-    fmt::print("Both copies hold all of run {}, {}. {}\n", run.run,
-               counted(report->checked.records, "record"),
+    fmt::print("Both copies hold all {}of run {}, {}. {}\n", options.accept_losses ? "that is left " : "",
+               run.run, counted(report->checked.records, "record"),
                options.dry_run ? "It can be released." : "It is released.");
   }
   return {};
@@ -185,6 +189,8 @@ void describe_release(CommandLine& line) {
   command.add_flag("--dry-run", options->dry_run, "Check the copies, and release nothing");
   command.add_flag("--same-filesystem", options->same_filesystem,
                    "Accept two folders on one filesystem or disk, as safe all the same");
+  command.add_flag("--accept-losses", options->accept_losses,
+                   "Release a run of which the cluster has lost a part");
   add_workers(command, options->workers);
 }
 

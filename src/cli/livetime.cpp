@@ -60,6 +60,10 @@ Result<> livetime(const Config& config, const RunOptions& options) {
   } else {
     print_readable(watch->livetime());
   }
+  if (const Result<> whole = watch->losses().check(options.run); !whole) {
+    return loss("{}. These figures lack the dead time and pauses that may have been logged there",
+                whole.error().message);
+  }
   return {};
 }
 

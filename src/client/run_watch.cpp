@@ -7,6 +7,7 @@ RunWatch::RunWatch(Client& client, const Config& config, RunInfo run)
       config_(config),
       run_(std::move(run)),
       history_(run_.number, run_.started_at, run_.settings.detector),
+      losses_{.settings = run_.start_is_lost},
       next_page_(run_.first_page) {}
 
 Result<RunWatch> RunWatch::open(Client& client, const Config& config, RunNumber run) {
@@ -23,19 +24,36 @@ Result<> RunWatch::refresh() {
   run_.head = head->page;
   run_.released = head->state.released.contains(run_.number);
   as_of_ = head->run_clock;
-  return read_events();
+  PLUCK_TRY(read_events());
+  if (pluck::has_stopped(head->state, run_.number) && !history_.has_stopped() && !losses_.pages.empty()) {
+    PLUCK_TRY(stop_at_last_hole());
+  }
+  run_.open = !history_.has_stopped();
+  return {};
+}
+
+/// The run's end was in a hole, so the first page after it has to date that.
+Result<> RunWatch::stop_at_last_hole() {
+  const auto until_stopped = [this](const PageContents& /*pages*/) { return !history_.has_stopped(); };
+  const auto stop = [this](const Page& page, const PageBody& /*body*/) {
+    history_.add({run_.number, page.header.written_at, PhaseChanged{RunPhase::stopped}});
+  };
+  return client_.read_pages(run_, losses_.pages.ranges.back().end, until_stopped, stop,
+                            [](const Hole& /*hole*/) {});
 }
 
 Result<> RunWatch::read_events() {
   const auto has_events = [run = run_.number](const PageContents& pages) {
     return pages.events.contains(run);
   };
-  PLUCK_TRY(client_.read_pages(run_, next_page_, has_events, [&](const Page& page, const PageBody& body) {
+  const auto on_page = [&](const Page& page, const PageBody& body) {
     next_page_ = page.header.number + 1;
     std::ranges::for_each(body.events, [&](const RunEvent& event) { history_.add(event); });
-  }));
-  run_.open = !history_.has_stopped();
-  return {};
+  };
+  return client_.read_pages(run_, next_page_, has_events, on_page, [this](const Hole& hole) {
+    next_page_ = hole.contents.pages.end;
+    losses_.pages.add(hole.contents.pages);
+  });
 }
 
 }  // namespace pluck

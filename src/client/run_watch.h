@@ -18,15 +18,19 @@ class RunWatch {
   bool has_stopped() const { return history_.has_stopped(); }
   /// An open run is counted until the head was asked for.
   Livetime livetime() const { return history_.livetime(as_of_); }
+  /// What livetime() has had to do without.
+  const Losses& losses() const { return losses_; }
 
  private:
   RunWatch(Client& client, const Config& config, RunInfo run);
   Result<> read_events();
+  Result<> stop_at_last_hole();
 
   Client& client_;
   const Config& config_;
   RunInfo run_;
   RunHistory history_;
+  Losses losses_;
   PageNumber next_page_;
   DetectorTime as_of_;
 };

@@ -17,12 +17,8 @@ constexpr int commit_share = 10;
 /// So that the network and the workers are seen to now and then.
 constexpr size_t records_at_once = 4096;
 
-RecordQuery from_trigger(uint64_t first, RecordQuery query) {
-  const RangeSet<uint64_t> rest{{{first, max_trigger_number + 1}}};
-  query.numbers = query.numbers.empty() ? rest : query.numbers & rest;
-  if (query.numbers.empty()) {
-    query.numbers.add({0, 1});  // No trigger has this number, while an empty set would mean all.
-  }
+RecordQuery from_trigger(uint64_t first, const RecordQuery& selection) {
+  RecordQuery query = selection.from(first);
   query.unsaved = RecordQuery::Unsaved::stop;
   return query;
 }
@@ -74,10 +70,14 @@ class Exporter {
     while (!scan.finished()) {
       std::optional<ExportFile> full;
       PLUCK_TRY(work_until([&] { return (full = fill_file(scan)) || scan.finished(); }));
+      // Before the file that follows them is listed, since a resumed export does not look there again.
+      folder_.note(scan.take_losses());
       if (full) {
         PLUCK_TRY(start(*full));
       }
     }
+    folder_.note(scan.take_losses());
+    folder_.note(watch_.losses());
     return scan.status();
   }
 
@@ -125,11 +125,13 @@ class Exporter {
         progress.records += file.records;
         return "";
       }
-      return write_draft(task, livetime_, progress);
+      return write_draft(task, livetime_, progress).map(&Draft::text);
     };
-    const auto add = [this, written = file](std::string checksum) mutable {
-      if (!checksum.empty()) {
-        written.sha256 = std::move(checksum);
+    const auto add = [this, written = file](const std::string& text) mutable {
+      if (!text.empty()) {
+        Draft draft = Draft::parse(text);
+        written.sha256 = std::move(draft.sha256);
+        written.losses = std::move(draft.losses);
         folder_.add(written);
       }
     };

@@ -22,7 +22,11 @@ class ExportFolder {
   }
 
   /// The file's draft is synced. It replaces a listed file, or comes next after the last.
-  void add(ExportFile file) { drafts_.push_back(std::move(file)); }
+  void add(ExportFile file) {
+    note(file.losses);
+    drafts_.push_back(std::move(file));
+  }
+  void note(const Losses& losses) { manifest_.losses.add(losses); }
   bool has_drafts() const { return !drafts_.empty(); }
   /// Names the drafts that were added, and lists them.
   Result<> commit(std::string livetime, bool finished);

@@ -5,11 +5,14 @@
 #include "client/client.h"
 #include "export/files.h"
 #include "export/record_layout.h"
+#include "output/losses_json.h"
 
 namespace pluck {
 namespace {
 
 constexpr uint64_t cache_bytes = 96U << 20;
+/// So that they fit a worker's mailbox. The file itself lists each gap exactly.
+constexpr size_t max_lost_ranges = 1000;
 
 RecordQuery query_of(const FileTask& task) {
   RecordQuery query = task.selection;
@@ -31,7 +34,13 @@ void describe_file(const FileTask& task, ObjectTree& tree) {
   tree.attribute("configuration", configuration_json(task.run.settings));
 }
 
-Result<> tell_records(const FileTask& task, Client& client, ObjectTree& tree, RecordLayout& layout) {
+Losses of_records_alone(Losses losses) {
+  losses.records.coarsen(max_lost_ranges);
+  losses.damaged.coarsen(max_lost_ranges);
+  return {.records = std::move(losses.records), .damaged = std::move(losses.damaged)};
+}
+
+Result<Losses> tell_records(const FileTask& task, Client& client, ObjectTree& tree, RecordLayout& layout) {
   RecordScan scan(client.blobs(), task.run, query_of(task));
   const auto reader = SampleReader::create(client.blobs(), task.run.settings.detector, cache_bytes);
   const auto feed = [&] {
@@ -41,37 +50,56 @@ Result<> tell_records(const FileTask& task, Client& client, ObjectTree& tree, Re
     return tree.status().map([&] { return scan.finished(); });
   };
   PLUCK_TRY(client.deliver_all(*reader, layout, feed));
+  Losses losses = reader->losses();
+  if (!losses.empty()) {
+    PLUCK_TRY(client.check_still_stored(task.run));
+  }
+  losses.add(scan.take_losses());
   PLUCK_TRY(scan.status());
-  return tree.status();
+  return tree.status().map([&] { return of_records_alone(losses); });
 }
 
 /// Tells the tree all that the file holds, and closes it.
-Result<> tell_file(const FileTask& task, ObjectTree& tree, SharedProgress& progress) {
+Result<Losses> tell_file(const FileTask& task, ObjectTree& tree, SharedProgress& progress) {
   const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
   PLUCK_TRY(client);
   describe_file(task, tree);
   RecordLayout layout(tree, task.run.settings.detector, progress);
-  PLUCK_TRY(tell_records(task, **client, tree, layout));
+  const Result<Losses> losses = tell_records(task, **client, tree, layout);
+  PLUCK_TRY(losses);
   if (layout.records() != task.file.records) {
     return failure("{} is listed with {} records, but the run has {} for it", task.path.native(),
                    task.file.records, layout.records());
   }
   tree.close(layout.records());
-  return tree.status();
+  return tree.status().map([&] { return *losses; });
 }
 
 }  // namespace
 
-Result<std::string> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
+std::string Draft::text() const {
+  return nlohmann::ordered_json{sha256, losses_json(losses)}.dump();
+}
+
+Draft Draft::parse(const std::string& text) {
+  const auto both = nlohmann::ordered_json::parse(text);
+  return {both.at(0), losses_from_json(both.at(1))};
+}
+
+Result<Draft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
   const std::filesystem::path draft = draft_of(task.path);
-  const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(draft);
-  tree->remark("livetime", livetime);
-  PLUCK_TRY(tell_file(task, *tree, progress));
+  const Result<Losses> losses = again_after_loss([&] {
+    std::filesystem::remove(draft);
+    const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(draft);
+    tree->remark("livetime", livetime);
+    return tell_file(task, *tree, progress);
+  });
+  PLUCK_TRY(losses);
   std::future<Result<>> synced = std::async(std::launch::async, sync_path, draft);
   Result<std::string> checksum = sha256_of_file(draft);
   PLUCK_TRY(synced.get());
   drop_from_cache(draft);
-  return checksum;
+  return checksum.map([&](const std::string& sha256) { return Draft{sha256, *losses}; });
 }
 
 Result<> check_intact(const FileTask& task) {
@@ -90,7 +118,22 @@ Result<> check_intact(const FileTask& task) {
 }
 
 Result<> compare_with_storage(const FileTask& task, SharedProgress& progress) {
-  return tell_file(task, *ObjectTree::comparer(task.path), progress);
+  return again_after_loss([&] { return tell_file(task, *ObjectTree::comparer(task.path), progress); })
+      .map([](const Losses&) {});
+}
+
+Result<Losses> losses_since_export(const FileTask& task) {
+  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
+  PLUCK_TRY(client);
+  HeaderSink ignore([](const Record& /*record*/) {});
+  Losses found;
+  PLUCK_TRY((*client)->read_samples(task.run, query_of(task), ignore, &found));
+  const Losses now = of_records_alone(std::move(found));
+  const Losses& before = task.file.losses;
+  if (!(before.records - now.records).empty() || !(before.damaged - now.damaged - now.records).empty()) {
+    return Losses{};
+  }
+  return Losses{.records = now.records - before.records, .damaged = now.damaged - before.damaged};
 }
 
 }  // namespace pluck

@@ -14,12 +14,24 @@ struct FileTask {
   std::filesystem::path path;
 };
 
-/// Leaves a synced draft of the file, and returns its SHA-256.
-Result<std::string> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress);
+struct Draft {
+  std::string sha256;
+  Losses losses;
+
+  /// For the way from a worker to its parent.
+  std::string text() const;
+  static Draft parse(const std::string& text);
+};
+
+/// Leaves a synced draft of the file.
+Result<Draft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress);
 
 /// Fails unless the file on its disk has the listed size and checksum.
 Result<> check_intact(const FileTask& task);
 /// Fails unless the file has exactly the stored records of its range, with every sample.
 Result<> compare_with_storage(const FileTask& task, SharedProgress& progress);
+/// What the cluster has lost of the file's range since the file was written. Empty if anything that the file
+/// lacks is back.
+Result<Losses> losses_since_export(const FileTask& task);
 
 }  // namespace pluck

@@ -5,11 +5,22 @@
 
 #include "export/files.h"
 #include "output/json.h"
+#include "output/losses_json.h"
 
 namespace pluck {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+void put_losses(Json& object, const Losses& losses) {
+  if (!losses.empty()) {
+    object["lost"] = losses_json(losses);
+  }
+}
+
+Losses get_losses(const Json& object) {
+  return object.contains("lost") ? losses_from_json(object["lost"]) : Losses{};
+}
 
 Json to_json(const Manifest& manifest) {
   Json files = Json::array();
@@ -20,15 +31,18 @@ Json to_json(const Manifest& manifest) {
                      {"records", file.records},
                      {"bytes", file.bytes},
                      {"sha256", file.sha256}});
+    put_losses(files.back(), file.losses);
   }
-  return {{"format_version", export_format},
-          {"run", manifest.run.value},
-          {"run_started_at", nanoseconds(manifest.started_at)},
-          {"finished", manifest.finished},
-          {"selection", Json::parse(manifest.selection)},
-          {"files", std::move(files)},
-          {"configuration", Json::parse(manifest.configuration)},
-          {"livetime", Json::parse(manifest.livetime)}};
+  Json object{{"format_version", export_format},
+              {"run", manifest.run.value},
+              {"run_started_at", nanoseconds(manifest.started_at)},
+              {"finished", manifest.finished},
+              {"selection", Json::parse(manifest.selection)},
+              {"files", std::move(files)},
+              {"configuration", Json::parse(manifest.configuration)},
+              {"livetime", Json::parse(manifest.livetime)}};
+  put_losses(object, manifest.losses);
+  return object;
 }
 
 Result<Manifest> from_json(Json object) {
@@ -46,10 +60,11 @@ Result<Manifest> from_json(Json object) {
                     .configuration = json_text(object.at("configuration")),
                     .selection = json_text(object.at("selection")),
                     .livetime = json_text(object.at("livetime")),
-                    .finished = object.at("finished")};
+                    .finished = object.at("finished"),
+                    .losses = get_losses(object)};
   for (const Json& file : object.at("files")) {
     manifest.files.push_back({manifest.files.size(), file.at("first_trigger"), file.at("last_trigger"),
-                              file.at("records"), file.at("bytes"), file.at("sha256")});
+                              file.at("records"), file.at("bytes"), file.at("sha256"), get_losses(file)});
   }
   return manifest;
 }

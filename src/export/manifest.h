@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "records/losses.h"
 #include "records/record.h"
 
 namespace pluck {
@@ -20,6 +21,7 @@ struct ExportFile {
   uint64_t records = 0;
   uint64_t bytes = 0;
   std::string sha256;
+  Losses losses;  ///< Of its own range of triggers, when it was written.
 
   friend bool operator==(const ExportFile&, const ExportFile&) = default;
 };
@@ -33,6 +35,7 @@ struct Manifest {
   std::string livetime;
   bool finished = false;  ///< Whether the run has stopped, and every selected record is in a file.
   std::vector<ExportFile> files;
+  Losses losses;  ///< All that the export lacks because the cluster had lost it.
 
   bool is_of(const RunInfo& info) const { return run == info.number && started_at == info.started_at; }
   uint64_t next_trigger() const { return files.empty() ? 1 : files.back().last_trigger + 1; }

@@ -63,19 +63,42 @@ Result<FileStates> states_of(const fs::path& folder, const Manifest& manifest) {
 
 /// Each file's own records are counted when it is compared.
 Result<> check_covers_run(Client& client, const RunInfo& run, const Copy& copy) {
+  RecordQuery rest{.numbers = {{{1, max_trigger_number + 1}}}, .unsaved = RecordQuery::Unsaved::include};
+  for (const ExportFile& file : copy.manifest.files) {
+    if (file.records > 0) {
+      rest.numbers.remove({file.first_trigger, file.last_trigger + 1});
+    }
+  }
   const auto lacks = [&](uint64_t number) -> Result<> {
     return failure("{} lacks record {}", copy.folder.native(), number);
   };
-  uint64_t next = 1;
-  for (const ExportFile& file : copy.manifest.files) {
-    if (file.records > 0 && (file.first_trigger != next || file.last_trigger + 1 != next + file.records)) {
-      return lacks(next);
-    }
-    next += file.records;
+  const RangeSet<uint64_t>& listed = copy.manifest.losses.records;
+  Losses found;
+  PLUCK_TRY(client.read_records(
+      run, rest,
+      [&](const Record& record) {
+        return record.lost && listed.contains(record.number()) ? Result<>() : lacks(record.number());
+      },
+      &found));
+  return {};
+}
+
+Result<> check_accepted(const Losses& losses, const ReleaseOptions& options) {
+  if (losses.empty() || options.accept_losses) {
+    return {};
   }
-  const RecordQuery rest{.numbers = {{{next, max_trigger_number + 1}}},
-                         .unsaved = RecordQuery::Unsaved::include};
-  return client.read_records(run, rest, [&](const Record& record) { return lacks(record.number()); });
+  return failure("no storage node has a copy of {}; if no disk with one will come back, give --accept-losses",
+                 losses.in_words());
+}
+
+/// A file that was written before a loss has more than the cluster, and then its checksum has to do.
+Result<> compare_what_is_left(const FileTask& task, const ReleaseOptions& options, SharedProgress& progress) {
+  Result<> compared = compare_with_storage(task, progress);
+  if (compared) {
+    return {};
+  }
+  const Losses later = losses_since_export(task).value_or(Losses{});
+  return later.empty() ? compared : check_accepted(later, options);
 }
 
 Result<Copy> open_copy(Client& client, const RunInfo& run, const fs::path& folder) {
@@ -191,7 +214,7 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
       const auto compare = [&](SharedProgress& progress) -> Result<std::string> {
         PLUCK_TRY(check_intact(task));
         if (SharedProgress unreported; is_first || !has_twin(file, copies.front())) {
-          PLUCK_TRY(compare_with_storage(task, is_first ? progress : unreported));
+          PLUCK_TRY(compare_what_is_left(task, options, is_first ? progress : unreported));
         }
         drop_from_cache(task.path);
         return "";
@@ -213,6 +236,7 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
   for (const fs::path& folder : options.copies) {
     Result<Copy> copy = open_copy(client, run, folder);
     PLUCK_TRY(copy);
+    PLUCK_TRY(check_accepted(copy->manifest.losses, options));
     PLUCK_TRY(make_lasting(config, *copy));
     copies.push_back(std::move(*copy));
   }

@@ -20,6 +20,9 @@ struct ReleaseOptions {
   bool dry_run = false;  ///< Whether to stop after checking the copies.
   /// An operator's word that the copies are safe, although they seem to share a filesystem or a disk.
   bool same_filesystem = false;
+  /// Frees a run of which the cluster has lost a part. It is off since a disk that comes back may still have
+  /// that part; turn it on once none will. See journal/lost-packs-are-gaps.md.
+  bool accept_losses = false;
   unsigned workers = 0;  ///< Or 0 to fit the machine.
   OnProgress on_progress = [](Progress) {};
 };

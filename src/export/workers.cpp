@@ -28,7 +28,7 @@ unsigned default_count() {
 struct Workers::Mailbox {
   SharedProgress progress;
   std::optional<bool> succeeded;
-  std::array<char, 4000> text{};
+  std::array<char, 1U << 16> text{};
 };
 
 Workers::Workers(unsigned count) : count_(count != 0 ? count : default_count()) {}

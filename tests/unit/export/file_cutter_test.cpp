@@ -26,7 +26,7 @@ std::vector<ExportFile> cut(FileLimits limits, const std::vector<Duration>& wind
 }
 
 auto is_file(uint64_t index, uint64_t first, uint64_t last) {
-  return FieldsAre(index, first, last, last + 1 - first, 0, "");
+  return FieldsAre(index, first, last, last + 1 - first, 0, "", Losses{});
 }
 
 TEST(FileCutter, ARecordBeyondTheLimitHasAFileOfItsOwn) {

@@ -22,8 +22,8 @@ TEST(Manifest, ComesBackAsItWasSaved) {
   const Manifest loaded = load_manifest(folder.path(), run).value();
   EXPECT_EQ(loaded.started_at, saved.started_at);
   EXPECT_EQ(loaded.selection, saved.selection);
-  EXPECT_THAT(loaded.files, testing::ElementsAre(
-                                testing::FieldsAre(0, 3, 9, 4, 1000, testing::StartsWith("e3b0c44298fc"))));
+  EXPECT_THAT(loaded.files, testing::ElementsAre(testing::FieldsAre(
+                                0, 3, 9, 4, 1000, testing::StartsWith("e3b0c44298fc", Losses{}))));
   EXPECT_EQ(loaded.next_trigger(), 10);
 }
 
