@@ -1,8 +1,11 @@
 #include "client/client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "client/lockout.h"
+#include "log/reserve.h"
 #include "net/address_book.h"
 
 namespace pluck {
@@ -14,6 +17,16 @@ constexpr Duration look_every = 20ms;
 constexpr size_t records_at_once = 4096;
 /// A lookup descends the log's catalog up to three times, mostly through the same pages.
 constexpr uint64_t remembered_page_bytes = 4U << 20;
+
+/// Readers take nothing to be still on its way.
+Head as_last_head(const LastPage& last) {
+  Head head{.page = last.ref,
+            .state = last.state,
+            .run_clock = last.state.accounted_until.value_or(last.written_at)};
+  head.state.phase = RunPhase::stopped;
+  head.state.draining = {};
+  return head;
+}
 
 }  // namespace
 
@@ -108,12 +121,16 @@ Result<> Client::await_leader(const std::function<bool()>& answered, bool may_ta
     if (may_take_long && session().has_leader()) {
       deadline = world_->now() + patience_;
     }
-    return answered() || world_->now() >= deadline || lockout(*world_, config_);
+    return answered() || world_->now() >= deadline || lockout(*world_, config_) ||
+           session().unknown_end() != nullptr;
   });
   if (answered()) {
     return {};
   }
   session().give_up();
+  if (const UnknownEnd* end = session().unknown_end()) {
+    return failure("the end of the log is unknown ({}); see `pluck salvage`", end->cause);
+  }
   if (const std::optional<Error> refusal = world_->refusal()) {
     return tl::unexpected(*refusal);
   }
@@ -133,8 +150,20 @@ Result<Head> Client::head() {
 Result<Head> Client::ask_head(bool wants_new_page) {
   std::optional<Head> answer;
   session().ask_head([&](Head head) { answer = std::move(head); }, wants_new_page);
-  PLUCK_TRY(await_leader([&] { return answer.has_value(); }));
+  const Result<> waited = await_leader([&] { return answer.has_value(); });
+  if (const UnknownEnd* end = session().unknown_end(); !waited && end != nullptr && end->last) {
+    warn_once(
+        fmt::format("{}. What is shown ends at log page {}", waited.error().message, end->last->number));
+    return as_last_head(*end->last);
+  }
+  PLUCK_TRY(waited);
   return std::move(*answer);
+}
+
+void Client::warn_once(const std::string& text) {
+  if (warnings_.insert(text).second) {
+    spdlog::warn("{}", text);
+  }
 }
 
 Result<> Client::command(Action action) {
@@ -143,6 +172,9 @@ Result<> Client::command(Action action) {
   const auto* set = std::get_if<SetPhase>(&action);
   const bool drains = set != nullptr && set->phase == RunPhase::stopped;
   if (const Result<> waited = await_leader([&] { return answer.has_value(); }, drains); !waited) {
+    if (session().unknown_end() != nullptr) {
+      return waited;
+    }
     return failure("it is not known whether the command took effect: {}", waited.error().message);
   }
   return *answer;
@@ -154,7 +186,7 @@ Result<RunNumber> Client::start_run() {
   if (now->state.phase != RunPhase::stopped) {
     return failure("run {} is open ({}); stop it first", now->state.run, name_of(now->state.phase));
   }
-  const RunNumber run = now->state.run + 1;
+  const RunNumber run = next_run(now->state);
   PLUCK_TRY(command(StartRun{run}));
   return run;
 }
@@ -218,6 +250,13 @@ Result<RunInfo> Client::find_run(RunNumber run, bool wants_new_page) {
   BlobStore& store = blobs();  // It connects while the leader is asked.
   const Result<Head> now = ask_head(wants_new_page);
   PLUCK_TRY(now);
+  if (now->state.skipped.contains(run)) {
+    return failure("there is no run {}: its number was skipped when the end of the log was lost", run);
+  }
+  if (now->state.cut_short.contains(run)) {
+    warn_once(
+        fmt::format("the end of run {} was lost with the end of the log; it may have had more records", run));
+  }
   RunLookup lookup(store, *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });

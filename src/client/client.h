@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <memory>
+#include <set>
+#include <string>
 
 #include "client/session.h"
 #include "client/status.h"
@@ -37,7 +39,8 @@ class Client {
   /// for as long as there is a leader.
   Result<> stop_run();
   Result<> command(Action action);
-  /// Includes everything that any client has been told so far.
+  /// Includes everything that any client has been told so far. While the log's end is unknown, it warns and
+  /// gives the newest page that is left, with every run stopped.
   Result<Head> head();
 
   Result<ClusterStatus> status();
@@ -77,11 +80,13 @@ class Client {
   Result<> await_leader(const std::function<bool()>& answered, bool may_take_long = false);
   Result<Head> ask_head(bool wants_new_page);
   Result<RunInfo> find_run(RunNumber run, bool wants_new_page);
+  void warn_once(const std::string& text);
   Result<> set_phase(RunPhase phase);
 
   const Config& config_;
   Duration patience_;
   std::function<void()> while_waiting_;
+  std::set<std::string> warnings_;
   std::unique_ptr<SocketWorld> world_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<BlobStore> blobs_;

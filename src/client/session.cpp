@@ -10,6 +10,9 @@ constexpr Duration look_for_room_every = 1ms;
 /// dozens of decisions.
 constexpr size_t many_open = 512;
 constexpr Duration batch_interval = 1ms;
+/// A standby may be a moment behind the one that has just taken over.
+constexpr Duration believe_standbys_after = 250ms;
+constexpr Duration forget_standbys_after = 500ms;
 
 }  // namespace
 
@@ -67,8 +70,21 @@ void Session::handle(Peer peer, const Welcome& welcome) {
   }
 }
 
-void Session::handle(Peer peer, const NotLeader& /*not_leader*/) {
+void Session::handle(Peer peer, const NotLeader& not_leader) {
   link_.on_not_leader(peer);
+  if (not_leader.unknown_end) {
+    const Instant now = world_.now();
+    const bool goes_on = unknown_end_ && now < unknown_end_heard_.end + forget_standbys_after;
+    unknown_end_heard_ = {goes_on ? unknown_end_heard_.begin : now, now};
+    unknown_end_ = not_leader.unknown_end;
+  }
+}
+
+const UnknownEnd* Session::unknown_end() const {
+  const bool holds = unknown_end_ && !has_leader() &&
+                     unknown_end_heard_.end >= unknown_end_heard_.begin + believe_standbys_after &&
+                     world_.now() < unknown_end_heard_.end + forget_standbys_after;
+  return holds ? &*unknown_end_ : nullptr;
 }
 
 void Session::handle(Peer /*peer*/, const Answers& answers) {

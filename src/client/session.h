@@ -30,6 +30,9 @@ class Session final : public Machine {
   /// Whether a leader has welcomed it and is sending heartbeats.
   bool has_leader() const { return link_.is_alive(); }
 
+  /// Null unless trigger nodes keep saying that none of them can lead, since the log's end is unknown.
+  const UnknownEnd* unknown_end() const;
+
   /// Whether submit() may be called.
   bool has_room() const { return submitter_.has_room(); }
   /// The decision goes out with the next step(), in a batch with its neighbours.
@@ -71,6 +74,8 @@ class Session final : public Machine {
   uint64_t next_tag_ = 0;
   uint64_t first_unsent_tag_ = 0;
   Instant next_batch_;
+  std::optional<UnknownEnd> unknown_end_;
+  Range<Instant> unknown_end_heard_;  ///< From the first time to the latest, with no long break.
 };
 
 }  // namespace pluck

@@ -22,6 +22,7 @@ constexpr Duration clock_tolerance = 500ms;
 
 using enum Severity;
 constexpr std::array kinds = std::to_array<AlarmKind>({
+    {"log_end_unknown", critical, "Bring back the lost storage disks, or run `pluck salvage`."},
     {"no_leader", critical, "Wait 10 s for a takeover. Then check the trigger, etcd and storage nodes."},
     {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
     {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
@@ -106,7 +107,13 @@ class AlarmFinder {
   }
 
   void check_leader() {
-    if (!status_.leader) {
+    if (!status_.leader && status_.trigger && status_.trigger->unknown_end) {
+      raise(
+          "log_end_unknown",
+          fmt::format("the newest records may be lost, and no trigger is accepted until `pluck salvage`: the "
+                      "end of the log is unknown ({})",
+                      status_.trigger->unknown_end->cause));
+    } else if (!status_.leader) {
       raise("no_leader", fmt::format("no trigger node leads, so no trigger is accepted ({})",
                                      status_.trigger ? status_.trigger->activity : "none answers"));
     } else if (const std::optional<DeadCause> cause = status_.trigger->busy) {
@@ -120,6 +127,7 @@ class AlarmFinder {
 
   void check_nodes() {
     using Answer = std::optional<Report>;
+    const bool awaits_salvage = status_.trigger && status_.trigger->unknown_end;
     raise_for(nodes_where([](const Node& node, const Answer& answer) {
                 return !answer && node.role == Role::readout;
               }),
@@ -128,8 +136,8 @@ class AlarmFinder {
                 return !answer && node.role != Role::readout;
               }),
               "node_silent", "no answer from {}: dead, frozen or cut off");
-    raise_for(nodes_where([](const Node& /*node*/, const Answer& answer) {
-                return answer && !answer->ready && answer->alarms.empty();
+    raise_for(nodes_where([&](const Node& /*node*/, const Answer& answer) {
+                return answer && !answer->ready && answer->alarms.empty() && !awaits_salvage;
               }),
               "node_not_ready", "running, but not at work yet: {}");
     if (status_.refusal) {
@@ -170,8 +178,9 @@ class AlarmFinder {
 
   void check_copies() {
     if (status_.single_copy_blobs.value_or(0) > 0) {
-      raise("single_copies", fmt::format("some saved data is on one disk only until it is copied ({} blobs)",
-                                         *status_.single_copy_blobs));
+      raise("single_copies",
+            fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)",
+                        *status_.single_copy_blobs));
     }
   }
 
