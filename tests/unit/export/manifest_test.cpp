@@ -23,7 +23,7 @@ TEST(Manifest, ComesBackAsItWasSaved) {
   EXPECT_EQ(loaded.started_at, saved.started_at);
   EXPECT_EQ(loaded.selection, saved.selection);
   EXPECT_THAT(loaded.files, testing::ElementsAre(testing::FieldsAre(
-                                0, 3, 9, 4, 1000, testing::StartsWith("e3b0c44298fc", Losses{}))));
+                                0, 3, 9, 4, 1000, testing::StartsWith("e3b0c44298fc"), Losses{})));
   EXPECT_EQ(loaded.next_trigger(), 10);
 }
 
