@@ -240,15 +240,18 @@ Result<ClusterStatus> Client::status() {
   return status;
 }
 
-Result<RunInfo> Client::find_run(RunNumber run) {
-  // The leader has the catalog in memory, so a new page makes up for a lost head.
-  Result<RunInfo> found = find_run(run, false);
-  return is_lost(found) ? find_run(run, true) : found;
+Result<Head> Client::readable_head() {
+  BlobStore& store = blobs();  // It connects while the leader is asked.
+  Result<Head> now = head();
+  PLUCK_TRY(now);
+  std::optional<Result<Bytes>> page;
+  store.get(now->page, [&](Result<Bytes> bytes) { page = std::move(bytes); });
+  work_until([&] { return page.has_value(); });
+  return is_lost(*page) ? ask_head(true) : now;
 }
 
-Result<RunInfo> Client::find_run(RunNumber run, bool wants_new_page) {
-  BlobStore& store = blobs();  // It connects while the leader is asked.
-  const Result<Head> now = ask_head(wants_new_page);
+Result<RunInfo> Client::find_run(RunNumber run) {
+  const Result<Head> now = readable_head();
   PLUCK_TRY(now);
   if (now->state.skipped.contains(run)) {
     return failure("there is no run {}: its number was skipped when the end of the log was lost", run);
@@ -257,7 +260,7 @@ Result<RunInfo> Client::find_run(RunNumber run, bool wants_new_page) {
     warn_once(
         fmt::format("the end of run {} was lost with the end of the log; it may have had more records", run));
   }
-  RunLookup lookup(store, *now, run, settings_of(config_));
+  RunLookup lookup(blobs(), *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
   return std::move(*answer);

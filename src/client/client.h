@@ -42,6 +42,8 @@ class Client {
   /// Includes everything that any client has been told so far. While the log's end is unknown, it warns and
   /// gives the newest page that is left, with every run stopped.
   Result<Head> head();
+  /// The same, but has the leader write a new page if that one is lost. It has the catalog in memory.
+  Result<Head> readable_head();
 
   Result<ClusterStatus> status();
 
@@ -79,7 +81,6 @@ class Client {
   Session& session();
   Result<> await_leader(const std::function<bool()>& answered, bool may_take_long = false);
   Result<Head> ask_head(bool wants_new_page);
-  Result<RunInfo> find_run(RunNumber run, bool wants_new_page);
   void warn_once(const std::string& text);
   Result<> set_phase(RunPhase phase);
 

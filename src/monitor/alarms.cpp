@@ -23,6 +23,7 @@ constexpr Duration clock_tolerance = 500ms;
 using enum Severity;
 constexpr std::array kinds = std::to_array<AlarmKind>({
     {"log_end_unknown", critical, "Bring back the lost storage disks, or run `pluck salvage`."},
+    {"data_lost", critical, "Bring back any lost storage disk. `pluck verify` names the records."},
     {"no_leader", critical, "Wait 10 s for a takeover. Then check the trigger, etcd and storage nodes."},
     {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
     {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
@@ -177,6 +178,11 @@ class AlarmFinder {
   }
 
   void check_copies() {
+    for (const Node& monitor : config_.nodes_of(Role::monitor)) {
+      for (const std::string& text : status_.reports.at(monitor.id.value).value_or(Report{}).alarms) {
+        raise("data_lost", text);
+      }
+    }
     if (status_.single_copy_blobs.value_or(0) > 0) {
       raise("single_copies",
             fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)",

@@ -14,7 +14,8 @@ Monitor::Monitor(SocketWorld& world, const Config& config)
       interval_(std::max<Duration>(shortest_interval, interval_per_node * config.nodes.size())),
       poll_(world, config),
       next_poll_(world.now()),
-      trends_(config) {}
+      trends_(config),
+      losses_(config) {}
 
 void Monitor::on_open(Peer peer) {
   if (peer < first_accepted_peer) {
@@ -27,7 +28,10 @@ bool Monitor::on_message(Peer peer, const Message& message) {
     return poll_.on_message(peer, message);
   }
   return dispatch<AskReport>(message, [&](AskReport /*ask*/) {
-    world_.send(peer, Report{.ready = true, .clock = world_.clock(), .metrics = trends_.metrics()});
+    world_.send(peer, Report{.ready = true,
+                             .clock = world_.clock(),
+                             .metrics = trends_.metrics(),
+                             .alarms = losses_.alarms()});
   });
 }
 
@@ -44,6 +48,7 @@ Instant Monitor::step() {
     status_->refusal = world_.refusal();
     // The leader answers at the start of a poll, however long others keep it waiting.
     trends_.add(next_poll_ - interval_, *status_);
+    losses_.add(*status_);
   }
   return is_polling_ ? deadline : next_poll_;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "client/status.h"
+#include "monitor/loss_watch.h"
 #include "monitor/trends.h"
 #include "net/socket_world.h"
 
@@ -30,6 +31,7 @@ class Monitor final : public Machine {
   Instant next_poll_;
   std::optional<ClusterStatus> status_;
   Trends trends_;
+  LossWatch losses_;
 };
 
 }  // namespace pluck

@@ -1,0 +1,126 @@
+#include "monitor/loss_watch.h"
+
+#include <fmt/ranges.h>
+
+#include "core/wording.h"
+#include "output/text.h"
+
+namespace pluck {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// Half of what one node's scrub reads. The burst lets a small cluster be checked at once.
+constexpr double bytes_per_second = 16 << 20;
+constexpr uint64_t burst_bytes = 128U << 20;
+constexpr Duration publish_every = 1s;
+constexpr Duration pause_before_repeat = 10s;
+constexpr Duration patience = 5s;
+constexpr size_t max_named = 8;
+
+struct Stopped {};
+
+}  // namespace
+
+LossWatch::LossWatch(const Config& config)
+    : config_(config), thread_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+void LossWatch::add(const ClusterStatus& status) {
+  const LogState* const state = log_state(status);
+  if (state == nullptr) {
+    return;
+  }
+  std::vector<std::optional<double>> signs;
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    const std::optional<Report>& report = status.reports.at(node.id.value);
+    for (const std::string_view name : {"start_time_seconds", "damaged_blobs_total"}) {
+      signs.push_back(report && report->ready ? find_metric(*report, name) : std::nullopt);
+    }
+    signs.emplace_back(status.is_retired(node.id));
+  }
+  const bool has_released = std::exchange(last_released_, state->released) != state->released;
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(last_signs_, signs) != signs || (has_released && !findings_.runs.empty())) {
+    is_due_ = true;
+    changed_.notify_all();
+  }
+}
+
+void LossWatch::watch(const std::stop_token& stop) {
+  bool must_repeat = false;
+  while (!stop.stop_requested()) {
+    {
+      std::unique_lock lock(mutex_);
+      changed_.wait_for(lock, stop, pause_before_repeat, [this] { return is_due_; });
+      if (!std::exchange(is_due_, false) && !must_repeat) {
+        continue;
+      }
+    }
+    const Result<std::unique_ptr<Client>> client = Client::connect(config_, patience);
+    must_repeat = true;
+    try {
+      if (client) {
+        (*client)->while_waiting([&] { stop.stop_requested() ? throw Stopped{} : void(); });
+        must_repeat = !audit(**client);
+      }
+    } catch (const Stopped&) {
+      return;
+    }
+  }
+}
+
+bool LossWatch::audit(Client& client) {
+  Result<Head> head = client.readable_head();
+  if (!head) {
+    return false;
+  }
+  LossAudit audit(client.blobs(), *head);
+  const Instant began = Clock::now();
+  for (bool is_over = false; !is_over;) {
+    const Instant publish_at = Clock::now() + publish_every;
+    client.work_until([&] {
+      is_over =
+          audit.poll(burst_bytes + static_cast<uint64_t>(bytes_per_second * seconds(Clock::now() - began)));
+      return is_over || Clock::now() >= publish_at;
+    });
+    // The packs may be gone because their run has been released meanwhile.
+    if (!audit.findings().runs.empty() && !(head = client.head())) {
+      return false;
+    }
+    publish(audit.findings(), head->state, is_over && audit.is_conclusive());
+  }
+  return audit.is_conclusive();
+}
+
+/// Earlier findings stand until a whole audit replaces them.
+void LossWatch::publish(const LossAudit::Findings& findings, const LogState& state, bool is_whole) {
+  const std::lock_guard lock(mutex_);
+  if (is_whole) {
+    findings_ = {};
+  }
+  findings_.pages.add(findings.pages);
+  findings_.runs.add(findings.runs);
+  for (const auto& [run, count] : findings.packs) {
+    findings_.packs[run] = std::max(findings_.packs[run], count);
+  }
+  findings_.runs = findings_.runs - state.released;
+  std::erase_if(findings_.packs, [&](const auto& entry) { return state.released.contains(entry.first); });
+}
+
+std::vector<std::string> LossWatch::alarms() const {
+  const std::lock_guard lock(mutex_);
+  if (findings_.runs.empty()) {
+    return {};
+  }
+  std::vector<std::string> lost;
+  for (const auto& [run, count] : findings_.packs) {
+    lost.push_back(fmt::format("{} of run {}", counted(count, "pack"), run));
+  }
+  if (!findings_.pages.empty()) {
+    lost.insert(lost.begin(), "log page " + some_of(range_names(findings_.pages), max_named));
+  }
+  return {fmt::format("saved data of run {} is lost: no storage node has a copy of {}",
+                      some_of(range_names(findings_.runs), max_named), some_of(lost, max_named))};
+}
+
+}  // namespace pluck

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/client.h"
+#include "verify/loss_audit.h"
+
+namespace pluck {
+
+/// Finds out, with nobody reading, what no storage node has any more.
+///
+/// Data can be lost only when a storage node loses a copy, restarts or is retired. So it audits the log at
+/// its own start and after each such event, on a thread of its own, and costs a healthy cluster nothing.
+class LossWatch {
+ public:
+  explicit LossWatch(const Config& config);
+
+  /// Takes each poll of the cluster.
+  void add(const ClusterStatus& status);
+  /// What is lost, in plain words, or nothing.
+  std::vector<std::string> alarms() const;
+
+ private:
+  void watch(const std::stop_token& stop);
+  /// False if it has to be repeated.
+  bool audit(Client& client);
+  void publish(const LossAudit::Findings& findings, const LogState& state, bool is_whole);
+
+  const Config& config_;
+  std::vector<std::optional<double>> last_signs_;
+  RangeSet<RunNumber> last_released_;
+
+  mutable std::mutex mutex_;  ///< Guards the two members after changed_.
+  std::condition_variable_any changed_;
+  bool is_due_ = false;
+  LossAudit::Findings findings_;
+  std::jthread thread_;
+};
+
+}  // namespace pluck

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+
+#include "core/lifetime.h"
+#include "records/record_scan.h"
+
+namespace pluck {
+
+/// Finds the pages and packs of unreleased runs that no storage node has. Repair cannot: it starts from a
+/// copy.
+///
+/// It reads the log once, and asks for no byte of each pack that the log names, which a node answers from
+/// its index. Damage inside a pack shows once the nodes' scrub has made them give it up.
+class LossAudit {
+ public:
+  struct Findings {
+    RangeSet<PageNumber> pages;
+    std::map<RunNumber, uint64_t> packs;  ///< How many each run has lost.
+    RangeSet<RunNumber> runs;             ///< Those that have lost either.
+  };
+
+  LossAudit(BlobStore& blobs, const Head& head);
+  LossAudit(const LossAudit&) = delete;
+  LossAudit& operator=(const LossAudit&) = delete;
+
+  /// Call it after each event, until it returns true. It starts nothing more once cost() has reached
+  /// `allowance`.
+  bool poll(uint64_t allowance);
+  /// In bytes read from the storage nodes' disks, roughly.
+  uint64_t cost() const { return cost_; }
+
+  const Findings& findings() const { return findings_; }
+  /// False if something could not be checked, because nodes were away.
+  bool is_conclusive() const { return is_conclusive_ && !scan_.error(); }
+
+ private:
+  RangeSet<RunNumber> unreleased_runs_in(const PageContents& pages) const;
+  void note_hole(const Hole& hole);
+  void take(const Page& page);
+  void check(const BlobRef& pack, RunNumber run);
+
+  BlobStore& blobs_;
+  RangeSet<RunNumber> unreleased_;
+  RunNumber latest_run_;  ///< Of the last page that was read.
+  absl::flat_hash_set<BlobId> seen_;
+  absl::flat_hash_set<BlobId> seen_earlier_;
+  std::deque<std::pair<BlobRef, RunNumber>> unchecked_;
+  size_t checking_ = 0;
+  uint64_t cost_ = 0;
+  Findings findings_;
+  bool is_conclusive_ = true;
+  LogScan scan_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck
