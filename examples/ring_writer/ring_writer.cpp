@@ -23,6 +23,7 @@ Result<> write_ramps(const Config& config, uint32_t readout) {
   std::vector<uint16_t> values;
   for (SampleIndex next = detector.sample_from(detector_now(config.links.clock_offset));;) {
     std::this_thread::sleep_for(1ms);
+    PLUCK_TRY(rings->check());
     const DetectorTime host_now = std::chrono::system_clock::now();
     const DetectorTime now = host_now + config.links.clock_offset;
     const SampleIndex first = std::max(next, detector.sample_from(now - config.buffer));

@@ -42,7 +42,7 @@ void RingMapper::keep_mapped(std::span<const uint32_t> readouts, const std::stop
         files.emplace(readout, map(readout)).first->second.map_error([&](const Error& error) {
           spdlog::warn("the samples of readout node {} will come over TCP: {}", readout, error.message);
         });
-      } else if (file != files.end() && file->second && (*file->second)->is_removed()) {
+      } else if (file != files.end() && file->second && !(*file->second)->is_current()) {
         publish(readout, nullptr);
         files.erase(file);
       }

@@ -57,6 +57,8 @@ void StatusPoll::on_open(Peer peer) {
     world_.send(peer, AskStatus{});
   } else if (index_of(peer, config_.nodes_of(Role::etcd))) {
     world_.send(peer, AskEtcdState{});
+  } else if (index_of(peer, config_.nodes_of(Role::readout)) && !config_.links.are_simulated()) {
+    world_.send(peer, AskLinks{});
   }
   world_.send(peer, AskReport{});
 }

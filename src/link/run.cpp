@@ -13,8 +13,8 @@
 namespace pluck {
 namespace {
 
-[[noreturn]] void write_forever(SimulatedLinks& links, Duration interval) {
-  for (Instant wake = std::chrono::steady_clock::now();;) {
+void write_in_step(const std::stop_token& stop, SimulatedLinks& links, Duration interval) {
+  for (Instant wake = std::chrono::steady_clock::now(); !stop.stop_requested();) {
     links.write_until(std::chrono::system_clock::now());
     // Wake-ups that were missed are not made up for.
     wake += ((std::chrono::steady_clock::now() - wake) / interval + 1) * interval;
@@ -22,34 +22,41 @@ namespace {
   }
 }
 
-Result<> simulate_links(const Config& config, const Pacing& pacing, LinkRings& rings) {
-  const RingLayout& layout = rings.layout();
+/// This and the next return with no error when another file has taken the rings' place.
+Result<> simulate_links(const Config& config, const Pacing& pacing, const RingLayout& layout,
+                        SharedFile& file) {
   const DetectorTime start = std::chrono::system_clock::now();
   std::vector<SimulatedLinks> shares;
   for (size_t thread = 0; thread < pacing.threads; ++thread) {
     const Range<size_t> share{layout.links.size() * thread / pacing.threads,
                               layout.links.size() * (thread + 1) / pacing.threads};
-    shares.emplace_back(config, layout, rings.memory(), share, start).write_until(start);
+    shares.emplace_back(config, layout, file.memory(), share, start).write_until(start);
   }
-  PLUCK_TRY(rings.announce());
+  PLUCK_TRY(file.announce_writing());
   spdlog::info("writing {} links on {} threads, every {:.1f} ms", layout.links.size(), pacing.threads,
                seconds(pacing.interval) * 1e3);
 
   std::vector<std::jthread> threads;
-  for (SimulatedLinks& share : std::span(shares).subspan(1)) {
-    threads.emplace_back(write_forever, std::ref(share), pacing.interval);
+  threads.reserve(shares.size());
+  for (SimulatedLinks& share : shares) {
+    threads.emplace_back(write_in_step, std::ref(share), pacing.interval);
   }
-  write_forever(shares.front(), pacing.interval);
+  while (file.keep_current()) {
+    std::this_thread::sleep_for(ring_check_interval);
+  }
+  return {};
 }
 
-Result<> receive_links(const Config& config, uint32_t readout, LinkRings& rings) {
+Result<> receive_links(const Config& config, uint32_t readout, const RingLayout& layout, SharedFile& file) {
   Result<LinkPort> port = LinkPort::listen(config, readout);
   PLUCK_TRY(port);
-  UdpReceiver receiver(config, rings.layout(), rings.memory(), std::move(*port));
-  PLUCK_TRY(rings.announce());
-  for (;; std::this_thread::sleep_for(200ms)) {
+  UdpReceiver receiver(config, layout, file.memory(), std::move(*port));
+  PLUCK_TRY(file.announce_writing());
+  while (file.keep_current()) {
     receiver.count_losses();
+    std::this_thread::sleep_for(ring_check_interval);
   }
+  return {};
 }
 
 }  // namespace
@@ -63,10 +70,14 @@ Result<> run_link(const Config& config, const Node& node) {
   if (config.links.are_simulated()) {
     options.pace = pacing.interval;
   }
-  Result<LinkRings> rings = LinkRings::open(config, node.index, options);
-  PLUCK_TRY(rings);
-  return config.links.are_simulated() ? simulate_links(config, pacing, *rings)
-                                      : receive_links(config, node.index, *rings);
+  const RingLayout layout(config, node.index);
+  for (;;) {
+    const Result<std::unique_ptr<SharedFile>> file = open_for_writing(config, node.index, layout, options);
+    PLUCK_TRY(file);
+    PLUCK_TRY(config.links.are_simulated() ? simulate_links(config, pacing, layout, **file)
+                                           : receive_links(config, node.index, layout, **file));
+    spdlog::warn("the rings' file was deleted and made anew, so the samples in it are lost");
+  }
 }
 
 }  // namespace pluck

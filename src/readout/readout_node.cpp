@@ -5,6 +5,7 @@
 #include "readout/fetch_server.h"
 #include "readout/hold_check.h"
 #include "readout/keep_assembler.h"
+#include "readout/link_losses.h"
 #include "readout/rescuer.h"
 
 namespace pluck {
@@ -21,13 +22,15 @@ class ReadoutNode final : public Machine {
         is_warm_(std::move(is_warm)),
         hold_slots_(holds.slots),
         links_(config, rings, ring_memory, holds, hold_memory),
+        losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
         server_(world, config.detector, links_, rings.pace.in(ring_memory).front()) {}
 
   bool on_message(Peer peer, const Message& message) override {
     bool valid = false;
-    dispatch<Fetch, Keep, AskReport>(message, [&](auto body) { valid = handle(peer, std::move(body)); });
+    dispatch<Fetch, Keep, AskReport, AskLinks>(message,
+                                               [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;
   }
 
@@ -93,8 +96,15 @@ class ReadoutNode final : public Machine {
   }
 
   bool handle(Peer peer, AskReport /*ask*/) {
+    losses_.observe(world_.now(), true);
     watch_links();
     world_.send(peer, report());
+    return true;
+  }
+
+  bool handle(Peer peer, AskLinks /*ask*/) {
+    losses_.observe(world_.now(), true);
+    world_.send(peer, losses_.reports());
     return true;
   }
 
@@ -123,6 +133,7 @@ class ReadoutNode final : public Machine {
   void watch_links() {
     const Instant now = world_.now();
     const DetectorTime clock = world_.clock();
+    losses_.observe(now, false);
     next_look_ = never;
     for (ServedLink& link : links_.all()) {
       link.observe(now, clock);
@@ -147,6 +158,10 @@ class ReadoutNode final : public Machine {
     report.metrics.push_back(
         {"hold_used_ratio", static_cast<double>(fullest_hold) / static_cast<double>(hold_slots_)});
     report.alarms = alarms(stalled);
+    if (!config_.links.are_simulated()) {
+      losses_.add_metrics(report.metrics);
+      losses_.add_alarms(report.alarms);
+    }
     return report;
   }
 
@@ -188,6 +203,7 @@ class ReadoutNode final : public Machine {
   std::function<bool()> is_warm_;
   int64_t hold_slots_;
   ServedLinks links_;
+  LinkLosses losses_;
   Claims claims_;
   KeepAssembler assembler_;
   Rescuer rescuer_;

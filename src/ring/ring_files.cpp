@@ -7,33 +7,87 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
+#include <utility>
 
 namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// What a lock on each of a file's first bytes means. The kernel drops a process's locks when it dies.
-enum class Lock : uint8_t { in_use, writer, writing };
+/// What a lock on a byte of a file means, by its offset. The kernel drops a process's locks when it dies.
+enum class Lock : int64_t { in_use, writer, writing, first_reader };
+
+/// A readout node's address picks its byte, so it can be recognised in a file of any layout and folder.
+Lock reader_lock(const Node& readout) {
+  const std::string address = fmt::format("{}:{}", readout.address, readout.port);
+  const auto hash = static_cast<uint64_t>(checksum(std::as_bytes(std::span(address))));
+  return Lock{static_cast<int64_t>(Lock::first_reader) + static_cast<int64_t>(hash >> 2)};
+}
 
 struct flock describe(Lock lock, short type) {
   return {.l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(lock), .l_len = 1};
 }
 
 bool try_lock(int descriptor, Lock lock) {
-  struct flock request = describe(lock, lock == Lock::in_use ? F_RDLCK : F_WRLCK);
+  struct flock request = describe(lock, lock == Lock::writer || lock == Lock::writing ? F_WRLCK : F_RDLCK);
   return ::fcntl(descriptor, F_OFD_SETLK, &request) == 0;
 }
 
+bool is_locked_by_another(int descriptor, Lock lock) {
+  struct flock holder = describe(lock, F_WRLCK);
+  return ::fcntl(descriptor, F_OFD_GETLK, &holder) == 0 && holder.l_type != F_UNLCK;
+}
+
 bool is_locked(const fs::path& path, Lock lock) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   if (descriptor < 0) {
     return false;
   }
   const absl::Cleanup closer = [&] { ::close(descriptor); };
-  struct flock holder = describe(lock, F_WRLCK);
-  return ::fcntl(descriptor, F_OFD_GETLK, &holder) == 0 && holder.l_type != F_UNLCK;
+  return is_locked_by_another(descriptor, lock);
+}
+
+/// It throws nothing if the folder is being deleted.
+std::vector<fs::path> sorted_entries(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  std::ranges::sort(entries);
+  return entries;
+}
+
+/// A signpost is named for its file, with its process's number as a further extension. Once that process has
+/// ended, it leads nowhere, or to some file of a later process.
+bool is_live_signpost(const fs::path& signpost) {
+  std::error_code ignored;
+  const fs::path file = signpost.parent_path() / signpost.stem();
+  return fs::read_symlink(fs::read_symlink(signpost, ignored), ignored) == file.native() + " (deleted)";
+}
+
+/// The name by which a file can be opened: its own, unless that is gone and a signpost leads to it.
+fs::path locate(const fs::path& path) {
+  if (::access(path.c_str(), F_OK) != 0) {
+    for (const fs::path& other : sorted_entries(path.parent_path())) {
+      if (other.stem() == path.filename() && is_live_signpost(other)) {
+        return other;
+      }
+    }
+  }
+  return path;
+}
+
+/// Whether a process that opened `path` would get this file. Nothing, if it would find none.
+std::optional<bool> leads_to(const fs::path& path, int descriptor) {
+  struct stat own{};
+  struct stat found{};
+  if (::fstat(descriptor, &own) != 0 || ::stat(locate(path).c_str(), &found) != 0) {
+    return std::nullopt;
+  }
+  return own.st_dev == found.st_dev && own.st_ino == found.st_ino;
 }
 
 tl::unexpected<Error> system_failure(std::string_view action, const fs::path& path) {
@@ -62,8 +116,10 @@ Result<> make_private_dirs(const fs::path& node_dir) {
 
 void remove_unused_siblings(const fs::path& path) {
   std::error_code ignored;
-  for (const fs::path& other : fs::directory_iterator(path.parent_path(), ignored)) {
-    if (other.extension() == path.extension() && other != path && !is_locked(other, Lock::in_use)) {
+  for (const fs::path& other : sorted_entries(path.parent_path())) {
+    if (fs::is_symlink(other, ignored)
+            ? !is_live_signpost(other)
+            : other.extension() == path.extension() && other != path && !is_locked(other, Lock::in_use)) {
       fs::remove(other, ignored);
     }
   }
@@ -77,7 +133,37 @@ uint64_t ring_memory_bytes(const Config& config, uint32_t readout) {
 }
 
 bool link_is_writing(const Config& config, uint32_t readout) {
-  return is_locked(file_path(config, readout, "rings", RingLayout(config, readout).identity), Lock::writing);
+  return is_locked(locate(file_path(config, readout, "rings", RingLayout(config, readout).identity)),
+                   Lock::writing);
+}
+
+bool rings_exist(const Config& config, uint32_t readout, const RingLayout& layout) {
+  return ::access(locate(file_path(config, readout, "rings", layout.identity)).c_str(), F_OK) == 0;
+}
+
+Result<> check_reader(const Config& config, uint32_t readout, const RingLayout& layout) {
+  const Node& node = config.nodes_of(Role::readout)[readout];
+  const fs::path own = file_path(config, readout, "rings", layout.identity);
+  const fs::path own_cluster = shared_memory_dir(config);
+  if (is_locked(locate(own), reader_lock(node))) {
+    return {};
+  }
+  for (const fs::path& cluster : sorted_entries(own_cluster.parent_path())) {
+    for (const fs::path& file : sorted_entries(cluster / own.parent_path().lexically_relative(own_cluster))) {
+      if (file.native().starts_with(own.native()) || !is_locked(file, reader_lock(node))) {
+        continue;
+      }
+      if (cluster == own_cluster) {
+        return bad_input("{} runs with another configuration or version of Pluck, and reads other rings",
+                         node.name);
+      }
+      return bad_input(
+          "{} runs with another cluster.dir than {}, and reads other rings: use the configuration "
+          "file that it was started with, not a copy in another folder",
+          node.name, config.dir.native());
+    }
+  }
+  return {};
 }
 
 Result<std::unique_ptr<SharedFile>> SharedFile::open(const Config& config, uint32_t readout,
@@ -115,7 +201,9 @@ Result<> SharedFile::open_and_mark() {
     return system_failure("lock", path_.parent_path());
   }
   remove_unused_siblings(path_);
-  descriptor_ = ::open(path_.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  const fs::path name = locate(path_);
+  const int flags = O_RDWR | O_CLOEXEC | (name == path_ ? O_CREAT | O_NOFOLLOW : 0);
+  descriptor_ = ::open(name.c_str(), flags, S_IRUSR | S_IWUSR);
   if (descriptor_ < 0 || !try_lock(descriptor_, Lock::in_use)) {
     return system_failure("open", path_);
   }
@@ -143,9 +231,40 @@ SharedFile::~SharedFile() {
   }
 }
 
-bool SharedFile::is_removed() const {
-  struct stat status{};
-  return ::fstat(descriptor_, &status) == 0 && status.st_nlink == 0;
+bool SharedFile::is_current() const {
+  return leads_to(path_, descriptor_).value_or(false);
+}
+
+bool SharedFile::keep_current() const {
+  if (::access(path_.c_str(), F_OK) != 0 && make_private_dirs(path_.parent_path())) {
+    std::error_code is_there;
+    fs::create_symlink(fmt::format("/proc/{}/fd/{}", ::getpid(), descriptor_),
+                       fmt::format("{}.{}-{}", path_.native(), ::getpid(), descriptor_), is_there);
+  }
+  // If there is nothing to find, the folder is still being emptied, and no other file has taken this one's
+  // place.
+  return leads_to(path_, descriptor_).value_or(true);
+}
+
+bool SharedFile::is_shared() const {
+  return is_locked_by_another(descriptor_, Lock::in_use);
+}
+
+void SharedFile::release() {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
+  PLUCK_CHECK(::mmap(memory_.data(), memory_.size(), PROT_READ | PROT_WRITE, flags, -1, 0) == memory_.data());
+  ::close(std::exchange(descriptor_, -1));
+}
+
+Result<> SharedFile::announce_reading(const Node& readout) {
+  if (!try_lock(descriptor_, reader_lock(readout))) {
+    return system_failure("lock", path_);
+  }
+  return {};
+}
+
+bool SharedFile::is_read_by(const Node& readout) const {
+  return is_locked_by_another(descriptor_, reader_lock(readout));
 }
 
 Result<> SharedFile::become_writer() {

@@ -3,6 +3,10 @@
 // A file's name has its layout's identity, so a changed geometry or seed means another file, and old samples
 // are never served. Whoever comes first creates the file, full of zeros, which is all the set-up that it
 // needs.
+//
+// A file may lose its name while it is in use, as when systemd-logind clears /dev/shm at a logout. Its users
+// then leave signposts beside where it was: links to their own descriptors in /proc. A restarted process
+// follows one, and finds all the samples.
 #pragma once
 
 #include <memory>
@@ -16,6 +20,14 @@ uint64_t ring_memory_bytes(const Config& config, uint32_t readout);
 
 /// Whether a live link process has called SharedFile::announce_writing() on this readout node's rings.
 bool link_is_writing(const Config& config, uint32_t readout);
+
+/// How often a file's users should see to it that they can be found, and have not been left behind.
+inline constexpr Duration ring_check_interval = 100ms;
+
+/// Whether there are rings for a new process to find.
+bool rings_exist(const Config& config, uint32_t readout, const RingLayout& layout);
+/// Fails if the readout node runs on this machine, but reads other rings than this configuration leads to.
+Result<> check_reader(const Config& config, uint32_t readout, const RingLayout& layout);
 
 /// A mapped file. Opening one removes those of other configurations that no process has open. It also
 /// reserves its memory, since touching a hole of a full filesystem would end the process with SIGBUS.
@@ -34,8 +46,18 @@ class SharedFile {
 
   Memory memory() const { return memory_; }
 
-  /// Whether the file has lost its name, so that no new process can find it.
-  bool is_removed() const;
+  /// Whether a new process would find this file.
+  bool is_current() const;
+  /// Leaves a signpost if the file has lost its name, and returns false if another file has taken its place.
+  bool keep_current() const;
+  /// Whether another process has it open.
+  bool is_shared() const;
+  /// Lets go of the file. Its addresses stay valid, but are then this process's own.
+  void release();
+
+  /// Makes this known as the rings that a readout node reads, for as long as it is open.
+  Result<> announce_reading(const Node& readout);
+  bool is_read_by(const Node& readout) const;
 
   /// Makes this the file's one writer for as long as it is open. Waits a few seconds for a dying one.
   Result<> become_writer();

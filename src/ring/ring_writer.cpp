@@ -14,6 +14,15 @@ RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
   }
 }
 
+RingWriter::RingWriter(const CurrentRings& rings, size_t index) : RingWriter(rings, index, rings.lease()) {}
+
+RingWriter::RingWriter(const CurrentRings& rings, size_t index, CurrentRings::Lease lease)
+    : RingWriter(rings.layout(), lease.memory, index) {
+  rings_ = &rings;
+  index_ = index;
+  lease_ = std::move(lease);
+}
+
 void RingWriter::write(SampleIndex first, ByteView samples, DetectorTime now) {
   const uint64_t sample_bytes = ring_.sample_bytes();
   PLUCK_CHECK(samples.size() % sample_bytes == 0);
@@ -75,6 +84,12 @@ SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now) {
 
 /// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
 SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
+  if (rings_ != nullptr && rings_->generation() != lease_.generation) {
+    *this = RingWriter(*rings_, index_);
+  }
+  if (lease_.is_released) {
+    return {};
+  }
   const SampleIndex limit = this->limit(range.end, now);
   count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now);
   range = range & SampleRange{SampleIndex{0}, limit};

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "ring/current_rings.h"
 #include "ring/ring.h"
 
 namespace pluck {
@@ -28,6 +29,8 @@ class RingWriter {
 
   /// The writer of `layout.links[index]`, in memory that attach_block() has accepted.
   RingWriter(const RingLayout& layout, Memory memory, size_t index);
+  /// The same, but it moves with `rings` to each new file, and drops all samples while there is none.
+  RingWriter(const CurrentRings& rings, size_t index);
 
   /// Copies whole samples, of which the first has the number `first`. `now` is the host's clock.
   void write(SampleIndex first, ByteView samples, DetectorTime now);
@@ -47,6 +50,8 @@ class RingWriter {
   void count_passed(SampleRange range, DetectorTime now);
 
  private:
+  RingWriter(const CurrentRings& rings, size_t index, CurrentRings::Lease lease);
+
   SampleRange admit(SampleRange range, DetectorTime now);
   void begin_stretch(SampleIndex begin);
   void write_in_frame(SampleRange part, Fill fill);
@@ -60,6 +65,10 @@ class RingWriter {
   WriterHistory* history_;
   SampleIndex stretch_begin_;
   SampleSet earlier_;  ///< Covers every timestamp that was written before the current stretch.
+
+  const CurrentRings* rings_ = nullptr;
+  size_t index_ = 0;
+  CurrentRings::Lease lease_;
 };
 
 }  // namespace pluck
