@@ -26,17 +26,22 @@ class RemoteBlobStore final : public BlobStore {
     put_page(label, std::move(parts), std::move(done), nullptr);
   }
 
+  void put_pack(const BlobLabel& label, std::vector<Bytes> parts,
+                std::function<void(std::optional<BlobRef>)> done) override {
+    const BlobRef ref = name(parts);
+    writer_.put(ref, label, std::move(parts), false, std::move(done));
+  }
+
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                 std::function<void(bool)> on_third) override {
-    view_.watch_closely();
-    const BlobRef ref{writer_.next_id(), total_size(parts), checksum(parts)};
-    writer_.put(ref, label, std::move(parts), false, std::move(done), std::move(on_third));
+    const BlobRef ref = name(parts);
+    writer_.put(ref, label, std::move(parts), false, if_stored(std::move(done)), std::move(on_third));
   }
 
   void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
                  std::function<void(BlobRef)> done) override {
     view_.watch_closely();
-    writer_.put(ref, label, {std::move(bytes)}, true, std::move(done));
+    writer_.put(ref, label, {std::move(bytes)}, true, if_stored(std::move(done)));
   }
 
   void get(const BlobRef& ref, Read read, GetCallback done) override {
@@ -55,9 +60,16 @@ class RemoteBlobStore final : public BlobStore {
     surveyor_.survey(node, std::move(done));
   }
 
+  void follow(const StorageOrders& orders) override {
+    if (view_.would_leave_its_history(orders)) {
+      writer_.give_up_pages();
+    }
+    view_.follow(orders);
+  }
+
   void announce(StorageOrders orders) override {
     view_.watch_closely();
-    view_.announce(std::move(orders));
+    view_.announce(orders);
   }
 
   bool can_store(BlobKind kind) const override {
@@ -102,6 +114,19 @@ class RemoteBlobStore final : public BlobStore {
   }
 
  private:
+  BlobRef name(const std::vector<Bytes>& parts) {
+    view_.watch_closely();
+    return {writer_.next_id(), total_size(parts), checksum(parts)};
+  }
+
+  static BlobWriter::Done if_stored(std::function<void(BlobRef)> done) {
+    return [done = std::move(done)](const std::optional<BlobRef>& ref) {
+      if (ref) {
+        done(*ref);
+      }
+    };
+  }
+
   void handle(StorageId node, StorageState state, const Bytes& /*payload*/) {
     view_.on_state(node, std::move(state));
   }

@@ -19,6 +19,8 @@ struct PageSurvey {
   /// The highest epoch of any page, opening pages included.
   Epoch highest_epoch;
   PageCustody custody;
+  FolderIdentity folder;
+  Lineage lineage;  ///< As far as the folder knows it.
 };
 
 struct ReadSettings {
@@ -42,6 +44,11 @@ class BlobStore : public Machine {
   /// Calls `done` once the blob is synced on two nodes, on different hosts where there are several. It never
   /// gives up: a slow or failing node is written around. Pages overtake packs, and a third copy follows them.
   virtual void put(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done) = 0;
+  /// The same for a pack. `done` gets nothing if its run has been released meanwhile.
+  virtual void put_pack(const BlobLabel& label, std::vector<Bytes> parts,
+                        std::function<void(std::optional<BlobRef>)> done) {
+    put(label, std::move(parts), std::move(done));
+  }
   /// The same for a page. After `done`, `on_third` hears whether a third node has synced it. It hears nothing
   /// while that node is silent.
   virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
@@ -77,9 +84,12 @@ class BlobStore : public Machine {
   /// call.
   virtual void survey(StorageId node, std::function<void(PageSurvey)> done) = 0;
 
-  /// Tells all nodes, from now on, which runs' packs to delete and which nodes are gone for good. They keep
-  /// the word with the highest `as_of`, and pass the retired nodes on to other writers. Only for committed
-  /// state.
+  /// Takes the log's word on the retired nodes, and from now on writes only to blank folders and those of
+  /// its lineage. Pages of another history that are still being written are given up. Orders without a
+  /// lineage say that the history is not known.
+  virtual void follow(const StorageOrders& /*orders*/) {}
+  /// The same, and for a moment gives the nodes these orders. Only for committed state, from a leader that
+  /// etcd has just confirmed.
   virtual void announce(StorageOrders orders) = 0;
 
   /// Whether two suitable nodes have answered lately and can write blobs of this kind.

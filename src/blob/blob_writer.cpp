@@ -30,13 +30,18 @@ BlobWriter::BlobWriter(World& world, StorageView& view)
       delays_(urgencies, TypicalDelay(least_patience)) {}
 
 void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named,
-                     std::function<void(BlobRef)> done, ThirdCopier::Done on_third) {
+                     Done done, ThirdCopier::Done on_third) {
   PLUCK_CHECK(ref.size <= max_blob_bytes && ref.size == total_size(parts));
   const Urgency packs = ref.size > most_small_pack_bytes ? large_packs : small_packs;
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
   puts_.emplace(key, Put{ref, label, std::move(parts), prefer_named, std::move(done), std::move(on_third)});
   waiting_.insert(key);
   place_waiting();
+}
+
+void BlobWriter::give_up_pages() {
+  std::erase_if(puts_, [](const auto& put) { return put.first.urgency == pages; });
+  std::erase_if(waiting_, [](Key key) { return key.urgency == pages; });
 }
 
 std::optional<std::pair<StorageId, StorageId>> BlobWriter::find_pair(const Put& put, Progress worst) const {
@@ -142,6 +147,12 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
   }
   if (done.stored == StorageOutcome::yes) {
     note_delay(node, flight.mapped());
+  } else if (const Key key = flight.mapped().put;
+             done.stored == StorageOutcome::released && key.urgency != pages) {
+    waiting_.erase(key);
+    if (const auto unwanted = puts_.extract(key)) {
+      unwanted.mapped().done(std::nullopt);
+    }
   } else {
     const Duration pause = done.stored == StorageOutcome::later ? pause_after_overload : pause_after_refusal;
     target.windows[flight.mapped().put.urgency].refused_until = world_.now() + pause;

@@ -24,12 +24,17 @@ namespace pluck {
 /// Large packs have a second connection to each node, so that small ones and heartbeats overtake them.
 class BlobWriter {
  public:
+  /// Nothing: it is a pack, and its run has been released.
+  using Done = std::function<void(std::optional<BlobRef>)>;
+
   BlobWriter(World& world, StorageView& view);
 
   BlobId next_id() { return {writer_, next_serial_++}; }
   /// With `prefer_named`, the copies go to the nodes that `ref` names if those are well.
-  void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named,
-           std::function<void(BlobRef)> done, ThirdCopier::Done on_third = nullptr);
+  void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named, Done done,
+           ThirdCopier::Done on_third = nullptr);
+  /// Their callbacks never come.
+  void give_up_pages();
 
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node, Peer peer);
@@ -56,7 +61,7 @@ class BlobWriter {
     BlobLabel label;
     std::vector<Bytes> parts;
     bool prefer_named = false;
-    std::function<void(BlobRef)> done;
+    Done done;
     ThirdCopier::Done on_third;
     absl::InlinedVector<Copy, 3> copies;
     std::optional<StorageId> third;  ///< For a page: where its third copy is meant to go.

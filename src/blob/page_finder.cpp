@@ -29,7 +29,7 @@ void PageFinder::on_answer(StorageId node, const PageFound& answer) {
   }
   std::optional<LabelledBlob>& best = entry->second.best;
   const auto rank = [](const LabelledBlob& page) { return std::pair(page.label.epoch, page.label.page); };
-  if (answer.page && (!best || rank(*answer.page) > rank(*best))) {
+  if (answer.page && !view_.is_stranger(node) && (!best || rank(*answer.page) > rank(*best))) {
     best = answer.page;
   }
   finish_if_over(answer.request);

@@ -13,6 +13,8 @@ constexpr Duration longest_round = 2 * round_interval;
 constexpr Duration unusable_silence = 1s;
 /// A connection can die without a word, and a new one recovers from a cut sooner than TCP's backoff does.
 constexpr Duration redial_silence = 8s;
+/// For how long after announce(). A leader that is deposed, or cannot know, stops calling it.
+constexpr Duration orders_lease = 500ms;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ StorageView::StorageView(World& world, const Config& config)
       config_(config),
       nodes_(config.nodes_of(Role::storage)),
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
-      domains_(failure_domains(config, orders_)),
+      domains_(failure_domains(config, orders())),
       last_round_(world.now()) {
   for (const Node& node : nodes_) {
     all_.emplace_back(node.index);
@@ -65,7 +67,8 @@ Duration StorageView::silence(StorageId node) const {
 
 bool StorageView::takes(StorageId node, BlobKind kind) const {
   const StorageState& state = links_[node.value].state;
-  return (kind == BlobKind::pack ? state.takes_packs : state.takes_pages) && !is_retired(node);
+  return (kind == BlobKind::pack ? state.takes_packs : state.takes_pages) && !is_retired(node) &&
+         !is_stranger(node);
 }
 
 bool StorageView::is_usable(StorageId node, BlobKind kind) const {
@@ -102,25 +105,53 @@ void StorageView::expect_answer(StorageId node) {
   link.silent_since = link.silent_since.value_or(listened());
 }
 
-void StorageView::announce(StorageOrders orders) {
-  const bool is_news = orders.released != orders_.released || orders.retired != orders_.retired;
-  adopt(std::move(orders));
+bool StorageView::would_leave_its_history(const StorageOrders& orders) const {
+  const std::optional<StorageOrders>& followed = history_.followed();
+  return followed && followed->lineage != orders.lineage && !orders.lineage.admits(followed->position());
+}
+
+void StorageView::follow(const StorageOrders& orders) {
+  gives_orders_until_ = {};
+  if (!history_.followed() || !orders.say_the_same_as(*history_.followed())) {
+    free_bytes_.reset();
+  }
+  history_.follow(orders);
+  review_domains();
+}
+
+void StorageView::announce(const StorageOrders& orders) {
+  const bool has_changed = !announced_ || !orders.say_the_same_as(*announced_);
+  const bool is_news = has_changed || world_.now() >= gives_orders_until_;
+  if (has_changed) {
+    announced_ = orders;
+  }
+  follow(orders);
+  gives_orders_until_ = world_.now() + orders_lease;
+  if (!is_news) {
+    return;
+  }
   for (const StorageId node : all_) {
-    if (is_news && is_open(node)) {
+    if (is_open(node) && needs_orders(node)) {
       ask(node);
     }
   }
 }
 
-void StorageView::adopt(StorageOrders orders) {
-  if (orders.as_of < orders_.as_of) {
-    return;
+bool StorageView::needs_orders(StorageId node) const {
+  if (world_.now() >= gives_orders_until_) {
+    return false;
   }
-  if (orders.retired != orders_.retired) {
-    domains_ = failure_domains(config_, orders);
-    free_bytes_.reset();
+  const LogPosition due = announced_.value().position();
+  const StorageState& state = links_[node.value].state;
+  const LogPosition reached = state.folder.reached.value_or(LogPosition{});
+  return !state.confirmed || reached.era != due.era || reached.place < due.place;
+}
+
+void StorageView::review_domains() {
+  if (orders().retired != domains_without_) {
+    domains_without_ = orders().retired;
+    domains_ = failure_domains(config_, orders());
   }
-  orders_ = std::move(orders);
 }
 
 void StorageView::on_open(StorageId node) {
@@ -131,6 +162,9 @@ void StorageView::on_open(StorageId node) {
 void StorageView::on_close(StorageId node) {
   links_[node.value] = {.silent_since = links_[node.value].silent_since.value_or(listened())};
   free_bytes_.reset();
+  if (std::ranges::none_of(links_, &Link::open)) {
+    history_.doubt();
+  }
 }
 
 void StorageView::on_any_message(StorageId node) {
@@ -140,16 +174,15 @@ void StorageView::on_any_message(StorageId node) {
 void StorageView::on_state(StorageId node, StorageState state) {
   Link& link = links_[node.value];
   free_bytes_.reset();
-  if (state.orders.as_of > orders_.as_of) {
-    adopt(std::move(state.orders));
-  }
+  history_.hear(state);
+  review_domains();
   link.state = std::move(state);
   link.asked = false;
   link.silent_since.reset();
 }
 
 void StorageView::ask(StorageId node) {
-  world_.send(peer(node), AskStorage{orders_});
+  world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt});
   links_[node.value].asked = true;
   links_[node.value].asked_at = listened();
   expect_answer(node);

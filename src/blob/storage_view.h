@@ -5,7 +5,7 @@
 #include <ranges>
 #include <vector>
 
-#include "format/storage_messages.h"
+#include "blob/known_history.h"
 #include "net/world.h"
 
 namespace pluck {
@@ -40,12 +40,14 @@ class StorageView {
   /// A clock that stands still while this client is frozen or does other things, and so could hear no answer.
   Duration listened() const;
   Duration silence(StorageId node) const;
-  bool is_retired(StorageId node) const { return orders_.is_retired(node); }
-  /// Whether it is connected, not retired, and last said that it takes this kind.
+  bool is_retired(StorageId node) const { return orders().is_retired(node); }
+  /// Whether its folder is of another history than the one that this client follows.
+  bool is_stranger(StorageId node) const { return !history_.admits(links_[node.value].state.folder); }
+  /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
   std::span<const uint32_t> domains() const { return domains_; }
-  const StorageOrders& orders() const { return orders_; }
+  const StorageOrders& orders() const { return history_.latest(); }
   bool are_apart(StorageId a, StorageId b) const { return domains_[a.value] != domains_[b.value]; }
   /// Two of the nodes that are apart, if there are any.
   template <std::ranges::range Nodes>
@@ -61,7 +63,10 @@ class StorageView {
   void watch_closely() const { closely_ = true; }
   /// A request has gone to the node, so its silence counts from now.
   void expect_answer(StorageId node);
-  void announce(StorageOrders orders);
+  // As in BlobStore.
+  void follow(const StorageOrders& orders);
+  void announce(const StorageOrders& orders);
+  bool would_leave_its_history(const StorageOrders& orders) const;
 
   void on_open(StorageId node);
   void on_close(StorageId node);
@@ -79,7 +84,8 @@ class StorageView {
     StorageState state;
   };
 
-  void adopt(StorageOrders orders);
+  void review_domains();
+  bool needs_orders(StorageId node) const;
   void ask(StorageId node);
   void tend(StorageId node);
   bool is_usable(StorageId node, BlobKind kind) const;
@@ -90,8 +96,11 @@ class StorageView {
   std::span<const Node> nodes_;
   std::vector<StorageId> all_;
   std::vector<Link> links_;
-  StorageOrders orders_;
+  KnownHistory history_;
+  std::optional<StorageOrders> announced_;  ///< As they were when they last changed.
+  Instant gives_orders_until_{};
   std::vector<uint32_t> domains_;
+  std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.
   Instant last_round_;
   Duration listened_{};  ///< At the last round.
   mutable bool closely_ = false;

@@ -111,12 +111,20 @@ class Builder : public Machine {
       finish(leader, std::move(report));
       return;
     }
-    const BlobLabel label{.kind = BlobKind::pack, .run = draft.job().run, .epoch = draft.job().epoch};
-    blobs_->put(label, std::move(parts),
-                [this, leader, done = std::move(report)](const BlobRef& pack) mutable {
-                  done.pack.blob = pack;
-                  finish(leader, std::move(done));
-                });
+    const Job& job = draft.job();
+    std::vector<ModuleId> modules;
+    std::ranges::transform(job.wanted, std::back_inserter(modules), &ModuleRanges::module);
+    blobs_->put_pack({.kind = BlobKind::pack, .run = job.run, .epoch = job.epoch, .run_id = job.run_id},
+                     std::move(parts),
+                     [this, leader, done = std::move(report),
+                      modules = std::move(modules)](const std::optional<BlobRef>& pack) mutable {
+                       if (pack) {
+                         done.pack.blob = *pack;
+                       } else {
+                         done = {.epoch = done.epoch, .number = done.number, .deferred = std::move(modules)};
+                       }
+                       finish(leader, std::move(done));
+                     });
   }
 
   void finish(Peer leader, JobDone report) {

@@ -49,6 +49,7 @@ struct Job {
   std::vector<ModuleRanges> wanted;  ///< By ascending module. The builder sorts and joins the ranges.
   RangeSet<LinkId> unreachable;      ///< Links to list as gaps if the builder cannot reach them either.
   RangeSet<LinkId> excluded;         ///< Links to list as gaps without asking.
+  RunId run_id;
 };
 
 /// The pack is synced on two storage nodes.

@@ -2,26 +2,52 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <tuple>
 #include <vector>
 
 #include "core/range.h"
+#include "format/lineage.h"
 #include "format/message.h"
 
 namespace pluck {
 
-/// Which runs' packs to delete and which nodes are gone for good. The word with the highest `as_of` holds.
+/// What a committed page says to the storage nodes: whose they are, which runs' packs to delete, and which
+/// nodes are gone for good. Only a leader gives them, and nobody passes them on.
 struct StorageOrders {
-  PageNumber as_of;
+  Lineage lineage;
+  LogPlace as_of;
   RangeSet<RunNumber> released;
   std::vector<StorageId> retired;
+  RunNumber latest_run;
 
+  /// Whether folders need not hear of these if they have `other`. Their stamps must show each epoch and each
+  /// run, or a history that went on after a backup could pass for the one that was restored from it.
+  bool say_the_same_as(const StorageOrders& other) const {
+    return std::tie(as_of.epoch, latest_run, lineage, released, retired) ==
+           std::tie(other.as_of.epoch, other.latest_run, other.lineage, other.released, other.retired);
+  }
+  LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }
+  /// A run that is older than the lineage's eras goes by its number alone.
+  bool frees(RunNumber run, RunId id) const {
+    return released.contains(run) && (lineage.id_of(run) == id || lineage.id_of(run) == RunId{});
+  }
+
+  friend bool operator==(const StorageOrders&, const StorageOrders&) = default;
+};
+
+/// Whose a storage node's folder is.
+struct FolderIdentity {
+  std::optional<LogPosition> reached;  ///< Nothing: it was blank, and no leader has confirmed it yet.
+  /// Why this node cannot use it in any cluster, as the end of a sentence about the folder.
+  std::optional<std::string> fault;
 };
 
 /// A heartbeat, which is answered at once.
 struct AskStorage {
   static constexpr MessageKind kind = 40;
-  StorageOrders orders;
+  std::optional<StorageOrders> orders;  ///< From a leader, to a node that does not have them yet.
 };
 
 /// How many more bytes of packs a node would take.
@@ -37,7 +63,9 @@ struct StorageState {
   bool takes_pages = false;
   bool takes_packs = false;
   StorageRoom room;
-  StorageOrders orders;
+  FolderIdentity folder;
+  bool confirmed = false;  ///< By a leader, since the node started. Until then it puts off all packs.
+  std::vector<StorageId> retired;
 };
 
 /// The payload is the blob.
@@ -56,13 +84,14 @@ struct PutBlob {
 enum class StorageOutcome : uint8_t {
   yes,
   no,
-  later  ///< The node is overloaded, or does not know yet what it holds.
+  later,    ///< The node is overloaded, or does not know yet what it holds.
+  released  ///< For a pack: its run has been released, so no node wants it.
 };
 constexpr StorageOutcome last_of(StorageOutcome /*type*/) {
-  return StorageOutcome::later;
+  return StorageOutcome::released;
 }
 
-/// `yes` once the blob is synced. A pack of a released run counts as stored and then deleted.
+/// `yes` once the blob is synced.
 struct PutDone {
   static constexpr MessageKind kind = 43;
   uint64_t request = 0;
@@ -115,6 +144,8 @@ struct Surveyed {
   std::optional<LabelledBlob> newest;
   Epoch highest_epoch;
   PageCustody custody;
+  FolderIdentity folder;
+  Lineage lineage;  ///< As far as the folder knows it.
 };
 
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other
@@ -160,7 +191,7 @@ struct StoragePeer {
   /// Drawn anew whenever the node may have lost a blob, as at each start. What it has shown counts only for
   /// as long as this stays the same.
   uint64_t incarnation = 0;
-  StorageOrders orders;
+  EraId era;  ///< Nodes compare and restore blobs only with those of their own era.
 };
 
 /// "I hold these. Can you show them too?"
@@ -175,7 +206,7 @@ struct Compare {
 
 struct Compared {
   static constexpr MessageKind kind = 50;
-  std::optional<StoragePeer> from;  ///< Nothing: it is still loading, and the rest means nothing.
+  std::optional<StoragePeer> from;  ///< Nothing: it is not ready for this peer, and the rest means nothing.
   bool takes_blobs = false;
   std::vector<uint32_t> differing;  ///< Places in Compare::digests, ascending.
   std::vector<uint32_t> lacking;    ///< Places in Compare::blobs, ascending.

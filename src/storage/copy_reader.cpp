@@ -49,14 +49,15 @@ void CopyReader::read_part(const BlobId& id, ByteRange range, Done<Bytes> done) 
 
 void CopyReader::read_checked(const BlobId& id, Done<Checked> done) {
   with_copy(id, std::move(done), [this, id](const StoredCopy& copy, const Done<Checked>& answer) {
-    const uint64_t salt = inventory_.find_segment(copy.segment)->name.salt;
+    const SegmentName name = inventory_.find_segment(copy.segment)->name;
     read(copy, {0, entry_header_bytes + copy.size}, [=, this](const Result<Bytes>& bytes) {
       answer(bytes.map([&](const Bytes& got) -> std::optional<Checked> {
-        const std::optional<SegmentEntry> entry = decode_entry(got.view(), copy.offset, salt);
+        std::optional<SegmentEntry> entry = decode_entry(got.view(), copy.offset, name.salt);
         if (!entry || entry->id != id) {
           lose(id, copy);
           return std::nullopt;
         }
+        entry->label.run_id = name.run_id;
         return Checked{*entry, got.slice(entry_header_bytes, entry->size)};
       }));
     });

@@ -51,8 +51,10 @@ Instant Inspector::step(bool disk_is_busy) {
   }
   remove_released();
   run_checks();
-  loaded_ = loaded_ || (listed_ && checks_.empty() && orders_.is_loaded());
-  return std::min(loaded_ ? scrub(disk_is_busy) : never, listing_ ? never : next_listing_);
+  add_footers();
+  loaded_ = loaded_ || (listed_ && checks_.empty());
+  return std::min(loaded_ && orders_.is_confirmed() ? scrub(disk_is_busy) : never,
+                  listing_ ? never : next_listing_);
 }
 
 void Inspector::list() {
@@ -77,7 +79,6 @@ void Inspector::list() {
 void Inspector::on_listed(std::vector<Disk::File> files,
                           const std::map<std::string, std::pair<SegmentId, uint64_t>>& known) {
   std::ranges::sort(files, {}, &Disk::File::name);
-  orders_.on_listed(files);
   for (const auto& [name, was] : known) {
     const auto file = std::ranges::lower_bound(files, name, {}, &Disk::File::name);
     const uint64_t size = file != files.end() && file->name == name ? file->size : 0;
@@ -92,6 +93,14 @@ void Inspector::on_listed(std::vector<Disk::File> files,
     present.insert(segment.name.file());
   }
   to_remove_.clear();
+  const auto is_new = [&](const Disk::File& file) {
+    const std::optional<SegmentName> name =
+        present.contains(file.name) ? std::nullopt : SegmentName::parse(file.name);
+    return name && !is_released(*name) && file.size > 0;
+  };
+  if (!orders_.on_listed(files, std::ranges::any_of(files, is_new))) {
+    return;
+  }
   for (const Disk::File& file : files) {
     if (!present.contains(file.name)) {
       discover(file);
@@ -107,12 +116,27 @@ void Inspector::discover(const Disk::File& file) {
   }
   if (name->format != segment_format) {
     listing_error_ = fmt::format("{} has format {}, which this version cannot read", file.name, name->format);
-  } else if (name->run && orders_.current().released.contains(*name->run)) {
+  } else if (is_released(*name)) {
     to_remove_.push_back(file.name);
   } else if (file.size > 0) {
     const SegmentId id = inventory_.add_segment(*name, std::min(file.size, max_segment_bytes));
     inventory_.find_segment(id)->suspect = true;
     to_check_.emplace_back(id, SegmentCheck::Mode::load);
+  }
+}
+
+bool Inspector::is_released(const SegmentName& name) const {
+  return name.run && orders_.frees(*name.run, name.run_id);
+}
+
+void Inspector::add_footers() {
+  if (!orders_.is_confirmed()) {
+    return;
+  }
+  for (auto& [segment, entries] : std::exchange(due_footers_, {})) {
+    if (const Segment* open = inventory_.find_segment(segment); open != nullptr && !open->damaged) {
+      append_footer(disk_, inventory_, segment, std::move(entries), Disk::Lane::bulk);
+    }
   }
 }
 
@@ -140,6 +164,9 @@ bool Inspector::keep_going(SegmentCheck& check) {
   check.keep_going();
   if (check.error()) {
     read_error_ = check.error()->message;
+  }
+  if (std::optional<SegmentCheck::DueFooter> footer = check.take_due_footer()) {
+    due_footers_.push_back(std::move(*footer));
   }
   return !check.is_finished();
 }

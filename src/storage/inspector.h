@@ -38,7 +38,9 @@ class Inspector {
   void on_listed(std::vector<Disk::File> files,
                  const std::map<std::string, std::pair<SegmentId, uint64_t>>& known);
   void discover(const Disk::File& file);
+  bool is_released(const SegmentName& name) const;
   void remove_released();
+  void add_footers();
   void queue_suspects();
   /// Whether it is still going on.
   bool keep_going(SegmentCheck& check);
@@ -60,6 +62,7 @@ class Inspector {
   bool removing_ = false;
   std::deque<std::pair<SegmentId, SegmentCheck::Mode>> to_check_;
   std::list<SegmentCheck> checks_;
+  std::vector<SegmentCheck::DueFooter> due_footers_;  ///< They wait until the folder is confirmed.
 
   std::optional<SegmentCheck> scrubbing_;
   SegmentId last_scrubbed_;

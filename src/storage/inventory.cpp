@@ -104,10 +104,10 @@ void Inventory::lose_all_but(SegmentId segment, const BlobSet& good) {
                       });
 }
 
-void Inventory::release(const RangeSet<RunNumber>& runs) {
+void Inventory::release(const StorageOrders& orders) {
   absl::btree_set<SegmentId> released;
   for (const auto& [id, segment] : segments_) {
-    if (segment.name.run && runs.contains(*segment.name.run)) {
+    if (segment.name.run && orders.frees(*segment.name.run, segment.name.run_id)) {
       released.insert(id);
     }
   }

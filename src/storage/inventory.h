@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "format/storage_messages.h"
 #include "storage/blob_map.h"
 #include "storage/blob_set.h"
 #include "storage/page_index.h"
@@ -94,8 +95,8 @@ class Inventory {
   void lose_all_but(SegmentId segment, const BlobSet& good);
   /// How many have been lost since the start.
   uint64_t losses() const { return losses_; }
-  /// Drops these runs' segments and their copies.
-  void release(const RangeSet<RunNumber>& runs);
+  /// Drops the segments of the runs that the orders free, and their copies.
+  void release(const StorageOrders& orders);
 
   Pairing& pairing(StorageId partner) { return pairings_.at(partner.value); }
   /// The blob must be here. It starts out as neither fresh nor lacking.

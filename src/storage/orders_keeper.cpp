@@ -1,79 +1,139 @@
 #include "storage/orders_keeper.h"
 
+#include <ranges>
+
+#include "format/page.h"
+
 namespace pluck {
-namespace {
-
-constexpr std::string_view file_prefix = "orders-";
-constexpr uint32_t orders_format = 1;
-
-struct StoredOrders {
-  uint32_t format = orders_format;
-  Checksum checksum{};
-  Bytes encoded;
-};
-
-}  // namespace
 
 void OrdersKeeper::hear(const StorageOrders& orders) {
-  if (orders.as_of <= orders_.as_of) {
+  if (!is_identified() || fault_ || orders.lineage.eras.empty()) {
     return;
   }
-  const bool changed = orders.released != orders_.released || orders.retired != orders_.retired;
-  orders_ = orders;
-  if (changed) {
-    ++changes_;
+  const LogPosition position = orders.position();
+  if (reached_ && (position.era == reached_->era ? position.place < reached_->place
+                                                 : orders_.lineage.includes(position))) {
+    return;  // Its leader has been deposed.
+  }
+  objection_ = reached_ ? orders.lineage.objection_to(*reached_) : std::nullopt;
+  const bool was_confirmed = std::exchange(confirmed_, !objection_);
+  if (confirmed_ && (!was_confirmed || orders != orders_)) {
+    has_obeyed_ = true;
+    orders_ = orders;
+    reached_ = position;
+    file_.keep({self_, orders_});
     on_change_();
   }
 }
 
-void OrdersKeeper::on_listed(std::span<const Disk::File> files) {
-  const bool is_first = !std::exchange(listed_, true);
-  const bool is_written =
-      written_changes_ == changes_ && std::ranges::count(files, file_, &Disk::File::name) > 0;
-  for (const Disk::File& file : files) {
-    if (!file.name.starts_with(file_prefix)) {
-      continue;
-    }
-    if (is_first) {
-      read(file);
-    } else if (is_written && !writing_ && file.name != file_) {
-      disk_.remove(file.name, [](const Result<>&) {});
+bool OrdersKeeper::on_listed(std::span<const Disk::File> files, bool has_new_segments) {
+  file_.on_listed(files);
+  if (!is_identified()) {
+    stage_ = std::max(stage_, Stage::listed);
+    return true;
+  }
+  has_new_segments_ = has_new_segments;
+  review_is_due_ = true;
+  review();
+  return !review_is_due_ && !fault_;
+}
+
+void OrdersKeeper::step(Inventory& inventory, CopyReader& reader) {
+  if (stage_ == Stage::listed && !file_.is_reading()) {
+    if (const std::vector<Stamp> stamps = file_.found(); !stamps.empty()) {
+      identify_by_stamps(stamps);
+    } else {
+      identify_by_contents(inventory, reader);
     }
   }
-  if (changes_ > 0 && !is_written && !writing_) {
-    write();
+  review();
+  // Whatever damaged a segment may have damaged the stamp.
+  if (is_confirmed() && std::exchange(noticed_losses_, inventory.losses()) != inventory.losses()) {
+    file_.distrust();
+    file_.keep({self_, orders_});
   }
 }
 
-void OrdersKeeper::read(const Disk::File& file) {
-  ++reading_;
-  // A file that cannot be read is no great loss: the leader and the peers repeat their orders.
-  disk_.read(file.name, {0, std::min(file.size, max_body_bytes)}, [this](const Result<Bytes>& bytes) {
-    --reading_;
-    Decoder decoder(bytes ? bytes->view() : ByteView{});
-    StoredOrders stored;
-    decoder.get(stored);
-    if (decoder.ok() && stored.format == orders_format &&
-        stored.checksum == checksum(stored.encoded.view())) {
-      hear(decode<StorageOrders>(stored.encoded.view()).value_or(StorageOrders{}));
-    }
-  });
+void OrdersKeeper::identify_by_stamps(const std::vector<Stamp>& stamps) {
+  orders_ = std::ranges::max(stamps, {}, [](const Stamp& stamp) { return stamp.orders.as_of; }).orders;
+  reached_ = orders_.position();
+  fault_ = find_fault(stamps);
+  stage_ = Stage::identified;
 }
 
-void OrdersKeeper::write() {
-  writing_ = true;
-  const Bytes encoded = encode(orders_);
-  const std::string file = fmt::format("{}{:016x}", file_prefix, world_.random());
-  disk_.append(file, 0, {encode(StoredOrders{.checksum = checksum(encoded.view()), .encoded = encoded})},
-               Disk::Lane::bulk, [this, file, changes = changes_](const Result<>& written) {
-                 writing_ = false;
-                 if (written) {
-                   file_ = file;
-                   written_changes_ = changes;
-                 } else {
-                   disk_.remove(file, [](const Result<>&) {});
-                 }
-               });
+void OrdersKeeper::identify_by_contents(Inventory& inventory, CopyReader& reader) {
+  const Result<std::optional<BlobId>> newest = inventory.newest_page();
+  if (newest && *newest) {
+    stage_ = Stage::reading_page;
+    reader.read_checked(**newest, [this](const auto& copy) {
+      stage_ = Stage::listed;
+      if (copy && *copy) {
+        identify_by_page(**copy);
+      }
+    });
+    return;
+  }
+  const auto segments = inventory.segments() | std::views::values;
+  if (!newest || std::ranges::any_of(segments, &Segment::unreadable)) {
+    return;
+  }
+  // Packs of version 1 are deleted by their run's number alone, so they must be shown to be this cluster's.
+  if (std::ranges::any_of(segments,
+                          [](const Segment& each) { return each.name.run && each.name.run_id == RunId{}; })) {
+    reached_ = LogPosition{};
+  }
+  stage_ = Stage::identified;
+}
+
+void OrdersKeeper::identify_by_page(const CopyReader::Checked& page) {
+  if (const Result<Page> parsed = parse_page({}, page.blob)) {
+    orders_.lineage = parsed->header.state.lineage;
+    orders_.retired = parsed->header.firmly_retired;
+  }
+  if (orders_.lineage.eras.empty()) {
+    reached_ = {.era = EraId{page.entry.id.writer}, .place = {page.entry.label.epoch, page.entry.label.page}};
+  } else {
+    // The page itself may never have been committed.
+    orders_.as_of = orders_.lineage.eras.back().after;
+    reached_ = orders_.position();
+  }
+  stage_ = Stage::identified;
+}
+
+/// The files may be exchanged under a running node.
+void OrdersKeeper::review() {
+  if (!review_is_due_ || file_.is_reading()) {
+    return;
+  }
+  review_is_due_ = false;
+  const bool had_fault = fault_.has_value();
+  const std::vector<Stamp> stamps = file_.found();
+  if (has_obeyed_ || stamps.empty()) {
+    fault_ = find_fault(stamps);
+  } else {
+    identify_by_stamps(stamps);
+  }
+  if (is_confirmed()) {
+    file_.keep({self_, orders_});
+  }
+  if (had_fault && is_confirmed()) {
+    on_change_();
+  }
+}
+
+std::optional<std::string> OrdersKeeper::find_fault(const std::vector<Stamp>& stamps) const {
+  const auto is_foreign = [this](const Stamp& stamp) {
+    return !orders_.lineage.admits(stamp.orders.position());
+  };
+  if (std::ranges::any_of(stamps, is_foreign) || (stamps.empty() && has_new_segments_)) {
+    return "has been given files from elsewhere";
+  }
+  // Of two nodes that have stamped one folder at once, the lower keeps it.
+  if (const auto owner = std::ranges::min_element(stamps, {}, &Stamp::node);
+      owner != stamps.end() && owner->node != self_) {
+    return fmt::format("belongs to storage-{}", owner->node);
+  }
+  return std::nullopt;
 }
 
 }  // namespace pluck

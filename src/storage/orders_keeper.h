@@ -2,45 +2,63 @@
 
 #include <functional>
 
-#include "format/storage_messages.h"
-#include "net/world.h"
-#include "storage/disk.h"
+#include "storage/copy_reader.h"
+#include "storage/stamp_file.h"
 
 namespace pluck {
 
-/// The latest orders that a storage node has heard, from anyone.
+/// Knows whose the node's folder is, and obeys only the orders of a leader whose history it belongs to (S5).
 ///
-/// They are obeyed at once and written down afterwards, since a full disk has room for them only once the
-/// released packs are gone. The file keeps a restarted node from taking those packs back from a peer that
-/// missed the release.
+/// Until such a leader has confirmed the folder, the node serves reads and takes the pages with which a
+/// leader opens its log. It deletes nothing, takes no packs, and neither repairs nor is repaired.
+///
+/// Orders are obeyed at once and stamped on the folder afterwards, since a full disk may have room for the
+/// stamp only once the released packs are gone. A folder without a stamp is known by its newest page.
 class OrdersKeeper {
  public:
-  OrdersKeeper(World& world, Disk& disk, std::function<void()> on_change)
-      : world_(world), disk_(disk), on_change_(std::move(on_change)) {}
+  OrdersKeeper(World& world, Disk& disk, StorageId self, std::function<void()> on_change)
+      : file_(world, disk), self_(self), on_change_(std::move(on_change)) {}
 
+  /// Before the folder is confirmed, the last that were obeyed in it.
   const StorageOrders& current() const { return orders_; }
-  /// Whether the files of the first listing have been read.
-  bool is_loaded() const { return listed_ && reading_ == 0; }
+  bool is_identified() const { return stage_ == Stage::identified; }
+  bool is_confirmed() const { return confirmed_ && !fault_; }
+  bool has_fault() const { return fault_.has_value(); }
+  FolderIdentity identity() const { return {reached_, fault_}; }
+  /// Why the folder is not used, if it is not.
+  const std::optional<std::string>& refusal() const { return fault_ ? fault_ : objection_; }
+  bool frees(RunNumber run, RunId id) const { return is_confirmed() && orders_.frees(run, id); }
 
   void hear(const StorageOrders& orders);
-  /// Reads the files of the first listing. After each later one, it leaves just one file, with the latest
-  /// orders.
-  void on_listed(std::span<const Disk::File> files);
+
+  /// `has_new_segments` says whether the listing has segments that the node has neither written nor seen.
+  /// Returns whether to load them.
+  bool on_listed(std::span<const Disk::File> files, bool has_new_segments);
+  /// Call it once the inventory is loaded.
+  void step(Inventory& inventory, CopyReader& reader);
 
  private:
-  void read(const Disk::File& file);
-  void write();
+  enum class Stage : uint8_t { unlisted, listed, reading_page, identified };
 
-  World& world_;
-  Disk& disk_;
+  void identify_by_stamps(const std::vector<Stamp>& stamps);
+  void identify_by_contents(Inventory& inventory, CopyReader& reader);
+  void identify_by_page(const CopyReader::Checked& page);
+  void review();
+  std::optional<std::string> find_fault(const std::vector<Stamp>& stamps) const;
+
+  StampFile file_;
+  StorageId self_;
   std::function<void()> on_change_;
+  Stage stage_ = Stage::unlisted;
   StorageOrders orders_;
-  uint64_t changes_ = 0;
-  uint64_t written_changes_ = 0;
-  std::string file_;  ///< The last one written.
-  bool listed_ = false;
-  size_t reading_ = 0;
-  bool writing_ = false;
+  std::optional<LogPosition> reached_;
+  std::optional<std::string> fault_;
+  std::optional<std::string> objection_;  ///< From the last leader that gave orders.
+  bool confirmed_ = false;
+  bool has_obeyed_ = false;
+  bool review_is_due_ = false;
+  bool has_new_segments_ = false;
+  uint64_t noticed_losses_ = 0;
 };
 
 }  // namespace pluck

@@ -21,7 +21,7 @@ constexpr size_t max_transfers = 128;
 }  // namespace
 
 Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator& locator, CopyReader& reader,
-               OrdersKeeper& orders)
+               const OrdersKeeper& orders)
     : world_(world),
       config_(config),
       nodes_(config.nodes_of(Role::storage)),
@@ -42,7 +42,7 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
 }
 
 StoragePeer Repair::self() {
-  return {inventory_.self(), first_incarnation_ + inventory_.losses(), orders_.current()};
+  return {inventory_.self(), first_incarnation_ + inventory_.losses(), orders_.current().position().era};
 }
 
 bool Repair::is_lost(StorageId node) const {
@@ -80,7 +80,9 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
       question.blobs.size() > max_compared_blobs) {
     return std::nullopt;
   }
-  orders_.hear(question.from.orders);
+  if (question.from.era != self().era) {
+    return Compared{};
+  }
   partners_.at(asker).note_incarnation(question.from.incarnation);
   partners_.at(asker).vouches_for = question.has_shown_all;
 
@@ -106,10 +108,8 @@ bool Repair::on_message(Peer peer, const Message& message) {
   bool sensible = true;
   const auto handle = [&]<class Body>(const Body& body) {
     if constexpr (std::same_as<Body, PutDone>) {
-      end_transfer(body.request, body.stored == StorageOutcome::yes);
+      end_transfer(body.request, body.stored);
     } else {
-      // The orders come first: what the partner has released, it does not lack.
-      orders_.hear(body.from.value_or(StoragePeer{}).orders);
       sensible = partner.on_compared(body);
     }
   };
@@ -122,7 +122,7 @@ void Repair::on_close(Peer peer) {
   for (auto transfer = transfers_.begin(); transfer != transfers_.end();) {
     const auto [request, ongoing] = *transfer++;
     if (ongoing.to == node) {
-      end_transfer(request, false);
+      end_transfer(request, StorageOutcome::no);
     }
   }
 }
@@ -268,12 +268,12 @@ void Repair::start_transfer(StorageId node, const BlobId& id, uint64_t bytes) {
       }
       world_.send(peer, put, {&blob, 1});
     } else {
-      end_transfer(request, false);
+      end_transfer(request, StorageOutcome::no);
     }
   });
 }
 
-void Repair::end_transfer(uint64_t request, bool stored) {
+void Repair::end_transfer(uint64_t request, StorageOutcome outcome) {
   const auto ended = transfers_.extract(request);
   if (ended.empty()) {
     return;
@@ -281,8 +281,10 @@ void Repair::end_transfer(uint64_t request, bool stored) {
   const Transfer& transfer = ended.mapped();
   transfer_bytes_ -= transfer.bytes;
   --partners_.at(transfer.to).restoring;
-  if (stored) {
-    restored_blobs_ += inventory_.pairing(transfer.to).lacking.erase(transfer.id) ? 1 : 0;
+  // The leader has yet to tell this node of a release. Only its word deletes the copy here.
+  if (outcome == StorageOutcome::yes || outcome == StorageOutcome::released) {
+    const bool lacked = inventory_.pairing(transfer.to).lacking.erase(transfer.id);
+    restored_blobs_ += lacked && outcome == StorageOutcome::yes ? 1 : 0;
   }
 }
 

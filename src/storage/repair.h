@@ -21,9 +21,9 @@ namespace pluck {
 /// restart.
 class Repair {
  public:
-  /// For a node that has loaded its inventory.
+  /// For a node whose folder has been confirmed.
   Repair(World& world, const Config& config, Inventory& inventory, Locator& locator, CopyReader& reader,
-         OrdersKeeper& orders);
+         const OrdersKeeper& orders);
 
   /// How many of this node's blobs a partner cannot show, which leaves a pack with one copy. Nothing
   /// while there may be some that have not been noticed.
@@ -61,7 +61,7 @@ class Repair {
   Instant restore();
   void locate_and_transfer(StorageId node, const BlobId& id);
   void start_transfer(StorageId node, const BlobId& id, uint64_t bytes);
-  void end_transfer(uint64_t request, bool stored);
+  void end_transfer(uint64_t request, StorageOutcome outcome);
 
   World& world_;
   const Config& config_;
@@ -69,7 +69,7 @@ class Repair {
   Inventory& inventory_;
   Locator& locator_;
   CopyReader& reader_;
-  OrdersKeeper& orders_;
+  const OrdersKeeper& orders_;
   Instant started_;
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;

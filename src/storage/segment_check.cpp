@@ -136,7 +136,7 @@ void SegmentCheck::finish_scan() {
       inventory_.forget_segment(id_);
     }
   } else if (mode_ == Mode::load && !error_ && !entries.empty() && segment.size % block_bytes == 0) {
-    append_footer(disk_, inventory_, id_, entries, Disk::Lane::bulk);
+    due_footer_ = {id_, entries};
   }
 }
 

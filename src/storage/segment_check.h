@@ -15,7 +15,7 @@ void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vec
 class SegmentCheck {
  public:
   enum class Mode : uint8_t {
-    load,  ///< For a file that was found on the disk. It trusts a good footer, or else scans and adds one.
+    load,  ///< For a file that was found on the disk. It trusts a good footer, or else scans.
     open,  ///< A scan that fills Segment::places, for a segment whose footer has failed.
     scan   ///< Reads and checks every blob.
   };
@@ -30,6 +30,13 @@ class SegmentCheck {
   /// Advances if it can, and says whether it is still going on.
   bool keep_going();
   const std::optional<Error>& error() const { return error_; }
+
+  struct DueFooter {
+    SegmentId segment;
+    std::vector<SegmentEntry> entries;
+  };
+  /// After a load that found no footer, and may add one.
+  std::optional<DueFooter> take_due_footer() { return std::exchange(due_footer_, std::nullopt); }
 
  private:
   enum class Stage : uint8_t { footer, sync, scan, finished };
@@ -59,6 +66,7 @@ class SegmentCheck {
   uint64_t tail_bytes_;
   SegmentScanner scanner_;
   std::optional<Error> error_;
+  std::optional<DueFooter> due_footer_;
 };
 
 }  // namespace pluck

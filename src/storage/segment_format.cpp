@@ -108,7 +108,8 @@ uint64_t footer_bytes(uint64_t entries) {
 
 std::string SegmentName::file() const {
   const std::string holds = run ? fmt::format("run{}", *run) : "pages";
-  return fmt::format("{}-{:08}-{:016x}.seg{}", holds, number, salt, format);
+  const std::string id = run_id == RunId{} ? "" : fmt::format("-{:016x}", run_id);
+  return fmt::format("{}-{:08}-{:016x}{}.seg{}", holds, number, salt, id, format);
 }
 
 std::optional<SegmentName> SegmentName::parse(const std::string& file) {
@@ -117,8 +118,9 @@ std::optional<SegmentName> SegmentName::parse(const std::string& file) {
   if (uint32_t run = 0; std::sscanf(file.c_str(), "run%9" SCNu32, &run) == 1) {
     name.run = RunNumber{run};
   }
-  std::sscanf(file.c_str(), "%*[^-]-%18" SCNu64 "-%16" SCNx64 ".seg%4" SCNu16, &name.number, &name.salt,
-              &name.format);
+  std::sscanf(file.c_str(), "%*[^-]-%18" SCNu64 "-%16" SCNx64 "-%16" SCNx64, &name.number, &name.salt,
+              &name.run_id.value);
+  std::sscanf(file.c_str(), "%*[^.].seg%4" SCNu16, &name.format);
   // NOLINTEND(cert-err34-c)
   return name.file() == file ? std::optional(name) : std::nullopt;
 }

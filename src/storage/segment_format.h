@@ -26,6 +26,7 @@ struct SegmentName {
   uint64_t number = 0;           ///< Later segments have higher ones.
   uint64_t salt = 0;
   uint16_t format = segment_format;
+  RunId run_id;
 
   std::string file() const;
   static std::optional<SegmentName> parse(const std::string& file);

@@ -25,14 +25,15 @@ uint64_t cost_of(const SegmentEntry& entry) {
 }  // namespace
 
 void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done) {
-  const auto run = entry.label.kind == BlobKind::pack ? std::optional(entry.label.run) : std::nullopt;
-  streams_[run].queue.push_back({entry, std::move(blob), std::move(done)});
+  const Holds holds =
+      entry.label.kind == BlobKind::pack ? Holds{entry.label.run, entry.label.run_id} : Holds{};
+  streams_[holds].queue.push_back({entry, std::move(blob), std::move(done)});
   state(lane_of(entry.label.kind)).unwritten_bytes += cost_of(entry);
 }
 
-void SegmentWriter::release(const RangeSet<RunNumber>& runs) {
-  for (auto& [run, stream] : streams_) {
-    if (run && runs.contains(*run)) {
+void SegmentWriter::release(const StorageOrders& orders) {
+  for (auto& [holds, stream] : streams_) {
+    if (holds.first && orders.frees(*holds.first, holds.second)) {
       refuse_queued(stream);
     }
   }
@@ -40,10 +41,10 @@ void SegmentWriter::release(const RangeSet<RunNumber>& runs) {
 
 Instant SegmentWriter::step() {
   const std::optional<SegmentId> surplus = find_surplus();
-  for (auto& [run, stream] : streams_) {
-    const Disk::Lane lane = run ? Disk::Lane::bulk : Disk::Lane::log;
+  for (auto& [holds, stream] : streams_) {
+    const Disk::Lane lane = holds.first ? Disk::Lane::bulk : Disk::Lane::log;
     close_finished(stream, lane, surplus);
-    drain(run, stream, lane);
+    drain(holds, stream, lane);
   }
   std::erase_if(streams_, [](const auto& entry) { return entry.second.open.empty(); });
   for (const Disk::Lane lane : {Disk::Lane::log, Disk::Lane::bulk}) {
@@ -86,7 +87,8 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
   });
 }
 
-void SegmentWriter::drain(std::optional<RunNumber> run, Stream& stream, Disk::Lane lane) {
+void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane) {
+  const auto [run, run_id] = holds;
   if (is_failing(lane)) {
     refuse_queued(stream);
   }
@@ -97,7 +99,8 @@ void SegmentWriter::drain(std::optional<RunNumber> run, Stream& stream, Disk::La
       if (stream.open.size() >= (run ? parallel_pack_segments : parallel_page_segments)) {
         return;
       }
-      const SegmentName name{run, inventory_.next_segment_number(), world_.random()};
+      const SegmentName name{
+          .run = run, .number = inventory_.next_segment_number(), .salt = world_.random(), .run_id = run_id};
       open = stream.open.insert(open, {inventory_.add_segment(name, 0)});
     }
     append(stream, open, lane);

@@ -30,8 +30,8 @@ class SegmentWriter {
 
   /// The entry's offset is filled in here.
   void write(const SegmentEntry& entry, Bytes blob, Done done);
-  /// Drops these runs' packs that are still queued, as not stored.
-  void release(const RangeSet<RunNumber>& runs);
+  /// Drops the queued packs that the orders free, as not stored.
+  void release(const StorageOrders& orders);
   Instant step();
 
   bool is_failing(Disk::Lane lane) const { return state(lane).failing; }
@@ -55,6 +55,8 @@ class SegmentWriter {
     Instant used_at{};
   };
   using OpenSegments = std::list<OpenSegment>;
+  /// SegmentName::run and run_id.
+  using Holds = std::pair<std::optional<RunNumber>, RunId>;
   struct Stream {
     std::deque<Write> queue;
     OpenSegments open;
@@ -71,7 +73,7 @@ class SegmentWriter {
   /// The open segment that must be finished early to save memory, if any.
   std::optional<SegmentId> find_surplus() const;
   void close_finished(Stream& stream, Disk::Lane lane, std::optional<SegmentId> surplus);
-  void drain(std::optional<RunNumber> run, Stream& stream, Disk::Lane lane);
+  void drain(const Holds& holds, Stream& stream, Disk::Lane lane);
   void append(Stream& stream, OpenSegments::iterator open, Disk::Lane lane);
   void on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane, const Result<>& result);
   void refuse_queued(Stream& stream);
@@ -82,7 +84,7 @@ class SegmentWriter {
   World& world_;
   Disk& disk_;
   Inventory& inventory_;
-  std::map<std::optional<RunNumber>, Stream> streams_;  ///< By SegmentName::run.
+  std::map<Holds, Stream> streams_;
   std::array<LaneState, 2> lanes_;
   uint64_t written_bytes_ = 0;
   uint64_t failures_ = 0;

@@ -26,7 +26,7 @@ class StorageNode final : public Machine {
       : world_(world),
         config_(config),
         inventory_(StorageId{self.index}, config.nodes_of(Role::storage).size()),
-        orders_(world, disk, [this] { obey_orders(); }),
+        orders_(world, disk, StorageId{self.index}, [this] { obey_orders(); }),
         intake_(world),
         writer_(world, disk, inventory_),
         locator_(world, disk, inventory_),
@@ -66,44 +66,53 @@ class StorageNode final : public Machine {
     locator_.step();
     const bool disk_is_busy = writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes;
     const Instant next = std::min({writer_.step(), inspector_.step(disk_is_busy), space_.step()});
-    if (!repair_ && inspector_.is_loaded() && space_.is_known()) {
+    if (inspector_.is_loaded()) {
+      orders_.step(inventory_, reader_);
+    }
+    if (!repair_ && is_ready() && orders_.is_confirmed()) {
       repair_.emplace(world_, config_, inventory_, locator_, reader_, orders_);
     }
     if (std::exchange(noticed_losses_, inventory_.losses()) != inventory_.losses()) {
       loss_alarm_until_ = world_.now() + loss_memory;
     }
     tell_if_room_shrank();
-    return repair_ ? std::min(next, repair_->step()) : next;
+    return repairs() ? std::min(next, repair_->step()) : next;
   }
 
  private:
-  bool is_ready() const { return repair_.has_value(); }
-  bool is_retired() const { return orders_.current().is_retired(inventory_.self()); }
+  bool is_ready() const { return orders_.is_identified() && space_.is_known(); }
+  bool repairs() const { return repair_ && orders_.is_confirmed(); }
   bool is_released(const BlobLabel& label) const {
-    return label.kind == BlobKind::pack && orders_.current().released.contains(label.run);
+    return label.kind == BlobKind::pack && orders_.frees(label.run, label.run_id);
   }
+  /// A leader needs pages to open its log, and gives orders only after that. So for pages it is the writer
+  /// that judges whether the node is retired, or its folder another history's.
   bool takes(BlobKind kind, uint64_t size) const {
-    return is_ready() && !is_retired() && !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
-           (kind != BlobKind::pack || space_.has_room_for_pack(size));
+    const bool takes_packs = !orders_.refusal() && !orders_.current().is_retired(inventory_.self());
+    return is_ready() && !orders_.has_fault() && !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
+           (kind != BlobKind::pack || (takes_packs && space_.has_room_for_pack(size)));
   }
   bool can_read_for(Peer peer) const {
     return is_ready() && !reader_.is_overloaded() && world_.queued_bytes(peer) < max_unsent_bytes;
   }
 
   void obey_orders() {
-    writer_.release(orders_.current().released);
-    inventory_.release(orders_.current().released);
+    writer_.release(orders_.current());
+    inventory_.release(orders_.current());
     inspector_.list_soon();
   }
 
   void answer(Peer peer, const AskStorage& ask) {
-    orders_.hear(ask.orders);
+    if (ask.orders) {
+      orders_.hear(*ask.orders);
+    }
     listeners_.insert(peer);
     world_.send(peer, state());
   }
 
   StorageState state() const {
-    return {takes(BlobKind::page, 0), takes(BlobKind::pack, 0), space_.room(), orders_.current()};
+    return {takes(BlobKind::page, 0), takes(BlobKind::pack, 0), space_.room(),
+            orders_.identity(),       orders_.is_confirmed(),   orders_.current().retired};
   }
 
   /// The last of a disk can fill between two heartbeats, and the leader must stop accepting triggers in time.
@@ -126,11 +135,12 @@ class StorageNode final : public Machine {
       if (put.restores) {
         restoring_.erase(put.id);
       }
-      const bool done = stored || is_released(put.label);
-      world_.send(peer, PutDone{put.request, done ? StorageOutcome::yes : StorageOutcome::no});
+      const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
+      world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise});
     };
     if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes ||
-        is_second_offer(put)) {
+        is_second_offer(put) ||
+        (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
       world_.send(peer, PutDone{put.request, StorageOutcome::later});
     } else if (is_released(put.label) || !takes(put.label.kind, blob.size()) ||
                blob.size() > max_blob_bytes || checksum(blob.view()) != put.checksum) {
@@ -192,13 +202,14 @@ class StorageNode final : public Machine {
       return;
     }
     describe(*newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page) {
-      world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch(), custody});
+      world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch(), custody, orders_.identity(),
+                                 orders_.current().lineage});
     });
   }
 
   void answer(Peer peer, const FindPage& find) {
     if (can_read_for(peer)) {
-      describe(inventory_.find_page(find.search),
+      describe(orders_.refusal() ? std::nullopt : inventory_.find_page(find.search),
                [this, peer, find](const std::optional<LabelledBlob>& page) {
                  world_.send(peer, PageFound{find.request, page});
                });
@@ -222,7 +233,7 @@ class StorageNode final : public Machine {
 
   bool compare(Peer peer, const Compare& question) {
     const bool takes_blobs = takes(BlobKind::page, 0) && takes(BlobKind::pack, 0) && space_.room().own > 0;
-    const std::optional<Compared> compared = repair_ ? repair_->answer(question, takes_blobs) : Compared{};
+    const std::optional<Compared> compared = repairs() ? repair_->answer(question, takes_blobs) : Compared{};
     if (compared) {
       world_.send(peer, *compared);
     }
@@ -233,16 +244,24 @@ class StorageNode final : public Machine {
     world_.send(peer, Report{is_ready(), world_.clock(), metrics(), alarms()});
   }
 
+  /// A refused folder holds nothing of this cluster's, and its partners count what it should hold.
+  std::optional<uint64_t> single_copy_blobs() {
+    if (orders_.refusal()) {
+      return 0;
+    }
+    return repair_ ? repair_->single_copy_blobs() : std::nullopt;
+  }
+
   std::vector<Metric> metrics() {
     std::vector<Metric> all;
     const auto add = [&](std::string name, uint64_t value) {
       all.push_back({std::move(name), static_cast<double>(value)});
     };
-    if (const std::optional<uint64_t> single = repair_ ? repair_->single_copy_blobs() : std::nullopt) {
+    if (const std::optional<uint64_t> single = single_copy_blobs()) {
       add("single_copy_blobs", *single);
     }
-    add("covered_partners", repair_ ? repair_->covered_partners() : 0);
-    add("repairing", !repair_ || repair_->has_work() ? 1 : 0);
+    add("covered_partners", repairs() ? repair_->covered_partners() : 0);
+    add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
@@ -258,6 +277,10 @@ class StorageNode final : public Machine {
 
   std::vector<std::string> alarms() const {
     std::vector<std::string> all;
+    if (const std::optional<std::string> cause = orders_.refusal()) {
+      all.push_back(fmt::format(
+          "its folder is refused, as it {}: restart the node on its own folder, or on an empty one", *cause));
+    }
     if (const std::optional<std::string> cause = writer_.trouble()) {
       all.push_back("writes to the disk fail: " + *cause);
     }
@@ -285,7 +308,7 @@ class StorageNode final : public Machine {
   CopyReader reader_;
   Inspector inspector_;
   SpaceWatch space_;
-  std::optional<Repair> repair_;  ///< Once the node is ready.
+  std::optional<Repair> repair_;  ///< Once its folder has been confirmed.
   std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
   std::set<Peer> listeners_;
   uint64_t told_room_ = 0;

@@ -40,6 +40,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       dispatcher_(context,
                   [this](Job& job) {
                     job.epoch = log_.epoch();
+                    job.run_id = log_.state().lineage.id_of(job.run);
                     job.unreachable = readouts_.unreachable();
                     job.excluded = log_.state().excluded;
                   }),

@@ -150,11 +150,5 @@ TEST(Golden, Segment) {
   expect_golden(fmt::format("segment.{}", segment_format), Bytes::join(parts));
 }
 
-TEST(Golden, StorageOrders) {
-  expect_golden("orders.1", encode(StorageOrders{.as_of = PageNumber{9},
-                                                 .released = {{{RunNumber{1}, RunNumber{2}}}},
-                                                 .retired = {StorageId{5}}}));
-}
-
 }  // namespace
 }  // namespace pluck

@@ -44,8 +44,7 @@ void Copies::note_done(NodeId from, NodeId to, const PutDone& done) {
   bool is_true = false;
   for (const BlobId id : requests_[{to, from, done.request}]) {
     Blob& blob = blobs_.at(id);
-    const bool is_released = blob.label.kind == BlobKind::pack && released_.contains(blob.label.run);
-    if (is_released || distrusted_.contains(node) || is_synced_on(cluster_.disk(node), blob.bytes)) {
+    if (distrusted_.contains(node) || is_synced_on(cluster_.disk(node), blob.bytes)) {
       blob.holders.insert(node);
       is_true = true;
     }

@@ -21,7 +21,6 @@ class Copies {
   void on_transmit(NodeId from, NodeId to, const Message& message);
   /// Its disk has changed behind its back, so it may vouch for what is no longer there.
   void distrust(StorageId node) { distrusted_.insert(node); }
-  void allow_released(const RangeSet<RunNumber>& runs) { released_ = runs; }
 
   /// The blob as it was sent, if it was.
   const Bytes* find(const BlobRef& ref) const;
@@ -45,7 +44,6 @@ class Copies {
   /// By writer, storage node and request. A writer that has restarted uses the numbers again.
   std::map<std::tuple<NodeId, NodeId, uint64_t>, std::set<BlobId>> requests_;
   std::set<StorageId> distrusted_;
-  RangeSet<RunNumber> released_;
 };
 
 }  // namespace pluck::sim

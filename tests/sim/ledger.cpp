@@ -44,7 +44,6 @@ void Ledger::apply(const Page& page) {
                     "page {} of epoch {} follows page {} of epoch {}", header.number, header.epoch,
                     pages_.size(), last_epoch);
   copies_.require_two(page.ref, "page");
-  copies_.allow_released(header.state.released);
   pages_.push_back({page.ref, header, loop_.elapsed(), header.epoch != last_epoch, header.state.excluded});
   pages_.back().header.catalog.clear();
 

@@ -53,8 +53,16 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   announce();
 }
 
+/// An opening page may yet be passed over (T8), so it gives no orders. Nor does a leader that may have been
+/// deposed while it waited for etcd's reply.
 void LogWriter::announce() {
-  context_.blobs.announce({committed_page_, committed_state_.released, committed_state_.retired});
+  const LogState& state = committed_state_;
+  StorageOrders orders{state.lineage, committed_place(), state.released, state.retired, state.run};
+  if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
+    context_.blobs.announce(std::move(orders));
+  } else {
+    context_.blobs.follow(orders);
+  }
 }
 
 std::vector<StorageId> LogWriter::firmly_retired(const LogState& state) const {
@@ -316,9 +324,9 @@ void LogWriter::adopt(const Office& office) {
     reached = sealed.ref;
     committed_page_ = sealed.commit.page;
     committed_state_ = sealed.commit.state;
-    announce();
     hooks_.on_commit(sealed.commit);
   }
+  announce();
 }
 
 }  // namespace pluck

@@ -13,8 +13,11 @@ namespace {
 
 constexpr size_t max_named = 6;
 
-std::optional<LogPlace> reached_by(const PageSurvey& /*survey*/) {
-  return std::nullopt;
+/// Version 1 kept no stamps, and a folder without one knows only where its era began.
+std::optional<LogPlace> reached_by(const PageSurvey& survey) {
+  const LogPosition reached = survey.folder.reached.value_or(LogPosition{});
+  return reached.cluster != ClusterId{} && reached.place != LogPlace{} ? std::optional(reached.place)
+                                                                       : std::nullopt;
 }
 
 /// What the nodes that were heard say together.

@@ -16,12 +16,9 @@ HeadSearch::HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_
     : world_(context.world), blobs_(context.blobs), lost_head_(lost_head) {
   for (const Node& node : context.config.nodes_of(Role::storage)) {
     const StorageId id{node.index};
+    heard_[id];
     surveys_[id];
-    blobs_.survey(id, lifetime_.guard([this, id](const PageSurvey& survey) {
-      if (!concluded_at_) {
-        surveys_[id] = survey;
-      }
-    }));
+    blobs_.survey(id, lifetime_.guard([this, id](const PageSurvey& survey) { heard_[id] = survey; }));
   }
 }
 
@@ -37,7 +34,7 @@ std::optional<LabelledBlob> HeadSearch::newest() const {
 }
 
 Epoch HeadSearch::highest_epoch() const {
-  Epoch highest = lost_head_.value_or(Epoch{});
+  Epoch highest = std::max(lost_head_.value_or(Epoch{}), census_.reached.epoch);
   for (const std::optional<PageSurvey>& survey : surveys_ | std::views::values) {
     highest = std::max(highest, survey ? survey->highest_epoch : Epoch{});
   }
@@ -56,23 +53,58 @@ std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) cons
 }
 
 bool HeadSearch::is_spent() const {
-  return has_failed_ || (doubt_ && !found_ && world_.now() > *concluded_at_ + doubt_lifetime);
+  return has_failed_ || ((doubt_ || refusal_) && !found_ && world_.now() > *concluded_at_ + doubt_lifetime);
 }
 
 std::optional<HeadSearch::Found> HeadSearch::advance(const Consent& consent) {
-  if (!concluded_at_) {
+  if (!concluded_at_ && !adoption_) {
+    count_folders(consent.gone);
     if (const std::optional<LabelledBlob> head = newest();
         head && (!page_ || page_->ref.id != head->ref.id)) {
       read(head->ref);
     } else if (awaited(consent.gone).empty()) {
-      conclude();
+      page_ = head ? page_ : std::nullopt;
+      adoption_.emplace(blobs_, census_, page_);
     }
   }
+  if (!concluded_at_ && adoption_) {
+    adopt();
+  }
   // The page gets no second copy here, which would make an empty folder look like a witness.
-  if (doubt_ && page_ && consent.salvage == page_->ref.id) {
-    found_ = {page_->ref, highest_epoch() + reserved_epochs + 1};
+  if (doubt_ && page_ && consent.salvage == page_->ref.id && !found_) {
+    found_ = go_on(page_->ref, highest_epoch() + reserved_epochs + 1, page_->header.state.reserved_through);
   }
   return found_;
+}
+
+void HeadSearch::count_folders(const std::set<StorageId>& gone) {
+  census_ = take_census(heard_, gone);
+  surveys_ = heard_;
+  for (const StorageId stranger : census_.strangers | std::views::keys) {
+    surveys_[stranger] = PageSurvey{};
+  }
+}
+
+void HeadSearch::adopt() {
+  const std::optional<Result<Lineage>> lineage =
+      census_.refusal ? failure("{}", *census_.refusal) : adoption_->poll();
+  if (lineage && *lineage) {
+    lineage_ = **lineage;
+    conclude();
+  } else if (lineage) {
+    concluded_at_ = world_.now();
+    refusal_ = lineage->error().message;
+  }
+}
+
+/// After a salvage, the surviving folders may have heard of pages beyond the head.
+HeadSearch::Found HeadSearch::go_on(const std::optional<BlobRef>& head, Epoch epoch, RunNumber last_run) {
+  const PageHeader header = page_ ? page_->header : PageHeader{};
+  Found found{head, epoch, lineage_};
+  found.lineage.begin({.id = EraId{world_.random()},
+                       .after = std::max(census_.reached, {header.epoch, header.number}),
+                       .first_run = std::max(last_run, header.state.run) + 1});
+  return found;
 }
 
 void HeadSearch::read(const BlobRef& ref) {
@@ -92,6 +124,8 @@ void HeadSearch::read(const BlobRef& ref) {
 
 void HeadSearch::conclude() {
   concluded_at_ = world_.now();
+  blobs_.follow(
+      {.lineage = lineage_, .retired = page_ ? page_->header.firmly_retired : std::vector<StorageId>{}});
   const std::optional<std::string> cause = lost_head_
                                                ? "no storage node has the newest page"
                                                : doubt_about_end(page_ ? &page_->header : nullptr, surveys_);
@@ -101,10 +135,11 @@ void HeadSearch::conclude() {
       doubt_->last = {page_->ref, page_->header.number, page_->header.written_at, page_->header.state};
     }
   } else if (const std::optional<LabelledBlob> head = newest()) {
-    blobs_.put_again(head->ref, head->label, page_bytes_,
-                     lifetime_.guard([this](const BlobRef& ref) { found_ = {ref, highest_epoch() + 1}; }));
+    blobs_.put_again(head->ref, head->label, page_bytes_, lifetime_.guard([this](const BlobRef& ref) {
+      found_ = go_on(ref, highest_epoch() + 1, {});
+    }));
   } else {
-    found_ = {std::nullopt, highest_epoch() + 1};
+    found_ = go_on(std::nullopt, highest_epoch() + 1, {});
   }
 }
 

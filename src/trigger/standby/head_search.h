@@ -7,6 +7,7 @@
 #include "core/lifetime.h"
 #include "format/trigger_messages.h"
 #include "trigger/context.h"
+#include "trigger/standby/census.h"
 #include "trigger/standby/end_verdict.h"
 
 namespace pluck {
@@ -18,7 +19,7 @@ namespace pluck {
 /// its opening page is committed. So the newest page that is not an opening page has every answered commit
 /// behind it, unless too many disks are lost (T9). Then the search changes nothing on any disk, so the real
 /// end is still found if those disks come back. It hears from every node, but for those that an operator has
-/// declared gone.
+/// declared gone, and takes a folder of another history for an empty one.
 class HeadSearch {
  public:
   /// What operators have said.
@@ -29,6 +30,7 @@ class HeadSearch {
   struct Found {
     std::optional<BlobRef> head;  ///< On two disks, unless it is salvaged.
     Epoch epoch;                  ///< For the next leader.
+    Lineage lineage;              ///< With a new era.
   };
 
   /// `lost_head` is the epoch of a living etcd cluster whose head no storage node has. That ends in doubt.
@@ -38,8 +40,11 @@ class HeadSearch {
   bool has_found() const { return found_.has_value(); }
   /// Set if it has heard all and cannot tell.
   const std::optional<UnknownEnd>& doubt() const { return doubt_; }
+  /// Set if it has heard all, and the folders do not belong together.
+  const std::optional<std::string>& refusal() const { return refusal_; }
 
-  /// Whether it takes a new search: the newest page could not be read after all, or a doubt has grown old.
+  /// Whether it takes a new search: the newest page could not be read after all, or a doubt or a refusal has
+  /// grown old.
   bool is_spent() const;
 
   /// The nodes that it is waiting for.
@@ -49,12 +54,20 @@ class HeadSearch {
   std::optional<LabelledBlob> newest() const;
   Epoch highest_epoch() const;
   void read(const BlobRef& ref);
+  void count_folders(const std::set<StorageId>& gone);
+  void adopt();
   void conclude();
+  Found go_on(const std::optional<BlobRef>& head, Epoch epoch, RunNumber last_run);
 
   World& world_;
   BlobStore& blobs_;
   std::optional<Epoch> lost_head_;
-  Surveys surveys_;
+  Surveys heard_;
+  Census census_;
+  Surveys surveys_;  ///< With strangers' folders as empty ones.
+  std::optional<Adoption> adoption_;
+  Lineage lineage_;
+  std::optional<std::string> refusal_;
   bool reading_ = false;
   bool has_failed_ = false;
   std::optional<Page> page_;  ///< The newest that has been read.

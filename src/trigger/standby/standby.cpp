@@ -47,6 +47,9 @@ void Standby::observe(const Register::Reply& reply) {
   if (same_cluster && std::pair(office->epoch, office->beat) < std::pair(office_->epoch, office_->beat)) {
     return;
   }
+  if (!same_cluster) {
+    context_.blobs.follow({});
+  }
   if (!office || !office->run_clock) {
     run_clock_.reset();
   } else if (!run_clock_ || run_clock_->reading != *office->run_clock) {
@@ -64,6 +67,7 @@ void Standby::observe(const Register::Reply& reply) {
 void Standby::end_search() {
   search_.reset();
   unknown_end_.reset();
+  refusal_.reset();
   consent_.salvage.reset();
 }
 
@@ -84,6 +88,12 @@ std::optional<Office> Standby::next_claim() {
     return claim_after_search(desired);
   }
   const bool caught_up = follower_.advance_to(office_->head);
+  if (caught_up) {
+    const PageHeader& head = follower_.ledger().header;
+    context_.blobs.follow({.lineage = office_->lineage.value_or(head.state.lineage),
+                           .as_of = {head.epoch, head.number},
+                           .retired = head.state.retired});
+  }
   const bool is_vacant = leader_has_failed(*office_);
   if (is_vacant && follower_.error() && follower_.error()->kind == Error::Kind::lost) {
     return claim_after_search(desired);
@@ -107,7 +117,11 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   if (search_->doubt() && !unknown_end_) {
     spdlog::error("the end of the log is unknown: {}", search_->doubt()->cause);
   }
-  if (search_->doubt() || found) {
+  if (search_->refusal() && search_->refusal() != refusal_) {
+    spdlog::error("{}", *search_->refusal());
+  }
+  if (search_->refusal() || search_->doubt() || found) {
+    refusal_ = search_->refusal();
     unknown_end_ = search_->doubt();
   }
   if (!found || !follower_.advance_to(found->head)) {
@@ -116,11 +130,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   desired.epoch = found->epoch;
   desired.head = found->head;
   desired.served_at.reset();
-  const PageHeader& head = follower_.ledger().header;
-  desired.lineage = head.state.lineage;
-  if (const EraId era{office_->token}; desired.lineage->position({}).era != era) {
-    desired.lineage->begin({era, {head.epoch, head.number}, head.state.run + 1});
-  }
+  desired.lineage = found->lineage;
   return desired;
 }
 
@@ -198,6 +208,9 @@ std::string Standby::activity() const {
   }
   if (!office_ && value_ != "") {
     return "etcd holds a value that this version cannot read";
+  }
+  if (refusal_) {
+    return *refusal_;
   }
   if (unknown_end_ && !consent_.salvage) {
     return "the end of the log is unknown; see `pluck salvage`";

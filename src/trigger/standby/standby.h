@@ -59,6 +59,7 @@ class Standby {
   std::unique_ptr<HeadSearch> search_;
   HeadSearch::Consent consent_;
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
+  std::optional<std::string> refusal_;     ///< From the last search that ended.
   Relay relay_;
 
   std::optional<std::string> value_;  ///< As last seen in etcd.

@@ -86,7 +86,7 @@ TEST(Inventory, TakesUnderThreeBytesForEachBlobOfAClosedSegment) {
   EXPECT_EQ(inventory.segment_of({2, 1001}), SegmentId{2});
   EXPECT_EQ(inventory.segment_of({2, 1002}), std::nullopt);
 
-  inventory.release({{{RunNumber{1}, RunNumber{2}}}});
+  inventory.release({.released = {{{RunNumber{1}, RunNumber{2}}}}});
   EXPECT_EQ(inventory.size(), 0);
   EXPECT_TRUE(inventory.pairing(StorageId{1}).blobs.empty());
 }

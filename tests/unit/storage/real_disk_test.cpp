@@ -118,13 +118,22 @@ TEST(RealStorage, KeepsBlobsThroughRestartsAndADeletedFolder) {
   const std::unique_ptr<SocketWorld> world = SocketWorld::create(config, std::nullopt).value();
   const std::unique_ptr<BlobStore> store = BlobStore::create(*world, config);
 
+  StorageOrders orders;
+  orders.lineage.begin({.id = EraId{1}});
+  const auto lead_until = [&](const std::function<bool()>& done) {
+    return run_until(*world, *store, [&] {
+      store->announce(orders);
+      return done();
+    });
+  };
+
   std::vector<BlobRef> refs;
   const std::vector<size_t> sizes{0, 1, 4096, 70'001, 3'000'000, 8U << 20};
   for (const size_t size : sizes) {
     store->put({size < 5000 ? BlobKind::page : BlobKind::pack}, {counting_bytes(size)},
                [&](BlobRef ref) { refs.push_back(ref); });
   }
-  ASSERT_TRUE(run_until(*world, *store, [&] { return refs.size() == sizes.size(); }));
+  ASSERT_TRUE(lead_until([&] { return refs.size() == sizes.size(); }));
 
   fs::rename(config.nodes[1].dir, config.dir / "gone");
   for (const BlobRef& ref : refs) {

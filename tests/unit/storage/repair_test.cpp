@@ -155,7 +155,7 @@ TEST(Repair, ReplacesAPartnerThatStaysSilent) {
 TEST(Repair, ReplacesARetiredPartnerAtOnce) {
   SimulatedStorage storage;
   storage.put_many(200);
-  storage.announce({PageNumber{1}, {}, {StorageId{0}}});
+  storage.retire(0);
   storage.loop.run_for(10ms);
   expect_repaired(storage, 3s, 0);
 }
@@ -173,7 +173,7 @@ TEST(Repair, NeverBringsBackReleasedPacks) {
   storage.put_many(40, 5000, 1);
   storage.put_many(40, 5000, 2);
   storage.world(0).crash();
-  storage.announce({PageNumber{9}, {{{RunNumber{1}, RunNumber{2}}}}});
+  storage.release(1);
   storage.loop.run_for(1s);
   storage.client.reset();
   storage.restart(1);

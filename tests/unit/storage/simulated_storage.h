@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "blob/blob_store.h"
+#include "format/page.h"
 #include "format/storage_messages.h"
 #include "storage/storage_node.h"
 #include "support/sim_config.h"
@@ -12,8 +13,14 @@
 
 namespace pluck {
 
-inline BlobLabel pack_of(uint32_t run) {
-  return {BlobKind::pack, RunNumber{run}, Epoch{1}};
+/// A cluster in its first era.
+inline Lineage lineage_of(uint64_t era = 1) {
+  Lineage lineage;
+  lineage.begin({.id = EraId{era}, .first_run = RunNumber{1}});
+  return lineage;
+}
+inline BlobLabel pack_of(uint32_t run, const Lineage& lineage = lineage_of()) {
+  return {.run = RunNumber{run}, .epoch = Epoch{1}, .run_id = lineage.id_of(RunNumber{run})};
 }
 inline BlobLabel page_at(uint64_t epoch, uint64_t number, BlobKind kind = BlobKind::page) {
   return {kind, {}, Epoch{epoch}, PageNumber{number}};
@@ -34,11 +41,17 @@ class StorageClient final : public Machine {
     return dispatch<Report>(message, [&](Report got) { report = std::move(got); }) ||
            blobs->on_message(peer, message);
   }
-  Instant step() override { return blobs->step(); }
+  Instant step() override {
+    if (orders) {
+      blobs->announce(*orders);
+    }
+    return blobs->step();
+  }
 
   SimWorld& world;
   std::unique_ptr<BlobStore> blobs;
   std::optional<Report> report;
+  std::optional<StorageOrders> orders;  ///< It gives them as a leader does.
 };
 
 class SimulatedStorage {
@@ -57,6 +70,8 @@ class SimulatedStorage {
       disks.emplace_back(loop);
       start(node);
     }
+    leader = new_client();
+    leader->orders = {lineage_of()};
     observer_ = new_client();
     client = new_client();
     loop.run_for(1s);
@@ -87,6 +102,11 @@ class SimulatedStorage {
       state = state * 6364136223846793005U + 1;
       return static_cast<std::byte>(state >> 56);
     });
+    // A folder that has lost its stamp is known by this.
+    const Bytes header = encode(PageHeader{.state = {.lineage = leader->orders.value().lineage}});
+    if (label.kind != BlobKind::pack && size > header.size()) {
+      std::ranges::copy(header.view(), bytes.data());
+    }
     Blob& blob = blobs.emplace_back(Blob{bytes.share()});
     client->blobs->put(label, {blob.bytes}, [this, &blob, began = loop.elapsed()](BlobRef ref) {
       blob.ref = ref;
@@ -134,9 +154,13 @@ class SimulatedStorage {
   PageSurvey survey(StorageId node) {
     return await<PageSurvey>([&](BlobStore& store, auto done) { store.survey(node, done); });
   }
-  void announce(StorageOrders orders) {
-    client->blobs->announce(std::move(orders));
-    client->world.wake();
+  void release(uint32_t run) { next_orders().released.add({RunNumber{run}, RunNumber{run + 1}}); }
+  void retire(uint32_t node) { next_orders().retired.emplace_back(node); }
+  /// For the caller to change. The leader gives them once the loop runs.
+  StorageOrders& next_orders() {
+    leader->world.wake();
+    ++leader->orders->as_of.page;
+    return *leader->orders;
   }
 
   /// Where the blob's bytes lie on a disk, judged without the product's help.
@@ -199,6 +223,7 @@ class SimulatedStorage {
   SimNetwork network;
   std::deque<SimDisk> disks;
   std::deque<Blob> blobs;
+  std::unique_ptr<StorageClient> leader;
   std::unique_ptr<StorageClient> client;
 
  private:

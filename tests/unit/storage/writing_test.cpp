@@ -163,7 +163,7 @@ void fill_and_release(SimulatedStorage& storage) {
   }
   EXPECT_FALSE(waiting.ref);
 
-  storage.announce({PageNumber{100}, {{{RunNumber{1}, RunNumber{2}}}}});
+  storage.release(1);
   storage.loop.run_for(1s);
   EXPECT_TRUE(waiting.ref);
   EXPECT_GT(store.free_bytes() + waiting.bytes.size(), 6U << 20) << "of the 7 MiB that one node offers";
@@ -175,16 +175,21 @@ TEST(Space, PacksThatAreQueuedWhenTheirRunIsReleasedLeaveNothing) {
   for (SimDisk& disk : storage.disks) {
     disk.conditions.delay = 20ms;
   }
+  std::vector<Bytes> packs;
+  std::vector<std::optional<BlobRef>> answers;
   for (int pack = 0; pack < 12; ++pack) {
-    storage.start_put(pack_of(1), 5000);
+    packs.push_back(Bytes::copy_of(fmt::format("{:-^5000}", pack)));
+    storage.client->blobs->put_pack(pack_of(1), {packs.back()},
+                                    [&](std::optional<BlobRef> ref) { answers.push_back(ref); });
+    storage.client->world.wake();
     storage.loop.run_for(1ms);
   }
-  storage.announce({PageNumber{1}, {{{RunNumber{1}, RunNumber{2}}}}});
+  storage.release(1);
   storage.loop.run_for(3s);
-  EXPECT_TRUE(storage.all_acknowledged());
+  EXPECT_EQ(answers, std::vector<std::optional<BlobRef>>(packs.size())) << "all end, and none as stored";
   EXPECT_EQ(storage.total("stored_blobs"), 0);
-  for (const SimulatedStorage::Blob& blob : storage.blobs) {
-    EXPECT_EQ(storage.find_on_disk(0, blob), nullptr);
+  for (const Bytes& pack : packs) {
+    EXPECT_EQ(storage.find_on_disk(0, {pack}), nullptr);
   }
 }
 
@@ -205,6 +210,7 @@ TEST(Space, AQuotaIsLikeASmallerDisk) {
 
 TEST(Space, CountsOnlyWhatFitsWhereverTheCopiesGo) {
   constexpr uint64_t unit = 64U << 20;
+  constexpr double one_stamp = 0.0001;
   const auto free_units = [](std::string_view hosts, std::vector<uint64_t> units, uint64_t filesystem) {
     SimulatedStorage storage(hosts);
     for (uint32_t node = 0; node < storage.size(); ++node) {
@@ -214,20 +220,20 @@ TEST(Space, CountsOnlyWhatFitsWhereverTheCopiesGo) {
     storage.loop.run_for(1s);
     return static_cast<double>(storage.client->blobs->free_bytes()) / (unit * 7 / 8);
   };
-  EXPECT_EQ(free_units("aaa", {2, 2, 2}, 0), 2);
-  EXPECT_EQ(free_units("aaa", {3, 3, 3}, 7), 1);
-  EXPECT_EQ(free_units("abc", {2, 2, 2}, 7), 2);
-  EXPECT_EQ(free_units("abc", {9, 1, 1}, 0), 1);
-  EXPECT_EQ(free_units("aab", {2, 2, 1}, 0), 1);
+  EXPECT_NEAR(free_units("aaa", {2, 2, 2}, 0), 2, one_stamp);
+  EXPECT_NEAR(free_units("aaa", {3, 3, 3}, 7), 1, one_stamp);
+  EXPECT_NEAR(free_units("abc", {2, 2, 2}, 7), 2, one_stamp);
+  EXPECT_NEAR(free_units("abc", {9, 1, 1}, 0), 1, one_stamp);
+  EXPECT_NEAR(free_units("aab", {2, 2, 1}, 0), 1, one_stamp);
   EXPECT_NEAR(free_units("abcdefg", {2, 2, 2, 2, 2, 2, 2}, 0), 5.8, 0.1);
 }
 
 TEST(Writing, OtherWritersLearnOfARetiredNode) {
   SimulatedStorage storage;
-  storage.announce({PageNumber{5}, {}, {StorageId{1}}});
+  storage.retire(1);
   storage.loop.run_for(10ms);
   storage.client = storage.new_client();
-  storage.announce({PageNumber{4}});
+  storage.client->blobs->follow({lineage_of()});
   storage.put_many(50);
   EXPECT_EQ(storage.metric(1, "stored_blobs"), 0);
 }
@@ -246,7 +252,7 @@ TEST(Writing, CopiesOnOneHostCountOnceTheOtherHostIsRetired) {
     ASSERT_FALSE(pack.ref);
     hedged += storage.is_on_two_disks(pack, 2) ? 1 : 0;
 
-    storage.announce({PageNumber{5}, {}, {StorageId{2}}});
+    storage.retire(2);
     ASSERT_TRUE(storage.loop.run_until([&] { return pack.ref.has_value(); }, 5s)) << seed;
     EXPECT_FALSE(names(pack, 2));
     EXPECT_TRUE(storage.is_on_two_disks(pack, 2));

@@ -1,0 +1,109 @@
+#include "storage/stamp_file.h"
+
+namespace pluck {
+namespace {
+
+constexpr std::string_view stamp_prefix = "stamp-";
+/// Version 1 kept there whatever any client or peer had told it. They are never read.
+constexpr std::string_view old_orders_prefix = "orders-";
+
+struct StoredStamp {
+  FormatVersion version = oldest_spoken_version;
+  Checksum checksum{};
+  Bytes encoded;
+};
+
+std::optional<Stamp> parse(ByteView bytes) {
+  Decoder decoder(bytes);
+  StoredStamp stored;
+  decoder.get(stored);
+  if (!decoder.ok() || stored.version > newest_version ||
+      stored.checksum != checksum(stored.encoded.view())) {
+    return std::nullopt;
+  }
+  return decode<Stamp>(stored.encoded.view(), stored.version);
+}
+
+}  // namespace
+
+void StampFile::on_listed(std::span<const Disk::File> files) {
+  listed_.clear();
+  for (const Disk::File& file : files) {
+    if (file.name == writing_) {
+      continue;
+    }
+    if (file.name.starts_with(stamp_prefix) || file.name.starts_with(old_orders_prefix)) {
+      listed_.push_back(file.name);
+    }
+    if (file.name.starts_with(stamp_prefix) && !read_.contains(file.name)) {
+      read(file);
+    }
+  }
+  std::erase_if(read_, [this](const auto& file) { return std::ranges::count(listed_, file.first) == 0; });
+  if (std::ranges::count(listed_, file_) == 0) {
+    file_.clear();
+  }
+}
+
+/// A file that cannot be read is tried again after the next listing.
+void StampFile::read(const Disk::File& file) {
+  ++reading_;
+  disk_.read(file.name, {0, std::min(file.size, max_body_bytes)},
+             [this, name = file.name](const Result<Bytes>& bytes) {
+               --reading_;
+               if (bytes) {
+                 read_[name] = parse(bytes->view());
+               }
+             });
+}
+
+std::vector<Stamp> StampFile::found() const {
+  std::vector<Stamp> stamps;
+  for (const auto& [name, stamp] : read_) {
+    if (stamp) {
+      stamps.push_back(*stamp);
+    }
+  }
+  return stamps;
+}
+
+void StampFile::keep(const Stamp& stamp) {
+  if (stamp.orders != wanted_.orders) {
+    wanted_ = stamp;
+    file_.clear();
+  }
+  if (writing_ || is_reading()) {
+    return;
+  }
+  if (file_.empty()) {
+    write();
+    return;
+  }
+  for (const std::string& name : std::exchange(listed_, {})) {
+    if (name != file_) {
+      disk_.remove(name, [](const Result<>&) {});
+    }
+  }
+}
+
+void StampFile::write() {
+  StoredStamp stored;
+  stored.encoded = encode(wanted_, stored.version);
+  stored.checksum = checksum(stored.encoded.view());
+  const std::string name = fmt::format("{}{:016x}", stamp_prefix, world_.random());
+  writing_ = name;
+  disk_.append(name, 0, {encode(stored)}, Disk::Lane::log,
+               [this, name, stamp = wanted_](const Result<>& written) {
+                 writing_.reset();
+                 if (!written) {
+                   disk_.remove(name, [](const Result<>&) {});
+                 } else if (stamp.orders == wanted_.orders) {
+                   read_[name] = stamp;
+                   file_ = name;
+                 } else {
+                   write();
+                 }
+               });
+}
+
+}  // namespace pluck

@@ -1,0 +1,153 @@
+#include "trigger/standby/census.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+namespace pluck {
+namespace {
+
+/// A folder's newest page may be one that a deposed leader never committed. Its last committed one is then
+/// looked for among this many before it.
+constexpr uint64_t most_uncommitted_pages = 512;
+
+using Voters = std::map<StorageId, PageSurvey>;
+
+bool supports(const PageSurvey& survey, const Lineage& lineage) {
+  return !survey.folder.fault && survey.folder.reached && lineage.admits(*survey.folder.reached);
+}
+
+bool can_be_proposed(const PageSurvey& survey) {
+  return !survey.folder.fault && !survey.lineage.eras.empty();
+}
+
+size_t votes_for(const Lineage& lineage, const Voters& voters) {
+  return std::ranges::count_if(voters, [&](const auto& voter) { return supports(voter.second, lineage); });
+}
+
+Lineage elect(const Voters& voters) {
+  Lineage best;
+  size_t most_votes = 0;
+  for (const PageSurvey& survey : voters | std::views::values | std::views::filter(can_be_proposed)) {
+    // Many folders have one lineage, and a vote is not cheap.
+    if (const size_t votes = survey.lineage == best ? 0 : votes_for(survey.lineage, voters);
+        votes > most_votes) {
+      best = survey.lineage;
+      most_votes = votes;
+    }
+  }
+  return best;
+}
+
+void classify(StorageId node, const FolderIdentity& folder, Census& census) {
+  if (folder.fault) {
+    census.strangers[node] = *folder.fault;
+  } else if (!folder.reached) {
+    return;
+  } else if (census.lineage.eras.empty() && folder.reached->cluster == ClusterId{} &&
+             folder.reached->era != EraId{}) {
+    census.unproven[node] = *folder.reached;
+  } else if (const std::optional<std::string> objection = census.lineage.objection_to(*folder.reached)) {
+    census.strangers[node] = *objection;
+  } else if (folder.reached->cluster != ClusterId{}) {
+    census.reached = std::max(census.reached, folder.reached->place);
+  }
+}
+
+std::optional<std::string> find_refusal(const Census& census, const Voters& voters) {
+  const size_t votes = votes_for(census.lineage, voters) + census.unproven.size();
+  std::vector<std::string> causes;
+  bool has_rival = votes <= 1;
+  for (const auto& [node, cause] : census.strangers) {
+    if (const auto voter = voters.find(node); voter != voters.end()) {
+      causes.push_back(fmt::format("the folder of storage-{} {}", node, cause));
+      has_rival =
+          has_rival || (can_be_proposed(voter->second) && votes_for(voter->second.lineage, voters) >= votes);
+    }
+  }
+  if (causes.empty() || (causes.size() == 1 && !has_rival)) {
+    return std::nullopt;
+  }
+  return fmt::format("the storage folders do not belong together: {}", fmt::join(causes, "; "));
+}
+
+}  // namespace
+
+Census take_census(const std::map<StorageId, std::optional<PageSurvey>>& surveys,
+                   const std::set<StorageId>& gone) {
+  Voters voters;
+  for (const auto& [node, survey] : surveys) {
+    if (survey && !gone.contains(node)) {
+      voters.emplace(node, *survey);
+    }
+  }
+  Census census{.lineage = elect(voters)};
+  for (const auto& [node, survey] : surveys) {
+    if (survey) {
+      classify(node, survey->folder, census);
+    }
+  }
+  for (const StorageId node : gone) {
+    if (census.unproven.erase(node) > 0) {
+      census.strangers[node] = "is of format version 1, and its node is retired";
+    }
+  }
+  census.refusal = find_refusal(census, voters);
+  return census;
+}
+
+Adoption::Adoption(BlobStore& blobs, const Census& census, const std::optional<Page>& head)
+    : lineage_(census.lineage), unproven_(census.unproven) {
+  if (!head) {
+    return;
+  }
+  // An era is in its first pages before it is in any stamp.
+  if (const Lineage& logged = head->header.state.lineage;
+      lineage_.eras.empty() || logged.includes(lineage_.position(lineage_.eras.back().after))) {
+    lineage_ = logged;
+  }
+  head_holder_ = fmt::format("storage-{}", head->ref.first_copy);
+  prove(*head);
+  RangeSet<PageNumber> wanted;
+  for (const LogPosition& newest : unproven_ | std::views::values) {
+    const PageNumber page = newest.place.page;
+    wanted.add({page - std::min(page.value, most_uncommitted_pages), page + 1});
+  }
+  if (!wanted.empty()) {
+    scan_ = std::make_unique<LogScan>(
+        blobs, head->ref, [wanted](const PageContents& each) { return wanted.overlaps(each.pages); });
+  }
+}
+
+/// Each leader's process draws a random writer for the names of its pages.
+void Adoption::prove(const Page& page) {
+  std::erase_if(unproven_, [&](const auto& folder) {
+    const LogPosition& newest = folder.second;
+    if (lineage_.includes(newest)) {
+      return true;
+    }
+    if (newest.era != EraId{page.ref.id.writer} || newest.place.epoch != page.header.epoch) {
+      return false;
+    }
+    std::erase_if(lineage_.adopted, [&](const LogPosition& other) { return other.era == newest.era; });
+    lineage_.adopted.push_back(newest);
+    return true;
+  });
+}
+
+std::optional<Result<Lineage>> Adoption::poll() {
+  for (std::optional<Page> page; scan_ && !unproven_.empty() && (page = scan_->next());) {
+    prove(*page);
+  }
+  if (unproven_.empty()) {
+    return lineage_;
+  }
+  if (scan_ && !scan_->finished()) {
+    return std::nullopt;
+  }
+  return failure(
+      "the storage folders do not belong together: the log on storage-{} is not part of that on {}",
+      fmt::join(unproven_ | std::views::keys, " and storage-"), head_holder_);
+}
+
+}  // namespace pluck
