@@ -24,10 +24,13 @@ struct SimDiskConditions {
   Duration delay = 300us;  ///< For each step of a request, give or take a half.
   uint64_t capacity = uint64_t{1} << 36;
   bool hung = false;  ///< Requests wait until this is over.
+  bool reads_hang = false;  ///< Likewise, while writes go on.
+  bool unmounted = false;  ///< Every request fails.
   bool read_only = false;
   double write_errors = 0;  ///< The chance that an append fails, in its write or in its sync.
   double read_errors = 0;
   uint64_t filesystem = 0;  ///< 0: one of its own.
+  std::vector<Disk::Neighbour> neighbours;
 };
 
 class SimDisk final : public Disk {
@@ -91,7 +94,7 @@ class SimDisk final : public Disk {
 
   void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane /*lane*/,
               Done done) override {
-    later([=, this] {
+    serve(done, [=, this] {
       if (Result<> written = write(file, offset, parts); !written) {
         done(written);
         return;
@@ -101,7 +104,7 @@ class SimDisk final : public Disk {
   }
 
   void sync(const std::string& file, Done done) override {
-    later([=, this] {
+    serve(done, [=, this] {
       if (const auto found = files.find(file); found != files.end()) {
         found->second.synced = found->second.bytes.size();
       }
@@ -110,7 +113,11 @@ class SimDisk final : public Disk {
   }
 
   void read(const std::string& file, ByteRange range, std::function<void(Result<Bytes>)> done) override {
-    later([=, this] {
+    serve(done, [=, this] {
+      if (conditions.reads_hang) {
+        process_->post_after(10ms, [=, this] { read(file, range, done); });
+        return;
+      }
       if (loop_.random().chance(conditions.read_errors)) {
         done(failure("cannot read {}: Input/output error", file));
         return;
@@ -124,7 +131,7 @@ class SimDisk final : public Disk {
   }
 
   void remove(const std::string& file, Done done) override {
-    later([=, this] {
+    serve(done, [=, this] {
       if (conditions.read_only) {
         done(failure("cannot remove {}: Read-only file system", file));
         return;
@@ -135,7 +142,7 @@ class SimDisk final : public Disk {
   }
 
   void list(std::function<void(Result<std::vector<File>>)> done) override {
-    later([=, this] {
+    serve(done, [=, this] {
       std::vector<File> listing;
       for (const auto& [name, contents] : files) {
         listing.push_back({name, contents.bytes.size()});
@@ -146,9 +153,9 @@ class SimDisk final : public Disk {
   }
 
   void measure(std::function<void(Result<Space>)> done) override {
-    later([=, this] {
+    serve(done, [=, this] {
       done(Space{conditions.capacity, free_bytes(),
-                 conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_});
+                 conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_, UINT64_MAX, conditions.neighbours});
     });
   }
 
@@ -163,6 +170,17 @@ class SimDisk final : public Disk {
     process_->post_after(delay + (conditions.hung ? 10ms : 0ms), [this, work = std::move(work)]() mutable {
       if (conditions.hung) {
         later(std::move(work));
+      } else {
+        work();
+      }
+    });
+  }
+
+  template <class Callback>
+  void serve(Callback done, std::function<void()> work) {
+    later([this, done = std::move(done), work = std::move(work)] {
+      if (conditions.unmounted) {
+        done(failure("its disk is not mounted"));
       } else {
         work();
       }

@@ -7,6 +7,7 @@ import fcntl
 import os
 import struct
 import subprocess
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -27,7 +28,7 @@ class Disk:
         subprocess.run(["umount", "--lazy", self._folder], check=True)
 
     def fill(self):
-        with open(self._folder / "filler", "wb", buffering=0) as filler:
+        with open(self._folder / "filler", "ab", buffering=0) as filler:
             size = self._megabytes << 20
             while size >= 4096:
                 try:
@@ -43,15 +44,47 @@ class Disk:
 class SmallDisk(Disk):
     """A tmpfs over a node's folder."""
 
-    def __init__(self, folder, megabytes=192):
+    def __init__(self, folder, megabytes=192, inodes=100_000):
         super().__init__(folder, megabytes)
+        self._options = f"size={megabytes}m,nr_inodes={inodes}"
 
     def __enter__(self):
         self._folder.mkdir(parents=True)
-        command = ["mount", "-t", "tmpfs", "-o", f"size={self._megabytes}m", "tmpfs", self._folder]
+        command = ["mount", "-t", "tmpfs", "-o", self._options, "tmpfs", self._folder]
         if os.geteuid() != 0 or subprocess.run(command, capture_output=True).returncode != 0:
             pytest.skip("mounting a small disk needs root")
         return self
+
+    def use_up_inodes(self):
+        with pytest.raises(OSError, match="No space"):
+            while True:
+                os.close(tempfile.mkstemp(dir=self._folder, prefix="filler-")[0])
+
+    def free_inodes(self):
+        for file in self._folder.glob("filler-*"):
+            file.unlink()
+
+
+class RemovableDisk:
+    """A filesystem that keeps its files while it is not mounted on `point`. `source` is a folder of it."""
+
+    def __init__(self, point, source):
+        self.point, self._source = point, source
+
+    def __enter__(self):
+        self.point.mkdir()
+        self.mount()
+        return self
+
+    def __exit__(self, *error):
+        if self.point.is_mount():
+            self.unmount()
+
+    def mount(self):
+        subprocess.run(["mount", "--bind", self._source, self.point], check=True)
+
+    def unmount(self):
+        subprocess.run(["umount", "--lazy", self.point], check=True)
 
 
 def keep_mounts_private():

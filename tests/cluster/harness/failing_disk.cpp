@@ -1,4 +1,4 @@
-// Preloaded into a node, this makes its writes, syncs and reservations fail while a file named after the
+// Preloaded into a node, this makes its reads, writes, syncs and reservations fail while a file named after the
 // fault exists in the folder $FAILING_DISK_SWITCHES.
 #include <dlfcn.h>
 #include <unistd.h>
@@ -49,6 +49,11 @@ int sync_with(const char* name, int fd) {
 
 extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
   return is_on("read-only") ? fail(EROFS) : real<decltype(pwrite)>("pwrite")(fd, bytes, size, offset);
+}
+
+extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
+  hang_on("reads-hang");
+  return real<decltype(pread)>("pread")(fd, bytes, size, offset);
 }
 
 extern "C" int fallocate(int fd, int mode, off_t offset, off_t length) {

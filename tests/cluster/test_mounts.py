@@ -1,0 +1,161 @@
+"""Disks that are not mounted, that two nodes share, or whose reads hang."""
+
+import shutil
+
+import pytest
+
+from harness.cluster import json_lines
+from harness.disks import RemovableDisk, SmallDisk, segment_files
+from harness.layout import THREE_SERVERS
+from harness.waiting import eventually
+from test_failing_disks import on_a_failing_disk
+from test_retire import assert_readable_without, fill
+
+ONE_SERVER = {"server": [name for names in THREE_SERVERS.values() for name in names]}
+
+
+def with_storage_dirs(configured, cleanup, disk_of_node):
+    """Returns the cluster, and what is mounted on each of its storage_dirs."""
+    cluster = configured(hosts=ONE_SERVER)
+    for name in set(disk_of_node):
+        cleanup.enter_context(SmallDisk(cluster.root / f"disk-{name}"))
+    mounts = []
+    for node, name in enumerate(disk_of_node):
+        source = cluster.root / f"disk-{name}" / str(node)
+        source.mkdir()
+        mounts.append(cleanup.enter_context(RemovableDisk(cluster.root / f"mnt{node}", source)))
+    with open(cluster.config, "a") as config:
+        config.write('storage_dirs = ["mnt0", "mnt1", "mnt2"]\n')
+    cluster.up()
+    cluster.start_run()
+    return cluster, mounts
+
+
+def findings(cluster, topic, verdict):
+    found = json_lines(cluster.pluck("check", "--json", expect=None))
+    return [each["text"] for each in found if (each["check"], each["verdict"]) == (topic, verdict)]
+
+
+def await_alarm(cluster, name, words):
+    eventually(lambda: any(words in alarm for alarm in cluster.alarms_of(name)), f"{words!r} from {name}", 20)
+
+
+def test_nothing_starts_beneath_disks_that_are_not_mounted(configured, cleanup):
+    cluster, mounts = with_storage_dirs(configured, cleanup, "abc")
+    fill(cluster)
+    cluster.check()
+    cluster.down()
+    for mount in mounts:
+        mount.unmount()
+    assert len([text for text in findings(cluster, "disks", "fault") if "not mounted" in text]) == 3
+    assert f"the mount point {mounts[0].point}" in cluster.pluck("up", "--detach", expect=1).stderr
+    await_alarm(cluster, "storage-2", "not mounted")
+    assert cluster.status()["leader"] is None
+    assert [file for mount in mounts for file in mount.point.iterdir()] == []
+
+    for mount in mounts:
+        mount.mount()
+    cluster.wait_until_healthy()
+    assert cluster.start_run() == 2
+    cluster.check()
+
+
+def test_a_disk_that_is_unmounted_in_a_run_is_written_around(configured, cleanup):
+    cluster, mounts = with_storage_dirs(configured, cleanup, "abc")
+    with cluster.load() as load:
+        load.run_for(0.5)
+        mounts[0].unmount()
+        await_alarm(cluster, "storage-0", "not mounted")
+        eventually(lambda: cluster.status()["single_copy_blobs"], "its copies to stop counting")
+        assert list(mounts[0].point.iterdir()) == []
+        mounts[0].mount()
+        cluster.wait_until_healthy()
+    cluster.check()
+    load.assert_longest_wait()
+
+
+def test_an_operator_can_say_that_a_folder_has_moved(configured, cleanup):
+    cluster, mounts = with_storage_dirs(configured, cleanup, "abc")
+    fill(cluster)
+    mounts[1].unmount()
+    note = cluster.root / "state" / "storage-1.mount"
+    await_alarm(cluster, "storage-1", f"delete {note}")
+    note.unlink()
+    eventually(lambda: segment_files(mounts[1].point), "the new place to be filled")
+    cluster.check()
+    assert_readable_without(cluster, "storage-0")
+
+
+def test_two_nodes_on_one_disk_count_as_one_copy(configured, cleanup):
+    cluster, _ = with_storage_dirs(configured, cleanup, "aab")
+    fill(cluster)
+    await_alarm(cluster, "storage-1", "same disk as that of storage-0")
+    assert "storage-0, storage-1 share the disk" in findings(cluster, "disks", "note")[0]
+    cluster.check()
+    count = cluster.status()["saved"]
+    cluster.kill("storage-0", "storage-1")
+    assert cluster.try_read(1, range(1, count + 1))
+
+
+def test_storage_dirs_that_are_all_on_one_disk_work_under_an_alarm(configured, cleanup):
+    cluster, _ = with_storage_dirs(configured, cleanup, "aaa")
+    await_alarm(cluster, "storage-2", "both copies of everything are on one disk")
+    cluster.kill("storage-0")
+    fill(cluster)
+    cluster.start("storage-0")
+    cluster.check()
+
+
+@pytest.mark.parametrize("joined", ["from the start", "in a run"])
+def test_two_nodes_on_one_folder_count_as_one_copy(configured, joined):
+    cluster = configured()
+    first, second = cluster.folder("storage-0"), cluster.folder("storage-1")
+    if joined == "from the start":
+        first.mkdir(parents=True)
+        second.symlink_to(first)
+        cluster.pluck("up", "--detach", "--no-restart", "--timeout", 5, expect=1)
+        eventually(lambda: cluster.alarms_of("storage-"), "an alarm", 20)
+        cluster.down()
+        second.unlink()
+    cluster.up()
+    cluster.start_run()
+    fill(cluster)
+    if joined == "in a run":
+        resume = cluster.pause("storage-1")
+        shutil.rmtree(second)
+        second.symlink_to(first)
+        resume()
+        await_alarm(cluster, "storage-1", "storage-0")
+        eventually(lambda: cluster.status()["single_copy_blobs"], "its copies to stop counting")
+        fill(cluster)
+        second.unlink()
+    cluster.check()
+
+
+def test_copies_on_a_disk_whose_reads_hang_are_made_elsewhere(running):
+    cluster, disk = on_a_failing_disk(running)
+    fill(cluster)
+    cluster.stop_run()
+    with disk.fault("reads-hang"):
+        await_alarm(cluster, "storage-0", "reads from the disk hang")
+        eventually(lambda: cluster.status()["single_copy_blobs"], "its copies to stop counting")
+        assert not cluster.verifies(1)
+        cluster.wait_for_two_copies()
+        assert cluster.verifies(1)
+        assert_readable_without(cluster, "storage-1")
+    cluster.wait_until_healthy()
+    cluster.check()
+
+
+def test_renamed_segments_are_made_up_for_and_kept(cluster):
+    fill(cluster)
+    cluster.check()
+    cluster.down()
+    renamed = []
+    for number, file in enumerate(segment_files(cluster.folder("storage-0"))):
+        name = f"{file.name}.old" if number % 2 else f"{file.stem[:-4]}0000{file.suffix}"
+        renamed.append(file.rename(file.with_name(name)))
+    cluster.up()
+    cluster.check()
+    assert_readable_without(cluster, "storage-1")
+    assert renamed and all(file.exists() for file in renamed)

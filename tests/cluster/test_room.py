@@ -1,0 +1,120 @@
+"""However room is spread or taken away, a trigger is saved or busy, and a run can be stopped and released."""
+
+import contextlib
+import random
+import socket
+import struct
+import threading
+import time
+import zlib
+
+from checker.detector import MS, Detector
+from harness.client import decision, window
+from harness.disks import SmallDisk
+from harness.heavy import HEAVY, play
+from harness.waiting import eventually, now
+from test_release import Mounts, release, two_copies
+
+
+def on_disks(configured, cleanup, disks, **options):
+    cluster = configured(**options)
+    disks = [cleanup.enter_context(SmallDisk(cluster.folder(f"storage-{n}"), **d)) for n, d in enumerate(disks)]
+    cluster.up()
+    cluster.start_run()
+    return cluster, disks
+
+
+def send_noise(cluster, frames):
+    """Samples that do not compress, from a moment ago. Returns their time."""
+    detector, port = cluster.detector, cluster.nodes()["readout-0"]["port"]
+    first = (now() // detector.sample_period_ns // 64 - frames) * 64
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        for frame in range(frames):
+            body = struct.pack("<4sHHIIQ", b"PLNK", 1, detector.channels, 0, 64, first + 64 * frame)
+            body += random.Random(frame).randbytes(128 * detector.channels)
+            sender.sendto(body + struct.pack("<I", zlib.crc32(body)), ("127.0.0.1", port))
+            time.sleep(0.001)
+    return first * detector.sample_period_ns
+
+
+def test_uneven_disks_accept_only_what_they_can_save(configured, cleanup):
+    """The two small disks could take 52 MB if each pack had a copy on the large one."""
+    detector = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
+    sizes = [{"megabytes": size} for size in (200, 32, 32)]
+    settings = {"links.source": "udp", "detector.hold_s": 3}
+    cluster, _ = on_disks(configured, cleanup, sizes, detector=detector, readouts=1, settings=settings)
+    begin = send_noise(cluster, 1600)
+    results = []
+    for megabytes in (51, 20):
+        length = megabytes * 10**6 // (2 * detector.channels) * detector.sample_period_ns
+        (outcome,) = cluster.submit(window(f"{megabytes} MB", begin, begin + length), timeout=20)
+        results.append(outcome.result)
+    assert results == ["busy", "saved"]
+    cluster.stop_run()
+
+
+def test_disks_without_inodes_mean_busy_and_keep_some_for_stop_and_release(configured, cleanup):
+    cluster, disks = on_disks(configured, cleanup, [{"inodes": 200}] * 3)
+    early = cluster.client([decision("accepted before", now() + 3000 * MS, send=0)], timeout=20)
+    early.wait_for("accepted")
+    for disk in disks:
+        disk.use_up_inodes()
+    eventually(lambda: cluster.status()["busy"] == "storage", "busy", 10)
+    assert "inodes" in cluster.alarms_of("storage-0")[0]
+    assert cluster.results(decision("no room")) == ["busy"]
+    assert [outcome.result for outcome in early.finish()] == ["saved"]
+    cluster.down()
+    cluster.up()
+    release(cluster, *two_copies(cluster))
+    for disk in disks:
+        disk.free_inodes()
+    cluster.start_run()
+    eventually(lambda: cluster.results(decision(str(now()))) == ["saved"], "room again")
+
+
+@contextlib.contextmanager
+def kept_full(disks):
+    """Something else takes all room as it comes free."""
+    over = threading.Event()
+
+    def keep_filling():
+        while not over.wait(0.01):
+            for disk in disks:
+                disk.fill()
+
+    filler = threading.Thread(target=keep_filling)
+    filler.start()
+    try:
+        yield
+    finally:
+        over.set()
+        filler.join()
+
+
+def test_a_run_is_stopped_and_released_on_disks_that_are_kept_full(configured, cleanup):
+    cluster, disks = on_disks(configured, cleanup, [{}] * 3, detector=HEAVY)
+    assert set(play(cluster, 5)) == {"saved"}
+    with kept_full(disks):
+        eventually(lambda: cluster.status()["busy"] == "storage", "busy")
+        for command in ("pause", "resume") * 10:
+            cluster.pluck("run", command)
+            time.sleep(0.05)
+        cluster.stop_run()
+        release(cluster, *two_copies(cluster))
+        cluster.down()
+        cluster.up()
+    assert "released" in cluster.pluck("get", 1, "--run", 1, expect=1).stderr
+
+
+def test_two_copies_on_one_disk_release_nothing_without_the_operator_s_word(cluster, cleanup):
+    play(cluster, 3)
+    cluster.stop_run()
+    a, b = two_copies(cluster)
+    mounts = Mounts(cluster.root, cleanup)
+    elsewhere = mounts.new_disk()
+    for file in b.iterdir():
+        (elsewhere / file.name).symlink_to(file)
+    for second in (b, mounts.bind(b), elsewhere):
+        assert "--same-filesystem" in cluster.pluck("release", "--run", 1, a, second, expect=1).stderr
+    assert cluster.verifies(1)
+    assert "It is released" in cluster.pluck("release", "--run", 1, a, b, "--same-filesystem").stdout

@@ -1,0 +1,60 @@
+"""When too few storage nodes are left, Pluck says so, and no command makes it worse."""
+
+from harness.client import decision
+from harness.layout import THREE_SERVERS
+from harness.waiting import eventually
+from test_mounts import findings
+from test_retire import destroy, fill
+
+
+def test_a_retirement_that_would_stop_all_saving_is_refused(cluster):
+    cluster.kill("storage-0")
+    assert "storage-0" in cluster.pluck("retire", "storage-1", "--yes", expect=1).stderr
+    fill(cluster)
+    assert cluster.status()["retired"] == []
+    cluster.start("storage-0")
+    cluster.check()
+
+
+def test_a_retirement_is_undone_although_no_two_others_are_left(cluster):
+    fill(cluster)
+    cluster.pluck("retire", "storage-1", "--yes")
+    cluster.wait_for_two_copies()
+    cluster.kill("storage-0")
+    eventually(lambda: cluster.status()["busy"], "saving to stop")
+    cluster.pluck("reinstate", "storage-1")
+    eventually(lambda: not cluster.status()["busy"], "saving to go on")
+    fill(cluster)
+    cluster.start("storage-0")
+    cluster.check()
+
+
+def test_a_retired_node_is_not_awaited_by_a_cluster_that_begins_anew(cluster):
+    fill(cluster)
+    cluster.kill("storage-1")
+    cluster.pluck("retire", "storage-1", "--yes")
+    cluster.down()
+    destroy(cluster, "storage-1")
+    cluster.wipe("storage-0", "storage-2")
+    for run in (1, 2):
+        cluster.pluck("up", "--detach", "--timeout", 20)
+        assert cluster.status()["retired"] == ["storage-1"]
+        assert cluster.start_run() == run
+        assert cluster.results(decision(f"run {run}")) == ["saved"]
+        cluster.down()
+
+
+def test_three_storage_nodes_on_two_hosts_need_both_hosts(running):
+    hosts = {host: [name for name in names if name != "storage-2"] for host, names in THREE_SERVERS.items()}
+    hosts["a"].append("storage-2")
+    cluster = running(hosts=hosts)
+    assert "nothing is saved while either a or b" in findings(cluster, "copies", "note")[0]
+    cluster.kill("storage-1")
+    alarm = "nothing can be saved: two copies need two hosts, and only a has storage nodes at work"
+    eventually(lambda: any(alarm in text for text in cluster.status()["alarms"]), "the alarm", 10)
+    assert "two hosts" in cluster.pluck("retire", "storage-1", "--yes", expect=1).stderr
+    cluster.wipe("storage-1")
+    cluster.start("storage-1")
+    eventually(lambda: not cluster.status()["busy"], "saving to go on")
+    fill(cluster)
+    cluster.check()
