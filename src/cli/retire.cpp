@@ -74,8 +74,9 @@ Result<> retire(const Config& config, const Node& node, bool confirmed, const st
 }
 
 Result<> reinstate(const Config& config, const Node& node, const std::string& host) {
-  PLUCK_TRY(reinstate_node(config, node));
+  // First, so that a supervisor starts the node: the commit may need it.
   PLUCK_TRY(mark_retired(config, node, false));
+  PLUCK_TRY(reinstate_node(config, node));
   fmt::print("{} is in service again, and a cold start waits for it. `pluck up` starts it.\n", node.name);
   advise_on_other_host(config, node, host, "if it was retired there");
   return {};

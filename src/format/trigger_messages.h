@@ -197,6 +197,13 @@ struct GoOnWithout {
   StorageId storage;
 };
 
+/// An operator's word, to every trigger node, that a retired storage node is being reinstated, and may take
+/// the pages that commit this. Answered with TriggerStatus.
+struct TakeBack {
+  static constexpr MessageKind kind = 94;
+  StorageId storage;
+};
+
 /// An operator's word, to every trigger node, to go on from this page although the log's end is unknown.
 /// Answered with TriggerStatus.
 struct Salvage {

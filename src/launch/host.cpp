@@ -129,7 +129,7 @@ Result<> mark_retired(const Config& config, const Node& node, bool retired) {
     std::filesystem::remove(file, ignored);
   }
   if (is_marked_retired(config, node) != retired) {
-    return failure("the cluster has taken the word, but {} cannot be changed", file.native());
+    return failure("the note {} cannot be changed", file.native());
   }
   return {};
 }

@@ -1,16 +1,24 @@
 #include "launch/retirement.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
+#include <thread>
 
 #include "client/client.h"
+#include "client/spare_storage.h"
 #include "format/etcd_messages.h"
 #include "launch/errand.h"
+#include "launch/host.h"
 
 namespace pluck {
 namespace {
 
 /// Long enough for etcd nodes to find that a node which has just died is silent.
 constexpr Duration etcd_patience = 5s;
+/// For trigger nodes to acknowledge a word that they need not all hear.
+constexpr Duration word_patience = 1s;
+constexpr Duration repeat_interval = 500ms;
 
 Result<> go_on_without(const Config& config, StorageId storage) {
   const auto one_leads = [](const auto& answers) {
@@ -35,11 +43,25 @@ Result<> go_on_without(const Config& config, StorageId storage) {
                  answers->empty() ? "none answers" : answers->begin()->second.activity);
 }
 
+/// The retirement has to be committed by the nodes as they are, and those that stay must be able to go on.
+Result<> check_can_spare(const Config& config, const Node& node, const ClusterStatus& status) {
+  std::vector<NodeId> without = status.retired;
+  without.push_back(node.id);
+  return check_can_save(config, status, status.retired)
+      .and_then([&] { return check_can_save(config, status, without); })
+      .map_error([&](const Error& error) {
+        return Error{.message = fmt::format("{} is not retired, since nothing could be saved: {}; start or "
+                                            "replace a storage node first",
+                                            node.name, error.message)};
+      });
+}
+
 Result<> retire_storage(const Config& config, const Node& node, Client& client, const ClusterStatus& status) {
   const auto stays = [&](const Node& other) { return other.id != node.id && !status.is_retired(other.id); };
   if (std::ranges::count_if(config.nodes_of(Role::storage), stays) < 2) {
     return failure("that would leave fewer than two storage nodes; add one to the configuration first");
   }
+  PLUCK_TRY(check_can_spare(config, node, status));
   if (!status.leader) {
     PLUCK_TRY(go_on_without(config, StorageId{node.index}));
   }
@@ -74,6 +96,17 @@ Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus
   return {};
 }
 
+/// Whether the log, and with it the node's retirement, is gone from the other storage nodes.
+bool begins_anew_without(const Config& config, const Node& node, const ClusterStatus& status) {
+  return std::ranges::all_of(config.nodes_of(Role::storage), [&](const Node& other) {
+    const std::optional<Report>& report = status.reports.at(other.id.value);
+    if (other.id == node.id || (!report && is_marked_retired(config, other))) {
+      return !report;
+    }
+    return report && report->ready && find_metric(*report, "stored_blobs") == 0;
+  });
+}
+
 }  // namespace
 
 Result<> retire_node(const Config& config, const Node& node) {
@@ -92,9 +125,39 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   if (node.role == Role::etcd) {
     return {};  // The others take it back as soon as they hear from it.
   }
+  const auto all_have_heard = [&](const auto& answers) {
+    return answers.size() == config.nodes_of(Role::trigger).size();
+  };
+  PLUCK_TRY((Errand<TakeBack, TriggerStatus>::run(config, Role::trigger, {StorageId{node.index}},
+                                                  word_patience, all_have_heard)));
   return Client::connect(config).and_then([&](const std::unique_ptr<Client>& client) {
     return client->command(SetRetired{StorageId{node.index}, false});
   });
+}
+
+void repeat_retirements(const Config& config, const std::stop_token& stop) {
+  const auto is_marked = [&](const Node& node) { return is_marked_retired(config, node); };
+  if (std::ranges::none_of(config.nodes, is_marked)) {
+    return;
+  }
+  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+  for (; client && !stop.stop_requested(); std::this_thread::sleep_for(repeat_interval)) {
+    const Result<ClusterStatus> status = (*client)->status();
+    if (!status || status->leader) {
+      return;
+    }
+    std::vector<std::jthread> errands;  // The first leader may be waiting for several nodes.
+    for (const Node& node : config.nodes) {
+      if (is_marked(node) && !status->is_retired(node.id) &&
+          (node.role == Role::etcd || begins_anew_without(config, node, *status))) {
+        errands.emplace_back([&] {
+          if (retire_node(config, node)) {
+            spdlog::info("{} stays retired in the new cluster", node.name);
+          }
+        });
+      }
+    }
+  }
 }
 
 }  // namespace pluck

@@ -2,14 +2,22 @@
 // lost disk looks just like one that is about to return with the only copy of the log's end.
 #pragma once
 
+#include <stop_token>
+
 #include "core/config.h"
 #include "core/result.h"
 
 namespace pluck {
 
 /// For a storage or an etcd node. It also frees a cold start that waits for the node, and may be repeated.
+/// It is refused unless the storage nodes that stay can make two copies now.
 Result<> retire_node(const Config& config, const Node& node);
-/// Has the cluster use the node again, whatever its disk holds.
+/// Has the cluster use the node again, whatever its disk holds, and even if nothing can be committed
+/// without it.
 Result<> reinstate_node(const Config& config, const Node& node);
+
+/// A cluster that begins on empty folders has forgotten who is retired, and would wait for nodes that this
+/// machine does not start. This tells it again. It returns once a trigger node leads.
+void repeat_retirements(const Config& config, const std::stop_token& stop);
 
 }  // namespace pluck

@@ -6,10 +6,12 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "launch/badge.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "launch/retirement.h"
 
 namespace pluck {
 namespace {
@@ -146,6 +148,7 @@ Result<> supervise(const Host& host, const Launcher& launcher) {
 
   wear_badge(host.supervisor(), launcher.config_file, host.config());
   Supervisor supervisor(host, launcher);
+  const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host.config(), stop); });
   do {
     supervisor.step();
   } while (sigtimedwait(&signals, nullptr, &tick) != SIGTERM);

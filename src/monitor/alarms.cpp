@@ -5,6 +5,7 @@
 #include <array>
 #include <ranges>
 
+#include "client/spare_storage.h"
 #include "core/wording.h"
 #include "monitor/trends.h"
 #include "output/text.h"
@@ -25,12 +26,14 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"log_end_unknown", critical, "Bring back the lost storage disks, or run `pluck salvage`."},
     {"data_lost", critical, "Bring back any lost storage disk. `pluck verify` names the records."},
     {"no_leader", critical, "Wait 10 s for a takeover. Then check the trigger, etcd and storage nodes."},
+    {"cannot_save", critical, "Restart or replace a storage node that it names. Accepted triggers are kept."},
     {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
     {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
     {"readout_trouble", critical, "Check the link and its process, or lower the rate on its module."},
-    {"storage_trouble", critical, "Free space or check the disk. Other storage nodes take the copies."},
+    {"storage_trouble", critical,
+     "Free space or check the disk. Others take the copies, unless cannot_save shows."},
     {"records_incomplete", warning, "Open an incomplete record to see what is missing and why."},
-    {"node_silent", warning, "Restart the node. Others of its role do its work meanwhile."},
+    {"node_silent", warning, "Restart the node. Others do its work, unless a critical alarm says not."},
     {"node_not_ready", warning, "Give it a minute, then read its log."},
     {"node_trouble", warning, "Give the node what it says that it lacks."},
     {"single_copies", warning, "Stop no storage node until this clears."},
@@ -178,6 +181,9 @@ class AlarmFinder {
   }
 
   void check_copies() {
+    if (const Result<> can_save = check_can_save(config_, status_, status_.retired); !can_save) {
+      raise("cannot_save", "nothing can be saved: " + can_save.error().message);
+    }
     for (const Node& monitor : config_.nodes_of(Role::monitor)) {
       for (const std::string& text : status_.reports.at(monitor.id.value).value_or(Report{}).alarms) {
         raise("data_lost", text);

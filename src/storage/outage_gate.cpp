@@ -27,7 +27,7 @@ class OutageGate final : public Machine {
       return node_->on_message(peer, message);
     }
     if (message.kind == AskReport::kind) {
-      world_.send(peer, Report{false, world_.clock(), {{"disk_out", 1}}, {*outage}});
+      world_.send(peer, Report{false, world_.clock(), {{"disk_out", 1}, {"writable", 0}}, {*outage}});
     } else {
       ignored_.insert(peer);
     }

@@ -64,7 +64,7 @@ class TriggerNode : public Machine {
         }
       });
     }
-    if (dispatch<AskStatus, AskReport, GoOnWithout, Salvage, Detour>(
+    if (dispatch<AskStatus, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
             message, [&](auto body) { answer(peer, body); })) {
       return true;
     }
@@ -117,6 +117,8 @@ class TriggerNode : public Machine {
   TriggerStatus status() const { return leader_ ? leader_->status() : standby_->status(); }
 
   void answer(Peer peer, AskStatus /*ask*/) { context_.world.send(peer, status()); }
+
+  void answer(Peer peer, TakeBack /*word*/) { context_.world.send(peer, status()); }
 
   void answer(Peer peer, GoOnWithout word) {
     if (standby_) {

@@ -18,7 +18,9 @@ from test_release import Mounts, release, two_copies
 
 def on_disks(configured, cleanup, disks, **options):
     cluster = configured(**options)
-    disks = [cleanup.enter_context(SmallDisk(cluster.folder(f"storage-{n}"), **d)) for n, d in enumerate(disks)]
+    disks = [
+        cleanup.enter_context(SmallDisk(cluster.folder(f"storage-{n}"), **d)) for n, d in enumerate(disks)
+    ]
     cluster.up()
     cluster.start_run()
     return cluster, disks

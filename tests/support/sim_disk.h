@@ -23,9 +23,9 @@ namespace pluck {
 struct SimDiskConditions {
   Duration delay = 300us;  ///< For each step of a request, give or take a half.
   uint64_t capacity = uint64_t{1} << 36;
-  bool hung = false;  ///< Requests wait until this is over.
+  bool hung = false;        ///< Requests wait until this is over.
   bool reads_hang = false;  ///< Likewise, while writes go on.
-  bool unmounted = false;  ///< Every request fails.
+  bool unmounted = false;   ///< Every request fails.
   bool read_only = false;
   double write_errors = 0;  ///< The chance that an append fails, in its write or in its sync.
   double read_errors = 0;
@@ -155,7 +155,8 @@ class SimDisk final : public Disk {
   void measure(std::function<void(Result<Space>)> done) override {
     serve(done, [=, this] {
       done(Space{conditions.capacity, free_bytes(),
-                 conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_, UINT64_MAX, conditions.neighbours});
+                 conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_, UINT64_MAX,
+                 conditions.neighbours});
     });
   }
 

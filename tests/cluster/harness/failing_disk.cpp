@@ -1,5 +1,5 @@
-// Preloaded into a node, this makes its reads, writes, syncs and reservations fail while a file named after the
-// fault exists in the folder $FAILING_DISK_SWITCHES.
+// Preloaded into a node, this makes its reads, writes, syncs and reservations fail while a file named after
+// the fault exists in the folder $FAILING_DISK_SWITCHES.
 #include <dlfcn.h>
 #include <unistd.h>
 

@@ -14,7 +14,8 @@ namespace {
 bool place_on_smallest(std::vector<NodeRoom>& nodes, uint64_t bytes) {
   std::ranges::sort(nodes, {}, &NodeRoom::bytes);
   const auto first = std::ranges::find_if(nodes, [&](NodeRoom node) { return node.bytes >= bytes; });
-  const auto second = std::find_if(first, nodes.end(), [&](NodeRoom node) { return node.domain != first->domain; });
+  const auto second =
+      std::find_if(first, nodes.end(), [&](NodeRoom node) { return node.domain != first->domain; });
   if (second == nodes.end()) {
     return false;
   }
