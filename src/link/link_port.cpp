@@ -15,6 +15,8 @@ namespace {
 constexpr const char* loopback = "127.0.0.1";
 /// Well within the usual limit of a process's descriptors.
 constexpr size_t max_sockets = 128;
+/// Slower links share a socket, since a call for each would bring only a packet or none.
+constexpr double least_socket_bytes_per_second = 1e6;
 constexpr double least_queue_bytes = 4 << 20;
 constexpr double most_queue_bytes = 64 << 20;
 /// This leaves a thread time to catch up even if packets are small and come one by one. See
@@ -26,7 +28,7 @@ double bytes_per_second(const Geometry& geometry, size_t links) {
 }
 
 double socket_bytes_per_second(const Geometry& geometry, size_t links) {
-  const size_t sockets = sockets_for(links);
+  const size_t sockets = sockets_for(geometry, links);
   return bytes_per_second(geometry, (links + sockets - 1) / sockets);
 }
 
@@ -76,8 +78,9 @@ Result<UdpAddress> link_port_to_reach(const Config& config, uint32_t readout) {
                           node.port);
 }
 
-size_t sockets_for(size_t links) {
-  return std::clamp<size_t>(links, 1, max_sockets);
+size_t sockets_for(const Geometry& geometry, size_t links) {
+  const auto wanted = static_cast<size_t>(bytes_per_second(geometry, links) / least_socket_bytes_per_second);
+  return std::clamp<size_t>(std::min(wanted, links), 1, max_sockets);
 }
 
 // A second's samples, and more for slow links, whose short packets cost the kernel many times their length.
@@ -92,7 +95,7 @@ Duration queue_length(const Geometry& geometry, size_t links, int queue_bytes) {
 
 size_t threads_for(const Geometry& geometry, size_t links) {
   const double wanted = std::ceil(bytes_per_second(geometry, links) / thread_bytes_per_second);
-  return static_cast<size_t>(std::clamp(wanted, 1.0, static_cast<double>(sockets_for(links))));
+  return static_cast<size_t>(std::clamp(wanted, 1.0, static_cast<double>(sockets_for(geometry, links))));
 }
 
 Result<LinkPort> LinkPort::listen(const Config& config, uint32_t readout) {
@@ -102,7 +105,7 @@ Result<LinkPort> LinkPort::listen(const Config& config, uint32_t readout) {
     return failure("cannot listen on the UDP port {}: {}", address->name, std::strerror(errno));
   };
   const std::vector<LinkId> links = config.links_of_readout(readout);
-  const size_t count = sockets_for(links.size());
+  const size_t count = sockets_for(config.detector, links.size());
   LinkPort port{.name = address->name};
   while (port.sockets.size() < count) {
     Result<UdpSocket> socket = UdpSocket::open();

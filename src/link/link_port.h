@@ -1,8 +1,8 @@
 // A link node's UDP port, which has the same number as its readout node's TCP port.
 //
 // One thread cannot receive a module's links, so the port is a group of sockets (SO_REUSEPORT). A small
-// filter in the kernel reads each packet's link and picks the socket. Each link so has a queue of its own,
-// however its boards' addresses hash, and a flood on one link cannot push out another's packets.
+// filter in the kernel reads each packet's link and picks the socket. Each fast link so has a queue of its
+// own, however its boards' addresses hash, and a flood on one link cannot push out another's packets.
 #pragma once
 
 #include "core/config.h"
@@ -15,7 +15,7 @@ Result<UdpAddress> link_port_to_bind(const Config& config, uint32_t readout);
 Result<UdpAddress> link_port_to_reach(const Config& config, uint32_t readout);
 
 /// The sockets of a node with that many links. The link at place `i` of its layout has socket `i % sockets`.
-size_t sockets_for(size_t links);
+size_t sockets_for(const Geometry& geometry, size_t links);
 /// What each of them asks the kernel to queue.
 int wanted_queue_bytes(const Geometry& geometry, size_t links);
 /// How long a receiver may be held up before a queue of this size overflows.

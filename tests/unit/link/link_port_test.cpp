@@ -34,7 +34,7 @@ TEST(LinkPort, ListensOnLoopbackWhereThatIsMeant) {
 
 /// The second of three readout nodes, with 300 links, on a port that was free a moment ago.
 Config on_free_port(LinkLayout layout) {
-  Config config{.detector = {90, 10, 1, 1ms}, .layout = layout, .nodes = sim_nodes({{Role::readout, 3}})};
+  Config config{.detector = {90, 10, 1, 1us}, .layout = layout, .nodes = sim_nodes({{Role::readout, 3}})};
   const UdpSocket probe = UdpSocket::open().value();
   UdpAddress address = UdpAddress::find("127.0.0.1", 0).value();
   socklen_t size = sizeof address.address;
@@ -48,6 +48,7 @@ TEST(LinkPort, OneSendersPacketsEachGoToTheirLinksSocket) {
   for (const LinkLayout layout : {LinkLayout::by_module, LinkLayout::striped}) {
     const Config config = on_free_port(layout);
     const LinkPort port = LinkPort::listen(config, 1).value();
+    ASSERT_GT(port.sockets.size(), 1);
     const UdpSocket sender = UdpSocket::open().value();
     ReceiveBatch batch;
     size_t place = 0;
