@@ -72,6 +72,8 @@ class RemoteBlobStore final : public BlobStore {
     view_.announce(orders);
   }
 
+  void take_back(StorageId node) override { view_.take_back(node); }
+
   bool can_store(BlobKind kind) const override {
     view_.watch_closely();
     return view_.can_store(kind);

@@ -91,6 +91,8 @@ class BlobStore : public Machine {
   /// The same, and for a moment gives the nodes these orders. Only for committed state, from a leader that
   /// etcd has just confirmed.
   virtual void announce(StorageOrders orders) = 0;
+  /// Writes to a retired node again, for as long as it takes to commit that it is reinstated.
+  virtual void take_back(StorageId /*node*/) {}
 
   /// Whether two suitable nodes have answered lately and can write blobs of this kind.
   virtual bool can_store(BlobKind kind) const = 0;

@@ -13,6 +13,8 @@ constexpr Duration longest_round = 2 * round_interval;
 constexpr Duration unusable_silence = 1s;
 /// A connection can die without a word, and a new one recovers from a cut sooner than TCP's backoff does.
 constexpr Duration redial_silence = 8s;
+/// Enough to start the node, and to free a cold start that waits for another.
+constexpr Duration take_back_lease = 2min;
 /// For how long after announce(). A leader that is deposed, or cannot know, stops calling it.
 constexpr Duration orders_lease = 500ms;
 
@@ -147,7 +149,17 @@ bool StorageView::needs_orders(StorageId node) const {
   return !state.confirmed || reached.era != due.era || reached.place < due.place;
 }
 
+void StorageView::take_back(StorageId node) {
+  if (orders().is_retired(node)) {
+    taken_back_ = node;
+    taken_back_until_ = world_.now() + take_back_lease;
+  }
+}
+
 void StorageView::review_domains() {
+  if (taken_back_ && (!orders().is_retired(*taken_back_) || world_.now() >= taken_back_until_)) {
+    taken_back_.reset();
+  }
   if (orders().retired != domains_without_) {
     domains_without_ = orders().retired;
     domains_ = failure_domains(config_, orders());

@@ -40,7 +40,7 @@ class StorageView {
   /// A clock that stands still while this client is frozen or does other things, and so could hear no answer.
   Duration listened() const;
   Duration silence(StorageId node) const;
-  bool is_retired(StorageId node) const { return orders().is_retired(node); }
+  bool is_retired(StorageId node) const { return orders().is_retired(node) && taken_back_ != node; }
   /// Whether its folder is of another history than the one that this client follows.
   bool is_stranger(StorageId node) const { return !history_.admits(links_[node.value].state.folder); }
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
@@ -67,6 +67,9 @@ class StorageView {
   void follow(const StorageOrders& orders);
   void announce(const StorageOrders& orders);
   bool would_leave_its_history(const StorageOrders& orders) const;
+
+  /// As BlobStore::take_back.
+  void take_back(StorageId node);
 
   void on_open(StorageId node);
   void on_close(StorageId node);
@@ -101,6 +104,8 @@ class StorageView {
   Instant gives_orders_until_{};
   std::vector<uint32_t> domains_;
   std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.
+  std::optional<StorageId> taken_back_;
+  Instant taken_back_until_{};
   Instant last_round_;
   Duration listened_{};  ///< At the last round.
   mutable bool closely_ = false;

@@ -46,7 +46,8 @@ StoragePeer Repair::self() {
 }
 
 bool Repair::is_lost(StorageId node) const {
-  return node == inventory_.self() || orders_.current().is_retired(node);
+  return node == inventory_.self() || orders_.current().is_retired(node) ||
+         std::ranges::count(discounted_, node) > 0;
 }
 
 bool Repair::can_be_partner(StorageId node) const {

@@ -35,6 +35,9 @@ class Repair {
   bool has_work();
   uint64_t restored_blobs() const { return restored_blobs_; }
 
+  /// Copies on these nodes, and on no others, are no second copies, since they would be lost with this one.
+  void discount(const std::vector<StorageId>& nodes) { discounted_ = nodes; }
+
   /// Nothing if the question makes no sense.
   std::optional<Compared> answer(const Compare& question, bool takes_blobs);
   /// For the connections that this node dialled.
@@ -74,6 +77,7 @@ class Repair {
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;
   std::vector<uint32_t> domains_;
+  std::vector<StorageId> discounted_;
   Instant next_move_{};
   BlobId next_for_third_;  ///< Where find_third_nodes() goes on.
 

@@ -23,7 +23,6 @@ class SpaceWatch {
   bool has_room_for_pack(uint64_t size) const;
   /// What is short, once less than one more reserve is left.
   std::optional<std::string> shortage() const;
-  bool is_nearly_full() const { return shortage().has_value(); }
   std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }
 
   Instant step();

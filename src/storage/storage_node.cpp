@@ -6,8 +6,10 @@
 #include "storage/copy_reader.h"
 #include "storage/inspector.h"
 #include "storage/intake.h"
+#include "storage/outage_gate.h"
 #include "storage/repair.h"
 #include "storage/segment_writer.h"
+#include "storage/shared_disk.h"
 #include "storage/space_watch.h"
 
 namespace pluck {
@@ -19,6 +21,7 @@ constexpr uint64_t max_unwritten_bytes = 256U << 20;
 constexpr uint64_t max_unsent_bytes = 64U << 20;
 constexpr uint64_t busy_disk_bytes = 1U << 20;
 constexpr Duration loss_memory = 10s;
+constexpr Duration sharing_review_interval = 250ms;
 
 class StorageNode final : public Machine {
  public:
@@ -75,6 +78,7 @@ class StorageNode final : public Machine {
     if (std::exchange(noticed_losses_, inventory_.losses()) != inventory_.losses()) {
       loss_alarm_until_ = world_.now() + loss_memory;
     }
+    review_sharing();
     tell_if_room_shrank();
     return repairs() ? std::min(next, repair_->step()) : next;
   }
@@ -89,11 +93,22 @@ class StorageNode final : public Machine {
   /// that judges whether the node is retired, or its folder another history's.
   bool takes(BlobKind kind, uint64_t size) const {
     const bool takes_packs = !orders_.refusal() && !orders_.current().is_retired(inventory_.self());
-    return is_ready() && !orders_.has_fault() && !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
+    return is_ready() && !orders_.has_fault() && !sharing_.stands_back &&
+           !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
            (kind != BlobKind::pack || (takes_packs && space_.has_room_for_pack(size)));
   }
   bool can_read_for(Peer peer) const {
     return is_ready() && !reader_.is_overloaded() && world_.queued_bytes(peer) < max_unsent_bytes;
+  }
+
+  void review_sharing() {
+    if (world_.now() >= next_sharing_review_ && space_.is_known()) {
+      next_sharing_review_ = world_.now() + sharing_review_interval;
+      sharing_ = SharedDisk::judge(config_, orders_.current(), inventory_.self(), space_.neighbours());
+    }
+    if (repair_) {
+      repair_->discount(sharing_.false_partners);
+    }
   }
 
   void obey_orders() {
@@ -262,6 +277,7 @@ class StorageNode final : public Machine {
     }
     add("covered_partners", repairs() ? repair_->covered_partners() : 0);
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
+    add("writable", takes(BlobKind::page, 0) && !orders_.refusal() ? 1 : 0);
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
@@ -287,9 +303,11 @@ class StorageNode final : public Machine {
     if (const std::optional<std::string> cause = inspector_.trouble()) {
       all.push_back("reads from the disk fail: " + *cause);
     }
-    if (is_ready() && space_.is_nearly_full()) {
-      all.push_back(fmt::format("the disk is {}: export and release a run",
-                                space_.room().own == 0 ? "full" : "nearly full"));
+    if (const std::optional<std::string> shortage = space_.shortage(); shortage && is_ready()) {
+      all.push_back(*shortage);
+    }
+    if (sharing_.alarm) {
+      all.push_back(*sharing_.alarm);
     }
     if (world_.now() < loss_alarm_until_) {
       all.push_back(fmt::format("copies were found damaged or gone ({} since the start): check the disk",
@@ -308,6 +326,8 @@ class StorageNode final : public Machine {
   CopyReader reader_;
   Inspector inspector_;
   SpaceWatch space_;
+  SharedDisk sharing_;
+  Instant next_sharing_review_{};
   std::optional<Repair> repair_;  ///< Once its folder has been confirmed.
   std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
   std::set<Peer> listeners_;
@@ -319,7 +339,9 @@ class StorageNode final : public Machine {
 }  // namespace
 
 std::unique_ptr<Machine> make_storage_node(World& world, Disk& disk, const Config& config, const Node& self) {
-  return std::make_unique<StorageNode>(world, disk, config, self);
+  return make_outage_gate(world, disk, [&](Disk& watched) {
+    return std::make_unique<StorageNode>(world, watched, config, self);
+  });
 }
 
 }  // namespace pluck

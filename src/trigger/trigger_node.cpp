@@ -118,7 +118,10 @@ class TriggerNode : public Machine {
 
   void answer(Peer peer, AskStatus /*ask*/) { context_.world.send(peer, status()); }
 
-  void answer(Peer peer, TakeBack /*word*/) { context_.world.send(peer, status()); }
+  void answer(Peer peer, TakeBack word) {
+    blobs_->take_back(word.storage);
+    context_.world.send(peer, status());
+  }
 
   void answer(Peer peer, GoOnWithout word) {
     if (standby_) {
