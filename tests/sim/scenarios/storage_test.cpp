@@ -200,8 +200,8 @@ TEST_P(Scenario, ARunLeftOpenOnFullDisksSparesTheRoomKeptForTheLog) {
     trial.run_for(length);
     return trial.ledger.pages().size() - before;
   };
-  const size_t at_first = pages_in(1min);
-  EXPECT_LT(pages_in(1min), at_first / 3);
+  pages_in(10s);
+  EXPECT_EQ(pages_in(2min), 0);
   carry_out(SetPhase{RunNumber{1}, RunPhase::paused});
   EXPECT_LE(pages_in(10s), 1);
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
