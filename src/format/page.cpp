@@ -5,6 +5,19 @@
 #include "format/codec.h"
 
 namespace pluck {
+namespace {
+
+std::vector<uint32_t> each_once(std::vector<uint32_t> places) {
+  std::ranges::sort(places);
+  places.erase(std::unique(places.begin(), places.end()), places.end());
+  return places;
+}
+
+bool are_below(std::span<const uint32_t> places, size_t limit) {
+  return std::ranges::all_of(places, [limit](uint32_t place) { return place < limit; });
+}
+
+}  // namespace
 
 std::string_view name_of(RunPhase phase) {
   constexpr std::array names{"stopped", "running", "paused", "stopping"};
@@ -17,12 +30,43 @@ std::string_view name_of(DeadCause cause) {
   return names.at(static_cast<size_t>(cause));
 }
 
+std::vector<uint32_t> PageBody::packs_in(std::span<const uint32_t> lists) const {
+  std::vector<uint32_t> places;
+  std::vector<bool> is_named(lists.empty() ? 0 : packs.size());
+  for (const uint32_t list : lists) {
+    for (const uint32_t place : pack_lists[list]) {
+      if (!is_named[place]) {
+        is_named[place] = true;
+        places.push_back(place);
+      }
+    }
+  }
+  std::ranges::sort(places);
+  return places;
+}
+
+std::vector<uint32_t> PageBody::packs_of(RunNumber run) const {
+  std::vector<uint32_t> own;
+  std::vector<uint32_t> lists;
+  for (const Saved& entry : saved) {
+    if (run_of(entry.trigger) == run) {
+      own.insert(own.end(), entry.packs.begin(), entry.packs.end());
+      lists.insert(lists.end(), entry.lists.begin(), entry.lists.end());
+    }
+  }
+  std::vector<uint32_t> places = packs_in(each_once(std::move(lists)));
+  places.insert(places.end(), own.begin(), own.end());
+  return each_once(std::move(places));
+}
+
 Result<PageBody> Page::body() const {
   std::optional<PageBody> body = decode<PageBody>(encoded_body.view(), header.format);
   const auto names_own_packs = [&](const Saved& saved) {
-    return std::ranges::all_of(saved.packs, [&](uint32_t pack) { return pack < body->packs.size(); });
+    return are_below(saved.packs, body->packs.size()) && are_below(saved.lists, body->pack_lists.size());
   };
-  if (!body || !std::ranges::all_of(body->saved, names_own_packs)) {
+  const auto lists_own_packs = [&](const auto& list) { return are_below(list, body->packs.size()); };
+  if (!body || !std::ranges::all_of(body->saved, names_own_packs) ||
+      !std::ranges::all_of(body->pack_lists, lists_own_packs)) {
     return failure("log page {} is malformed", header.number);
   }
   return std::move(*body);
@@ -30,12 +74,15 @@ Result<PageBody> Page::body() const {
 
 bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
                           absl::FunctionRef<void(const Saved&)> on_saved) const {
-  static_assert(boost::pfr::tuple_size_v<PageBody> == 4);
+  static_assert(boost::pfr::tuple_size_v<PageBody> == 6);
   Decoder decoder(encoded_body.view(), header.format);
   decoder.get_each<RunEvent>([](const RunEvent& /*event*/) {});
   decoder.get_each<Accepted>(on_accepted);
   decoder.get_each<PackRef>([](const PackRef& /*pack*/) {});
   decoder.get_each<Saved>(on_saved);
+  if (header.format >= decltype(PageBody::version_2)::added_in) {
+    decoder.get_each<std::vector<uint32_t>>([](const std::vector<uint32_t>& /*list*/) {});
+  }
   return decoder.ok() && decoder.rest().empty();
 }
 

@@ -12,6 +12,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -41,6 +42,9 @@ struct Saved {
   TriggerId trigger;
   absl::InlinedVector<uint32_t, 4> packs;  ///< Places in PageBody::packs.
   std::vector<Gap> missing;  ///< Ascending and merged, unless it follows GapParts. Then it is not empty.
+
+  Since<2> version_2;
+  std::vector<uint32_t> lists;  ///< Places in PageBody::pack_lists, which name more of its packs.
 };
 
 /// Some of a record's gaps, in any order. The parts have a page each, and the Saved entry is in the last.
@@ -141,6 +145,16 @@ struct PageBody {
   std::vector<Accepted> accepted;  ///< Ascending.
   std::vector<PackRef> packs;
   std::vector<Saved> saved;  ///< Each for a trigger that this page or an earlier one accepted.
+
+  Since<2> version_2;
+  /// Places in `packs`. Records with long windows that overlap share these lists, which may also name a few
+  /// packs that a record does not need.
+  std::vector<std::vector<uint32_t>> pack_lists;
+
+  /// The places in `packs` that these lists name, ascending and each once.
+  std::vector<uint32_t> packs_in(std::span<const uint32_t> lists) const;
+  /// The same for all packs of the run's records.
+  std::vector<uint32_t> packs_of(RunNumber run) const;
 };
 
 /// What some pages may hold. Each set can be wider than the truth, and is never narrower.

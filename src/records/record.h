@@ -1,6 +1,7 @@
 // A record as readers see it, and the ways to ask for one.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -37,6 +38,10 @@ struct Record {
   std::vector<Gap> missing;  ///< By link, then by sample.
   PageNumber accepted_in;
   bool lost = false;  ///< Not `saved`, and never will be, since its Saved entry may have been in a hole.
+  /// Only inside a RecordScan: lists of more packs, and a body that has them. Writing them out for all
+  /// records of a page at once could take gigabytes.
+  std::vector<uint32_t> lists;
+  std::shared_ptr<const PageBody> lists_in;
 
   uint64_t number() const { return number_of(accepted.trigger); }
   TimeRange window() const { return accepted.decision.window(); }

@@ -33,6 +33,14 @@ bool may_match(const Page& page, const RecordQuery& query) {
   return may_have(query.key) && may_have(query.type);
 }
 
+void write_out_lists(Record& record) {
+  if (const std::shared_ptr<const PageBody> body = std::exchange(record.lists_in, nullptr)) {
+    for (const uint32_t pack : body->packs_in(std::exchange(record.lists, {}))) {
+      record.packs.push_back(body->packs[pack]);
+    }
+  }
+}
+
 }  // namespace
 
 PatientScan::PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
@@ -191,6 +199,7 @@ std::optional<Record> RecordScan::next() {
       held_bytes_ -= footprint(held_.front());
       std::optional<Record> record = std::move(held_.front());
       held_.pop_front();
+      write_out_lists(*record);
       if (record->saved || query_.unsaved == RecordQuery::Unsaved::include) {
         return record;
       }
@@ -302,6 +311,10 @@ Record* RecordScan::find_held(TriggerId trigger) {
 }
 
 void RecordScan::join(PageBody& body) {
+  const auto lists = body.pack_lists.empty()
+                         ? nullptr
+                         : std::make_shared<const PageBody>(
+                               PageBody{.packs = body.packs, .pack_lists = std::move(body.pack_lists)});
   for (Saved& saved : body.saved) {
     Record* const record = find_held(saved.trigger);
     if (record == nullptr || std::exchange(record->saved, true)) {
@@ -314,6 +327,8 @@ void RecordScan::join(PageBody& body) {
     for (const uint32_t pack : saved.packs) {
       record->packs.push_back(body.packs[pack]);
     }
+    record->lists_in = saved.lists.empty() ? nullptr : lists;
+    record->lists = std::move(saved.lists);
     record->missing = std::move(saved.missing);
     held_bytes_ += footprint(*record);
   }

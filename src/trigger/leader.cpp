@@ -32,7 +32,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); }}),
       sessions_(context.world, log_),
       runs_(context, log_, mandate.ledger, run_clock_),
-      inbox_(context.world, context.config,
+      inbox_(context.world, context.config, budget_,
              {.settings = [this] { return runs_.settings(); },
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
               .on_command = std::bind_front(&Leader::on_command, this)}),
@@ -44,48 +44,34 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                     job.unreachable = readouts_.unreachable();
                     job.excluded = log_.state().excluded;
                   }),
-      planner_(context, dispatcher_,
+      planner_(context, dispatcher_, budget_,
                {.on_record = std::bind_front(&Leader::record, this),
                 .on_handed_back =
                     [this](TriggerId id) { waiting_room_.enter(*unsaved_.find(id), detector_now_); }}),
       waiting_room_(context.config.detector, readouts_, [this](Trigger& trigger) { planner_.plan(trigger); }),
       admission_(context, log_, dispatcher_, planner_, claims_),
-      judge_(context, keys_, log_, sessions_, runs_, admission_,
+      judge_(context, keys_, log_, sessions_, runs_, admission_, budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
       dead_time_(log_, run_clock_, context.config),
+      inheritance_(
+          unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
+          {.track = std::bind_front(&Leader::track, this),
+           .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, detector_now_); },
+           .give_up = [this](TriggerId id, std::vector<Gap> gaps) { record(id, {}, std::move(gaps)); }}),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
-      counts_(context.config.detector) {
-  inherit(mandate.ledger.settings.detector);
-}
+      counts_(context.config.detector) {}
 
-/// If the detector's configuration has changed under an open run, its samples are gone with the old rings.
-/// Its triggers get records that say so, and the run is stopped.
-void Leader::inherit(const Geometry& detector) {
-  std::vector<std::pair<const Trigger*, ModuleList>> lost;
-  const bool detector_has_changed = runs_.detector_has_changed();
-  for (Trigger* trigger = unsaved_.first(); trigger != nullptr; trigger = unsaved_.after(trigger->id)) {
-    trigger->samples = detector.samples_in(trigger->window);
-    if (detector_has_changed) {
-      lost.emplace_back(trigger, trigger->modules);
-      trigger->modules.clear();
+/// A run whose detector has changed under it is stopped.
+void Leader::track_inheritance() {
+  run_loop([this] { inheritance_.track_more(); });
+  if (inheritance_.is_tracked()) {
+    runs_.settle_inheritance();
+    if (runs_.detector_has_changed()) {
+      runs_.stop();
     }
-    track(*trigger);
-  }
-  runs_.settle_inheritance();
-  if (detector_has_changed) {
-    runs_.stop();
-  }
-  for (const auto& [trigger, modules] : lost) {
-    std::vector<Gap> missing;
-    for (const ModuleId module : modules) {
-      for (LinkId link = detector.links_of(module).begin; link < detector.links_of(module).end; ++link) {
-        missing.push_back({link, trigger->samples, GapReason::readout_unreachable});
-      }
-    }
-    record(trigger->id, {}, std::move(missing));
   }
 }
 
@@ -94,11 +80,6 @@ void Leader::begin_serving() {
   serving_ = true;
   serving_since_ = last_review_ = now_;
   admission_.review(inbox_);
-  for (Trigger* trigger = unsaved_.first(); trigger != nullptr; trigger = unsaved_.after(trigger->id)) {
-    if (!trigger->modules.empty()) {
-      waiting_room_.enter(*trigger, detector_now_);
-    }
-  }
 }
 
 bool Leader::on_client_message(Peer peer, const Message& message) {
@@ -154,7 +135,8 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
 
 void Leader::track(Trigger& trigger) {
   trigger.ripe_at = now_ + std::max(0ns, trigger.window.end - detector_now_);
-  claims_.claim(trigger);
+  const SampleIndex new_samples{claims_.claim(trigger)};
+  trigger.new_bytes = context_.config.detector.module_bytes({SampleIndex{0}, new_samples});
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));
   counts_.count_accepted(trigger);
@@ -173,7 +155,7 @@ void Leader::on_job_done(JobDone report) {
   }
 }
 
-void Leader::record(TriggerId id, std::span<const PackRef* const> packs, std::vector<Gap> missing) {
+void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
   std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
   if (!missing.empty()) {
     unsaved_.find(id)->complete = false;
@@ -184,22 +166,28 @@ void Leader::record(TriggerId id, std::span<const PackRef* const> packs, std::ve
 
 void Leader::on_commit(const LogWriter::Commit& commit) {
   committed_ = commit.last_accepted;
-  const Instant now = context_.world.now();
+  to_release_.insert(to_release_.end(), commit.saved.begin(), commit.saved.end());
+}
+
+void Leader::release_saved() {
+  constexpr size_t most_at_once = 256;
   std::vector<Trigger*> saved;
-  saved.reserve(commit.saved.size());
-  for (const TriggerId id : commit.saved) {
-    saved.push_back(unsaved_.find(id));
-  }
-  for_each_prefetched(saved, [&](const Trigger& trigger) {
-    for (const Waiter waiter : trigger.waiters) {
-      sessions_.tell_saved(waiter, trigger.id, trigger.complete);
+  while (!to_release_.empty() && !budget_.is_spent()) {
+    for (saved.clear(); !to_release_.empty() && saved.size() < most_at_once; to_release_.pop_front()) {
+      saved.push_back(unsaved_.find(to_release_.front()));
     }
-    keys_.mark_saved(trigger.decision, trigger.complete);
-    claims_.release(trigger);
-    admission_.remove(trigger);
-    counts_.count_saved(trigger, now);
-    unsaved_.erase(trigger.id);
-  });
+    for_each_prefetched(saved, [&](const Trigger& trigger) {
+      for (const Waiter waiter : trigger.waiters) {
+        sessions_.tell_saved(waiter, trigger.id, trigger.complete);
+      }
+      keys_.mark_saved(trigger.decision, trigger.complete);
+      claims_.release(trigger);
+      admission_.remove(trigger);
+      counts_.count_saved(trigger, now_);
+      budget_.spend_on_trigger(trigger.modules.size());
+      unsaved_.erase(trigger.id);
+    });
+  }
 }
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit.
@@ -210,6 +198,11 @@ void Leader::announce_accepted() {
   const TriggerId through = std::min(committed_, claims_.secured());
   for (Trigger* next = unsaved_.after(considered_); next != nullptr && next->id <= through;
        next = unsaved_.after(next->id)) {
+    if (budget_.is_spent()) {
+      return;
+    }
+    budget_.spend(1 + next->modules.size());
+    considered_ = next->id;
     if (!next->is_announced && !claims_.awaits_silent_node(*next)) {
       next->is_announced = true;
       for (const Waiter waiter : next->waiters) {
@@ -223,23 +216,26 @@ void Leader::announce_accepted() {
 Instant Leader::step() {
   now_ = context_.world.now();
   detector_now_ = readouts_.detector_now();
-  if (!log_.is_open()) {
-    return log_.step();
+  has_more_to_do_ = false;
+  if (!inheritance_.is_tracked()) {
+    track_inheritance();
+  }
+  if (!inheritance_.is_tracked() || !log_.is_open()) {
+    const Instant due = log_.step();
+    return has_more_to_do_ ? now_ : due;
   }
   if (!serving_) {
     begin_serving();
   }
+  run_loop([this] { release_saved(); });
   Instant due = readouts_.step();
 
   set_run_clock();
   if (now_ >= last_review_ + review_interval) {
     review();
   }
-  judge_.step(detector_now_);
-  if (run_clock_.is_set() && !planner_.is_full() && inbox_.step()) {
-    due = now_;
-  }
-  due = std::min(due, now_ + waiting_room_.step(detector_now_));
+  run_loop([this] { take_decisions(); });
+  run_loop([&] { due = std::min(due, now_ + waiting_room_.step(detector_now_)); });
   dispatcher_.step();
   const bool was_full = planner_.is_full();
   due = std::min(due, planner_.step());
@@ -247,7 +243,28 @@ Instant Leader::step() {
   dispatcher_.step();
   runs_.step();
   due = std::min(due, log_.step());
-  return std::min(due, sessions_.step());
+  due = std::min(due, sessions_.step());
+  return has_more_to_do_ ? now_ : due;
+}
+
+void Leader::run_loop(absl::FunctionRef<void()> loop) {
+  budget_ = Budget();
+  loop();
+  has_more_to_do_ = has_more_to_do_ || budget_.is_spent();
+}
+
+/// New decisions wait until the work before them is in jobs, where admission sees it.
+void Leader::take_decisions() {
+  if (!planner_.is_full()) {
+    inheritance_.resume_more();
+  }
+  if (!inheritance_.is_resumed()) {
+    return;
+  }
+  judge_.step(detector_now_);
+  if (run_clock_.is_set() && to_release_.empty() && !planner_.is_full() && inbox_.step()) {
+    has_more_to_do_ = true;
+  }
 }
 
 void Leader::set_run_clock() {
@@ -279,7 +296,7 @@ DeadTimeLog::Inhibits Leader::inhibits(Instant reviewed_before) const {
 void Leader::review() {
   const Instant reviewed_before = std::exchange(last_review_, now_);
   const Duration elapsed = now_ - reviewed_before;
-  announce_accepted();
+  run_loop([this] { announce_accepted(); });
   admission_.review(inbox_);
 
   BusyState busy{detector_now_, log_.state().phase, admission_.busy_everywhere()};
@@ -312,7 +329,7 @@ TriggerStatus Leader::status() const {
   }
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];
-    const std::vector<SampleRange> wanted = claims_.demand().ranges(id);
+    const std::vector<SampleRange> wanted = claims_.demand().ranges(id, all_time, 1);
     const DetectorTime oldest =
         wanted.empty() ? detector_now_ : config.detector.time_of(wanted.front().begin);
     module.margin = config.buffer - std::max(0ns, detector_now_ - oldest);

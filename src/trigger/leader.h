@@ -1,11 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
 #include "trigger/admission/admission.h"
 #include "trigger/admission/dead_time_log.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/inheritance.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
 #include "trigger/intake/sessions.h"
@@ -27,6 +29,8 @@ namespace pluck {
 ///
 /// It works ahead of its commits, but says nothing to a client that is not committed. When it is deposed all
 /// of it is thrown away.
+///
+/// Each loop of a step has a Budget and leaves the rest to the next step, so a busy leader never looks dead.
 class Leader {
  public:
   Leader(const TriggerContext& context, Standby::Mandate mandate);
@@ -46,21 +50,26 @@ class Leader {
   TriggerStatus status() const;
 
  private:
-  void inherit(const Geometry& detector);
+  void track_inheritance();
   void begin_serving();
 
   void on_command(Peer peer, const Command& command);
   void answer_retry(Waiter waiter, const KeyIndex::Entry& known);
   void accept(Waiter waiter, Candidate& candidate);
   void track(Trigger& trigger);
-  void record(TriggerId id, std::span<const PackRef* const> packs, std::vector<Gap> missing);
+  void record(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
   void on_commit(const LogWriter::Commit& commit);
+  void release_saved();
   void announce_accepted();
+  /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
+  void run_loop(absl::FunctionRef<void()> loop);
+  void take_decisions();
   void set_run_clock();
   void review();
   DeadTimeLog::Inhibits inhibits(Instant reviewed_before) const;
 
   TriggerContext context_;
+  Budget budget_;  ///< Of the loop in hand.
   KeyIndex keys_;
   TriggerTable unsaved_;
   ClaimBook claims_;
@@ -76,8 +85,11 @@ class Leader {
   Admission admission_;
   Judge judge_;
   DeadTimeLog dead_time_;
+  Inheritance inheritance_;
 
   bool serving_ = false;
+  bool has_more_to_do_ = false;
+  std::deque<TriggerId> to_release_;  ///< Their records are committed.
   Instant serving_since_;
   /// The clocks, as read at the start of the event in hand.
   DetectorTime detector_now_;

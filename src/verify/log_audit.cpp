@@ -70,7 +70,12 @@ void LogAudit::check_page(const Page& page) {
   }
   for (const Saved& saved : body->saved) {
     if (run_of(saved.trigger) == run_.number) {
-      check_saved(saved, *body, page.header.number);
+      check_saved(saved);
+    }
+  }
+  for (const uint32_t pack : body->packs_of(run_.number)) {
+    if (is_new_pack(body->packs[pack].blob.id)) {
+      note_blob({body->packs[pack].blob, page.header.number, true});
     }
   }
 }
@@ -84,7 +89,7 @@ void LogAudit::check_accepted(const Accepted& accepted) {
   last_accepted_ = std::max(last_accepted_, number);
 }
 
-void LogAudit::check_saved(const Saved& saved, const PageBody& body, PageNumber page) {
+void LogAudit::check_saved(const Saved& saved) {
   const uint64_t number = number_of(saved.trigger);
   if (lost_decisions_.contains(number)) {
     return;
@@ -98,11 +103,6 @@ void LogAudit::check_saved(const Saved& saved, const PageBody& body, PageNumber 
     ++report_.records;
     report_.records_checked += part_.has_trigger(number) ? 1 : 0;
     report_.incomplete += saved.missing.empty() ? 0 : 1;
-  }
-  for (const uint32_t pack : saved.packs) {
-    if (is_new_pack(body.packs[pack].blob.id)) {
-      note_blob({body.packs[pack].blob, page, true});
-    }
   }
 }
 

@@ -32,7 +32,7 @@ class LogAudit {
   void note_hole(const Hole& hole);
   void check_page(const Page& page);
   void check_accepted(const Accepted& accepted);
-  void check_saved(const Saved& saved, const PageBody& body, PageNumber page);
+  void check_saved(const Saved& saved);
   void note_blob(const Blob& blob);
   bool is_new_pack(const BlobId& id);
   void check_copies(const Blob& blob);

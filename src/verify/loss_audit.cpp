@@ -1,5 +1,7 @@
 #include "verify/loss_audit.h"
 
+#include <set>
+
 namespace pluck {
 namespace {
 
@@ -76,18 +78,16 @@ void LossAudit::take(const Page& page) {
   if (seen_.size() >= remembered_packs) {
     seen_earlier_ = std::exchange(seen_, {});
   }
-  std::vector<std::optional<RunNumber>> runs(body->packs.size());
+  std::set<RunNumber> runs;
   for (const Saved& saved : body->saved) {
-    for (const uint32_t place : saved.packs) {
-      runs[place] = run_of(saved.trigger);
-    }
+    runs.insert(run_of(saved.trigger));
   }
-  for (size_t place = 0; place < runs.size(); ++place) {
-    const BlobRef& pack = body->packs[place].blob;
-    const std::optional<RunNumber> run = runs[place];
-    if (run && unreleased_.contains(*run) && seen_.insert(pack.id).second &&
-        !seen_earlier_.contains(pack.id)) {
-      unchecked_.emplace_back(pack, *run);
+  for (const RunNumber run : runs) {
+    for (const uint32_t place : body->packs_of(run)) {
+      const BlobRef& pack = body->packs[place].blob;
+      if (unreleased_.contains(run) && seen_.insert(pack.id).second && !seen_earlier_.contains(pack.id)) {
+        unchecked_.emplace_back(pack, run);
+      }
     }
   }
 }

@@ -97,7 +97,9 @@ void Ledger::apply(const Saved& saved, const PageBody& body) {
   LoggedTrigger& trigger = found->second;
   trigger.saved_at = loop_.elapsed();
   trigger.missing = saved.missing;
-  for (const uint32_t pack : saved.packs) {
+  std::vector<uint32_t> packs = body.packs_in(saved.lists);
+  packs.insert(packs.begin(), saved.packs.begin(), saved.packs.end());
+  for (const uint32_t pack : packs) {
     copies_.require_two(trigger.packs.emplace_back(body.packs[pack]).blob, "pack");
   }
   --unsaved_;

@@ -69,7 +69,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
       !has_own_room(share)) {
     return busy("backlog of large triggers is full");
   }
-  if (reserved_disk_bytes() + bytes > free_bytes_) {
+  if (!disks_have_room(bytes)) {
     return busy("storage has no room for this record");
   }
   for (const ModuleId module : modules) {
@@ -82,7 +82,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
 }
 
 std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
-  if (reserved_disk_bytes() + least_free_bytes > free_bytes_) {
+  if (!disks_have_room(least_free_bytes)) {
     return DeadCause::storage;
   }
   const bool common_is_full = common_.is_full || shares_[0].triggers >= shares_[0].max_triggers;
@@ -96,7 +96,7 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
 /// those that lie within unsaved ones.
 bool Admission::is_busy(ModuleId module, uint32_t share) const {
   const int64_t margin = shares_[0].hold_samples / 20;
-  const bool is_full = claims_.demand().size(module) + margin > shares_[0].hold_samples;
+  const bool is_full = !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin);
   return lane_is_full(module, share) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
@@ -112,10 +112,8 @@ bool Admission::node_is_full(ModuleId module, uint32_t share) const {
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
-  const Demand& demand = claims_.demand();
   const int64_t limit = has_own_room(share, module, frames.size()) ? hold_samples_ : shares_[0].hold_samples;
-  const int64_t room = limit - demand.size(module);
-  return frames.size() <= room || demand.growth(module, frames) <= room;
+  return claims_.demand().fits(module, frames, limit);
 }
 
 bool Admission::has_own_room(uint32_t share) const {
@@ -131,8 +129,11 @@ double Admission::hold_used(ModuleId module) const {
   return static_cast<double>(claims_.demand().size(module)) / static_cast<double>(hold_samples_);
 }
 
-uint64_t Admission::reserved_disk_bytes() const {
-  return context_.config.detector.module_bytes({SampleIndex{0}, SampleIndex{claims_.demand().total_size()}});
+/// Beside what the unsaved triggers need.
+bool Admission::disks_have_room(uint64_t bytes) const {
+  const uint64_t sample_bytes = context_.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}});
+  return bytes <= free_bytes_ &&
+         claims_.demand().total_fits(static_cast<int64_t>((free_bytes_ - bytes) / sample_bytes));
 }
 
 void Admission::count(const Trigger& trigger, int64_t sign) {

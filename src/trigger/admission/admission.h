@@ -73,7 +73,7 @@ class Admission {
   bool lane_is_full(ModuleId module, uint32_t share) const;
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
-  uint64_t reserved_disk_bytes() const;
+  bool disks_have_room(uint64_t bytes) const;
 
   TriggerContext context_;
   const LogWriter& log_;

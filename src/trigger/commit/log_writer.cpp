@@ -100,9 +100,12 @@ PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
   return draft_page_;
 }
 
-PageNumber LogWriter::append(TriggerId trigger, std::span<const PackRef* const> packs,
-                             std::vector<Gap> missing) {
-  const size_t bytes = 16 + 4 * packs.size() + gap_bytes * std::min(missing.size(), max_entry_gaps);
+PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
+  if (draft_.lacks_room_for(packs.lists)) {
+    seal();
+  }
+  const size_t bytes =
+      16 + 4 * (packs.own.size() + packs.lists.size()) + gap_bytes * std::min(missing.size(), max_entry_gaps);
   if (missing.size() > max_entry_gaps) {
     // Readers merge these: sorting millions would take long enough for a standby to take over.
     append_gap_parts(trigger, missing);

@@ -65,7 +65,7 @@ class LogWriter {
 
   // Each returns the page that will hold the entry.
   PageNumber append(TriggerId trigger, const Candidate& candidate);
-  PageNumber append(TriggerId trigger, std::span<const PackRef* const> packs, std::vector<Gap> missing);
+  PageNumber append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   PageNumber append(RunEvent event);
 
   /// Reached once etcd has confirmed this leader after now.

@@ -3,6 +3,11 @@
 #include "log/catalog.h"
 
 namespace pluck {
+namespace {
+
+constexpr size_t most_list_bytes = 2U << 20;
+
+}  // namespace
 
 void PageDraft::add_accepted(TriggerId trigger, const Candidate& candidate, uint32_t cursor) {
   static_assert(boost::pfr::tuple_size_v<Accepted> == 4);
@@ -14,33 +19,60 @@ void PageDraft::add_accepted(TriggerId trigger, const Candidate& candidate, uint
   note_accepted(contents_, trigger, candidate.window);
 }
 
-size_t PageDraft::add_saved(TriggerId trigger, std::span<const PackRef* const> packs,
-                            std::vector<Gap> missing) {
-  const size_t packs_before = body_.packs.size();
+uint32_t PageDraft::place_of(const PackRef& pack) {
+  if (!body_.packs.empty() && body_.packs.back().blob.id == pack.blob.id) {
+    return body_.packs.size() - 1;
+  }
+  const auto [place, is_new] = pack_places_.try_emplace(pack.blob.id, body_.packs.size());
+  if (is_new) {
+    body_.packs.push_back(pack);
+  }
+  return place->second;
+}
+
+uint32_t PageDraft::place_of(const PackList& list) {
+  const auto [place, is_new] = list_places_.try_emplace(list, body_.pack_lists.size());
+  if (is_new) {
+    const size_t packs_before = body_.packs.size();
+    std::vector<uint32_t>& places = body_.pack_lists.emplace_back();
+    places.reserve(list->size());
+    for (const PackRef& pack : *list) {
+      places.push_back(place_of(pack));
+    }
+    list_bytes_ +=
+        sizeof(uint32_t) * (places.size() + 1) + sizeof(PackRef) * (body_.packs.size() - packs_before);
+  }
+  return place->second;
+}
+
+bool PageDraft::lacks_room_for(std::span<const PackList> lists) const {
+  return list_bytes_ > most_list_bytes &&
+         !std::ranges::all_of(lists, [this](const PackList& list) { return list_places_.contains(list); });
+}
+
+size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
   Saved& saved = body_.saved.emplace_back();
   saved.trigger = trigger;
   saved.missing = std::move(missing);
-  for (const PackRef* pack : packs) {
-    if (!body_.packs.empty() && body_.packs.back().blob.id == pack->blob.id) {
-      saved.packs.push_back(body_.packs.size() - 1);
-      continue;
-    }
-    const auto [place, is_new] = pack_places_.try_emplace(pack->blob.id, body_.packs.size());
-    if (is_new) {
-      body_.packs.push_back(*pack);
-    }
-    saved.packs.push_back(place->second);
+  saved.lists.reserve(packs.lists.size());
+  for (const PackList& list : packs.lists) {
+    saved.lists.push_back(place_of(list));
+  }
+  const size_t packs_before = body_.packs.size();
+  for (const PackRef* pack : packs.own) {
+    saved.packs.push_back(place_of(*pack));
   }
   return body_.packs.size() - packs_before;
 }
 
 PageDraft::Finished PageDraft::finish(PageNumber number) {
-  static_assert(boost::pfr::tuple_size_v<PageBody> == 4);
+  static_assert(boost::pfr::tuple_size_v<PageBody> == 6);
   Encoder events;
   events.put(body_.events);
   events.put(accepted_count_);
   accepted_.put(body_.packs);
   accepted_.put(body_.saved);
+  accepted_.put(body_.pack_lists);
   Finished finished{summarise(number, body_, std::move(contents_)), events.bytes(), accepted_.bytes()};
   finished.saved.reserve(body_.saved.size());
   for (const Saved& saved : body_.saved) {

@@ -2,11 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <span>
 #include <vector>
 
 #include "format/page.h"
 #include "trigger/intake/candidate.h"
+#include "trigger/record_packs.h"
 
 namespace pluck {
 
@@ -22,19 +22,26 @@ class PageDraft {
   };
 
   void add_accepted(TriggerId trigger, const Candidate& candidate, uint32_t cursor);
-  /// Returns how many of the packs are new to this page.
-  size_t add_saved(TriggerId trigger, std::span<const PackRef* const> packs, std::vector<Gap> missing);
+  /// Returns how many of its own packs are new to this page.
+  size_t add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
+  /// Whether the page has so many lists of packs that it should take no others, and lacks one of these.
+  bool lacks_room_for(std::span<const PackList> lists) const;
   void add_event(RunEvent event) { body_.events.push_back(std::move(event)); }
 
   /// Leaves the draft empty, with room for as much again.
   Finished finish(PageNumber number);
 
  private:
+  uint32_t place_of(const PackRef& pack);
+  uint32_t place_of(const PackList& list);
+
   PageBody body_;     ///< But for its `accepted`.
   Encoder accepted_;  ///< Those entries.
   uint64_t accepted_count_ = 0;
   PageContents contents_;
   absl::flat_hash_map<BlobId, uint32_t> pack_places_;
+  absl::flat_hash_map<PackList, uint32_t> list_places_;
+  size_t list_bytes_ = 0;  ///< An upper bound, with the packs that only the lists name.
 };
 
 }  // namespace pluck

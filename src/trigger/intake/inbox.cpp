@@ -14,8 +14,8 @@ constexpr size_t bytes_per_step = 64U << 10;
 
 }  // namespace
 
-Inbox::Inbox(World& world, const Config& config, Hooks hooks)
-    : world_(world), config_(config), hooks_(std::move(hooks)) {}
+Inbox::Inbox(World& world, const Config& config, const Budget& budget, Hooks hooks)
+    : world_(world), config_(config), budget_(budget), hooks_(std::move(hooks)) {}
 
 bool Inbox::is_crowded() const {
   return bytes_ > crowded_bytes;
@@ -69,10 +69,24 @@ bool Inbox::step() {
   return more_is_ready;
 }
 
+bool Inbox::pass_on(Item& item) {
+  if (item.command) {
+    hooks_.on_command(item.peer, *item.command);
+    return true;
+  }
+  if (item.settings != hooks_.settings()) {
+    item.settings = hooks_.settings();
+    item.candidates = read_candidates(item.body.view(), *item.settings, config_);
+  }
+  const std::optional<size_t> next = hooks_.on_batch(item.peer, item.candidates, item.passed);
+  item.passed = next.value_or(0);
+  return !next;
+}
+
 bool Inbox::pass_on() {
   decode_ahead();
   for (size_t passed = 0; !items_.empty() && items_.front()->is_decoded.load(std::memory_order_acquire);) {
-    if (passed >= bytes_per_step) {
+    if (passed >= bytes_per_step || budget_.is_spent() || !pass_on(*items_.front())) {
       return true;
     }
     const std::shared_ptr<Item> item = std::move(items_.front());
@@ -81,15 +95,6 @@ bool Inbox::pass_on() {
     started_bytes_ -= item->body.size();
     bytes_ -= item->body.size() + item_overhead;
     passed += item->body.size() + item_overhead;
-
-    if (item->command) {
-      hooks_.on_command(item->peer, *item->command);
-      continue;
-    }
-    if (item->settings != hooks_.settings()) {
-      item->candidates = read_candidates(item->body.view(), *hooks_.settings(), config_);
-    }
-    hooks_.on_batch(item->peer, item->candidates);
   }
   return started_ == 0 && !items_.empty();
 }

@@ -7,6 +7,7 @@
 
 #include "format/trigger_messages.h"
 #include "net/world.h"
+#include "trigger/budget.h"
 #include "trigger/intake/candidate.h"
 
 namespace pluck {
@@ -20,16 +21,17 @@ class Inbox {
  public:
   struct Hooks {
     std::function<std::shared_ptr<const RunSettings>()> settings;
-    /// Gets nothing for a malformed batch.
-    std::function<void(Peer, std::optional<std::vector<Candidate>>&)> on_batch;
+    /// Gets nothing for a malformed batch. It takes candidates from the given place on, and returns the place
+    /// to go on from, if it has left any.
+    std::function<std::optional<size_t>(Peer, std::optional<std::vector<Candidate>>&, size_t)> on_batch;
     std::function<void(Peer, const Command&)> on_command;
   };
 
-  Inbox(World& world, const Config& config, Hooks hooks);
+  Inbox(World& world, const Config& config, const Budget& budget, Hooks hooks);
 
   /// Takes a Submit or a Command. False if it is malformed.
   bool add(Peer peer, const Message& message);
-  /// Passes on a millisecond's worth or so. True if more is ready.
+  /// Passes on a millisecond's worth or so, while the budget lasts. True if more is ready.
   bool step();
 
   /// For how long the oldest item has waited.
@@ -45,14 +47,18 @@ class Inbox {
     std::optional<Command> command;
     std::shared_ptr<const RunSettings> settings;  ///< Those that it is decoded for.
     std::optional<std::vector<Candidate>> candidates;
+    size_t passed = 0;                     ///< How many of them have been passed on.
     std::atomic<bool> is_decoded = false;  ///< Until then `candidates` belongs to the other thread.
   };
 
   void decode_ahead();
   bool pass_on();
+  /// False if some of the item is left.
+  bool pass_on(Item& item);
 
   World& world_;
   const Config& config_;
+  const Budget& budget_;
   Hooks hooks_;
   std::deque<std::shared_ptr<Item>> items_;
   size_t started_ = 0;  ///< This many of the first items are decoded or being decoded.

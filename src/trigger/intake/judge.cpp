@@ -13,7 +13,7 @@ constexpr Duration forgetting_interval = 10ms;
 }  // namespace
 
 Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-             const RunControl& runs, Admission& admission, Hooks hooks)
+             const RunControl& runs, Admission& admission, Budget& budget, Hooks hooks)
     : world_(context.world),
       config_(context.config),
       keys_(keys),
@@ -21,8 +21,9 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
       sessions_(sessions),
       runs_(runs),
       admission_(admission),
+      budget_(budget),
       hooks_(std::move(hooks)),
-      old_decisions_(context.blobs, keys,
+      old_decisions_(context.blobs, keys, budget,
                      {.judge = std::bind_front(&Judge::on_old_decision, this),
                       .on_unreadable_head = [this] { log_.change_state(); }}) {}
 
@@ -36,17 +37,20 @@ void Judge::step(DetectorTime now) {
   old_decisions_.start_searches_if_needed(log_.head().value(), world_.now());
 }
 
-void Judge::on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates) {
-  if (!candidates || !sessions_.expect_answers(peer, candidates->size())) {
+std::optional<size_t> Judge::on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates,
+                                      size_t first) {
+  if (!candidates || !sessions_.expect_answers(peer, first == 0 ? candidates->size() : 0)) {
     sessions_.close(peer);
-    return;
+    return std::nullopt;
   }
-  for (size_t i = 0; i < candidates->size(); ++i) {
+  size_t i = first;
+  for (; i < candidates->size() && (i == first || !budget_.is_spent()); ++i) {
     prefetch(&(*candidates)[std::min(i + 2 * prefetch_distance, candidates->size() - 1)]);
     keys_.prefetch((*candidates)[std::min(i + prefetch_distance, candidates->size() - 1)].id);
     judge({peer, (*candidates)[i].tag}, (*candidates)[i], false);
   }
   pass_on_refusals();
+  return i < candidates->size() ? std::optional(i) : std::nullopt;
 }
 
 void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) {
@@ -70,6 +74,7 @@ void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
   if (candidate.sequential > 0) {
     candidate.modules = sequential_modules(candidate.sequential, config_.detector, log_.state().cursor);
   }
+  budget_.spend_on_trigger(candidate.modules.size());
   const KeyIndex::Entry* known = keys_.find(candidate.id);
   if (known != nullptr && known->matches(candidate.fingerprint)) {
     hooks_.on_retry(waiter, *known);

@@ -23,11 +23,12 @@ class Judge {
   };
 
   Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-        const RunControl& runs, Admission& admission, Hooks hooks);
+        const RunControl& runs, Admission& admission, Budget& budget, Hooks hooks);
 
   /// Sets the time for the batches that follow, and attends to the decisions that wait for the log.
   void step(DetectorTime now);
-  void on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates);
+  /// Judges them from `first` on. Returns where to go on, if the budget has run out before the end.
+  std::optional<size_t> on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates, size_t first);
 
  private:
   /// Decisions of the batch in hand that have the same refusal.
@@ -50,6 +51,7 @@ class Judge {
   Sessions& sessions_;
   const RunControl& runs_;
   Admission& admission_;
+  Budget& budget_;
   Hooks hooks_;
   OldDecisions old_decisions_;
   Refused refused_;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
 
+#include "trigger/budget.h"
 #include "trigger/intake/decision_search.h"
 
 namespace pluck {
@@ -25,30 +27,34 @@ class OldDecisions {
     std::function<void()> on_unreadable_head;
   };
 
-  OldDecisions(BlobStore& blobs, KeyIndex& keys, Hooks hooks);
+  OldDecisions(BlobStore& blobs, KeyIndex& keys, Budget& budget, Hooks hooks);
 
   /// False if too many are waiting.
   bool add(Waiter waiter, const DecisionId& id, ByteView decision);
   bool is_searching() const { return first_.search || second_.search; }
 
+  /// Goes on while the budget lasts.
   void finish_searches_if_ready(Instant now);
   /// `head` is the committed one.
   void start_searches_if_needed(const BlobRef& head, Instant now);
 
  private:
   struct Queue {
-    std::vector<OldDecision> waiting;
+    std::deque<OldDecision> waiting;
     size_t bytes = 0;
     std::optional<DecisionSearch> search;
+    std::vector<OldDecision> to_judge;  ///< Once the search is over, the first last.
 
     bool add(OldDecision decision);
   };
 
   void start(Queue& queue, const BlobRef& head, Instant now);
-  void finish(Queue& queue);
+  /// True if that ends the search.
+  bool advance(Queue& queue, Instant now, Duration patience);
 
   BlobStore& blobs_;
   KeyIndex& keys_;
+  Budget& budget_;
   Hooks hooks_;
   Queue first_;
   Queue second_;

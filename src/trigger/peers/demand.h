@@ -24,8 +24,6 @@ class Demand {
   /// The number of samples that are needed.
   int64_t size(ModuleId module) const;
   int64_t total_size() const;
-  /// By how much size() would grow with this range.
-  int64_t growth(ModuleId module, SampleRange range) const;
   /// Whether size() would be at most `limit` with this range added, which may be empty.
   bool fits(ModuleId id, SampleRange range, int64_t limit) const {
     const Module& module = modules_[id.value];
@@ -34,8 +32,7 @@ class Demand {
   /// Whether total_size() is at most `limit`.
   bool total_fits(int64_t limit) const { return most_total_size_ <= limit || total_size() <= limit; }
   /// The first `most` ranges that are needed within this one.
-  std::vector<SampleRange> ranges(ModuleId module, SampleRange within = all_time,
-                                  size_t most = SIZE_MAX) const {
+  std::vector<SampleRange> ranges(ModuleId module, SampleRange within, size_t most) const {
     return modules_[module.value].windows.stretches(within, most);
   }
   /// A set that includes all frames whose need may have changed since the last call.
@@ -54,6 +51,8 @@ class Demand {
     int64_t most_growth(SampleRange range) const { return range.size() - (range & counted).size(); }
     void note_change(SampleRange range);
   };
+
+  int64_t growth(ModuleId module, SampleRange range) const;
 
   std::vector<Module> modules_;
   mutable int64_t most_total_size_ = 0;

@@ -9,7 +9,7 @@ namespace {
 constexpr int64_t most_slots = 1024;
 
 int64_t ring_samples(const Config& config) {
-  return config.ring_length() / config.detector.sample_period;
+  return Coverage::length(config) / config.detector.sample_period;
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ namespace pluck {
 /// Which task is fetching, or has stored, each recent sample. Forgetting is always safe: it costs a second
 /// fetch.
 ///
-/// Each module has a ring of time slots that is as long as the link's ring, and a slot has its ranges in a
+/// Each module has a ring of time slots that is as long as length(), and a slot has its ranges in a
 /// short sorted list. So nothing is searched but that list, and old entries go by being written over.
 ///
 /// The lists of one time share a block of memory. Each in a block of its own, they would lie scattered among
@@ -24,6 +24,9 @@ class Coverage {
     SampleRange range;
     const std::shared_ptr<Task>* task = nullptr;  ///< Null if no task has it.
   };
+
+  /// As long as a link's ring, and longer than any window.
+  static Duration length(const Config& config) { return std::max(config.ring_length(), config.hold + 500ms); }
 
   explicit Coverage(const Config& config);
 

@@ -99,6 +99,9 @@ void Dispatcher::hand_out(Lane lane) {
 void Dispatcher::take_back(uint32_t builder) {
   for (const Lane lane : all_lanes) {
     for (auto& [number, open] : lanes_[lane].open) {
+      if (lanes_[lane].loads[builder].jobs == 0) {
+        break;  // The rest may be a long queue.
+      }
       if (open.builder == builder) {
         unassign(open);
         lanes_[lane].queue.insert(number);

@@ -79,6 +79,15 @@ uint64_t short_jobs_backlog(const Config& config) {
   return is_one_host ? 0 : short_job_bytes * short_jobs_per_builder * config.nodes_of(Role::builder).size();
 }
 
+void depend_on_window(Plan& trigger, const std::shared_ptr<SharedWindow>& window) {
+  trigger.windows.push_back(window);
+  if (window->packs == nullptr) {
+    ++trigger.unfinished;
+    window->dependants.push_back(&trigger);
+    window->id = std::max(window->id, trigger.id);
+  }
+}
+
 }  // namespace
 
 Planner::Planner(const Config& config, Instant now)
@@ -90,8 +99,9 @@ Planner::Planner(const Config& config, Instant now)
       stripes_(stripes_per_builder * config.nodes_of(Role::builder).size()),
       short_jobs_backlog_(short_jobs_backlog(config)),
       coverage_(config),
-      sharing_time_(config.ring_length()),
-      module_lanes_(detector_, now) {
+      sharing_time_(Coverage::length(config)),
+      module_lanes_(detector_, now),
+      open_windows_(detector_) {
   const size_t sectors = std::clamp<size_t>(config.nodes_of(Role::readout).size() / nodes_per_sector, 1,
                                             config.nodes_of(Role::builder).size());
   for (size_t module = 0; module < detector_.modules; ++module) {
@@ -107,40 +117,121 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   ++round_;
   now_ = input.now;
   loads_ = input.loads;
+  budget_ = input.budget;
   output_ = &output;
   output.clear();
   coverage_.forget_before(input.forget ? never : now_ - sharing_time_);
+  if (input.forget) {
+    open_windows_.forget_all();
+  }
   for (const JobNumber number : input.handed_out) {
     sealed_.at(number)->handed_out = now_;
   }
   for (FinishedJob& finished : input.finished) {
     on_finished(finished);
   }
+  notify_dependants();
   module_lanes_.review(now_, loads_[Lane::heavy].delay);
-  for (size_t i = 0; i < input.wishes.size(); ++i) {
-    prefetch(&input.wishes[std::min(i + prefetch_distance, input.wishes.size() - 1)]);
-    plan(std::move(input.wishes[i]));
-  }
+  plan_wishes(input.wishes);
   seal_due_jobs();
   output.module_lanes = module_lanes_.all();
+  output.is_behind = !unplanned_.empty() || !extensions_.empty();
+  output.due =
+      budget_.is_spent() || !to_notify_.empty() ? now_ : std::min(output.due, open_windows_.next_close());
+  output.work = input.budget.left() - budget_.left();
+}
+
+/// In their order, after those that earlier rounds have left.
+void Planner::plan_wishes(std::vector<Wish>& wishes) {
+  cover_extensions();
+  for (; !unplanned_.empty() && !budget_.is_spent(); unplanned_.pop_front()) {
+    plan(std::move(unplanned_.front()));
+  }
+  for (size_t i = 0; i < wishes.size(); ++i) {
+    prefetch(&wishes[std::min(i + prefetch_distance, wishes.size() - 1)]);
+    if (budget_.is_spent()) {
+      unplanned_.push_back(std::move(wishes[i]));
+    } else {
+      plan(std::move(wishes[i]));
+    }
+  }
 }
 
 void Planner::plan(Wish wish) {
   Plan& trigger = unfinished_.add();
   static_cast<Wish&>(trigger) = std::move(wish);
   ++plans_;
+  budget_.spend_on_trigger(trigger.modules.size());
   const Lane lane = choose_lane(trigger);
   if (const auto earlier = handed_back_.extract(trigger.id)) {
-    cover_again(trigger, earlier.mapped(), lane);
+    cover_again(trigger, earlier.mapped().tasks, lane);
+    join_windows_again(trigger, earlier.mapped().windows, lane);
+  } else if (open_windows_.is_long(trigger.samples)) {
+    join_windows(trigger, lane);
   } else {
     cover_all(trigger, lane);
   }
-  if (trigger.unfinished_tasks == 0) {
+  if (trigger.unfinished == 0) {
     conclude(trigger);
   }
 }
 
-/// A long window goes round its modules a job at a time, so that all of their readout nodes work at once.
+void Planner::join_windows(Plan& trigger, Lane lane) {
+  const SampleRange samples = trigger.samples;
+  trigger.windows.reserve(trigger.modules.size());
+  for (const ModuleId module : trigger.modules) {
+    const Lane own_lane = module_lanes_.of(module, lane);
+    depend_on_window(trigger, open_windows_.find_or_open(trigger, module, own_lane, now_));
+    SharedWindow& window = *trigger.windows.back();
+    const SampleRange had = window.samples;
+    for (const SampleRange added :
+         {SampleRange{samples.begin, had.begin}, SampleRange{had.end, samples.end}}) {
+      if (!added.empty()) {
+        ++window.unfinished;
+        extensions_.push_back({&window, added, own_lane});
+      }
+    }
+    window.samples = {std::min(had.begin, samples.begin), std::max(had.end, samples.end)};
+  }
+  cover_extensions();
+}
+
+/// They take turns, a job at a time, so that all of their readout nodes work at once.
+void Planner::cover_extensions() {
+  for (; !extensions_.empty() && !budget_.is_spent(); extensions_.pop_front()) {
+    const auto [window, range, lane] = extensions_.front();
+    const SampleIndex end = std::min(range.end, range.begin + job_samples_);
+    ++plans_;
+    if (!window->tasks.empty()) {
+      window->tasks.back()->last_plan = plans_;
+    }
+    cover(*window, window->modules.front(), {range.begin, end}, lane);
+    if (end < range.end) {
+      extensions_.push_back({window, {end, range.end}, lane});
+    } else {
+      count_down(*window);
+    }
+  }
+}
+
+/// The first trigger to come back to a spoiled window makes the next attempt, for all that follow.
+void Planner::join_windows_again(Plan& trigger, const SharedWindows& earlier, Lane lane) {
+  for (std::shared_ptr<SharedWindow> window : earlier) {
+    while (window->is_spoiled && window->next_attempt != nullptr) {
+      window = window->next_attempt;
+    }
+    if (!window->is_spoiled) {
+      depend_on_window(trigger, window);
+      continue;
+    }
+    window->next_attempt = open_windows_.open_again(*window, now_);
+    depend_on_window(trigger, window->next_attempt);
+    ++plans_;
+    cover_again(*window->next_attempt, std::exchange(window->tasks, {}), lane);
+  }
+}
+
+/// A window goes round its modules a job at a time, so that all of their readout nodes work at once.
 void Planner::cover_all(Plan& trigger, Lane lane) {
   for (SampleRange rest = trigger.samples; !rest.empty(); rest.begin = rest.begin + job_samples_) {
     for (const ModuleId module : trigger.modules) {
@@ -152,6 +243,7 @@ void Planner::cover_all(Plan& trigger, Lane lane) {
 
 /// A trigger that was handed back keeps its good tasks, which the Coverage may have forgotten by now.
 void Planner::cover_again(Plan& trigger, const Tasks& earlier, Lane lane) {
+  budget_.spend(earlier.size());
   for (const std::shared_ptr<Task>& task : earlier) {
     if (!touches(trigger, task->spoiled)) {
       depend_on(trigger, task);
@@ -187,7 +279,10 @@ Lane Planner::choose_lane(const Plan& trigger) {
 }
 
 bool Planner::share(Task& task, const Plan& trigger, Lane lane) {
-  if (task.job.run != run_of(trigger.id) || trigger.tasks.size() >= most_shared_jobs) {
+  const size_t most_jobs = trigger.is_shared_window
+                               ? static_cast<const SharedWindow&>(trigger).most_shared_jobs
+                               : most_shared_jobs;
+  if (task.job.run != run_of(trigger.id) || trigger.tasks.size() >= most_jobs) {
     return false;
   }
   if (task.result) {
@@ -220,6 +315,7 @@ bool Planner::share_large(Task& task, const Plan& trigger, Lane lane) {
 
 void Planner::cover(Plan& trigger, ModuleId module, SampleRange range, Lane lane) {
   while (!range.empty()) {
+    budget_.spend(1);
     Coverage::Stretch stretch = coverage_.first_stretch(module, range);
     if (stretch.task == nullptr || !share(**stretch.task, trigger, lane)) {
       stretch.task = &request(trigger, module, stretch.range, lane);
@@ -250,6 +346,7 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
   } else {
     ranges.push_back(range);
   }
+  open.task->job.last_trigger = std::max(open.task->job.last_trigger, trigger.id);
   open.task->bytes += bytes;
   open.task->fragments += detector_.links_per_module;
   return open.task;
@@ -266,13 +363,14 @@ void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const 
   }
   trigger.tasks.push_back(task);
   if (!task->result) {
-    ++trigger.unfinished_tasks;
+    ++trigger.unfinished;
     task->dependants.push_back(&trigger);
     task->job.last_trigger = std::max(task->job.last_trigger, trigger.id);
   }
 }
 
 void Planner::seal(OpenJob& open) {
+  budget_.spend_on_trigger(detector_.modules / 8);
   open.task->job.number = ++last_number_;
   Job job = open.task->job;
   for (ModuleId module; module.value < detector_.modules; ++module) {
@@ -324,23 +422,80 @@ void Planner::on_finished(FinishedJob& finished) {
   if (!task.spoiled.empty()) {
     task.job.wanted = std::move(finished.order.job.wanted);
   }
-  for_each_prefetched(std::exchange(task.dependants, {}), [this](Plan& trigger) {
-    if (--trigger.unfinished_tasks == 0) {
-      conclude(trigger);
+  to_notify_.push_back(std::exchange(task.dependants, {}));
+}
+
+/// Windows close before a round's wishes are planned, so that no stream of wishes keeps them open.
+void Planner::notify_dependants() {
+  while (!budget_.is_spent()) {
+    if (!to_notify_.empty()) {
+      const std::vector<Plan*>& plans = to_notify_.front();
+      for (; notified_ < plans.size() && !budget_.is_spent(); ++notified_) {
+        prefetch(plans[std::min(notified_ + prefetch_distance, plans.size() - 1)]);
+        count_down(*plans[notified_]);
+      }
+      if (notified_ == plans.size()) {
+        to_notify_.pop_front();
+        notified_ = 0;
+      }
+    } else if (open_windows_.next_close() <= now_) {
+      count_down(*open_windows_.close_next());
+    } else {
+      return;
     }
-  });
+  }
+}
+
+void Planner::count_down(Plan& plan) {
+  budget_.spend(1);
+  PLUCK_CHECK(plan.unfinished > 0);
+  if (--plan.unfinished > 0) {
+    return;
+  }
+  if (plan.is_shared_window) {
+    finish(static_cast<SharedWindow&>(plan));
+  } else {
+    conclude(plan);
+  }
+}
+
+void Planner::finish(SharedWindow& window) {
+  ++plans_;
+  std::vector<PackRef> packs;
+  for (const std::shared_ptr<Task>& task : window.tasks) {
+    const JobDone& result = task->result.value();
+    if (std::exchange(task->last_plan, plans_) == plans_) {
+      continue;
+    }
+    window.is_deferred = window.is_deferred || touches(window, result.deferred);
+    window.is_spoiled = window.is_spoiled || touches(window, task->spoiled);
+    if (result.pack.blob.size > 0) {
+      packs.push_back(result.pack);
+    }
+    if (!result.gaps.empty()) {
+      add_gaps(result.gaps, window, detector_, window.missing);
+    }
+  }
+  budget_.spend(window.tasks.size() + window.missing.size());
+  merge_gaps(window.missing);
+  window.packs = std::make_shared<const std::vector<PackRef>>(std::move(packs));
+  if (!window.is_spoiled) {
+    window.tasks = {};
+  }
+  to_notify_.push_back(std::exchange(window.dependants, {}));
 }
 
 void Planner::conclude(Plan& trigger) {
-  const auto tasks = std::exchange(trigger.tasks, {});
-  const absl::Cleanup erase = [&] { unfinished_.erase(trigger); };
-  absl::InlinedVector<uint32_t, 4> packs;
-  std::vector<Gap> missing;
-  for (const std::shared_ptr<Task>& task : tasks) {
+  const absl::Cleanup erase = [&] {
+    trigger.tasks.clear();
+    trigger.windows = SharedWindows();
+    unfinished_.erase(trigger);
+  };
+  PlanningOutput::Record record{trigger.id};
+  for (const std::shared_ptr<Task>& task : trigger.tasks) {
     const JobDone& result = task->result.value();
     if (touches(trigger, result.deferred)) {
-      output_->handed_back.push_back(trigger.id);
-      handed_back_.emplace(trigger.id, tasks);
+      hand_back(trigger);
       return;
     }
     if (result.pack.blob.size > 0) {
@@ -348,13 +503,33 @@ void Planner::conclude(Plan& trigger) {
         task->pack_place = output_->packs.size();
         output_->packs.push_back(result.pack);
       }
-      packs.push_back(task->pack_place);
+      record.packs.push_back(task->pack_place);
     }
     if (!result.gaps.empty()) {
-      add_gaps(result.gaps, trigger, detector_, missing);
+      add_gaps(result.gaps, trigger, detector_, record.missing);
     }
   }
-  output_->records.push_back({trigger.id, std::move(packs), std::move(missing)});
+  record.lists.reserve(trigger.windows.size());
+  for (const std::shared_ptr<SharedWindow>& window : trigger.windows) {
+    if (window->is_deferred) {
+      hand_back(trigger);
+      return;
+    }
+    record.lists.push_back(window->packs);
+    // Putting a list into a page is the leader's work, and is paid for here.
+    budget_.spend(std::exchange(window->last_round, round_) == round_ ? 0 : window->packs->size());
+    if (!window->missing.empty()) {
+      add_gaps(window->missing, detector_.links_of(window->modules.front()), trigger.samples, record.missing);
+    }
+  }
+  budget_.spend_on_trigger(record.packs.size() + record.lists.size() + record.missing.size());
+  output_->records.push_back(std::move(record));
+}
+
+void Planner::hand_back(Plan& trigger) {
+  budget_.spend_on_trigger(trigger.modules.size());
+  output_->handed_back.push_back(trigger.id);
+  handed_back_.emplace(trigger.id, Attempt{std::move(trigger.tasks), std::move(trigger.windows)});
 }
 
 }  // namespace pluck

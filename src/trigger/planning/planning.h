@@ -5,6 +5,8 @@
 
 #include "core/heap.h"
 #include "format/builder_messages.h"
+#include "trigger/budget.h"
+#include "trigger/record_packs.h"
 
 namespace pluck {
 
@@ -57,14 +59,17 @@ struct PlanningInput {
   std::vector<JobNumber> handed_out;  ///< Jobs of the large lane that went to a builder.
   std::vector<FinishedJob> finished;
   std::vector<Wish> wishes;
+  /// What does not fit it is left to later rounds.
+  Budget budget{INT64_MAX};
 };
 
 struct PlanningOutput {
-  /// Every sample of the trigger is in one of the packs, or in `missing`.
+  /// Every sample of the trigger is in one of the packs or lists, or in `missing`.
   struct Record {
     TriggerId id;
     absl::InlinedVector<uint32_t, 4> packs;  ///< Places in PlanningOutput::packs.
     std::vector<Gap> missing;
+    std::vector<PackList> lists;
   };
 
   std::vector<Order> orders;
@@ -75,6 +80,8 @@ struct PlanningOutput {
   std::vector<TriggerId> handed_back;
   std::vector<Lane> module_lanes;  ///< Where small triggers' new ranges go.
   Instant due = never;             ///< When the planner next has something to do without input.
+  bool is_behind = false;          ///< Whether some wishes are in no job yet.
+  uint64_t work = 0;               ///< In the units of a Budget.
 
   void clear() {
     orders.clear();

@@ -6,6 +6,8 @@ namespace {
 constexpr size_t most_waiting_wishes = 8192;
 /// More is planned at once, so that admission sees the backlog before it judges the next trigger.
 constexpr uint64_t most_unplanned_bytes = 16U << 20;
+/// Enough for most_waiting_wishes on a few modules each, and as many records.
+constexpr int64_t work_per_round = 4 * Budget::for_a_loop;
 /// A round with this many wishes is worth the waking of a thread, and so are those that soon follow it.
 constexpr size_t least_offloaded_wishes = 128;
 constexpr Duration loaded_spell = 20ms;
@@ -15,10 +17,11 @@ constexpr Duration longest_interval = 10ms;
 
 }  // namespace
 
-PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Hooks hooks)
+PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, Hooks hooks)
     : world_(context.world),
       detector_(context.config.detector),
       dispatcher_(dispatcher),
+      budget_(budget),
       hooks_(std::move(hooks)),
       work_(std::make_shared<Work>(Planner(context.config, world_.now()))),
       last_round_(world_.now()),
@@ -26,22 +29,24 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       module_lanes_(detector_.modules, Lane::small) {}
 
 void PlanningDesk::plan(const Trigger& trigger) {
-  input_bytes_ += input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0)
-                      .bytes(detector_);
-  if (input_bytes_ > most_unplanned_bytes && !is_under_way_) {
+  const Wish& wish =
+      input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0);
+  input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
+  if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent()) {
     start_round(world_.now())();
+    budget_.spend(work_->output.work);
     finish_round_if_done();
   }
 }
 
 bool PlanningDesk::is_full() const {
-  return input_.wishes.size() > most_waiting_wishes;
+  return is_behind_ || input_.wishes.size() > most_waiting_wishes;
 }
 
 Instant PlanningDesk::step() {
   finish_round_if_done();
   if (const Instant now = world_.now(); now >= next_round()) {
-    if (input_.wishes.size() >= least_offloaded_wishes) {
+    if (input_.wishes.size() >= least_offloaded_wishes || is_behind_) {
       loaded_until_ = now + loaded_spell;
     }
     world_.offload(now < loaded_until_ ? Worker::same : Worker::none, start_round(now));
@@ -54,6 +59,9 @@ Instant PlanningDesk::next_round() const {
   if (is_under_way_) {
     return never;
   }
+  if (due_ <= last_round_) {
+    return last_round_;
+  }
   if (input_.wishes.empty() && input_.finished.empty()) {
     return std::min(due_, last_round_ + longest_interval);
   }
@@ -65,6 +73,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   for (const Lane lane : all_lanes) {
     input_.loads[lane] = {dispatcher_.has_room(lane), dispatcher_.backlog(lane), dispatcher_.delay(lane)};
   }
+  input_.budget = Budget(work_per_round);
   input_.handed_out = dispatcher_.take_handed_out();
   std::swap(input_, work_->input);
   input_.forget = false;
@@ -85,6 +94,7 @@ void PlanningDesk::finish_round_if_done() {
 
   PlanningOutput& output = work_->output;
   due_ = output.due;
+  is_behind_ = output.is_behind;
   module_lanes_ = output.module_lanes;
   for (Order& order : output.orders) {
     dispatcher_.submit(std::move(order));
@@ -98,7 +108,7 @@ void PlanningDesk::finish_round_if_done() {
     for (const uint32_t place : record.packs) {
       packs.push_back(&output.packs[place]);
     }
-    hooks_.on_record(record.id, packs, std::move(record.missing));
+    hooks_.on_record(record.id, {packs, record.lists}, std::move(record.missing));
   }
   for (const TriggerId id : output.handed_back) {
     hooks_.on_handed_back(id);

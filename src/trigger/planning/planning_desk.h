@@ -3,7 +3,6 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <span>
 
 #include "trigger/planning/dispatcher.h"
 #include "trigger/planning/planner.h"
@@ -17,12 +16,13 @@ class PlanningDesk {
  public:
   struct Hooks {
     /// Every sample of the trigger is in one of the packs, or in `missing`.
-    std::function<void(TriggerId, std::span<const PackRef* const> packs, std::vector<Gap> missing)> on_record;
+    std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing)> on_record;
     /// The trigger must be planned again.
     std::function<void(TriggerId)> on_handed_back;
   };
 
-  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Hooks hooks);
+  /// `budget` is that of the loop that calls plan().
+  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, Hooks hooks);
 
   /// One of the hooks is called for it, now or later.
   void plan(const Trigger& trigger);
@@ -53,12 +53,14 @@ class PlanningDesk {
   World& world_;
   Geometry detector_;
   Dispatcher& dispatcher_;
+  Budget& budget_;
   Hooks hooks_;
   std::shared_ptr<Work> work_;
   PlanningInput input_;
   uint64_t input_bytes_ = 0;
 
   bool is_under_way_ = false;
+  bool is_behind_ = false;
   Instant last_round_;
   Instant due_ = never;
   Instant loaded_until_;

@@ -11,10 +11,30 @@ namespace pluck {
 struct Task;
 using Tasks = absl::InlinedVector<std::shared_ptr<Task>, 3>;
 
-/// The planner's side of a trigger: the tasks that between them have all of its samples.
+struct SharedWindow;
+using SharedWindows = std::vector<std::shared_ptr<SharedWindow>>;
+
+/// The planner's side of a trigger: the tasks that between them have all of its samples. A long trigger has a
+/// SharedWindow for each of its modules instead.
 struct Plan : Wish {
-  uint32_t unfinished_tasks = 0;
+  uint32_t unfinished = 0;  ///< How many things it waits for.
+  bool is_shared_window = false;
   Tasks tasks;
+  SharedWindows windows;
+};
+
+/// The union of long windows on one module that nearly coincide, planned as if it were one trigger.
+struct SharedWindow : Plan {
+  size_t most_shared_jobs = 0;
+  std::vector<Plan*> dependants;  ///< Until it is finished.
+
+  // Once it is finished. It keeps its tasks only if it is spoiled.
+  PackList packs;
+  std::vector<Gap> missing;  ///< Merged.
+  bool is_deferred = false;
+  bool is_spoiled = false;
+  std::shared_ptr<SharedWindow> next_attempt;
+  uint64_t last_round = 0;  ///< The round whose output last had its packs.
 };
 
 /// The planner's side of a job.

@@ -76,12 +76,9 @@ TEST(Demand, EqualsTheUnionOfEachModulesRanges) {
         SampleSet model = union_on(module, added);
         total += size_of(model);
         RC_ASSERT(demand.size(module) == size_of(model));
-        RC_ASSERT(bool{demand.ranges(module) == model.ranges});
+        RC_ASSERT(bool{demand.ranges(module, all_time, SIZE_MAX) == model.ranges});
         const SampleSet changed = demand.take_changed(module);
         RC_ASSERT(bool{model - changed == std::exchange(before[module.value], model) - changed});
-        const SampleRange more = any_range();
-        model.add(more);
-        RC_ASSERT(demand.size(module) + demand.growth(module, more) == size_of(model));
       }
       RC_ASSERT(demand.total_size() == total);
     }

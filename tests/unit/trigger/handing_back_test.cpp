@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <set>
 
 #include "trigger/planning/planner.h"
 
@@ -32,7 +33,7 @@ class HandingBack : public testing::Test {
     PlanningInput input;
     for (const Order& order : orders) {
       JobDone result{.number = order.job.number};
-      result.pack.blob.size = 1;
+      result.pack.blob = {.id = {1, order.job.number.value}, .size = 1};
       spoil(order, result);
       input.finished.push_back({order, result});
     }
@@ -72,7 +73,12 @@ TEST_F(HandingBack, OnlyTheSpoiledJobsAreFetchedAgain) {
   EXPECT_EQ(bytes_of(second), first[3].bytes + first[6].bytes);
   finish(second, [](const Order&, JobDone&) {});
   ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].packs.size(), first.size() - 2 + second.size());
+  std::set<BlobId> packs;
+  for (const PackList& list : output_.records[0].lists) {
+    std::ranges::transform(*list, std::inserter(packs, packs.end()),
+                           [](const PackRef& pack) { return pack.blob.id; });
+  }
+  EXPECT_EQ(packs.size(), first.size() - 2 + second.size());
   EXPECT_TRUE(output_.records[0].missing.empty());
 }
 

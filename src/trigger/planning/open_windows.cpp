@@ -1,0 +1,64 @@
+#include "trigger/planning/open_windows.h"
+
+#include <bit>
+
+namespace pluck {
+namespace {
+
+constexpr Duration least_length = 20ms;
+/// A window is open for one of this many parts of its length. Those that join it differ from it by at most
+/// two such parts at each end.
+constexpr int64_t parts = 32;
+
+/// A record's windows share at most this many jobs in all, so that its lists of packs fit a page.
+constexpr size_t most_shared_jobs = 1U << 19;
+constexpr size_t few_modules = 32;
+
+}  // namespace
+
+OpenWindows::OpenWindows(const Geometry& detector)
+    : detector_(detector), least_samples_(std::max(parts, least_length / detector.sample_period)) {}
+
+const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigger, ModuleId module,
+                                                               Lane lane, Instant now) {
+  const SampleRange samples = trigger.samples;
+  const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
+  const bool is_wide = trigger.modules.size() > few_modules;
+  const Key key{
+      module, lane, run_of(trigger.id), is_wide, samples.begin.value >> bits, samples.end.value >> bits,
+      bits};
+  std::shared_ptr<SharedWindow>& window = joinable_[key];
+  if (window == nullptr) {
+    window = open(key, module, samples, now);
+    window->samples = {samples.begin, samples.begin};
+    window->most_shared_jobs = most_shared_jobs / (is_wide ? detector_.modules : few_modules);
+  }
+  return window;
+}
+
+std::shared_ptr<SharedWindow> OpenWindows::open_again(const SharedWindow& earlier, Instant now) {
+  std::shared_ptr<SharedWindow> window = open({}, earlier.modules.front(), earlier.samples, now);
+  window->most_shared_jobs = earlier.most_shared_jobs;
+  return window;
+}
+
+std::shared_ptr<SharedWindow> OpenWindows::open(const Key& key, ModuleId module, SampleRange samples,
+                                                Instant now) {
+  auto window = std::make_shared<SharedWindow>();
+  window->is_shared_window = true;
+  window->samples = samples;
+  window->modules = {module};
+  window->unfinished = 1;
+  closing_.emplace(now + detector_.sample_period * (samples.size() / parts), std::pair(key, window));
+  return window;
+}
+
+std::shared_ptr<SharedWindow> OpenWindows::close_next() {
+  auto [key, window] = std::move(closing_.extract(closing_.begin()).mapped());
+  if (const auto found = joinable_.find(key); found != joinable_.end() && found->second == window) {
+    joinable_.erase(found);
+  }
+  return std::move(window);
+}
+
+}  // namespace pluck

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <tuple>
+
+#include "trigger/planning/task.h"
+
+namespace pluck {
+
+/// The SharedWindows that later triggers may still join.
+///
+/// Planning a window takes a step for each job that has a part of it. Each SharedWindow stays open for a
+/// fixed part of its length, so however many long triggers come, the steps in a second do not grow with that
+/// length. The price is a wait of up to that part, and records that name a few packs from just outside their
+/// windows.
+class OpenWindows {
+ public:
+  explicit OpenWindows(const Geometry& detector);
+
+  /// Whether a window is worth sharing. A shorter one has few jobs.
+  bool is_long(SampleRange samples) const { return samples.size() >= least_samples_; }
+
+  /// The window that this trigger is to join on the module. It is new and empty if none fits.
+  const std::shared_ptr<SharedWindow>& find_or_open(const Wish& trigger, ModuleId module, Lane lane,
+                                                    Instant now);
+  /// A new window for the same samples, which only those who know of it can join.
+  std::shared_ptr<SharedWindow> open_again(const SharedWindow& earlier, Instant now);
+  /// No later trigger joins a window that is open now.
+  void forget_all() { joinable_.clear(); }
+
+  Instant next_close() const { return closing_.empty() ? never : closing_.begin()->first; }
+  /// Closes the window that is due next. Being open has counted towards its `unfinished`.
+  std::shared_ptr<SharedWindow> close_next();
+
+ private:
+  /// The module, the lane, the run, whether the triggers have many modules, and the window's two ends in
+  /// units of 2^N samples, with that N.
+  using Key = std::tuple<ModuleId, Lane, RunNumber, bool, int64_t, int64_t, int>;
+
+  std::shared_ptr<SharedWindow> open(const Key& key, ModuleId module, SampleRange samples, Instant now);
+
+  Geometry detector_;
+  int64_t least_samples_;
+  absl::flat_hash_map<Key, std::shared_ptr<SharedWindow>> joinable_;
+  std::multimap<Instant, std::pair<Key, std::shared_ptr<SharedWindow>>> closing_;
+};
+
+}  // namespace pluck

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "format/pack.h"
+
+namespace pluck {
+
+/// Packs that many records have in common. A log page has each such list once.
+using PackList = std::shared_ptr<const std::vector<PackRef>>;
+
+/// Where a record's samples are.
+struct RecordPacks {
+  std::span<const PackRef* const> own;
+  std::span<const PackList> lists;
+};
+
+}  // namespace pluck
