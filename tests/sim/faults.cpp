@@ -169,8 +169,13 @@ void Faults::replace_etcd(Duration length) {
   stop_etcd(length);
 }
 
+Faults::DiskTrouble Faults::any_disk_trouble() {
+  return static_cast<DiskTrouble>(loop_.random().below(static_cast<uint64_t>(DiskTrouble::small) + 1));
+}
+
 void Faults::trouble_disk(StorageId node, DiskTrouble trouble, Duration length) {
-  constexpr std::array words{"is full", "is read-only", "fails writes", "fails reads", "is slow", "hangs"};
+  constexpr std::array words{"is full", "is read-only",   "fails writes",   "fails reads",    "is slow",
+                             "hangs",   "hangs in reads", "is not mounted", "has little room"};
   loop_.trace("FAULT: the disk of storage-{} {} for {:.3f} s", node, words.at(static_cast<size_t>(trouble)),
               seconds(length));
   SimDisk& disk = cluster_.disk(node);
@@ -193,6 +198,15 @@ void Faults::trouble_disk(StorageId node, DiskTrouble trouble, Duration length) 
       break;
     case DiskTrouble::hung:
       conditions.hung = true;
+      break;
+    case DiskTrouble::hung_reads:
+      conditions.reads_hang = true;
+      break;
+    case DiskTrouble::unmounted:
+      conditions.unmounted = true;
+      break;
+    case DiskTrouble::small:
+      conditions.capacity = disk.used_bytes() + loop_.random().between(2 << 20, 6 << 20);
   }
   end_after(length, [&conditions] { conditions = {}; });
 }

@@ -18,7 +18,17 @@ class Faults {
     AnswerChecker& answers;
     GapChecker& gaps;
   };
-  enum class DiskTrouble : uint8_t { full, read_only, failing_writes, failing_reads, slow, hung };
+  enum class DiskTrouble : uint8_t {
+    full,
+    read_only,
+    failing_writes,
+    failing_reads,
+    slow,
+    hung,
+    hung_reads,
+    unmounted,
+    small
+  };
   enum class DiskLoss : uint8_t { wiped, rolled_back, damaged };
 
   Faults(SimLoop& loop, const Config& config, Cluster& cluster, Witnesses witnesses)
@@ -48,6 +58,7 @@ class Faults {
   /// The cluster is down for `length`, and then there is a new, empty one.
   void replace_etcd(Duration length);
 
+  DiskTrouble any_disk_trouble();
   void trouble_disk(StorageId node, DiskTrouble trouble, Duration length);
   /// What a roll-back will go back to.
   void snapshot_disk(StorageId node);

@@ -73,7 +73,7 @@ std::vector<Havoc::Strike> Havoc::etcd_faults() {
 }
 
 std::vector<Havoc::Strike> Havoc::disk_faults() {
-  const auto any_trouble = [this] { return static_cast<Faults::DiskTrouble>(random_.below(6)); };
+  const auto any_trouble = [this] { return faults_.any_disk_trouble(); };
   return {
       [=, this] { faults_.trouble_disk(any_disk(), any_trouble(), any_length()); },
       [=, this] {

@@ -40,7 +40,7 @@ void strike(Trial& trial) {
     case 3:
       return trial.faults.delay(any.id, random.spread(10ms, 2s), length);
     case 4:
-      return trial.faults.trouble_disk(disk, static_cast<Faults::DiskTrouble>(random.below(6)), length);
+      return trial.faults.trouble_disk(disk, trial.faults.any_disk_trouble(), length);
     case 5:
       trial.faults.lose_disk(disk, static_cast<Faults::DiskLoss>(random.below(3)),
                              random.spread(1ms, length));
