@@ -1,7 +1,5 @@
 #include "link/packet_intake.h"
 
-#include "format/link_packet.h"
-
 namespace pluck {
 
 PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now)
@@ -11,32 +9,50 @@ PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration pat
   }
 }
 
-std::optional<size_t> PacketIntake::take(const Datagram& datagram, Moment moment) {
-  const std::optional<LinkPacket> packet = parse_link_packet(datagram.bytes, geometry_);
-  if (!packet) {
-    count_damaged(datagram);
-    return std::nullopt;
-  }
-  const PacketSource source{datagram.source.address, datagram.source.port, packet->board};
-  const std::optional<size_t> index = place_of(packet->link);
-  if (!index) {
-    count_stray(packet->link, source);
-    return std::nullopt;
-  }
-  Link& link = links_[*index];
-  const std::lock_guard lock(link.mutex);
-  if (datagram.was_fragmented) {
-    link.sorter.health().packets_fragmented.add(1);
-  }
+bool PacketIntake::take(const Datagrams& datagrams, Moment moment) {
+  // It is kept from packet to packet, since unlocking waits for all stores into the ring's cold memory.
+  std::unique_lock<std::mutex> lock;
+  std::optional<size_t> last;
+  bool is_mixed = false;
+  ByteView rest = datagrams.bytes;
+  do {
+    const ByteView datagram = rest.first(std::min(datagrams.each, rest.size()));
+    rest = rest.subspan(datagram.size());
+    const std::optional<LinkPacket> packet = parse_link_packet(datagram, geometry_);
+    const std::optional<size_t> index = packet ? place_of(packet->link) : std::nullopt;
+    if (!index || index != last) {
+      lock = {};
+    }
+    if (!packet) {
+      count_damaged(datagram, datagrams.source);
+      continue;
+    }
+    const PacketSource source{datagrams.source.address, datagrams.source.port, packet->board};
+    if (!index) {
+      count_stray(packet->link, source);
+      continue;
+    }
+    Link& link = links_[*index];
+    if (!lock) {
+      lock = std::unique_lock(link.mutex);
+    }
+    is_mixed = is_mixed || (last && last != index);
+    last = index;
+    link.sorter.health().packets_fragmented.add(datagrams.was_fragmented ? 1 : 0);
+    take(link, *packet, source, moment);
+  } while (!rest.empty());
+  return is_mixed;
+}
+
+void PacketIntake::take(Link& link, const LinkPacket& packet, PacketSource source, Moment moment) {
   const SenderGate::Verdict verdict =
-      link.gate.judge(source, packet->range.size() * geometry_.sample_period, moment.now);
+      link.gate.judge(source, packet.range.size() * geometry_.sample_period, moment.now);
   if (verdict == SenderGate::Verdict::new_sender) {
     link.sorter.break_stream(moment);
   }
   if (verdict != SenderGate::Verdict::refused) {
-    link.sorter.add(packet->range, packet->samples, moment);
+    link.sorter.add(packet.range, packet.samples, moment);
   }
-  return index;
 }
 
 void PacketIntake::caught_up(size_t index, Moment moment) {
@@ -65,14 +81,14 @@ std::optional<size_t> PacketIntake::place_of(std::optional<LinkId> link) const {
   return found != ids_.end() && *found == link ? std::optional<size_t>(found - ids_.begin()) : std::nullopt;
 }
 
-void PacketIntake::count_damaged(const Datagram& datagram) {
-  if (const std::optional<size_t> index = place_of(link_named_in(datagram.bytes))) {
+void PacketIntake::count_damaged(ByteView datagram, PacketSource source) {
+  if (const std::optional<size_t> index = place_of(link_named_in(datagram))) {
     const std::lock_guard lock(links_[*index].mutex);
     links_[*index].sorter.health()[LinkCount::packets_damaged].add(1);
     return;
   }
   const std::lock_guard lock(port_mutex_);
-  port_.unreadable_sender.store(datagram.source);
+  port_.unreadable_sender.store(source);
   port_.packets_unreadable.add(1);
 }
 

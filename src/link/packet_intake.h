@@ -7,24 +7,20 @@
 #include <deque>
 #include <mutex>
 
+#include "format/link_packet.h"
+#include "link/datagrams.h"
 #include "link/packet_sorter.h"
 #include "link/sender_gate.h"
 
 namespace pluck {
-
-struct Datagram {
-  ByteView bytes;
-  PacketSource source;
-  bool was_fragmented = false;
-};
 
 class PacketIntake {
  public:
   /// attach_block() has accepted `memory`.
   PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now);
 
-  /// Returns the place of the datagram's link in the layout, if it is a sound packet of this node.
-  std::optional<size_t> take(const Datagram& datagram, Moment moment);
+  /// Returns whether they had sound packets of more than one of the node's links.
+  bool take(const Datagrams& datagrams, Moment moment);
   /// Says that all packets of the link at this place that had come by `moment.now` have been taken.
   void caught_up(size_t index, Moment moment);
 
@@ -43,7 +39,8 @@ class PacketIntake {
   };
 
   std::optional<size_t> place_of(std::optional<LinkId> link) const;
-  void count_damaged(const Datagram& datagram);
+  void take(Link& link, const LinkPacket& packet, PacketSource source, Moment moment);
+  void count_damaged(ByteView datagram, PacketSource source);
   void count_stray(LinkId link, PacketSource source);
 
   Geometry geometry_;

@@ -98,6 +98,11 @@ ByteView PacketSorter::part_of(ByteView samples, SampleRange range, SampleRange 
                          part.size() * geometry_.sample_bytes());
 }
 
+/// Nearly every packet lies beyond all that are held, and needs no search.
+PacketSorter::HeldPackets::iterator PacketSorter::first_ending_after(SampleIndex sample) {
+  return held_.empty() || held_.rbegin()->first <= sample ? held_.end() : held_.upper_bound(sample);
+}
+
 /// Where the link has got to: the middle one of the latest packets, which no single packet can move far.
 SampleIndex PacketSorter::front() const {
   const auto [lower, higher] = std::minmax(latest_[0].begin, latest_[1].begin);
@@ -132,11 +137,11 @@ void PacketSorter::drop_passed(SampleRange range, ByteView samples, DetectorTime
 bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
   const SampleRange range = arrival.range;
   bool is_wanted = true;
-  for (auto held = held_.upper_bound(range.begin);
+  for (auto held = first_ending_after(range.begin);
        held != held_.end() && held->second.arrival.range.begin < range.end;) {
     const Arrival& rival = held->second.arrival;
     const SampleRange both = rival.range & range;
-    if (!std::ranges::equal(part_of(held->second.samples, rival.range, both),
+    if (!std::ranges::equal(part_of(held->second.samples(), rival.range, both),
                             part_of(samples, range, both))) {
       const bool rival_is_true = rival.in_sequence && !arrival.in_sequence;
       is_wanted = is_wanted && arrival.in_sequence && !rival.in_sequence;
@@ -155,12 +160,16 @@ bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
 /// Holds the parts that no other packet has brought.
 void PacketSorter::hold(const Arrival& arrival, ByteView samples, DetectorTime clock) {
   for (SampleRange rest = arrival.range; !rest.empty();) {
-    const auto above = held_.upper_bound(rest.begin);
+    const auto above = first_ending_after(rest.begin);
     const SampleRange taken =
         above == held_.end() ? SampleRange{rest.end, rest.end} : above->second.arrival.range;
     if (const SampleRange part{rest.begin, std::min(rest.end, taken.begin)}; !part.empty()) {
       const ByteView bytes = part_of(samples, arrival.range, part);
-      Held& held = held_.emplace_hint(above, part.end, Held{arrival, {bytes.begin(), bytes.end()}})->second;
+      Held& held = held_
+                       .emplace_hint(
+                           above, part.end,
+                           Held{arrival, {reinterpret_cast<const char*>(bytes.data()), bytes.size(), &pool_}})
+                       ->second;
       held.arrival.range = part;
       held_bytes_ += bytes.size() + bookkeeping_bytes;
     }
@@ -194,7 +203,7 @@ void PacketSorter::release_first(DetectorTime clock) {
     return;
   }
   if (first->first > next_) {
-    write(first->second.arrival, first->second.samples, clock);
+    write(first->second.arrival, first->second.samples(), clock);
   }
   forget(first);
 }
@@ -210,7 +219,7 @@ PacketSorter::HeldPackets::iterator PacketSorter::discard(HeldPackets::iterator 
 }
 
 PacketSorter::HeldPackets::iterator PacketSorter::forget(HeldPackets::iterator held) {
-  held_bytes_ -= held->second.samples.size() + bookkeeping_bytes;
+  held_bytes_ -= held->second.samples().size() + bookkeeping_bytes;
   return held_.erase(held);
 }
 

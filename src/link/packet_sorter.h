@@ -12,6 +12,8 @@
 
 #include <array>
 #include <map>
+#include <memory_resource>
+#include <string>
 #include <vector>
 
 #include "ring/ring_writer.h"
@@ -47,11 +49,14 @@ class PacketSorter {
   };
   struct Held {
     Arrival arrival;
-    std::vector<std::byte> samples;
+    std::pmr::string bytes;  ///< A pmr::vector would be filled a byte at a time.
+
+    ByteView samples() const { return std::as_bytes(std::span(bytes)); }
   };
-  using HeldPackets = std::map<SampleIndex, Held>;  ///< By their end. They do not overlap.
+  using HeldPackets = std::pmr::map<SampleIndex, Held>;  ///< By their end. They do not overlap.
 
   ByteView part_of(ByteView samples, SampleRange range, SampleRange part) const;
+  HeldPackets::iterator first_ending_after(SampleIndex sample);
   SampleIndex front() const;
   bool was_overtaken(const Arrival& arrival) const;
   Duration lone_wait(const Arrival& arrival) const;
@@ -74,7 +79,10 @@ class PacketSorter {
   SampleIndex next_;  ///< The samples before this one are written or given up.
   Arrival last_written_;
   int64_t samples_brought_ = 0;
-  HeldPackets held_;
+  /// After a loss every packet is held for a while, and the links' threads would queue for the process's
+  /// heap.
+  std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 64U << 10}};
+  HeldPackets held_{&pool_};
   uint64_t held_bytes_ = 0;
   std::array<SampleRange, 3> latest_{};  ///< The last packets to come, the newest first.
   Instant latest_at_;

@@ -82,21 +82,14 @@ void UdpReceiver::receive(size_t thread, size_t threads, const std::stop_token& 
 
 /// Returns whether more may be queued.
 bool UdpReceiver::receive_batch(size_t socket, ReceiveBatch& batch) {
-  const std::span<const ReceiveBatch::Entry> entries = batch.receive(port_.sockets[socket]);
+  const std::span<const Datagrams> entries = batch.receive(port_.sockets[socket]);
   const Moment moment{std::chrono::steady_clock::now(), std::chrono::system_clock::now()};
-  for (const ReceiveBatch::Entry& entry : entries) {
-    ByteView rest = entry.bytes;
-    do {
-      const ByteView bytes = rest.first(std::min(entry.segment, rest.size()));
-      rest = rest.subspan(bytes.size());
-      const std::optional<size_t> link = intake_.take({bytes, entry.source, entry.was_fragmented}, moment);
-      const bool is_misplaced = link && *link % port_.sockets.size() != socket;
-      if (is_misplaced && bytes.data() != entry.bytes.data() && is_joining_.exchange(false)) {
-        spdlog::info("{} sends several links from one port, so packets are now received one by one",
-                     name_of(entry.source));
-        port_.allow_joining(false);
-      }
-    } while (!rest.empty());
+  for (const Datagrams& entry : entries) {
+    if (intake_.take(entry, moment) && is_joining_.exchange(false)) {
+      spdlog::info("{} sends several links from one port, so packets are now received one by one",
+                   name_of(entry.source));
+      port_.allow_joining(false);
+    }
   }
   return entries.size() == ReceiveBatch::capacity;
 }

@@ -109,20 +109,20 @@ void ReceiveBatch::prepare(size_t index) {
                               .msg_controllen = slot.control.size()};
 }
 
-std::span<const ReceiveBatch::Entry> ReceiveBatch::receive(const UdpSocket& socket) {
+std::span<const Datagrams> ReceiveBatch::receive(const UdpSocket& socket) {
   const size_t count =
       std::max(::recvmmsg(socket.descriptor(), messages_.data(), capacity, MSG_DONTWAIT, nullptr), 0);
   for (size_t index = 0; index < count; ++index) {
     const Slot& slot = slots_[index];
     const ByteView bytes{static_cast<const std::byte*>(slot.room.iov_base), messages_[index].msg_len};
-    Entry& entry = entries_[index];
-    entry = {bytes, bytes.size(), {ntohl(slot.source.sin_addr.s_addr), ntohs(slot.source.sin_port)}};
+    Datagrams& entry = entries_[index];
+    entry = {bytes, {ntohl(slot.source.sin_addr.s_addr), ntohs(slot.source.sin_port)}};
     msghdr& header = messages_[index].msg_hdr;
     for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
       int value = 0;
       std::memcpy(&value, CMSG_DATA(note), sizeof value);
       if (note->cmsg_level == SOL_UDP && note->cmsg_type == UDP_GRO && value > 0) {
-        entry.segment = value;
+        entry.each = value;
       } else if (note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_RECVFRAGSIZE) {
         entry.was_fragmented = true;
       }

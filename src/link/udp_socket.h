@@ -11,7 +11,7 @@
 
 #include "core/bytes.h"
 #include "core/result.h"
-#include "format/link_report.h"
+#include "link/datagrams.h"
 
 namespace pluck {
 
@@ -65,13 +65,6 @@ Result<size_t> mtu_towards(const UdpAddress& address);
 /// Room for what one call receives.
 class ReceiveBatch {
  public:
-  /// One datagram, or several of one sender that the kernel has joined (GRO).
-  struct Entry {
-    ByteView bytes;
-    size_t segment = 0;  ///< The length of each datagram but the last.
-    PacketSource source;
-    bool was_fragmented = false;
-  };
   static constexpr size_t capacity = 32;
 
   ReceiveBatch();
@@ -80,7 +73,7 @@ class ReceiveBatch {
 
   /// The entries are valid until the next call. It does not wait, and returns fewer than `capacity` only if
   /// there are no more.
-  std::span<const Entry> receive(const UdpSocket& socket);
+  std::span<const Datagrams> receive(const UdpSocket& socket);
 
  private:
   struct Slot {
@@ -93,7 +86,7 @@ class ReceiveBatch {
   std::vector<std::byte> rooms_;
   std::array<Slot, capacity> slots_;
   std::array<mmsghdr, capacity> messages_{};
-  std::array<Entry, capacity> entries_;
+  std::array<Datagrams, capacity> entries_;
 };
 
 }  // namespace pluck

@@ -113,6 +113,24 @@ TEST_F(IntakeTest, SwappedCablesAreNamedByLinkAndSender) {
               ElementsAre(HasSubstr("link 7 from 10.0.0.1:4000 (board 1), link 9 from 10.0.0.1:4001")));
 }
 
+TEST_F(IntakeTest, PacketsThatTheKernelHasJoinedAreEachJudgedAlone) {
+  const SampleRange frame{start, start + frame_samples};
+  next = frame.end + 1;
+  std::vector<std::byte> joined;
+  for (const uint32_t link : {0, 9, 1, 2}) {
+    std::ranges::copy(link_datagram(rings.config, {1, LinkId{link}, 0, frame}, LinkId{link}),
+                      std::back_inserter(joined));
+  }
+  const size_t each = joined.size() / 4;
+  joined.pop_back();
+  EXPECT_TRUE(intake->take({joined, first_board, each}, moment()));
+  for (const uint32_t link : {0, 1, 2}) {
+    intake->caught_up(link, {moment().now + 1s, moment().clock});
+    EXPECT_EQ(rings.readable(link, frame).empty(), link == 2);
+  }
+  EXPECT_THAT(alarms(), ElementsAre(HasSubstr("link 9"), HasSubstr("damaged")));
+}
+
 TEST_F(IntakeTest, ALostPacketCostsTheRestOfItsFrameAndNoMore) {
   play(80ms, {right});
   play(8ms, {});
