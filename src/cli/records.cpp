@@ -65,8 +65,7 @@ class RecordPrinter final : public RecordJsonWriter {
         with_damaged_(with_damaged) {}
 
   std::vector<Record> prepare(Record record) override {
-    const bool is_damaged = std::ranges::count(record.missing, GapReason::lost, &Gap::reason) > 0;
-    return is_damaged && !with_damaged_ ? std::vector<Record>() : SampleSink::prepare(std::move(record));
+    return has_lost_samples(record) && !with_damaged_ ? std::vector<Record>() : SampleSink::prepare(std::move(record));
   }
 
   /// Keeps a record that was cut off from spoiling the next line.

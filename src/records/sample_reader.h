@@ -10,6 +10,11 @@
 
 namespace pluck {
 
+/// Whether a reader has listed samples of a lost pack among those that the record lacks.
+inline bool has_lost_samples(const Record& record) {
+  return std::ranges::count(record.missing, GapReason::lost, &Gap::reason) > 0;
+}
+
 /// Receives records with their samples: for each record, a fragment for each link of each module, in order.
 class SampleSink {
  public:

@@ -21,6 +21,10 @@ bool are_same(const Decision& a, const Decision& b) {
 }  // namespace
 
 void AnswerChecker::check(const Attempt& attempt) {
+  if (attempt.is_unknown) {
+    findings_.require(allows_holes_, "holes", "{} ends in unknown, though no page is lost", attempt.decision.key);
+    return;
+  }
   if (!attempt.refusal) {
     check_acceptance(attempt);
     return;
@@ -61,7 +65,7 @@ void AnswerChecker::check_command(const Action& action, const Result<>& result) 
     findings_.require(ledger_.state().run >= start->run, "answers", "run {} is said to have started",
                       start->run);
   } else if (const auto* set = std::get_if<SetPhase>(&action);
-             set != nullptr && set->phase == RunPhase::stopped) {
+             set != nullptr && set->phase == RunPhase::stopped && !allows_holes_) {
     for (const auto& [trigger, logged] : ledger_.triggers()) {
       findings_.require(logged.saved_at || run_of(trigger) > set->run, "never dropped",
                         "run {} is said to have stopped, and {} is not saved", set->run, name_of(trigger));

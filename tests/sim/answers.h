@@ -21,6 +21,8 @@ class AnswerChecker {
   void check_log_against(const std::vector<const Attempt*>& attempts);
   /// A host's clock has been this far off, which moves the line between in time, too late and too early.
   void allow_clock_error(Duration error) { clock_error_ = std::max(clock_error_, abs(error)); }
+  /// Pages are lost, so a decision may end in `unknown`, and a run may stop without some records.
+  void allow_holes() { allows_holes_ = true; }
 
  private:
   void check_acceptance(const Attempt& attempt);
@@ -32,6 +34,7 @@ class AnswerChecker {
   Ledger& ledger_;
   Findings& findings_;
   Duration clock_error_{};
+  bool allows_holes_ = false;
   size_t open_commands_ = 0;
   Duration last_command_done_{};
 };

@@ -52,6 +52,9 @@ void Sender::note(const DecisionEvent& event) {
   if (event.kind == DecisionEvent::Kind::refused) {
     attempt.refusal = event.reason;
     loop.trace("{} hears {} refused: {}, {}", name, event.decision.key, name_of(event.reason), event.detail);
+  } else if (event.kind == DecisionEvent::Kind::unknown) {
+    attempt.is_unknown = true;
+    loop.trace("{} hears that {} is unknown", name, event.decision.key);
   } else if (event.kind == DecisionEvent::Kind::accepted) {
     attempt.trigger = event.trigger;
     loop.trace("{} hears {} accepted as {}", name, event.decision.key, name_of(event.trigger));
@@ -64,7 +67,8 @@ void Sender::note(const DecisionEvent& event) {
 }
 
 Reader::Reader(SimNetwork& network, const Config& config)
-    : world_(network.start(network.add_client("reader"))),
+    : config_(config),
+      world_(network.start(network.add_client("reader"))),
       session_(world_, config),
       blobs_(BlobStore::create(world_, config)) {
   world_.run(*this);
@@ -118,7 +122,7 @@ Result<bool> Reader::advance() {
     return true;
   }
   if (!reading_) {
-    reading_.reset(new Reading{RunLookup(*blobs_, *head_, run_)});
+    reading_.reset(new Reading{RunLookup(*blobs_, *head_, run_, settings_of(config_))});
   }
   return advance(*reading_);
 }
@@ -147,6 +151,8 @@ Result<bool> Reader::advance(Reading& reading) {
   if (!reading.scan->finished() || !reading.samples->idle()) {
     return reading.samples->deliver(*observer_);
   }
+  observer_->on_losses(run_, reading.scan->take_losses());
+  observer_->on_losses(run_, reading.samples->losses());
   observer_->end_run(*reading.run, query_);
   reading_.reset();
   ++run_;

@@ -21,9 +21,10 @@ struct Attempt {
   std::optional<TriggerId> trigger;
   std::optional<bool> complete;  ///< Set once it is saved.
   std::optional<RefusalReason> refusal;
+  bool is_unknown = false;  ///< The leader has said that the log has lost what became of it.
   bool abandoned = false;  ///< Its client died first.
 
-  bool is_open() const { return !complete && !refusal && !abandoned; }
+  bool is_open() const { return !complete && !refusal && !is_unknown && !abandoned; }
 };
 
 /// Submits decisions and commands through a Session.
@@ -59,6 +60,7 @@ class Sender {
 class ReadObserver : public SampleSink {
  public:
   virtual void on_head(const Head& head) = 0;
+  virtual void on_losses(RunNumber /*run*/, const Losses& /*losses*/) {}
   /// Called once all of a run's records that match the query have been passed on.
   virtual void end_run(const RunInfo& run, const RecordQuery& query) = 0;
 };
@@ -97,6 +99,7 @@ class Reader final : public Machine {
   Result<bool> advance();
   Result<bool> advance(Reading& reading);
 
+  const Config& config_;
   SimWorld& world_;
   Session session_;
   std::unique_ptr<BlobStore> blobs_;

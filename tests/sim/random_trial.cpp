@@ -6,6 +6,7 @@
 
 #include "sim/configs.h"
 #include "sim/havoc.h"
+#include "sim/loss.h"
 #include "sim/mishap.h"
 #include "sim/workload.h"
 
@@ -94,6 +95,9 @@ Outcome run_random_trial(uint64_t seed, std::function<void(std::string_view)> tr
     run_mishap(trial);
   } else {
     run_havoc(trial);
+  }
+  if (random.chance(0.2) && trial.findings.all().empty()) {
+    run_random_losses(trial);
   }
 
   Outcome outcome{trial.findings.all(), trial.loop.digest(), trial.loop.elapsed()};

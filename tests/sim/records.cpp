@@ -45,6 +45,27 @@ void RecordChecker::on_head(const Head& head) {
   }
 }
 
+/// A run may be released while it is read.
+std::vector<Record> RecordChecker::prepare(Record record) {
+  const bool is_deleted = has_lost_samples(record) && ledger_.state().released.contains(run_of(record.accepted.trigger));
+  if (is_deleted) {
+    seen_.insert(record.accepted.trigger);
+    return {};
+  }
+  return SampleSink::prepare(std::move(record));
+}
+
+void RecordChecker::begin_damaged_record(const Record& record) {
+  Record as_saved = record;
+  std::erase_if(as_saved.missing, [](const Gap& gap) { return gap.reason == GapReason::lost; });
+  begin_record(as_saved);
+  for (const Gap& gap : record.missing) {
+    if (gap.reason == GapReason::lost) {
+      covered_[gap.link].push_back(gap.range);
+    }
+  }
+}
+
 void RecordChecker::begin_record(const Record& record) {
   const TriggerId trigger = record.accepted.trigger;
   const LoggedTrigger* logged = ledger_.find(trigger);

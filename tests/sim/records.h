@@ -15,7 +15,10 @@ class RecordChecker final : public ReadObserver {
   void begin_pass();
 
   void on_head(const Head& head) override;
+  std::vector<Record> prepare(Record record) override;
   void begin_record(const Record& record) override;
+  /// The same for a record that may list lost samples beside its own gaps.
+  void begin_damaged_record(const Record& record);
   void on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) override;
   void end_record(const Record& record) override;
   void end_run(const RunInfo& run, const RecordQuery& query) override;

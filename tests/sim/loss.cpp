@@ -1,0 +1,203 @@
+#include "sim/loss.h"
+
+#include <cstring>
+
+#include "log/reserve.h"
+#include "sim/workload.h"
+#include "storage/segment_format.h"
+
+namespace pluck::sim {
+
+Range<PageNumber> Loss::losable_pages() const {
+  const std::vector<LoggedPage>& pages = trial_.ledger.pages();
+  const auto end = std::ranges::find(pages.rbegin(), pages.rend(), false, &LoggedPage::is_opening);
+  return {PageNumber{1}, end == pages.rend() ? PageNumber{1} : end->header.number};
+}
+
+void Loss::lose_page(PageNumber number) {
+  trial_.loop.trace("FAULT every copy of page {} is lost", number);
+  lost_pages_.insert(number);
+  destroy(trial_.ledger.pages().at(number.value - 1).ref);
+}
+
+void Loss::lose_pack(const BlobRef& pack) {
+  trial_.loop.trace("FAULT every copy of pack {:x}-{} is lost", pack.id.writer, pack.id.serial);
+  lost_packs_.insert(pack.id);
+  destroy(pack);
+}
+
+/// Two packs may have the same bytes, so a copy is known by the name in the header before it.
+void Loss::destroy(const BlobRef& blob) {
+  const Bytes& bytes = *trial_.copies.find(blob);
+  for (const Node& node : trial_.config.nodes_of(Role::storage)) {
+    for (auto& [file, contents] : trial_.cluster.disk(StorageId{node.index}).files) {
+      const std::optional<SegmentName> name = SegmentName::parse(file);
+      const ByteView all = contents.bytes;
+      for (size_t from = entry_header_bytes; name && from < all.size();) {
+        const void* found = memmem(&all[from], all.size() - from, bytes.data(), bytes.size());
+        if (found == nullptr) {
+          break;
+        }
+        const size_t start = static_cast<const std::byte*>(found) - all.data();
+        const size_t header = start - entry_header_bytes;
+        if (const auto entry = decode_entry(all.subspan(header), header, name->salt); entry && entry->id == blob.id) {
+          contents.bytes[start + bytes.size() - 1] ^= std::byte{1};
+        }
+        from = start + 1;
+      }
+    }
+  }
+}
+
+Loss::Pages Loss::pages_of(TriggerId trigger) {
+  for (; indexed_pages_ < trial_.ledger.pages().size(); ++indexed_pages_) {
+    const BlobRef& ref = trial_.ledger.pages()[indexed_pages_].ref;
+    const Page page = parse_page(ref, *trial_.copies.find(ref)).value();
+    page.for_each_entry([&](const Accepted& entry) { pages_[entry.trigger].accepted = page.header.number; },
+                        [&](const Saved& entry) { pages_[entry.trigger].saved = page.header.number; });
+  }
+  return pages_.at(trigger);
+}
+
+bool Loss::has_both_pages(TriggerId trigger) {
+  const Pages pages = pages_of(trigger);
+  return pages.saved && !lost_pages_.contains(pages.accepted) && !lost_pages_.contains(*pages.saved);
+}
+
+bool Loss::has_its_packs(TriggerId trigger) const {
+  return std::ranges::none_of(trial_.ledger.find(trigger)->packs,
+                              [this](const PackRef& pack) { return lost_packs_.contains(pack.blob.id); });
+}
+
+void Loss::settle() {
+  trial_.faults.heal();
+  const auto is_answered = [this] {
+    return std::ranges::all_of(trial_.senders, &Sender::idle) && trial_.answers.open_commands() == 0 &&
+           trial_.reader.idle();
+  };
+  if (trial_.await("every answer", is_answered, 60s) && takes_a_new_run() && answers_retries()) {
+    reads_what_is_left();
+  }
+}
+
+bool Loss::carry_out(Action action) {
+  trial_.command(action);
+  return trial_.await("a command", [this] { return trial_.answers.open_commands() == 0; }, 60s);
+}
+
+bool Loss::takes_a_new_run() {
+  const auto stop = [this] { return carry_out(SetPhase{trial_.ledger.state().run, RunPhase::stopped}); };
+  const Attempt* probe = nullptr;
+  const auto is_saved = [&] {
+    if (probe == nullptr || probe->refusal || probe->is_unknown) {
+      const DetectorTime now = trial_.cluster.world(trial_.node(Role::readout, 0)).clock();
+      probe = &trial_.submit({.key = "after the loss", .t = now, .before = 1ms, .selector = AllModules{}});
+    }
+    return probe->complete.has_value();
+  };
+  return stop() && carry_out(StartRun{next_run(trial_.ledger.state())}) &&
+         trial_.await("a new trigger to be saved", is_saved) && stop();
+}
+
+bool Loss::answers_retries() {
+  std::vector<std::pair<TriggerId, const Attempt*>> retries;
+  for (const auto& [id, trigger] : trial_.ledger.triggers()) {
+    retries.emplace_back(id, &trial_.submit(trigger.accepted.decision));
+  }
+  if (!trial_.await("the retries", [this] { return trial_.senders.front().idle(); }, 60s)) {
+    return false;
+  }
+  for (const auto& [id, retry] : retries) {
+    trial_.findings.require(!retry->is_unknown || !has_both_pages(id), "holes",
+                            "a retry of {} ends in unknown, though its pages are there", name_of(id));
+    const Pages pages = pages_of(id);
+    trial_.findings.require(pages.saved || lost_pages_.lower_bound(pages.accepted) != lost_pages_.end(), "holes",
+                            "{} is given up, though no page since its own is lost", name_of(id));
+  }
+  return true;
+}
+
+void Loss::reads_what_is_left() {
+  trial_.records.begin_pass();
+  trial_.reader.read(RunNumber{1}, {}, *this);
+  if (!trial_.await("all records to be read", [this] { return trial_.reader.idle(); }, 60s) ||
+      !trial_.findings.require(!trial_.reader.error(), "holes", "reading fails: {}",
+                               trial_.reader.error().value_or(Error{}).message)) {
+    return;
+  }
+  for (const auto& [id, trigger] : trial_.ledger.triggers()) {
+    if (!trial_.ledger.state().released.contains(run_of(id))) {
+      check_read(id);
+    }
+  }
+}
+
+void Loss::check_read(TriggerId trigger) {
+  const Losses& named = named_[run_of(trigger)];
+  const bool is_read = read_.contains(trigger);
+  const std::string name = name_of(trigger);
+  Findings& findings = trial_.findings;
+  findings.require(is_read || !has_both_pages(trigger), "holes", "{} is not read, though its pages are there", name);
+  findings.require(is_read != named.records.contains(number_of(trigger)), "holes", "{} is {}", name,
+                   is_read ? "both read and named as lost" : "neither read nor named as lost");
+  if (is_read) {
+    findings.require(read_[trigger] == named.damaged.contains(number_of(trigger)), "holes",
+                     "the lost samples of {} and the reader's list disagree", name);
+    findings.require(!read_[trigger] || !has_its_packs(trigger), "holes", "{} lacks samples without cause", name);
+  }
+}
+
+void Loss::begin_record(const Record& record) {
+  read_[record.accepted.trigger] = has_lost_samples(record);
+  trial_.records.begin_damaged_record(record);
+}
+
+void Loss::on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) {
+  trial_.records.on_samples(record, link, range, samples);
+}
+
+void Loss::end_record(const Record& record) {
+  trial_.records.end_record(record);
+}
+
+namespace {
+
+/// A page whose number is a multiple of 8 holds the names of others.
+void lose_some_pages(SimRandom& random, Loss& loss) {
+  const Range<PageNumber> losable = loss.losable_pages();
+  const uint64_t reach = random.one_of<uint64_t>({3, 20, losable.size()});
+  const uint64_t multiple = random.one_of<uint64_t>({1, 1, 8, 64});
+  const uint64_t last = (losable.end.value - 1 - random.below(std::min(reach, losable.size()))) / multiple * multiple;
+  const auto count = random.one_of<uint64_t>({1, 1, 2, 5, 30});
+  for (uint64_t number = last; number > 0 && last - number < count; --number) {
+    loss.lose_page(PageNumber{number});
+  }
+}
+
+}  // namespace
+
+void run_random_losses(Trial& trial) {
+  SimRandom& random = trial.loop.random();
+  Loss loss(trial);
+  Traffic traffic = random_traffic(random, trial.config.detector);
+  traffic.read_every = 0s;
+  {
+    const Workload workload(trial, traffic);
+    for (int64_t rounds = random.between(1, 4); rounds > 0; --rounds) {
+      trial.run_for(random.between(100ms, 2s));
+      lose_some_pages(random, loss);
+      if (const LoggedTrigger& trigger = random.pick(trial.ledger.triggers()).second; !trigger.packs.empty()) {
+        loss.lose_pack(random.pick(trigger.packs).blob);
+      }
+      for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+        if (random.chance(0.7)) {
+          trial.faults.crash(node, random.between(10ms, 1s));
+        }
+      }
+    }
+    trial.run_for(1s);
+  }
+  loss.settle();
+}
+
+}  // namespace pluck::sim
