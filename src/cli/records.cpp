@@ -65,7 +65,8 @@ class RecordPrinter final : public RecordJsonWriter {
         with_damaged_(with_damaged) {}
 
   std::vector<Record> prepare(Record record) override {
-    return has_lost_samples(record) && !with_damaged_ ? std::vector<Record>() : SampleSink::prepare(std::move(record));
+    return has_lost_samples(record) && !with_damaged_ ? std::vector<Record>()
+                                                      : SampleSink::prepare(std::move(record));
   }
 
   /// Keeps a record that was cut off from spoiling the next line.

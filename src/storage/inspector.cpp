@@ -8,6 +8,8 @@ namespace {
 constexpr Duration least_listing_interval = 500ms;
 constexpr Duration listing_interval_per_file = 200us;
 constexpr size_t parallel_checks = 8;
+/// Reads that fail for longer than this are taken for damage, and not for a disk or a controller that resets.
+constexpr Duration longest_passing_trouble = 20s;
 
 /// The burst lets a node check a small store at once when it starts.
 constexpr uint64_t scrub_bytes_per_second = 32U << 20;
@@ -37,6 +39,15 @@ bool Inspector::may_miss_pages() const {
   return std::ranges::any_of(inventory_.segments(), [](const auto& entry) {
     return !entry.second.name.run && entry.second.unreadable && !entry.second.footer;
   });
+}
+
+bool Inspector::may_regain_copies() {
+  const size_t unreadable =
+      std::ranges::count_if(inventory_.segments(), [](const auto& entry) { return entry.second.unreadable; });
+  if (unreadable > std::exchange(unreadable_segments_, unreadable)) {
+    regain_until_ = world_.now() + longest_passing_trouble;
+  }
+  return unreadable > 0 && world_.now() < regain_until_;
 }
 
 std::optional<std::string> Inspector::trouble() const {
@@ -87,6 +98,7 @@ void Inspector::on_listed(std::vector<Disk::File> files,
     }
   }
   queue_suspects();
+  may_regain_copies();  // Keeps its count up to date.
 
   absl::btree_set<std::string> present;
   for (const auto& [id, segment] : inventory_.segments()) {

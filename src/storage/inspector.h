@@ -25,6 +25,8 @@ class Inspector {
   bool knows_all_pages() const;
   /// Whether a part of a file cannot be read, and no footer says which pages lie there.
   bool may_miss_pages() const;
+  /// Whether reads have begun to fail so lately that the copies which were given up may yet turn up again.
+  bool may_regain_copies();
   /// Why some of the disk cannot be read.
   std::optional<std::string> trouble() const;
   uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }
@@ -57,6 +59,8 @@ class Inspector {
   Instant next_listing_{};
   std::optional<std::string> listing_error_;
   std::string read_error_;
+  size_t unreadable_segments_ = 0;
+  Instant regain_until_{};
 
   std::vector<std::string> to_remove_;
   bool removing_ = false;

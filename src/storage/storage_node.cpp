@@ -97,6 +97,9 @@ class StorageNode final : public Machine {
            !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
            (kind != BlobKind::pack || (takes_packs && space_.has_room_for_pack(size)));
   }
+  /// A reader takes a blob for lost once every node has said no (S2). A node on a wrong folder has not seen
+  /// its own.
+  bool knows_what_it_lacks() { return !orders_.refusal() && !inspector_.may_regain_copies(); }
   bool can_read_for(Peer peer) const {
     return is_ready() && !reader_.is_overloaded() && world_.queued_bytes(peer) < max_unsent_bytes;
   }
@@ -187,7 +190,8 @@ class StorageNode final : public Machine {
       if (bytes && *bytes) {
         world_.send(peer, BlobFound{get.request, StorageOutcome::yes}, {&**bytes, 1});
       } else {
-        world_.send(peer, BlobFound{get.request, bytes ? StorageOutcome::no : StorageOutcome::later});
+        world_.send(peer, BlobFound{get.request, bytes && knows_what_it_lacks() ? StorageOutcome::no
+                                                                                : StorageOutcome::later});
       }
     });
   }
@@ -223,8 +227,8 @@ class StorageNode final : public Machine {
   }
 
   void answer(Peer peer, const FindPage& find) {
-    if (can_read_for(peer)) {
-      describe(orders_.refusal() ? std::nullopt : inventory_.find_page(find.search),
+    if (can_read_for(peer) && knows_what_it_lacks()) {
+      describe(inventory_.find_page(find.search),
                [this, peer, find](const std::optional<LabelledBlob>& page) {
                  world_.send(peer, PageFound{find.request, page});
                });
@@ -278,6 +282,7 @@ class StorageNode final : public Machine {
     add("covered_partners", repairs() ? repair_->covered_partners() : 0);
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
     add("writable", takes(BlobKind::page, 0) && !orders_.refusal() ? 1 : 0);
+    all.push_back({"start_time_seconds", seconds(started_at_.time_since_epoch())});
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
@@ -334,6 +339,7 @@ class StorageNode final : public Machine {
   uint64_t told_room_ = 0;
   uint64_t noticed_losses_ = 0;
   Instant loss_alarm_until_{};
+  DetectorTime started_at_ = world_.clock();
 };
 
 }  // namespace

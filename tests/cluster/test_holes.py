@@ -66,7 +66,11 @@ def test_a_lost_page_costs_only_its_own_record(cluster, pluck):  # noqa: F811
 
     assert f"log page {lost.page}" in eventually(lambda: loss_alarm(cluster), "the alarm")
     assert cluster.read_run(1) == earlier
-    for command, before in (["list"], whole.listed), (["get", "1-6"], whole.records), (["replay"], whole.replayed):
+    for command, before in (
+        (["list"], whole.listed),
+        (["get", "1-6"], whole.records),
+        (["replay"], whole.replayed),
+    ):
         given, named = partly(cluster, *command, "--run", 2)
         assert given == before[:3] + before[4:] and f"record 4; log page {lost.page}" in named
     assert cluster.objects("get", "--run", 2, "5-6") == whole.records[4:]
@@ -80,7 +84,9 @@ def test_a_lost_page_costs_only_its_own_record(cluster, pluck):  # noqa: F811
         triggers.extend(each.record.trigger for each in pluck.Cluster(cluster.config).waveforms(2))
     assert triggers == [1, 2, 3, 5, 6]
     found = Site(cluster).get("records", run=2)
-    assert [record["trigger"] for record in found["records"]] == [6, 5, 3, 2, 1] and "record 4" in found["lost"]
+    assert [record["trigger"] for record in found["records"]] == [6, 5, 3, 2, 1] and "record 4" in found[
+        "lost"
+    ]
 
     assert cluster.start_run() == 3
     assert results(cluster, *lines, decision("new")) == 3 * ["saved"] + ["unknown"] + 3 * ["saved"]
@@ -201,7 +207,9 @@ def test_a_page_that_is_out_of_reach_is_no_hole_and_holds_up_only_its_own_retry(
     """The one node that still has the page is frozen."""
     lines = take_run(cluster, 4)
     page = blobs.page_with(cluster, "key-002")
-    holder = next(name for name in cluster.names("storage") if cluster.folder(name) in page.places[0][0].parents)
+    holder = next(
+        name for name in cluster.names("storage") if cluster.folder(name) in page.places[0][0].parents
+    )
     page.places = [place for place in page.places if cluster.folder(holder) not in place[0].parents]
     time.sleep(cluster.detector.buffer_s + 2)  # The leader forgets the keys.
     resume = cluster.pause(holder)

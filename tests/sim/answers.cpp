@@ -22,7 +22,8 @@ bool are_same(const Decision& a, const Decision& b) {
 
 void AnswerChecker::check(const Attempt& attempt) {
   if (attempt.is_unknown) {
-    findings_.require(allows_holes_, "holes", "{} ends in unknown, though no page is lost", attempt.decision.key);
+    findings_.require(allows_holes_, "holes", "{} ends in unknown, though no page is lost",
+                      attempt.decision.key);
     return;
   }
   if (!attempt.refusal) {

@@ -22,7 +22,7 @@ struct Attempt {
   std::optional<bool> complete;  ///< Set once it is saved.
   std::optional<RefusalReason> refusal;
   bool is_unknown = false;  ///< The leader has said that the log has lost what became of it.
-  bool abandoned = false;  ///< Its client died first.
+  bool abandoned = false;   ///< Its client died first.
 
   bool is_open() const { return !complete && !refusal && !is_unknown && !abandoned; }
 };

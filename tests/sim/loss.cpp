@@ -40,7 +40,8 @@ void Loss::destroy(const BlobRef& blob) {
         }
         const size_t start = static_cast<const std::byte*>(found) - all.data();
         const size_t header = start - entry_header_bytes;
-        if (const auto entry = decode_entry(all.subspan(header), header, name->salt); entry && entry->id == blob.id) {
+        if (const auto entry = decode_entry(all.subspan(header), header, name->salt);
+            entry && entry->id == blob.id) {
           contents.bytes[start + bytes.size() - 1] ^= std::byte{1};
         }
         from = start + 1;
@@ -111,8 +112,8 @@ bool Loss::answers_retries() {
     trial_.findings.require(!retry->is_unknown || !has_both_pages(id), "holes",
                             "a retry of {} ends in unknown, though its pages are there", name_of(id));
     const Pages pages = pages_of(id);
-    trial_.findings.require(pages.saved || lost_pages_.lower_bound(pages.accepted) != lost_pages_.end(), "holes",
-                            "{} is given up, though no page since its own is lost", name_of(id));
+    trial_.findings.require(pages.saved || lost_pages_.lower_bound(pages.accepted) != lost_pages_.end(),
+                            "holes", "{} is given up, though no page since its own is lost", name_of(id));
   }
   return true;
 }
@@ -120,7 +121,8 @@ bool Loss::answers_retries() {
 void Loss::reads_what_is_left() {
   trial_.records.begin_pass();
   trial_.reader.read(RunNumber{1}, {}, *this);
-  if (!trial_.await("all records to be read", [this] { return trial_.reader.idle(); }, 60s) ||
+  if (!trial_.await(
+          "all records to be read", [this] { return trial_.reader.idle(); }, 60s) ||
       !trial_.findings.require(!trial_.reader.error(), "holes", "reading fails: {}",
                                trial_.reader.error().value_or(Error{}).message)) {
     return;
@@ -137,18 +139,25 @@ void Loss::check_read(TriggerId trigger) {
   const bool is_read = read_.contains(trigger);
   const std::string name = name_of(trigger);
   Findings& findings = trial_.findings;
-  findings.require(is_read || !has_both_pages(trigger), "holes", "{} is not read, though its pages are there", name);
+  findings.require(is_read || !has_both_pages(trigger), "holes", "{} is not read, though its pages are there",
+                   name);
   findings.require(is_read != named.records.contains(number_of(trigger)), "holes", "{} is {}", name,
                    is_read ? "both read and named as lost" : "neither read nor named as lost");
   if (is_read) {
     findings.require(read_[trigger] == named.damaged.contains(number_of(trigger)), "holes",
                      "the lost samples of {} and the reader's list disagree", name);
-    findings.require(!read_[trigger] || !has_its_packs(trigger), "holes", "{} lacks samples without cause", name);
+    findings.require(!read_[trigger] || !has_its_packs(trigger), "holes", "{} lacks samples without cause",
+                     name);
   }
 }
 
 void Loss::begin_record(const Record& record) {
   read_[record.accepted.trigger] = has_lost_samples(record);
+  for (const Gap& gap : record.missing) {
+    if (gap.reason == GapReason::lost) {
+      damaged_links_.add({gap.link, gap.link + 1});
+    }
+  }
   trial_.records.begin_damaged_record(record);
 }
 
@@ -167,7 +176,8 @@ void lose_some_pages(SimRandom& random, Loss& loss) {
   const Range<PageNumber> losable = loss.losable_pages();
   const uint64_t reach = random.one_of<uint64_t>({3, 20, losable.size()});
   const uint64_t multiple = random.one_of<uint64_t>({1, 1, 8, 64});
-  const uint64_t last = (losable.end.value - 1 - random.below(std::min(reach, losable.size()))) / multiple * multiple;
+  const uint64_t last =
+      (losable.end.value - 1 - random.below(std::min(reach, losable.size()))) / multiple * multiple;
   const auto count = random.one_of<uint64_t>({1, 1, 2, 5, 30});
   for (uint64_t number = last; number > 0 && last - number < count; --number) {
     loss.lose_page(PageNumber{number});
@@ -186,7 +196,8 @@ void run_random_losses(Trial& trial) {
     for (int64_t rounds = random.between(1, 4); rounds > 0; --rounds) {
       trial.run_for(random.between(100ms, 2s));
       lose_some_pages(random, loss);
-      if (const LoggedTrigger& trigger = random.pick(trial.ledger.triggers()).second; !trigger.packs.empty()) {
+      if (const LoggedTrigger& trigger = random.pick(trial.ledger.triggers()).second;
+          !trigger.packs.empty()) {
         loss.lose_pack(random.pick(trigger.packs).blob);
       }
       for (const Node& node : trial.config.nodes_of(Role::trigger)) {

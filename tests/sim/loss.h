@@ -35,6 +35,7 @@ class Loss final : private ReadObserver {
   void settle();
   /// What the reader named during settle().
   const std::map<RunNumber, Losses>& named() const { return named_; }
+  const RangeSet<LinkId>& links_with_lost_samples() const { return damaged_links_; }
 
  private:
   void destroy(const BlobRef& blob);
@@ -59,6 +60,7 @@ class Loss final : private ReadObserver {
   std::map<TriggerId, Pages> pages_;
   size_t indexed_pages_ = 0;
   std::map<RunNumber, Losses> named_;
+  RangeSet<LinkId> damaged_links_;
   std::map<TriggerId, bool> read_;  ///< Whether each record had lost samples.
 };
 

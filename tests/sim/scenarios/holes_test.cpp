@@ -162,6 +162,7 @@ TEST_P(Holes, ALostPackCostsOnlyItsOwnSamples) {
   Losses expected{.damaged = only(first)};
   expected.damaged.add(only(sharing));
   EXPECT_EQ(loss->named().at(RunNumber{1}), expected);
+  EXPECT_EQ(loss->links_with_lost_samples(), RangeSet<LinkId>{{trial.config.detector.links_of(ModuleId{0})}});
 }
 
 TEST_P(Scenario, APageWhoseNodesAreAwayIsNoHole) {
@@ -180,6 +181,27 @@ TEST_P(Scenario, APageWhoseNodesAreAwayIsNoHole) {
   }
   EXPECT_TRUE(answered(trial.submit(first.decision), 30s).complete.has_value());
   EXPECT_TRUE(answered(slow).complete.has_value() && answered(second).complete.has_value());
+}
+
+TEST_P(Scenario, ReadsThatFailForAMomentLoseNothing) {
+  Trial& trial = begin();
+  answered(trial.submit(decision()));
+  trial.run_for(1s);
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.cluster.disk(StorageId{node.index}).conditions.read_errors = 1;
+  }
+  const Attempt& slow = accepted(trial.submit(decision(module(1), 9s)));
+  trial.run_for(6s);  // The scrub gives up what it cannot read.
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.crash(node, 50ms);
+  }
+  trial.read(RunNumber{1}, {});
+  trial.run_for(1s);
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.cluster.disk(StorageId{node.index}).conditions.read_errors = 0;
+    trial.run_for(2s);
+  }
+  EXPECT_TRUE(answered(slow).complete.has_value());
 }
 
 TEST_P(Scenario, ARetryWhosePageIsAwayHoldsUpNoOther) {
