@@ -21,7 +21,15 @@ Result<RunWatch> RunWatch::open(Client& client, const Config& config, RunNumber 
 Result<> RunWatch::refresh() {
   const Result<Head> head = client_.head();
   PLUCK_TRY(head);
+  if (head->state.lineage != run_.lineage && !head->state.lineage.includes(run_.position())) {
+    return failure(
+        "the storage folders have been emptied or restored, so run {} is no longer the one that was being "
+        "read",
+        run_.number);
+  }
   run_.head = head->page;
+  run_.lineage = head->state.lineage;
+  run_.head_place = head->place;
   run_.released = head->state.released.contains(run_.number);
   as_of_ = head->run_clock;
   PLUCK_TRY(read_events());

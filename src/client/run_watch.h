@@ -11,7 +11,7 @@ class RunWatch {
   /// Both must outlive it.
   static Result<RunWatch> open(Client& client, const Config& config, RunNumber run);
 
-  /// Moves on to the latest head.
+  /// Moves on to the latest head. Fails if that is of another history.
   Result<> refresh();
 
   const RunInfo& run() const { return run_; }

@@ -38,6 +38,8 @@ class Exporter {
         workers_(options.workers) {}
 
   Result<> run() {
+    PLUCK_TRY(check_history());
+    folder_.note(watch_.run().position());
     if (const Result<> written = write_all(); !written) {
       // Unfinished drafts go first, so that a full disk has room to list the finished ones.
       workers_.kill_all();
@@ -49,6 +51,35 @@ class Exporter {
   }
 
  private:
+  /// Files that were read under a head which this log may not have gone through are compared with the run.
+  Result<> check_history() {
+    const Manifest& manifest = folder_.manifest();
+    if (manifest.read_at && watch_.run().lineage.includes(*manifest.read_at)) {
+      return {};
+    }
+    const auto compare_all = [&]() -> Result<> {
+      for (const ExportFile& file : manifest.files) {
+        const FileTask task{config_, watch_.run(), options_.selection, file, folder_.path_of(file)};
+        const auto compare = [&](SharedProgress& /*progress*/) -> Result<std::string> {
+          SharedProgress unreported;
+          PLUCK_TRY(check_intact(task) ? compare_with_storage(task, unreported) : Result<>());
+          return "";
+        };
+        PLUCK_TRY(work_until([&] { return workers_.has_room(); }));
+        PLUCK_TRY(client_.without_threads(
+            [&] { return workers_.start(task.path, compare, [](const std::string&) {}); }));
+      }
+      return work_until([&] { return workers_.idle(); });
+    };
+    if (const Result<> compared = compare_all(); !compared) {
+      return failure(
+          "the export in {} cannot be resumed: {}\nIf the storage folders have been restored since, choose "
+          "another folder.",
+          options_.folder.native(), compared.error().message);
+    }
+    return {};
+  }
+
   Result<> write_all() {
     for (const ExportFile& file : std::vector(folder_.manifest().files)) {
       PLUCK_TRY(start(file));
@@ -106,6 +137,7 @@ class Exporter {
     const Instant look_at = Clock::now() + follow_every;
     PLUCK_TRY(work_until([&] { return Clock::now() >= look_at; }));
     PLUCK_TRY(watch_.refresh());
+    folder_.note(watch_.run().position());
     if (watch_.has_stopped()) {
       livetime_ = livetime_json(watch_.livetime());
     }

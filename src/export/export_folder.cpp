@@ -32,7 +32,7 @@ Result<Manifest> resume(const fs::path& folder, const RunInfo& run, const std::s
   Result<Manifest> manifest = load_manifest(folder, run.number);
   PLUCK_TRY(manifest);
   if (!manifest->is_of(run)) {
-    return bad_input("{} holds run {} of another cluster; choose another folder", folder.native(),
+    return bad_input("{} holds run {} of another cluster or history; choose another folder", folder.native(),
                      run.number);
   }
   if (manifest->selection != selection) {
@@ -60,8 +60,13 @@ Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& r
     return failure("cannot make the folder {}: {}", folder.native(), error.message());
   }
   PLUCK_TRY(hold_lock(folder / (file_prefix(run.number) + "export.lock")));
-  const Manifest fresh{run.number, run.started_at, configuration_json(run.settings),
-                       selection_json(selection), std::move(livetime)};
+  const Manifest fresh{.run = run.number,
+                       .started_at = run.started_at,
+                       .configuration = configuration_json(run.settings),
+                       .selection = selection_json(selection),
+                       .livetime = std::move(livetime),
+                       .run_id = run.id,
+                       .read_at = run.position()};
   Result<Manifest> manifest = fs::exists(folder / manifest_name(run.number))
                                   ? resume(folder, run, fresh.selection)
                                   : begin(folder, fresh);

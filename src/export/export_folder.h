@@ -27,6 +27,8 @@ class ExportFolder {
     drafts_.push_back(std::move(file));
   }
   void note(const Losses& losses) { manifest_.losses.add(losses); }
+  /// That head has every record of the files so far, and of those to come.
+  void note(const LogPosition& read_at) { manifest_.read_at = read_at; }
   bool has_drafts() const { return !drafts_.empty(); }
   /// Names the drafts that were added, and lists them.
   Result<> commit(std::string livetime, bool finished);

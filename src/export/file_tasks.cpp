@@ -25,6 +25,9 @@ void describe_file(const FileTask& task, ObjectTree& tree) {
   tree.attribute("format_version", export_format);
   tree.attribute("run", int64_t{task.run.number.value});
   tree.attribute("run_started_at", nanoseconds(task.run.started_at));
+  if (task.run.id != RunId{}) {
+    tree.attribute("run_id", id_text(task.run.id.value));
+  }
   tree.attribute("file_index", static_cast<int64_t>(task.file.index));
   tree.attribute("first_trigger", static_cast<int64_t>(task.file.first_trigger));
   tree.attribute("last_trigger", static_cast<int64_t>(task.file.last_trigger));

@@ -1,5 +1,7 @@
 #include "export/manifest.h"
 
+#include <absl/strings/numbers.h>
+
 #include <cstring>
 #include <fstream>
 
@@ -22,6 +24,34 @@ Losses get_losses(const Json& object) {
   return object.contains("lost") ? losses_from_json(object["lost"]) : Losses{};
 }
 
+/// 0, which identifies nothing, if it is malformed.
+uint64_t get_id(const Json& text) {
+  uint64_t id = 0;
+  return absl::SimpleHexAtoi(text.get<std::string>(), &id) ? id : 0;
+}
+
+void put_identity(Json& object, const Manifest& manifest) {
+  if (manifest.run_id != RunId{}) {
+    object["run_id"] = id_text(manifest.run_id.value);
+  }
+  if (const std::optional<LogPosition>& at = manifest.read_at) {
+    object["read_at"] = {{"cluster", id_text(at->cluster.value)},
+                         {"era", id_text(at->era.value)},
+                         {"epoch", at->place.epoch.value},
+                         {"page", at->place.page.value}};
+  }
+}
+
+void get_identity(const Json& object, Manifest& manifest) {
+  manifest.run_id = RunId{get_id(object.value("run_id", Json("0")))};
+  if (object.contains("read_at")) {
+    const Json& at = object["read_at"];
+    manifest.read_at = {ClusterId{get_id(at.at("cluster"))},
+                        EraId{get_id(at.at("era"))},
+                        {Epoch{at.at("epoch").get<uint64_t>()}, PageNumber{at.at("page").get<uint64_t>()}}};
+  }
+}
+
 Json to_json(const Manifest& manifest) {
   Json files = Json::array();
   for (const ExportFile& file : manifest.files) {
@@ -42,6 +72,7 @@ Json to_json(const Manifest& manifest) {
               {"configuration", Json::parse(manifest.configuration)},
               {"livetime", Json::parse(manifest.livetime)}};
   put_losses(object, manifest.losses);
+  put_identity(object, manifest);
   return object;
 }
 
@@ -62,6 +93,7 @@ Result<Manifest> from_json(Json object) {
                     .livetime = json_text(object.at("livetime")),
                     .finished = object.at("finished"),
                     .losses = get_losses(object)};
+  get_identity(object, manifest);
   for (const Json& file : object.at("files")) {
     manifest.files.push_back({manifest.files.size(), file.at("first_trigger"), file.at("last_trigger"),
                               file.at("records"), file.at("bytes"), file.at("sha256"), get_losses(file)});
@@ -70,6 +102,10 @@ Result<Manifest> from_json(Json object) {
 }
 
 }  // namespace
+
+std::string id_text(uint64_t id) {
+  return fmt::format("{:016x}", id);
+}
 
 std::string configuration_json(const RunSettings& settings) {
   const Geometry& detector = settings.detector;

@@ -29,18 +29,25 @@ struct ExportFile {
 /// Members that hold JSON are on one line, as they are in the files' attributes.
 struct Manifest {
   RunNumber run;
-  DetectorTime started_at;  ///< Tells this run from another cluster's of the same number.
+  DetectorTime started_at;  ///< For a run without an identity, tells it from others of the same number.
   std::string configuration;
   std::string selection;
   std::string livetime;
   bool finished = false;  ///< Whether the run has stopped, and every selected record is in a file.
   std::vector<ExportFile> files;
   Losses losses;  ///< All that the export lacks because the cluster had lost it.
+  RunId run_id;
+  /// A head that has every record of the files. A backup that was made in the run has its identity too.
+  std::optional<LogPosition> read_at;
 
-  bool is_of(const RunInfo& info) const { return run == info.number && started_at == info.started_at; }
+  bool is_of(const RunInfo& info) const {
+    const bool both_have_ids = run_id != RunId{} && info.id != RunId{};
+    return run == info.number && (both_have_ids ? run_id == info.id : started_at == info.started_at);
+  }
   uint64_t next_trigger() const { return files.empty() ? 1 : files.back().last_trigger + 1; }
 };
 
+std::string id_text(uint64_t id);
 std::string configuration_json(const RunSettings& settings);
 std::string selection_json(const RecordQuery& query);
 

@@ -105,7 +105,7 @@ Result<Copy> open_copy(Client& client, const RunInfo& run, const fs::path& folde
   Result<Manifest> manifest = load_manifest(folder, run.number);
   PLUCK_TRY(manifest);
   if (!manifest->is_of(run)) {
-    return failure("{} holds run {} of another cluster", folder.native(), run.number);
+    return failure("{} holds run {} of another cluster or history", folder.native(), run.number);
   }
   if (manifest->selection != selection_json({})) {
     return failure("{} holds only a selection from the run, {}", folder.native(), manifest->selection);
@@ -269,7 +269,7 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
     return failure("run {} is not released: {}", options.run, checked.error().message);
   }
   if (!options.dry_run) {
-    PLUCK_TRY((*client)->command(ReleaseRun{options.run}));
+    PLUCK_TRY((*client)->command(ReleaseRun{options.run, watch->run().position()}));
   }
   return ReleaseReport{.checked = *checked};
 }

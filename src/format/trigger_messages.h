@@ -110,6 +110,8 @@ struct SetExcluded {
 /// Deletes a stopped run's packs. The client has verified the exports.
 struct ReleaseRun {
   RunNumber run;
+  /// The head under which it read the run. Another history has another run of that number, or other records.
+  LogPosition verified_at;
 };
 struct SetRetired {
   StorageId storage;
@@ -147,6 +149,7 @@ struct Head {
   BlobRef page;
   LogState state;
   DetectorTime run_clock;  ///< The time that an event of the open run would get now.
+  LogPlace place;          ///< Of `page`.
 };
 
 /// The whole state, sent when it changes and with each heartbeat, so a lost update does no lasting harm.

@@ -22,6 +22,11 @@ struct RunInfo {
   /// Whether the log has lost the run's start. The settings are then the configured ones, and `started_at` is
   /// the time of the first page that survives.
   bool start_is_lost = false;
+  RunId id;
+  Lineage lineage;  ///< Of the head.
+  LogPlace head_place;
+
+  LogPosition position() const { return lineage.position(head_place); }
 };
 
 Result<> check_not_released(const RunInfo& run);

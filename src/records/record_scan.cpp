@@ -89,7 +89,9 @@ RunLookup::RunLookup(BlobStore& blobs, const Head& head, RunNumber run, std::opt
       run_{.number = run,
            .head = head.page,
            .open = !has_stopped(head.state, run),
-           .released = head.state.released.contains(run)} {
+           .released = head.state.released.contains(run),
+           .lineage = head.state.lineage,
+           .head_place = head.place} {
   if (run > RunNumber{0} && run <= latest_) {
     scan_.emplace(
         blobs, head.page, run == latest_ ? head.state.run_page : PageNumber{},
@@ -124,6 +126,7 @@ std::optional<Result<RunInfo>> RunLookup::poll() {
 }
 
 std::optional<Result<RunInfo>> RunLookup::find_start(const Page& page) {
+  run_.id = page.header.state.lineage.id_of(run_.number);
   if (run_.start_is_lost) {
     run_.started_at = page.header.written_at;
     return run_;

@@ -100,7 +100,8 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
   }
   replies_.push_back(
       {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask] {
-         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state(), clock_.now()});
+         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state(), clock_.now(),
+                                        log_.committed_place()});
        }});
 }
 
@@ -262,6 +263,11 @@ Result<> RunControl::carry_out(SetExcluded set, bool /*repeated*/) {
 }
 
 Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
+  if (!log_.state().lineage.includes(release.verified_at)) {
+    return failure(
+        "run {} is not released: the storage folders were emptied or restored while its copies were checked",
+        release.run);
+  }
   if (release.run == RunNumber{0} || release.run > log_.state().run) {
     return failure("there is no run {}", release.run);
   }

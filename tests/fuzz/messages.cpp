@@ -59,6 +59,13 @@ class ClusterStory final : sim::ReadObserver {
     return config;
   }
 
+  LogPosition head_position() {
+    const auto position = std::make_shared<std::optional<LogPosition>>();
+    sender_.ask_head([position](const Head& head) { *position = head.state.lineage.position(head.place); });
+    await([&] { return position->has_value(); });
+    return position->value_or(LogPosition{});
+  }
+
   bool run(Tamperer& tamperer) {
     tamperer.attach(cluster_.network);
     cluster_.start_all();
@@ -67,7 +74,7 @@ class ClusterStory final : sim::ReadObserver {
     command(SetExcluded{{LinkId{2}, LinkId{3}}, true});
     command(RollRun{RunNumber{2}});
     await([&] { return sender_.idle(); });
-    command(ReleaseRun{RunNumber{1}});
+    command(ReleaseRun{RunNumber{1}, head_position()});
     submit_decisions();
     lose_leader_and_a_disk();
     submit_decisions();

@@ -39,7 +39,10 @@ class StoredCluster : public testing::Test, ReadObserver {
     command(RollRun{RunNumber{2}});
     save({ListedModules{{ModuleId{3}, ModuleId{0}}}, RandomModules{2}, SequentialModules{3},
           SequentialModules{3}, ActiveModules{{{LinkId{3}, loop_.clock(), 9}}, 1}});
-    command(ReleaseRun{RunNumber{1}});
+    std::optional<Lineage> lineage;
+    sender_.ask_head([&](const Head& head) { lineage = head.state.lineage; });
+    PLUCK_CHECK(loop_.run_until([&] { return lineage.has_value(); }));
+    command(ReleaseRun{RunNumber{1}, lineage->position({})});
     command(SetExcluded{{LinkId{2}, LinkId{3}}, true});
     command(RollRun{RunNumber{3}});
     save({AllModules{}, RandomModules{1}});

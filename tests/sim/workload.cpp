@@ -122,7 +122,8 @@ Action Workload::random_action(const LogState& state) {
       {RollRun{state.run + 1}, RollRun{state.run + 1}, SetPhase{state.run, RunPhase::paused},
        SetPhase{state.run, RunPhase::stopped}, SetExcluded{{link, link + 1}, true},
        SetExcluded{all_links, false},
-       ReleaseRun{RunNumber{static_cast<uint32_t>(random_.between(1, state.run.value))}}});
+       ReleaseRun{RunNumber{static_cast<uint32_t>(random_.between(1, state.run.value))},
+                  state.lineage.position({})}});
 }
 
 /// Reads a few triggers, mostly of the newest, which are the ones that a takeover could undo.

@@ -184,7 +184,7 @@ TEST_P(Scenario, FullDisksMeanBusyAndAReleaseMakesRoom) {
   });
   EXPECT_TRUE(poll_status(trial).leader);
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
-  carry_out(ReleaseRun{RunNumber{1}});
+  carry_out(ReleaseRun{RunNumber{1}, trial.ledger.state().lineage.position({})});
 }
 
 /// Stop and release need that room, however long nobody comes.
@@ -205,7 +205,7 @@ TEST_P(Scenario, ARunLeftOpenOnFullDisksSparesTheRoomKeptForTheLog) {
   carry_out(SetPhase{RunNumber{1}, RunPhase::paused});
   EXPECT_LE(pages_in(10s), 1);
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
-  carry_out(ReleaseRun{RunNumber{1}});
+  carry_out(ReleaseRun{RunNumber{1}, trial.ledger.state().lineage.position({})});
 }
 
 }  // namespace
