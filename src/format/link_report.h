@@ -14,10 +14,11 @@ namespace pluck {
 /// Each is a count that only grows, for as long as the rings last.
 enum class LinkCount : uint8_t {
   samples_written,
-  samples_lost,            ///< Left out between two that were written, whatever the cause.
-  samples_repeated,        ///< Dropped, since the ring has them.
-  samples_late,            ///< Dropped, since their place had been given up.
-  samples_early,           ///< Dropped, since they were too far ahead of the host's clock.
+  samples_lost,      ///< Left out between two that were written, whatever the cause.
+  samples_repeated,  ///< Dropped, since the ring has their timestamps. With other values they are misstamped
+                     ///< too.
+  samples_late,      ///< Dropped, since their place had been given up.
+  samples_early,     ///< Dropped, since they were too far ahead of the host's clock.
   samples_misstamped,      ///< Dropped, since their timestamps were at odds with the link's other packets.
   packets_damaged,         ///< With a wrong checksum, length or header.
   packets_second_sender,   ///< From another board, address or port than the link's sender.

@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t bookkeeping_bytes = 128;
 /// A few of the largest packets, for links that send less than that in their patience.
 constexpr uint64_t spare_bytes = 256U << 10;
+/// In packets: how far one may be out of place and tell nothing by it.
+constexpr int64_t ordinary_disorder = 3;
 /// A sender that is quiet for less than this may only have been held up.
 constexpr Duration ordinary_pause = 250ms;
 
@@ -17,6 +19,13 @@ uint64_t bytes_in(const Geometry& geometry, Duration length) {
 }
 
 }  // namespace
+
+bool PacketSorter::Arrival::beats(const Arrival& rival) const {
+  if (std::abs(distance - rival.distance) > ordinary_disorder * std::max(range.size(), rival.range.size())) {
+    return distance < rival.distance;
+  }
+  return in_sequence && !rival.in_sequence;
+}
 
 PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience)
     : ring_(layout, memory, index),
@@ -50,7 +59,8 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
                         .at = moment.now,
                         .samples_before = samples_brought_,
                         .in_sequence = std::ranges::count(latest_, range.begin, &SampleRange::end) > 0,
-                        .ahead_of_clock = limit - range.end < max_link_clock_lead / geometry_.sample_period};
+                        .ahead_of_clock = limit - range.end < max_link_clock_lead / geometry_.sample_period,
+                        .distance = std::abs(range.begin - front())};
   const bool is_wanted = settle_conflicts(arrival, samples);
   // A repeat must not give one timestamp a second vote on where the link is.
   if (std::ranges::count(latest_, range) == 0) {
@@ -112,7 +122,7 @@ SampleIndex PacketSorter::front() const {
 /// Whether the link went on in sequence below it for longer than packets are ever reordered. That shows a
 /// wrong timestamp even if the true packet for its place is lost.
 bool PacketSorter::was_overtaken(const Arrival& arrival) const {
-  const int64_t most = patience_ / geometry_.sample_period + 3 * arrival.range.size();
+  const int64_t most = patience_ / geometry_.sample_period + ordinary_disorder * arrival.range.size();
   return last_written_.in_sequence && last_written_.samples_before - arrival.samples_before > most;
 }
 
@@ -125,15 +135,14 @@ Duration PacketSorter::lone_wait(const Arrival& arrival) const {
 void PacketSorter::drop_passed(SampleRange range, ByteView samples, DetectorTime clock) {
   const SampleRange part = first_frame_part(range);
   const ByteView known{scratch_.data(), ring_.copy(part, scratch_.data()) * geometry_.sample_bytes()};
-  if (std::ranges::equal(known, samples.first(known.size()))) {
-    writer_.count_passed(range, clock);
-  } else {
+  writer_.count_passed(range, clock);
+  if (!std::ranges::equal(known, samples.first(known.size()))) {
     health()[LinkCount::samples_misstamped].add(range.size());
   }
 }
 
-/// Returns whether a new packet is wanted. Of two with other values for the same samples, the one that came
-/// in sequence is true. If that does not decide, neither is kept.
+/// Returns whether a new packet is wanted. Of two with other values for the same samples, the more credible
+/// one is kept, or else neither.
 bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
   const SampleRange range = arrival.range;
   bool is_wanted = true;
@@ -143,9 +152,8 @@ bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
     const SampleRange both = rival.range & range;
     if (!std::ranges::equal(part_of(held->second.samples(), rival.range, both),
                             part_of(samples, range, both))) {
-      const bool rival_is_true = rival.in_sequence && !arrival.in_sequence;
-      is_wanted = is_wanted && arrival.in_sequence && !rival.in_sequence;
-      held = rival_is_true ? std::next(held) : discard(held);
+      is_wanted = is_wanted && arrival.beats(rival);
+      held = rival.beats(arrival) ? std::next(held) : discard(held);
     } else if (both == range) {
       health()[LinkCount::samples_repeated].add(range.size());
       return false;

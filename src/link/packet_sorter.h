@@ -46,6 +46,10 @@ class PacketSorter {
         0;  ///< That the link had brought. It is a clock that no pause of this process moves.
     bool in_sequence = false;  ///< It began where one of the last few packets had ended.
     bool ahead_of_clock = false;
+    int64_t distance = 0;  ///< From where the link was, in samples.
+
+    /// Whether its timestamp is clearly the more credible.
+    bool beats(const Arrival& rival) const;
   };
   struct Held {
     Arrival arrival;

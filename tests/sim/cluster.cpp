@@ -3,6 +3,7 @@
 #include "builder/builder.h"
 #include "link/simulated_links.h"
 #include "readout/readout_node.h"
+#include "sim/boards.h"
 #include "storage/storage_node.h"
 #include "trigger/trigger_node.h"
 
@@ -68,6 +69,9 @@ void Cluster::start_all() {
 std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world, Process& process) {
   switch (node.role) {
     case Role::link:
+      if (!config_.links.are_simulated()) {
+        return make_boards(world, config_, node, memories_[node.index].rings, loop_.random());
+      }
       return std::make_unique<LinkProcess>(world, config_, RingLayout(config_, node.index),
                                            memories_[node.index].rings);
     case Role::readout:

@@ -136,7 +136,7 @@ TEST_F(SorterTest, OverlappingPacketsOfAnyLengthGiveEachSampleOnce) {
 TEST_F(SorterTest, ARepeatWithOtherValuesIsToldFromATrueOne) {
   add(0);
   sorter.add(samples_of(start), true_samples(rings.config, LinkId{1}, samples_of(start)), moment);
-  EXPECT_EQ(frames(LinkCount::samples_repeated), 1);
+  EXPECT_EQ(frames(LinkCount::samples_repeated), 2);
   EXPECT_EQ(frames(LinkCount::samples_misstamped), 1);
 }
 

@@ -1,0 +1,88 @@
+#include "sim/boards.h"
+
+#include "link/packet_intake.h"
+#include "unit/link/link_datagrams.h"
+
+namespace pluck::sim {
+namespace {
+
+constexpr int64_t packet_samples = 16;
+constexpr Duration pace = 5ms;
+constexpr PacketSource right_board{0x0a000001, 4000, 1};
+constexpr PacketSource second_board{0x0a000002, 4000, 2};
+constexpr LinkId other_values{1'000'000};
+
+class Boards final : public Machine {
+ public:
+  Boards(World& world, const Config& config, const Node& node, Memory rings, SimRandom& random)
+      : world_(world),
+        config_(config),
+        random_(random),
+        layout_(config, node.index),
+        intake_(layout_, rings, config.links.reorder, world.now()),
+        next_(start_of_frame(config.detector.sample_from(world.clock()))) {
+    PLUCK_CHECK(attach_block(rings, layout_.size, layout_.identity).has_value());
+    layout_.pace.in(rings).front() = pace.count();
+  }
+
+  bool on_message(Peer /*peer*/, const Message& /*message*/) override { return false; }
+
+  Instant step() override {
+    for (; next_ + 2 * packet_samples <= config_.detector.sample_from(world_.clock()); ++rounds_) {
+      for (const LinkId link : layout_.links) {
+        send_two_packets(link);
+      }
+      next_ = next_ + 2 * packet_samples;
+    }
+    for (size_t index = 0; index < layout_.links.size(); ++index) {
+      intake_.caught_up(index, moment());
+    }
+    return world_.now() + pace;
+  }
+
+ private:
+  Moment moment() const { return {world_.now(), world_.clock() - config_.links.clock_offset}; }
+
+  void send_two_packets(LinkId link) {
+    if (rounds_ > 0) {
+      send(datagram(second_board, link, next_, other_values), second_board);
+    }
+    const bool is_swapped = random_.chance(0.05);
+    for (const SampleIndex first :
+         {next_ + (is_swapped ? packet_samples : 0), next_ + (is_swapped ? 0 : packet_samples)}) {
+      std::vector<std::byte> packet = datagram(right_board, link, first, link);
+      send(packet, right_board);
+      if (random_.chance(0.05)) {
+        packet[random_.below(packet.size())] ^= std::byte{random_.chance(0.5)};
+        send(packet, right_board);
+      }
+    }
+    if (rounds_ % 8 == 7 && random_.chance(0.2)) {
+      const auto lead = static_cast<int64_t>(8 + random_.below(100)) * packet_samples;
+      send(datagram(right_board, link, next_ + lead, other_values), right_board);
+    }
+  }
+
+  std::vector<std::byte> datagram(PacketSource board, LinkId link, SampleIndex first,
+                                  LinkId values_of) const {
+    return link_datagram(config_, {2, link, board.board, {first, first + packet_samples}}, values_of);
+  }
+  void send(ByteView packet, PacketSource board) { intake_.take({packet, board}, moment()); }
+
+  World& world_;
+  const Config& config_;
+  SimRandom& random_;
+  RingLayout layout_;
+  PacketIntake intake_;
+  SampleIndex next_;
+  int64_t rounds_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Machine> make_boards(World& world, const Config& config, const Node& node, Memory rings,
+                                     SimRandom& random) {
+  return std::make_unique<Boards>(world, config, node, rings, random);
+}
+
+}  // namespace pluck::sim

@@ -1,0 +1,18 @@
+// Boards that send link packets to a link node's intake, with every fault that should cost no sample: packets
+// are swapped and doubled, damaged and wrongly stamped copies come too, and a second board sends other values
+// as the same link.
+#pragma once
+
+#include <memory>
+
+#include "net/world.h"
+#include "ring/layout.h"
+#include "support/sim_loop.h"
+
+namespace pluck::sim {
+
+/// Takes the place of a link process whose source is UDP.
+std::unique_ptr<Machine> make_boards(World& world, const Config& config, const Node& node, Memory rings,
+                                     SimRandom& random);
+
+}  // namespace pluck::sim
