@@ -4,6 +4,7 @@
 
 #include "blob/blob_store.h"
 #include "builder/fetcher.h"
+#include "builder/keep_relay.h"
 
 namespace pluck {
 namespace {
@@ -37,11 +38,14 @@ class Builder : public Machine {
         blobs_(BlobStore::create(world, config)),
         fetcher_(
             world, config, self, [this](PackDraft& draft) { store(draft); }, std::move(find_rings)),
+        relay_(world, config),
         warm_at_(world.now() + warm_up) {}
 
   void on_open(Peer peer) override {
     if (blobs_->owns(peer)) {
       blobs_->on_open(peer);
+    } else if (fetcher_.owns(peer)) {
+      relay_.on_open(peer);
     }
   }
 
@@ -49,6 +53,7 @@ class Builder : public Machine {
     if (blobs_->owns(peer)) {
       blobs_->on_close(peer);
     } else if (fetcher_.owns(peer)) {
+      relay_.on_close(peer);
       fetcher_.on_close(peer);
     }
   }
@@ -58,13 +63,14 @@ class Builder : public Machine {
       return blobs_->on_message(peer, message);
     }
     if (fetcher_.owns(peer)) {
-      return fetcher_.on_message(peer, message);
+      return relay_.on_message(peer, message) || fetcher_.on_message(peer, message);
     }
-    return dispatch<Job, AskBuilder, AskReport>(message, [&](auto body) { handle(peer, std::move(body)); });
+    return dispatch<Job, KeepVia, AskBuilder, AskReport>(message,
+                                                         [&](auto body) { handle(peer, std::move(body)); });
   }
 
   Instant step() override {
-    const Instant fetcher_due = fetcher_.step();
+    const Instant fetcher_due = std::min(relay_.step(), fetcher_.step());
     return std::min(fetcher_due, blobs_->step());
   }
 
@@ -81,9 +87,16 @@ class Builder : public Machine {
     fetcher_.fetch(std::make_shared<PackDraft>(leader, std::move(job), detector_));
   }
 
+  void handle(Peer leader, const KeepVia& via) {
+    if (!relay_.pass_on(leader, via)) {
+      world_.close(leader);
+    }
+  }
+
   void handle(Peer peer, AskBuilder /*ask*/) {
-    world_.send(peer, BuilderState{is_warm() && blobs_->can_store(BlobKind::pack) &&
-                                   open_jobs_.size() < max_jobs / 2});
+    world_.send(
+        peer, BuilderState{is_warm() && blobs_->can_store(BlobKind::pack) && open_jobs_.size() < max_jobs / 2,
+                           relay_.unreached()});
   }
 
   void handle(Peer peer, AskReport /*ask*/) {
@@ -139,6 +152,7 @@ class Builder : public Machine {
   Geometry detector_;
   std::unique_ptr<BlobStore> blobs_;
   Fetcher fetcher_;
+  KeepRelay relay_;
   Instant warm_at_;
   std::set<std::tuple<Peer, Epoch, JobNumber>> open_jobs_;
   uint64_t finished_jobs_ = 0;

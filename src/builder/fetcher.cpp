@@ -101,8 +101,8 @@ void Fetcher::ask(Pending pending) {
     return;
   }
   const Job& job = pending.draft->job();
-  Fetch fetch{open_.new_number(), job.epoch, job.last_trigger, std::move(pending.request.pieces),
-              pending.in_place};
+  Fetch fetch{open_.new_number(), job.epoch,  job.last_trigger, std::move(pending.request.pieces),
+              pending.in_place,   job.overdue};
   world_.send(peer, fetch);
   pending.request.pieces = std::move(fetch.pieces);
 

@@ -49,6 +49,7 @@ struct Job {
   std::vector<ModuleRanges> wanted;  ///< By ascending module. The builder sorts and joins the ranges.
   RangeSet<LinkId> unreachable;      ///< Links to list as gaps if the builder cannot reach them either.
   RangeSet<LinkId> excluded;         ///< Links to list as gaps without asking.
+  SampleRange overdue;               ///< As in Fetch.
   RunId run_id;
 };
 
@@ -70,9 +71,29 @@ struct AskBuilder {
   static constexpr MessageKind kind = 32;
 };
 
+/// Readout nodes to which a builder has had no connection for at least this long.
+struct Unreached {
+  Range<uint32_t> readouts;
+  Duration lasted{};
+};
+
 struct BuilderState {
   static constexpr MessageKind kind = 33;
   bool can_store = false;  ///< Whether it reaches two storage nodes that take packs.
+  std::vector<Unreached> unreached;
+};
+
+/// For the builder to pass on, if it can.
+struct KeepVia {
+  static constexpr MessageKind kind = 34;
+  uint32_t readout = 0;
+  Keep keep;
+};
+
+struct KeptVia {
+  static constexpr MessageKind kind = 35;
+  uint32_t readout = 0;
+  Kept kept;
 };
 
 }  // namespace pluck

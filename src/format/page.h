@@ -132,11 +132,29 @@ struct AccountingBegan {
   std::vector<std::string> shared_types;
 };
 
+/// Links that lose samples because of a clock.
+struct WrongClock {
+  enum class Whose : uint8_t {
+    link,          ///< The offset is from their host's clock.
+    host,          ///< The offset is from the other hosts' clocks.
+    host_set_back  ///< The offset is from the last timestamp that the links had used.
+  };
+  friend constexpr Whose last_of(Whose /*type*/) { return Whose::host_set_back; }
+
+  LinkRange links;
+  Whose whose = Whose::link;
+  Duration offset{};
+};
+/// All of them, from now until the run's next such event.
+struct WrongClocksChanged {
+  std::vector<WrongClock> clocks;
+};
+
 struct RunEvent {
   RunNumber run;
   DetectorTime at;  ///< By the run clock, which ignores steps of the detector time within a run.
   std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated, DeadTimeBegan,
-               AccountingBegan>
+               AccountingBegan, WrongClocksChanged>
       what;
 };
 

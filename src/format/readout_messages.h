@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "format/link_trouble.h"
 #include "format/message.h"
 #include "format/pack.h"
 
@@ -23,6 +24,7 @@ struct Fetch {
   /// The builder will copy the samples from the rings itself. The reply has no payload, and says only which
   /// pieces are not there yet.
   bool in_place = false;
+  SampleRange overdue;  ///< Ranges that end in here are not waited for.
 };
 
 /// The payload is the bytes of the pieces, one after another.
@@ -73,8 +75,7 @@ inline constexpr int64_t max_claimed_windows = 1'800'000;
 
 struct ModuleProgress {
   ModuleId module;
-  /// A fetch that ends here or earlier will not be answered "not yet". A stalled link counts as having
-  /// reached the node's clock.
+  /// As in LinkProgress, for the module's links that Kept::links does not list.
   SampleIndex answerable;
 };
 
@@ -88,6 +89,7 @@ struct Kept {
   std::vector<ModuleProgress> modules;  ///< Each module that the node has a link of.
   /// The node lacks what the Keep's changes build on, and has taken none of them.
   bool lacks_base = false;
+  std::vector<LinkProgress> links;  ///< Ascending, and usually none.
 };
 
 }  // namespace pluck

@@ -18,10 +18,11 @@ size_t count_ranges(const Fetch& fetch) {
 
 }  // namespace
 
-FetchServer::FetchServer(World& world, const Geometry& geometry, ServedLinks& links, const SharedWord& pace)
+FetchServer::FetchServer(World& world, const Config& config, ServedLinks& links, const SharedWord& pace)
     : world_(world),
-      geometry_(geometry),
-      end_of_samples_(start_of_frame(geometry.sample_from(end_of_time) - frame_samples)),
+      geometry_(config.detector),
+      longest_lag_(config.longest_lag()),
+      end_of_samples_(start_of_frame(geometry_.sample_from(end_of_time) - frame_samples)),
       links_(links),
       pace_(pace) {}
 
@@ -77,7 +78,7 @@ void FetchServer::attempt(Request request, Instant now) {
   Instant retry = now;
   reply_.pieces.clear();
   for (const Piece& piece : request.fetch.pieces) {
-    const std::optional<Duration> wait = time_to_wait(piece, now);
+    const std::optional<Duration> wait = time_to_wait(piece, request.fetch.overdue, now);
     reply_.pieces.push_back(wait ? std::nullopt : std::optional(PieceContents{}));
     if (wait && *wait <= request.deadline - now) {
       retry = std::max(retry, now + *wait);
@@ -91,24 +92,46 @@ void FetchServer::attempt(Request request, Instant now) {
   }
 }
 
-/// Nothing if the piece can be answered now.
-std::optional<Duration> FetchServer::time_to_wait(const Piece& piece, Instant now) {
-  const SampleIndex end = std::ranges::max(piece.ranges, {}, &SampleRange::end).end;
-  SampleIndex reached = end;
-  for (ServedLink& link : links_.find(piece.links)) {
-    if (link.answerable() < end) {
-      link.observe(now, world_.clock());
-      reached = std::min(reached, link.answerable());
+/// The end of the last range that is worth waiting for, on a link or a host that has reached this time. If
+/// the leader asks for samples far beyond that, the two are on different clocks.
+SampleIndex FetchServer::awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const {
+  const SampleIndex horizon = geometry_.sample_from(reached + longest_lag_);
+  SampleIndex end;
+  for (const SampleRange range : piece.ranges) {
+    if (range.end <= horizon && !overdue.contains(range.end - 1)) {
+      end = std::max(end, range.end);
     }
   }
-  if (reached == end) {
+  return end;
+}
+
+/// Nothing if the piece can be answered now.
+std::optional<Duration> FetchServer::time_to_wait(const Piece& piece, SampleRange overdue, Instant now) {
+  const SampleIndex last_end = std::ranges::max(piece.ranges, {}, &SampleRange::end).end;
+  SampleIndex end;
+  SampleIndex reached = last_end;
+  for (ServedLink& link : links_.find(piece.links)) {
+    if (link.answerable() >= last_end) {
+      continue;
+    }
+    const DetectorTime clock = links_.clock(world_.clock());
+    link.observe(now, clock);
+    const SampleIndex answerable = link.answerable();
+    const SampleIndex awaited =
+        awaited_end(piece, overdue, std::max(clock, geometry_.time_of(link.ring.written())));
+    if (answerable < awaited) {
+      end = std::max(end, awaited);
+      reached = std::min(reached, answerable);
+    }
+  }
+  if (reached == last_end) {
     return std::nullopt;
   }
   // The link process last wrote at about the time of `reached`, and writes again once every `pace`.
   const Duration pace = std::clamp<Duration>(Duration{pace_.load(std::memory_order_relaxed)}, 1ms, 1s);
   const DetectorTime last_write = geometry_.time_of(reached - 1);
   const int64_t writes = (geometry_.time_of(end - 1) - last_write + pace - 1ns) / pace;
-  const Duration until_due = last_write + writes * pace + link_latency - world_.clock();
+  const Duration until_due = last_write + writes * pace + link_latency - links_.clock(world_.clock());
   if (until_due > Duration::zero()) {
     return until_due;
   }

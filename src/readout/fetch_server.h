@@ -28,7 +28,7 @@ struct FetchCounts {
 class FetchServer {
  public:
   /// `pace` is RingLayout::pace.
-  FetchServer(World& world, const Geometry& geometry, ServedLinks& links, const SharedWord& pace);
+  FetchServer(World& world, const Config& config, ServedLinks& links, const SharedWord& pace);
 
   /// Whether a range has samples, and only ones that could exist.
   bool is_valid(SampleRange range) const;
@@ -53,13 +53,15 @@ class FetchServer {
   };
 
   void attempt(Request request, Instant now);
-  std::optional<Duration> time_to_wait(const Piece& piece, Instant now);
+  std::optional<Duration> time_to_wait(const Piece& piece, SampleRange overdue, Instant now);
+  SampleIndex awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const;
   void answer(const Request& request);
   void prefetch(const Piece& piece);
   PieceContents read(const Piece& piece, std::byte* out);
 
   World& world_;
   Geometry geometry_;
+  Duration longest_lag_;
   SampleIndex end_of_samples_;
   ServedLinks& links_;
   const SharedWord& pace_;

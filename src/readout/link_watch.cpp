@@ -1,26 +1,95 @@
 #include "readout/link_watch.h"
 
-namespace pluck {
+#include "ring/ring_writer.h"
 
-void LinkWatch::observe(SampleIndex written, Instant now, DetectorTime clock) {
-  const Duration overdue = clock - geometry_.time_of(written);
-  if (written == written_ && overdue > Duration::zero()) {
-    const Duration watched = std::min(now - last_look_, 2 * look_interval());
-    silent_for_ = std::min(silent_for_ + watched, overdue);
-  } else {
-    silent_for_ = {};
-  }
-  written_ = written;
-  last_look_ = now;
-  suspect_ = silent_for_ > Duration::zero() || overdue > look_interval();
-  if (is_stalled() || given_up_ > written) {
-    const SampleIndex present = geometry_.sample_from(clock);
-    given_up_ = is_stalled() ? present : std::min(given_up_, present);
+namespace pluck {
+namespace {
+
+/// A link that is further behind is named to the leader, which may have excluded it.
+constexpr Duration usual_lag = 40ms;
+/// A link that stays further behind is late. Triggers on it cannot be saved in the promised time.
+constexpr Duration notable_lag = 500ms;
+/// A count that stands still for this long has stopped rising. The leader has a node look more often.
+constexpr Duration longest_rest = 300ms;
+
+}  // namespace
+
+void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
+  if (std::exchange(count_, count).value_or(count) != count) {
+    began_ = is_rising(last_look) ? began_ : last_look;
+    rose_at_ = now;
   }
 }
 
+bool LinkWatch::Rise::is_rising(Instant now) const {
+  return rose_at_ && now - *rose_at_ < longest_rest;
+}
+
+void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
+  const SampleIndex written = ring.written();
+  const Duration watched = std::min(now - last_look_, 2 * look_interval());
+  const Duration overdue = clock - geometry_.time_of(written);
+  const Duration all_along = std::min(overdue, std::exchange(overdue_, overdue));
+  silent_for_ = std::exchange(written_, written) == written ? silent_for_ + watched : 0ns;
+  behind_for_ = all_along > notable_lag && !is_stalled() ? behind_for_ + watched : 0ns;
+  far_behind_for_ = all_along > longest_lag_ ? far_behind_for_ + watched : 0ns;
+
+  const LinkHealth& health = ring.health();
+  early_.observe(health[LinkCount::samples_early].value(), last_look_, now);
+  passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
+                  last_look_, now);
+  lost_.observe(health[LinkCount::samples_lost].value(), last_look_, now);
+  dropped_offset_ = health.dropped_offset();
+  last_look_ = now;
+
+  if (is_stalled() || is_too_far_behind()) {
+    // If the host's clock has gone back, the samples that were missed are still due by the steady clock.
+    given_up_ = geometry_.sample_from(std::max(clock, geometry_.time_of(written) + silent_for_));
+  } else if (given_up_ > written) {
+    given_up_ = std::min(given_up_, geometry_.sample_from(clock));
+  }
+}
+
+std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
+  LinkProgress progress = is_stalled() ? diagnose_stall() : diagnose_flow();
+  progress.link = link;
+  progress.answerable = std::max(written_, given_up_);
+  return progress.trouble || overdue_ > usual_lag ? std::optional(progress) : std::nullopt;
+}
+
+LinkProgress LinkWatch::diagnose_stall() const {
+  if (-overdue_ > max_link_clock_lead && passed_.is_rising(last_look_)) {
+    return {.trouble = LinkTrouble::clock_set_back, .lasted = silent_for_, .offset = overdue_};
+  }
+  if (early_.is_rising(last_look_) || passed_.is_rising(last_look_)) {
+    return {.trouble = dropped_offset_ > 0ns ? LinkTrouble::clock_ahead : LinkTrouble::clock_behind,
+            .lasted = silent_for_,
+            .offset = dropped_offset_};
+  }
+  return {.trouble = LinkTrouble::stalled, .lasted = silent_for_};
+}
+
+LinkProgress LinkWatch::diagnose_flow() const {
+  if (is_too_far_behind()) {
+    return {.trouble = LinkTrouble::clock_behind, .lasted = far_behind_for_, .offset = -overdue_};
+  }
+  if (lost_.is_rising(last_look_)) {
+    // A clock at the very edge of the allowed lead has some of its samples dropped.
+    const bool is_ahead =
+        early_.is_rising(last_look_) && early_.lasted(last_look_) >= link_wait_ && dropped_offset_ > 0ns;
+    return {.trouble = is_ahead ? LinkTrouble::clock_ahead : LinkTrouble::skipping,
+            .lasted = lost_.lasted(last_look_),
+            .offset = is_ahead ? dropped_offset_ : -overdue_};
+  }
+  if (behind_for_ >= link_wait_) {
+    return {.trouble = LinkTrouble::late, .lasted = behind_for_, .offset = -overdue_};
+  }
+  return {};
+}
+
 Instant LinkWatch::next_look() const {
-  if (!suspect_ || is_stalled()) {
+  const bool is_suspect = silent_for_ > 0ns || overdue_ > look_interval();
+  if (!is_suspect || is_stalled() || is_too_far_behind()) {
     return never;
   }
   return last_look_ + std::min(look_interval(), link_wait_ - silent_for_);

@@ -1,38 +1,69 @@
-// Decides when to stop waiting for a link.
+// Decides when to stop waiting for a link, and what is wrong with it.
 //
-// Only time that the readout node has spent watching counts against a link. A node that was paused, perhaps
-// together with its link process, or that has just started, gives the link its full time to show progress.
+// Only time that the readout node has spent watching counts against a link, and it is measured on the steady
+// clock. A node that was paused, perhaps together with its link process, or that has just started, gives the
+// link its full time to show progress.
 #pragma once
 
-#include "core/geometry.h"
+#include "core/config.h"
+#include "format/link_trouble.h"
+#include "ring/ring.h"
 
 namespace pluck {
 
 class LinkWatch {
  public:
-  LinkWatch(const Geometry& geometry, Duration link_wait) : geometry_(geometry), link_wait_(link_wait) {}
+  explicit LinkWatch(const Config& config)
+      : geometry_(config.detector), link_wait_(config.link_wait), longest_lag_(config.longest_lag()) {}
 
-  /// Takes note of the ring's `written`, which was read after the clocks.
-  void observe(SampleIndex written, Instant now, DetectorTime clock);
+  /// The clocks were read before this call reads the ring.
+  void observe(const Ring& ring, Instant now, DetectorTime clock);
 
   bool is_stalled() const { return silent_for_ >= link_wait_; }
+  /// Whether its latest samples were written, as far as can be told yet.
+  bool is_writing() const { return !is_stalled() && !(passed_.is_rising(last_look_) && silent_for_ > 0ns); }
   /// Earlier samples that the link has not written are not waited for. This stays when the link resumes,
   /// since the leader has been told.
   SampleIndex given_up() const { return given_up_; }
+  /// As of the last look. Nothing for a link that is well and on time.
+  std::optional<LinkProgress> progress(LinkId link) const;
 
   /// When observe() must be called again for a stall to be found in time.
   Instant next_look() const;
 
  private:
+  /// A stretch of time in which one of the link's counts keeps rising.
+  class Rise {
+   public:
+    void observe(uint64_t count, Instant last_look, Instant now);
+    bool is_rising(Instant now) const;
+    Duration lasted(Instant now) const { return now - began_; }
+
+   private:
+    std::optional<uint64_t> count_;
+    Instant began_;
+    std::optional<Instant> rose_at_;
+  };
+
   Duration look_interval() const { return link_wait_ / 8; }
+  bool is_too_far_behind() const { return far_behind_for_ >= link_wait_; }
+  LinkProgress diagnose_stall() const;
+  LinkProgress diagnose_flow() const;
 
   Geometry geometry_;
   Duration link_wait_;
+  Duration longest_lag_;
   SampleIndex written_{-1};
   SampleIndex given_up_;
   Instant last_look_;
+  Duration overdue_{};  ///< How far `written_` was behind the clock.
   Duration silent_for_{};
-  bool suspect_ = false;
+  Duration behind_for_{};
+  Duration far_behind_for_{};
+  Rise early_;   ///< Samples dropped for being ahead of the clock.
+  Rise passed_;  ///< Samples dropped for being behind `written_`.
+  Rise lost_;
+  Duration dropped_offset_{};
 };
 
 }  // namespace pluck

@@ -25,12 +25,12 @@ class ReadoutNode final : public Machine {
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
-        server_(world, config.detector, links_, rings.pace.in(ring_memory).front()) {}
+        server_(world, config, links_, rings.pace.in(ring_memory).front()) {}
 
   bool on_message(Peer peer, const Message& message) override {
     bool valid = false;
-    dispatch<Fetch, Keep, AskReport, AskLinks>(message,
-                                               [&](auto body) { valid = handle(peer, std::move(body)); });
+    dispatch<Fetch, Keep, AskLinkTroubles, AskReport, AskLinks>(
+        message, [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;
   }
 
@@ -45,7 +45,7 @@ class ReadoutNode final : public Machine {
     if (now >= next_look_) {
       watch_links();
     }
-    return std::min({next_fetch, next_look_, rescuer_.step(now, world_.clock())});
+    return std::min({next_fetch, next_look_, rescuer_.step(now, clock())});
   }
 
  private:
@@ -67,19 +67,31 @@ class ReadoutNode final : public Machine {
     if (claims_.is_outdated(keep) || assembler_.is_outdated(keep)) {
       return true;
     }
-    Kept kept{.epoch = keep.epoch, .serial = keep.serial, .clock = world_.clock()};
+    Kept kept{.epoch = keep.epoch, .serial = keep.serial};
     kept.lacks_base = !assembler_.has_base(keep, claims_.keep());
     if (!kept.lacks_base && !take(std::move(keep))) {
       return false;
     }
     kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
-    watch_links();
-    for (const ServedModule& module : links_.modules()) {
-      const auto slowest = std::ranges::min_element(module.links, {}, &ServedLink::answerable);
-      kept.modules.push_back({module.id, slowest->answerable()});
-    }
+    add_progress(kept);
     world_.send(peer, kept);
     return true;
+  }
+
+  void add_progress(Kept& kept) {
+    watch_links();
+    kept.clock = clock();
+    for (const ServedModule& module : links_.modules()) {
+      SampleIndex answerable = config_.detector.sample_from(end_of_time);
+      for (const ServedLink& link : module.links) {
+        if (const std::optional<LinkProgress> progress = link.watch.progress(link.id)) {
+          kept.links.push_back(*progress);
+        } else {
+          answerable = std::min(answerable, link.answerable());
+        }
+      }
+      kept.modules.push_back({module.id, answerable});
+    }
   }
 
   /// False if the claims have no room.
@@ -90,7 +102,7 @@ class ReadoutNode final : public Machine {
     }
     const std::optional<Keep> before = claims_.replace(std::move(*whole));
     if (before) {
-      rescuer_.review(*before, world_.now(), world_.clock());
+      rescuer_.review(*before, world_.now(), clock());
     }
     return before.has_value();
   }
@@ -105,6 +117,12 @@ class ReadoutNode final : public Machine {
   bool handle(Peer peer, AskLinks /*ask*/) {
     losses_.observe(world_.now(), true);
     world_.send(peer, losses_.reports());
+    return true;
+  }
+
+  bool handle(Peer peer, AskLinkTroubles /*ask*/) {
+    watch_links();
+    world_.send(peer, links_.troubles(world_.clock()));
     return true;
   }
 
@@ -130,31 +148,29 @@ class ReadoutNode final : public Machine {
     }
   }
 
-  void watch_links() {
-    const Instant now = world_.now();
-    const DetectorTime clock = world_.clock();
-    losses_.observe(now, false);
-    next_look_ = never;
-    for (ServedLink& link : links_.all()) {
-      link.observe(now, clock);
-      next_look_ = std::min(next_look_, link.watch.next_look());
-    }
-  }
+  DetectorTime clock() const { return links_.clock(world_.clock()); }
+  void watch_links() { next_look_ = links_.observe(world_.now(), world_.clock()); }
 
   Report report() {
     Report report{.clock = world_.clock()};
     std::vector<LinkId> stalled;
+    int wrong_clocks = 0;
     int64_t fullest_hold = 0;
     for (const ServedLink& link : links_.all()) {
       const Duration behind = report.clock - config_.detector.time_of(link.ring.written());
-      report.ready = report.ready || (behind < config_.link_wait && is_warm_());
+      const std::optional<LinkTrouble> trouble =
+          link.watch.progress(link.id).value_or(LinkProgress{}).trouble;
+      const bool flows = behind < config_.link_wait || (trouble && !link.watch.is_stalled());
+      report.ready = report.ready || (flows && is_warm_());
+      wrong_clocks += trouble && is_wrong_clock(*trouble) ? 1 : 0;
       fullest_hold = std::max(fullest_hold, link.hold.frames());
-      if (link.watch.is_stalled()) {
+      if (trouble == LinkTrouble::stalled) {
         stalled.push_back(link.id);
       }
     }
     report.metrics = counters();
     report.metrics.push_back({"stalled_links", static_cast<double>(stalled.size())});
+    report.metrics.push_back({"wrong_clock_links", static_cast<double>(wrong_clocks)});
     report.metrics.push_back(
         {"hold_used_ratio", static_cast<double>(fullest_hold) / static_cast<double>(hold_slots_)});
     report.alarms = alarms(stalled);
@@ -185,7 +201,8 @@ class ReadoutNode final : public Machine {
   }
 
   std::vector<std::string> alarms(std::span<const LinkId> stalled) const {
-    std::vector<std::string> alarms;
+    std::vector<std::string> alarms =
+        describe_clocks(links_.troubles(world_.clock()), config_.links.clock_offset);
     if (!stalled.empty()) {
       const auto named = stalled.first(std::min(stalled.size(), max_links_named));
       alarms.push_back(fmt::format("no data for over {} s from {} {}{}", seconds(config_.link_wait),

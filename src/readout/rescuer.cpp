@@ -1,6 +1,7 @@
 #include "readout/rescuer.h"
 
 #include "readout/keep_assembler.h"
+#include "ring/ring_writer.h"
 
 namespace pluck {
 namespace {
@@ -69,7 +70,21 @@ void Rescuer::expect(SampleIndex sample, Duration due_age) {
   next_due_ = std::min(next_due_.value_or(due), due);
 }
 
+/// Links that go back with the clock overwrite slots out of turn.
+void Rescuer::watch_clock(DetectorTime clock) {
+  const Geometry& detector = config_.detector;
+  if (const DetectorTime before = std::exchange(last_clock_, clock); clock < before - max_link_clock_lead) {
+    // The clock went on for a while after it was last read.
+    left_behind_ = whole_frames(detector.samples_in(
+        {std::max(clock, before - config_.ring_length()), before + longest_sleep + max_link_clock_lead}));
+    must_plan_ = true;
+  } else if (!left_behind_.empty()) {
+    left_behind_.begin = std::max(left_behind_.begin, start_of_frame(detector.sample_from(clock)));
+  }
+}
+
 Instant Rescuer::step(Instant now, DetectorTime clock) {
+  watch_clock(clock);
   must_plan_ = must_plan_ || late_.next_end(planned_at_) <= now;
   const bool is_copying = turns_owed_ > 0 || (!busy_.empty() && now < next_plan_);
   const bool more_is_due = next_due_ && now >= next_plan_ && *next_due_ <= clock;
@@ -173,6 +188,9 @@ void Rescuer::plan(LinkWork& work, DetectorTime clock) {
 
   SampleSet due = take_due(wanted.early - work.settled, early_age(), ring, clock);
   due.add(take_due(wanted.at_buffer - work.settled, config_.buffer, ring, clock));
+  if (!left_behind_.empty()) {
+    due.add((wanted.kept & SampleSet{{left_behind_}}) - work.settled);
+  }
   work.kept_due = due_part(due & wanted.kept, ring);
   work.rest_due = due_part(due - wanted.kept, ring);
 }

@@ -6,8 +6,9 @@
 // the buffer's age, even one that is in grace or that only a fetch claims. The hold areas have room for the
 // whole Keep whatever its age (A1), so an early copy takes none that a later one needs.
 //
-// Ages go by the host's clock, not by the link's progress, which also covers a link that resumes after a
-// stall and overwrites slots out of turn. Nearly all claims end before they are due, and cost no plan.
+// Ages go by the node's clock, not by the link's progress, which also covers a link that resumes after a
+// stall and overwrites slots out of turn. If that clock goes back, the frames that it has left behind are due
+// at once. Nearly all claims end before they are due, and cost no plan.
 #pragma once
 
 #include <deque>
@@ -56,6 +57,7 @@ class Rescuer {
 
   Duration early_age() const { return config_.buffer / 2; }
   void expect(SampleIndex sample, Duration due_age);
+  void watch_clock(DetectorTime clock);
   void gather_claims(Instant now);
   void plan(Instant now, DetectorTime clock);
   void plan(LinkWork& work, DetectorTime clock);
@@ -73,6 +75,8 @@ class Rescuer {
   std::deque<size_t> busy_;  ///< Places in `work_` with frames due, in the order of their turns.
 
   LateClaims late_;
+  DetectorTime last_clock_;
+  SampleRange left_behind_;  ///< Frames that the rings may have, although the clock has not reached them.
   std::optional<DetectorTime> next_due_;  ///< No unsettled frame is due sooner, unless a grace ends.
   bool has_settled_ = true;               ///< Whether any link may have something held or settled.
   bool must_plan_ = true;

@@ -1,5 +1,7 @@
 #include "readout/served_links.h"
 
+#include "ring/ring_writer.h"
+
 namespace pluck {
 namespace {
 
@@ -63,8 +65,8 @@ ServedLinks::ServedLinks(const Config& config, const RingLayout& rings, Memory r
   links_.reserve(rings.links.size());
   for (const LinkId id : rings.links) {
     const size_t index = links_.size();
-    links_.push_back({Ring(rings, ring_memory, index), id, LinkWatch(geometry_, config.link_wait),
-                      HoldArea(rings, holds, hold_memory, index)});
+    links_.push_back(
+        {Ring(rings, ring_memory, index), id, LinkWatch(config), HoldArea(rings, holds, hold_memory, index)});
     place_of_.resize(id.value + 1, index);
     if (modules_.empty() || modules_.back().id != geometry_.module_of(id)) {
       modules_.push_back({geometry_.module_of(id), {&links_.back(), 0}});
@@ -72,6 +74,39 @@ ServedLinks::ServedLinks(const Config& config, const RingLayout& rings, Memory r
     modules_.back().links = {modules_.back().links.data(), modules_.back().links.size() + 1};
   }
   place_of_.push_back(links_.size());
+}
+
+DetectorTime ServedLinks::clock(DetectorTime host_clock) const {
+  return leading_ == nullptr ? host_clock : std::max(host_clock, geometry_.time_of(leading_->ring.written()));
+}
+
+Instant ServedLinks::observe(Instant now, DetectorTime host_clock) {
+  // Well beyond what a writer admits, since this thread may have been held up since it read the clock.
+  SampleIndex furthest = geometry_.sample_from(host_clock + 3 * max_link_clock_lead);
+  leading_ = nullptr;
+  for (const ServedLink& link : links_) {
+    if (const SampleIndex written = link.ring.written(); written > furthest && link.watch.is_writing()) {
+      furthest = written;
+      leading_ = &link;
+    }
+  }
+  const DetectorTime time = clock(host_clock);
+  Instant next_look = never;
+  for (ServedLink& link : links_) {
+    link.observe(now, time);
+    next_look = std::min(next_look, link.watch.next_look());
+  }
+  return next_look;
+}
+
+LinkTroubles ServedLinks::troubles(DetectorTime host_clock) const {
+  LinkTroubles troubles{.host_lag = clock(host_clock) - host_clock};
+  for (const ServedLink& link : links_) {
+    if (const std::optional<LinkProgress> progress = link.watch.progress(link.id)) {
+      troubles.links.push_back(*progress);
+    }
+  }
+  return troubles;
 }
 
 std::span<ServedLink> ServedLinks::find(LinkRange links) {

@@ -17,7 +17,7 @@ struct ServedLink {
 
   /// Samples before this one can be answered for now, with their values or with a reason.
   SampleIndex answerable() const { return std::max(ring.written(), watch.given_up()); }
-  void observe(Instant now, DetectorTime clock) { watch.observe(ring.written(), now, clock); }
+  void observe(Instant now, DetectorTime clock) { watch.observe(ring, now, clock); }
 
   /// Copies the samples that are there to `out`, which has room for the whole range, and appends the others
   /// to `gaps`. Returns the end of what it copied.
@@ -41,6 +41,13 @@ class ServedLinks {
   /// Ascending.
   std::span<const ServedModule> modules() const { return modules_; }
 
+  /// Detector time on this node. It is the host's clock, unless that was set back under links that go on.
+  DetectorTime clock(DetectorTime host_clock) const;
+  /// Has every link's watch take a look. Returns when they next want to.
+  Instant observe(Instant now, DetectorTime host_clock);
+  /// As of the last look.
+  LinkTroubles troubles(DetectorTime host_clock) const;
+
   /// Nothing, unless the links are all served here and belong to one module.
   std::span<ServedLink> find(LinkRange links);
 
@@ -48,6 +55,7 @@ class ServedLinks {
   Geometry geometry_;
   std::vector<ServedLink> links_;
   std::vector<ServedModule> modules_;
+  const ServedLink* leading_ = nullptr;  ///< A link that is ahead of the host's clock, and gives the time.
   std::vector<uint32_t> place_of_;  ///< By LinkId: the place in `links_` of the first link that is not lower.
 };
 

@@ -42,22 +42,25 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                     job.epoch = log_.epoch();
                     job.run_id = log_.state().lineage.id_of(job.run);
                     job.unreachable = readouts_.unreachable();
+                    job.overdue = waiting_room_.overdue();
                     job.excluded = log_.state().excluded;
                   }),
-      planner_(context, dispatcher_, budget_,
-               {.on_record = std::bind_front(&Leader::record, this),
-                .on_handed_back =
-                    [this](TriggerId id) { waiting_room_.enter(*unsaved_.find(id), detector_now_); }}),
-      waiting_room_(context.config.detector, readouts_, [this](Trigger& trigger) { planner_.plan(trigger); }),
+      planner_(
+          context, dispatcher_, budget_,
+          {.on_record = std::bind_front(&Leader::record, this),
+           .on_handed_back =
+               [this](TriggerId id) { waiting_room_.enter(*unsaved_.find(id), {now_, detector_now_}); }}),
+      waiting_room_(context.config, readouts_.modules(),
+                    [this](Trigger& trigger) { planner_.plan(trigger); }),
       admission_(context, log_, dispatcher_, planner_, claims_),
-      judge_(context, keys_, log_, sessions_, runs_, admission_, budget_,
+      judge_(context, keys_, log_, sessions_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
       dead_time_(log_, run_clock_, context.config),
       inheritance_(
           unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
           {.track = std::bind_front(&Leader::track, this),
-           .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, detector_now_); },
+           .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
            .give_up = [this](TriggerId id, std::vector<Gap> gaps) { record(id, {}, std::move(gaps)); }}),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
@@ -130,11 +133,11 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
   trigger.share = candidate.share;
   trigger.waiters.push_back(waiter);
   track(trigger);
-  waiting_room_.enter(trigger, detector_now_);
+  waiting_room_.enter(trigger, {now_, detector_now_});
 }
 
 void Leader::track(Trigger& trigger) {
-  trigger.ripe_at = now_ + std::max(0ns, trigger.window.end - detector_now_);
+  trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
   const SampleIndex new_samples{claims_.claim(trigger)};
   trigger.new_bytes = context_.config.detector.module_bytes({SampleIndex{0}, new_samples});
   admission_.add(trigger);
@@ -228,14 +231,14 @@ Instant Leader::step() {
     begin_serving();
   }
   run_loop([this] { release_saved(); });
-  Instant due = readouts_.step();
+  Instant due = readouts_.step(log_.state().excluded);
 
   set_run_clock();
   if (now_ >= last_review_ + review_interval) {
     review();
   }
   run_loop([this] { take_decisions(); });
-  run_loop([&] { due = std::min(due, now_ + waiting_room_.step(detector_now_)); });
+  run_loop([&] { due = std::min(due, waiting_room_.step({now_, detector_now_})); });
   dispatcher_.step();
   const bool was_full = planner_.is_full();
   due = std::min(due, planner_.step());
@@ -298,6 +301,7 @@ void Leader::review() {
   const Duration elapsed = now_ - reviewed_before;
   run_loop([this] { announce_accepted(); });
   admission_.review(inbox_);
+  wrong_clock_log_.update(readouts_.modules().wrong_clocks(), now_, detector_now_);
 
   BusyState busy{detector_now_, log_.state().phase, admission_.busy_everywhere()};
   for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
@@ -335,7 +339,7 @@ TriggerStatus Leader::status() const {
     module.margin = config.buffer - std::max(0ns, detector_now_ - oldest);
     module.hold_used = admission_.hold_used(id);
     module.busy = admission_.is_busy(id);
-    module.reachable = readouts_.is_reachable(id);
+    module.reachable = readouts_.modules().is_reachable(id);
   }
   return status;
 }

@@ -12,6 +12,7 @@
 #include "trigger/intake/judge.h"
 #include "trigger/intake/sessions.h"
 #include "trigger/peers/readout_watch.h"
+#include "trigger/peers/wrong_clock_log.h"
 #include "trigger/planning/dispatcher.h"
 #include "trigger/planning/planning_desk.h"
 #include "trigger/planning/waiting_room.h"
@@ -86,6 +87,7 @@ class Leader {
   Judge judge_;
   DeadTimeLog dead_time_;
   Inheritance inheritance_;
+  WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;
   bool has_more_to_do_ = false;

@@ -54,13 +54,13 @@ class TriggerNode : public Machine {
       return blobs_->on_message(peer, message);
     }
     if (const auto builder = index_of(peer, builders_.nodes())) {
-      return dispatch<BuilderState, JobDone>(message,
-                                             [&](auto body) { from_builder(*builder, std::move(body)); });
+      return dispatch<BuilderState, JobDone, KeptVia>(
+          message, [&](auto body) { from_builder(*builder, std::move(body)); });
     }
     if (const auto readout = index_of(peer, readouts_)) {
-      return dispatch<Kept>(message, [&](const Kept& kept) {
+      return dispatch<Kept>(message, [&](Kept kept) {
         if (is_serving()) {
-          leader_->readouts().on_kept(*readout, kept);
+          leader_->readouts().on_kept(*readout, std::move(kept));
         }
       });
     }
@@ -106,7 +106,13 @@ class TriggerNode : public Machine {
     }
   }
 
-  void from_builder(uint32_t builder, BuilderState state) { builders_.on_state(builder, state); }
+  void from_builder(uint32_t builder, BuilderState state) { builders_.on_state(builder, std::move(state)); }
+
+  void from_builder(uint32_t /*builder*/, KeptVia via) {
+    if (is_serving()) {
+      leader_->readouts().on_kept(via.readout, std::move(via.kept), true);
+    }
+  }
 
   void from_builder(uint32_t /*builder*/, JobDone report) {
     if (is_serving()) {

@@ -13,7 +13,8 @@ constexpr Duration forgetting_interval = 10ms;
 }  // namespace
 
 Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-             const RunControl& runs, Admission& admission, Budget& budget, Hooks hooks)
+             const RunControl& runs, Admission& admission, const ModuleWatch& modules, Budget& budget,
+             Hooks hooks)
     : world_(context.world),
       config_(context.config),
       keys_(keys),
@@ -21,6 +22,7 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
       sessions_(sessions),
       runs_(runs),
       admission_(admission),
+      modules_(modules),
       budget_(budget),
       hooks_(std::move(hooks)),
       old_decisions_(context.blobs, keys, budget,
@@ -95,7 +97,9 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   if (candidate.validity != Candidate::Validity::valid) {
     return Refusal{RefusalReason::invalid, candidate.problem};
   }
-  if (candidate.window.end > now_ + max_lead + lead_tolerance) {
+  // A window is too early or too late only if it is so by every clock that it could be meant for.
+  const TimeRange clocks = modules_.clocks_of(candidate.modules, now_);
+  if (candidate.window.end > clocks.end + max_lead + lead_tolerance) {
     return Refusal{RefusalReason::invalid,
                    fmt::format("t, after: the window ends more than {:g} s from now", seconds(max_lead))};
   }
@@ -109,7 +113,7 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   if (state.phase != RunPhase::running || state.counts.accepted == max_trigger_number) {
     return Refusal{RefusalReason::no_run, "no run is taking triggers"};
   }
-  return admission_.check(candidate, now_);
+  return admission_.check(candidate, clocks.begin);
 }
 
 /// Under overload most decisions get the same refusal, and passing those on together leaves the thread to the

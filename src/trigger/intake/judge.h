@@ -7,6 +7,7 @@
 #include "trigger/admission/admission.h"
 #include "trigger/intake/old_decisions.h"
 #include "trigger/intake/sessions.h"
+#include "trigger/peers/module_watch.h"
 #include "trigger/run_control.h"
 
 namespace pluck {
@@ -23,7 +24,8 @@ class Judge {
   };
 
   Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-        const RunControl& runs, Admission& admission, Budget& budget, Hooks hooks);
+        const RunControl& runs, Admission& admission, const ModuleWatch& modules, Budget& budget,
+        Hooks hooks);
 
   /// Sets the time for the batches that follow, and attends to the decisions that wait for the log.
   void step(DetectorTime now);
@@ -51,6 +53,7 @@ class Judge {
   Sessions& sessions_;
   const RunControl& runs_;
   Admission& admission_;
+  const ModuleWatch& modules_;
   Budget& budget_;
   Hooks hooks_;
   OldDecisions old_decisions_;

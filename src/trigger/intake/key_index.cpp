@@ -7,8 +7,15 @@ namespace pluck {
 namespace {
 
 /// Slices of about 17 ms.
+constexpr int slice_bits = 24;
+constexpr size_t most_doubted_ranges = 256;
+
 int64_t slice_of(DetectorTime t) {
-  return nanoseconds(t) >> 24;
+  return nanoseconds(t) >> slice_bits;
+}
+
+TimeRange times_of(int64_t slice) {
+  return {detector_time(slice << slice_bits), detector_time((slice + 1) << slice_bits)};
 }
 
 uint64_t hash_of(const void* data, size_t size, uint64_t so_far) {
@@ -77,7 +84,7 @@ const KeyIndex::Entry* KeyIndex::find(const DecisionId& id) {
 
 bool KeyIndex::rules_out(const DecisionId& id) {
   const Slice* slice = find_slice(id.t);
-  return id.t >= horizon_ && (doubted_.empty() || !doubted_.contains(id.t)) &&
+  return (doubted_.empty() || id.t >= doubted_.ranges.back().end || !doubted_.contains(id.t)) &&
          (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace_of(id.hash)));
 }
 
@@ -90,7 +97,10 @@ void KeyIndex::prefetch(const DecisionId& id) {
 void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint) {
   if (find_slice(id.t) == nullptr) {
     const auto before = slices_.find(slice_of(id.t) - 1);
-    slices_[slice_of(id.t)].entries.reserve(before == slices_.end() ? 0 : before->second.entries.size());
+    const size_t expected = before == slices_.end() ? 0 : before->second.entries.size();
+    Slice& slice = slices_[slice_of(id.t)];
+    slice.entries.reserve(expected);
+    slice.born = now_ ? std::clamp(id.t, *now_, *now_ + max_lead) + set_back_ : id.t;
     recent_.reset();
   }
   Slice& slice = *find_slice(id.t);
@@ -115,20 +125,24 @@ void KeyIndex::give_up(const DecisionId& id) {
 }
 
 void KeyIndex::forget(DetectorTime now, Duration retention) {
-  horizon_ = std::max(horizon_, now - retention);
-  doubted_.remove({DetectorTime{}, horizon_});
+  set_back_ += std::max(0ns, std::exchange(now_, now).value_or(now) - now);
   recent_.reset();
-  for (auto next = slices_.begin(); next != slices_.end() && next->first < slice_of(now - retention / 4);) {
+  for (auto next = slices_.begin(); next != slices_.end();) {
     const auto place = next++;
     Slice& slice = place->second;
-    if (slice.unsaved == 0 && place->first < slice_of(horizon_)) {
+    const Duration age = now + set_back_ - slice.born;
+    if (slice.unsaved == 0 && age > retention) {
+      doubted_.add(times_of(place->first));
       slices_.erase(place);
-    } else if (slice.unsaved == 0 && !slice.entries.empty()) {
+    } else if (slice.unsaved == 0 && age > retention / 4 && !slice.entries.empty()) {
       slice.traces.reserve(slice.traces.size() + slice.entries.size());
       for (const auto& [hash, entry] : std::exchange(slice.entries, {})) {
         slice.traces.insert(trace_of(hash));
       }
     }
+  }
+  if (doubted_.ranges.size() > most_doubted_ranges) {
+    doubted_.coarsen(most_doubted_ranges / 2);
   }
 }
 

@@ -31,10 +31,13 @@ inline Duration key_retention(const Config& config) {
 
 /// The recently accepted decisions, for recognising retries (T3).
 ///
-/// It has an entry for every unsaved decision, and for the latest saved ones. Of the other saved ones back to
-/// its horizon it keeps 32 bits, which is enough to tell that nearly every new decision is new. The rest are
-/// looked up in the committed log. All is kept in slices of time: the slice in use stays in the processor's
-/// cache, and forgetting drops a slice whole.
+/// It has an entry for every unsaved decision, and for the latest saved ones. Of other recent ones it keeps
+/// 32 bits, which is enough to tell that nearly every new decision is new. The rest are looked up in the
+/// committed log. All is kept in slices of time: the slice in use stays in the processor's cache, and
+/// forgetting drops a slice whole.
+///
+/// A slice ages from when it came into use, and only the times of dropped slices are in doubt. So a clock
+/// that is wrong or jumps neither fills the memory nor sends every new decision to the log.
 class KeyIndex {
  public:
   struct Entry {
@@ -64,13 +67,15 @@ class KeyIndex {
  private:
   struct Slice {
     absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Entry> entries;
+    DetectorTime born;  ///< By the clock that forget() is given, plus `set_back_`.
     size_t unsaved = 0;
     absl::flat_hash_set<uint32_t> traces;
   };
 
   Slice* find_slice(DetectorTime t);
 
-  DetectorTime horizon_ = DetectorTime::min();
+  std::optional<DetectorTime> now_;
+  Duration set_back_{};  ///< The sum of that clock's steps back.
   RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
   /// The last search among the slices, and what it found.

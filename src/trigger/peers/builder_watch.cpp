@@ -6,10 +6,19 @@ namespace {
 constexpr Duration ask_interval = 100ms;
 constexpr Duration patience = 500ms;
 
+std::optional<Duration> find_unreached(std::span<const Unreached> unreached, uint32_t readout) {
+  const auto found =
+      std::ranges::find_if(unreached, [=](const Unreached& some) { return some.readouts.contains(readout); });
+  return found == unreached.end() ? std::nullopt : std::optional(found->lasted);
+}
+
 }  // namespace
 
 BuilderWatch::BuilderWatch(World& world, const Config& config)
-    : world_(world), nodes_(config.nodes_of(Role::builder)), builders_(nodes_.size()) {
+    : world_(world),
+      nodes_(config.nodes_of(Role::builder)),
+      link_runs_(link_runs_by_module(config)),
+      builders_(nodes_.size()) {
   for (const Node& node : nodes_) {
     world_.dial(node.id);
   }
@@ -24,8 +33,60 @@ bool BuilderWatch::has_better_than(uint32_t builder) const {
          std::ranges::any_of(nodes_, [this](const Node& node) { return is_usable(node.index); });
 }
 
+std::optional<uint32_t> BuilderWatch::next_that_reaches(uint32_t readout, uint32_t first) const {
+  for (size_t turn = 0; turn < builders_.size(); ++turn) {
+    const uint32_t builder = (first + turn) % builders_.size();
+    if (builders_[builder].answers && !find_unreached(builders_[builder].unreached, readout)) {
+      return builder;
+    }
+  }
+  return std::nullopt;
+}
+
+Duration BuilderWatch::unreached_for(uint32_t readout) const {
+  std::optional<Duration> shortest;
+  for (const Builder& builder : builders_) {
+    if (!builder.answers) {
+      continue;
+    }
+    const std::optional<Duration> lasted = find_unreached(builder.unreached, readout);
+    if (!lasted || world_.now() - builder.answers_since < time_to_reconnect) {
+      return 0ns;
+    }
+    shortest = std::min(*lasted, shortest.value_or(*lasted));
+  }
+  return shortest.value_or(0ns);
+}
+
+std::vector<uint32_t> BuilderWatch::sources_in_doubt(const Job& job) const {
+  std::vector<uint32_t> sources;
+  if (std::ranges::all_of(builders_, [](const Builder& builder) { return builder.unreached.empty(); })) {
+    return sources;
+  }
+  for (const ModuleRanges& wanted : job.wanted) {
+    for (const LinkRun& run : link_runs_[wanted.module.value]) {
+      sources.push_back(run.readout);
+    }
+  }
+  std::ranges::sort(sources);
+  return sources;
+}
+
+size_t BuilderWatch::count_unreached(uint32_t builder, std::span<const uint32_t> readouts) const {
+  size_t count = 0;
+  for (const Unreached& some : builders_[builder].unreached) {
+    const auto first = std::ranges::lower_bound(readouts, some.readouts.begin);
+    count += std::lower_bound(first, readouts.end(), some.readouts.end) - first;
+  }
+  return count;
+}
+
 void BuilderWatch::on_state(uint32_t builder, BuilderState state) {
-  builders_[builder] = {.answers = true, .can_store = state.can_store};
+  const Instant since = builders_[builder].answers ? builders_[builder].answers_since : world_.now();
+  builders_[builder] = {.answers = true,
+                        .can_store = state.can_store,
+                        .answers_since = since,
+                        .unreached = std::move(state.unreached)};
 }
 
 void BuilderWatch::on_open(uint32_t builder) {

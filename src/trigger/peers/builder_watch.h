@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/silence.h"
@@ -8,7 +9,10 @@
 
 namespace pluck {
 
-/// Knows which builders answer, and which of those can take a job.
+/// After a cut, some connections come back this much later than others.
+inline constexpr Duration time_to_reconnect = 3s;
+
+/// Knows which builders answer, which of those can take a job, and which readout nodes they reach.
 class BuilderWatch {
  public:
   BuilderWatch(World& world, const Config& config);
@@ -22,6 +26,14 @@ class BuilderWatch {
   /// Whether its jobs would fare better elsewhere. When storage holds up all builders, they would not.
   bool has_better_than(uint32_t builder) const;
 
+  /// The first builder from this one on, going round, that answers and has a connection to the readout node.
+  std::optional<uint32_t> next_that_reaches(uint32_t readout, uint32_t first) const;
+  /// For how long it is sure that no builder that answers has reached the readout node.
+  Duration unreached_for(uint32_t readout) const;
+  /// The readout nodes that the job needs, ascending. None while every builder reaches all.
+  std::vector<uint32_t> sources_in_doubt(const Job& job) const;
+  size_t count_unreached(uint32_t builder, std::span<const uint32_t> readouts) const;
+
   void on_state(uint32_t builder, BuilderState state);
   void on_open(uint32_t builder);
   void on_close(uint32_t builder) { builders_[builder] = {}; }
@@ -32,10 +44,13 @@ class BuilderWatch {
     bool answers = false;
     bool can_store = false;
     Silence silence;
+    Instant answers_since;
+    std::vector<Unreached> unreached;
   };
 
   World& world_;
   std::span<const Node> nodes_;
+  std::vector<std::vector<LinkRun>> link_runs_;
   std::vector<Builder> builders_;
   Instant next_round_;
 };

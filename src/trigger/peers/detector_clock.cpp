@@ -1,38 +1,46 @@
 #include "trigger/peers/detector_clock.h"
 
 namespace pluck {
-namespace {
 
-/// A smaller difference between clocks cannot be told from the time that an answer took.
-constexpr Duration least_difference = 100ms;
+Duration DetectorClock::lead_of(uint32_t readout) const {
+  const Duration offset = readouts_[readout].offset.value_or(offset_);
+  return clocks_differ(offset, offset_) ? offset - offset_ : 0ns;
+}
 
-}  // namespace
-
-/// This host's clock is right if it fits any moment since the question.
+/// What was known of the node's clock stands if it fits any moment since the question. So a slow answer does
+/// not make the clock look behind.
 void DetectorClock::note(uint32_t readout, DetectorTime reading, Instant asked_at) {
   const Duration least = offset_of(reading);
-  offsets_[readout] = std::clamp(offset_of(world_.clock()), least, least + (world_.now() - asked_at));
-  if (!last_measured_) {
-    end_round();
+  const Duration known = readouts_[readout].offset.value_or(offset_);
+  readouts_[readout] = {std::clamp(known, least, least + (world_.now() - asked_at)), true};
+  // A new leader needs the time at once, but the first answer may come from the one clock that is wrong.
+  if (!last_measured_ && ++first_answers_ > readouts_.size() / 2) {
+    has_jumped_ = end_round();
   }
 }
 
-/// The median over the nodes. Delay makes a clock look behind, so it takes two rounds in a row to go back.
-void DetectorClock::end_round() {
+/// The median over the nodes, with this host's clock to break a tie. It takes two rounds in a row to go back,
+/// since this thread may be held up between its readings of the two clocks.
+bool DetectorClock::end_round() {
   std::vector<Duration> offsets;
-  for (std::optional<Duration>& noted : offsets_) {
-    if (const std::optional<Duration> offset = std::exchange(noted, std::nullopt)) {
-      offsets.push_back(*offset);
+  for (const Readout& readout : readouts_) {
+    if (readout.has_answered) {
+      offsets.push_back(readout.offset.value());
     }
   }
   if (offsets.empty()) {
-    return;
+    return false;
+  }
+  const Duration own = offset_of(world_.clock());
+  if (offsets.size() % 2 == 0) {
+    offsets.push_back(own);
   }
   const auto middle = offsets.begin() + std::ssize(offsets) / 2;
   std::ranges::nth_element(offsets, middle);
-  const Duration own = offset_of(world_.clock());
-  const Duration measured = std::chrono::abs(*middle - own) < least_difference ? own : *middle;
-  offset_ = std::max(measured, std::exchange(last_measured_, measured).value_or(measured));
+  const Duration measured = clocks_differ(*middle, own) ? *middle : own;
+  const Duration before =
+      std::exchange(offset_, std::max(measured, std::exchange(last_measured_, measured).value_or(measured)));
+  return std::exchange(has_jumped_, false) || clocks_differ(before, offset_);
 }
 
 }  // namespace pluck

@@ -7,29 +7,47 @@
 
 namespace pluck {
 
-/// The time by the readout nodes' clocks, so that a wrong clock on this host does no harm. It is kept as an
-/// offset from the monotonic clock, which a jump of this host's clock does not move.
+/// A smaller difference between two clocks cannot be told from the time that an answer took.
+inline bool clocks_differ(Duration a, Duration b) {
+  return std::chrono::abs(a - b) >= 100ms;
+}
+
+/// The time by most readout nodes' clocks, so that a wrong clock on this host does no harm, and how far each
+/// node is from it. Clocks are kept as offsets from the steady clock, which a jump of this host's does not
+/// move.
 class DetectorClock {
  public:
-  DetectorClock(const World& world, size_t readouts) : world_(world), offsets_(readouts) {}
+  DetectorClock(const World& world, size_t readouts) : world_(world), readouts_(readouts, {offset_}) {}
 
   DetectorTime now() const { return DetectorTime{world_.now().time_since_epoch()} + offset_; }
   bool is_measured() const { return last_measured_.has_value(); }
+  /// A node's clock less now(), or zero if they agree. Until it has answered, it is taken to have this
+  /// host's.
+  Duration lead_of(uint32_t readout) const;
 
   /// The node read its clock at some moment since `asked_at`.
   void note(uint32_t readout, DetectorTime reading, Instant asked_at);
-  /// Call it each time that all nodes have been asked.
-  void end_round();
+  /// The node is silent, so its clock is unknown.
+  void forget(uint32_t readout) { readouts_[readout] = {}; }
+  /// Call it each time that all nodes have been asked. True if now() has jumped.
+  bool end_round();
 
  private:
+  struct Readout {
+    std::optional<Duration> offset;
+    bool has_answered = false;
+  };
+
   Duration offset_of(DetectorTime reading) const {
     return reading.time_since_epoch() - world_.now().time_since_epoch();
   }
 
   const World& world_;
-  std::vector<std::optional<Duration>> offsets_;  ///< By readout node, in this round.
   Duration offset_ = offset_of(world_.clock());
+  std::vector<Readout> readouts_;
   std::optional<Duration> last_measured_;
+  size_t first_answers_ = 0;
+  bool has_jumped_ = false;
 };
 
 }  // namespace pluck

@@ -43,12 +43,14 @@ void Dispatcher::promote(const Promotion& promotion) {
   submit(std::move(order));
 }
 
-/// The least loaded in this lane: counting large jobs first would send all small ones through the few ports
-/// that have none. Ties go round, so a job that one builder hands back is soon tried on another.
-std::optional<uint32_t> Dispatcher::choose_builder(Lane lane) const {
+/// Of those that reach most of `sources`, the least loaded in this lane: counting large jobs first would send
+/// all small ones through the few ports that have none. Ties go round, so a job that one builder hands back
+/// is soon tried on another.
+std::optional<uint32_t> Dispatcher::choose_builder(Lane lane, std::span<const uint32_t> sources) const {
   const uint64_t most_bytes = lane >= Lane::large ? large_bytes_per_builder : bytes_per_builder;
   const auto cost = [&](uint32_t builder) {
-    return std::pair(lanes_[lane].loads[builder].bytes, assigned_bytes_[builder]);
+    return std::tuple(context_.builders.count_unreached(builder, sources), lanes_[lane].loads[builder].bytes,
+                      assigned_bytes_[builder]);
   };
   std::optional<uint32_t> best;
   for (uint32_t turn = 1; turn <= assigned_bytes_.size(); ++turn) {
@@ -76,7 +78,8 @@ void Dispatcher::step() {
 void Dispatcher::hand_out(Lane lane) {
   LaneState& state = lanes_[lane];
   while (!state.queue.empty()) {
-    const std::optional<uint32_t> builder = choose_builder(lane);
+    const Job& next = state.open.at(*state.queue.begin()).order.job;
+    const std::optional<uint32_t> builder = choose_builder(lane, context_.builders.sources_in_doubt(next));
     if (!builder) {
       return;
     }

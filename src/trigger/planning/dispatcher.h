@@ -59,7 +59,7 @@ class Dispatcher {
     uint64_t backlog = 0;
   };
 
-  std::optional<uint32_t> choose_builder(Lane lane) const;
+  std::optional<uint32_t> choose_builder(Lane lane, std::span<const uint32_t> sources = {}) const;
   void hand_out(Lane lane);
   void take_back(uint32_t builder);
   void unassign(Open& open);

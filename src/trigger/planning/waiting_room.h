@@ -2,35 +2,63 @@
 
 #include <functional>
 #include <map>
-#include <vector>
 
-#include "trigger/peers/readout_watch.h"
+#include "trigger/peers/module_watch.h"
 #include "trigger/trigger.h"
 
 namespace pluck {
 
 /// Holds back each trigger until its window has ended and all of its modules can answer for it. Such triggers
 /// are in no job, so they delay no others. Their claims keep their samples meanwhile.
+///
+/// Clocks say how long a wait should be, but the steady clock measures it. Whatever the others do, a trigger
+/// is overdue once its links have had their longest lag, and then waits only for nodes that are silent.
 class WaitingRoom {
  public:
-  WaitingRoom(const Geometry& detector, const ReadoutWatch& readouts, std::function<void(Trigger&)> on_ready);
+  /// One moment by both clocks.
+  struct Now {
+    Instant steady;
+    DetectorTime detector;
+  };
 
+  WaitingRoom(const Config& config, const ModuleWatch& modules, std::function<void(Trigger&)> on_ready);
+
+  /// What Trigger::ripe_at is for a trigger that arrives now.
+  Instant ripe_at(const Trigger& trigger, Now now) const;
   /// Calls `on_ready` now or later.
-  void enter(Trigger& trigger, DetectorTime now);
-  /// Returns how long it is until the next window ends.
-  Duration step(DetectorTime now);
+  void enter(Trigger& trigger, Now now);
+  /// Returns when it is next due, unless a module catches up sooner.
+  Instant step(Now now);
+
+  /// Spans the samples of the triggers that have lately been overdue. No fetch should wait for them.
+  SampleRange overdue() const { return overdue_; }
 
  private:
-  using Queue = std::multimap<SampleIndex, Trigger*>;  ///< By the end of the window.
+  template <class Key>
+  using Queue = std::map<std::pair<Key, TriggerId>, Trigger*>;
+  struct Lagging {
+    ModuleId module;
+    Trigger* trigger = nullptr;
+  };
 
-  /// When the trigger's last sample is taken.
-  DetectorTime due(const Trigger& trigger) const { return detector_.time_of(trigger.samples.end - 1); }
+  Instant deadline(const Trigger& trigger) const { return trigger.ripe_at + patience_; }
+  Duration time_until_end(const Trigger& trigger, DetectorTime now) const;
+  void note_overdue(const Trigger& trigger, Instant now);
 
   Geometry detector_;
-  const ReadoutWatch& readouts_;
+  Duration patience_;
+  const ModuleWatch& modules_;
   std::function<void(Trigger&)> on_ready_;
-  Queue early_;
-  std::map<ModuleId, Queue> lagging_;
+  Queue<Instant> early_;
+  /// Early triggers whose waits were reckoned before a clock jumped.
+  Queue<Instant> misjudged_;
+  uint64_t clock_changes_ = 0;
+  /// By the sample that the module has to reach.
+  std::map<ModuleId, Queue<SampleIndex>> lagging_;
+  /// Those of `lagging_` that are not overdue yet.
+  std::map<std::pair<Instant, TriggerId>, Lagging> deadlines_;
+  SampleRange overdue_;
+  Instant overdue_until_;
 };
 
 }  // namespace pluck

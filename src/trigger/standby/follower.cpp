@@ -90,7 +90,7 @@ Result<> Follower::on_head(const Page& page) {
   ledger_ = {};
   first_page_ = page.header.number;
   const DetectorTime horizon = page.header.written_at - retention_;
-  ledger_.keys.forget(page.header.written_at, retention_);
+  ledger_.keys.doubt({{{DetectorTime::min(), horizon}}});
   const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
   scan(Stage::finding_start, [horizon, needed](const PageContents& contents) {
     return contents.pages.end > needed || contents.windows.overlaps(TimeRange{horizon, DetectorTime::max()});

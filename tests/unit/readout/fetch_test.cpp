@@ -54,7 +54,7 @@ TEST_F(FetchTest, ASilentLinkIsWaitedForAndThenNamedAlone) {
   const Piece piece{{LinkId{0}, LinkId{2}}, {at(490, 510)}};
   EXPECT_EQ(fetch(piece), std::nullopt);
   run_until(2400);
-  EXPECT_EQ(keep({}).modules.at(0).answerable, t0 + 500);
+  EXPECT_EQ(keep({}).links.at(0).answerable, t0 + 500);
   run_until(2510);
   const Kept kept = keep({});
   EXPECT_EQ(kept.modules.at(0).answerable, t0 + 2510);
@@ -94,9 +94,9 @@ TEST_F(FetchTest, ANodeThatWasPausedWithItsLinksLetsThemCatchUp) {
   run_until(500);
   keep({});
   time = 5000;
-  EXPECT_EQ(keep({}).modules.at(0).answerable, t0 + 500);
+  EXPECT_EQ(keep({}).links.at(0).answerable, t0 + 500);
   restart();
-  EXPECT_EQ(keep({}).modules.at(0).answerable, t0 + 500);
+  EXPECT_EQ(keep({}).links.at(0).answerable, t0 + 500);
   write(0, at(500, 5000));
   EXPECT_EQ(fetch(on_link(0, 4500, 5000)), complete);
 }

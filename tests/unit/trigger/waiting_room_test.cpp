@@ -2,59 +2,66 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "support/sim_config.h"
-#include "support/sim_register.h"
 
 namespace pluck {
 namespace {
 
-constexpr Epoch epoch{1};
 constexpr ModuleId first{0};
 constexpr ModuleId second{1};
 
-/// Two modules on one readout node. Sample N is taken N microseconds after time began.
+/// Two modules of two links, each on a readout node of its own. Sample N is taken N microseconds after time
+/// began, which is also when the steady clock did.
 class WaitingRoomTest : public testing::Test {
  protected:
   void enter(int64_t end, ModuleId module) {
     const TriggerId id{triggers_.size()};
+    const SampleRange samples{SampleIndex{end - 1}, SampleIndex{end}};
     Trigger& trigger = triggers_.emplace_back(
-        Trigger{.id = id, .samples = {SampleIndex{end - 1}, SampleIndex{end}}, .modules = {module}});
+        Trigger{.id = id,
+                .window = {config_.detector.time_of(samples.begin), config_.detector.time_of(samples.end)},
+                .samples = samples,
+                .modules = {module}});
+    trigger.ripe_at = room_.ripe_at(trigger, now_);
     room_.enter(trigger, now_);
   }
 
-  Duration step_at(Duration time) {
-    now_ = DetectorTime{time};
-    return room_.step(now_);
+  /// Returns how long it is until the room is next due.
+  Duration step_at(Duration steady, std::optional<Duration> detector = std::nullopt) {
+    now_ = {Instant{steady}, DetectorTime{detector.value_or(steady)}};
+    modules_.review(now_.steady, excluded_);
+    return room_.step(now_) - now_.steady;
   }
 
-  void lag(ModuleId module) { readouts_.suspect(module); }
+  void lag(ModuleId module) { modules_.suspect(module); }
+  /// The module's first link is behind.
   void catch_up(ModuleId module, int64_t end) {
-    readouts_.on_kept(0, {.epoch = epoch, .clock = world_.clock(), .modules = {{module, SampleIndex{end}}}});
-    loop_.run_for(1s);
-    readouts_.step();
+    ReadoutState& readout = readouts_[module.value];
+    readout.last = {.clock = now_.detector,
+                    .modules = {{module, config_.detector.sample_from(now_.detector)}},
+                    .links = {{config_.detector.links_of(module).begin, SampleIndex{end}}}};
+    ++readout.answers;
   }
+  void set_lead(ModuleId module, Duration lead) { readouts_[module.value].lead = lead; }
+  void exclude(LinkRange links) { excluded_.add(links); }
+  SampleRange overdue() const { return room_.overdue(); }
 
   /// Where the windows end, of the triggers that were let go since the last call.
   std::vector<int64_t> take_ready() { return std::exchange(ready_, {}); }
 
  private:
-  Config config_{.detector = {2, 1, 1, 1us},
-                 .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}, {Role::trigger, 1}})};
-  SimLoop loop_;
-  SimNetwork network_{loop_, config_};
-  SimWorld& world_ = network_.start(config_.nodes.back().id);
-  SimEtcd etcd_{loop_};
-  SimRegister register_{etcd_, world_};
-  std::unique_ptr<BlobStore> blobs_ = BlobStore::create(world_, config_);
-  BuilderWatch builders_{world_, config_};
-  ClaimBook claims_{config_, epoch};
-  ReadoutWatch readouts_{
-      {world_, register_, *blobs_, builders_, config_, config_.nodes.back()}, epoch, claims_};
+  Config config_{
+      .detector = {2, 2, 1, 1us}, .buffer = 2s, .nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}})};
+  std::vector<ReadoutState> readouts_{2};
+  RangeSet<LinkId> excluded_;
+  ModuleWatch modules_{config_, readouts_};
   std::vector<int64_t> ready_;
-  WaitingRoom room_{config_.detector, readouts_,
+  WaitingRoom room_{config_, modules_,
                     [this](Trigger& trigger) { ready_.push_back(trigger.samples.end.value); }};
   std::deque<Trigger> triggers_;
-  DetectorTime now_;
+  WaitingRoom::Now now_;
 };
 
 using Ends = std::vector<int64_t>;
@@ -97,6 +104,64 @@ TEST_F(WaitingRoomTest, ALongStallEndsInShortStepsThatFollowAtOnceAndLoseNothing
   }
   EXPECT_EQ(all.size(), count);
   EXPECT_TRUE(std::ranges::is_sorted(all, std::less_equal{}));
+}
+
+TEST_F(WaitingRoomTest, ExcludingTheLinkThatLagsFreesItsTriggers) {
+  step_at(1s);
+  lag(first);
+  enter(300, first);
+  catch_up(first, 100);
+  step_at(1s);
+  EXPECT_EQ(take_ready(), Ends{});
+  exclude({LinkId{0}, LinkId{1}});
+  step_at(1s);
+  EXPECT_EQ(take_ready(), Ends{300});
+}
+
+TEST_F(WaitingRoomTest, ExcludingTheLinksOfASilentNodeFreesItsTriggers) {
+  step_at(1s);
+  lag(first);
+  enter(300, first);
+  exclude({LinkId{0}, LinkId{1}});
+  step_at(1s);
+  EXPECT_EQ(take_ready(), Ends{});
+  exclude({LinkId{1}, LinkId{2}});
+  step_at(1s);
+  EXPECT_EQ(take_ready(), Ends{300});
+}
+
+TEST_F(WaitingRoomTest, AHostThatIsBehindDelaysOnlyItsOwnTriggers) {
+  set_lead(first, -3s);
+  step_at(5s);
+  enter(5'000'001, first);
+  enter(5'000'000, second);
+  EXPECT_EQ(step_at(5s), 3s);
+  EXPECT_EQ(take_ready(), Ends{5'000'000});
+  set_lead(first, 0s);
+  step_at(6s);
+  EXPECT_EQ(take_ready(), Ends{5'000'001});
+}
+
+TEST_F(WaitingRoomTest, AClockThatStandsStillHoldsATriggerOnlyUntilItIsOverdue) {
+  step_at(1s);
+  enter(2'000'000, first);
+  step_at(14'999ms, 1s);
+  EXPECT_EQ(take_ready(), Ends{});
+  EXPECT_TRUE(overdue().empty());
+  step_at(15s, 1s);
+  EXPECT_EQ(take_ready(), Ends{2'000'000});
+  EXPECT_TRUE(overdue().contains(SampleIndex{1'999'999}));
+}
+
+TEST_F(WaitingRoomTest, AnOverdueTriggerWaitsOnlyForAnAnswer) {
+  step_at(1s);
+  lag(first);
+  enter(300, first);
+  step_at(20s);
+  EXPECT_EQ(take_ready(), Ends{});
+  catch_up(first, 100);
+  step_at(20s);
+  EXPECT_EQ(take_ready(), Ends{300});
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+#include "format/link_trouble.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/wording.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_links_named = 10;
+constexpr size_t max_sentences = 4;
+/// Links whose offsets differ by less than this are taken to share a clock.
+constexpr Duration same_offset = 500ms;
+
+struct Group {
+  LinkTrouble trouble;
+  Duration offset;
+  std::vector<LinkId> links;
+};
+
+std::vector<Group> group_by_clock(std::span<const LinkProgress> links) {
+  std::vector<Group> groups;
+  for (const LinkProgress& link : links) {
+    if (!link.trouble || !(is_wrong_clock(*link.trouble) || link.trouble == LinkTrouble::late)) {
+      continue;
+    }
+    const auto alike = std::ranges::find_if(groups, [&](const Group& group) {
+      return group.trouble == link.trouble &&
+             std::abs(seconds(group.offset) - seconds(link.offset)) < seconds(same_offset);
+    });
+    if (alike != groups.end()) {
+      alike->links.push_back(link.link);
+    } else if (groups.size() < max_sentences) {
+      groups.push_back({*link.trouble, link.offset, {link.link}});
+    }
+  }
+  return groups;
+}
+
+std::string describe(const Group& group, Duration clock_offset) {
+  const std::string links =
+      fmt::format("{} {}", group.links.size() == 1 ? "link" : "links", some_of(group.links, max_links_named));
+  if (group.trouble == LinkTrouble::clock_set_back) {
+    return fmt::format(
+        "the host's clock was set back, so {} would repeat timestamps, and records lack them for another "
+        "{:.1f} s",
+        links, -seconds(group.offset));
+  }
+  const std::string fact =
+      fmt::format("the clock of {} is {} the host's", links, offset_in_words(group.offset));
+  if (group.trouble == LinkTrouble::late) {
+    return fact + ", so triggers wait that long";
+  }
+  return fmt::format(
+      "{}, so records lack those samples; if all links are meant to be, set links.clock_offset_s = {:.0f}",
+      fact, seconds(clock_offset) + seconds(group.offset));
+}
+
+}  // namespace
+
+std::string offset_in_words(Duration offset) {
+  const double size = std::abs(seconds(offset));
+  return fmt::format("{:.{}f} s {}", size, size < 1 ? 2 : 1, offset > 0ns ? "ahead of" : "behind");
+}
+
+std::vector<std::string> describe_clocks(const LinkTroubles& troubles, Duration clock_offset) {
+  std::vector<std::string> sentences;
+  for (const Group& group : group_by_clock(troubles.links)) {
+    sentences.push_back(describe(group, clock_offset));
+  }
+  if (troubles.host_lag > 0ns) {
+    sentences.push_back(fmt::format(
+        "the host's clock was set back, and is {} its links; nothing is lost unless their source restarts",
+        offset_in_words(-troubles.host_lag)));
+  }
+  return sentences;
+}
+
+}  // namespace pluck

@@ -1,0 +1,56 @@
+// What a readout node finds wrong with the flow of its links.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "format/message.h"
+
+namespace pluck {
+
+enum class LinkTrouble : uint8_t {
+  late,           ///< It is behind, and is waited for. It loses nothing.
+  skipping,       ///< It goes on, but leaves samples out.
+  stalled,        ///< It sends nothing.
+  clock_behind,   ///< Its timestamps are too old to be waited for, or to be written.
+  clock_ahead,    ///< Its timestamps are too new to be written.
+  clock_set_back  ///< It went back with its host's clock, to timestamps that it has used.
+};
+constexpr LinkTrouble last_of(LinkTrouble /*type*/) {
+  return LinkTrouble::clock_set_back;
+}
+constexpr bool is_wrong_clock(LinkTrouble trouble) {
+  return trouble >= LinkTrouble::clock_behind;
+}
+
+/// A link that is in trouble, or further behind than links usually are.
+struct LinkProgress {
+  LinkId link;
+  SampleIndex answerable;  ///< A fetch that ends here or earlier will not be answered "not yet".
+  std::optional<LinkTrouble> trouble;
+  Duration lasted{};  ///< The trouble so far, by the steady clock.
+  /// The link's clock less its host's. For clock_set_back, the host's clock less the last timestamp used.
+  Duration offset{};
+};
+
+struct AskLinkTroubles {
+  static constexpr MessageKind kind = 26;
+};
+
+struct LinkTroubles {
+  static constexpr MessageKind kind = 27;
+  std::vector<LinkProgress> links;  ///< Ascending.
+  /// How far the links' time is ahead of the host's clock, if that was set back under them.
+  Duration host_lag{};
+};
+
+/// Such as "37.0 s ahead of" or "0.25 s behind".
+std::string offset_in_words(Duration offset);
+
+/// Sentences that name the links whose clocks are off, with the offsets. `clock_offset` is the configured
+/// one.
+std::vector<std::string> describe_clocks(const LinkTroubles& troubles, Duration clock_offset);
+
+}  // namespace pluck

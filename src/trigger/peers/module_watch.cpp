@@ -1,0 +1,218 @@
+#include "trigger/peers/module_watch.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "trigger/peers/detector_clock.h"
+
+namespace pluck {
+namespace {
+
+/// A node has caught up once its links are no further behind its own clock than this. The age of its answer
+/// does not count, since nodes are asked in turn, and the answers of a module's nodes are never all new.
+constexpr Duration normal_lag = 50ms;
+constexpr SampleIndex all_samples{std::numeric_limits<int64_t>::max()};
+
+/// The node's entries for these links, but for the excluded ones.
+auto listed_links(const ReadoutState& readout, const RangeSet<LinkId>& links,
+                  const RangeSet<LinkId>& excluded) {
+  const std::vector<LinkProgress>& all = readout.last.links;
+  return std::ranges::subrange(
+             std::ranges::lower_bound(all, links.ranges.front().begin, {}, &LinkProgress::link),
+             std::ranges::lower_bound(all, links.ranges.back().end, {}, &LinkProgress::link)) |
+         std::views::filter([&excluded](const LinkProgress& link) { return !excluded.contains(link.link); });
+}
+
+std::optional<Outage::Cause> cause_of(std::optional<LinkTrouble> trouble) {
+  if (!trouble || trouble == LinkTrouble::late) {
+    return std::nullopt;
+  }
+  if (is_wrong_clock(*trouble)) {
+    return Outage::Cause::wrong_clock;
+  }
+  return trouble == LinkTrouble::stalled ? Outage::Cause::link_stalled : Outage::Cause::link_skipping;
+}
+
+}  // namespace
+
+ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> readouts)
+    : config_(config), longest_lag_(config.longest_lag()), readouts_(readouts) {
+  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
+    std::vector<Part>& parts = modules_.emplace_back().parts;
+    for (const LinkRun& run : runs) {
+      auto part = std::ranges::find(parts, run.readout, &Part::readout);
+      (part == parts.end() ? parts.emplace_back(Part{run.readout}) : *part).links.add(run.links);
+    }
+  }
+}
+
+void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
+  const bool has_trouble = std::ranges::any_of(readouts_, [](const ReadoutState& readout) {
+    return readout.silent_since || readout.lead != 0ns || !readout.last.links.empty();
+  });
+  awaited_.clear();
+  if (!std::exchange(had_trouble_, has_trouble) && !has_trouble && suspects_ == 0) {
+    return;
+  }
+  wrong_clocks_.clear();
+  clocks_differ_ = false;
+  std::vector<Part*> in_use;
+  for (ModuleId id; id.value < modules_.size(); ++id) {
+    Module& module = modules_[id.value];
+    in_use.clear();
+    for (Part& part : module.parts) {
+      if (excluded.empty() || !(part.links - excluded).empty()) {
+        in_use.push_back(&part);
+      }
+    }
+    review_clocks(module, in_use);
+    review_outage(module, in_use, now, excluded);
+    if (module.is_suspect) {
+      review_suspect(id, in_use, excluded);
+    }
+  }
+}
+
+void ModuleWatch::review_clocks(Module& module, std::span<Part* const> parts) {
+  const auto leads =
+      parts | std::views::transform([this](const Part* part) { return readouts_[part->readout].lead; });
+  const auto [least, most] =
+      parts.empty() ? std::ranges::minmax_result<Duration>{} : std::ranges::minmax(leads);
+  if (clocks_differ(least, module.least_lead) || clocks_differ(most, module.most_lead)) {
+    ++clock_changes_;
+  }
+  module.least_lead = least;
+  module.most_lead = most;
+  clocks_differ_ = clocks_differ_ || least != 0ns || most != 0ns;
+}
+
+void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, Instant now,
+                                const RangeSet<LinkId>& excluded) {
+  module.outage.reset();
+  const auto note = [&](Outage::Cause cause, Instant since) {
+    if (!module.outage || std::pair(cause, since) < std::pair(module.outage->cause, module.outage->since)) {
+      module.outage = {cause, since};
+    }
+  };
+  for (Part* part : parts) {
+    const ReadoutState& readout = readouts_[part->readout];
+    if (readout.silent_since) {
+      note(Outage::Cause::readout_silent, *readout.silent_since);
+      continue;
+    }
+    // A host that is ahead by the buffer has overwritten each sample by the time that it is taken.
+    if (readout.answers > 0 && (readout.lead < -longest_lag_ || readout.lead > config_.buffer)) {
+      part->clock_wrong_since = part->clock_wrong_since.value_or(now);
+      note(Outage::Cause::wrong_clock, *part->clock_wrong_since);
+      for (const LinkRange links : part->links.ranges) {
+        note_wrong_clock({links, WrongClock::Whose::host, readout.lead});
+      }
+      continue;
+    }
+    part->clock_wrong_since.reset();
+    for (const LinkProgress& link : listed_links(readout, part->links, excluded)) {
+      const std::optional<Outage::Cause> cause = cause_of(link.trouble);
+      if (cause) {
+        note(*cause, readout.answered_at - link.lasted);
+      }
+      if (cause == Outage::Cause::wrong_clock) {
+        const bool was_set_back = link.trouble == LinkTrouble::clock_set_back;
+        note_wrong_clock({{link.link, link.link + 1},
+                          was_set_back ? WrongClock::Whose::host_set_back : WrongClock::Whose::link,
+                          link.offset});
+      }
+    }
+  }
+}
+
+void ModuleWatch::note_wrong_clock(WrongClock wrong) {
+  if (!wrong_clocks_.empty()) {
+    WrongClock& last = wrong_clocks_.back();
+    if (last.links.end == wrong.links.begin && last.whose == wrong.whose &&
+        std::chrono::abs(last.offset - wrong.offset) < 1s) {
+      last.links.end = wrong.links.end;
+      return;
+    }
+  }
+  wrong_clocks_.push_back(wrong);
+}
+
+void ModuleWatch::review_suspect(ModuleId id, std::span<Part* const> parts,
+                                 const RangeSet<LinkId>& excluded) {
+  Module& module = modules_[id.value];
+  module.answerable = all_samples;
+  for (Part* part : parts) {
+    const ReadoutState& readout = readouts_[part->readout];
+    if (part->has_caught_up || readout.is_out) {
+      continue;
+    }
+    SampleIndex answerable;
+    const auto& modules = readout.last.modules;
+    const auto progress = std::ranges::lower_bound(modules, id, {}, &ModuleProgress::module);
+    if (readout.answers > part->stale_answers && progress != modules.end() && progress->module == id) {
+      answerable = progress->answerable;
+      for (const LinkProgress& link : listed_links(readout, part->links, excluded)) {
+        answerable = std::min(answerable, link.answerable);
+      }
+      part->has_caught_up = answerable >= config_.detector.sample_from(readout.last.clock - normal_lag);
+    }
+    if (!part->has_caught_up) {
+      module.answerable = std::min(module.answerable, answerable);
+      awaited_.push_back(part->readout);
+    }
+  }
+  if (module.answerable == all_samples) {
+    module.is_suspect = false;
+    --suspects_;
+  }
+}
+
+void ModuleWatch::suspect(ModuleId id) {
+  if (id.value >= modules_.size()) {
+    return;
+  }
+  Module& module = modules_[id.value];
+  suspects_ += std::exchange(module.is_suspect, true) ? 0 : 1;
+  module.answerable = {};
+  for (Part& part : module.parts) {
+    part.stale_answers = readouts_[part.readout].answers;
+    part.has_caught_up = false;
+  }
+}
+
+bool ModuleWatch::can_answer(ModuleId id, SampleIndex end) const {
+  const Module& module = modules_[id.value];
+  return !module.is_suspect || end <= module.answerable;
+}
+
+bool ModuleWatch::is_reachable(ModuleId id) const {
+  return std::ranges::none_of(modules_[id.value].parts, [this](const Part& part) {
+    return readouts_[part.readout].silent_since.has_value();
+  });
+}
+
+TimeRange ModuleWatch::clocks_of(const ModuleList& modules, DetectorTime now) const {
+  TimeRange clocks{now, now};
+  for (size_t i = 0; clocks_differ_ && i < modules.size(); ++i) {
+    clocks.begin = std::min(clocks.begin, now + modules_[modules[i].value].least_lead);
+    clocks.end = std::max(clocks.end, now + modules_[modules[i].value].most_lead);
+  }
+  return clocks;
+}
+
+Duration ModuleWatch::time_until(DetectorTime time, const ModuleList& modules, DetectorTime now) const {
+  const Duration common = time - now;
+  std::optional<Duration> longest;
+  for (size_t i = 0; clocks_differ_ && i < modules.size(); ++i) {
+    const Module& module = modules_[modules[i].value];
+    for (const Duration wait : {common - module.least_lead, common - module.most_lead}) {
+      if (-config_.buffer < wait && wait <= longest_lag_) {
+        longest = std::max(longest.value_or(wait), wait);
+      }
+    }
+  }
+  return std::max(0ns, longest.value_or(common <= longest_lag_ ? common : 0ns));
+}
+
+}  // namespace pluck

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/config.h"
+#include "format/page.h"
+#include "format/readout_messages.h"
+
+namespace pluck {
+
+/// What the leader knows of one readout node.
+struct ReadoutState {
+  Kept last;  ///< Its latest answer.
+  uint64_t answers = 0;
+  Instant answered_at;
+  /// Since when it has not answered on any route, once that is longer than a node that works ever takes.
+  std::optional<Instant> silent_since;
+  bool is_out = false;  ///< Whether it has been silent for so long that records no longer wait for it.
+  Duration lead{};      ///< Its clock less detector time. Zero if they agree.
+};
+
+/// Why a module cannot deliver all the samples of a window that ends now. Excluded links do not count.
+struct Outage {
+  /// In order of precedence, where several apply.
+  enum class Cause : uint8_t { readout_silent, wrong_clock, link_stalled, link_skipping };
+  Cause cause = Cause::readout_silent;
+  Instant since;
+};
+
+/// Puts together, for each module, what its readout nodes say: what time it is there, how far it has got, and
+/// whether it can deliver. A module is judged by its own nodes alone, so a sick one costs only its own links.
+class ModuleWatch {
+ public:
+  /// `readouts` must outlive the watch.
+  ModuleWatch(const Config& config, std::span<const ReadoutState> readouts);
+
+  /// Brings all answers below up to date. It costs next to nothing while all is well.
+  void review(Instant now, const RangeSet<LinkId>& excluded);
+
+  /// From the slowest to the fastest of detector time, which is `now`, and these modules' own clocks.
+  TimeRange clocks_of(const ModuleList& modules, DetectorTime now) const;
+  /// How long it is until these modules have reached `time`. Clocks that are too wrong to deliver it are left
+  /// out, so this is never more than Config::longest_lag.
+  Duration time_until(DetectorTime time, const ModuleList& modules, DetectorTime now) const;
+  /// Changes when some module's clock has jumped, and earlier answers of time_until() are out of date.
+  uint64_t clock_changes() const { return clock_changes_; }
+  void note_clock_change() { ++clock_changes_; }
+
+  /// A builder got no answer for this module. Until it has caught up, can_answer() relies on its nodes' word.
+  void suspect(ModuleId id);
+  size_t suspects() const { return suspects_; }
+  bool can_answer(ModuleId id, SampleIndex end) const;
+  /// The nodes that suspect modules are waiting for, once for each module.
+  std::span<const uint32_t> awaited() const { return awaited_; }
+
+  const std::optional<Outage>& outage_of(ModuleId id) const { return modules_[id.value].outage; }
+  bool is_reachable(ModuleId id) const;
+  /// The links that lose samples to a wrong clock, ascending.
+  std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }
+
+ private:
+  /// The links of a module that one node serves.
+  struct Part {
+    uint32_t readout = 0;
+    RangeSet<LinkId> links;
+    uint64_t stale_answers = 0;  ///< The node's count when the module became suspect.
+    bool has_caught_up = true;
+    std::optional<Instant> clock_wrong_since;
+  };
+  struct Module {
+    std::vector<Part> parts;
+    bool is_suspect = false;
+    SampleIndex answerable;  ///< While it is suspect.
+    Duration least_lead{};
+    Duration most_lead{};
+    std::optional<Outage> outage;
+  };
+
+  void review_clocks(Module& module, std::span<Part* const> parts);
+  void review_outage(Module& module, std::span<Part* const> parts, Instant now,
+                     const RangeSet<LinkId>& excluded);
+  void review_suspect(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
+  void note_wrong_clock(WrongClock wrong);
+
+  const Config& config_;
+  Duration longest_lag_;
+  std::span<const ReadoutState> readouts_;
+  std::vector<Module> modules_;
+  size_t suspects_ = 0;
+  std::vector<uint32_t> awaited_;
+  std::vector<WrongClock> wrong_clocks_;
+  bool had_trouble_ = false;
+  bool clocks_differ_ = false;
+  uint64_t clock_changes_ = 0;
+};
+
+}  // namespace pluck

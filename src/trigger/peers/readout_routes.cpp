@@ -1,0 +1,82 @@
+#include "trigger/peers/readout_routes.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+namespace {
+
+/// How long one route gets to answer before the next is tried as well.
+constexpr Duration patience = 250ms;
+
+}  // namespace
+
+ReadoutRoutes::ReadoutRoutes(const TriggerContext& context, ClaimBook& claims)
+    : context_(context),
+      claims_(claims),
+      nodes_(context.config.nodes_of(Role::readout)),
+      routes_(nodes_.size()) {
+  for (const Node& node : nodes_) {
+    context_.world.dial(node.id);
+    routes_[node.index].builder = node.index;  // So that a wide cut does not load one builder.
+  }
+}
+
+bool ReadoutRoutes::send_keep(uint32_t readout) {
+  Route& route = routes_[readout];
+  const Instant now = context_.world.now();
+  const Peer peer = peer_of(nodes_[readout]);
+  route.unanswered_since = std::min(route.unanswered_since, now);
+  if (!route.direct && context_.world.is_open(peer)) {
+    const Keep keep = claims_.next_keep(readout);
+    context_.world.send(peer, keep);
+    route.direct = {keep.serial, now};
+    return true;
+  }
+  const bool wants_detour = now - route.unanswered_since >= patience || (route.needs_detour && !route.direct);
+  return wants_detour && (!route.detour || now - route.detour->asked_at >= patience) &&
+         send_via_builder(readout);
+}
+
+/// It keeps to a builder for as long as answers come through it.
+bool ReadoutRoutes::send_via_builder(uint32_t readout) {
+  Route& route = routes_[readout];
+  const std::optional<uint32_t> builder =
+      context_.builders.next_that_reaches(readout, route.builder + (route.detour ? 1 : 0));
+  if (!builder) {
+    return false;
+  }
+  const KeepVia via{readout, claims_.next_keep(readout)};
+  context_.world.send(peer_of(context_.builders.nodes()[*builder]), via);
+  route.builder = *builder;
+  route.detour = {via.keep.serial, context_.world.now()};
+  return true;
+}
+
+std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, const Kept& kept,
+                                                            bool came_via_builder) {
+  Route& route = routes_[readout];
+  std::optional<Question>& question = came_via_builder ? route.detour : route.direct;
+  Answer answer;
+  if (question && question->serial == kept.serial) {
+    answer.asked_at = std::exchange(question, std::nullopt)->asked_at;
+  }
+  if (kept.serial < route.answered) {
+    return std::nullopt;
+  }
+  route.answered = kept.serial;
+  route.unanswered_since = never;
+  if (!came_via_builder) {
+    route.detour.reset();
+  } else if (route.direct && route.direct->serial < kept.serial) {
+    // The node ignores a Keep that was overtaken, so this connection would wait for ever.
+    context_.world.close(peer_of(nodes_[readout]));
+  }
+  const bool needs_detour = came_via_builder && !context_.world.is_open(peer_of(nodes_[readout]));
+  if (std::exchange(route.needs_detour, needs_detour) != needs_detour) {
+    spdlog::warn("{} is reached {}", nodes_[readout].name,
+                 needs_detour ? "only through a builder" : "directly again");
+  }
+  return answer;
+}
+
+}  // namespace pluck

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "format/readout_messages.h"
+#include "trigger/context.h"
+#include "trigger/peers/claim_book.h"
+
+namespace pluck {
+
+/// Gets Keeps to the readout nodes: on the leader's own connections, or through a builder while one of those
+/// gives no answer. A node that is silent on this class's word is therefore silent for the builders too.
+class ReadoutRoutes {
+ public:
+  ReadoutRoutes(const TriggerContext& context, ClaimBook& claims);
+
+  /// False if no route is free, and so no Keep went out.
+  bool send_keep(uint32_t readout);
+
+  struct Answer {
+    /// When its Keep went out, if that is still known.
+    std::optional<Instant> asked_at;
+  };
+  /// Nothing if a later answer has overtaken it.
+  std::optional<Answer> on_kept(uint32_t readout, const Kept& kept, bool came_via_builder);
+  void on_close(uint32_t readout) { routes_[readout].direct.reset(); }
+
+ private:
+  struct Question {
+    uint64_t serial = 0;
+    Instant asked_at;
+  };
+  struct Route {
+    std::optional<Question> direct;  ///< Each is there until it is answered.
+    std::optional<Question> detour;
+    Instant unanswered_since = never;
+    uint32_t builder = 0;  ///< That of the last detour.
+    bool needs_detour = false;
+    uint64_t answered = 0;  ///< The highest serial.
+  };
+
+  bool send_via_builder(uint32_t readout);
+
+  TriggerContext context_;
+  ClaimBook& claims_;
+  std::span<const Node> nodes_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace pluck
