@@ -11,6 +11,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/pluck OPTIONAL)
 # These have absolute paths, so only the Debian package has them.
 install(FILES pluck.toml DESTINATION /etc/pluck COMPONENT system EXCLUDE_FROM_ALL)
 install(DIRECTORY systemd/ DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
+install(FILES 30-pluck.conf DESTINATION /usr/lib/sysctl.d COMPONENT system EXCLUDE_FROM_ALL)
 
 include(copyright.cmake)
 include(debian.cmake)

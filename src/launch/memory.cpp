@@ -97,7 +97,8 @@ uint64_t bytes_held_in(const fs::path& folder) {
   uint64_t bytes = 0;
   std::error_code error;
   for (fs::recursive_directory_iterator file(folder, error), end; file != end; file.increment(error)) {
-    if (struct stat status{}; lstat(file->path().c_str(), &status) == 0) {
+    // Deleted rings that are still in use are behind a link.
+    if (struct stat status{}; stat(file->path().c_str(), &status) == 0) {
       bytes += status.st_blocks * S_BLKSIZE;
     }
   }

@@ -23,6 +23,7 @@ from harness.waiting import eventually, now, sleep_until
 from harness.web import Site
 
 FRAME = 64
+UDP_SEGMENT = 103
 SLOW = Detector(modules=2, sample_period_ns=50_000)
 FULL_RATE = Detector(modules=1, links_per_module=10, channels=64, sample_period_ns=640, buffer_s=1)
 UDP = {"links.source": "udp"}
@@ -166,6 +167,19 @@ def test_losses_are_counted_by_cause_and_link(udp):
     wanted = {"samples_lost": [0, 16], "samples_late": [0, 16], "samples_early": [64, 0]}
     for name, counts in {**wanted, "packets_damaged": [1, 0]}.items():
         assert [counted[f'pluck_link_{name}_total{{link="{link}"}}'] for link in (0, 1)] == counts, name
+
+
+def test_several_links_from_one_port_may_come_joined(running):
+    """As a network card joins them. The kernel gives all of them to the first one's socket."""
+    detector = dataclasses.replace(SLOW, sample_period_ns=2000)
+    cluster = running(detector=detector, settings={**UDP, "links.reorder_s": 0.5})
+    first = now() // detector.sample_period_ns // FRAME * FRAME - 20 * FRAME
+    packets = [packet(link, first + frame * FRAME) for frame in range(20) for link in (0, 1)]
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, len(packets[0]))
+        sender.sendto(b"".join(packets), ("127.0.0.1", cluster.nodes()["readout-0"]["port"]))
+    begin = first * detector.sample_period_ns
+    assert read(cluster, begin, begin + 20 * FRAME * detector.sample_period_ns)["complete"]
 
 
 def test_the_kernels_full_queue_is_named(running):
