@@ -45,7 +45,10 @@ class Decision(NamedTuple):
 
 
 class Outcome(NamedTuple):
-    """The latest word on a decision. `saved` and `refused` are final; `unknown` means no answer so far."""
+    """The latest word on a decision. `saved` and `refused` are final; `unknown` means no answer so far.
+
+    An `unknown` with a `detail` is final too: the log has lost what became of the decision.
+    """
 
     decision: Decision
     state: Literal["unknown", "accepted", "saved", "refused"]

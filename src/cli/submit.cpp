@@ -71,11 +71,13 @@ Result<> submit(const Config& config, PlayOptions options) {
         "{}{}", counts->first_invalid,
         counts->invalid > 1 ? fmt::format(" ({} lines were invalid in all)", counts->invalid) : "");
   }
-  if (counts->unknown > 0) {
-    return failure(
-        "{} ended in unknown; submit them again with the same origin to find out, which works unless the "
-        "`data_lost` alarm names their part of the log",
-        counts->unknown);
+  if (counts->unknown > counts->lost) {
+    return failure("the timeout ran out with {} unknown; submit them again with the same origin to find out",
+                   counts->unknown - counts->lost);
+  }
+  if (counts->lost > 0) {
+    return failure("{} ended in unknown, since the part of the log that may have held them is lost",
+                   counts->lost);
   }
   return {};
 }

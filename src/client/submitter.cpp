@@ -108,7 +108,10 @@ void Submitter::on_answers(const Answers& answers) {
   }
   for (const uint64_t ticket : answers.unknown) {
     if (Slot* slot = find(ticket)) {
-      finish(*slot, {unknown, slot->tag, slot->decision});
+      finish(*slot, {.kind = unknown,
+                     .tag = slot->tag,
+                     .decision = slot->decision,
+                     .detail = "the part of the log that may have held it is lost"});
     }
   }
 }

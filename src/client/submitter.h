@@ -20,7 +20,9 @@ struct DecisionEvent {
   TriggerId trigger;      ///< For `accepted` and `saved`.
   bool complete = false;  ///< For `saved`.
   RefusalReason reason = RefusalReason::invalid;
-  std::string_view detail;
+  std::string_view detail;  ///< For `refused`, and for an `unknown` that no retry can settle.
+
+  bool is_lost() const { return kind == Kind::unknown && !detail.empty(); }
 };
 using EventCallback = std::function<void(const DecisionEvent&)>;
 

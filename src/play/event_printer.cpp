@@ -59,6 +59,11 @@ void EventBatch::add(const DecisionEvent& event, bool has_key) {
   } else {
     ++(event.kind == accepted ? counts_.accepted : counts_.unknown);
   }
+  if (event.is_lost()) {
+    append(text_, R"(,"detail":)");
+    append_json_string(text_, event.detail);
+    ++counts_.lost;
+  }
   append_all(text_, R"(,"at":)", nanoseconds(detector_now(clock_offset_)), "}\n");
 }
 
@@ -99,6 +104,7 @@ void EventPrinter::print(EventBatch& batch) {
     counts_.refused += more.refused;
     counts_.invalid += more.invalid;
     counts_.unknown += more.unknown;
+    counts_.lost += more.lost;
   }
   changed_.notify_all();
   batch.text_.clear();

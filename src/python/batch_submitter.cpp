@@ -111,7 +111,7 @@ void BatchSubmitter::on_event(const DecisionEvent& event) {
   Batch& batch = *found->second;
   Outcome& outcome = batch.outcomes.at(event.tag - found->first);
   const bool is_first = outcome.kind == unknown;
-  if (event.kind != unknown) {
+  if (event.kind != unknown || event.is_lost()) {
     outcome = {event.kind, event.trigger, event.complete, event.reason, std::string(event.detail)};
   }
   if (is_first && --batch.unanswered == 0) {

@@ -108,7 +108,7 @@ py::list to_python(std::span<const Outcome> outcomes, const py::list& decisions)
             make(decision, refused, 0, 0, false, name_of(outcome.reason), to_python(outcome.detail)));
         break;
       case DecisionEvent::Kind::unknown:
-        result.append(make(decision, unknown));
+        result.append(make(decision, unknown, 0, 0, false, py::none(), to_python(outcome.detail)));
         break;
     }
   }

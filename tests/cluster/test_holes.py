@@ -1,4 +1,4 @@
-"""Every copy of a log page or of a pack is lost. That costs only what it held, and all that is lost is named."""
+"""Every copy of a log page or of a pack is lost. That costs only what it held, and the loss is named."""
 
 import shutil
 import time
@@ -91,7 +91,8 @@ def test_a_lost_page_costs_only_its_own_record(cluster, pluck):  # noqa: F811
     assert cluster.start_run() == 3
     assert results(cluster, *lines, decision("new")) == 3 * ["saved"] + ["unknown"] + 3 * ["saved"]
     again = pluck.Decision(*(lines[3][name] for name in ("key", "t", "before", "after", "modules")))
-    assert [outcome.state for outcome in pluck.Cluster(cluster.config).submit([again])] == ["unknown"]
+    (outcome,) = pluck.Cluster(cluster.config).submit([again])
+    assert outcome.state == "unknown" and "lost" in outcome.detail
     cluster.stop_run()
     assert [record["key"] for record in cluster.objects("list", "--run", 3)] == ["new"]
 
@@ -199,7 +200,7 @@ def test_packs_that_vanish_while_the_cluster_is_down_raise_an_alarm_until_they_a
         file.write_bytes(data)
     recover()
     eventually(lambda: not loss_alarm(cluster), "the alarm to clear")
-    assert "differs" in release(cluster, "--accept-losses", expect=1).stderr
+    assert "is not that of the stored run" in release(cluster, "--accept-losses", expect=1).stderr
     cluster.check()
 
 
