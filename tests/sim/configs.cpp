@@ -26,6 +26,14 @@ void share_a_storage_host(Config& config) {
   config.nodes[storage.back().id.value].host = storage.front().host;
 }
 
+/// Its links are slow, so that a trial takes a second or so.
+void grow_to_whole_detector(Config& config) {
+  config.detector.modules = 150;
+  config.detector.channels = 1;
+  config.detector.sample_period = 2ms;
+  config.selection.weights.resize(config.detector.modules, 1);
+}
+
 }  // namespace
 
 Config small_config(Shape shape) {
@@ -39,6 +47,14 @@ Config small_config(Shape shape) {
                             {Role::trigger, 3},
                             {Role::builder, shape.builders},
                             {Role::storage, shape.storage}});
+  return config;
+}
+
+Config whole_detector_config(LinkLayout layout) {
+  Config config = small_config({.readouts = 6, .builders = 3});
+  grow_to_whole_detector(config);
+  config.detector.links_per_module = 3;
+  config.layout = layout;
   return config;
 }
 
@@ -76,6 +92,9 @@ Config random_config(SimRandom& random) {
   }
   if (config.simulation.seed % 4 == 0) {
     share_a_readout_host(config);
+  }
+  if (!wide && config.simulation.seed % 50 == 1) {
+    grow_to_whole_detector(config);
   }
   return config;
 }

@@ -15,6 +15,9 @@ struct Shape {
 /// Four modules of two links, and a buffer of 2 s.
 Config small_config(Shape shape = {});
 
+/// 150 modules of three slow links, on six readout nodes.
+Config whole_detector_config(LinkLayout layout);
+
 Config random_config(SimRandom& random);
 
 }  // namespace pluck::sim
