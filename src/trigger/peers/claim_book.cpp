@@ -1,5 +1,7 @@
 #include "trigger/peers/claim_book.h"
 
+#include <map>
+
 namespace pluck {
 namespace {
 
@@ -20,20 +22,25 @@ void widen(SampleSet& spans, const SampleSet& more) {
 }  // namespace
 
 ClaimBook::ClaimBook(const Config& config, Epoch epoch)
-    : epoch_(epoch),
-      readouts_(config.nodes_of(Role::readout).size()),
-      readouts_of_(config.detector.modules),
-      demand_(config.detector.modules) {
-  ModuleId module;
+    : epoch_(epoch), readouts_(config.nodes_of(Role::readout).size()), demand_(config.detector.modules) {
+  std::map<std::vector<uint32_t>, uint32_t> known_groups;
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
+    const ModuleId module{static_cast<uint32_t>(group_of_.size())};
+    Group group;
     for (const LinkRun& run : runs) {
       std::vector<ModuleId>& served = readouts_[run.readout].modules;
       if (served.empty() || served.back() != module) {
         served.push_back(module);
-        readouts_of_[module.value].push_back(run.readout);
+        group.readouts.push_back(run.readout);
       }
     }
-    ++module;
+    const auto [known, is_new] = known_groups.emplace(group.readouts, groups_.size());
+    group_of_.push_back(known->second);
+    if (is_new) {
+      for (const uint32_t readout : groups_.emplace_back(std::move(group)).readouts) {
+        readouts_[readout].groups.push_back(known->second);
+      }
+    }
   }
   std::ranges::for_each(readouts_, start_afresh);
 }
@@ -51,7 +58,7 @@ int64_t ClaimBook::claim(const Trigger& trigger) {
   count_windows(trigger, 1);
   if (frames.begin < endangered_) {
     for (const ModuleId module : trigger.modules) {
-      for (const uint32_t readout : readouts_of_[module.value]) {
+      for (const uint32_t readout : readouts_of(module)) {
         readouts_[readout].is_urgent = true;
       }
     }
@@ -65,16 +72,22 @@ void ClaimBook::release(const Trigger& trigger) {
 }
 
 void ClaimBook::count_windows(const Trigger& trigger, int64_t sign) {
+  windows_ += sign * std::ssize(trigger.modules);
   for (const ModuleId module : trigger.modules) {
-    for (const uint32_t readout : readouts_of_[module.value]) {
-      readouts_[readout].windows += sign;
-    }
+    groups_[group_of_[module.value]].windows += sign;
   }
 }
 
-bool ClaimBook::has_fewer_windows(ModuleId module, int64_t limit) const {
-  return std::ranges::all_of(readouts_of_[module.value],
-                             [&](uint32_t readout) { return readouts_[readout].windows < limit; });
+int64_t ClaimBook::most_windows_at(ModuleId module) const {
+  int64_t most = 0;
+  for (const uint32_t readout : readouts_of(module)) {
+    int64_t windows = 0;
+    for (const uint32_t group : readouts_[readout].groups) {
+      windows += groups_[group].windows;
+    }
+    most = std::max(most, windows);
+  }
+  return most;
 }
 
 void ClaimBook::spread_changes(ModuleId module) {
@@ -82,7 +95,7 @@ void ClaimBook::spread_changes(ModuleId module) {
   if (changed.empty()) {
     return;
   }
-  for (const uint32_t index : readouts_of_[module.value]) {
+  for (const uint32_t index : readouts_of(module)) {
     Readout& readout = readouts_[index];
     const auto place = std::ranges::lower_bound(readout.modules, module) - readout.modules.begin();
     widen(readout.behind[place], changed);
@@ -171,7 +184,7 @@ void ClaimBook::review() {
 bool ClaimBook::awaits_silent_node(const Trigger& trigger) const {
   const auto lags = [&](uint32_t readout) { return readouts_[readout].acknowledged < trigger.id; };
   return any_passed_over_ && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
-           return std::ranges::any_of(readouts_of_[module.value], lags);
+           return std::ranges::any_of(readouts_of(module), lags);
          });
 }
 

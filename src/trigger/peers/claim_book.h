@@ -26,7 +26,9 @@ class ClaimBook {
   int64_t claim(const Trigger& trigger);
   void release(const Trigger& trigger);
   /// Whether each of the module's nodes has fewer windows claimed than this.
-  bool has_fewer_windows(ModuleId module, int64_t limit) const;
+  bool has_fewer_windows(ModuleId module, int64_t limit) const {
+    return windows_ < limit || most_windows_at(module) < limit;
+  }
   const Demand& demand() const { return demand_; }
 
   Keep next_keep(uint32_t index);
@@ -63,9 +65,18 @@ class ClaimBook {
     bool is_urgent = false;
     bool is_passed_over = false;
     TriggerId acknowledged;
+    std::vector<uint32_t> groups;
+  };
+  /// The modules that have the same readout nodes.
+  struct Group {
+    std::vector<uint32_t> readouts;
     int64_t windows = 0;  ///< As for max_claimed_windows.
   };
 
+  const std::vector<uint32_t>& readouts_of(ModuleId module) const {
+    return groups_[group_of_[module.value]].readouts;
+  }
+  int64_t most_windows_at(ModuleId module) const;
   void count_windows(const Trigger& trigger, int64_t sign);
   static void start_afresh(Readout& readout);
   void spread_changes(ModuleId module);
@@ -73,7 +84,9 @@ class ClaimBook {
 
   Epoch epoch_;
   std::vector<Readout> readouts_;
-  std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
+  std::vector<Group> groups_;
+  std::vector<uint32_t> group_of_;  ///< By module.
+  int64_t windows_ = 0;             ///< Of all groups.
   Demand demand_;
   size_t ranges_left_ = 0;  ///< For the Keeps until the next review.
   uint64_t serial_ = 0;

@@ -8,6 +8,8 @@ namespace {
 /// Changes are noted this coarsely, so that neighbouring windows make one entry.
 constexpr int64_t change_samples = 64 * frame_samples;
 constexpr size_t most_changes = 64;
+/// Such a window loosens a bound too little for its overlaps to be worth finding.
+constexpr int64_t most_short_samples = 16 * frame_samples;
 
 SampleRange hull_of(SampleRange a, SampleRange b) {
   return {std::min(a.begin, b.begin), std::max(a.end, b.end)};
@@ -15,11 +17,13 @@ SampleRange hull_of(SampleRange a, SampleRange b) {
 
 }  // namespace
 
-void Demand::Module::note_change(SampleRange range) {
-  is_exact = false;
-  if (last_changed.begin <= range.begin && range.end <= last_changed.end) {
-    return;
-  }
+int64_t Demand::Module::add_to_counted(SampleRange range) {
+  const int64_t growth = most_growth(range);
+  counted = range.overlaps(counted) ? hull_of(range, counted) : range;
+  return growth;
+}
+
+void Demand::Module::add_to_changed(SampleRange range) {
   range = {SampleIndex{range.begin.value / change_samples * change_samples},
            SampleIndex{(range.end.value + change_samples - 1) / change_samples * change_samples}};
   changed.add(range);
@@ -33,13 +37,13 @@ int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
   if (range.empty()) {
     return 0;
   }
+  const bool is_long = range.size() > most_short_samples;
   int64_t total_growth = 0;
   for (const ModuleId id : modules) {
     Module& module = modules_[id.value];
-    const int64_t most_growth = module.most_growth(range);
+    const int64_t most_growth = is_long ? module.add_to_counted(range) : range.size();
     module.most_size += most_growth;
     total_growth += most_growth;
-    module.counted = range.overlaps(module.counted) ? hull_of(range, module.counted) : range;
     module.windows.add(range);
     module.note_change(range);
   }

@@ -27,7 +27,8 @@ class Demand {
   /// Whether size() would be at most `limit` with this range added, which may be empty.
   bool fits(ModuleId id, SampleRange range, int64_t limit) const {
     const Module& module = modules_[id.value];
-    return module.most_size + module.most_growth(range) <= limit || size(id) + growth(id, range) <= limit;
+    return module.most_size + range.size() <= limit ||
+           module.most_size + module.most_growth(range) <= limit || size(id) + growth(id, range) <= limit;
   }
   /// Whether total_size() is at most `limit`.
   bool total_fits(int64_t limit) const { return most_total_size_ <= limit || total_size() <= limit; }
@@ -43,13 +44,21 @@ class Demand {
     /// The size when it was last worked out, and all that may have been added since.
     mutable int64_t most_size = 0;
     mutable bool is_exact = true;
-    mutable SampleRange counted;  ///< The latest windows that adjoin. `most_size` includes them.
+    mutable SampleRange counted;  ///< The latest long windows that overlap. `most_size` includes them.
     SampleRange last_changed;     ///< A part of `changed`.
     WindowCount windows;
     SampleSet changed;
 
     int64_t most_growth(SampleRange range) const { return range.size() - (range & counted).size(); }
-    void note_change(SampleRange range);
+    void note_change(SampleRange range) {
+      is_exact = false;
+      if (range.begin < last_changed.begin || last_changed.end < range.end) [[unlikely]] {
+        add_to_changed(range);
+      }
+    }
+    void add_to_changed(SampleRange range);
+    /// Returns most_growth().
+    int64_t add_to_counted(SampleRange range);
   };
 
   int64_t growth(ModuleId module, SampleRange range) const;

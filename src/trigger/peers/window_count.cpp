@@ -1,5 +1,8 @@
 #include "trigger/peers/window_count.h"
 
+#include <bit>
+#include <numeric>
+
 namespace pluck {
 
 void WindowCount::Profile::extend(Profile next) {
@@ -39,9 +42,10 @@ void WindowCount::refresh(Node& node, int bits) {
   }
   Profile profile;
   if (bits == leaf_bits) {
-    for (const int32_t step : static_cast<Leaf&>(node).steps) {
-      profile.extend({step, step, 1});
-    }
+    std::array<int32_t, 1 << leaf_bits> counts = static_cast<Leaf&>(node).steps;
+    std::partial_sum(counts.begin(), counts.end(), counts.begin());
+    const int32_t least = std::ranges::min(counts);
+    profile = {counts.back(), least, std::ranges::count(counts, least)};
   } else {
     const Profile level{0, 0, int64_t{1} << (bits - branch_bits)};
     for (std::unique_ptr<Node>& child : static_cast<Branch&>(node).children) {
@@ -85,25 +89,37 @@ bool WindowCount::walk(Place place, Range<int64_t> within, Visit& visit) {
   if (part == all && visit.take_sum(all.size() - bare)) {
     return true;
   }
-  int32_t count = place.count;
-  int64_t first = place.first;
   if (place.bits == leaf_bits) {
-    for (const int32_t step : static_cast<const Leaf*>(place.node)->steps) {
-      count += step;
-      if (count > 0 && within.contains(first) && !visit.take({first, first + 1})) {
-        return false;
-      }
-      ++first;
-    }
-    return true;
+    return walk_leaf(place, within, visit);
   }
-  const int bits = place.bits - branch_bits;
+  Place next{nullptr, place.first, place.bits - branch_bits, place.count};
   for (const std::unique_ptr<Node>& child : static_cast<const Branch*>(place.node)->children) {
-    if (!walk({child.get(), first, bits, count}, within, visit)) {
+    next.node = child.get();
+    if ((child != nullptr || next.count > 0) && !walk(next, within, visit)) {
       return false;
     }
-    count += child == nullptr ? 0 : child->profile.last;
-    first += int64_t{1} << bits;
+    next.count += child == nullptr ? 0 : child->profile.last;
+    next.first += int64_t{1} << next.bits;
+  }
+  return true;
+}
+
+template <class Visit>
+bool WindowCount::walk_leaf(Place place, Range<int64_t> within, Visit& visit) {
+  uint64_t covered = 0;
+  int frame = 0;
+  for (const int32_t step : static_cast<const Leaf*>(place.node)->steps) {
+    place.count += step;
+    covered |= uint64_t{place.count > 0} << frame++;
+  }
+  while (covered != 0) {
+    const int first = std::countr_zero(covered);
+    const int end = first + std::countr_one(covered >> first);
+    const Range<int64_t> part = Range<int64_t>{place.first + first, place.first + end} & within;
+    if (!part.empty() && !visit.take(part)) {
+      return false;
+    }
+    covered &= covered + (uint64_t{1} << first);  // The carry clears the lowest run of ones.
   }
   return true;
 }

@@ -67,15 +67,19 @@ class WindowCount {
   };
 
   void change(SampleRange range, int32_t by) {
-    step_at(range.begin, by);
-    step_at(range.end, -by);
+    const uint64_t first = static_cast<uint64_t>(range.begin.value) / frame_samples;
+    const uint64_t end = static_cast<uint64_t>(range.end.value) / frame_samples;
+    Leaf* leaf = &leaf_of(first);
+    leaf->steps[first % leaf->steps.size()] += by;
+    if (end >> leaf_bits != first >> leaf_bits) {
+      leaf = &leaf_of(end);
+    }
+    leaf->steps[end % leaf->steps.size()] -= by;
   }
-  void step_at(SampleIndex sample, int32_t by) {
-    const uint64_t frame = static_cast<uint64_t>(sample.value) / frame_samples;
+  Leaf& leaf_of(uint64_t frame) {
     const auto number = static_cast<int64_t>(frame >> leaf_bits);
-    const Shortcut shortcut = shortcut_to(number);
-    Leaf& leaf = shortcut.number == number ? *shortcut.leaf : open_leaf(number);
-    leaf.steps[frame % leaf.steps.size()] += by;
+    const Shortcut& shortcut = shortcut_to(number);
+    return shortcut.number == number ? *shortcut.leaf : open_leaf(number);
   }
   Shortcut& shortcut_to(int64_t number) const {
     return shortcuts_[static_cast<uint64_t>(number) % shortcuts_.size()];
@@ -84,6 +88,8 @@ class WindowCount {
   static void refresh(Node& node, int bits);
   template <class Visit>
   void walk(SampleRange within, Visit& visit) const;
+  template <class Visit>
+  static bool walk_leaf(Place place, Range<int64_t> within, Visit& visit);
   template <class Visit>
   static bool walk(Place place, Range<int64_t> within, Visit& visit);
 

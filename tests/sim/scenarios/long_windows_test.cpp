@@ -73,10 +73,11 @@ TEST_P(LongWindows, AreFetchedOnceAndShareTheirListsOfPacks) {
 TEST_P(LongWindows, EachListsOnlyItsOwnPartOfAGap) {
   Config config = slow_config();
   config.simulation.faults = {{.link = LinkId{1}, .start = 1650ms, .length = 100ms},
- {.link = LinkId{6}, .start = 2600ms, .length = 100ms}};
+                              {.link = LinkId{6}, .start = 2600ms, .length = 100ms}};
   Trial& trial = begin(config);
   const Attempts attempts = send(trial, 300, 1s);
-  EXPECT_TRUE(std::ranges::any_of(attempts, [&](const Attempt* attempt) { return !gaps_of(*attempt).empty(); }));
+  EXPECT_TRUE(
+      std::ranges::any_of(attempts, [&](const Attempt* attempt) { return !gaps_of(*attempt).empty(); }));
 }
 
 TEST_P(LongWindows, ThatAreHandedBackLoseNothing) {

@@ -19,8 +19,11 @@ class ClaimBookTest : public testing::Test {
  protected:
   void claim(int64_t frame, int64_t frames, uint32_t module) {
     const SampleIndex begin{frame * frame_samples};
-    book_.claim(unsaved_.emplace_back(Trigger{
-        .id = ++last_, .samples = {begin, begin + frames * frame_samples}, .modules = {ModuleId{module}}}));
+    Trigger& trigger = unsaved_.emplace_back();
+    trigger.id = ++last_;
+    trigger.samples = {begin, begin + frames * frame_samples};
+    trigger.modules.emplace_back(module);
+    book_.claim(trigger);
   }
 
   void release(size_t place) {
