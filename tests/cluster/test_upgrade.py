@@ -1,0 +1,114 @@
+"""Storage folders and exports of format version 1 open whole."""
+
+import shutil
+
+import pytest
+
+from checker.records import check_record
+from harness.client import decision
+from harness.exports import comparable, exported, manifest
+from harness.folders import contents, put_in_place
+from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, answers, install
+from harness.waiting import eventually
+
+FOREIGN = GOLDEN / "cluster.1" / "disk"
+
+
+@pytest.fixture
+def upgraded(configured):
+    cluster = configured(**LAYOUT)
+    install(cluster)
+    return cluster
+
+
+def files_of(cluster, pattern):
+    return [
+        file for name in cluster.names("storage") for file in (cluster.folder(name) / "blobs").glob(pattern)
+    ]
+
+
+def cut_down(got, earlier):
+    """Without the keys that later versions have added."""
+    if isinstance(earlier, dict):
+        return {key: cut_down(got[key], value) for key, value in earlier.items()}
+    if isinstance(earlier, list):
+        return [cut_down(*pair) for pair in zip(got, earlier, strict=True)]
+    return got
+
+
+def assert_has(got, earlier):
+    assert cut_down(got, earlier) == earlier
+
+
+def assert_has_earlier_records(cluster):
+    for run, lines in answers()["list"].items():
+        assert_has(cluster.objects("list", "--run", run)[: len(lines)], lines)
+    for run, records in answers()["get"].items():
+        assert_has(cluster.objects("get", "--run", run, f"1-{len(records)}"), records)
+
+
+def test_every_command_works_on_the_runs_of_version_1(upgraded):
+    cluster = upgraded
+    cluster.up()
+    assert_has_earlier_records(cluster)
+    assert [record["complete"] for record in cluster.read_run(2).records] == [True, False, True]
+    assert "released" in cluster.pluck("get", "--run", 1, 1, expect=1).stderr
+    for run, lines in answers()["livetime"].items():
+        assert_has(cluster.objects("livetime", "--run", run), lines)
+
+    (outcome,) = cluster.submit(decision("into the open run", modules="all"))
+    assert outcome.trigger == (3, 3)
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    assert cluster.verifies(2) and cluster.verifies(3)
+
+    # The export of run 3 is resumed. That of run 2 must equal a new one, and counts as a copy.
+    for run in (2, 3):
+        records = comparable(cluster.read_run(run).records)
+        for folder in ("export", "new"):
+            cluster.pluck("export", "--run", run, folder)
+            assert exported(cluster.root / folder, run) == records
+    assert manifest(cluster.root / "export", 3)["files"][0] == manifest(VERSION_1 / "export", 3)["files"][0]
+    shutil.copytree(VERSION_1 / "export", cluster.root / "untouched")
+    cluster.pluck("release", "--run", 2, "--same-filesystem", "untouched", "new")
+    cluster.pluck("release", "--run", 3, "--same-filesystem", "export", "new")
+    eventually(lambda: not files_of(cluster, "run*") + files_of(cluster, "orders-*"), "the old files to go")
+
+    cluster.down()
+    cluster.up()
+    assert cluster.start_run() == 4
+    check_record(cluster.record(*cluster.submit(decision("new", modules="all"))), cluster.detector)
+    assert cluster.verifies(4)
+
+
+def test_a_foreign_folder_of_version_1_stops_the_upgrade_and_nothing_changes(upgraded):
+    cluster = upgraded
+    put_in_place(cluster, "storage-2", FOREIGN)
+    folders = [cluster.folder(name) / "blobs" for name in cluster.names("storage")]
+    before = list(map(contents, folders))
+    errors = cluster.pluck("up", "--detach", "--timeout", 8, expect=1).stderr
+    assert "do not belong together: the log on storage-2 is not part of" in errors
+    assert list(map(contents, folders)) == before
+
+    cluster.down()
+    cluster.wipe("storage-2")
+    cluster.up()
+    assert_has_earlier_records(cluster)
+
+
+def test_after_the_upgrade_its_own_old_folder_is_taken_back_and_a_foreign_one_is_not(upgraded):
+    cluster = upgraded
+    cluster.up()
+    restart = cluster.kill("storage-2")
+    put_in_place(cluster, "storage-2", FOREIGN)
+    restart()
+    eventually(lambda: any("is refused" in alarm for alarm in cluster.alarms_of("storage-2")), "an alarm")
+    assert contents(cluster.folder("storage-2") / "blobs") == contents(FOREIGN)
+
+    restart = cluster.kill("storage-2")
+    put_in_place(cluster, "storage-2", VERSION_1 / "storage-2")
+    restart()
+    eventually(lambda: list((cluster.folder("storage-2") / "blobs").glob("stamp-*")), "a stamp")
+    cluster.wait_for_two_copies()
+    assert_has_earlier_records(cluster)
+    assert cluster.verifies(2)
