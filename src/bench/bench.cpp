@@ -49,7 +49,7 @@ class Scratch {
     }
     PLUCK_TRY(load_config(file).map([&](Config config) { config_ = std::move(config); }));
     PLUCK_TRY(Host::find(config_).map([&](Host host) { host_ = std::move(host); }));
-    return start_supervisor(*host_, {.config_file = file}, false).map([](pid_t /*supervisor*/) {});
+    return start_supervisor(*host_, {.config_file = file}).map([](pid_t /*supervisor*/) {});
   }
 
   Result<> await_ready() const {
@@ -65,7 +65,7 @@ class Scratch {
       return;
     }
     if (host_) {
-      warn_of(bring_down(*host_, {.stop_run = false}));
+      warn_of(bring_down(*host_, {.stop_run = false, .limit = 0s, .force = true}));
     }
     std::error_code ignored;
     if (cluster_.keep_data) {

@@ -7,10 +7,10 @@
 
 #include "check/link_checks.h"
 #include "check/storage_checks.h"
+#include "etcd/etcd_program.h"
 #include "launch/memory.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
-#include "launch/up.h"
 #include "link/link_port.h"
 
 namespace pluck {
@@ -99,7 +99,10 @@ Findings check_host(const Host& host) {
   std::ranges::move(check_disks(host), std::back_inserter(findings));
   std::ranges::move(check_links(host), std::back_inserter(findings));
   if (std::ranges::any_of(host.nodes(), [](const Node* node) { return node->role == Role::etcd; })) {
-    findings.push_back(finding_of("etcd", check_etcd_installed(), "it is installed"));
+    const Result<EtcdProgram> etcd = usable_etcd();
+    findings.push_back(
+        etcd ? Finding{"etcd", Verdict::ok, fmt::format("version {} is installed", etcd->version)}
+             : Finding{"etcd", Verdict::fault, etcd.error().message});
   }
   return findings;
 }

@@ -72,11 +72,12 @@ CLI::App& CommandLine::add(const std::string& name, const std::string& purpose, 
 CLI::App& CommandLine::add(CLI::App& group, const std::string& name, const std::string& purpose,
                            Action action) {
   return attach(group, name, purpose, [this, action = std::move(action)]() -> Result<> {
-    if (!has_config_file() && !std::filesystem::exists(config_file())) {
+    const Result<Config> config = load_config(config_file());
+    if (!config && !has_config_file() && !std::filesystem::exists(config_file())) {
       return bad_input("there is no {} here: give -c FILE, set PLUCK_CONFIG, or run `pluck init`",
                        config_file_);
     }
-    return load_config(config_file()).and_then(action);
+    return config.and_then(action);
   });
 }
 

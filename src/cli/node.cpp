@@ -6,12 +6,15 @@
 
 #include "builder/run.h"
 #include "cli/command_line.h"
+#include "config/host_copy.h"
 #include "core/heap.h"
 #include "etcd/run.h"
 #include "launch/badge.h"
+#include "launch/copy_keeping.h"
 #include "launch/host.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
+#include "launch/up.h"
 #include "link/run.h"
 #include "monitor/run.h"
 #include "net/credentials.h"
@@ -52,7 +55,9 @@ Result<> run_role(const Config& config, const Node& node) {
   return {};
 }
 
-Result<> prepare_and_run(const Config& config, const Node& node) {
+Result<> prepare_and_run(const Host& host, const Node& node, const std::filesystem::path& config_file,
+                         LaunchLock* lock) {
+  const Config& config = host.config();
   std::error_code error;
   std::filesystem::remove(error_file(config, node), error);
   // A storage node whose disk is not mounted starts all the same, raises an alarm and waits for it.
@@ -61,10 +66,20 @@ Result<> prepare_and_run(const Config& config, const Node& node) {
   }
   PLUCK_TRY(ensure_credentials(config));
   PLUCK_TRY(check_ports(config, node));
+  if (lock != nullptr) {
+    PLUCK_TRY(put_in_force(host, config_file));
+    lock->release();
+  }
+  std::jthread confirmation;
+  if (!lock_holder(lock_file(config, host.supervisor()))) {
+    // Whatever restarts this node, such as systemd, starts it from the new copy.
+    confirmation = confirm_copy(host, config_file, [] { _exit(1); });
+  }
   return run_role(config, node);
 }
 
-Result<> run_node(const Config& config, const std::filesystem::path& config_file, const std::string& name) {
+Result<> run_node(const Config& config, const std::filesystem::path& config_file, const std::string& name,
+                  LaunchLock* lock) {
   const std::optional<NodeId> id = config.find_node(name);
   if (!id) {
     return bad_input("there is no node \"{}\"; `pluck nodes` lists them", name);
@@ -74,16 +89,27 @@ Result<> run_node(const Config& config, const std::filesystem::path& config_file
   set_up_heap(node.role);
   PLUCK_TRY(hold_lock(lock_file(config, node.name)));
   wear_badge(node.name, config_file, config);
-  return prepare_and_run(config, node).map_error([&](Error error) {
+  const Host host = Host::find(config, node.host).value();
+  return prepare_and_run(host, node, config_file, lock).map_error([&](Error error) {
     std::ofstream(error_file(config, node)) << error.message;
     return error;
   });
 }
 
+/// A node that is started by hand after `pluck down` puts the file in force, as `pluck up` would.
+Result<> start_node(const Config& config, const std::filesystem::path& config_file, const std::string& name) {
+  if (const std::optional<HostCopy> copy = copy_in_force(config.dir, config_file)) {
+    return run_node(copy->config, config_file, name, nullptr);
+  }
+  Result<Start> start = begin_start(config.dir, config_file, default_start_limit);
+  PLUCK_TRY(start);
+  return run_node(start->config, config_file, name, &start->lock);
+}
+
 void describe(CommandLine& line) {
   auto name = std::make_shared<std::string>();
   line.add("node", "Run one node in the foreground",
-           [=, &line](const Config& config) { return run_node(config, line.config_file(), *name); })
+           [=, &line](const Config& config) { return start_node(config, line.config_file(), *name); })
       .add_option("name", *name, "Such as storage-2")
       ->required();
 }

@@ -1,12 +1,15 @@
 // pluck up, pluck down, and the hidden command that `up` runs as the supervisor.
 #include "launch/up.h"
 
-#include <sys/prctl.h>
+#include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
 #include <csignal>
 
 #include "cli/command_line.h"
+#include "config/host_copy.h"
+#include "config/in_force.h"
+#include "launch/copy_keeping.h"
 #include "launch/down.h"
 #include "launch/process.h"
 #include "launch/systemd.h"
@@ -29,62 +32,121 @@ void announce(const Host& host) {
              log_dir(host.config()).native());
 }
 
-Result<> stay_up(const Host& host, const Launcher& launcher, Duration limit) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) {
-    sigaddset(&signals, signal);
+/// `pluck up` in the foreground. A service manager ends all the nodes when it exits, so it outlasts its
+/// supervisor, and exits only when it is told to or after `pluck down`.
+class Foreground {
+ public:
+  Foreground(const Host& host, Launcher launcher) : host_(host), launcher_(std::move(launcher)) {
+    launcher_.attached = true;
+    sigemptyset(&signals_);
+    for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) {
+      sigaddset(&signals_, signal);
+    }
+    if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {  // Under nohup it stays ignored.
+      sigaddset(&signals_, SIGHUP);
+    }
+    sigprocmask(SIG_BLOCK, &signals_, nullptr);
+    std::signal(SIGPIPE, SIG_IGN);
   }
-  if (std::signal(SIGHUP, SIG_IGN) != SIG_IGN) {  // Under nohup it stays ignored.
-    sigaddset(&signals, SIGHUP);
-  }
-  sigprocmask(SIG_BLOCK, &signals, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
-  const Result<pid_t> supervisor = start_supervisor(host, launcher, true);
-  PLUCK_TRY(supervisor);
 
-  bool asked_to_stop = false;
-  const auto is_over = [&](timespec wait) {
-    const int signal = sigtimedwait(&signals, nullptr, &wait);
-    asked_to_stop = asked_to_stop || (signal > 0 && signal != SIGCHLD);
-    return asked_to_stop || has_ended(*supervisor);
-  };
-  const Result<> ready = wait_until_ready(host, limit, [&] { return is_over({}); });
-  if (ready) {
-    announce(host);
-  } else if (!is_over({})) {
-    fmt::print(stderr, "pluck: {}\n", ready.error().message);
-  }
-  // Also if some nodes are not ready: systemd would stop the others, which `pluck retire` needs.
-  notify_systemd();
-  while (!is_over({.tv_sec = 3600})) {
-  }
-  if (asked_to_stop) {
+  Result<> run(LaunchLock& lock, Duration limit) {
+    PLUCK_TRY(supervise_host(host_));
+    lock.release();
+    const Result<> ready = wait_until_ready(host_, limit, [&] { return is_over({}); });
+    if (ready) {
+      announce(host_);
+    } else if (!is_over({})) {
+      fmt::print(stderr, "pluck: {}\n", ready.error().message);
+    }
+    // Also if some nodes are not ready: systemd would stop the others, which `pluck retire` needs.
+    notify_systemd();
+    while (!is_over({.tv_sec = 1})) {
+    }
+    if (!is_asked_to_stop_) {
+      return {};
+    }
     // One host of many may stop, as for a reboot, without ending the run.
-    return bring_down(host, {.stop_run = host.is_whole_cluster()});
+    return with_present_host(
+        [](const Host& host) { return bring_down(host, {.stop_run = host.is_whole_cluster()}); });
   }
-  int status = 0;
-  waitpid(*supervisor, &status, 0);
-  if (status != 0) {
-    return failure("the supervisor {}, as when another `pluck up` takes over; the nodes run on",
-                   describe_exit(status));
+
+ private:
+  Result<> supervise_host(const Host& host) {
+    return start_supervisor(host, launcher_).map([&](pid_t pid) { supervisor_ = pid; });
   }
-  return {};
+
+  bool is_over(timespec wait) {
+    const int signal = sigtimedwait(&signals_, nullptr, &wait);
+    is_asked_to_stop_ = is_asked_to_stop_ || (signal > 0 && signal != SIGCHLD);
+    if (!is_asked_to_stop_ && !is_down_ && has_ended(supervisor_)) {
+      if (int status = 0; waitpid(supervisor_, &status, WNOHANG) == supervisor_ && status != 0) {
+        spdlog::warn("the supervisor {}", describe_exit(status));
+      }
+      replace_supervisor().map_error([](const Error& error) { spdlog::error("{}", error.message); });
+    }
+    return is_asked_to_stop_ || is_down_;
+  }
+
+  /// It first waits for the `pluck down` that may have ended it.
+  Result<> replace_supervisor() {
+    const Config& config = host_.config();
+    const Result<LaunchLock> lock =
+        LaunchLock::take(config.dir, LaunchLock::Purpose::start, default_start_limit);
+    PLUCK_TRY(lock);
+    is_down_ = std::ranges::none_of(host_.nodes(),
+                                    [&](const Node* node) { return pid_of(config, *node).has_value(); });
+    return is_down_ ? Result<>() : with_present_host([&](const Host& host) { return supervise_host(host); });
+  }
+
+  /// The supervisor may have taken up another configuration since the start.
+  Result<> with_present_host(const std::function<Result<>(const Host&)>& work) const {
+    const std::optional<HostCopy> copy = copy_in_force(host_.config().dir, launcher_.config_file);
+    return Host::find(copy ? copy->config : host_.config(), host_.name()).and_then(work);
+  }
+
+  const Host& host_;
+  Launcher launcher_;
+  sigset_t signals_{};
+  pid_t supervisor_ = 0;
+  bool is_asked_to_stop_ = false;
+  bool is_down_ = false;
+};
+
+void warn_of_edits(const Config& config, const std::filesystem::path& file) {
+  // The leader is asked only if need be. Another host may have applied the edits.
+  if (const auto edits =
+          describe_edits(config, file, false) ? describe_edits(config, file, true) : std::nullopt) {
+    spdlog::warn("{}", *edits);
+  }
+}
+
+Result<> bring_up(const Config& found, const std::string& host_name, const Launcher& launcher,
+                  const UpOptions& options) {
+  const Duration limit = from_seconds(options.timeout_s);
+  Result<Start> start = begin_start(found.dir, launcher.config_file, limit);
+  PLUCK_TRY(start);
+  warn_of_edits(start->config, launcher.config_file);
+  const Result<Host> host = Host::find(start->config, host_name);
+  PLUCK_TRY(host);
+  if (!options.detach) {
+    return Foreground(*host, launcher).run(start->lock, limit);
+  }
+  PLUCK_TRY(start_supervisor(*host, launcher));
+  start->lock.release();
+  return wait_until_ready(*host, limit, [&] { return !stays_supervised(*host); }).map([&] {
+    announce(*host);
+  });
 }
 
 void describe_up(CommandLine& line) {
   auto options = std::make_shared<UpOptions>();
   const auto launcher = [options, &line] {
-    return Launcher{.config_file = line.config_file(), .restart = !options->no_restart};
+    return Launcher{
+        .config_file = line.config_file(), .restart = !options->no_restart, .attached = options->attached};
   };
 
-  CLI::App& up = line.add("up", "Start this host's nodes", [=, &line](const Config& config) -> Result<> {
-    const Result<Host> host = Host::find(config, line.host());
-    PLUCK_TRY(host);
-    if (!options->detach) {
-      return stay_up(*host, launcher(), from_seconds(options->timeout_s));
-    }
-    return bring_up(*host, launcher(), from_seconds(options->timeout_s)).map([&] { announce(*host); });
+  CLI::App& up = line.add("up", "Start this host's nodes", [=, &line](const Config& config) {
+    return bring_up(config, line.host(), launcher(), *options);
   });
   up.add_flag("-d,--detach", options->detach, "Return once they are ready, and leave them running");
   up.add_flag("--no-restart", options->no_restart, "Leave dead nodes dead");
@@ -93,9 +155,6 @@ void describe_up(CommandLine& line) {
       ->capture_default_str();
 
   CLI::App& supervisor = line.add("supervise", "Run as the supervisor", [=, &line](const Config& config) {
-    if (options->attached) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-    }
     return Host::find(config, line.host()).and_then([&](const Host& host) {
       return supervise(host, launcher());
     });
@@ -107,16 +166,19 @@ void describe_up(CommandLine& line) {
 
 void describe_down(CommandLine& line) {
   auto keep_run = std::make_shared<bool>();
+  auto force = std::make_shared<bool>();
   auto timeout_s = std::make_shared<double>(seconds(DownOptions{}.limit));
-  CLI::App& down = line.add(
-      "down", "Stop an open run and this host's nodes, and free the rings", [=, &line](const Config& config) {
-        return Host::find(config, line.host()).and_then([&](const Host& host) {
-          return bring_down(
-              host,
-              {.stop_run = !*keep_run, .limit = from_seconds(*timeout_s), .config_file = line.config_file()});
-        });
-      });
+  CLI::App& down = line.add("down", "Stop an open run and this host's nodes, and free the rings",
+                            [=, &line](const Config& config) {
+                              return Host::find(config, line.host()).and_then([&](const Host& host) {
+                                return bring_down(host, {.stop_run = !*keep_run,
+                                                         .limit = from_seconds(*timeout_s),
+                                                         .force = *force,
+                                                         .config_file = line.config_file()});
+                              });
+                            });
   down.add_flag("--keep-run", *keep_run, "Leave the run open, as when one host of many goes down");
+  down.add_flag("--force", *force, "Go on when the time has run out, and lose those triggers' samples");
   down.add_option("--timeout", *timeout_s, "Seconds to wait for the accepted triggers to be saved")
       ->check(within(0, 1e6))
       ->capture_default_str();

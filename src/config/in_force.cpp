@@ -67,7 +67,7 @@ Result<LoadedConfig> find_config(const fs::path& file) {
 }
 
 Result<Config> load_config(const fs::path& file) {
-  return read_config_file(file).and_then([&](const std::string& text) { return parse_config(text, file); });
+  return find_config(file).map([](LoadedConfig loaded) { return std::move(loaded.config); });
 }
 
 Result<Config> config_from(const KnownConfiguration& known, const Config& own, const fs::path& file) {

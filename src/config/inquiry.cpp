@@ -1,5 +1,6 @@
 #include "config/inquiry.h"
 
+#include <algorithm>
 #include <set>
 
 #include "net/socket_world.h"
@@ -7,7 +8,9 @@
 namespace pluck {
 namespace {
 
-constexpr Duration ask_interval = 50ms;
+constexpr Duration least_interval = 50ms;
+/// Hundreds of hosts may be waiting for a leader.
+constexpr Duration longest_interval = 2s;
 
 /// It has no detector, which tells the handshake not to compare settings. It has each trigger node's port on
 /// each of their hosts, since the asker may number them wrongly.
@@ -29,21 +32,16 @@ Config inquirer_config(const Config& config) {
 
 class Inquiry final : public Machine {
  public:
-  Inquiry(SocketWorld& world, const Config& config, Duration limit,
+  Inquiry(SocketWorld& world, const Config& config, AskConfiguration ask, Duration limit,
           const std::function<bool(const KnownConfiguration&)>& wanted)
-      : world_(world), config_(config), wanted_(wanted), deadline_(world.now() + limit) {
-    for (const Node& node : config.nodes) {
-      world.dial(node.id);
-    }
-  }
+      : world_(world), config_(config), ask_(ask), limit_(limit), wanted_(wanted) {}
 
   const std::optional<KnownConfiguration>& answer() const { return answer_; }
 
-  void on_open(Peer peer) override { world_.send(peer, AskConfiguration{}); }
+  void on_open(Peer peer) override { world_.send(peer, ask_); }
 
-  bool on_message(Peer peer, const Message& message) override {
+  bool on_message(Peer /*peer*/, const Message& message) override {
     return dispatch<KnownConfiguration>(message, [&](KnownConfiguration known) {
-      answered_.insert(peer);
       if (!answer_ && wanted_(known)) {
         answer_ = std::move(known);
       }
@@ -52,38 +50,41 @@ class Inquiry final : public Machine {
 
   Instant step() override {
     const Instant now = world_.now();
-    const auto objects = [&](const Node& node) { return world_.objection_of(node.id).has_value(); };
-    if (answer_ || now >= deadline_ || std::ranges::all_of(config_.nodes, objects)) {
+    if (answer_ || now >= began_ + limit_) {
       world_.stop();
     } else if (now >= next_round_) {
-      next_round_ = now + ask_interval;
-      for (const Peer peer : std::exchange(answered_, {})) {
-        world_.send(peer, AskConfiguration{});
+      next_round_ = now + std::clamp((now - began_) / 16, least_interval, longest_interval);
+      for (const Node& node : config_.nodes) {
+        world_.dial_once(peer_of(node));
+        world_.send(peer_of(node), ask_);
       }
     }
-    return now + ask_interval;
+    return std::min(next_round_, began_ + limit_);
   }
 
  private:
   SocketWorld& world_;
   const Config& config_;
+  AskConfiguration ask_;
+  Duration limit_;
   const std::function<bool(const KnownConfiguration&)>& wanted_;
-  Instant deadline_;
+  Instant began_ = world_.now();
   Instant next_round_;
-  std::set<Peer> answered_;
   std::optional<KnownConfiguration> answer_;
 };
 
 }  // namespace
 
 std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
-                                          const std::function<bool(const KnownConfiguration&)>& wanted) {
+                                          const std::function<bool(const KnownConfiguration&)>& wanted,
+                                          const std::stop_token& stop) {
   const Config inquirer = inquirer_config(config);
   const auto world = SocketWorld::create(inquirer, std::nullopt);
   if (!world) {
     return std::nullopt;
   }
-  Inquiry inquiry(**world, inquirer, limit, wanted);
+  Inquiry inquiry(**world, inquirer, {shape_of(config)}, limit, wanted);
+  const std::stop_callback on_stop(stop, [&] { (*world)->stop(); });
   (*world)->run(inquiry);
   return inquiry.answer();
 }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <stop_token>
 
 #include "format/configuration.h"
 
@@ -13,9 +14,10 @@ namespace pluck {
 inline constexpr Duration inquiry_limit = 750ms;
 
 /// Asks the trigger nodes again and again, and returns the first answer that is `wanted`. Nothing if `limit`
-/// runs out first, or if there are no credentials.
+/// runs out or a stop is requested first, or if there are no credentials.
 std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
-                                          const std::function<bool(const KnownConfiguration&)>& wanted);
+                                          const std::function<bool(const KnownConfiguration&)>& wanted,
+                                          const std::stop_token& stop = {});
 
 /// The same, for the leader's answer.
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);

@@ -24,18 +24,6 @@ namespace fs = std::filesystem;
 
 constexpr int cannot_execute = 127;
 
-constexpr std::array fixed_arguments{
-    "--client-cert-auth", "--peer-client-cert-auth",
-    // A host with several addresses may dial from any of them.
-    "--experimental-peer-skip-client-san-verification",
-    // With pre-votes, one member that was held up cannot depose a working leader.
-    "--pre-vote", "--heartbeat-interval=30", "--election-timeout=300",
-    // The check refuses all changes for five seconds after a member connects. Rejoin keeps the quorum.
-    "--strict-reconfig-check=false",
-    // These bound the memory that history takes.
-    "--auto-compaction-mode=periodic", "--auto-compaction-retention=10s", "--snapshot-count=5000",
-    "--max-snapshots=1", "--max-wals=1", "--logger=zap", "--log-level=error"};
-
 /// Every ETCD_ variable would be a setting, so none of this process's environment is passed on.
 pid_t launch(std::vector<std::string> arguments, int inherited) {
   std::vector<char*> argv(arguments.size() + 1);
@@ -68,14 +56,14 @@ Result<> replace_file(const fs::path& path, std::string_view text) {
   return {};
 }
 
-tl::unexpected<Error> ending_of(int status) {
+tl::unexpected<Error> ending_of(int status, const EtcdProgram& program) {
   if (WIFSIGNALED(status)) {
     return failure("etcd was killed by signal {}", WTERMSIG(status));
   }
   if (WEXITSTATUS(status) == cannot_execute) {
     return failure("cannot run `etcd`: install the package etcd-server");
   }
-  return failure("etcd exited with status {}", WEXITSTATUS(status));
+  return failure("etcd, of version {}, exited with status {}", program.version, WEXITSTATUS(status));
 }
 
 std::string urls_option(std::string_view name, std::span<const std::string> hosts, uint16_t port) {
@@ -109,6 +97,7 @@ EtcdProcess::~EtcdProcess() {
 }
 
 Result<> EtcdProcess::prepare() {
+  PLUCK_TRY(installed_etcd().map([&](EtcdProgram program) { program_ = std::move(program); }));
   const Result<AddressBook::Addresses> addresses = listening_addresses(config_, node_);
   PLUCK_TRY(addresses);
   for (const asio::ip::address& address : *addresses) {
@@ -169,7 +158,7 @@ std::vector<std::string> EtcdProcess::common_arguments() const {
     arguments.push_back(prefix + "cert-file=" + (folder_ / "member.pem").native());
     arguments.push_back(prefix + "key-file=" + (folder_ / "member.key").native());
   }
-  arguments.insert(arguments.end(), fixed_arguments.begin(), fixed_arguments.end());
+  arguments.insert(arguments.end(), program_.options.begin(), program_.options.end());
   return arguments;
 }
 
@@ -227,7 +216,7 @@ Result<> EtcdProcess::check() {
   int status = 0;
   if (child_ && ::waitpid(*child_, &status, WNOHANG) != 0) {
     child_.reset();
-    state_ = ending_of(status);
+    state_ = ending_of(status, program_);
     if (const std::optional<std::string> lack = lack_of_room()) {
       state_.error().message += "; " + *lack;
     }

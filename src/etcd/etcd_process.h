@@ -16,6 +16,7 @@
 
 #include "core/config.h"
 #include "etcd/etcd_control.h"
+#include "etcd/etcd_program.h"
 
 namespace pluck {
 
@@ -51,6 +52,7 @@ class EtcdProcess final : public LocalMember {
 
   const Config& config_;
   const Node& node_;
+  EtcdProgram program_;
   std::filesystem::path folder_;
   std::vector<std::string> listening_addresses_;
   std::vector<std::vector<std::string>> peer_hosts_;  ///< By etcd node, as last heard.

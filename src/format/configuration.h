@@ -7,7 +7,8 @@
 
 namespace pluck {
 
-/// A log entry: this configuration is in force, and its selection holds for each run that starts after it.
+/// A log entry, of run 0: this configuration is in force, and its selection holds for each run that starts
+/// after it.
 struct Configured {
   ConfigSource source;
   Checksum shape{};  ///< As shape_of() gives it.
@@ -24,12 +25,13 @@ Checksum checksum_of(const ConfigSource& source);
 
 /// To any trigger node, from a program whose own configuration may be wrong. It needs no session.
 struct AskConfiguration {
-  static constexpr MessageKind kind = 88;
+  static constexpr MessageKind kind = 95;
+  Checksum shape{};  ///< The asker's.
 };
 
 struct KnownConfiguration {
-  static constexpr MessageKind kind = 89;
-  ConfigSource source;
+  static constexpr MessageKind kind = 96;
+  ConfigSource source;  ///< A standby leaves it out if the asker has the same shape.
   Checksum shape{};
   Standing standing = Standing::first_proposal;
   bool is_logged = false;  ///< Whether the leader answers from the log. A standby tells what it started with.

@@ -19,6 +19,7 @@
 
 #include "core/config.h"
 #include "format/blob.h"
+#include "format/configuration.h"
 #include "format/decision.h"
 #include "format/lineage.h"
 #include "format/pack.h"
@@ -154,7 +155,7 @@ struct RunEvent {
   RunNumber run;
   DetectorTime at;  ///< By the run clock, which ignores steps of the detector time within a run.
   std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated, DeadTimeBegan,
-               AccountingBegan, WrongClocksChanged>
+               AccountingBegan, WrongClocksChanged, Configured>
       what;
 };
 
@@ -228,6 +229,7 @@ struct LogState {
   RunNumber reserved_through;     ///< A page that is on three nodes has reserved the run numbers up to this.
   RangeSet<RunNumber> skipped;    ///< Numbers that a lost tail of the log may have used.
   RangeSet<RunNumber> cut_short;  ///< Runs that had not stopped where a lost tail began.
+  PageNumber configured_page;     ///< The page with the latest Configured.
 };
 
 struct PageHeader {

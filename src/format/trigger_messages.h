@@ -119,7 +119,18 @@ struct SetRetired {
 };
 /// Sets LogState::is_clean_end for one page.
 struct MarkCleanEnd {};
-using Action = std::variant<StartRun, RollRun, SetPhase, SetExcluded, ReleaseRun, SetRetired, MarkCleanEnd>;
+/// Puts another configuration in force, if the one in force is still that which the operator was shown.
+struct Reconfigure {
+  Checksum replaces{};  ///< Of its source.
+  Configured next;
+};
+/// From a host that is about to go down. These modules are busy for as long as the session lasts. It is
+/// answered once every trigger that was accepted before it is saved.
+struct Depart {
+  std::vector<ModuleId> modules;
+};
+using Action = std::variant<StartRun, RollRun, SetPhase, SetExcluded, ReleaseRun, SetRetired, MarkCleanEnd,
+                            Reconfigure, Depart>;
 
 struct Command {
   static constexpr MessageKind kind = 75;

@@ -8,17 +8,17 @@
 
 #include "config/host_copy.h"
 #include "launch/badge.h"
+#include "launch/clean_end.h"
+#include "launch/launch_lock.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
-#include "launch/stop_run.h"
+#include "launch/wind_down.h"
 
 namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// It outlasts a takeover.
-constexpr Duration leader_limit = 6s;
 constexpr Duration polite_limit = 3s;
 constexpr Duration kill_limit = 60s;
 
@@ -104,28 +104,45 @@ Result<> end_all(std::vector<pid_t> pids) {
   return wait_until(all_ended, kill_limit) ? Result<>() : failure("process {} does not end", pids.front());
 }
 
-void stop_run_if_possible(const Host& host, const Running& running, Duration limit) {
-  const Config& config = host.config();
-  // The credentials are where they were if only the configuration has changed.
-  const fs::path& old_dir = *running.dirs.begin();
+/// The credentials are where they were if only the configuration has changed.
+Config as_started(const Config& config, const Running& running) {
   std::error_code ignored;
-  const Config as_started = with_dir(config, fs::exists(old_dir, ignored) ? old_dir : config.dir);
-  const auto is_running = [&](const Node& node) { return pid_of(as_started, node).has_value(); };
-  const bool may_be_led = !host.is_whole_cluster() || !running.supervisors.empty() ||
-                          std::ranges::any_of(config.nodes_of(Role::trigger), is_running);
-  const Result<> stopped = may_be_led ? stop_open_run(as_started, leader_limit, limit)
-                                      : failure("no trigger node was found running");
-  if (!stopped) {
-    spdlog::warn("if a run is open it stays open, since {}", stopped.error().message);
+  const bool is_there = !running.dirs.empty() && fs::exists(*running.dirs.begin(), ignored);
+  return with_dir(config, is_there ? *running.dirs.begin() : config.dir);
+}
+
+bool may_have_triggers(const Host& host, const Running& running) {
+  const auto is_running = [&](const Node* node) {
+    return (node->role == Role::trigger || node->role == Role::readout) && pid_of(host.config(), *node);
+  };
+  return !running.all.empty() && (!host.is_whole_cluster() || !running.supervisors.empty() ||
+                                  std::ranges::any_of(host.nodes(), is_running));
+}
+
+Result<> finish_work(const Host& host, WindDown& wind_down, const DownOptions& options) {
+  const Result<bool> is_led = wind_down.await(options.limit);
+  if (!is_led && !options.force) {
+    return failure(
+        "{}. The nodes are left running, and keep those samples; `pluck status` says what they wait "
+        "for. Repeat `pluck down` later, or give --force to lose them.",
+        is_led.error().message);
   }
+  if (!is_led) {
+    spdlog::warn("{}; their records will list samples as missing", is_led.error().message);
+  } else if (const Result<> marked = *is_led ? mark_clean_end(host.config(), options.limit) : Result<>();
+             !marked) {
+    spdlog::warn("the log's end is not marked as clean: {}", marked.error().message);
+  }
+  return {};
+}
+
+bool is_in_use(const Config& config) {
+  const auto is_held = [](const fs::path& lock) { return lock_holder(lock).has_value(); };
+  const auto uses_it = [&](const auto& entry) { return entry.second.dir == config.dir; };
+  return std::ranges::any_of(all_locks(config), is_held) || std::ranges::any_of(read_badges(), uses_it);
 }
 
 Result<> free_shared_memory(const Config& config) {
-  const auto is_held = [](const fs::path& lock) { return lock_holder(lock).has_value(); };
-  const auto uses_it = [&](const auto& entry) { return entry.second.dir == config.dir; };
-  if (std::ranges::any_of(all_locks(config), is_held) || std::ranges::any_of(read_badges(), uses_it)) {
-    return {};  // The last of this machine's hosts to go down frees it.
-  }
   std::error_code error;
   // Another host of this machine may be removing the same files.
   do {
@@ -140,13 +157,18 @@ Result<> free_shared_memory(const Config& config) {
 }  // namespace
 
 Result<> bring_down(const Host& host, const DownOptions& options) {
+  const Result<LaunchLock> lock = LaunchLock::take(host.config().dir, LaunchLock::Purpose::stop, kill_limit);
+  PLUCK_TRY(lock);
   Running running = find_running(host, options.config_file);
   std::set<fs::path> dirs = running.dirs;
   dirs.insert(host.config().dir);
-  if (options.stop_run && !running.all.empty()) {
+  const Config started = as_started(host.config(), running);
+  const Host started_host = Host::find(started, host.name()).value();
+  WindDown wind_down(started_host, options.stop_run);
+  if (may_have_triggers(started_host, running)) {
     // Frozen nodes may hold the samples that the run still needs.
     signal_all(running.all, SIGCONT);
-    stop_run_if_possible(host, running, options.limit);
+    PLUCK_TRY(finish_work(started_host, wind_down, options));
     running = find_running(host, options.config_file);
   }
   // A node that was being started may show itself late.
@@ -160,7 +182,11 @@ Result<> bring_down(const Host& host, const DownOptions& options) {
                    running.all.front());
   }
   for (const fs::path& dir : dirs) {
-    PLUCK_TRY(free_shared_memory(with_dir(host.config(), dir)));
+    // The last of this machine's hosts to go down does it.
+    if (const Config config = with_dir(host.config(), dir); !is_in_use(config)) {
+      PLUCK_TRY(free_shared_memory(config));
+      PLUCK_TRY(end_copies(dir));
+    }
   }
   return {};
 }

@@ -12,6 +12,11 @@
 
 namespace pluck {
 
+/// The name of a host's supervisor, and so of its lock and log.
+inline std::string supervisor_of(const std::string& host) {
+  return "supervisor-" + host;
+}
+
 /// One machine's share of a cluster, and the files by which its processes are found. These lie in the
 /// cluster's folder but outside any node's, which may be deleted while the node is down.
 class Host {
@@ -25,8 +30,7 @@ class Host {
   const std::vector<const Node*>& nodes() const { return nodes_; }
   bool is_whole_cluster() const { return nodes_.size() == config_->nodes.size(); }
 
-  /// The name of its supervisor's lock and log.
-  std::string supervisor() const { return "supervisor-" + name_; }
+  std::string supervisor() const { return supervisor_of(name_); }
 
  private:
   Host(const Config& config, std::string name);

@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
+#include "config/load.h"
 #include "launch/badge.h"
+#include "launch/copy_keeping.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
 #include "launch/retirement.h"
@@ -59,6 +62,22 @@ class Supervisor {
       trim_log(log_file(host_.config(), host_.supervisor()));
       for (const Slot& slot : slots_) {
         trim_log(slot.log);
+      }
+    }
+  }
+
+  void start_dead_nodes() {
+    for (Slot& slot : slots_) {
+      slot.wanted = !slot.child || launcher_.restart;
+      slot.due = now();
+    }
+  }
+
+  /// Also those that another process started.
+  void end_nodes() {
+    for (const Slot& slot : slots_) {
+      if (const std::optional<pid_t> holder = lock_holder(slot.lock)) {
+        kill(*holder, SIGKILL);
       }
     }
   }
@@ -133,27 +152,57 @@ class Supervisor {
   Instant logs_due_;
 };
 
+/// True if the host's copy of the configuration has been replaced, and false if it was told to end.
+bool supervise_until_change(const Host& host, const Launcher& launcher, const sigset_t& signals) {
+  Supervisor supervisor(host, launcher);
+  const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host.config(), stop); });
+  const std::jthread confirmation = confirm_copy(host, launcher.config_file, [] { kill(getpid(), SIGUSR2); });
+  int signal = 0;
+  while (signal != SIGTERM && signal != SIGUSR2) {
+    if (signal == SIGUSR1) {
+      supervisor.start_dead_nodes();
+    }
+    supervisor.step();
+    signal = sigtimedwait(&signals, nullptr, &tick);
+  }
+  if (signal == SIGUSR2) {
+    supervisor.end_nodes();
+  }
+  supervisor.end_children();
+  return signal == SIGUSR2;
+}
+
 }  // namespace
+
+std::filesystem::path attachment_lock(const Host& host) {
+  return lock_file(host.config(), host.supervisor()).replace_extension(".attached");
+}
 
 Result<> supervise(const Host& host, const Launcher& launcher) {
   sigset_t signals;
   sigemptyset(&signals);
-  sigaddset(&signals, SIGCHLD);
-  sigaddset(&signals, SIGTERM);
+  for (const int signal : {SIGCHLD, SIGTERM, SIGUSR1, SIGUSR2}) {
+    sigaddset(&signals, signal);
+  }
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   // So that an etcd whose node has died leaves no zombie.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (launcher.attached) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    PLUCK_TRY(hold_lock(attachment_lock(host)));
+  }
   PLUCK_TRY(hold_lock(lock_file(host.config(), host.supervisor())));
 
   wear_badge(host.supervisor(), launcher.config_file, host.config());
-  Supervisor supervisor(host, launcher);
-  const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host.config(), stop); });
-  do {
-    supervisor.step();
-  } while (sigtimedwait(&signals, nullptr, &tick) != SIGTERM);
-  supervisor.end_children();
-  return {};
+  for (Result<Config> config = host.config();; config = load_config(launcher.config_file)) {
+    PLUCK_TRY(config);
+    const Result<Host> present = Host::find(*config, host.name());
+    PLUCK_TRY(present);
+    if (!supervise_until_change(*present, launcher, signals)) {
+      return {};
+    }
+  }
 }
 
 }  // namespace pluck

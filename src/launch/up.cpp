@@ -10,6 +10,8 @@
 
 #include "client/client.h"
 #include "core/wording.h"
+#include "etcd/etcd_program.h"
+#include "launch/copy_keeping.h"
 #include "launch/memory.h"
 #include "launch/ports.h"
 #include "launch/process.h"
@@ -45,7 +47,7 @@ Result<> check_node(const Config& config, const Node& node) {
     return {};
   }
   if (node.role == Role::etcd) {
-    PLUCK_TRY(check_etcd_installed());
+    PLUCK_TRY(usable_etcd());
   }
   // A supervisor may have restarted the node meanwhile.
   const Result<> ports = check_ports(config, node);
@@ -118,21 +120,15 @@ std::string describe_wait(const std::vector<const Node*>& unready, const Cluster
 
 }  // namespace
 
-Result<> check_etcd_installed() {
-  if (!is_installed("etcd")) {
-    return failure(
-        "the etcd nodes need the program `etcd`, which is not in PATH; install the package etcd-server");
-  }
-  return {};
-}
-
-Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher, bool attached) {
+Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   const Config& config = host.config();
-  if (!std::filesystem::is_regular_file(launcher.config_file)) {
-    return bad_input("each node reads the configuration again, so {} must be a file, not a pipe",
-                     launcher.config_file.native());
-  }
   PLUCK_TRY(prepare(host));
+  PLUCK_TRY(put_in_force(host, launcher.config_file));
+  if (const std::optional<pid_t> attached = living_lock_holder(attachment_lock(host))) {
+    kill(*attached, SIGUSR1);
+    kill(*attached, SIGCONT);
+    return *attached;
+  }
 
   const std::filesystem::path lock = lock_file(config, host.supervisor());
   const std::filesystem::path log = log_file(config, host.supervisor());
@@ -145,10 +141,10 @@ Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher, bool 
   if (!launcher.restart) {
     arguments.emplace_back("--no-restart");
   }
-  if (attached) {
+  if (launcher.attached) {
     arguments.emplace_back("--attached");
   }
-  Result<pid_t> pid = spawn(arguments, attached ? std::nullopt : std::optional(log));
+  Result<pid_t> pid = spawn(arguments, launcher.attached ? std::nullopt : std::optional(log));
   PLUCK_TRY(pid);
   const auto is_supervised = [&] { return living_lock_holder(lock).has_value(); };
   wait_until([&] { return is_supervised() || !is_alive(*pid); }, 30s);
@@ -164,6 +160,7 @@ Result<> wait_until_ready(const Host& host, Duration limit, const std::function<
   PLUCK_TRY(client);
   const Instant started_at = std::chrono::steady_clock::now();
   std::map<NodeId, Instant> failing_since;
+  Instant end_known_at = started_at;
   for (; !cancelled(); std::this_thread::sleep_for(30ms)) {
     const Result<ClusterStatus> status = (*client)->status();
     PLUCK_TRY(status);
@@ -176,6 +173,15 @@ Result<> wait_until_ready(const Host& host, Duration limit, const std::function<
       return {};
     }
     const Instant now = std::chrono::steady_clock::now();
+    const auto is_trigger = [](const Node* node) { return node->role == Role::trigger; };
+    if (!status->trigger || !status->trigger->unknown_end) {
+      end_known_at = now;
+    } else if (now - end_known_at > 1s && std::ranges::all_of(unready, is_trigger)) {
+      return failure(
+          "the end of the log is unknown: {}\nThe nodes are running, and records can be read; see `pluck "
+          "salvage`.",
+          status->trigger->unknown_end->cause);
+    }
     for (const Node* node : unready) {
       const std::string error = last_error_of(config, *node);
       if (!error.empty() && now - failing_since.try_emplace(node->id, now).first->second > failing_limit) {
@@ -192,12 +198,9 @@ Result<> wait_until_ready(const Host& host, Duration limit, const std::function<
   return failure("stopped before the nodes were ready");
 }
 
-Result<> bring_up(const Host& host, const Launcher& launcher, Duration limit) {
-  PLUCK_TRY(start_supervisor(host, launcher, false));
+bool stays_supervised(const Host& host) {
   const std::filesystem::path lock = lock_file(host.config(), host.supervisor());
-  // Another `up` leaves the lock free for a moment as it takes over; `down` leaves it free for good.
-  const auto is_supervised = [&] { return lock_holder(lock).has_value(); };
-  return wait_until_ready(host, limit, [&] { return !wait_until(is_supervised, 2s); });
+  return wait_until([&] { return lock_holder(lock).has_value(); }, 2s);
 }
 
 }  // namespace pluck

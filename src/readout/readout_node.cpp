@@ -171,6 +171,7 @@ class ReadoutNode final : public Machine {
     report.metrics = counters();
     report.metrics.push_back({"stalled_links", static_cast<double>(stalled.size())});
     report.metrics.push_back({"wrong_clock_links", static_cast<double>(wrong_clocks)});
+    report.metrics.push_back({"has_claims", claims_.oldest() ? 1.0 : 0.0});
     report.metrics.push_back(
         {"hold_used_ratio", static_cast<double>(fullest_hold) / static_cast<double>(hold_slots_)});
     report.alarms = alarms(stalled);

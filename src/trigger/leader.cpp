@@ -31,7 +31,9 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                 },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); }}),
       sessions_(context.world, log_),
-      runs_(context, log_, mandate.ledger, run_clock_),
+      configuration_(context.config, log_, mandate.ledger, mandate.proposes),
+      runs_(context, log_, mandate.ledger, run_clock_, configuration_),
+      departures_(context, log_, unsaved_),
       inbox_(context.world, context.config, budget_,
              {.settings = [this] { return runs_.settings(); },
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
@@ -52,7 +54,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                [this](TriggerId id) { waiting_room_.enter(*unsaved_.find(id), {now_, detector_now_}); }}),
       waiting_room_(context.config, readouts_.modules(),
                     [this](Trigger& trigger) { planner_.plan(trigger); }),
-      admission_(context, log_, dispatcher_, planner_, claims_),
+      admission_(context, log_, dispatcher_, planner_, claims_, departures_),
       judge_(context, keys_, log_, sessions_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
@@ -96,6 +98,10 @@ bool Leader::on_client_message(Peer peer, const Message& message) {
 
 void Leader::on_command(Peer peer, const Command& command) {
   if (!sessions_.is_open(peer)) {
+    return;
+  }
+  if (const auto* depart = std::get_if<Depart>(&command.action)) {
+    departures_.begin(peer, command.tag, *depart);
     return;
   }
   runs_.on_command(peer, command);
@@ -245,6 +251,7 @@ Instant Leader::step() {
   due = was_full && !planner_.is_full() ? now_ : due;
   dispatcher_.step();
   runs_.step();
+  departures_.step();
   due = std::min(due, log_.step());
   due = std::min(due, sessions_.step());
   return has_more_to_do_ ? now_ : due;

@@ -6,7 +6,9 @@
 
 #include "trigger/admission/admission.h"
 #include "trigger/admission/dead_time_log.h"
+#include "trigger/admission/departures.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/configuration_log.h"
 #include "trigger/inheritance.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
@@ -49,6 +51,7 @@ class Leader {
   Instant step();
 
   TriggerStatus status() const;
+  const ConfigurationLog& configuration() const { return configuration_; }
 
  private:
   void track_inheritance();
@@ -78,7 +81,9 @@ class Leader {
   RunClock run_clock_;
   LogWriter log_;
   Sessions sessions_;
+  ConfigurationLog configuration_;
   RunControl runs_;
+  Departures departures_;
   Inbox inbox_;
   Dispatcher dispatcher_;
   PlanningDesk planner_;

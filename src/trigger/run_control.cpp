@@ -10,13 +10,22 @@ namespace {
 
 constexpr size_t max_waiting_replies = 65536;
 
+std::shared_ptr<const RunSettings> next_settings(const Config& config,
+                                                 const ConfigurationLog& configuration) {
+  RunSettings settings = settings_of(config);
+  settings.selection = configuration.in_force().selection;
+  return std::make_shared<RunSettings>(std::move(settings));
+}
+
 }  // namespace
 
-RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock)
+RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock,
+                       ConfigurationLog& configuration)
     : context_(context),
       log_(log),
+      configuration_(configuration),
       open_settings_(std::make_shared<RunSettings>(ledger.settings)),
-      next_settings_(std::make_shared<RunSettings>(settings_of(context.config))),
+      next_settings_(next_settings(context.config, configuration)),
       clock_(clock),
       restatement_(ledger.restatement) {
   if (is_salvage(log.epoch(), ledger.header)) {
@@ -80,7 +89,7 @@ bool RunControl::detector_has_changed() const {
 
 void RunControl::on_command(Peer peer, const Command& command) {
   const Result<> result =
-      std::visit([&](auto action) { return carry_out(action, command.repeated); }, command.action);
+      std::visit([&](const auto& action) { return carry_out(action, command.repeated); }, command.action);
   const auto* set = std::get_if<SetPhase>(&command.action);
   if (result && set != nullptr && set->phase == RunPhase::stopped) {
     stops_.push_back({peer, command.tag, set->run});
@@ -164,6 +173,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at) {
   spdlog::info("starting run {}", run);
   at = clock_.begin_run(at);
   open_settings_ = next_settings_;
+  configuration_.restate();
   const RunEvent started{run, at, RunStarted{*open_settings_}};
   const PageNumber page = log_.append(started);
   restatement_ = as_restatement(started, page);
@@ -244,6 +254,17 @@ void RunControl::change_phase(RunNumber run, RunPhase phase, DetectorTime at) {
 
 bool RunControl::is_open() const {
   return pluck::is_open(log_.state().phase);
+}
+
+Result<> RunControl::carry_out(const Reconfigure& command, bool /*repeated*/) {
+  PLUCK_TRY(configuration_.apply(command));
+  next_settings_ = next_settings(context_.config, configuration_);
+  return {};
+}
+
+Result<> RunControl::carry_out(const Depart& /*depart*/, bool /*repeated*/) {
+  PLUCK_CHECK(!"the leader gives this command to Departures");
+  return {};
 }
 
 Result<> RunControl::carry_out(SetExcluded set, bool /*repeated*/) {

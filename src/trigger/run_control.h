@@ -7,6 +7,7 @@
 
 #include "format/trigger_messages.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/configuration_log.h"
 #include "trigger/standby/follower.h"
 
 namespace pluck {
@@ -15,7 +16,8 @@ namespace pluck {
 /// an error too, waits until what it rests on is committed and etcd has confirmed the leader.
 class RunControl {
  public:
-  RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock);
+  RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock,
+             ConfigurationLog& configuration);
 
   /// Of the open run, or else of the next one.
   const std::shared_ptr<const RunSettings>& settings() const {
@@ -59,6 +61,8 @@ class RunControl {
   Result<> carry_out(ReleaseRun release, bool repeated);
   Result<> carry_out(SetRetired set, bool repeated);
   Result<> carry_out(MarkCleanEnd mark, bool repeated);
+  Result<> carry_out(const Reconfigure& command, bool repeated);
+  static Result<> carry_out(const Depart& depart, bool repeated);
 
   void skip_lost_tail(const PageHeader& last);
   Result<> check_reserved(RunNumber run);
@@ -72,6 +76,7 @@ class RunControl {
 
   TriggerContext context_;
   LogWriter& log_;
+  ConfigurationLog& configuration_;
   std::shared_ptr<const RunSettings> open_settings_;
   std::shared_ptr<const RunSettings> next_settings_;
   RunClock& clock_;

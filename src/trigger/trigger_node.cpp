@@ -64,7 +64,7 @@ class TriggerNode : public Machine {
         }
       });
     }
-    if (dispatch<AskStatus, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
+    if (dispatch<AskStatus, AskConfiguration, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
             message, [&](auto body) { answer(peer, body); })) {
       return true;
     }
@@ -88,12 +88,14 @@ class TriggerNode : public Machine {
   bool is_serving() const { return leader_ && leader_->is_serving() && !leader_->is_deposed(); }
 
   void change_role_if_due() {
+    proposes_ = proposes_ && !is_serving() && !(standby_ && standby_->sees_service());
     if (leader_ && leader_->is_deposed()) {
       spdlog::warn("no longer the leader");
       leader_.reset();
       standby_ = std::make_unique<Standby>(context_);
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
+      mandate->proposes = proposes_;
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }
   }
@@ -127,6 +129,16 @@ class TriggerNode : public Machine {
   void answer(Peer peer, TakeBack word) {
     blobs_->take_back(word.storage);
     context_.world.send(peer, status());
+  }
+
+  void answer(Peer peer, AskConfiguration ask) {
+    const Config& own = context_.config;
+    if (is_serving()) {
+      context_.world.send(peer, leader_->configuration().known());
+    } else {
+      context_.world.send(
+          peer, KnownConfiguration{ask.shape != shape_ ? own.source : ConfigSource{}, shape_, own.standing});
+    }
   }
 
   void answer(Peer peer, GoOnWithout word) {
@@ -165,6 +177,9 @@ class TriggerNode : public Machine {
   BuilderWatch builders_;
   TriggerContext context_;
   std::span<const Node> readouts_;
+  Checksum shape_ = shape_of(context_.config);
+  /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
+  bool proposes_ = context_.config.standing != Standing::in_force;
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Leader> leader_;

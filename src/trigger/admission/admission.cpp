@@ -18,12 +18,13 @@ int64_t part_of(int64_t whole, double share) {
 }  // namespace
 
 Admission::Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-                     const PlanningDesk& planner, const ClaimBook& claims)
+                     const PlanningDesk& planner, const ClaimBook& claims, const Departures& departures)
     : context_(context),
       log_(log),
       dispatcher_(dispatcher),
       planner_(planner),
       claims_(claims),
+      departures_(departures),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples) {
   const Config& config = context.config;
@@ -73,6 +74,9 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     return busy("storage has no room for this record");
   }
   for (const ModuleId module : modules) {
+    if (departures_.is_closed(module)) {
+      return busy(fmt::format("module {}: its readout host is going down", module));
+    }
     if (lane_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share)) {
       shares_[share].turned_away[module] = frames;
       return busy(fmt::format("module {}: readout backlog", module));
@@ -97,7 +101,7 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
 bool Admission::is_busy(ModuleId module, uint32_t share) const {
   const int64_t margin = shares_[0].hold_samples / 20;
   const bool is_full = !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin);
-  return lane_is_full(module, share) || node_is_full(module, share) ||
+  return departures_.is_closed(module) || lane_is_full(module, share) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 

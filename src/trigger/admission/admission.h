@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "trigger/admission/backlog_gauge.h"
+#include "trigger/admission/departures.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/sessions.h"
@@ -26,7 +27,7 @@ namespace pluck {
 class Admission {
  public:
   Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-            const PlanningDesk& planner, const ClaimBook& claims);
+            const PlanningDesk& planner, const ClaimBook& claims, const Departures& departures);
 
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
@@ -80,6 +81,7 @@ class Admission {
   const Dispatcher& dispatcher_;
   const PlanningDesk& planner_;
   const ClaimBook& claims_;
+  const Departures& departures_;
   BacklogGauge gauge_;
   int64_t hold_samples_;
   std::vector<Share> shares_;

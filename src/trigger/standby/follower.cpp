@@ -100,9 +100,12 @@ Result<> Follower::on_head(const Page& page) {
 
 void Follower::start_afresh_from(PageNumber first) {
   first_page_ = first;
-  scan(Stage::applying, [first, run_page = target_.header.state.run_page](const PageContents& contents) {
-    return contents.pages.end > first || contents.pages.contains(run_page);
-  });
+  scan(Stage::applying,
+       [first, run_page = target_.header.state.run_page,
+        configured_page = target_.header.state.configured_page](const PageContents& contents) {
+         return contents.pages.end > first || contents.pages.contains(run_page) ||
+                contents.pages.contains(configured_page);
+       });
 }
 
 Result<> Follower::apply(const Page& page) {
@@ -167,6 +170,10 @@ void Follower::note_settings(const Page& page, const PageBody& body) {
     if (std::optional<RunEvent> restatement = as_restatement(event, page.header.number)) {
       ledger_.settings = std::get<RunRestated>(restatement->what).start.settings;
       ledger_.restatement = std::move(restatement);
+    } else if (const auto* configured = std::get_if<Configured>(&event.what);
+               configured != nullptr && page.header.number >= ledger_.configured_page) {
+      ledger_.configured = *configured;
+      ledger_.configured_page = page.header.number;
     }
   }
 }
@@ -179,6 +186,9 @@ bool Follower::knows_settings() const {
 void Follower::finish() {
   scan_.reset();
   const LogState& state = ledger_.header.state;
+  if (ledger_.configured_page != state.configured_page) {
+    ledger_.configured.reset();
+  }
   if (!knows_settings()) {
     ledger_.lacks_settings_of = state.run;
     ledger_.restatement.reset();

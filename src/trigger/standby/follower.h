@@ -12,10 +12,12 @@ namespace pluck {
 /// All that a leader needs to know of the log up to some page.
 struct Ledger {
   std::optional<BlobRef> head;
-  PageHeader header;                    ///< Of the head.
-  RunSettings settings;                 ///< Of the latest run, or the configured ones if those are lost.
-  std::optional<RunEvent> restatement;  ///< Of the latest run's start, unless that is lost.
-  RunNumber lacks_settings_of;          ///< The latest run whose start has been looked for in vain.
+  PageHeader header;                     ///< Of the head.
+  RunSettings settings;                  ///< Of the latest run, or the configured ones if those are lost.
+  std::optional<RunEvent> restatement;   ///< Of the latest run's start, unless that is lost.
+  RunNumber lacks_settings_of;           ///< The latest run whose start has been looked for in vain.
+  std::optional<Configured> configured;  ///< The latest, unless that is lost.
+  PageNumber configured_page;
   KeyIndex keys;
   TriggerTable unsaved;  ///< With what the log says of them.
 

@@ -9,6 +9,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration doubt_lifetime = 1s;
+constexpr size_t max_named_nodes = 1U << 16;
 
 }  // namespace
 
@@ -43,9 +44,12 @@ Epoch HeadSearch::highest_epoch() const {
 
 std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) const {
   std::vector<StorageId> nodes;
-  for (const auto& [node, survey] : surveys_) {
+  // The newest page may name nodes that the configuration has dropped, and they may have newer ones.
+  const size_t named = std::max<size_t>(surveys_.size(), page_ ? page_->header.state.storage_nodes : 0);
+  for (StorageId node; node.value < std::min<size_t>(named, max_named_nodes); ++node) {
+    const bool is_heard = surveys_.contains(node) && surveys_.at(node);
     const bool is_retired = page_ && std::ranges::count(page_->header.firmly_retired, node) > 0;
-    if (!survey && !gone.contains(node) && !is_retired) {
+    if (!is_heard && !gone.contains(node) && !is_retired) {
       nodes.push_back(node);
     }
   }

@@ -216,8 +216,11 @@ std::string Standby::activity() const {
     return "the end of the log is unknown; see `pluck salvage`";
   }
   if (search_ && !search_->awaited(consent_.gone).empty()) {
-    return fmt::format("looking for the end of the log, and waiting for storage-{}",
-                       fmt::join(search_->awaited(consent_.gone), ", storage-"));
+    const std::vector<StorageId> awaited = search_->awaited(consent_.gone);
+    const bool is_left_out = awaited.back().value >= context_.config.nodes_of(Role::storage).size();
+    return fmt::format("looking for the end of the log, and waiting for storage-{}{}",
+                       fmt::join(awaited, ", storage-"),
+                       is_left_out ? ", which the log names and the configuration leaves out" : "");
   }
   if (follower_.error()) {
     return fmt::format("cannot read the log: {}", follower_.error()->message);

@@ -24,6 +24,7 @@ class Standby {
     Office office;  ///< As it now stands in etcd.
     Ledger ledger;
     RunClock::Handover run_clock;
+    bool proposes = false;  ///< Whether the node's own configuration is to replace the log's.
   };
 
   explicit Standby(const TriggerContext& context);
@@ -41,6 +42,8 @@ class Standby {
 
   /// Whether it follows a leader, and could take over.
   bool is_ready() const;
+  /// Whether etcd shows that some leader has committed its opening pages.
+  bool sees_service() const { return office_ && office_->served_at; }
   TriggerStatus status() const;
 
  private:

@@ -1,0 +1,96 @@
+#include "launch/copy_keeping.h"
+
+#include <spdlog/spdlog.h>
+
+#include "config/host_copy.h"
+#include "config/in_force.h"
+#include "config/inquiry.h"
+#include "launch/stranded_data.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_many_hosts(const Config& config) {
+  const auto is_elsewhere = [&](const Node& node) { return node.host != config.nodes.front().host; };
+  return std::ranges::any_of(config.nodes, is_elsewhere);
+}
+
+/// The copy may have been replaced by `pluck apply` since the nodes started.
+Result<> mark_in_force(const Config& config, const fs::path& file) {
+  std::optional<HostCopy> copy = copy_in_force(config.dir, file);
+  if (!copy || copy->config.standing == Standing::in_force) {
+    return {};
+  }
+  copy->config.standing = Standing::in_force;
+  return store_copy(copy->config, file);
+}
+
+Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {
+  const Result<Config> config = config_from(known, host.config(), file);
+  PLUCK_TRY(config);
+  const Result<Host> same_host = Host::find(*config, host.name());
+  PLUCK_TRY(same_host);
+  PLUCK_TRY(check_for_stranded_data(*same_host, file));
+  return store_copy(*config, file);
+}
+
+}  // namespace
+
+Result<Start> begin_start(const fs::path& dir, const fs::path& file, Duration limit) {
+  if (std::error_code ignored; fs::is_other(file, ignored)) {
+    return bad_input("the configuration is found again by its name, so {} must be a file, not a pipe",
+                     file.native());
+  }
+  Result<LaunchLock> lock = LaunchLock::take(dir, LaunchLock::Purpose::start, limit);
+  PLUCK_TRY(lock);
+  Result<LoadedConfig> loaded = find_config(file);
+  PLUCK_TRY(loaded);
+  Result<Config> config = std::move(loaded->config);
+  const std::optional<HostCopy> earlier =
+      loaded->is_from_copy ? std::nullopt : latest_copy(config->dir, file);
+  if (earlier && has_many_hosts(earlier->config)) {
+    if (const auto known = logged_configuration(earlier->config); known && must_follow(*config, *known)) {
+      config = config_from(*known, *config, file);
+      PLUCK_TRY(config);
+    }
+  }
+  return Start{std::move(*lock), std::move(*config)};
+}
+
+Result<> put_in_force(const Host& host, const fs::path& file) {
+  if (copy_in_force(host.config().dir, file)) {
+    return {};
+  }
+  PLUCK_TRY(check_for_stranded_data(host, file));
+  // A cluster with full disks must start, for a run to be released.
+  if (const Result<> stored = store_copy(host.config(), file); !stored) {
+    spdlog::warn("{}; nodes will restart from {}, so do not edit it before `pluck down`",
+                 stored.error().message, file.native());
+  }
+  return {};
+}
+
+std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<void()> on_replaced) {
+  return std::jthread([&host, file, on_replaced = std::move(on_replaced)](const std::stop_token& stop) {
+    const Config& own = host.config();
+    const auto decides = [&](const KnownConfiguration& known) {
+      return known.is_logged || must_follow(own, known);
+    };
+    const std::optional<KnownConfiguration> known = inquire(own, 24h * 365, decides, stop);
+    if (!known) {
+      return;
+    }
+    const bool differs = must_follow(own, *known);
+    const Result<> stored = differs ? replace_copy(host, *known, file) : mark_in_force(own, file);
+    if (!stored) {
+      spdlog::error("cannot take up the cluster's configuration: {}", stored.error().message);
+    } else if (differs) {
+      spdlog::warn("the cluster has another configuration in force; starting again with that");
+      on_replaced();
+    }
+  });
+}
+
+}  // namespace pluck

@@ -1,0 +1,33 @@
+// How a host's copy of the configuration comes to be, and is kept true to the log.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <thread>
+
+#include "launch/host.h"
+#include "launch/launch_lock.h"
+
+namespace pluck {
+
+/// What nodes are about to be started from. No `pluck down` runs while the lock is held.
+struct Start {
+  LaunchLock lock;
+  Config config;
+};
+
+/// Waits for a `pluck down` in `dir` to end. The configuration is then the copy in force; or else the
+/// cluster's, if other hosts are running and would refuse the file; or else the file.
+Result<Start> begin_start(const std::filesystem::path& dir, const std::filesystem::path& file,
+                          Duration limit);
+
+/// Makes the host's copy, unless one is in force.
+Result<> put_in_force(const Host& host, const std::filesystem::path& file);
+
+/// Waits on a thread of its own for the leader's word on the host's configuration. A host may have started
+/// while it could not ask, and from a file or a copy that the cluster does not work with. Then the copy is
+/// replaced and `on_replaced` is called, on that thread, for the nodes to be started again.
+std::jthread confirm_copy(const Host& host, const std::filesystem::path& file,
+                          std::function<void()> on_replaced);
+
+}  // namespace pluck

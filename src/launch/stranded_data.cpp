@@ -1,0 +1,78 @@
+#include "launch/stranded_data.h"
+
+#include <algorithm>
+#include <set>
+
+#include "config/host_copy.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_data(const fs::path& folder) {
+  std::error_code absent;
+  return !fs::is_empty(folder, absent) && !absent;
+}
+
+/// Several hosts may share a machine and a cluster folder.
+bool runs_here(const Host& host, const Node& node) {
+  std::error_code ignored;
+  return node.host == host.name() || node.address.starts_with("127.") ||
+         fs::exists(lock_file(host.config(), supervisor_of(node.host)), ignored);
+}
+
+/// The folders in which storage nodes have worked on this machine. Each is named after its node.
+std::set<fs::path> earlier_folders(const Host& host, const fs::path& config_file) {
+  std::set<fs::path> folders;
+  if (const std::optional<HostCopy> earlier = latest_copy(host.config().dir, config_file)) {
+    for (const Node& node : earlier->config.nodes_of(Role::storage)) {
+      if (runs_here(host, node) && !is_marked_retired(earlier->config, node)) {
+        folders.insert(node.dir);
+      }
+    }
+    return folders;
+  }
+  // With no copy to go by, look beside each folder that would start empty.
+  for (const Node* node : host.nodes()) {
+    if (node->role != Role::storage || has_data(node->dir)) {
+      continue;
+    }
+    std::error_code absent;
+    for (const fs::path& beside : fs::directory_iterator(node->dir.parent_path(), absent)) {
+      if (const auto other = host.config().find_node(beside.filename().native());
+          other && host.config().node(*other).role == Role::storage) {
+        folders.insert(beside);
+      }
+    }
+  }
+  return folders;
+}
+
+}  // namespace
+
+Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) {
+  for (const fs::path& folder : earlier_folders(host, config_file)) {
+    if (!has_data(folder)) {
+      continue;
+    }
+    const std::string name = folder.filename();
+    const std::optional<NodeId> id = host.config().find_node(name);
+    if (!id) {
+      return bad_input(
+          "{0} has the data of {1}, which {2} leaves out. Put the node back; it may go once "
+          "`pluck retire {1}` has been run on this machine and no blob has a single copy.",
+          folder.native(), name, config_file.native());
+    }
+    const Node& node = host.config().node(*id);
+    if (!runs_here(host, node) || !has_data(node.dir)) {
+      return bad_input(
+          "{} has the data of {}, but {} puts that node on host {}, in {}. If it is to stay, give "
+          "its [[host]] table the same folder and `storage = [{}]`. If it is to move, move the folder.",
+          folder.native(), name, config_file.native(), node.host, node.dir.native(), node.index);
+    }
+  }
+  return {};
+}
+
+}  // namespace pluck

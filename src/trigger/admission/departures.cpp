@@ -1,0 +1,39 @@
+#include "trigger/admission/departures.h"
+
+namespace pluck {
+
+void Departures::begin(Peer peer, uint64_t tag, const Depart& depart) {
+  const LogState& state = log_.state();
+  std::erase_if(departures_, [&](const Departure& earlier) { return earlier.peer == peer; });
+  departures_.push_back(
+      {peer, tag, depart.modules, trigger_id(state.run, state.counts.accepted), log_.after_commit()});
+  close_modules();
+}
+
+void Departures::close_modules() {
+  is_closed_.assign(is_closed_.size(), false);
+  for (const Departure& departure : departures_) {
+    for (const ModuleId module : departure.modules) {
+      if (module.value < is_closed_.size()) {
+        is_closed_[module.value] = true;
+      }
+    }
+  }
+}
+
+void Departures::step() {
+  const auto has_left = [&](const Departure& departure) { return !context_.world.is_open(departure.peer); };
+  if (std::erase_if(departures_, has_left) > 0) {
+    close_modules();
+  }
+  for (Departure& departure : departures_) {
+    const Trigger* const oldest = unsaved_.first();
+    if (departure.tag && log_.has_reached(departure.mark) &&
+        (oldest == nullptr || oldest->id > departure.last_accepted)) {
+      context_.world.send(departure.peer, CommandDone{*departure.tag});
+      departure.tag.reset();
+    }
+  }
+}
+
+}  // namespace pluck

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "format/trigger_messages.h"
+#include "trigger/commit/log_writer.h"
+#include "trigger/standby/follower.h"
+
+namespace pluck {
+
+/// Keeps the configuration in force in the log, so that the next run's selection is the same whichever node
+/// leads, and whatever file that node was started from.
+class ConfigurationLog {
+ public:
+  /// A leader that `proposes` is the first since `pluck down`, and logs its own configuration. Any other
+  /// keeps the log's.
+  ConfigurationLog(const Config& own, LogWriter& log, const Ledger& ledger, bool proposes);
+
+  const Configured& in_force() const { return in_force_; }
+  KnownConfiguration known() const;
+
+  Result<> apply(const Reconfigure& command);
+  /// Logs it again, as each run does, so that a takeover needs no page from before the run.
+  void restate();
+
+ private:
+  const Config& own_;
+  LogWriter& log_;
+  Configured in_force_;
+};
+
+}  // namespace pluck
