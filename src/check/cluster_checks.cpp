@@ -110,15 +110,18 @@ class Judge {
         worst = lead;
       }
     }
-    judge("clocks", fmt::format("none was found more than {} ms from this machine's", clock_tolerance / 1ms),
+    judge("clocks",
+          fmt::format("none was found more than {} ms from this machine's, and no link's is off",
+                      clock_tolerance / 1ms),
           [&](const Node& node, const Sighting& sighting) -> Complaint {
-            if (abs(certain_lead(sighting)) <= clock_tolerance) {
-              return std::nullopt;
+            std::vector<std::string> faults = describe_clocks(sighting.links, config_.links.clock_offset);
+            if (abs(certain_lead(sighting)) > clock_tolerance) {
+              const Duration worst = worst_of_host.at(node.host);
+              faults.push_back(
+                  fmt::format("the clock is {:.2f} s {} this machine's; synchronise them, as with NTP or PTP",
+                              seconds(abs(worst)), worst > 0ns ? "ahead of" : "behind"));
             }
-            const Duration worst = worst_of_host.at(node.host);
-            return fmt::format(
-                "the clock is {:.2f} s {} this machine's; synchronise them, as with NTP or PTP",
-                seconds(abs(worst)), worst > 0ns ? "ahead of" : "behind");
+            return faults.empty() ? Complaint() : fmt::format("{}", fmt::join(faults, "; "));
           });
   }
 

@@ -30,9 +30,18 @@ class Surveyor final : public Machine {
     return std::move(sightings_);
   }
 
-  void on_open(Peer peer) override { ask(peer); }
+  void on_open(Peer peer) override {
+    if (config_.node(dialled_node(peer)).role == Role::readout) {
+      world_.send(peer, AskLinkTroubles{});
+    }
+    ask(peer);
+  }
 
   bool on_message(Peer peer, const Message& message) override {
+    if (dispatch<LinkTroubles>(
+            message, [&](LinkTroubles links) { sightings_.at(peer.value).links = std::move(links); })) {
+      return true;
+    }
     return dispatch<Setup>(message, [&](Setup setup) {
       Questions& questions = questions_.at(peer.value);
       Sighting& sighting = sightings_.at(peer.value);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/result.h"
+#include "format/link_trouble.h"
 #include "net/setup.h"
 
 namespace pluck {
@@ -17,6 +18,7 @@ struct Sighting {
   /// a question and its answer, so a slow network widens these bounds and never makes them wrong.
   Duration least_lead = Duration::min();
   Duration most_lead = Duration::max();
+  LinkTroubles links;  ///< From a readout node.
 };
 
 /// Asks every node with a port for its Setup, a few times. The result is by NodeId.

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "format/link_trouble.h"
 #include "output/text.h"
 
 namespace pluck {
@@ -98,12 +99,38 @@ class Explainer {
     return links;
   }
 
+  const WrongClock* wrong_clock_of(LinkId link) const {
+    const auto found = std::ranges::find_if(
+        trace_.wrong_clocks, [&](const WrongClock& clock) { return clock.links.contains(link); });
+    return found == trace_.wrong_clocks.end() ? nullptr : &*found;
+  }
+
+  /// In words, or nothing.
+  std::string clock_to_blame(const Gap& gap) const {
+    if (gap.reason != GapReason::link_gap && gap.reason != GapReason::overwritten &&
+        gap.reason != GapReason::not_arrived) {
+      return {};
+    }
+    const WrongClock* const clock = wrong_clock_of(gap.link);
+    if (clock != nullptr && clock->whose == WrongClock::Whose::link) {
+      return fmt::format("The link's clock was {} its host's.", offset_in_words(clock->offset));
+    }
+    if (clock != nullptr && clock->whose == WrongClock::Whose::host) {
+      return fmt::format("The clock of the link's host was {} the others'.", offset_in_words(clock->offset));
+    }
+    const bool went_back =
+        trace_.saved && trace_.saved->written_at + notable_delay < trace_.accepted.written_at;
+    return clock != nullptr || went_back ? "The clock of the link's host was set back." : "";
+  }
+
   Conclusion why_slow() const {
     if (const RangeSet<LinkId> links = links_missing_for(GapReason::readout_unreachable); !links.empty()) {
       return {"slow_readout", fmt::format("it waited in vain for {}.", readouts_of(links))};
     }
     if (const RangeSet<LinkId> links = links_missing_for(GapReason::not_arrived); !links.empty()) {
-      return {"stalled_link", fmt::format("it waited in vain for links {}.", list_ranges(links))};
+      const LinkId first = links.ranges.front().begin;
+      return {wrong_clock_of(first) != nullptr ? "wrong_clock" : "stalled_link",
+              fmt::format("it waited in vain for links {}.", list_ranges(links))};
     }
     if (trace_.saved->epoch != trace_.accepted.epoch) {
       return {"takeover", "its leader failed, and the next one finished it."};
@@ -118,14 +145,15 @@ class Explainer {
   }
 
   std::vector<Loss> losses() const {
-    std::map<std::pair<SampleRange, GapReason>, RangeSet<LinkId>> alike;
+    std::map<std::tuple<SampleRange, GapReason, std::string>, RangeSet<LinkId>> alike;
     for (const Gap& gap : trace_.record.missing) {
-      alike[{gap.range, gap.reason}].add({gap.link, gap.link + 1});
+      alike[{gap.range, gap.reason, clock_to_blame(gap)}].add({gap.link, gap.link + 1});
     }
     std::vector<Loss> losses;
     for (auto& [kind, links] : alike) {
-      Loss& loss = losses.emplace_back(Loss{std::move(links), kind.first, kind.second});
-      loss.why = why_missing(loss);
+      const auto& [range, reason, clock] = kind;
+      Loss& loss = losses.emplace_back(Loss{std::move(links), range, reason});
+      loss.why = clock.empty() ? why_missing(loss) : Conclusion{"wrong_clock", clock};
     }
     return losses;
   }

@@ -5,6 +5,9 @@ namespace {
 
 /// Each check has storage nodes read a whole blob, and data taking comes first.
 constexpr size_t checks_at_once = 4;
+/// The leader may log a wrong clock this much later than the first record that it has cost samples.
+constexpr Duration time_to_log_clock = 1500ms;
+constexpr uint64_t pages_to_log_clock = 2000;
 
 void note_entries(TriggerTrace& trace, const Page& page, const PageBody& body) {
   const TriggerId trigger = trace.record.accepted.trigger;
@@ -27,6 +30,33 @@ Result<> find_entries(Client& client, const RunInfo& run, TriggerTrace& trace) {
                            [](const Hole& /*hole*/) {});
 }
 
+/// A wrong clock matters if it was logged between the window and the record, by the times or by the order of
+/// the pages, since the times may be wrong too.
+Result<> find_wrong_clocks(Client& client, const RunInfo& run, TriggerTrace& trace) {
+  const TriggerTrace::Entry last = trace.saved.value_or(trace.accepted);
+  const TimeRange life{trace.record.window().begin, last.written_at + time_to_log_clock};
+  std::vector<WrongClock> in_force;
+  const auto note = [&](const Page& page, const PageBody& body) {
+    for (const RunEvent& event : body.events) {
+      const auto* change = std::get_if<WrongClocksChanged>(&event.what);
+      if (change == nullptr || event.run != run.number ||
+          (page.header.number > last.page && !life.contains(event.at))) {
+        continue;
+      }
+      if (page.header.number >= trace.accepted.page || life.contains(event.at)) {
+        std::ranges::copy(in_force, std::back_inserter(trace.wrong_clocks));
+      }
+      in_force = change->clocks;
+    }
+  };
+  const auto has_events = [&](const PageContents& pages) {
+    return pages.events.contains(run.number) && pages.pages.begin <= last.page + pages_to_log_clock;
+  };
+  PLUCK_TRY(client.read_pages(run, run.first_page, has_events, note, [](const Hole& /*hole*/) {}));
+  std::ranges::copy(in_force, std::back_inserter(trace.wrong_clocks));
+  return {};
+}
+
 void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {
   size_t asked = 0;
   size_t answered = 0;
@@ -47,6 +77,9 @@ void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {
 Result<TriggerTrace> trace_trigger(Client& client, const RunInfo& run, Record record) {
   TriggerTrace trace{std::move(record)};
   PLUCK_TRY(find_entries(client, run, trace));
+  if (!trace.record.missing.empty()) {
+    PLUCK_TRY(find_wrong_clocks(client, run, trace));
+  }
   if (!run.released) {
     for (const PackRef& pack : trace.record.packs) {
       trace.blobs.push_back({TriggerTrace::Blob::Holds::samples, pack.blob});

@@ -25,7 +25,8 @@ struct TriggerTrace {
   Record record;
   Entry accepted;
   std::optional<Entry> saved;
-  std::vector<Blob> blobs;  ///< Without the packs, if the run is released.
+  std::vector<WrongClock> wrong_clocks;  ///< Those of its time, if it has gaps.
+  std::vector<Blob> blobs;               ///< Without the packs, if the run is released.
 };
 
 /// `record` was read with `run`.

@@ -3,10 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <array>
+#include <map>
 #include <ranges>
+#include <set>
 
 #include "client/spare_storage.h"
 #include "core/wording.h"
+#include "format/link_trouble.h"
 #include "monitor/trends.h"
 #include "output/text.h"
 
@@ -219,10 +222,29 @@ class AlarmFinder {
   /// A node read its clock at some moment of the poll, so only a reading outside it proves anything.
   void check_clocks() {
     const TimeRange plausible{status_.during.begin - clock_tolerance, status_.during.end + clock_tolerance};
-    raise_for(nodes_where([&](const Node& /*node*/, const std::optional<Report>& answer) {
-                return answer && !plausible.contains(answer->clock);
-              }),
-              "clock_skew", "the clock of {} differs from this host's by over half a second");
+    std::multimap<Duration, const Node*> by_offset;
+    for (const Node& node : config_.nodes) {
+      if (const std::optional<Report>& report = status_.reports.at(node.id.value);
+          report && !status_.is_retired(node.id) && !plausible.contains(report->clock)) {
+        by_offset.emplace(std::clamp(report->clock, DetectorTime{}, end_of_time) - status_.during.begin,
+                          &node);
+      }
+    }
+    auto next = by_offset.begin();
+    for (size_t count = 0; next != by_offset.end() && count < max_alarms_of_kind; ++count) {
+      const Duration offset = next->first;
+      std::vector<std::string> names;
+      std::set<std::string> hosts;
+      for (; next != by_offset.end() && next->first <= offset + clock_tolerance; ++next) {
+        names.push_back(next->second->name);
+        hosts.insert(next->second->host);
+      }
+      std::ranges::sort(names);
+      raise(
+          "clock_skew",
+          fmt::format("the clock of {} on host {} is {} this host's", some_of(names, max_named),
+                      some_of(std::vector(hosts.begin(), hosts.end()), max_named), offset_in_words(offset)));
+    }
   }
 
   void check_trends() {

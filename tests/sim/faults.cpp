@@ -142,6 +142,25 @@ void Faults::jump_clock(const std::string& host, Duration offset, Duration lengt
   end_after(length, [=, this] { cluster_.network.set_clock_offset(host, skews_[host]); });
 }
 
+void Faults::slow_clock(const std::string& host, double rate, Duration length) {
+  loop_.trace("FAULT: the clock of {} runs at {:.2f} of its speed", host, rate);
+  jump_clock(host, 0s, length);
+  const auto is_over = std::make_shared<bool>();
+  end_after(length, [is_over] { *is_over = true; });
+  lose_time(host, rate, loop_.elapsed(), is_over);
+}
+
+/// In steps that are shorter than those of a link.
+void Faults::lose_time(const std::string& host, double rate, Duration since,
+                       const std::shared_ptr<bool>& is_over) {
+  if (!*is_over) {
+    const Duration offset = skews_[host] - from_seconds(seconds(loop_.elapsed() - since) * (1 - rate));
+    witnesses_.answers.allow_clock_error(offset);
+    cluster_.network.set_clock_offset(host, offset);
+    loop_.after(1ms, [=, this] { lose_time(host, rate, since, is_over); });
+  }
+}
+
 void Faults::stop_etcd(Duration length) {
   loop_.trace("FAULT: etcd is down for {:.3f} s", seconds(length));
   cluster_.etcd.available = false;

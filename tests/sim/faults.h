@@ -50,6 +50,8 @@ class Faults {
   /// Before the nodes start.
   void skew_clock(const std::string& host, Duration offset);
   void jump_clock(const std::string& host, Duration offset, Duration length);
+  /// It runs at `rate`, which is below 1, and jumps to the right time at the end.
+  void slow_clock(const std::string& host, double rate, Duration length);
 
   void stop_etcd(Duration length);
   void cut_from_etcd(NodeId node, Duration length);
@@ -77,6 +79,7 @@ class Faults {
 
  private:
   void end_after(Duration length, std::function<void()> undo);
+  void lose_time(const std::string& host, double rate, Duration since, const std::shared_ptr<bool>& is_over);
   void excuse(NodeId place, Duration length);
   void garble(std::vector<Message>& messages);
   const std::string& name(NodeId place) const { return cluster_.network.name(place); }

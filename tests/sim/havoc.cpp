@@ -39,6 +39,7 @@ std::vector<Havoc::Strike> Havoc::process_faults() {
         faults_.jump_clock(any_node().host, random_.spread(10ms, 30s) * random_.one_of({-1, 1}),
                            any_length());
       },
+      [this] { faults_.slow_clock(any_node().host, random_.one_of({0.01, 0.5, 0.9}), any_length()); },
       [this] { stall_role(); },
       [this] { cut_all_power(); },
       [this] { ambush(); },

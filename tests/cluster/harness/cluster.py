@@ -68,7 +68,7 @@ class Cluster:
         # Linux shares busy cores out by session, and `up` gives each node its own. Without one, a node that
         # is started by hand would have to share a single node's time with all the tests and their clients.
         child = subprocess.Popen(command, env=env, cwd=self.root, start_new_session=True, **streams)
-        child.shifted_clock = "FAKETIME" in env
+        child.shifted_clock = "faketime" in env.get("LD_PRELOAD", "")
         self._children.append(child)
         return child
 

@@ -1,0 +1,75 @@
+// What one node cannot reach, others may.
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+/// As when the leader and a builder share a server.
+void cut_leader_and_a_builder_from(Trial& trial, const Node& readout) {
+  for (const NodeId place : {trial.leader().id, trial.node(Role::builder, 0).id}) {
+    trial.faults.cut(place, readout.id, 1h);
+    trial.faults.cut(readout.id, place, 1h);
+  }
+}
+
+TEST_P(Scenario, AReadoutNodeThatOnlyTheLeadersServerHasLostCostsNoSample) {
+  Trial& trial = begin(small_config({.readouts = 2, .builders = 3}));
+  const Epoch epoch = trial.office().epoch;
+  const Attempt& before = accepted(trial.submit(decision(AllModules{}, 5s)));
+  cut_leader_and_a_builder_from(trial, trial.node(Role::readout, 1));
+  for (int sent = 0; sent < 60; ++sent) {
+    EXPECT_EQ(answered(trial.submit(decision()), sent < 10 ? 2s : Duration{200ms}).complete, true);
+    trial.run_for(200ms);
+  }
+  EXPECT_EQ(before.complete, true);
+  EXPECT_EQ(trial.office().epoch, epoch);
+}
+
+TEST_P(Scenario, ClaimsGetRoundACutBetweenTheLeaderAndAReadoutNode) {
+  Config config = small_config({.readouts = 2, .builders = 3});
+  config.buffer = 500ms;
+  Trial& trial = begin(config);
+  cut_leader_and_a_builder_from(trial, trial.node(Role::readout, 1));
+  const Attempt& longer_than_the_ring = accepted(trial.submit(decision(AllModules{}, 3s, 1900ms)));
+  EXPECT_TRUE(longer_than_the_ring.is_open());
+  EXPECT_EQ(answered(longer_than_the_ring, 5s).complete, true);
+}
+
+TEST_P(Scenario, ANewLeaderDoesNotWaitAgainForAReadoutNodeThatIsOut) {
+  Config config = small_config({.readouts = 2});
+  config.buffer = 6s;
+  Trial& trial = begin(config);
+  trial.faults.knock_out(trial.node(Role::readout, 1), 1h);
+  trial.run_for(12s);
+  trial.faults.crash(trial.leader(), 1h);
+  EXPECT_EQ(answered(trial.submit(decision()), 2s).complete, false);
+}
+
+TEST_P(Scenario, ANewLeaderStillWaitsForAReadoutNodeThatHasJustFailed) {
+  Config config = small_config({.readouts = 2});
+  config.buffer = 6s;
+  Trial& trial = begin(config);
+  trial.faults.cut(trial.node(Role::builder, 0).id, trial.node(Role::readout, 1).id, 1h);
+  trial.run_for(12s);
+  trial.faults.crash(trial.node(Role::readout, 1), 3s);
+  trial.faults.crash(trial.leader(), 1h);
+  EXPECT_EQ(answered(trial.submit(decision()), 6s).complete, true);
+}
+
+TEST_P(Scenario, StripedModulesAreTrustedAgainAfterOneOfTheirNodesWasFrozen) {
+  Config config = small_config({.readouts = 10});
+  config.detector = {.modules = 10, .links_per_module = 10, .channels = 1, .sample_period = 1ms};
+  config.selection.weights.assign(config.detector.modules, 1);
+  config.layout = LinkLayout::striped;
+  Trial& trial = begin(config);
+  trial.faults.pause(trial.node(Role::readout, 3).id, 1500ms);
+  EXPECT_EQ(answered(trial.submit(decision())).complete, true);
+  trial.run_for(3s);
+  for (int sent = 0; sent < 10; ++sent) {
+    const Attempt& attempt = answered(trial.submit(decision(module(sent))));
+    EXPECT_LT(attempt.heard_at - attempt.sent_at, 60ms);
+  }
+}
+
+}  // namespace
+}  // namespace pluck::sim
