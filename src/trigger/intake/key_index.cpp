@@ -3,6 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "trigger/budget.h"
+
 namespace pluck {
 namespace {
 
@@ -127,20 +129,24 @@ void KeyIndex::give_up(const DecisionId& id) {
 void KeyIndex::forget(DetectorTime now, Duration retention) {
   set_back_ += std::max(0ns, std::exchange(now_, now).value_or(now) - now);
   recent_.reset();
-  for (auto next = slices_.begin(); next != slices_.end();) {
+  auto next = slices_.lower_bound(sweep_from_);
+  for (Budget budget; next != slices_.end() && !budget.is_spent();) {
     const auto place = next++;
     Slice& slice = place->second;
+    budget.spend(4);
     const Duration age = now + set_back_ - slice.born;
     if (slice.unsaved == 0 && age > retention) {
       doubted_.add(times_of(place->first));
       slices_.erase(place);
     } else if (slice.unsaved == 0 && age > retention / 4 && !slice.entries.empty()) {
+      budget.spend(slice.entries.size());
       slice.traces.reserve(slice.traces.size() + slice.entries.size());
       for (const auto& [hash, entry] : std::exchange(slice.entries, {})) {
         slice.traces.insert(trace_of(hash));
       }
     }
   }
+  sweep_from_ = next == slices_.end() ? INT64_MIN : next->first;
   if (doubted_.ranges.size() > most_doubted_ranges) {
     doubted_.coarsen(most_doubted_ranges / 2);
   }

@@ -78,6 +78,7 @@ class KeyIndex {
   Duration set_back_{};  ///< The sum of that clock's steps back.
   RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
+  int64_t sweep_from_ = INT64_MIN;  ///< The slice at which forget() ran out of its budget.
   /// The last search among the slices, and what it found.
   std::optional<std::pair<int64_t, Slice*>> recent_;
 };

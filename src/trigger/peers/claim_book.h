@@ -29,6 +29,8 @@ class ClaimBook {
   bool has_fewer_windows(ModuleId module, int64_t limit) const {
     return windows_ < limit || most_windows_at(module) < limit;
   }
+  /// Of all nodes together, those that serve the same module counting as one.
+  int64_t windows() const { return windows_; }
   const Demand& demand() const { return demand_; }
 
   Keep next_keep(uint32_t index);

@@ -30,6 +30,11 @@ class Demand {
     return module.most_size + range.size() <= limit ||
            module.most_size + module.most_growth(range) <= limit || size(id) + growth(id, range) <= limit;
   }
+  /// A quick test that the range fits each of the modules. It may fail though the range does.
+  bool surely_fits(std::span<const ModuleId> modules, SampleRange range, int64_t limit) const {
+    const int64_t most = limit - range.size();
+    return std::ranges::all_of(modules, [&](ModuleId id) { return modules_[id.value].most_size <= most; });
+  }
   /// Whether total_size() is at most `limit`.
   bool total_fits(int64_t limit) const { return most_total_size_ <= limit || total_size() <= limit; }
   /// The first `most` ranges that are needed within this one.
