@@ -11,6 +11,7 @@ Traffic random_traffic(SimRandom& random, const Geometry& detector) {
           .late = sometimes(0.15),
           .early = sometimes(0.1),
           .large = wide ? 0.05 : sometimes(0.02),
+          .echo = wide ? 0 : sometimes(0.3),
           .burst = sometimes(0.01),
           .retry = sometimes(0.2),
           .conflict = sometimes(0.05),
@@ -44,6 +45,12 @@ void Workload::send() {
       decision = random_.pick(std::span(sent_).last(reach));
     } else if (reach > 0 && random_.chance(traffic_.conflict)) {
       decision = variant_of(random_.pick(std::span(sent_).last(reach)));
+    } else if (reach > 0 && traffic_.echo > 0 && random_.chance(traffic_.echo)) {
+      const TimeRange last = sent_.back().window();
+      const Duration play = last.size() / 100;
+      decision.t = last.begin + random_.between(-play, play);
+      decision.before = 0ns;
+      decision.after = last.size() + random_.between(-play, play);
     }
     sent_.push_back(decision);
     trial_.submit(std::move(decision), random_.below(trial_.senders.size()));

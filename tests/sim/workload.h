@@ -14,6 +14,7 @@ struct Traffic {
   double late = 0;         ///< By up to twice the buffer.
   double early = 0;
   double large = 0;  ///< Up to twice as long as the hold area.
+  double echo = 0;   ///< Its window is that of the last decision, give or take a hundredth.
   double burst = 0;  ///< Dozens come at once.
   double retry = 0;  ///< Some client sends an earlier decision again.
   double conflict = 0;

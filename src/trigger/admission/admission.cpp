@@ -73,13 +73,15 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (!disks_have_room(bytes)) {
     return busy("storage has no room for this record");
   }
-  const bool all_have_room = !slow_lane_is_full_ && !heavy_.is_full && claims_.windows() < shares_[0].max_windows &&
+  const bool all_have_room = !slow_lane_is_full_ && !heavy_.is_full &&
+                             claims_.windows() < shares_[0].max_windows &&
                              claims_.demand().surely_fits(modules, frames, shares_[0].hold_samples);
   for (const ModuleId module : modules) {
     if (departures_.is_closed(module)) {
       return busy(fmt::format("module {}: its readout host is going down", module));
     }
-    if (!all_have_room && (lane_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share))) {
+    if (!all_have_room &&
+        (lane_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share))) {
       shares_[share].turned_away[module] = frames;
       return busy(fmt::format("module {}: readout backlog", module));
     }

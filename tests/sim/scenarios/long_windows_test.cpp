@@ -105,6 +105,32 @@ TEST_P(LongWindows, ThatFollowAnExclusionShareNothingFromBeforeIt) {
   EXPECT_THAT(gaps_of(trial.submit(second)), testing::IsEmpty());
 }
 
+TEST_P(LongWindows, ThatBeginEarlierThanTheLastAreWhole) {
+  Trial& trial = begin(slow_config());
+  Attempts attempts;
+  for (Duration earlier = 0ms; earlier < 100ms; earlier += 2ms) {
+    attempts.push_back(&trial.submit(decision(AllModules{}, -earlier, 1s)));
+  }
+  expect_complete(attempts);
+}
+
+TEST_P(LongWindows, OutliveTheReleaseOfAnEarlierRunWithTheSameSamples) {
+  Trial& trial = begin(slow_config());
+  const Decision first = decision(AllModules{}, 0s, 1900ms);
+  trial.submit(first);
+  trial.run_for(5ms);
+  trial.command(RollRun{RunNumber{2}});
+  trial.run_for(20ms);
+  Decision second = first;
+  second.key = "in the next run";
+  const Attempt& later = answered(trial.submit(second));
+  ASSERT_EQ(run_of(later.trigger.value()), RunNumber{2});
+  trial.await("the first run to stop", [&] { return trial.ledger.state().draining.empty(); });
+  carry_out(ReleaseRun{RunNumber{1}, trial.ledger.state().lineage.position({})});
+  trial.run_for(3s);
+  EXPECT_TRUE(trial.ledger.state().released.contains(RunNumber{1}));
+}
+
 class WholeDetector : public LongWindows {
  protected:
   Trial& begin_whole() {
