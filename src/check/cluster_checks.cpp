@@ -43,10 +43,10 @@ class Judge {
  public:
   Judge(const Config& config, std::span<const Sighting> sightings) : config_(config), sightings_(sightings) {}
 
-  Findings run() && {
+  Findings run(bool is_applied) && {
     check_answers();
     if (std::ranges::any_of(sightings_, [](const Sighting& one) { return one.setup.has_value(); })) {
-      check_settings();
+      check_settings(is_applied);
       check_clocks();
     }
     return std::move(findings_);
@@ -87,9 +87,11 @@ class Judge {
           });
   }
 
-  void check_settings() {
-    judge("configuration", "the nodes that answer run with the settings of this file",
-          [ours = shared_settings(config_)](const Node& /*node*/, const Sighting& sighting) -> Complaint {
+  void check_settings(bool is_applied) {
+    std::vector<Setting> ours = shared_settings(config_);
+    std::erase_if(ours, [&](const Setting& one) { return is_applied && one.key.starts_with("selection."); });
+    judge("configuration", "the nodes that answer run with the same settings as this machine",
+          [&](const Node& /*node*/, const Sighting& sighting) -> Complaint {
             const auto keys =
                 sighting.setup ? differing_keys(ours, *sighting.setup) : std::vector<std::string>();
             if (keys.empty()) {
@@ -132,7 +134,8 @@ class Judge {
 
 }  // namespace
 
-Findings check_cluster(const Config& config, std::span<const Sighting> sightings, bool expected_up) {
+Findings check_cluster(const Config& config, std::span<const Sighting> sightings, bool expected_up,
+                       bool is_applied) {
   const auto is_silent = [](const Sighting& sighting) { return !sighting.setup && !sighting.objection; };
   if (!expected_up && std::ranges::all_of(sightings, is_silent)) {
     return {
@@ -140,7 +143,7 @@ Findings check_cluster(const Config& config, std::span<const Sighting> sightings
          "none is up; check again after `pluck up`, to compare the hosts' credentials, configurations and "
          "clocks"}};
   }
-  return Judge(config, sightings).run();
+  return Judge(config, sightings).run(is_applied);
 }
 
 }  // namespace pluck

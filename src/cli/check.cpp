@@ -4,7 +4,11 @@
 #include "check/host_checks.h"
 #include "check/storage_checks.h"
 #include "cli/command_line.h"
+#include "config/host_copy.h"
+#include "config/in_force.h"
+#include "config/inquiry.h"
 #include "core/wording.h"
+#include "launch/stranded_data.h"
 #include "net/credentials.h"
 #include "output/json.h"
 
@@ -29,7 +33,8 @@ Findings check_others(const Config& config, const Result<Host>& host) {
   if (!sightings) {
     return {{"credentials", Verdict::fault, sightings.error().message}};
   }
-  return check_cluster(config, *sightings, is_up);
+  const std::optional<KnownConfiguration> logged = logged_configuration(config);
+  return check_cluster(config, *sightings, is_up, logged && logged->is_applied);
 }
 
 void print(const Finding& finding, bool json) {
@@ -42,7 +47,18 @@ void print(const Finding& finding, bool json) {
   }
 }
 
-Result<> check(const Config& config, const std::string& host_name, bool json) {
+Findings check_file(const Config& config, const Result<Host>& host, const std::filesystem::path& file) {
+  if (host && !copy_in_force(config.dir, file)) {
+    if (const Result<> kept = check_for_stranded_data(*host, file); !kept) {
+      return {{"file", Verdict::fault, kept.error().message}};
+    }
+  }
+  const std::optional<std::string> edits = describe_edits(config, file, true);
+  return edits ? Findings{{"file", Verdict::note, *edits}} : Findings{};
+}
+
+Result<> check(const Config& config, const std::filesystem::path& file, const std::string& host_name,
+               bool json) {
   const Result<Host> host = Host::find(config, host_name);
   if (!host && !host_name.empty()) {
     return tl::unexpected(host.error());
@@ -51,6 +67,7 @@ Result<> check(const Config& config, const std::string& host_name, bool json) {
       host ? check_host(*host)
            : Findings{{"host", Verdict::note, "checked as a client only, since " + host.error().message}};
   findings.push_back(check_spare_storage(config));
+  std::ranges::move(check_file(config, host, file), std::back_inserter(findings));
   std::ranges::move(check_others(config, host), std::back_inserter(findings));
   for (const Finding& finding : findings) {
     print(finding, json);
@@ -62,7 +79,9 @@ Result<> check(const Config& config, const std::string& host_name, bool json) {
 void describe(CommandLine& line) {
   auto json = std::make_shared<bool>();
   line.add("check", "Look for wrong ports, memory, credentials, clocks and configurations before a run",
-           [json, &line](const Config& config) { return check(config, line.host(), *json); })
+           [json, &line](const Config& config) {
+             return check(config, line.config_file(), line.host(), *json);
+           })
       .add_flag("--json", *json, "Print one JSON object for each finding");
 }
 

@@ -5,6 +5,7 @@
 
 #include "cli/command_line.h"
 #include "client/client.h"
+#include "config/in_force.h"
 #include "core/wording.h"
 #include "monitor/alarms.h"
 #include "output/json.h"
@@ -13,6 +14,8 @@ namespace pluck {
 namespace {
 
 using Json = nlohmann::ordered_json;
+/// How the file differs from the configuration in force.
+using Edits = std::optional<std::string>;
 
 std::vector<std::string> names_of(const std::vector<NodeId>& nodes, const Config& config) {
   std::vector<std::string> names;
@@ -22,7 +25,7 @@ std::vector<std::string> names_of(const std::vector<NodeId>& nodes, const Config
 }
 
 /// What is not known is null.
-void print_json(const ClusterStatus& status, const Config& config) {
+void print_json(const ClusterStatus& status, const Config& config, const Edits& edits) {
   Json json;
   const LogState* const state = log_state(status);
   json["run"] = state != nullptr && state->run != RunNumber{0} ? Json(state->run.value) : Json();
@@ -43,6 +46,7 @@ void print_json(const ClusterStatus& status, const Config& config) {
   json["not_answering"] = names_of(status.not_answering, config);
   json["not_ready"] = names_of(status.not_ready, config);
   json["retired"] = names_of(status.retired, config);
+  json["file_differs"] = edits ? Json(*edits) : Json();
   json["alarms"] = Json::array();
   std::set<std::string_view> kinds;
   for (const Alarm& alarm : find_alarms(status, config)) {
@@ -96,7 +100,7 @@ void print_alarms(std::span<const Alarm> alarms) {
   }
 }
 
-void print_readable(const ClusterStatus& status, const Config& config) {
+void print_readable(const ClusterStatus& status, const Config& config, const Edits& edits) {
   print_run(log_state(status));
   if (status.leader) {
     const TriggerStatus& leader = *status.trigger;
@@ -112,13 +116,17 @@ void print_readable(const ClusterStatus& status, const Config& config) {
   if (!status.retired.empty()) {
     print_row("Retired", fmt::to_string(fmt::join(names_of(status.retired, config), ", ")));
   }
+  if (edits) {
+    print_row("Configuration", *edits);
+  }
   print_alarms(find_alarms(status, config));
 }
 
-Result<> show_status(const Config& config, bool json) {
+Result<> show_status(const Config& config, const std::filesystem::path& file, bool json) {
   const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
   PLUCK_TRY(status);
-  (json ? print_json : print_readable)(*status, config);
+  (json ? print_json : print_readable)(*status, config,
+                                       describe_edits(config, file, status->leader.has_value()));
   if (std::ranges::none_of(status->reports, &std::optional<Report>::has_value)) {
     return status->refusal ? tl::unexpected(*status->refusal)
                            : failure("no node answers; is the cluster up? `pluck up` starts it");
@@ -132,7 +140,7 @@ Result<> show_status(const Config& config, bool json) {
 void describe(CommandLine& line) {
   auto json = std::make_shared<bool>();
   line.add("status", "Show the run, the leader, silent nodes and alarms",
-           [json](const Config& config) { return show_status(config, *json); })
+           [json, &line](const Config& config) { return show_status(config, line.config_file(), *json); })
       .add_flag("--json", *json, "Print one JSON object");
 }
 

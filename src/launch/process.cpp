@@ -84,14 +84,6 @@ Result<pid_t> spawn(const std::vector<std::string>& arguments,
   return pid;
 }
 
-bool is_installed(const std::string& program) {
-  const char* path = std::getenv("PATH");
-  const std::vector<std::string> folders = absl::StrSplit(path != nullptr ? path : "/bin:/usr/bin", ':');
-  return std::ranges::any_of(folders, [&](const std::filesystem::path& folder) {
-    return access((folder / program).c_str(), X_OK) == 0;
-  });
-}
-
 bool is_alive(pid_t pid) {
   const std::optional<ProcessState> state = state_of(pid);
   return state && !state->zombie && !state->exiting;

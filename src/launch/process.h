@@ -18,9 +18,6 @@ namespace pluck {
 Result<pid_t> spawn(const std::vector<std::string>& arguments,
                     const std::optional<std::filesystem::path>& log);
 
-/// Whether PATH leads to the program.
-bool is_installed(const std::string& program);
-
 /// False for a zombie too, and from the moment that a process is killed, though it may take a while to go.
 bool is_alive(pid_t pid);
 /// Whether nothing is left of the process but, perhaps, its exit status.

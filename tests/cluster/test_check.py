@@ -1,6 +1,5 @@
 """`pluck check` finds what is set up wrongly, and other commands name a refused connection's cause."""
 
-import dataclasses
 import re
 import shutil
 import socket
@@ -23,9 +22,7 @@ def faults(cluster, *options, **more):
 
 def other_config(cluster, **changes):
     """The options for a command whose configuration differs so from the cluster's."""
-    file = cluster.root / "other.toml"
-    file.write_text(dataclasses.replace(cluster.layout, **changes).toml())
-    return "-c", file
+    return "-c", cluster.other_file(**changes)
 
 
 def test_a_sound_cluster_passes_before_and_after_up(configured):

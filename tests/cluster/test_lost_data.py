@@ -106,13 +106,12 @@ def test_single_copy_blobs_shows_a_node_that_came_back_with_less(running):
     cluster.wait_for_two_copies()
     cluster.kill("storage-0")
     cluster.wipe("storage-0")
-    cluster.reconfigure(settings={"cluster.storage_quota_bytes": 1})
-    cluster.start("storage-0")
+    no_room = cluster.other_file(settings={"cluster.storage_quota_bytes": 1})
+    cluster.start("storage-0", env={"PLUCK_CONFIG": str(no_room)})
     eventually(
         lambda: cluster.status()["single_copy_blobs"], "single copies to show", cluster.allow(SHOWN_WITHIN_S)
     )
     cluster.kill("storage-0")
-    cluster.reconfigure(settings={})
     cluster.start("storage-0")
     cluster.check()
 

@@ -59,8 +59,8 @@ def test_each_decision_reads_one_whole_track_and_verify_knows_its_samples(runnin
         assert_one_straight_track(record)
     assert max(len(record["modules"]) for record in records) in (3, 4)
 
-    cluster.reconfigure(settings={})  # The run's own settings count.
-    (report,) = cluster.objects("verify", "--run", 1)
+    # The run's own settings count.
+    (report,) = cluster.objects("verify", "--run", 1, "-c", cluster.other_file(settings={}))
     assert report["ok"] and report["values_checked"]
 
 

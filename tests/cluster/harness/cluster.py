@@ -45,9 +45,15 @@ class Cluster:
         return self.layout.detector
 
     def reconfigure(self, **changes):
-        """Nodes that are running keep the configuration that they started with."""
+        """Edits the file, which takes effect at the next `up` after a `down`."""
         self.layout = dataclasses.replace(self.layout, **changes)
         self.config.write_text(self.layout.toml())
+
+    def other_file(self, **changes):
+        """A second configuration file that differs so. A command that is given it takes it as it is."""
+        file = self.root / "other.toml"
+        file.write_text(dataclasses.replace(self.layout, **changes).toml())
+        return file
 
     def allow(self, seconds):
         """A time limit that the product promises, by the rule in stalls.py."""
