@@ -149,7 +149,10 @@ class ReadoutNode final : public Machine {
   }
 
   DetectorTime clock() const { return links_.clock(world_.clock()); }
-  void watch_links() { next_look_ = links_.observe(world_.now(), world_.clock()); }
+  void watch_links() {
+    losses_.observe(world_.now(), false);
+    next_look_ = links_.observe(world_.now(), world_.clock());
+  }
 
   Report report() {
     Report report{.clock = world_.clock()};
