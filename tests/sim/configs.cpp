@@ -7,6 +7,12 @@ namespace {
 
 LinkFault random_link_fault(SimRandom& random, const Geometry& detector) {
   using enum LinkFault::Kind;
+  if (random.chance(0.2)) {  // A clock that is wrong from the start, and for good.
+    return {.kind = clock_jump,
+            .link = LinkId{static_cast<uint32_t>(random.below(detector.links()))},
+            .length = 24h,
+            .offset = random.spread(200ms, 1h) * random.one_of({-1, -1, 1})};
+  }
   return {.kind = random.one_of({drop, drop, stall, clock_jump}),
           .link = LinkId{static_cast<uint32_t>(random.below(detector.links()))},
           .start = random.between(1s, 8s),

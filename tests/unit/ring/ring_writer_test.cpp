@@ -101,6 +101,32 @@ TEST_F(RingWriterTest, AWriterPausedInMidFrameShowsNeitherTheOldFrameNorTheNew) 
   EXPECT_EQ(pauses, 1);
 }
 
+TEST_F(RingWriterTest, TheHostsClockIsShiftedByTheClockOffset) {
+  const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
+  RingWriter(layout, memory, 0).write(at(0, 64), time_at(64) - 37s, leave_as_is);
+  EXPECT_EQ(ring(0).written(), SampleIndex{0});
+  EXPECT_EQ(ring(0).health().dropped_offset(), 37s);
+  RingLayout on_tai = layout;
+  on_tai.clock_offset = 37s;
+  RingWriter(on_tai, memory, 0).write(at(0, 64), time_at(64) - 37s, leave_as_is);
+  EXPECT_EQ(ring(0).written(), t0 + 64);
+}
+
+TEST_F(RingWriterTest, ALinkGoesOnWhenTheHostsClockIsSetBackUnderItButMayStillNotLeap) {
+  const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
+  RingWriter writer(layout, memory, 0);
+  writer.write(at(0, 64), time_at(64), leave_as_is);
+  writer.write(at(64, 128), time_at(128 - hour), leave_as_is);
+  writer.write(at(128, 192), time_at(192 - hour), leave_as_is);
+  EXPECT_EQ(ring(0).written(), t0 + 192);
+  writer.write(at(1024, 1088), time_at(256 - hour), leave_as_is);
+  EXPECT_EQ(ring(0).written(), t0 + 192);
+
+  writer.write(at(192, 256), time_at(256), leave_as_is);
+  writer.write(at(hour, hour + 64), time_at(320), leave_as_is);
+  EXPECT_EQ(ring(0).written(), t0 + 256);
+}
+
 RC_GTEST_PROP(RingWriterProperty, NoTimestampIsWrittenTwiceWhateverTheClocksDo,
               (const std::vector<uint8_t>& lengths)) {
   HeapRings rings;
