@@ -148,6 +148,16 @@ struct RangeSet {
   }
 };
 
+/// The sizes of its ranges together.
+template <class T>
+auto length_of(const RangeSet<T>& set) {
+  decltype(Range<T>{}.size()) length{};
+  for (const Range<T> range : set.ranges) {
+    length += range.size();
+  }
+  return length;
+}
+
 using SampleSet = RangeSet<SampleIndex>;
 
 }  // namespace pluck

@@ -33,6 +33,9 @@ struct LinkProgress {
   Duration lasted{};  ///< The trouble so far, by the steady clock.
   /// The link's clock less its host's. For clock_set_back, the host's clock less the last timestamp used.
   Duration offset{};
+  /// The link's count of lost samples, before and after those that it has lately left out.
+  Range<uint64_t> losses;
+  SampleIndex lost_until;  ///< Where the last of them ended.
 };
 
 struct AskLinkTroubles {

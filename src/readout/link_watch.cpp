@@ -15,8 +15,11 @@ constexpr Duration longest_rest = 300ms;
 }  // namespace
 
 void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
-  if (std::exchange(count_, count).value_or(count) != count) {
-    began_ = is_rising(last_look) ? began_ : last_look;
+  if (const uint64_t before = std::exchange(count_, count).value_or(count); before != count) {
+    if (!is_rising(last_look)) {
+      began_ = last_look;
+      first_count_ = before;
+    }
     rose_at_ = now;
   }
 }
@@ -39,6 +42,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
                   last_look_, now);
   lost_.observe(health[LinkCount::samples_lost].value(), last_look_, now);
+  lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
+                           std::max(written, SampleIndex{0}));
   dropped_offset_ = health.dropped_offset();
   last_look_ = now;
 
@@ -53,6 +58,10 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
 std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
   LinkProgress progress = is_stalled() ? diagnose_stall() : diagnose_flow();
   progress.link = link;
+  if (lost_.is_rising(last_look_)) {
+    progress.losses = lost_.counts();
+    progress.lost_until = lost_until_;
+  }
   progress.answerable = std::max(written_, given_up_);
   return progress.trouble || overdue_ > usual_lag ? std::optional(progress) : std::nullopt;
 }

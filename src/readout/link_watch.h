@@ -38,9 +38,11 @@ class LinkWatch {
     void observe(uint64_t count, Instant last_look, Instant now);
     bool is_rising(Instant now) const;
     Duration lasted(Instant now) const { return now - began_; }
+    Range<uint64_t> counts() const { return {first_count_, count_.value_or(0)}; }
 
    private:
     std::optional<uint64_t> count_;
+    uint64_t first_count_ = 0;
     Instant began_;
     std::optional<Instant> rose_at_;
   };
@@ -63,6 +65,7 @@ class LinkWatch {
   Rise early_;   ///< Samples dropped for being ahead of the clock.
   Rise passed_;  ///< Samples dropped for being behind `written_`.
   Rise lost_;
+  SampleIndex lost_until_;
   Duration dropped_offset_{};
 };
 

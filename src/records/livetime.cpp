@@ -11,14 +11,6 @@ constexpr std::array causes_by_precedence{DeadCause::paused, DeadCause::leaderle
 /// Triggers are still taken then, so an exclusion comes before these.
 constexpr std::array failures_to_deliver{DeadCause::readout, DeadCause::link};
 
-Duration length_of(const TimeSet& set) {
-  Duration length{};
-  for (const TimeRange range : set.ranges) {
-    length += range.size();
-  }
-  return length;
-}
-
 void switch_from(DetectorTime at, bool on, TimeSet& set) {
   const TimeRange from_then_on{at, DetectorTime::max()};
   if (on) {

@@ -59,7 +59,7 @@ struct LinkHealth {
   SharedPacketSource sender;
   SharedPacketSource second_sender;  ///< The last whose packets were dropped.
   SharedCounter packets_fragmented;  ///< Those that came in IP fragments, and were used all the same.
-  SharedWord spare;
+  SharedWord lost_until;             ///< The sample after the last that was lost.
 };
 static_assert(sizeof(LinkHealth) % 64 == 0,
               "links are written by different threads, so they share no cache line");

@@ -37,7 +37,7 @@ void RingWriter::write(SampleRange range, DetectorTime now, Fill fill) {
   for (SampleRange rest = admit(range, now); !rest.empty();) {
     const SampleRange part = first_frame_part(rest);
     if (earlier_.overlaps(part)) {
-      health()[LinkCount::samples_lost].add(part.size());
+      count_lost(part);
     } else {
       write_in_frame(part, fill);
     }
@@ -48,9 +48,14 @@ void RingWriter::write(SampleRange range, DetectorTime now, Fill fill) {
 
 void RingWriter::skip(SampleRange range, DetectorTime now) {
   if (const SampleRange admitted = admit(range, now); !admitted.empty()) {
-    health()[LinkCount::samples_lost].add(admitted.size());
+    count_lost(admitted);
     set_written(admitted.end);
   }
+}
+
+void RingWriter::count_lost(SampleRange range) {
+  health().lost_until.store(range.end.value, std::memory_order_relaxed);
+  health()[LinkCount::samples_lost].add(range.size());
 }
 
 void RingWriter::count_dropped(LinkCount cause, SampleRange range, DetectorTime now) {
@@ -110,7 +115,7 @@ SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   if (written == SampleIndex{0} || range.begin < ring_.started()) {
     ring_.started_->store(range.begin.value, std::memory_order_release);
   } else if (range.begin > written) {
-    health()[LinkCount::samples_lost].add(range.begin - written);
+    count_lost({written, range.begin});
   }
   set_written(range.begin);
   return range;
@@ -145,7 +150,9 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
   }
   if (fresh.begin < part.begin) {
     // A link that starts within a frame has lost nothing.
-    health()[LinkCount::samples_lost].add(frame == frame_of(ring_.started()) ? 0 : part.size());
+    if (frame != frame_of(ring_.started())) {
+      count_lost(part);
+    }
     return;
   }
   health()[LinkCount::samples_written].add(fresh.size());

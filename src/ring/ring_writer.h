@@ -53,6 +53,7 @@ class RingWriter {
   RingWriter(const CurrentRings& rings, size_t index, CurrentRings::Lease lease);
 
   SampleRange admit(SampleRange range, DetectorTime now);
+  void count_lost(SampleRange range);
   void begin_stretch(SampleIndex begin);
   void write_in_frame(SampleRange part, Fill fill);
   void set_written(SampleIndex end);

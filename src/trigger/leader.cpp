@@ -288,6 +288,12 @@ void Leader::set_run_clock() {
 /// What is found now may have begun just after the last review.
 DeadTimeLog::Inhibits Leader::inhibits(Instant reviewed_before) const {
   DeadTimeLog::Inhibits inhibits;
+  for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
+    if (const std::optional<Outage>& outage = readouts_.modules().outage_of(module)) {
+      const bool is_silent = outage->cause == Outage::Cause::readout_silent;
+      inhibits[{is_silent ? DeadCause::readout : DeadCause::link, module}] = outage->since;
+    }
+  }
   if (log_.state().phase != RunPhase::running) {
     return inhibits;
   }
@@ -319,6 +325,10 @@ void Leader::review() {
   const bool is_running = busy.phase == RunPhase::running;
   counts_.count_dead_time(is_running && busy.everywhere ? elapsed : 0ns);
   if (run_clock_.is_set()) {
+    const Duration lead = run_clock_.lead();
+    for (const auto& [module, during] : readouts_.take_skips()) {
+      dead_time_.note_skip(module, {during.begin + lead, during.end + lead});
+    }
     dead_time_.update(inhibits(reviewed_before), now_);
   }
   sessions_.publish(std::move(busy));

@@ -1,6 +1,9 @@
 """Live time stays true, or errs towards dead, when nodes freeze or die and clocks are wrong."""
 
+import dataclasses
 import time
+
+import pytest
 
 from checker.detector import MS, SECOND
 from harness.client import decision
@@ -105,3 +108,52 @@ def test_a_run_keeps_its_length_and_its_pause_when_all_clocks_go_back(configured
     stopped = bracket(cluster.stop_run)
     assert stopped[0] - started[1] <= livetime(cluster)["length"] <= stopped[1] - started[0]
     assert resumed[0] - paused[1] <= dead(cluster, "paused") <= resumed[1] - paused[0]
+
+
+def dead_by_module(cluster, cause, run=1):
+    return [module["dead"].get(cause, 0) for module in livetime(cluster, run)["types"][0]["modules"]]
+
+
+@pytest.mark.parametrize("node, cause", [("link-0", "link"), ("readout-0", "readout")])
+def test_modules_that_cannot_deliver_are_dead_by_cause(cluster, node, cause):
+    least, most = frozen_for(cluster, cluster.detector.buffer_s + 1, node)
+    cluster.wait_until_healthy()
+    time.sleep(0.5)
+    cluster.stop_run()
+    dead_times, half = dead_by_module(cluster, cause), cluster.detector.modules // 2
+    slack = cluster.allow(0.3) * SECOND
+    assert all(least - slack <= length <= most + slack for length in dead_times[:half]), dead_times
+    assert not any(dead_times[half:])
+
+
+def test_a_link_that_stalls_just_before_a_roll_is_dead_in_both_runs(cluster):
+    resume = cluster.pause("link-0")
+    time.sleep(0.5)
+    cluster.pluck("run", "roll")
+    eventually(lambda: dead_by_module(cluster, "link", 2)[0], "the stall to be found")
+    resume()
+    assert dead_by_module(cluster, "link", 1)[0] >= 400 * MS
+
+
+def test_short_gaps_are_dead_for_just_their_length(running):
+    cluster = running(faults=[{"kind": "drop", "link": 2, "length_s": 0.01, "every_s": 0.2}])
+    time.sleep(4)
+    cluster.stop_run()
+    time.sleep(1.5)
+    dead_times, length = dead_by_module(cluster, "link"), livetime(cluster)["length"]
+    assert abs(dead_times.pop(1) - length / 20) <= 70 * MS and not any(dead_times)
+
+
+def test_a_window_with_no_sample_is_complete_though_the_detector_changed(cluster):
+    period = cluster.detector.sample_period_ns
+    line = decision("empty", (now() + 5 * SECOND) // period * period + 1, before=0, after=1, send=0)
+    client = cluster.client([line], timeout=1)
+    client.wait_for("accepted")
+    cluster.kill(*cluster.names("trigger"))
+    cluster.pluck("down", "--force", "--timeout", 1)
+    cluster.reconfigure(
+        detector=dataclasses.replace(cluster.detector, channels=cluster.detector.channels + 1)
+    )
+    cluster.up()
+    (outcome,) = cluster.submit(line)
+    assert cluster.record(outcome)["complete"] and outcome.last["complete"]

@@ -25,19 +25,19 @@ auto listed_links(const ReadoutState& readout, const RangeSet<LinkId>& links,
 }
 
 std::optional<Outage::Cause> cause_of(std::optional<LinkTrouble> trouble) {
-  if (!trouble || trouble == LinkTrouble::late) {
+  if (!trouble || trouble == LinkTrouble::late || trouble == LinkTrouble::skipping) {
     return std::nullopt;
   }
-  if (is_wrong_clock(*trouble)) {
-    return Outage::Cause::wrong_clock;
-  }
-  return trouble == LinkTrouble::stalled ? Outage::Cause::link_stalled : Outage::Cause::link_skipping;
+  return is_wrong_clock(*trouble) ? Outage::Cause::wrong_clock : Outage::Cause::link_stalled;
 }
 
 }  // namespace
 
 ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> readouts)
-    : config_(config), longest_lag_(config.longest_lag()), readouts_(readouts) {
+    : config_(config),
+      longest_lag_(config.longest_lag()),
+      readouts_(readouts),
+      known_losses_(config.detector.links()) {
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     std::vector<Part>& parts = modules_.emplace_back().parts;
     for (const LinkRun& run : runs) {
@@ -112,6 +112,7 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
     }
     part->clock_wrong_since.reset();
     for (const LinkProgress& link : listed_links(readout, part->links, excluded)) {
+      note_losses(link, readout);
       const std::optional<Outage::Cause> cause = cause_of(link.trouble);
       if (cause) {
         note(*cause, readout.answered_at - link.lasted);
@@ -123,6 +124,24 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
                           link.offset});
       }
     }
+  }
+}
+
+void ModuleWatch::note_losses(const LinkProgress& link, const ReadoutState& readout) {
+  const Geometry& detector = config_.detector;
+  if (link.losses.empty() || link.link.value >= detector.links() ||
+      !SampleRange{{}, detector.sample_from(end_of_time)}.contains(link.lost_until)) {
+    return;
+  }
+  // A count that is not in the range is of an earlier spell, or of rings that are gone.
+  const uint64_t known = std::exchange(known_losses_[link.link.value], link.losses.end);
+  const uint64_t from = link.losses.begin <= known && known <= link.losses.end ? known : link.losses.begin;
+  if (const auto samples =
+          static_cast<int64_t>(std::min<uint64_t>(link.losses.end - from, link.lost_until.value));
+      samples > 0) {
+    skips_.push_back({detector.module_of(link.link),
+                      {detector.time_of(link.lost_until - samples) - readout.lead,
+                       detector.time_of(link.lost_until) - readout.lead}});
   }
 }
 

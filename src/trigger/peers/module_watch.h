@@ -24,9 +24,16 @@ struct ReadoutState {
 /// Why a module cannot deliver all the samples of a window that ends now. Excluded links do not count.
 struct Outage {
   /// In order of precedence, where several apply.
-  enum class Cause : uint8_t { readout_silent, wrong_clock, link_stalled, link_skipping };
+  enum class Cause : uint8_t { readout_silent, wrong_clock, link_stalled };
   Cause cause = Cause::readout_silent;
   Instant since;
+};
+
+/// Samples that a link of the module left out, by detector time. If it left out several stretches between two
+/// answers of its node, this has their total length and the end of the last.
+struct Skip {
+  ModuleId module;
+  TimeRange during;
 };
 
 /// Puts together, for each module, what its readout nodes say: what time it is there, how far it has got, and
@@ -56,6 +63,8 @@ class ModuleWatch {
   std::span<const uint32_t> awaited() const { return awaited_; }
 
   const std::optional<Outage>& outage_of(ModuleId id) const { return modules_[id.value].outage; }
+  /// Those that were learnt of since the last call. Excluded links do not count.
+  std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
   bool is_reachable(ModuleId id) const;
   /// The links that lose samples to a wrong clock, ascending.
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }
@@ -82,6 +91,7 @@ class ModuleWatch {
   void review_outage(Module& module, std::span<Part* const> parts, Instant now,
                      const RangeSet<LinkId>& excluded);
   void review_suspect(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
+  void note_losses(const LinkProgress& link, const ReadoutState& readout);
   void note_wrong_clock(WrongClock wrong);
 
   const Config& config_;
@@ -91,6 +101,8 @@ class ModuleWatch {
   size_t suspects_ = 0;
   std::vector<uint32_t> awaited_;
   std::vector<WrongClock> wrong_clocks_;
+  std::vector<uint64_t> known_losses_;  ///< By link.
+  std::vector<Skip> skips_;
   bool had_trouble_ = false;
   bool clocks_differ_ = false;
   uint64_t clock_changes_ = 0;
