@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "sim/elsewhere.h"
+
 namespace pluck::sim {
 namespace {
 
@@ -56,6 +58,11 @@ void Copies::note_done(NodeId from, NodeId to, const PutDone& done) {
 const Bytes* Copies::find(const BlobRef& ref) const {
   const auto found = blobs_.find(ref.id);
   return found == blobs_.end() ? nullptr : &found->second.bytes;
+}
+
+void Copies::require_untouched(StorageId node, const SimDisk::Files& folder) const {
+  findings_.require(have_same_bytes(cluster_.disk(node).files, folder), "never changes",
+                    "storage-{} has changed a folder from elsewhere", node);
 }
 
 bool Copies::are_apart(StorageId a, StorageId b) const {

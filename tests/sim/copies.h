@@ -25,6 +25,7 @@ class Copies {
   /// The blob as it was sent, if it was.
   const Bytes* find(const BlobRef& ref) const;
   void require_two(const BlobRef& ref, std::string_view what) const;
+  void require_untouched(StorageId node, const SimDisk::Files& folder) const;
 
  private:
   struct Blob {

@@ -231,11 +231,13 @@ void Faults::trouble_disk(StorageId node, DiskTrouble trouble, Duration length) 
 }
 
 void Faults::snapshot_disk(StorageId node) {
-  snapshots_[node] = cluster_.disk(node).files;
+  if (!has_misplaced_folder_) {
+    snapshots_[node] = cluster_.disk(node).files;
+  }
 }
 
 bool Faults::lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> downtime) {
-  if (lost_disk_.value_or(node) != node) {
+  if (has_misplaced_folder_ || lost_disk_.value_or(node) != node) {
     return false;
   }
   constexpr std::array words{"wiped", "rolled back", "damaged"};
@@ -253,6 +255,25 @@ bool Faults::lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> do
     cluster_.disk(node).roll_back(loss == DiskLoss::wiped ? SimDisk::Files{} : snapshots_[node]);
   }
   return true;
+}
+
+void Faults::misplace_folder(StorageId node, const SimDisk::Files& folder, Duration length) {
+  if (has_misplaced_folder_ || lost_disk_.value_or(node) != node) {
+    return;
+  }
+  loop_.trace("FAULT: storage-{} has a folder from elsewhere for {:.3f} s", node, seconds(length));
+  has_misplaced_folder_ = true;
+  const auto restart_on = [this, node](const SimDisk::Files& files) {
+    lost_disk_ = node;
+    crash(config_.nodes_of(Role::storage)[node.value], 1ms);
+    cluster_.disk(node).roll_back(files);
+  };
+  end_after(length, [=, this, own = cluster_.disk(node).files] {
+    witnesses_.copies.require_untouched(node, folder);
+    has_misplaced_folder_ = false;
+    restart_on(own);
+  });
+  restart_on(folder);
 }
 
 void Faults::garble_replies(double chance, Duration length) {

@@ -67,6 +67,9 @@ class Faults {
   /// Two copies survive the loss of one disk, so it returns false if another was lost since note_repaired().
   /// The node is down for `downtime`, or with none its disk changes under it.
   bool lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> downtime);
+  /// Restarts the node on a folder from elsewhere, which counts as a lost disk and must not be changed.
+  /// Afterwards it gets its own back.
+  void misplace_folder(StorageId node, const SimDisk::Files& folder, Duration length);
   void note_repaired() { lost_disk_.reset(); }
 
   /// Readout nodes' replies are doubled, withheld, damaged or given another's bytes.
@@ -93,6 +96,7 @@ class Faults {
   std::map<std::string, Duration> skews_;
   std::map<StorageId, SimDisk::Files> snapshots_;
   std::optional<StorageId> lost_disk_;
+  bool has_misplaced_folder_ = false;
   double garbled_ = 0;
   std::optional<Message> last_reply_;
   std::map<MessageKind, std::function<void(NodeId, NodeId)>> ambushes_;

@@ -87,6 +87,7 @@ std::vector<Havoc::Strike> Havoc::disk_faults() {
       [this] { lose_disk(); },
       [this] { lose_disk(); },
       [this] { retire_a_node(); },
+      [this] { intrude(); },
   };
 }
 
@@ -158,6 +159,23 @@ void Havoc::retire_a_node() {
       faults_.lose_disk(disk, Faults::DiskLoss::wiped, any_length())) {
     trial_.command(SetRetired{disk, random_.chance(0.7)});
   }
+}
+
+/// With the folder of another cluster, or a release that one of its clients verified.
+void Havoc::intrude() {
+  if (!other_cluster_) {
+    other_cluster_ = run_elsewhere(trial_.config, random_.next());
+  }
+  if (random_.chance(0.7)) {
+    const StorageId disk = any_disk();
+    faults_.misplace_folder(disk, other_cluster_->folders[disk.value], any_length());
+    return;
+  }
+  trial_.console.command(ReleaseRun{RunNumber{1}, other_cluster_->orders.position()},
+                         [&findings = trial_.findings](const Result<>& result) {
+                           findings.require(!result, "never changes",
+                                            "another cluster's client releases run 1");
+                         });
 }
 
 Duration Havoc::any_length() {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "sim/elsewhere.h"
 #include "sim/trial.h"
 
 namespace pluck::sim {
@@ -29,6 +30,7 @@ class Havoc {
   void ambush();
   void lose_disk();
   void retire_a_node();
+  void intrude();
 
   Duration any_length();
   const Node& any_node();
@@ -41,6 +43,7 @@ class Havoc {
   Duration every_;
   Duration longest_;
   std::vector<Strike> strikes_;
+  std::optional<Elsewhere> other_cluster_;
   Lifetime lifetime_;
 };
 

@@ -35,7 +35,7 @@ def answers(stored=VERSION_1):
 
 
 def _take_three_runs(cluster):
-    """Run 1 is released. Run 2 has an incomplete record and a takeover. Run 3 is open, and partly exported."""
+    """Run 1 is released. Run 2 has an incomplete record and a takeover. Run 3 is open and half exported."""
 
     def save(*keys):
         assert set(cluster.results(*(decision(key, modules="all") for key in keys))) == {"saved"}
