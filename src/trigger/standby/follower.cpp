@@ -10,6 +10,17 @@ namespace {
 /// A ledger that is more pages behind than this is quicker to build afresh.
 constexpr uint64_t max_lag = 4096;
 
+/// The settings that stand in for lost ones may be of a smaller detector.
+void give_up_on_absent_modules(Ledger& ledger) {
+  for (const Trigger* next = ledger.unsaved.first(); next != nullptr;) {
+    const TriggerId id = next->id;
+    if (!next->modules.empty() && next->modules.back().value >= ledger.settings.detector.modules) {
+      ledger.give_up({id, id + 1});
+    }
+    next = ledger.unsaved.after(id);
+  }
+}
+
 }  // namespace
 
 void Ledger::give_up(TriggerRange triggers) {
@@ -193,7 +204,7 @@ void Follower::finish() {
     ledger_.lacks_settings_of = state.run;
     ledger_.restatement.reset();
     ledger_.settings = settings_of(config_);
-    ledger_.give_up({{}, trigger_id(state.run + 1, 0)});
+    give_up_on_absent_modules(ledger_);
   }
   // A leader that met a hole may have given up triggers that this node, having read those pages, still has.
   for (const Trigger* next = ledger_.unsaved.first(); next != nullptr;) {

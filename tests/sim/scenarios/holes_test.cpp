@@ -116,7 +116,8 @@ TEST_P(Holes, ARunGoesOnWithoutThePageThatStartedIt) {
 
 TEST_P(Holes, ARunWithNoSettingsLeftIsStoppedAndStillRead) {
   Trial& trial = begin_with_losses();
-  saved(decision());
+  const Attempt& slow = accepted(trial.submit(decision(AllModules{}, 9s)));
+  trial.run_for(3s);
   for (const LoggedPage& page : trial.ledger.pages()) {
     if (page.header.contents.accepted.contains(trigger_id(RunNumber{1}, 0))) {
       loss->lose_page(page.header.number);
@@ -124,6 +125,7 @@ TEST_P(Holes, ARunWithNoSettingsLeftIsStoppedAndStillRead) {
   }
   restart_trigger_nodes();
   trial.await("the run to be stopped", [&] { return trial.ledger.state().phase == RunPhase::stopped; });
+  EXPECT_EQ(answered(slow).complete, true);
   settle();
   EXPECT_TRUE(loss->named().at(RunNumber{1}).settings);
 }
@@ -204,6 +206,27 @@ TEST_P(Scenario, ReadsThatFailForAMomentLoseNothing) {
   EXPECT_TRUE(answered(slow).complete.has_value());
 }
 
+TEST_P(Scenario, AKeyIsKeptForAsLongAsASearchForItsRetryWaitsForAPage) {
+  Config config = small_config();
+  config.hold = 6s;
+  Trial& trial = begin(config);
+  const auto set_read_errors = [&](double chance) {
+    for (const Node& node : config.nodes_of(Role::storage)) {
+      trial.cluster.disk(StorageId{node.index}).conditions.read_errors = chance;
+    }
+  };
+  // The retry arrives during the search for the first attempt, and its own search then stalls.
+  Decision old = decision(module(0), -5s, 0s);
+  old.after = 5s;
+  const Attempt& first = trial.submit(old, 0);
+  trial.run_for(500us);
+  const Attempt& retry = trial.submit(old, 1);
+  trial.faults.ambush(BlobFound::kind, [&](NodeId /*from*/, NodeId /*to*/) { set_read_errors(1); });
+  trial.run_for(3s);
+  set_read_errors(0);
+  EXPECT_EQ(answered(first).trigger, answered(retry).trigger);
+}
+
 TEST_P(Scenario, ARetryWhosePageIsAwayHoldsUpNoOther) {
   Trial& trial = begin(small_config({.storage = 5}));
   const auto crash_storage = [&](std::initializer_list<uint32_t> indexes, Duration length) {
@@ -211,6 +234,8 @@ TEST_P(Scenario, ARetryWhosePageIsAwayHoldsUpNoOther) {
       trial.faults.crash(trial.node(Role::storage, index), length);
     }
   };
+  // So that the pages which name the one in question are not away with it.
+  trial.await("an eighth page", [&] { return trial.ledger.pages().size() % 8 == 0; });
   crash_storage({2, 3, 4}, 2s);
   const Attempt& away = answered(trial.submit(decision(module(0), 100ms)));
   trial.run_for(1800ms - (away.heard_at - away.sent_at));
