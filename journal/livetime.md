@@ -48,3 +48,15 @@ the lower bound, and the detector time. Clients wait for that first reading, 250
 
 A wrong guess: the first test of the 20 s passed on 88ce916, because the run was stopped at once and its end cut the false
 stretch short. The test now lets the run go on for 3 s.
+
+## Modules that cannot deliver
+
+With a link and a readout process frozen, 88ce916 showed 100% live time beside a third of incomplete records. The readout
+nodes now tell the leader each link's trouble and how long it has lasted, and the leader logs a spell from then on.
+
+The first idea was to treat a link that is skipping samples the same way. But "skipping" holds for 0.3 s after each loss, so one
+lost packet a second would have made a module 30% dead. That errs towards dead, and is as wrong for the physics. The ring now
+keeps where its last gap ended, and the leader logs the length that was lost. In the test, 10 ms of every 200 come out as 5%.
+One event for each gap could be 15,000 a second on the full detector, so a module's gaps are joined for a second.
+
+The test of a window with no sample uses `down --force`, which 88ce916 lacks, so that fault was only read there.

@@ -53,7 +53,7 @@ void print_readable(const Livetime& livetime) {
 Result<> livetime(const Config& config, const RunOptions& options) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
-  const Result<RunWatch> watch = RunWatch::open(**client, config, options.run);
+  const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
   if (options.json) {
     fmt::print("{}\n", livetime_json(watch->livetime()));

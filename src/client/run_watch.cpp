@@ -2,18 +2,17 @@
 
 namespace pluck {
 
-RunWatch::RunWatch(Client& client, const Config& config, RunInfo run)
+RunWatch::RunWatch(Client& client, RunInfo run)
     : client_(client),
-      config_(config),
       run_(std::move(run)),
       history_(run_.number, run_.started_at, run_.settings.detector),
       losses_{.settings = run_.start_is_lost},
       next_page_(run_.first_page) {}
 
-Result<RunWatch> RunWatch::open(Client& client, const Config& config, RunNumber run) {
+Result<RunWatch> RunWatch::open(Client& client, RunNumber run) {
   Result<RunInfo> found = client.find_run(run);
   PLUCK_TRY(found);
-  RunWatch watch(client, config, std::move(*found));
+  RunWatch watch(client, std::move(*found));
   PLUCK_TRY(watch.refresh());
   return watch;
 }

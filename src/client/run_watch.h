@@ -8,8 +8,8 @@ namespace pluck {
 /// A run and its events, as of one head of the log, which can be moved on. It reads each page once.
 class RunWatch {
  public:
-  /// Both must outlive it.
-  static Result<RunWatch> open(Client& client, const Config& config, RunNumber run);
+  /// The client must outlive it.
+  static Result<RunWatch> open(Client& client, RunNumber run);
 
   /// Moves on to the latest head. Fails if that is of another history.
   Result<> refresh();
@@ -22,12 +22,11 @@ class RunWatch {
   const Losses& losses() const { return losses_; }
 
  private:
-  RunWatch(Client& client, const Config& config, RunInfo run);
+  RunWatch(Client& client, RunInfo run);
   Result<> read_events();
   Result<> stop_at_last_hole();
 
   Client& client_;
-  const Config& config_;
   RunInfo run_;
   RunHistory history_;
   Losses losses_;

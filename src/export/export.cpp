@@ -208,7 +208,7 @@ class Exporter {
 Result<Manifest> export_run(const Config& config, const ExportOptions& options) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
-  Result<RunWatch> watch = RunWatch::open(**client, config, options.run);
+  Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
   const RunInfo& run = watch->run();
   PLUCK_TRY(check_not_released(run));

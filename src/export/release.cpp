@@ -259,7 +259,7 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
 Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& options) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
-  const Result<RunWatch> watch = RunWatch::open(**client, config, options.run);
+  const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
   if (watch->run().released) {
     return ReleaseReport{.was_released = true};

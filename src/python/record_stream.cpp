@@ -21,8 +21,7 @@ RecordStream::RecordStream(SharedTarget target, RunNumber run, RecordQuery query
     : target_(std::move(target)),
       options_(options),
       client_(interruptible_client(*target_)),
-      watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, target_->config, run)))
-                            : std::nullopt),
+      watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, run))) : std::nullopt),
       run_(watch_ ? watch_->run() : or_raise(client_->find_run(run))),
       scan_(client_->blobs(), run_, for_following(std::move(query), options.follow)) {
   if (options.with_samples) {
