@@ -7,7 +7,7 @@
 namespace pluck {
 
 /// Keeps the configuration in force in the log, so that the next run's selection is the same whichever node
-/// leads, and whatever file that node was started from.
+/// leads, and whatever file that node was started from (C1).
 class ConfigurationLog {
  public:
   /// A leader that `proposes` is the first since `pluck down`, and logs its own configuration. Any other

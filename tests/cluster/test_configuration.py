@@ -1,6 +1,5 @@
 """The file is a proposal: what is in force stays so until `pluck apply`, or an `up` after a `down`."""
 
-import json
 import re
 import shutil
 
@@ -35,7 +34,7 @@ def assert_all_modules_are_saved(cluster, key):
 
 
 def count_and_rotate_hosts(cluster):
-    """Counts the nodes where the tables listed their numbers. Returns the function that rotates the tables."""
+    """Counts the nodes where the tables listed their numbers. The result rotates the tables."""
     head, *tables = re.sub(r"\[0, 1\]", "2", re.sub(r"\[\d\]", "1", cluster.config.read_text())).split(
         "[[host]]"
     )
@@ -98,8 +97,8 @@ def test_no_leader_starts_without_a_storage_node_that_the_log_names(configured):
     cluster.folder("storage-3").rename(cluster.root / "elsewhere")
     cluster.reconfigure(storage=3)
     cluster.pluck("up", "--detach", "--timeout", 0, expect=1)
-    activity = lambda: json.loads(cluster.pluck("status", "--json", expect=None).stdout)["activity"] or ""
-    eventually(lambda: "storage-3, which the log names" in activity(), "the cause to be named")
+    cause = "storage-3, which the log names"
+    eventually(lambda: cause in cluster.pluck("status", expect=None).stdout, "the cause to be named")
 
 
 def test_one_more_builder_moves_no_port_and_a_client_machine_finds_them(configured):

@@ -16,9 +16,7 @@ from harness.waiting import PATIENCE_S, eventually, now
 
 
 def accept_an_open_window(cluster, seconds=2):
-    client = cluster.client(
-        [window("open", now() + (seconds - 1) * SECOND, now() + seconds * SECOND, send=0)]
-    )
+    client = cluster.client([window("open", now() - 50 * MS, now() + seconds * SECOND, send=0)])
     client.wait_for("accepted")
     return client
 

@@ -79,7 +79,8 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
           .value();
     case Role::trigger:
       process.etcd = std::make_unique<SimRegister>(etcd, world);
-      return make_trigger_node(world, *process.etcd, config_, node);
+      process.config = std::make_unique<Config>(trigger_config.value_or(config_));
+      return make_trigger_node(world, *process.etcd, *process.config, node);
     case Role::builder:
       return make_builder(world, config_, node);
     default:

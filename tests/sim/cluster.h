@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "support/sim_disk.h"
@@ -31,11 +32,14 @@ class Cluster {
 
   SimNetwork network;
   SimEtcd etcd;
+  /// What trigger nodes start from, if that is not the cluster's configuration.
+  std::optional<Config> trigger_config;
   /// Hears of each node as it starts.
   std::function<void(const Node&)> on_start;
 
  private:
   struct Process {
+    std::unique_ptr<Config> config;
     std::unique_ptr<Register> etcd;
     std::unique_ptr<Machine> machine;
   };

@@ -48,6 +48,8 @@ class Ledger {
 
   const std::vector<LoggedPage>& pages() const { return pages_; }
   const LogState& state() const { return pages_.empty() ? no_state_ : pages_.back().header.state; }
+  /// Of the latest run.
+  const RunSettings& settings() const { return settings_; }
   const std::map<TriggerId, LoggedTrigger>& triggers() const { return triggers_; }
   const LoggedTrigger* find(TriggerId trigger) const;
   /// The trigger with the same key and time.

@@ -125,8 +125,10 @@ Action Workload::random_action(const LogState& state) {
   }
   const LinkId link{static_cast<uint32_t>(random_.below(config_.detector.links()))};
   const LinkRange all_links{LinkId{0}, LinkId{config_.detector.links()}};
+  Reconfigure other_selection{checksum_of(config_.source), configured_by(config_)};
+  other_selection.next.selection.seed += state.counts.accepted;
   return random_.one_of<Action>(
-      {RollRun{state.run + 1}, RollRun{state.run + 1}, SetPhase{state.run, RunPhase::paused},
+      {other_selection, RollRun{state.run + 1}, RollRun{state.run + 1}, SetPhase{state.run, RunPhase::paused},
        SetPhase{state.run, RunPhase::stopped}, SetExcluded{{link, link + 1}, true},
        SetExcluded{all_links, false},
        ReleaseRun{RunNumber{static_cast<uint32_t>(random_.between(1, state.run.value))},

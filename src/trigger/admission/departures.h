@@ -10,7 +10,7 @@
 namespace pluck {
 
 /// Hosts that are about to go down in a run. Their rings go with them, so their modules take no more
-/// triggers, and they are told when those that were accepted are saved. The modules open again when the
+/// triggers, and they are told when those that were accepted are saved (C2). The modules open again when the
 /// asker's connection ends, so a `pluck down` that gives up or is killed leaves nothing behind.
 class Departures {
  public:
