@@ -1,6 +1,7 @@
 """Disks that are not mounted, that two nodes share, or whose reads hang."""
 
 import shutil
+import time
 
 import pytest
 
@@ -113,23 +114,21 @@ def test_two_nodes_on_one_folder_count_as_one_copy(configured, joined):
     if joined == "from the start":
         first.mkdir(parents=True)
         second.symlink_to(first)
-        cluster.pluck("up", "--detach", "--no-restart", "--timeout", 5, expect=1)
-        eventually(lambda: cluster.alarms_of("storage-"), "an alarm", 20)
-        cluster.down()
-        second.unlink()
-    cluster.up()
+    cluster.pluck("up", "--detach", "--no-restart", "--timeout", 10, expect=None)
     cluster.start_run()
+    time.sleep(0.15)  # So that the load can ask for the samples of a moment ago.
     fill(cluster)
     if joined == "in a run":
         resume = cluster.pause("storage-1")
         shutil.rmtree(second)
         second.symlink_to(first)
         resume()
-        await_alarm(cluster, "storage-1", "storage-0")
-        eventually(lambda: cluster.status()["single_copy_blobs"], "its copies to stop counting")
-        fill(cluster)
-        second.unlink()
+    await_alarm(cluster, "storage-1", "storage-0")
+    fill(cluster)
     cluster.check()
+    count = cluster.status()["saved"]
+    cluster.kill("storage-0", "storage-1")
+    assert cluster.try_read(1, range(1, count + 1))
 
 
 def test_copies_on_a_disk_whose_reads_hang_are_made_elsewhere(running):

@@ -21,11 +21,29 @@ def test_a_retirement_is_undone_although_no_two_others_are_left(cluster):
     cluster.pluck("retire", "storage-1", "--yes")
     cluster.wait_for_two_copies()
     cluster.kill("storage-0")
+    waiting = cluster.client([decision("waiting")])
     eventually(lambda: cluster.status()["busy"], "saving to stop")
     cluster.pluck("reinstate", "storage-1")
+    assert [outcome.result for outcome in waiting.finish()] == ["saved"]
     eventually(lambda: not cluster.status()["busy"], "saving to go on")
     fill(cluster)
     cluster.start("storage-0")
+    cluster.check()
+
+
+def test_a_retirement_is_undone_at_a_cold_start_that_has_lost_another_node(cluster):
+    fill(cluster)
+    cluster.pluck("retire", "storage-1", "--yes")
+    cluster.check()
+    cluster.down()
+    destroy(cluster, "storage-0")
+    cluster.pluck("up", "--detach", expect=1)
+    assert "storage-0 is not retired" in cluster.pluck("retire", "storage-0", "--yes", expect=1).stderr
+    cluster.folder("storage-0").unlink()
+    cluster.pluck("reinstate", "storage-1")
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    fill(cluster)
     cluster.check()
 
 
