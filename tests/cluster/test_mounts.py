@@ -1,10 +1,5 @@
 """Disks that are not mounted, that two nodes share, or whose reads hang."""
 
-import shutil
-import time
-
-import pytest
-
 from harness.cluster import json_lines
 from harness.disks import RemovableDisk, SmallDisk, segment_files
 from harness.layout import THREE_SERVERS
@@ -107,28 +102,30 @@ def test_storage_dirs_that_are_all_on_one_disk_work_under_an_alarm(configured, c
     cluster.check()
 
 
-@pytest.mark.parametrize("joined", ["from the start", "in a run"])
-def test_two_nodes_on_one_folder_count_as_one_copy(configured, joined):
+def test_two_nodes_that_start_on_one_folder_count_as_one_copy(configured):
     cluster = configured()
-    first, second = cluster.folder("storage-0"), cluster.folder("storage-1")
-    if joined == "from the start":
-        first.mkdir(parents=True)
-        second.symlink_to(first)
+    cluster.folder("storage-0").mkdir(parents=True)
+    cluster.folder("storage-1").symlink_to(cluster.folder("storage-0"))
     cluster.pluck("up", "--detach", "--no-restart", "--timeout", 10, expect=None)
+    await_alarm(cluster, "storage-", "belongs to storage-")
     cluster.start_run()
-    time.sleep(0.15)  # So that the load can ask for the samples of a moment ago.
-    fill(cluster)
-    if joined == "in a run":
-        resume = cluster.pause("storage-1")
-        shutil.rmtree(second)
-        second.symlink_to(first)
-        resume()
-    await_alarm(cluster, "storage-1", "storage-0")
     fill(cluster)
     cluster.check()
     count = cluster.status()["saved"]
     cluster.kill("storage-0", "storage-1")
     assert cluster.try_read(1, range(1, count + 1))
+
+
+def test_a_folder_that_becomes_another_s_in_a_run_holds_no_copies(cluster):
+    fill(cluster)
+    resume = cluster.pause("storage-1")
+    cluster.wipe("storage-1")
+    cluster.folder("storage-1").symlink_to(cluster.folder("storage-0"))
+    resume()
+    await_alarm(cluster, "storage-1", "belongs to storage-0")
+    eventually(lambda: cluster.status()["single_copy_blobs"], "its copies to stop counting")
+    cluster.folder("storage-1").unlink()
+    cluster.check()
 
 
 def test_copies_on_a_disk_whose_reads_hang_are_made_elsewhere(running):

@@ -63,6 +63,18 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
   return is_behind(node, *survey, newest) ? std::optional("has lost its newest pages") : std::nullopt;
 }
 
+/// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
+/// one that was down never hears of them. So the retired nodes together are a witness like any other.
+std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest, const Summary& all) {
+  for (const auto& [node, survey] : surveys) {
+    if (surveys.size() - newest.firmly_retired.size() == 2 && std::ranges::count(newest.firmly_retired, node) > 0 &&
+        flaw_of(node, survey, newest, all)) {
+      return fmt::format("storage-{} is retired", node);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys) {
@@ -90,6 +102,9 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
     } else {
       ++witnesses;
     }
+  }
+  if (const std::optional<std::string> flaw = flaw_of_retired(surveys, *newest, all)) {
+    flaws.push_back(*flaw);
   }
   const bool has_ended_cleanly = newest->state.is_clean_end && !has_successor && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
