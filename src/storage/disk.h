@@ -48,6 +48,7 @@ class Disk {
     uint64_t filesystem = 0;
     uint64_t free_inodes = UINT64_MAX;
     std::vector<Neighbour> neighbours;
+    uint64_t spare_bytes = 0;  ///< What packs can still get once there are no free bytes.
   };
 
   virtual ~Disk() = default;

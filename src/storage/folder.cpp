@@ -149,19 +149,20 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
   return offset == 0 ? sync_path(path_) : 0;
 }
 
-bool Folder::make_room(const std::string& file, uint64_t bytes, Disk::Lane lane) {
-  if (::access((path_ / file).c_str(), F_OK) != 0) {
-    return ballast_.free_inode(lane);
+bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane) {
+  if (offset == 0 && ::access((path_ / file).c_str(), F_OK) != 0) {
+    return ballast_.give_spare_file(path_ / file, lane);
   }
-  return lane == Disk::Lane::log && ballast_.free_bytes(bytes);
+  // The filesystem may need a block for itself as well.
+  return ballast_.free_bytes(bytes + block_bytes, lane) ||
+         (offset == 0 && bytes <= Ballast::spare_file_bytes && ballast_.give_spare_file(path_ / file, lane));
 }
 
 Result<> Folder::append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
                         Disk::Lane lane) {
+  const uint64_t bytes = round_up(total_size(parts), block_bytes);
   int error = try_append(file, offset, parts);
-  // The filesystem may need blocks for itself as well.
-  for (uint64_t bytes = round_up(total_size(parts), block_bytes);
-       (error == ENOSPC || error == EDQUOT) && make_room(file, bytes, lane); bytes += block_bytes) {
+  while ((error == ENOSPC || error == EDQUOT) && make_room(file, offset, bytes, lane)) {
     error = try_append(file, offset, parts);
   }
   return error == 0 ? Result<>() : failed("write", file, error);
@@ -237,11 +238,10 @@ Result<Disk::Space> Folder::measure() {
     return failed("measure", "", errno);
   }
   // A filesystem that makes inodes as it needs them says that it has none.
-  const Disk::Space space{filesystem.f_blocks * filesystem.f_frsize,
-                          filesystem.f_bavail * filesystem.f_frsize, status.st_dev,
-                          filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
+  Disk::Space space{filesystem.f_blocks * filesystem.f_frsize, filesystem.f_bavail * filesystem.f_frsize,
+                    status.st_dev, filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
   if (nearest == path_) {
-    ballast_.replenish(space);
+    space.spare_bytes = ballast_.replenish(space);
   }
   return space;
 }

@@ -30,7 +30,7 @@ class Folder {
   int try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts);
 
   /// Whether the ballast had something to give for an append that found no room.
-  bool make_room(const std::string& file, uint64_t bytes, Disk::Lane lane);
+  bool make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane);
   tl::unexpected<Error> failed(std::string_view verb, const std::string& file, int error) const;
 
   const std::filesystem::path path_;

@@ -16,9 +16,13 @@ uint64_t reserve_for(uint64_t capacity) {
 
 }  // namespace
 
+uint64_t SpaceWatch::unmeasured_bytes() const {
+  return writer_.written_bytes() - written_before_ + writer_.unwritten_bytes(Disk::Lane::bulk);
+}
+
 SpaceWatch::Budget SpaceWatch::filesystem_budget() const {
-  const uint64_t used = writer_.written_bytes() - written_before_ + writer_.unwritten_bytes(Disk::Lane::bulk);
-  return {space_.free_bytes - std::min(space_.free_bytes, used), reserve_for(space_.total_bytes)};
+  return {space_.free_bytes - std::min(space_.free_bytes, unmeasured_bytes()),
+          reserve_for(space_.total_bytes)};
 }
 
 SpaceWatch::Budget SpaceWatch::quota_budget() const {
@@ -42,8 +46,20 @@ StorageRoom SpaceWatch::room() const {
 }
 
 bool SpaceWatch::has_room_for_pack(uint64_t size) const {
-  const auto fits = [size](Budget budget) { return size + block_bytes <= budget.beyond(budget.reserve / 2); };
-  return fits(filesystem_budget()) && fits(quota_budget());
+  const Budget quota = quota_budget();
+  const uint64_t left = space_.free_bytes - kept_for_log_ + space_.spare_bytes;
+  return size + block_bytes + unmeasured_bytes() <= left &&
+         (quota_ == 0 || size + block_bytes <= quota.beyond(quota.reserve / 2));
+}
+
+void SpaceWatch::on_measured(Disk::Space space) {
+  const uint64_t reserve = reserve_for(space.total_bytes);
+  const bool has_leapt = space.free_bytes < space_.free_bytes / 2 || space.free_bytes / 2 > space_.free_bytes;
+  if (has_leapt || space.free_bytes >= reserve || space.free_bytes < kept_for_log_) {
+    kept_for_log_ = std::min(space.free_bytes, reserve) / 2;
+  }
+  space_ = std::move(space);
+  is_known_ = true;
 }
 
 std::optional<std::string> SpaceWatch::shortage() const {
@@ -68,8 +84,7 @@ Instant SpaceWatch::step() {
     disk_.measure([this, written = writer_.written_bytes()](const Result<Disk::Space>& space) {
       measuring_ = false;
       written_before_ = written;
-      space_ = space.value_or(Disk::Space{});
-      is_known_ = true;
+      on_measured(space.value_or(Disk::Space{}));
     });
   }
   return measuring_ ? never : next_measure_;

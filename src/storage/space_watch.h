@@ -12,6 +12,8 @@ namespace pluck {
 /// counted on may use half of it, so that accepted triggers are saved even if its estimate was off. The rest
 /// is for the log, without which a run could be neither stopped nor released; for the same reason pages are
 /// never refused for the quota's sake.
+///
+/// If something else takes the reserve, packs and the log share what is left in the same way.
 class SpaceWatch {
  public:
   SpaceWatch(World& world, Disk& disk, const Inventory& inventory, const SegmentWriter& writer,
@@ -34,10 +36,13 @@ class SpaceWatch {
 
     uint64_t beyond(uint64_t kept) const { return left - std::min(left, kept); }
   };
+  /// Written or queued since the space was measured.
+  uint64_t unmeasured_bytes() const;
   Budget filesystem_budget() const;
   Budget quota_budget() const;
   /// How many bytes of packs the free inodes are sure to do for.
   uint64_t inode_room() const;
+  void on_measured(Disk::Space space);
 
   World& world_;
   Disk& disk_;
@@ -46,6 +51,7 @@ class SpaceWatch {
   uint64_t quota_;
   Disk::Space space_;
   bool is_known_ = false;
+  uint64_t kept_for_log_ = 0;    ///< On the filesystem.
   uint64_t written_before_ = 0;  ///< SegmentWriter::written_bytes when the space was measured.
   bool measuring_ = false;
   Instant next_measure_{};

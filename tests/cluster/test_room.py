@@ -1,19 +1,26 @@
 """However room is spread or taken away, a trigger is saved or busy, and a run can be stopped and released."""
 
 import contextlib
+import ctypes
 import random
 import socket
 import struct
+import subprocess
 import threading
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from checker.detector import MS, Detector
 from harness.client import decision, window
-from harness.disks import SmallDisk
+from harness.disks import Disk, SmallDisk
 from harness.heavy import HEAVY, play
 from harness.waiting import eventually, now
 from test_release import Mounts, release, two_copies
+
+PR_CAPBSET_DROP, CAP_SYS_RESOURCE = 24, 24
 
 
 def on_disks(configured, cleanup, disks, **options):
@@ -106,6 +113,56 @@ def test_a_run_is_stopped_and_released_on_disks_that_are_kept_full(configured, c
         cluster.down()
         cluster.up()
     assert "released" in cluster.pluck("get", 1, "--run", 1, expect=1).stderr
+
+
+@pytest.mark.parametrize("left_bytes", [0, 4 << 20])
+def test_triggers_are_saved_that_were_accepted_before_something_else_took_the_room(
+    configured, cleanup, left_bytes
+):
+    cluster, disks = on_disks(configured, cleanup, [{}] * 3)
+    client = cluster.client(
+        [decision(f"k{n}", now() + (2000 + 20 * n) * MS, send=0) for n in range(20)], timeout=20
+    )
+    client.wait_for("accepted", 20)
+    for disk in disks:
+        disk.fill(leaving=left_bytes)
+    assert client.heard("saved") == []
+    assert {outcome.result for outcome in client.finish()} == {"saved"}
+    assert cluster.status()["busy"] == "storage"
+    cluster.check()
+
+
+def start_as_an_ordinary_user(cluster):
+    """As far as disks can tell. A thread passes its capabilities on to what it starts, and to nothing else."""
+
+    def start():
+        assert ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_RESOURCE, 0, 0, 0) == 0
+        cluster.up()
+
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(start).result()
+
+
+def test_a_run_is_stopped_and_released_when_root_has_taken_its_own_blocks_too(configured, cleanup):
+    cluster = configured(detector=HEAVY)
+    mounts = Mounts(cluster.root, cleanup)
+    points = [mounts.new_disk() for _ in range(3)]
+    cluster.folder("storage-0").parent.mkdir()
+    for number, point in enumerate(points):
+        cluster.folder(f"storage-{number}").symlink_to(point)
+    start_as_an_ordinary_user(cluster)
+    cluster.start_run()
+    assert set(play(cluster, 5)) == {"saved"}
+    time.sleep(0.5)  # For the ballast to be made.
+    for point in points:
+        Disk(point, 64).fill()
+        # The nodes run as root too, so the reserved blocks pass to another user once root has taken them.
+        subprocess.run(["mount", "-o", "remount,resuid=65534,resgid=65534", point], check=True)
+    eventually(lambda: cluster.status()["busy"] == "storage", "busy")
+    for command in ("pause", "resume") * 5:
+        cluster.pluck("run", command)
+    cluster.stop_run()
+    release(cluster, *two_copies(cluster))
 
 
 def test_two_copies_on_one_disk_release_nothing_without_the_operator_s_word(cluster, cleanup):

@@ -65,10 +65,11 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
 
 /// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
 /// one that was down never hears of them. So the retired nodes together are a witness like any other.
-std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest, const Summary& all) {
+std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest,
+                                           const Summary& all) {
   for (const auto& [node, survey] : surveys) {
-    if (surveys.size() - newest.firmly_retired.size() == 2 && std::ranges::count(newest.firmly_retired, node) > 0 &&
-        flaw_of(node, survey, newest, all)) {
+    if (surveys.size() - newest.firmly_retired.size() == 2 &&
+        std::ranges::count(newest.firmly_retired, node) > 0 && flaw_of(node, survey, newest, all)) {
       return fmt::format("storage-{} is retired", node);
     }
   }

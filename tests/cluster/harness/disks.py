@@ -27,7 +27,7 @@ class Disk:
     def __exit__(self, *error):
         subprocess.run(["umount", "--lazy", self._folder], check=True)
 
-    def fill(self):
+    def fill(self, leaving=0):
         with open(self._folder / "filler", "ab", buffering=0) as filler:
             size = self._megabytes << 20
             while size >= 4096:
@@ -36,6 +36,7 @@ class Disk:
                 except OSError as error:
                     assert error.errno == errno.ENOSPC
                     size //= 2
+            filler.truncate(os.fstat(filler.fileno()).st_size - leaving)
 
     def free(self):
         os.remove(self._folder / "filler")
