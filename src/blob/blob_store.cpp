@@ -23,7 +23,7 @@ class RemoteBlobStore final : public BlobStore {
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }
 
   void put(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done) override {
-    put_page(label, std::move(parts), std::move(done), nullptr);
+    put_pack(label, std::move(parts), if_stored(std::move(done)));
   }
 
   void put_pack(const BlobLabel& label, std::vector<Bytes> parts,
@@ -34,9 +34,12 @@ class RemoteBlobStore final : public BlobStore {
 
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                 std::function<void(bool)> on_third) override {
+    view_.note_page(label);
     const BlobRef ref = name(parts);
     writer_.put(ref, label, std::move(parts), false, if_stored(std::move(done)), std::move(on_third));
   }
+
+  bool awaits_new_page() const override { return view_.awaits_new_page(); }
 
   void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
                  std::function<void(BlobRef)> done) override {

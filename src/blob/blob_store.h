@@ -94,6 +94,9 @@ class BlobStore : public Machine {
   /// Writes to a retired node again, for as long as it takes to commit that it is reinstated.
   virtual void take_back(StorageId /*node*/) {}
 
+  /// Whether a blank folder gets no orders until one more page has been written and committed.
+  virtual bool awaits_new_page() const { return false; }
+
   /// Whether two suitable nodes have answered lately and can write blobs of this kind.
   virtual bool can_store(BlobKind kind) const = 0;
   /// How many more bytes of packs fit, twice, on the nodes that answer. Room for the log is set aside.

@@ -145,8 +145,30 @@ bool StorageView::needs_orders(StorageId node) const {
   }
   const LogPosition due = announced_.value().position();
   const StorageState& state = links_[node.value].state;
+  // Orders make a blank folder a witness of the log's end. So the end must first have moved past all that
+  // the node may have acknowledged and lost (T9).
+  if (const std::optional<LogPlace>& first_new_page = links_[node.value].first_new_page;
+      !state.folder.reached && (!first_new_page || history_.followed().value().as_of < *first_new_page)) {
+    return false;
+  }
   const LogPosition reached = state.folder.reached.value_or(LogPosition{});
   return !state.confirmed || reached.era != due.era || reached.place < due.place;
+}
+
+void StorageView::note_page(const BlobLabel& label) {
+  next_page_ = {label.epoch, label.page + 1};
+  if (label.kind != BlobKind::opening_page) {
+    return;
+  }
+  // The epochs may have begun anew, on emptied folders.
+  for (Link& link : links_) {
+    link.first_new_page = link.first_new_page ? std::optional(LogPlace{}) : std::nullopt;
+  }
+}
+
+bool StorageView::awaits_new_page() const {
+  return std::ranges::any_of(
+      links_, [this](const Link& link) { return !link.state.folder.reached && link.first_new_page == next_page_; });
 }
 
 void StorageView::take_back(StorageId node) {
@@ -191,6 +213,12 @@ void StorageView::on_state(StorageId node, StorageState state) {
   link.state = std::move(state);
   link.asked = false;
   link.silent_since.reset();
+  if (!link.first_new_page) {
+    link.first_new_page = next_page_;
+    if (needs_orders(node)) {
+      ask(node);
+    }
+  }
 }
 
 void StorageView::ask(StorageId node) {

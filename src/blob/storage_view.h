@@ -68,6 +68,11 @@ class StorageView {
   void announce(const StorageOrders& orders);
   bool would_leave_its_history(const StorageOrders& orders) const;
 
+  /// Call it as a leader begins to write each page.
+  void note_page(const BlobLabel& label);
+  /// As in BlobStore.
+  bool awaits_new_page() const;
+
   /// As BlobStore::take_back.
   void take_back(StorageId node);
 
@@ -85,6 +90,8 @@ class StorageView {
     std::optional<Duration> silent_since;
     size_t queued_bytes = 0;
     StorageState state;
+    /// The first page to be begun after the node first answered on this connection.
+    std::optional<LogPlace> first_new_page;
   };
 
   void review_domains();
@@ -102,6 +109,7 @@ class StorageView {
   KnownHistory history_;
   std::optional<StorageOrders> announced_;  ///< As they were when they last changed.
   Instant gives_orders_until_{};
+  LogPlace next_page_;
   std::vector<uint32_t> domains_;
   std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.
   std::optional<StorageId> taken_back_;
