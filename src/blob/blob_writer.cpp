@@ -63,7 +63,8 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const Target& target = targets_[node.value];
     const bool named = put.prefer_named && (node == put.ref.first_copy || node == put.ref.second_copy);
     const bool full = view_.room(node) < put.ref.size;
-    return std::tuple(now < target.shunned_until, !named, full, target.windows[urgency].bytes,
+    const uint64_t thirds = urgency == pages ? third_copier_.bytes_in_flight(node) : 0;
+    return std::tuple(now < target.shunned_until, !named, full, target.windows[urgency].bytes + thirds,
                       world_.random());
   };
   std::optional<StorageId> best;

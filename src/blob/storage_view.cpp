@@ -167,8 +167,9 @@ void StorageView::note_page(const BlobLabel& label) {
 }
 
 bool StorageView::awaits_new_page() const {
-  return std::ranges::any_of(
-      links_, [this](const Link& link) { return !link.state.folder.reached && link.first_new_page == next_page_; });
+  return std::ranges::any_of(links_, [this](const Link& link) {
+    return !link.state.folder.reached && link.first_new_page == next_page_;
+  });
 }
 
 void StorageView::take_back(StorageId node) {

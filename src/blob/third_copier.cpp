@@ -19,9 +19,9 @@ void tell(const ThirdCopier::Done& done, bool stored) {
 
 }  // namespace
 
-bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) {
+bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) const {
   return view_.takes(node, BlobKind::page) && view_.silence(node) < longest_silence &&
-         bytes_in_flight_[node] < window_bytes &&
+         bytes_in_flight(node) < window_bytes &&
          is_fit_third(view_.domains(), view_.orders(), node, first, second);
 }
 
@@ -41,7 +41,7 @@ void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& la
   }
   const Peer peer = view_.peer(*node);
   flights_.emplace(request, Flight{*node, ref.size + overhead_bytes, std::move(done)});
-  bytes_in_flight_[*node] += ref.size + overhead_bytes;
+  bytes_in_flight_[node->value] += ref.size + overhead_bytes;
   world_.send(peer,
               PutBlob{.request = request,
                       .id = ref.id,
@@ -74,7 +74,7 @@ void ThirdCopier::on_close(StorageId node) {
 
 void ThirdCopier::land(uint64_t request, bool stored) {
   const Flight flight = std::move(flights_.extract(request).mapped());
-  bytes_in_flight_[flight.node] -= flight.bytes;
+  bytes_in_flight_[flight.node.value] -= flight.bytes;
   tell(flight.done, stored);
 }
 

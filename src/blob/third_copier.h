@@ -16,7 +16,8 @@ class ThirdCopier {
   /// May be null. Hears whether the third node has synced the page, and nothing while that node is silent.
   using Done = std::function<void(bool stored)>;
 
-  ThirdCopier(World& world, const StorageView& view) : world_(world), view_(view) {}
+  ThirdCopier(World& world, const StorageView& view)
+      : world_(world), view_(view), bytes_in_flight_(view.size()) {}
 
   /// A node that could take the third copy of a page that goes to these two.
   std::optional<StorageId> choose(StorageId first, StorageId second);
@@ -24,6 +25,9 @@ class ThirdCopier {
   /// at once.
   void send(uint64_t request, const BlobRef& ref, const BlobLabel& label, const std::vector<Bytes>& parts,
             std::optional<StorageId> planned, Done done);
+
+  /// A page that a commit waits for would queue behind these.
+  uint64_t bytes_in_flight(StorageId node) const { return bytes_in_flight_[node.value]; }
 
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node);
@@ -35,13 +39,13 @@ class ThirdCopier {
     Done done;
   };
 
-  bool can_take(StorageId node, StorageId first, StorageId second);
+  bool can_take(StorageId node, StorageId first, StorageId second) const;
   void land(uint64_t request, bool stored);
 
   World& world_;
   const StorageView& view_;
-  std::map<uint64_t, Flight> flights_;  ///< By request.
-  std::map<StorageId, uint64_t> bytes_in_flight_;
+  std::map<uint64_t, Flight> flights_;     ///< By request.
+  std::vector<uint64_t> bytes_in_flight_;  ///< By node.
 };
 
 }  // namespace pluck

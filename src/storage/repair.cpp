@@ -189,7 +189,8 @@ bool Repair::could_make_third_copies() const {
   return !inventory_.pages_with_one_partner().empty() && std::ranges::count_if(partners_, answers) >= 2;
 }
 
-/// Both holders of a page start from its name, so they pick the same node.
+/// Both holders of a page start from its name, and wait for a node that is briefly out, so they pick the
+/// same.
 void Repair::find_third_nodes() {
   const std::vector<BlobId> pages =
       inventory_.pages_with_one_partner().list(next_for_third_, highest_blob_id, blobs_per_move);
@@ -199,7 +200,8 @@ void Repair::find_third_nodes() {
     const std::optional<StorageId> third =
         find_from(id.writer + id.serial, nodes_.size(), [&](StorageId node) {
           return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) &&
-                 partners_.at(node).takes_blobs();
+                 !is_lost(node) &&
+                 std::max(partners_.at(node).silence(), partners_.at(node).refusal()) <= replace_after;
         });
     if (third && has_room_for_more(*third)) {
       expect_copy(id, *third);

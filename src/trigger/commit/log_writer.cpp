@@ -34,7 +34,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
       opening_page_(draft_page_),
       stored_page_(head.number),
       written_page_(head.number),
-      third_copy_(office.epoch, head),
+      third_copy_(office, head),
       office_(office),
       committed_page_(head.number),
       committed_state_(head.state),
@@ -203,9 +203,9 @@ Instant LogWriter::write_next_page(Instant now) {
     return never;
   }
   if (number == draft_page_) {
-    const bool has_news = draft_since_ != never || number <= opening_page_ + 1 ||
-                          firmly_retired_ != firmly_retired(state_) ||
-                          (now >= clean_end_lapses_at_ && !is_out_of_touch()) || context_.blobs.awaits_new_page();
+    const bool has_news =
+        draft_since_ != never || number <= opening_page_ + 1 || firmly_retired_ != firmly_retired(state_) ||
+        (now >= clean_end_lapses_at_ && !is_out_of_touch()) || context_.blobs.awaits_new_page();
     // On full disks, idle pages would use up the room that stop and release need.
     if (!has_news && (state_.phase == RunPhase::stopped || context_.blobs.free_bytes() < least_free_bytes)) {
       return never;

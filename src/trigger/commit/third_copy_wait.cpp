@@ -11,11 +11,12 @@ constexpr Duration patience = 1s;
 
 }  // namespace
 
-ThirdCopyWait::ThirdCopyWait(Epoch epoch, const PageHeader& head)
+ThirdCopyWait::ThirdCopyWait(const Office& office, const PageHeader& head)
     : waiting_through_(head.number), storage_nodes_(head.state.storage_nodes) {
-  if (is_salvage(epoch, head)) {
+  if (is_salvage(office.epoch, head)) {
     waiting_through_ = head.number + 2;
-  } else if (head.state.is_clean_end) {
+  } else if (head.state.is_clean_end || office.lineage) {
+    // A search may have found the page after a clean end on two nodes, before that had its third copy.
     waiting_through_ = head.number + 1;
   }
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "format/page.h"
+#include "trigger/office.h"
 
 namespace pluck {
 
@@ -13,7 +14,7 @@ namespace pluck {
 class ThirdCopyWait {
  public:
   /// `head` is the page that the epoch follows.
-  ThirdCopyWait(Epoch epoch, const PageHeader& head);
+  ThirdCopyWait(const Office& office, const PageHeader& head);
 
   /// Call it for each page, in order.
   void begin_page(const PageHeader& header);
