@@ -215,9 +215,16 @@ TEST_P(Scenario, AKeyIsKeptForAsLongAsASearchForItsRetryWaitsForAPage) {
       trial.cluster.disk(StorageId{node.index}).conditions.read_errors = chance;
     }
   };
+  // A leader that has only just read the log must search it for any old time.
+  for (const Node& node : config.nodes_of(Role::trigger)) {
+    trial.faults.crash(node, 50ms);
+  }
+  answered(trial.submit(decision(), 0));
+  answered(trial.submit(decision(), 1));
+  trial.run_for(200ms);
   // The retry arrives during the search for the first attempt, and its own search then stalls.
-  Decision old = decision(module(0), -5s, 0s);
-  old.after = 5s;
+  Decision old = decision(module(0), -5500ms, 0s);
+  old.after = 5500ms;
   const Attempt& first = trial.submit(old, 0);
   trial.run_for(500us);
   const Attempt& retry = trial.submit(old, 1);
