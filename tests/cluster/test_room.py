@@ -133,7 +133,7 @@ def test_triggers_are_saved_that_were_accepted_before_something_else_took_the_ro
 
 
 def start_as_an_ordinary_user(cluster):
-    """As far as disks can tell. A thread passes its capabilities on to what it starts, and to nothing else."""
+    """As far as disks can tell. A thread passes its capabilities on only to what it starts."""
 
     def start():
         assert ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_RESOURCE, 0, 0, 0) == 0
