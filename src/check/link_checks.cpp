@@ -16,10 +16,13 @@ namespace {
 
 /// A busy host holds a thread up for this long now and then.
 constexpr Duration shortest_queue = 50ms;
+/// A longer one helps only on a host that has far more work than cores.
+constexpr int ample_queue_bytes = 64 << 20;
 
 Finding check_queue(const Config& config, size_t links, const UdpSocket& socket) {
-  const int wanted = wanted_queue_bytes(config.detector, links);
-  const int granted = socket.ask_for_queue(wanted);
+  const int asked = wanted_queue_bytes(config.detector, links);
+  const int granted = socket.ask_for_queue(asked);
+  const int wanted = std::min(asked, ample_queue_bytes);
   const Duration length = queue_length(config.detector, links, granted);
   int64_t limit = 0;
   std::ifstream("/proc/sys/net/core/rmem_max") >> limit;
@@ -34,7 +37,7 @@ Finding check_queue(const Config& config, size_t links, const UdpSocket& socket)
     return {"links", Verdict::note,
             fmt::format("{} for this user; nodes that run without CAP_NET_ADMIN need {}", text, cure)};
   }
-  return {"links", Verdict::ok, text + ", as net.core.rmem_max allows"};
+  return {"links", Verdict::ok, text + ", and net.core.rmem_max is high enough"};
 }
 
 struct Interface {

@@ -18,7 +18,7 @@ constexpr size_t max_sockets = 128;
 /// Slower links share a socket, since a call for each would bring only a packet or none.
 constexpr double least_socket_bytes_per_second = 1e6;
 constexpr double least_queue_bytes = 4 << 20;
-constexpr double most_queue_bytes = 64 << 20;
+constexpr double most_queue_bytes = 256 << 20;
 /// This leaves a thread time to catch up even if packets are small and come one by one. See
 /// journal/real-links.md.
 constexpr double thread_bytes_per_second = 250e6;

@@ -172,7 +172,8 @@ def test_losses_are_counted_by_cause_and_link(udp):
 def test_several_links_from_one_port_may_come_joined(running):
     """As a network card joins them. The kernel gives all of them to the first one's socket."""
     detector = dataclasses.replace(SLOW, sample_period_ns=2000)
-    cluster = running(detector=detector, settings={**UDP, "links.reorder_s": 0.5})
+    # The links send nothing until then, and records do not wait for a link that has stalled.
+    cluster = running(detector=detector, settings={**UDP, "detector.link_wait_s": 90})
     first = now() // detector.sample_period_ns // FRAME * FRAME - 20 * FRAME
     packets = [packet(link, first + frame * FRAME) for frame in range(20) for link in (0, 1)]
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
@@ -183,9 +184,8 @@ def test_several_links_from_one_port_may_come_joined(running):
 
 
 def test_the_kernels_full_queue_is_named(running):
-    cluster = running(
-        detector=dataclasses.replace(FULL_RATE, links_per_module=2), readouts=1, settings=FAST_UDP
-    )
+    detector = dataclasses.replace(FULL_RATE, links_per_module=2, sample_period_ns=32_000)
+    cluster = running(detector=detector, readouts=1, settings=UDP)
     resume = cluster.pause("link-0")
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
         sender.connect(("127.0.0.1", cluster.nodes()["readout-0"]["port"]))
