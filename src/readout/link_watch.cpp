@@ -9,8 +9,8 @@ namespace {
 constexpr Duration usual_lag = 40ms;
 /// A link that stays further behind is late. Triggers on it cannot be saved in the promised time.
 constexpr Duration notable_lag = 500ms;
-/// A count that stands still for this long has stopped rising. The leader has a node look more often.
-constexpr Duration longest_rest = 300ms;
+/// A link counts as skipping for this long after a loss. The leader has a node look more often.
+constexpr Duration after_a_loss = 300ms;
 
 }  // namespace
 
@@ -25,8 +25,17 @@ void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
 }
 
 bool LinkWatch::Rise::is_rising(Instant now) const {
-  return rose_at_ && now - *rose_at_ < longest_rest;
+  return rose_at_ && now - *rose_at_ < longest_rest_;
 }
+
+// A link that is not stalled sends at least twice in `link_wait`.
+LinkWatch::LinkWatch(const Config& config)
+    : geometry_(config.detector),
+      link_wait_(config.link_wait),
+      longest_lag_(config.longest_lag()),
+      early_(link_wait_ / 2),
+      passed_(link_wait_ / 2),
+      lost_(after_a_loss) {}
 
 void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   const SampleIndex written = ring.written();
@@ -66,11 +75,18 @@ std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
   return progress.trouble || overdue_ > usual_lag ? std::optional(progress) : std::nullopt;
 }
 
+/// It sends the samples of the host's time, and they are dropped.
+bool LinkWatch::has_gone_back_with_host() const {
+  return passed_.is_rising(last_look_) && silent_for_ > 0ns &&
+         std::chrono::abs(dropped_offset_) <= notable_lag;
+}
+
 LinkProgress LinkWatch::diagnose_stall() const {
-  if (-overdue_ > max_link_clock_lead && passed_.is_rising(last_look_)) {
+  if (-overdue_ > max_link_clock_lead && has_gone_back_with_host()) {
     return {.trouble = LinkTrouble::clock_set_back, .lasted = silent_for_, .offset = overdue_};
   }
-  if (early_.is_rising(last_look_) || passed_.is_rising(last_look_)) {
+  if ((early_.is_rising(last_look_) || passed_.is_rising(last_look_)) &&
+      std::chrono::abs(dropped_offset_) > max_link_clock_lead) {
     return {.trouble = dropped_offset_ > 0ns ? LinkTrouble::clock_ahead : LinkTrouble::clock_behind,
             .lasted = silent_for_,
             .offset = dropped_offset_};

@@ -13,15 +13,14 @@ namespace pluck {
 
 class LinkWatch {
  public:
-  explicit LinkWatch(const Config& config)
-      : geometry_(config.detector), link_wait_(config.link_wait), longest_lag_(config.longest_lag()) {}
+  explicit LinkWatch(const Config& config);
 
   /// The clocks were read before this call reads the ring.
   void observe(const Ring& ring, Instant now, DetectorTime clock);
 
   bool is_stalled() const { return silent_for_ >= link_wait_; }
   /// Whether its latest samples were written, as far as can be told yet.
-  bool is_writing() const { return !is_stalled() && !(passed_.is_rising(last_look_) && silent_for_ > 0ns); }
+  bool is_writing() const { return !is_stalled() && !has_gone_back_with_host(); }
   /// Earlier samples that the link has not written are not waited for. This stays when the link resumes,
   /// since the leader has been told.
   SampleIndex given_up() const { return given_up_; }
@@ -35,12 +34,16 @@ class LinkWatch {
   /// A stretch of time in which one of the link's counts keeps rising.
   class Rise {
    public:
+    /// It ends when the count has stood still for `longest_rest`.
+    explicit Rise(Duration longest_rest) : longest_rest_(longest_rest) {}
+
     void observe(uint64_t count, Instant last_look, Instant now);
     bool is_rising(Instant now) const;
     Duration lasted(Instant now) const { return now - began_; }
     Range<uint64_t> counts() const { return {first_count_, count_.value_or(0)}; }
 
    private:
+    Duration longest_rest_;
     std::optional<uint64_t> count_;
     uint64_t first_count_ = 0;
     Instant began_;
@@ -49,6 +52,7 @@ class LinkWatch {
 
   Duration look_interval() const { return link_wait_ / 8; }
   bool is_too_far_behind() const { return far_behind_for_ >= link_wait_; }
+  bool has_gone_back_with_host() const;
   LinkProgress diagnose_stall() const;
   LinkProgress diagnose_flow() const;
 

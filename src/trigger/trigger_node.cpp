@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/wording.h"
 #include "trigger/leader.h"
 #include "trigger/standby/standby.h"
 
@@ -169,6 +170,12 @@ class TriggerNode : public Machine {
     // An unknown end has an alarm of its own.
     if (!report.ready && !now.unknown_end) {
       report.alarms.push_back(now.activity);
+    }
+    if (const auto names =
+            leader_ ? leader_->readouts().reached_by_detour() : std::vector<std::string_view>();
+        !names.empty()) {
+      report.alarms.push_back(
+          fmt::format("it reaches {} only through a builder; look for a broken path", some_of(names, 8)));
     }
     context_.world.send(peer, report);
   }

@@ -122,6 +122,21 @@ def test_a_window_that_is_open_when_the_clocks_are_set_back_gets_its_record(conf
     assert save(cluster, decision("later", now() - HOUR - 20 * MS), 2)["complete"]
 
 
+def test_links_that_would_repeat_timestamps_are_named_and_hold_nothing_up(configured):
+    cluster = configured()
+    clock = start_on_one_clock(cluster, ["link", "readout", "trigger"])
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    time.sleep(6)
+    clock.set(-5)
+    alarm(cluster, r"set back, so links 0, 1, .* would repeat timestamps")
+    assert save(cluster, decision("taken before", now() - 5 * SECOND, modules="all"), 2)["complete"]
+    eventually(
+        lambda: not any("set back" in text for text in cluster.status()["alarms"]), "the links to go on"
+    )
+    assert save(cluster, decision("taken after", now() - 4 * SECOND, modules="all"), 3)["complete"]
+
+
 @pytest.mark.parametrize("seconds", [10, -3600])
 def test_one_of_two_readout_hosts_with_a_wrong_clock_costs_only_its_own_links(configured, seconds):
     cluster = configured(detector=Detector(buffer_s=2))
@@ -219,6 +234,7 @@ def test_only_the_leaders_server_is_cut_from_a_readout_host(running):
         assert not client.heard("saved")
         client.finish()
         assert cluster.leader() == leader
+        alarm(cluster, f"{leader}: it reaches readout-1 only through a builder")
         cluster.network.heal()
         load.run_for(1)
     cluster.check()

@@ -30,6 +30,7 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
     const Keep keep = claims_.next_keep(readout);
     context_.world.send(peer, keep);
     route.direct = {keep.serial, now};
+    route.asked = keep.serial;
     return true;
   }
   const bool wants_detour = now - route.unanswered_since >= patience || (route.needs_detour && !route.direct);
@@ -48,6 +49,7 @@ bool ReadoutRoutes::send_via_builder(uint32_t readout) {
   const KeepVia via{readout, claims_.next_keep(readout)};
   context_.world.send(peer_of(context_.builders.nodes()[*builder]), via);
   route.builder = *builder;
+  route.asked = via.keep.serial;
   route.detour = {via.keep.serial, context_.world.now()};
   return true;
 }
@@ -60,7 +62,7 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
   if (question && question->serial == kept.serial) {
     answer.asked_at = std::exchange(question, std::nullopt)->asked_at;
   }
-  if (kept.serial < route.answered) {
+  if (kept.serial < route.answered || kept.serial > route.asked) {
     return std::nullopt;
   }
   route.answered = kept.serial;
@@ -77,6 +79,17 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
                  needs_detour ? "only through a builder" : "directly again");
   }
   return answer;
+}
+
+std::vector<std::string_view> ReadoutRoutes::reached_by_detour() const {
+  std::vector<std::string_view> names;
+  for (const Node& node : nodes_) {
+    const Route& route = routes_[node.index];
+    if (route.needs_detour && route.unanswered_since > context_.world.now() - 4 * patience) {
+      names.push_back(node.name);
+    }
+  }
+  return names;
 }
 
 }  // namespace pluck

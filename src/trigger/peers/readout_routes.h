@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "format/readout_messages.h"
@@ -22,9 +23,11 @@ class ReadoutRoutes {
     /// When its Keep went out, if that is still known.
     std::optional<Instant> asked_at;
   };
-  /// Nothing if a later answer has overtaken it.
+  /// Nothing if a later answer has overtaken it, or it answers no Keep.
   std::optional<Answer> on_kept(uint32_t readout, const Kept& kept, bool came_via_builder);
   void on_close(uint32_t readout) { routes_[readout].direct.reset(); }
+  /// The names of the nodes whose last answers came through a builder.
+  std::vector<std::string_view> reached_by_detour() const;
 
  private:
   struct Question {
@@ -37,7 +40,8 @@ class ReadoutRoutes {
     Instant unanswered_since = never;
     uint32_t builder = 0;  ///< That of the last detour.
     bool needs_detour = false;
-    uint64_t answered = 0;  ///< The highest serial.
+    uint64_t asked = 0;  ///< This and the next are the highest serials.
+    uint64_t answered = 0;
   };
 
   bool send_via_builder(uint32_t readout);

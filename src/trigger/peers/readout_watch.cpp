@@ -75,16 +75,13 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
   }
   take_turns(std::min(round_, now - std::exchange(last_review_, now)));
   review_silences(now);
-  Duration most_lead{};
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
     claims_.pass_over(node.index, readout.silent_since.has_value());
     readout.lead = clock_.lead_of(node.index);
-    most_lead = std::max(most_lead, readout.lead);
   }
   const Config& config = context_.config;
-  claims_.set_endangered(config.detector.sample_from(detector_now() + std::min(most_lead, config.buffer) -
-                                                     config.buffer + round_));
+  claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + round_));
   claims_.review();
   modules_.review(now, excluded);
 

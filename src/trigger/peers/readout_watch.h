@@ -25,6 +25,7 @@ class ReadoutWatch {
   void suspect(ModuleId module) { modules_.suspect(module); }
   /// The links of nodes that have been silent for so long that records no longer wait for them.
   const RangeSet<LinkId>& unreachable() const { return unreachable_; }
+  std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }
 
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder = false);
   void on_open(uint32_t readout) { polls_[readout].is_due = true; }

@@ -70,6 +70,31 @@ TEST_F(FetchTest, ASilentLinkIsWaitedForAndThenNamedAlone) {
   EXPECT_EQ(metric("stalled_links"), 0);
 }
 
+TEST_F(FetchTest, NeitherOverdueSamplesNorThoseFarAheadOfTheClockAreWaitedFor) {
+  run_until(500);
+  const Piece soon = on_link(0, 5000, 5010);
+  EXPECT_EQ(fetch(soon), std::nullopt);
+  EXPECT_TRUE(ask<Fetched>(Fetch{.pieces = {soon}, .overdue = at(5000, 5010)}).pieces.at(0).has_value());
+  EXPECT_EQ(fetch(on_link(0, 20'000, 20'010)), Gaps{gap(0, 20'000, 20'010, not_arrived)});
+  EXPECT_EQ(fetch({soon.links, {at(5000, 5010), at(20'000, 20'010)}}), std::nullopt);
+}
+
+TEST_F(FetchTest, ALinkThatLeavesSamplesOutIsReportedAsSkippingForAMoment) {
+  run_until(500);
+  EXPECT_TRUE(keep({}).links.empty());
+  silent = {2};
+  run_until(520);
+  silent = {};
+  run_until(600);
+  const Kept kept = keep({});
+  ASSERT_EQ(kept.links.size(), 1);
+  EXPECT_EQ(kept.links[0].link, LinkId{2});
+  EXPECT_EQ(kept.links[0].trouble, LinkTrouble::skipping);
+  EXPECT_EQ(kept.links[0].lasted, 100ms);
+  run_until(1000);
+  EXPECT_TRUE(keep({}).links.empty());
+}
+
 TEST_F(FetchTest, ALinkProcessThatNeverStartsHasStalled) {
   silent = {0, 1, 2, 3};
   EXPECT_EQ(fetch(on_link(0, -10, 0)), std::nullopt);
