@@ -1,0 +1,47 @@
+# Wrong clocks
+
+## The problem
+
+In 88ce916 a link counted as stalled only if it wrote nothing, and a trigger waited for one cluster-wide clock. Every test in
+`tests/cluster/test_wrong_clocks.py` that was run against that build (13 of 14; one was added later) failed:
+
+| Fault | 88ce916 |
+|---|---|
+| A link an hour behind from its start | Its trigger was accepted and not saved in the test's 4 s |
+| The same from 1 s on; links on TAI; a link 6 s late | No alarm named a clock |
+| `clock_offset_s` | An unknown key |
+| The clocks set back an hour under an open window, with simulated or UDP links | Accepted and not saved |
+| One of two readout hosts 10 s ahead | Triggers on the healthy one were refused |
+| One of two readout hosts an hour behind | A trigger on both was accepted and not saved |
+
+## What was chosen
+
+- **The offset is added in `World::clock()`**, so no state machine knows of it. `RingWriter` adds it itself, so that programs
+  which pass `system_clock::now()` keep working.
+- **One bound, `Config::longest_lag`.** `link_wait_s` would have been the simplest, but a link or host 3 s late lost nothing
+  before, and should not now. The buffer alone is too short on small rings: a leader whose time is wrong asks up to 10.25 s early for a
+  window that was announced ahead. Hence at least 11 s.
+- **Three rules end a wait.** The node gives up a link that is further behind. The node does not wait for samples that far ahead
+  of its clock, which covers clocks that are set back. The leader marks a trigger overdue by the steady clock, which covers the rest, such
+  as a clock that almost stands still. The last alone would do, but every trigger on a sick link would then wait 13 s.
+- **Overdue is a range of samples in the job,** not a flag. Jobs are shared, and a flag would have cost other triggers their last samples.
+- **A window is refused only if every clock that it could be meant for says so.** With two readout hosts there is no majority,
+  and the leader may be on the wrong one.
+- **The cause is an event in the log,** not a new reason for gaps. Programs that know the released reasons keep working, and the
+  event has room for the offset.
+- **The key index doubts only the times of slices that it has dropped.** Its horizon only rose, so after a clock had leapt ahead
+  and returned, every new decision would have been looked up in the log until real time caught up. This was read, not measured.
+
+## What was not done
+
+Links that follow their host back to timestamps that they have used stay silent until those have passed. Writing them again was
+considered on paper. But the ring's sequence lock, the hold areas and the sharing of packs all take a timestamp to name one sample,
+and a trigger that was unsaved across the repeat could be saved as complete with samples from the wrong hour. The loss is
+bounded by the step, and an alarm gives its length. Links with a clock of their own, which is how hardware works, now go on through such a step.
+
+## Modules that stayed suspect
+
+After one of 15 striped machines was paused, fresh windows waited 100 ms longer for good. The guess was right: a module was trusted again only
+when the oldest of its ten nodes' answers was within 50 ms of the present, and nodes are asked in turn over 100 ms. It needs enough suspect
+modules that they are not asked out of turn, which is why small tests missed it. With 10 modules striped over 10 nodes on loopback, the median
+wait in 88ce916 went from 13 ms to 116 ms. Each node is now judged by its own clock at its own answer, and needs to catch up only once.
