@@ -102,7 +102,8 @@ void KeyIndex::add(const DecisionId& id, TriggerId trigger, uint64_t fingerprint
     const size_t expected = before == slices_.end() ? 0 : before->second.entries.size();
     Slice& slice = slices_[slice_of(id.t)];
     slice.entries.reserve(expected);
-    slice.born = now_ ? std::clamp(id.t, *now_, *now_ + max_lead) + set_back_ : id.t;
+    now_ = now_.value_or(id.t);
+    slice.born = elapsed_ + (std::clamp(id.t, *now_, *now_ + max_lead) - *now_);
     recent_.reset();
   }
   Slice& slice = *find_slice(id.t);
@@ -127,14 +128,15 @@ void KeyIndex::give_up(const DecisionId& id) {
 }
 
 void KeyIndex::forget(DetectorTime now, Duration retention) {
-  set_back_ += std::max(0ns, std::exchange(now_, now).value_or(now) - now);
+  const DetectorTime before = std::exchange(now_, now).value_or(now);
+  elapsed_ += std::clamp(now, before, before + 2 * retention) - before;
   recent_.reset();
   auto next = slices_.lower_bound(sweep_from_);
   for (Budget budget; next != slices_.end() && !budget.is_spent();) {
     const auto place = next++;
     Slice& slice = place->second;
     budget.spend(4);
-    const Duration age = now + set_back_ - slice.born;
+    const Duration age = elapsed_ - slice.born;
     if (slice.unsaved == 0 && age > retention) {
       doubted_.add(times_of(place->first));
       slices_.erase(place);

@@ -67,7 +67,7 @@ class KeyIndex {
  private:
   struct Slice {
     absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Entry> entries;
-    DetectorTime born;  ///< By the clock that forget() is given, plus `set_back_`.
+    Duration born{};  ///< By `elapsed_`.
     size_t unsaved = 0;
     absl::flat_hash_set<uint32_t> traces;
   };
@@ -75,7 +75,7 @@ class KeyIndex {
   Slice* find_slice(DetectorTime t);
 
   std::optional<DetectorTime> now_;
-  Duration set_back_{};  ///< The sum of that clock's steps back.
+  Duration elapsed_{};  ///< The sum of the steps forward of `now_`, of which no leap counts in full.
   RangeSet<DetectorTime> doubted_;
   std::map<int64_t, Slice> slices_;
   int64_t sweep_from_ = INT64_MIN;  ///< The slice at which forget() ran out of its budget.

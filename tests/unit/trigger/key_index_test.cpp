@@ -38,6 +38,30 @@ TEST(KeyIndex, TellsNewDecisionsFromThoseWhoseEntriesAreGone) {
   EXPECT_TRUE(keys.rules_out(DecisionId::of(other)));
 }
 
+TEST(KeyIndex, ALeapOfTheClockCastsNoDoubtOnTheTimesThatItSkipped) {
+  KeyIndex keys;
+  const DecisionId id = DecisionId::of(decision);
+  keys.add(id, TriggerId{7}, fingerprint_of(decision));
+  keys.mark_saved(id, true);
+  keys.forget(decision.t + 24h, 12s);
+  keys.forget(decision.t + 1s, 12s);
+  EXPECT_FALSE(keys.rules_out(id));
+  Decision later = decision;
+  later.t += 1s;
+  EXPECT_TRUE(keys.rules_out(DecisionId::of(later)));
+}
+
+TEST(KeyIndex, ForgetsInTimeThoughItsClockIsFarBehindTheDecisions) {
+  KeyIndex keys;
+  const DecisionId id = DecisionId::of(decision);
+  keys.forget(decision.t - 1h, 12s);
+  keys.add(id, TriggerId{7}, fingerprint_of(decision));
+  keys.mark_saved(id, true);
+  keys.forget(decision.t - 1h + 23s, 12s);
+  EXPECT_EQ(keys.find(id), nullptr);
+  EXPECT_FALSE(keys.rules_out(id));
+}
+
 TEST(Fingerprint, IgnoresOrderAndRepeatsButNothingElse) {
   const auto changed = [](auto change) {
     Decision other = decision;
