@@ -17,6 +17,8 @@ constexpr Duration redial_silence = 8s;
 constexpr Duration take_back_lease = 2min;
 /// For how long after announce(). A leader that is deposed, or cannot know, stops calling it.
 constexpr Duration orders_lease = 500ms;
+/// While the log grows, the folders' stamps are at most this far behind it.
+constexpr Duration stamp_interval = 5s;
 
 }  // namespace
 
@@ -122,10 +124,13 @@ void StorageView::follow(const StorageOrders& orders) {
 }
 
 void StorageView::announce(const StorageOrders& orders) {
-  const bool has_changed = !announced_ || !orders.say_the_same_as(*announced_);
+  const bool has_changed =
+      !announced_ || !orders.say_the_same_as(*announced_) ||
+      (orders.as_of != announced_->as_of && world_.now() >= announced_at_ + stamp_interval);
   const bool is_news = has_changed || world_.now() >= gives_orders_until_;
   if (has_changed) {
     announced_ = orders;
+    announced_at_ = world_.now();
   }
   follow(orders);
   gives_orders_until_ = world_.now() + orders_lease;

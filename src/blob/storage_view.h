@@ -108,6 +108,7 @@ class StorageView {
   std::vector<Link> links_;
   KnownHistory history_;
   std::optional<StorageOrders> announced_;  ///< As they were when they last changed.
+  Instant announced_at_{};
   Instant gives_orders_until_{};
   LogPlace next_page_;
   std::vector<uint32_t> domains_;

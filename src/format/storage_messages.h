@@ -20,12 +20,14 @@ struct StorageOrders {
   RangeSet<RunNumber> released;
   std::vector<StorageId> retired;
   RunNumber latest_run;
+  bool run_is_open = false;
 
-  /// Whether folders need not hear of these if they have `other`. Their stamps must show each epoch and each
-  /// run, or a history that went on after a backup could pass for the one that was restored from it.
+  /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
+  /// or a history that went on after a backup could pass for the one that was restored from it.
   bool say_the_same_as(const StorageOrders& other) const {
-    return std::tie(as_of.epoch, latest_run, lineage, released, retired) ==
-           std::tie(other.as_of.epoch, other.latest_run, other.lineage, other.released, other.retired);
+    return std::tie(as_of.epoch, latest_run, run_is_open, lineage, released, retired) ==
+           std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.lineage, other.released,
+                    other.retired);
   }
   LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }

@@ -79,6 +79,17 @@ TEST_P(Scenario, AFolderWithHigherEpochsFromElsewhereIsNotTakenForTheEndOfTheLog
   }
 }
 
+/// The other history began with a copy that was made in the run, and this one has only gone on taking data.
+TEST_P(Scenario, FoldersThatWentOnInTheSameRunOutvoteACopyThatWasStartedElsewhere) {
+  Trial& trial = begin();
+  const SimDisk::Files folder = another_history(trial).folders[third.value];
+  answered(trial.submit(decision()));
+  trial.run_for(7s);
+  trial.faults.misplace_folder(third, folder, 1h);
+  lose_trigger_nodes_and_etcd();
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s))).complete, true);
+}
+
 TEST_P(Scenario, WithoutAMajorityOfFoldersNoLeaderStarts) {
   Trial& trial = begin(small_config({.storage = 2}));
   answered(trial.submit(decision()));
