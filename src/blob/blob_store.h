@@ -91,7 +91,8 @@ class BlobStore : public Machine {
   /// The same, and for a moment gives the nodes these orders. Only for committed state, from a leader that
   /// etcd has just confirmed.
   virtual void announce(StorageOrders orders) = 0;
-  /// Writes to a retired node again, for as long as it takes to commit that it is reinstated.
+  /// Writes to a retired node again, for as long as it takes to commit that it is reinstated. Only if
+  /// just two others are left, since only then does the search for the log's end allow for it (T9).
   virtual void take_back(StorageId /*node*/) {}
 
   /// Whether a blank folder gets no orders until one more page has been written and committed.

@@ -178,7 +178,7 @@ bool StorageView::awaits_new_page() const {
 }
 
 void StorageView::take_back(StorageId node) {
-  if (orders().is_retired(node)) {
+  if (orders().is_retired(node) && size() - orders().retired.size() == 2) {
     taken_back_ = node;
     taken_back_until_ = world_.now() + take_back_lease;
   }
