@@ -50,7 +50,7 @@ TEST_P(Scenario, AReadoutProcessMayGoAwayAsSoonAsALateWindowIsAccepted) {
   }
 }
 
-TEST_P(Scenario, OnlyItsOwnTriggersAwaitTheWordOfAReadoutNodeThatTheLeaderCannotReach) {
+TEST_P(Scenario, OnlyItsOwnTriggersAwaitTheWordOfAReadoutNodeThatNobodyCanReach) {
   Trial& trial = begin();
   const Config& config = trial.config;
   const ModuleId far{config.detector.modules - 1};
@@ -59,8 +59,10 @@ TEST_P(Scenario, OnlyItsOwnTriggersAwaitTheWordOfAReadoutNodeThatTheLeaderCannot
   for (int earlier = 0; earlier < 300; ++earlier) {
     accepted(trial.submit(decision(module(0), 200ms)));
   }
-  for (const Node& trigger : config.nodes_of(Role::trigger)) {
-    trial.faults.cut(trigger.id, silent.id, 3s);
+  for (const Node& node : config.nodes) {
+    if (node.role == Role::trigger || node.role == Role::builder) {
+      trial.faults.cut(node.id, silent.id, 3s);
+    }
   }
   const Attempt& unclaimed = trial.submit(decision(module(far.value), 9s));
   const Attempt& bystander = accepted(trial.submit(decision(module(0), 9s)));
