@@ -29,8 +29,10 @@ held up for over 0.3 s. With 200 MB they lost nothing at loads of 60 to 74. A pr
 lost packets. Several sockets for one link would lengthen that, but their packets would have to be merged by time. The package
 raises `rmem_max` instead.
 
-Three things were wrong at first:
+Four things were wrong at first:
 
+- The table was measured with eight threads. On a loaded host the two that had two links each fell behind first, in the sender too,
+  so each full-rate link now has its own.
 - After a loss every packet is held for `reorder_s`. With one heap arena the threads queued for malloc, and a loss of 0.1% became 75%.
   Each link now has a pool.
 - A `pmr::vector` copied its bytes one at a time, which was a third of the time.

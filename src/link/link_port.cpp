@@ -21,7 +21,7 @@ constexpr double least_queue_bytes = 4 << 20;
 constexpr double most_queue_bytes = 256 << 20;
 /// This leaves a thread time to catch up even if packets are small and come one by one. See
 /// journal/real-links.md.
-constexpr double thread_bytes_per_second = 250e6;
+constexpr double thread_bytes_per_second = 200e6;
 
 double bytes_per_second(const Geometry& geometry, size_t links) {
   return static_cast<double>(links * geometry.sample_bytes()) / seconds(geometry.sample_period);

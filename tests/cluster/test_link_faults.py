@@ -222,7 +222,10 @@ def test_a_modules_links_at_the_full_rate_lose_nothing(running, packets):
     )
     assert [record["complete"] for record in cluster.objects("list", "--run", 1)] == [True] * 100
     check_record(cluster.record(results[-1]), detector)
-    assert not cluster.alarms_of("readout-0")
+    counted = metrics(cluster)
+    assert [counted[f'pluck_link_samples_lost_total{{link="{link}"}}'] for link in range(links)] == [
+        0
+    ] * links
     sender.kill()
 
 
