@@ -29,9 +29,10 @@ Duration thread_time() {
 /// A client's next decision, if it has one.
 using Source = std::function<std::optional<Arrival>()>;
 
-/// Windows of one length, evenly spaced, each on some of the first few modules and sent when it ends.
+/// Evenly spaced windows, each on some of the first few modules and sent when it ends.
 struct HotRegion {
   double window_s = 0;
+  double spread = 1;  ///< The ratio of the longest window to the shortest.
   uint32_t modules = 5;
   uint32_t chosen = 5;
 
@@ -44,8 +45,9 @@ struct HotRegion {
         listed.modules.emplace_back(random() % modules);
         listed.modules = sorted_once_each(std::move(listed.modules));
       }
+      const double length_s = std::uniform_real_distribution(window_s / spread, window_s)(random);
       number += shard.count;
-      return Arrival{end, {}, {std::to_string(number), end, from_seconds(window_s), 0ns, "hot", listed}};
+      return Arrival{end, {}, {std::to_string(number), end, from_seconds(length_s), 0ns, "hot", listed}};
     };
   }
 };
@@ -172,6 +174,7 @@ int main(int count, char** arguments) {
   pluck::HotRegion hot;
   app.add_option("--seed", spec.seed);
   app.add_option("--window", hot.window_s, "Seconds. With it the traffic is a hot region, sampled at 640 ns");
+  app.add_option("--spread", hot.spread, "The windows are up to this many times shorter")->check(CLI::Range(1.0, 1e9));
   app.add_option("--modules", hot.modules, "The size of that region")->check(CLI::Range(1, 150));
   app.add_option("--chosen", hot.chosen, "How many of those each trigger names")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, count, arguments);

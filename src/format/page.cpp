@@ -30,11 +30,11 @@ std::string_view name_of(DeadCause cause) {
   return names.at(static_cast<size_t>(cause));
 }
 
-std::vector<uint32_t> PageBody::packs_in(std::span<const uint32_t> lists) const {
+std::vector<uint32_t> PageBody::packs_in(std::span<const ListPrefix> lists) const {
   std::vector<uint32_t> places;
   std::vector<bool> is_named(lists.empty() ? 0 : packs.size());
-  for (const uint32_t list : lists) {
-    for (const uint32_t place : pack_lists[list]) {
+  for (const ListPrefix prefix : lists) {
+    for (const uint32_t place : std::span(pack_lists[prefix.list]).first(prefix.packs)) {
       if (!is_named[place]) {
         is_named[place] = true;
         places.push_back(place);
@@ -47,22 +47,27 @@ std::vector<uint32_t> PageBody::packs_in(std::span<const uint32_t> lists) const 
 
 std::vector<uint32_t> PageBody::packs_of(RunNumber run) const {
   std::vector<uint32_t> own;
-  std::vector<uint32_t> lists;
+  std::vector<ListPrefix> lists(pack_lists.size());
   for (const Saved& entry : saved) {
     if (run_of(entry.trigger) == run) {
       own.insert(own.end(), entry.packs.begin(), entry.packs.end());
-      lists.insert(lists.end(), entry.lists.begin(), entry.lists.end());
+      for (const ListPrefix prefix : entry.lists) {
+        lists[prefix.list] = {prefix.list, std::max(prefix.packs, lists[prefix.list].packs)};
+      }
     }
   }
-  std::vector<uint32_t> places = packs_in(each_once(std::move(lists)));
+  std::vector<uint32_t> places = packs_in(lists);
   places.insert(places.end(), own.begin(), own.end());
   return each_once(std::move(places));
 }
 
 Result<PageBody> Page::body() const {
   std::optional<PageBody> body = decode<PageBody>(encoded_body.view(), header.format);
+  const auto is_own_list = [&](ListPrefix prefix) {
+    return prefix.list < body->pack_lists.size() && prefix.packs <= body->pack_lists[prefix.list].size();
+  };
   const auto names_own_packs = [&](const Saved& saved) {
-    return are_below(saved.packs, body->packs.size()) && are_below(saved.lists, body->pack_lists.size());
+    return are_below(saved.packs, body->packs.size()) && std::ranges::all_of(saved.lists, is_own_list);
   };
   const auto lists_own_packs = [&](const auto& list) { return are_below(list, body->packs.size()); };
   if (!body || !std::ranges::all_of(body->saved, names_own_packs) ||

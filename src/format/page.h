@@ -37,6 +37,12 @@ struct Accepted {
 /// A record that has more gaps than this lists the others in GapParts, so that each entry fits a page.
 inline constexpr size_t max_entry_gaps = 1U << 18;
 
+/// The first packs of one of PageBody::pack_lists.
+struct ListPrefix {
+  uint32_t list = 0;
+  uint32_t packs = 0;
+};
+
 /// The record holds exactly the samples of its window and modules that are not in `missing`. Each of them is
 /// in at least one of its packs.
 struct Saved {
@@ -45,7 +51,7 @@ struct Saved {
   std::vector<Gap> missing;  ///< Ascending and merged, unless it follows GapParts. Then it is not empty.
 
   Since<2> version_2;
-  std::vector<uint32_t> lists;  ///< Places in PageBody::pack_lists, which name more of its packs.
+  std::vector<ListPrefix> lists;  ///< More of its packs.
 };
 
 /// Some of a record's gaps, in any order. The parts have a page each, and the Saved entry is in the last.
@@ -171,7 +177,7 @@ struct PageBody {
   std::vector<std::vector<uint32_t>> pack_lists;
 
   /// The places in `packs` that these lists name, ascending and each once.
-  std::vector<uint32_t> packs_in(std::span<const uint32_t> lists) const;
+  std::vector<uint32_t> packs_in(std::span<const ListPrefix> lists) const;
   /// The same for all packs of the run's records.
   std::vector<uint32_t> packs_of(RunNumber run) const;
 };

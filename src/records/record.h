@@ -45,7 +45,7 @@ struct Record {
   bool lost = false;  ///< Not `saved`, and never will be, since its Saved entry may have been in a hole.
   /// Only inside a RecordScan: lists of more packs, and a body that has them. Writing them out for all
   /// records of a page at once could take gigabytes.
-  std::vector<uint32_t> lists;
+  std::vector<ListPrefix> lists;
   std::shared_ptr<const PageBody> lists_in;
 
   uint64_t number() const { return number_of(accepted.trigger); }

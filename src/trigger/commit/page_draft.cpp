@@ -45,9 +45,9 @@ uint32_t PageDraft::place_of(const PackList& list) {
   return place->second;
 }
 
-bool PageDraft::lacks_room_for(std::span<const PackList> lists) const {
+bool PageDraft::lacks_room_for(std::span<const ListedPacks> lists) const {
   return list_bytes_ > most_list_bytes &&
-         !std::ranges::all_of(lists, [this](const PackList& list) { return list_places_.contains(list); });
+         !std::ranges::all_of(lists, [this](const ListedPacks& packs) { return list_places_.contains(packs.list); });
 }
 
 size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
@@ -55,8 +55,8 @@ size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Ga
   saved.trigger = trigger;
   saved.missing = std::move(missing);
   saved.lists.reserve(packs.lists.size());
-  for (const PackList& list : packs.lists) {
-    saved.lists.push_back(place_of(list));
+  for (const auto& [list, count] : packs.lists) {
+    saved.lists.push_back({place_of(list), count});
   }
   const size_t packs_before = body_.packs.size();
   for (const PackRef* pack : packs.own) {

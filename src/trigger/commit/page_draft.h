@@ -25,7 +25,7 @@ class PageDraft {
   /// Returns how many of its own packs are new to this page.
   size_t add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   /// Whether the page has so many lists of packs that it should take no others, and lacks one of these.
-  bool lacks_room_for(std::span<const PackList> lists) const;
+  bool lacks_room_for(std::span<const ListedPacks> lists) const;
   void add_event(RunEvent event) { body_.events.push_back(std::move(event)); }
 
   /// Leaves the draft empty, with room for as much again.

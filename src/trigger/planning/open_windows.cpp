@@ -6,12 +6,12 @@ namespace pluck {
 namespace {
 
 constexpr Duration least_length = 20ms;
-/// A window is open for one of this many parts of its length. Those that join it differ from it by at most
-/// two such parts at each end.
+/// A window is open for one of this many parts of its length. Those that join it end within two such parts of
+/// it, and are from half to twice as long.
 constexpr int64_t parts = 32;
 
 /// A record's windows share at most this many jobs in all, so that its lists of packs fit a page.
-constexpr size_t most_shared_jobs = 1U << 19;
+constexpr size_t most_shared_jobs = 3U << 17;
 constexpr size_t few_modules = 32;
 
 }  // namespace
@@ -24,9 +24,7 @@ const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigg
   const SampleRange samples = trigger.samples;
   const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
   const bool is_wide = trigger.modules.size() > few_modules;
-  const Key key{
-      module, lane, run_of(trigger.id), is_wide, samples.begin.value >> bits, samples.end.value >> bits,
-      bits};
+  const Key key{module, lane, run_of(trigger.id), is_wide, samples.end.value >> bits, bits};
   std::shared_ptr<SharedWindow>& window = joinable_[key];
   if (window == nullptr) {
     window = open(key, module, samples, now);

@@ -12,10 +12,9 @@ namespace pluck {
 
 /// The SharedWindows that later triggers may still join.
 ///
-/// Planning a window takes a step for each job that has a part of it. Each SharedWindow stays open for a
-/// fixed part of its length, so however many long triggers come, the steps in a second do not grow with that
-/// length. The price is a wait of up to that part, and records that name a few packs from just outside their
-/// windows.
+/// Planning a window takes a step for each job that has a part of it. Each SharedWindow stays open for a fixed
+/// part of its length, so however many long triggers come, the steps in a second do not grow with that length.
+/// The price is a wait of up to that part, and records that name a few packs from just after their windows.
 class OpenWindows {
  public:
   explicit OpenWindows(const Geometry& detector);
@@ -36,9 +35,9 @@ class OpenWindows {
   std::shared_ptr<SharedWindow> close_next();
 
  private:
-  /// The module, the lane, the run, whether the triggers have many modules, and the window's two ends in
-  /// units of 2^N samples, with that N.
-  using Key = std::tuple<ModuleId, Lane, RunNumber, bool, int64_t, int64_t, int>;
+  /// The module, the lane, the run, whether the triggers have many modules, and the window's end in units of 2^N
+  /// samples, with that N.
+  using Key = std::tuple<ModuleId, Lane, RunNumber, bool, int64_t, int>;
 
   std::shared_ptr<SharedWindow> open(const Key& key, ModuleId module, SampleRange samples, Instant now);
 

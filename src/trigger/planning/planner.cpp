@@ -347,6 +347,7 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
     ranges.push_back(range);
   }
   open.task->job.last_trigger = std::max(open.task->job.last_trigger, trigger.id);
+  open.task->end = std::max(open.task->end, range.end);
   open.task->bytes += bytes;
   open.task->fragments += detector_.links_per_module;
   return open.task;
@@ -461,16 +462,22 @@ void Planner::count_down(Plan& plan) {
 
 void Planner::finish(SharedWindow& window) {
   ++plans_;
-  std::vector<PackRef> packs;
+  std::vector<const Task*> tasks;
   for (const std::shared_ptr<Task>& task : window.tasks) {
-    const JobDone& result = task->result.value();
-    if (std::exchange(task->last_plan, plans_) == plans_) {
-      continue;
+    if (std::exchange(task->last_plan, plans_) != plans_) {
+      tasks.push_back(task.get());
     }
+  }
+  std::ranges::sort(tasks, std::greater{}, &Task::end);
+  std::vector<PackRef> packs;
+  packs.reserve(tasks.size());
+  for (const Task* task : tasks) {
+    const JobDone& result = task->result.value();
     window.is_deferred = window.is_deferred || touches(window, result.deferred);
     window.is_spoiled = window.is_spoiled || touches(window, task->spoiled);
     if (result.pack.blob.size > 0) {
       packs.push_back(result.pack);
+      window.pack_ends.push_back(task->end);
     }
     if (!result.gaps.empty()) {
       add_gaps(result.gaps, window, detector_, window.missing);
@@ -515,7 +522,8 @@ void Planner::conclude(Plan& trigger) {
       hand_back(trigger);
       return;
     }
-    record.lists.push_back(window->packs);
+    const auto too_early = std::ranges::lower_bound(window->pack_ends, trigger.samples.begin, std::greater{});
+    record.lists.push_back({window->packs, static_cast<uint32_t>(too_early - window->pack_ends.begin())});
     // Putting a list into a page is the leader's work, and is paid for here.
     budget_.spend(std::exchange(window->last_round, round_) == round_ ? 0 : window->packs->size());
     if (!window->missing.empty()) {

@@ -69,7 +69,7 @@ struct PlanningOutput {
     TriggerId id;
     absl::InlinedVector<uint32_t, 4> packs;  ///< Places in PlanningOutput::packs.
     std::vector<Gap> missing;
-    std::vector<PackList> lists;
+    std::vector<ListedPacks> lists;
   };
 
   std::vector<Order> orders;

@@ -23,13 +23,14 @@ struct Plan : Wish {
   SharedWindows windows;
 };
 
-/// The union of long windows on one module that nearly coincide, planned as if it were one trigger.
+/// The union of long windows on one module that end at nearly the same time, planned as if it were one trigger.
 struct SharedWindow : Plan {
   size_t most_shared_jobs = 0;
   std::vector<Plan*> dependants;  ///< Until it is finished.
 
   // Once it is finished. It keeps its tasks only if it is spoiled.
-  PackList packs;
+  PackList packs;  ///< By descending Task::end, so that a window that begins later needs only the first.
+  std::vector<SampleIndex> pack_ends;
   std::vector<Gap> missing;  ///< Merged.
   bool is_deferred = false;
   bool is_spoiled = false;
@@ -42,6 +43,7 @@ struct Task {
   Job job;  ///< With its ranges only once it is done, and spoiled.
   uint64_t bytes = 0;
   uint64_t fragments = 0;
+  SampleIndex end;  ///< Of its latest range.
   Instant created;
   std::optional<Instant> handed_out;  ///< Known in the large lane only.
   uint32_t serial = 0;                ///< Its name in the Coverage.

@@ -105,13 +105,20 @@ TEST_P(LongWindows, ThatFollowAnExclusionShareNothingFromBeforeIt) {
   EXPECT_THAT(gaps_of(trial.submit(second)), testing::IsEmpty());
 }
 
-TEST_P(LongWindows, ThatBeginEarlierThanTheLastAreWhole) {
+TEST_P(LongWindows, OfAnyLengthsAreWholeAndNameFewPacksThatTheyDoNotNeed) {
   Trial& trial = begin(slow_config());
+  for (int stored = 0; stored < 100; ++stored) {
+    trial.submit(decision(module(0)));
+    trial.run_for(10ms);
+  }
   Attempts attempts;
-  for (Duration earlier = 0ms; earlier < 100ms; earlier += 2ms) {
-    attempts.push_back(&trial.submit(decision(AllModules{}, -earlier, 1s)));
+  for (const Duration length : {700ms, 1000ms, 520ms, 850ms}) {
+    attempts.push_back(&trial.submit(decision(module(0), 0s, length)));
   }
   expect_complete(attempts);
+  for (const Attempt* attempt : attempts) {
+    EXPECT_LE(trial.ledger.find(attempt->trigger.value())->packs.size(), attempt->decision.before / 10ms + 2);
+  }
 }
 
 TEST_P(LongWindows, OutliveTheReleaseOfAnEarlierRunWithTheSameSamples) {

@@ -74,8 +74,8 @@ TEST_F(HandingBack, OnlyTheSpoiledJobsAreFetchedAgain) {
   finish(second, [](const Order&, JobDone&) {});
   ASSERT_EQ(output_.records.size(), 1);
   std::set<BlobId> packs;
-  for (const PackList& list : output_.records[0].lists) {
-    std::ranges::transform(*list, std::inserter(packs, packs.end()),
+  for (const auto& [list, count] : output_.records[0].lists) {
+    std::ranges::transform(std::span(*list).first(count), std::inserter(packs, packs.end()),
                            [](const PackRef& pack) { return pack.blob.id; });
   }
   EXPECT_EQ(packs.size(), first.size() - 2 + second.size());
