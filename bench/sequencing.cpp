@@ -174,7 +174,8 @@ int main(int count, char** arguments) {
   pluck::HotRegion hot;
   app.add_option("--seed", spec.seed);
   app.add_option("--window", hot.window_s, "Seconds. With it the traffic is a hot region, sampled at 640 ns");
-  app.add_option("--spread", hot.spread, "The windows are up to this many times shorter")->check(CLI::Range(1.0, 1e9));
+  app.add_option("--spread", hot.spread, "The windows are up to this many times shorter")
+      ->check(CLI::Range(1.0, 1e9));
   app.add_option("--modules", hot.modules, "The size of that region")->check(CLI::Range(1, 150));
   app.add_option("--chosen", hot.chosen, "How many of those each trigger names")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, count, arguments);

@@ -21,7 +21,8 @@ void Inheritance::track_more() {
     budget_.spend_on_trigger(trigger->modules.size());
     trigger->samples = detector_.samples_in(trigger->window);
     if (samples_are_gone_) {
-      old_modules_.push_back(std::exchange(trigger->modules, {}));
+      old_modules_.push_back(trigger->modules);
+      trigger->modules.clear();
     }
     hooks_.track(*trigger);
   }

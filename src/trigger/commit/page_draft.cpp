@@ -46,8 +46,9 @@ uint32_t PageDraft::place_of(const PackList& list) {
 }
 
 bool PageDraft::lacks_room_for(std::span<const ListedPacks> lists) const {
-  return list_bytes_ > most_list_bytes &&
-         !std::ranges::all_of(lists, [this](const ListedPacks& packs) { return list_places_.contains(packs.list); });
+  return list_bytes_ > most_list_bytes && !std::ranges::all_of(lists, [this](const ListedPacks& packs) {
+           return list_places_.contains(packs.list);
+         });
 }
 
 size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {

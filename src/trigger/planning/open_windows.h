@@ -12,9 +12,10 @@ namespace pluck {
 
 /// The SharedWindows that later triggers may still join.
 ///
-/// Planning a window takes a step for each job that has a part of it. Each SharedWindow stays open for a fixed
-/// part of its length, so however many long triggers come, the steps in a second do not grow with that length.
-/// The price is a wait of up to that part, and records that name a few packs from just after their windows.
+/// Planning a window takes a step for each job that has a part of it. Each SharedWindow stays open for a
+/// fixed part of its length, so however many long triggers come, the steps in a second do not grow with that
+/// length. The price is a wait of up to that part, and records that name a few packs from just after their
+/// windows.
 class OpenWindows {
  public:
   explicit OpenWindows(const Geometry& detector);
@@ -35,8 +36,8 @@ class OpenWindows {
   std::shared_ptr<SharedWindow> close_next();
 
  private:
-  /// The module, the lane, the run, whether the triggers have many modules, and the window's end in units of 2^N
-  /// samples, with that N.
+  /// The module, the lane, the run, whether the triggers have many modules, and the window's end in units of
+  /// 2^N samples, with that N.
   using Key = std::tuple<ModuleId, Lane, RunNumber, bool, int64_t, int>;
 
   std::shared_ptr<SharedWindow> open(const Key& key, ModuleId module, SampleRange samples, Instant now);

@@ -23,7 +23,8 @@ struct Plan : Wish {
   SharedWindows windows;
 };
 
-/// The union of long windows on one module that end at nearly the same time, planned as if it were one trigger.
+/// The union of long windows on one module that end at nearly the same time, planned as if it were one
+/// trigger.
 struct SharedWindow : Plan {
   size_t most_shared_jobs = 0;
   std::vector<Plan*> dependants;  ///< Until it is finished.
