@@ -142,7 +142,7 @@ class Rig {
     builders_.on_state(index_of(peer, builders_.nodes()).value(), {.can_store = true});
   }
   void answer(Peer /*peer*/, const Job& job) {
-    const JobDone done{job.epoch, job.number, {.blob = cluster_.new_blob()}};
+    const JobDone done{job.epoch, job.number, {Part{.pack = {.blob = cluster_.new_blob()}}}};
     cluster_.after(job_time, [this, done] { leader_.on_job_done(done); });
   }
   void answer(Peer peer, const Keep& keep) {

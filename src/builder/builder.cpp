@@ -34,6 +34,7 @@ class Builder : public Machine {
  public:
   Builder(World& world, const Config& config, const Node& self, FindRings find_rings)
       : world_(world),
+        index_(self.index),
         detector_(config.detector),
         blobs_(BlobStore::create(world, config)),
         fetcher_(
@@ -118,23 +119,23 @@ class Builder : public Machine {
   bool is_warm() const { return world_.now() >= warm_at_ || fetcher_.unreachable_sources() == 0; }
 
   void store(PackDraft& draft) {
-    auto [parts, report] = draft.finish();
+    auto [parts, part, lagging] = draft.finish();
+    const Job& job = draft.job();
+    part.builder = index_;
+    JobDone report{.epoch = job.epoch, .number = job.number, .parts = {part}, .lagging = std::move(lagging)};
     const Peer leader = draft.leader();
     if (parts.empty() || !world_.is_open(leader)) {
       finish(leader, std::move(report));
       return;
     }
-    const Job& job = draft.job();
-    std::vector<ModuleId> modules;
-    std::ranges::transform(job.wanted, std::back_inserter(modules), &ModuleRanges::module);
     blobs_->put_pack({.kind = BlobKind::pack, .run = job.run, .epoch = job.epoch, .run_id = job.run_id},
                      std::move(parts),
-                     [this, leader, done = std::move(report),
-                      modules = std::move(modules)](const std::optional<BlobRef>& pack) mutable {
+                     [this, leader, done = std::move(report)](const std::optional<BlobRef>& pack) mutable {
+                       Part& made = done.parts.front();
                        if (pack) {
-                         done.pack.blob = *pack;
+                         made.pack.blob = *pack;
                        } else {
-                         done = {.epoch = done.epoch, .number = done.number, .deferred = std::move(modules)};
+                         made = {.links = made.links, .deferred = made.links, .builder = index_};
                        }
                        finish(leader, std::move(done));
                      });
@@ -149,6 +150,7 @@ class Builder : public Machine {
   }
 
   World& world_;
+  uint32_t index_;
   Geometry detector_;
   std::unique_ptr<BlobStore> blobs_;
   Fetcher fetcher_;

@@ -15,7 +15,7 @@ void insert_once(std::vector<ModuleId>& ascending, ModuleId module) {
 }  // namespace
 
 PackDraft::PackDraft(Peer leader, Job job, const Geometry& detector)
-    : leader_(leader), job_(std::move(job)), detector_(detector), report_{job_.epoch, job_.number} {
+    : leader_(leader), job_(std::move(job)), detector_(detector) {
   for (ModuleRanges& wanted : job_.wanted) {
     std::ranges::sort(wanted.ranges);
     SampleSet joined;
@@ -24,6 +24,10 @@ PackDraft::PackDraft(Peer leader, Job job, const Geometry& detector)
       joined.add(range);
     }
     wanted.ranges = std::move(joined.ranges);
+    report_.links.add(detector_.links_of(wanted.module));
+  }
+  if (!job_.only.empty()) {
+    report_.links = report_.links & job_.only;
   }
 }
 
@@ -35,11 +39,11 @@ void PackDraft::add(Piece piece, PieceContents contents, Bytes bytes) {
 
 void PackDraft::defer(const Piece& piece) {
   --awaited_;
-  insert_once(report_.deferred, detector_.module_of(piece.links.begin));
+  report_.deferred.add(piece.links);
 }
 
 void PackDraft::note_lag(const Piece& piece) {
-  insert_once(report_.lagging, detector_.module_of(piece.links.begin));
+  insert_once(lagging_, detector_.module_of(piece.links.begin));
 }
 
 void PackDraft::give_up(const Piece& piece, GapReason reason) {
@@ -55,11 +59,11 @@ PackDraft::Finished PackDraft::finish() {
   PLUCK_CHECK(has_all_pieces());
   // In order of link, so that a record's samples lie close together.
   std::ranges::stable_sort(received_, {}, [](const Received& got) { return got.stored.piece.links.begin; });
-  Finished finished{.report = std::move(report_)};
+  std::erase_if(report_.gaps, [this](const Gap& gap) { return report_.deferred.contains(gap.link); });
+  Finished finished{.report = std::move(report_), .lagging = std::move(lagging_)};
   PackIndex index;
   for (Received& got : received_) {
-    const ModuleId module = detector_.module_of(got.stored.piece.links.begin);
-    if (!got.bytes.empty() && !std::ranges::binary_search(finished.report.deferred, module)) {
+    if (!got.bytes.empty() && !finished.report.deferred.overlaps(got.stored.piece.links)) {
       index.pieces.push_back(std::move(got.stored));
       finished.parts.push_back(std::move(got.bytes));
     }

@@ -15,6 +15,7 @@ class PackDraft {
 
   Peer leader() const { return leader_; }
   const Job& job() const { return job_; }
+  const RangeSet<LinkId>& links() const { return report_.links; }
   const Geometry& detector() const { return detector_; }
 
   void expect_pieces(size_t count) { awaited_ += count; }
@@ -31,7 +32,8 @@ class PackDraft {
 
   struct Finished {
     std::vector<Bytes> parts;  ///< The pack, or nothing if it has no samples.
-    JobDone report;            ///< All but the pack's name.
+    Part report;               ///< All but the pack's name, the builder and the times.
+    std::vector<ModuleId> lagging;
   };
   Finished finish();
 
@@ -46,7 +48,8 @@ class PackDraft {
   Geometry detector_;
   size_t awaited_ = 0;
   std::vector<Received> received_;
-  JobDone report_;
+  Part report_;
+  std::vector<ModuleId> lagging_;
 };
 
 }  // namespace pluck

@@ -33,12 +33,17 @@ RequestList::RequestList(const Config& config, std::vector<uint64_t> request_byt
 std::vector<Request> RequestList::of(PackDraft& draft) {
   for (const ModuleRanges& wanted : draft.job().wanted) {
     for (const LinkRun& run : link_runs_[wanted.module.value]) {
-      split_links(run.links, draft.job().excluded, [&](LinkRange links, bool excluded) {
+      const auto take = [&](LinkRange links, bool excluded) {
         if (excluded) {
           draft.expect_pieces(1);
           draft.give_up({links, wanted.ranges}, GapReason::excluded);
         } else {
           add(run.readout, links, wanted.ranges);
+        }
+      };
+      split_links(run.links, draft.links(), [&](LinkRange links, bool is_wanted) {
+        if (is_wanted) {
+          split_links(links, draft.job().excluded, take);
         }
       });
     }

@@ -38,7 +38,8 @@ class ByLane {
   std::array<T, all_lanes.size()> values_{};
 };
 
-/// Fetch these samples and store them as one pack.
+/// A batch: fetch these samples and store them. The builder that gets it cuts it into parts, has each made
+/// into a pack, and answers with one JobDone.
 struct Job {
   static constexpr MessageKind kind = 30;
   Epoch epoch;
@@ -51,20 +52,45 @@ struct Job {
   RangeSet<LinkId> excluded;         ///< Links to list as gaps without asking.
   SampleRange overdue;               ///< As in Fetch.
   RunId run_id;
+  RangeSet<LinkId> only;  ///< Unless it is empty, the modules' other links are not wanted.
 };
 
-/// The pack is synced on two storage nodes.
+/// What became of some of a batch's links. Each wanted sample of them is in the pack or in a gap, unless its
+/// link is deferred.
+struct Part {
+  RangeSet<LinkId> links;  ///< Those of one readout host, or of all hosts that have no builder.
+  PackRef pack;            ///< Synced on two storage nodes. Of size 0 if there was no sample to store.
+  std::vector<Gap> gaps;
+  /// Links of which the part has no sample and no gap, because a node was silent or said "not yet". A
+  /// readout node's links of one module are deferred together.
+  RangeSet<LinkId> deferred;
+  uint32_t builder = 0;   ///< The builder that made it, or that was first asked to.
+  Duration fetch_time{};  ///< From its arrival at that builder until the pack was compressed.
+  Duration store_time{};  ///< From then until both copies were synced.
+};
+
 struct JobDone {
   static constexpr MessageKind kind = 31;
   Epoch epoch;
   JobNumber number;
-  PackRef pack;  ///< Of size 0 if there was no sample to store.
-  std::vector<Gap> gaps;
-  /// Modules that the pack must not be used for, because a readout node was silent or said "not yet".
-  std::vector<ModuleId> deferred;  ///< Ascending.
-  uint64_t bytes_fetched = 0;      ///< By this builder, since its last report.
+  std::vector<Part> parts;     ///< Each of the batch's links is in exactly one.
+  uint64_t bytes_fetched = 0;  ///< Before compression, since the builder's last report.
   /// In the slow lane, the modules whose own readout nodes held up the job, and not just a backlog.
   std::vector<ModuleId> lagging;  ///< Ascending.
+};
+
+/// From one builder to another: make one part of the job's links, and answer with PartDone.
+struct MakePart {
+  static constexpr MessageKind kind = 36;
+  uint64_t request = 0;
+  Job job;
+};
+
+struct PartDone {
+  static constexpr MessageKind kind = 37;
+  uint64_t request = 0;
+  Part part;
+  uint64_t bytes_fetched = 0;  ///< As in JobDone.
 };
 
 struct AskBuilder {

@@ -10,6 +10,28 @@ constexpr uint64_t bytes_per_builder = 24U << 20;
 /// Few enough that small packs do not queue for long behind large ones on their way to storage.
 constexpr uint64_t large_bytes_per_builder = 6U << 20;
 
+JobResult join_parts(JobDone report, const Geometry& detector) {
+  JobResult result{.lagging = std::move(report.lagging)};
+  RangeSet<LinkId> deferred;
+  for (const Part& part : report.parts) {
+    if (part.pack.blob.size > 0) {
+      result.packs.push_back(part.pack);
+    }
+    result.gaps.insert(result.gaps.end(), part.gaps.begin(), part.gaps.end());
+    deferred.add(part.deferred);
+  }
+  merge_gaps(result.gaps);
+  for (const LinkRange links : deferred.ranges) {
+    for (ModuleId module = detector.module_of(links.begin); module <= detector.module_of(links.end - 1);
+         ++module) {
+      if (result.deferred.empty() || result.deferred.back() != module) {
+        result.deferred.push_back(module);
+      }
+    }
+  }
+  return result;
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(const TriggerContext& context, std::function<void(Job&)> complete_job)
@@ -131,8 +153,7 @@ std::optional<FinishedJob> Dispatcher::on_done(JobDone report) {
       state.queue.erase(report.number);
       state.backlog -= order.bytes;
       bytes_finished_ += order.bytes;
-      merge_gaps(report.gaps);
-      return FinishedJob{std::move(order), std::move(report)};
+      return FinishedJob{std::move(order), join_parts(std::move(report), context_.config.detector)};
     }
   }
   return std::nullopt;

@@ -42,7 +42,7 @@ bool touches(const Plan& trigger, const std::vector<ModuleId>& modules) {
   });
 }
 
-std::vector<ModuleId> spoiled_modules(const JobDone& result, const Geometry& detector) {
+std::vector<ModuleId> spoiled_modules(const JobResult& result, const Geometry& detector) {
   ModuleList modules(result.deferred.begin(), result.deferred.end());
   for (const Gap& gap : result.gaps) {
     if (gap.reason == GapReason::not_arrived || gap.reason == GapReason::readout_unreachable) {
@@ -412,7 +412,7 @@ void Planner::seal_due_jobs() {
 void Planner::on_finished(FinishedJob& finished) {
   const std::shared_ptr<Task> kept = std::move(sealed_.extract(finished.order.first_number).mapped());
   Task& task = *kept;
-  const JobDone& result = task.result.emplace(std::move(finished.result));
+  const JobResult& result = task.result.emplace(std::move(finished.result));
   for (const ModuleRanges& wanted : finished.order.job.wanted) {
     if (std::ranges::binary_search(result.deferred, wanted.module) ||
         std::ranges::binary_search(result.lagging, wanted.module)) {
@@ -472,11 +472,11 @@ void Planner::finish(SharedWindow& window) {
   std::vector<PackRef> packs;
   packs.reserve(tasks.size());
   for (const Task* task : tasks) {
-    const JobDone& result = task->result.value();
+    const JobResult& result = task->result.value();
     window.is_deferred = window.is_deferred || touches(window, result.deferred);
     window.is_spoiled = window.is_spoiled || touches(window, task->spoiled);
-    if (result.pack.blob.size > 0) {
-      packs.push_back(result.pack);
+    for (const PackRef& pack : result.packs) {
+      packs.push_back(pack);
       window.pack_ends.push_back(task->end);
     }
     if (!result.gaps.empty()) {
@@ -500,17 +500,17 @@ void Planner::conclude(Plan& trigger) {
   };
   PlanningOutput::Record record{trigger.id};
   for (const std::shared_ptr<Task>& task : trigger.tasks) {
-    const JobDone& result = task->result.value();
+    const JobResult& result = task->result.value();
     if (touches(trigger, result.deferred)) {
       hand_back(trigger);
       return;
     }
-    if (result.pack.blob.size > 0) {
-      if (std::exchange(task->last_round, round_) != round_) {
-        task->pack_place = output_->packs.size();
-        output_->packs.push_back(result.pack);
-      }
-      record.packs.push_back(task->pack_place);
+    if (std::exchange(task->last_round, round_) != round_) {
+      task->pack_place = output_->packs.size();
+      output_->packs.insert(output_->packs.end(), result.packs.begin(), result.packs.end());
+    }
+    for (uint32_t pack = 0; pack < result.packs.size(); ++pack) {
+      record.packs.push_back(task->pack_place + pack);
     }
     if (!result.gaps.empty()) {
       add_gaps(result.gaps, trigger, detector_, record.missing);

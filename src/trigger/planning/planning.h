@@ -40,9 +40,17 @@ struct Promotion {
   Lane lane = Lane::small;
 };
 
+/// The parts of a job, taken together.
+struct JobResult {
+  std::vector<PackRef> packs;
+  std::vector<Gap> gaps;           ///< Merged.
+  std::vector<ModuleId> deferred;  ///< Those with a deferred link, ascending.
+  std::vector<ModuleId> lagging;   ///< As in JobDone.
+};
+
 struct FinishedJob {
   Order order;
-  JobDone result;  ///< With its gaps merged.
+  JobResult result;
 };
 
 struct LaneLoad {

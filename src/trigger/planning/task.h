@@ -50,13 +50,13 @@ struct Task {
   uint32_t serial = 0;                ///< Its name in the Coverage.
   std::vector<Plan*> dependants;      ///< Until it is done.
 
-  std::optional<JobDone> result;  ///< With its gaps merged.
+  std::optional<JobResult> result;
   /// Modules that a later trigger must fetch again, because they were handed back or have a gap that may not
   /// last. Ascending.
   std::vector<ModuleId> spoiled;
 
   uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.
-  uint64_t last_round = 0;  ///< The round whose output last listed its pack, and where.
+  uint64_t last_round = 0;  ///< The round whose output last listed its packs, and where they begin.
   uint32_t pack_place = 0;
 };
 

@@ -15,10 +15,14 @@ class Shredder {
     const Message message = messages.front();
     dispatch<Job>(message, [&](const Job& job) { jobs_[job.number] = job; });
     dispatch<JobDone>(message, [&](JobDone done) {
-      for (const ModuleRanges& wanted : jobs_.at(done.number).wanted) {
-        shred(detector_.links_of(wanted.module).begin, wanted.ranges, done.gaps);
+      for (Part& part : done.parts) {
+        for (const ModuleRanges& wanted : jobs_.at(done.number).wanted) {
+          if (const LinkId link = detector_.links_of(wanted.module).begin; part.links.contains(link)) {
+            shred(link, wanted.ranges, part.gaps);
+          }
+        }
+        reported_->insert(reported_->end(), part.gaps.begin(), part.gaps.end());
       }
-      reported_->insert(reported_->end(), done.gaps.begin(), done.gaps.end());
       messages.front().body = encode(done);
     });
   }

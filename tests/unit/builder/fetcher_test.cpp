@@ -22,7 +22,7 @@ class Port final : public World {
       : config_{.detector = {readouts, 1, 4, 1us}, .nodes = place_nodes(readouts, on_own_host)},
         rate_(bytes_per_second),
         fetcher(*this, config_, config_.nodes.back(),
-                [this](PackDraft& draft) { finished[draft.job().number] = draft.finish().report; }) {}
+                [this](PackDraft& draft) { finished[draft.job().number] = draft.finish(); }) {}
 
   JobNumber fetch(Lane lane, uint32_t modules, int64_t bytes_of_each) {
     Job job{.number = ++last_job_, .lane = lane};
@@ -149,7 +149,7 @@ class Port final : public World {
   std::set<Peer> narrow;
   double narrow_rate = 0;
   std::set<Peer> closed;
-  std::map<JobNumber, JobDone> finished;
+  std::map<JobNumber, PackDraft::Finished> finished;
   uint64_t longest_queue = 0;
 };
 
@@ -182,7 +182,7 @@ TEST(Fetcher, SilentSourcesHoldNoCreditAndAreHandedBack) {
   EXPECT_TRUE(port.closed.empty());
   port.run_for(500ms);
   EXPECT_EQ(port.closed, port.silent);
-  EXPECT_EQ(port.finished.at(touched).deferred.size(), 10);
+  EXPECT_EQ(length_of(port.finished.at(touched).report.deferred), 10);
 }
 
 /// The modules that are named in a backlog of the slow lane.
@@ -232,7 +232,7 @@ TEST(Fetcher, BlamesNoSourceForAFreezeOfItsOwn) {
   port.freeze_for(1s);
   port.run_for(1s);
   EXPECT_TRUE(port.closed.empty());
-  EXPECT_TRUE(port.finished.at(job).deferred.empty());
+  EXPECT_TRUE(port.finished.at(job).report.deferred.empty());
   EXPECT_LE(port.longest_queue, shallow_queue * 3 / 4);
 }
 

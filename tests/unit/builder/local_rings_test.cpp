@@ -94,7 +94,8 @@ TEST_F(LocalRingsTest, LeaveGapsToTheNode) {
 
 TEST_F(LocalRingsTest, SamplesThatAreNotThereYetAreHandedBack) {
   node.run_until(300);
-  EXPECT_THAT(fetch(at(200, 900)).report.deferred, testing::ElementsAre(ModuleId{0}));
+  EXPECT_THAT(fetch(at(200, 900)).report.deferred.ranges,
+              testing::ElementsAre(LinkRange{LinkId{0}, LinkId{2}}));
 }
 
 TEST_F(LocalRingsTest, RingsThatAreLetGoMeanwhileCostOnlyASecondFetch) {

@@ -29,11 +29,10 @@ class HandingBack : public testing::Test {
     return orders;
   }
 
-  void finish(const std::vector<Order>& orders, const std::function<void(const Order&, JobDone&)>& spoil) {
+  void finish(const std::vector<Order>& orders, const std::function<void(const Order&, JobResult&)>& spoil) {
     PlanningInput input;
     for (const Order& order : orders) {
-      JobDone result{.number = order.job.number};
-      result.pack.blob = {.id = {1, order.job.number.value}, .size = 1};
+      JobResult result{.packs = {{.blob = {.id = {1, order.job.number.value}, .size = 1}}}};
       spoil(order, result);
       input.finished.push_back({order, result});
     }
@@ -59,7 +58,7 @@ class HandingBack : public testing::Test {
 TEST_F(HandingBack, OnlyTheSpoiledJobsAreFetchedAgain) {
   const std::vector<Order> first = wish();
   ASSERT_EQ(bytes_of(first), 40'000'000);
-  finish(first, [&](const Order& order, JobDone& result) {
+  finish(first, [&](const Order& order, JobResult& result) {
     const ModuleRanges& wanted = order.job.wanted.front();
     if (order.job.number == first[3].job.number) {
       result.deferred = {wanted.module};
@@ -71,7 +70,7 @@ TEST_F(HandingBack, OnlyTheSpoiledJobsAreFetchedAgain) {
 
   const std::vector<Order> second = wish();
   EXPECT_EQ(bytes_of(second), first[3].bytes + first[6].bytes);
-  finish(second, [](const Order&, JobDone&) {});
+  finish(second, [](const Order&, JobResult&) {});
   ASSERT_EQ(output_.records.size(), 1);
   std::set<BlobId> packs;
   for (const auto& [list, count] : output_.records[0].lists) {

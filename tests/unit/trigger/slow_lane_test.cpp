@@ -14,7 +14,7 @@ class SlowLane : public testing::Test {
   SlowLane() { run_job({.deferred = {first, second}}); }
 
   /// Plans a trigger on both modules, whose jobs each take a second and end with `result`.
-  void run_job(const JobDone& result) {
+  void run_job(const JobResult& result) {
     const SampleIndex begin{100 * ++triggers_};
     PlanningInput input{.now = now_};
     for (const Lane lane : all_lanes) {
