@@ -12,9 +12,9 @@ namespace {
 /// Routes calls and events to the writer, the reader, the surveyor and their shared view of the nodes.
 class RemoteBlobStore final : public BlobStore {
  public:
-  RemoteBlobStore(World& world, const Config& config, ReadSettings reading)
+  RemoteBlobStore(World& world, const Config& config, ReadSettings reading, std::optional<PartnerOrder> partners)
       : world_(world),
-        view_(world, config),
+        view_(world, config, std::move(partners)),
         writer_(world, view_),
         reader_(world, view_, reading),
         finder_(world, view_),
@@ -157,7 +157,11 @@ class RemoteBlobStore final : public BlobStore {
 }  // namespace
 
 std::unique_ptr<BlobStore> BlobStore::create(World& world, const Config& config, ReadSettings reading) {
-  return std::make_unique<RemoteBlobStore>(world, config, reading);
+  return std::make_unique<RemoteBlobStore>(world, config, reading, std::nullopt);
+}
+
+std::unique_ptr<BlobStore> BlobStore::create_for_builder(World& world, const Config& config, const Node& self) {
+  return std::make_unique<RemoteBlobStore>(world, config, ReadSettings{}, partner_order(config, self));
 }
 
 }  // namespace pluck

@@ -38,6 +38,8 @@ class BlobStore : public Machine {
  public:
   /// Dials the storage nodes. `world` and `config` must outlive the store.
   static std::unique_ptr<BlobStore> create(World& world, const Config& config, ReadSettings reading = {});
+  /// For a builder, which only writes. It dials only its own host's nodes and a few partners.
+  static std::unique_ptr<BlobStore> create_for_builder(World& world, const Config& config, const Node& self);
 
   virtual bool owns(Peer peer) const = 0;
 

@@ -11,13 +11,16 @@ constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
 
 constexpr Duration least_patience = 150ms;
-constexpr Duration check_interval = 20ms;
+constexpr Duration check_interval = 5ms;
 constexpr Duration pause_after_refusal = 100ms;
 constexpr Duration pause_after_overload = 10ms;
-/// A copy that takes this much longer than is typical marks its node as slow, even though it is not hedged.
-constexpr Duration slow_margin = 40ms;
-constexpr Duration shortest_shun = 500ms;
-constexpr Duration longest_shun = 16s;
+/// A copy is late after this, and twice the typical delay.
+constexpr Duration late_margin = 15ms;
+constexpr int64_t bytes_per_hedged_byte = 10;
+constexpr int64_t most_hedge_bytes = 4 << 20;
+/// A node that answers late rests for this many times its delay, so a slow one holds up few puts.
+constexpr int rest_factor = 16;
+constexpr Duration longest_rest = 8s;
 
 }  // namespace
 
@@ -36,6 +39,11 @@ void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Byt
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
   puts_.emplace(key, Put{ref, label, std::move(parts), prefer_named, std::move(done), std::move(on_third)});
   waiting_.insert(key);
+  // On a single host, a hedge would only add to the load that made the copy late.
+  if (view_.has_several_hosts()) {
+    hedge_bytes_ =
+        std::min(hedge_bytes_ + static_cast<int64_t>(ref.size) / bytes_per_hedged_byte, most_hedge_bytes);
+  }
   place_waiting();
 }
 
@@ -56,22 +64,50 @@ bool BlobWriter::has_room(StorageId node, Urgency urgency, const Put& put) const
          world_.now() >= window.refused_until && view_.silence(node) < delays_[urgency].patience();
 }
 
+bool BlobWriter::packs_need_control_nodes(Urgency urgency, const Put& put) const {
+  const auto will_take = [&](StorageId node) {
+    const bool is_sound = view_.takes(node, BlobKind::pack) && view_.room(node) >= put.ref.size &&
+                          targets_[node.value].windows[urgency].overdue == 0 &&
+                          view_.silence(node) < delays_[urgency].patience();
+    return !view_.is_control(node) && (is_sound || view_.is_awaited(node));
+  };
+  return !view_.find_two_apart(view_.in_use() | std::views::filter(will_take));
+}
+
+uint64_t BlobWriter::owed_by(StorageId node, Urgency urgency) const {
+  const auto& windows = targets_[node.value].windows;
+  return urgency == pages ? windows[pages].bytes + third_copier_.bytes_in_flight(node)
+                          : windows[small_packs].bytes + windows[large_packs].bytes;
+}
+
+/// Going round a local node costs the network a copy, as a hedge does.
+bool BlobWriter::is_slow(StorageId node, Urgency urgency) const {
+  const Target& target = targets_[node.value];
+  const bool is_late = target.windows[urgency].late > 0;
+  return view_.is_local(node) ? is_late && hedge_bytes_ > 0 : is_late || world_.now() < target.rests_until;
+}
+
 std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
                                             std::optional<StorageId> partner) {
-  const Instant now = world_.now();
   const auto cost = [&](StorageId node) {
-    const Target& target = targets_[node.value];
+    const bool is_page = urgency == pages;
     const bool named = put.prefer_named && (node == put.ref.first_copy || node == put.ref.second_copy);
-    const bool full = view_.room(node) < put.ref.size;
-    const uint64_t thirds = urgency == pages ? third_copier_.bytes_in_flight(node) : 0;
-    return std::tuple(now < target.shunned_until, !named, full, target.windows[urgency].bytes + thirds,
+    const bool spared = !is_page && view_.is_control(node);
+    const bool slow = is_slow(node, urgency);
+    // A rest of a control node would send pages among the packs, where they wait longer still.
+    const LogDuty duty = is_page ? view_.duties()[node.value] : LogDuty::none;
+    const bool is_late = is_page && targets_[node.value].windows[pages].late > 0;
+    const bool fuller = !is_page && view_.is_much_fuller(node);
+    return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, spared, fuller,
+                      duty != LogDuty::control, slow, duty, !view_.is_local(node), owed_by(node, urgency),
                       world_.random());
   };
+  const bool spares_control = urgency != pages && !packs_need_control_nodes(urgency, put);
   std::optional<StorageId> best;
   decltype(cost(*best)) least_cost;
-  for (const StorageId node : view_.all()) {
-    if ((partner && !view_.are_apart(node, *partner)) || !has_room(node, urgency, put) ||
-        std::ranges::count(put.copies, node, &Copy::node) > 0) {
+  for (const StorageId node : view_.in_use()) {
+    if ((partner && !view_.are_apart(node, *partner)) || (spares_control && view_.is_control(node)) ||
+        !has_room(node, urgency, put) || std::ranges::count(put.copies, node, &Copy::node) > 0) {
       continue;
     }
     if (const auto its_cost = cost(node); !best || its_cost < least_cost) {
@@ -85,7 +121,7 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
 Peer BlobWriter::route(StorageId node, Urgency urgency) {
   const Peer second = second_peer_of(view_.id(node));
   if (urgency != pages) {
-    world_.keep_open(second);
+    world_.dial_once(second);
   }
   return urgency == large_packs && world_.is_open(second) ? second : view_.peer(node);
 }
@@ -119,6 +155,13 @@ bool BlobWriter::place(Key key, Put& put) {
     if (is_new) {
       put.third = key.urgency == pages ? third_copier_.choose(*partner, *node) : std::nullopt;
       send(key, put, *partner, *node);
+      const auto is_avoided = [&](StorageId other) {
+        return view_.is_local(other) && targets_[other.value].windows[key.urgency].overdue == 0 &&
+               is_slow(other, key.urgency);
+      };
+      if (!view_.is_local(*partner) && std::ranges::any_of(view_.in_use(), is_avoided)) {
+        hedge_bytes_ -= static_cast<int64_t>(put.ref.size);
+      }
     }
     send(key, put, *node, *partner);
   }
@@ -179,6 +222,7 @@ void BlobWriter::land(StorageId node, const Flight& flight, bool stored) {
   Window& window = targets_[node.value].windows[flight.put.urgency];
   window.bytes -= flight.bytes;
   window.flights -= 1;
+  window.late -= flight.late ? 1 : 0;
   window.overdue -= flight.overdue ? 1 : 0;
 
   const auto found = puts_.find(flight.put);
@@ -213,43 +257,46 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
   return true;
 }
 
+Duration BlobWriter::late_after(Urgency urgency) const {
+  return 2 * delays_[urgency].typical() + late_margin;
+}
+
 void BlobWriter::note_delay(StorageId node, const Flight& flight) {
+  if (view_.is_local(node)) {
+    return;
+  }
   const Duration delay = world_.now() - flight.sent_at;
-  TypicalDelay& typical = delays_[flight.put.urgency];
+  const auto is_earlier = [this](Copy copy) {
+    return copy.progress == Progress::stored && !view_.is_local(copy.node);
+  };
+  if (const auto put = puts_.find(flight.put);
+      put != puts_.end() && std::ranges::none_of(put->second.copies, is_earlier)) {
+    delays_[flight.put.urgency].note(delay);
+  } else if (delay > late_after(flight.put.urgency)) {
+    Instant& rests_until = targets_[node.value].rests_until;
+    rests_until = std::max(rests_until, world_.now() + std::min(rest_factor * delay, longest_rest));
+  }
+}
+
+void BlobWriter::review(StorageId node, Flight& flight) {
+  const Duration age = world_.now() - flight.sent_at;
+  if (flight.overdue || age < late_after(flight.put.urgency)) {
+    return;
+  }
+  Window& window = targets_[node.value].windows[flight.put.urgency];
+  window.late += std::exchange(flight.late, true) ? 0 : 1;
+  flight.overdue = age >= delays_[flight.put.urgency].patience();
+  window.overdue += flight.overdue ? 1 : 0;
+
   const auto put = puts_.find(flight.put);
-  if (put != puts_.end() && std::ranges::count(put->second.copies, Progress::stored, &Copy::progress) == 0) {
-    typical.note(delay);
-  } else if (delay > typical.usual_limit() + slow_margin) {
-    shun(node);
+  if (put == puts_.end() || (!flight.overdue && hedge_bytes_ <= 0)) {
+    return;
   }
-}
-
-void BlobWriter::shun(StorageId node) {
-  Target& target = targets_[node.value];
-  const Instant now = world_.now();
-  if (now >= target.shunned_until) {
-    const bool relapsed = now < target.shunned_until + 2 * target.shunned_for;
-    target.shunned_for = relapsed ? std::min(2 * target.shunned_for, longest_shun) : shortest_shun;
-    target.shunned_until = now + target.shunned_for;
-  }
-}
-
-void BlobWriter::find_overdue() {
-  const Instant now = world_.now();
-  for (const StorageId node : view_.all()) {
-    Target& target = targets_[node.value];
-    for (auto& [request, flight] : target.flights) {
-      if (flight.overdue || now - flight.sent_at < delays_[flight.put.urgency].patience()) {
-        continue;
-      }
-      flight.overdue = true;
-      ++target.windows[flight.put.urgency].overdue;
-      if (const auto put = puts_.find(flight.put); put != puts_.end()) {
-        for (Copy& copy : put->second.copies) {
-          copy.progress = copy.node == node ? Progress::overdue : copy.progress;
-        }
-        waiting_.insert(flight.put);
-      }
+  for (Copy& copy : put->second.copies) {
+    if (copy.node == node && copy.progress == Progress::sent) {
+      copy.progress = Progress::replaced;
+      waiting_.insert(flight.put);
+      hedge_bytes_ -= flight.overdue ? 0 : static_cast<int64_t>(flight.bytes);
     }
   }
 }
@@ -260,7 +307,11 @@ Instant BlobWriter::step() {
   }
   if (world_.now() >= next_check_) {
     next_check_ = world_.now() + check_interval;
-    find_overdue();
+    for (const StorageId node : view_.all()) {
+      for (auto& [request, flight] : targets_[node.value].flights) {
+        review(node, flight);
+      }
+    }
     // Once the last other host is retired, two copies on one host count, and no answer may be left to come.
     for (auto put = puts_.begin(); put != puts_.end();) {
       finish_if_stored(put++);

@@ -17,9 +17,13 @@ namespace pluck {
 /// A put is done only when two nodes in different failure domains have acknowledged it. Everything else here,
 /// the choice of nodes, the pacing and the hedging, decides only how soon that happens.
 ///
-/// A copy that is overdue is not withdrawn: another is sent beside it, and the first two to be acknowledged
-/// count. A node with an overdue copy gets no more, so when all are slow the puts queue here, and overload
-/// does not multiply itself.
+/// A pack's first copy stays on the writer's own host, and the second goes to the partner that owes the least.
+/// Pages go to the control nodes. storage_layout.h says which those are.
+///
+/// A copy that takes too long is not withdrawn: another is sent beside it, and the first two to be acknowledged
+/// count. For a *late* copy, which is slow by this writer's recent standard, that is paid from a budget of a
+/// tenth of all bytes, so overload does not multiply itself. An *overdue* copy shows a node in trouble. It is
+/// replaced whatever the budget, and its node gets no more, so when all are in trouble the puts queue here.
 ///
 /// Large packs have a second connection to each node, so that small ones and heartbeats overtake them.
 class BlobWriter {
@@ -51,7 +55,11 @@ class BlobWriter {
   };
 
   /// In order of promise.
-  enum class Progress : uint8_t { stored, sent, overdue };
+  enum class Progress : uint8_t {
+    stored,
+    sent,
+    replaced  ///< It is late or overdue, and another is to be sent beside it.
+  };
   struct Copy {
     StorageId node;
     Progress progress = Progress::sent;
@@ -73,26 +81,30 @@ class BlobWriter {
     Peer peer;
     uint64_t bytes = 0;
     Instant sent_at;
+    bool late = false;
     bool overdue = false;
   };
   struct Window {
     uint64_t bytes = 0;
     uint32_t flights = 0;
+    uint32_t late = 0;
     uint32_t overdue = 0;
     Instant refused_until{};
   };
   struct Target {
     std::map<uint64_t, Flight> flights;     ///< By request.
     std::array<Window, urgencies> windows;  ///< By urgency.
-    /// A node that was slower than its partners is the last choice for a while, and longer each time.
-    Instant shunned_until{};
-    Duration shunned_for{};
+    /// A node that has answered late is the last choice until then. Owing nothing does not make it quick.
+    Instant rests_until{};
   };
 
   /// The two copies, of those that are at least as promising as `worst`, that would complete the put.
   std::optional<std::pair<StorageId, StorageId>> find_pair(const Put& put, Progress worst) const;
   Peer route(StorageId node, Urgency urgency);
   bool has_room(StorageId node, Urgency urgency, const Put& put) const;
+  bool packs_need_control_nodes(Urgency urgency, const Put& put) const;
+  uint64_t owed_by(StorageId node, Urgency urgency) const;
+  bool is_slow(StorageId node, Urgency urgency) const;
   std::optional<StorageId> choose(Urgency urgency, const Put& put, std::optional<StorageId> partner);
   void send(Key key, Put& put, StorageId node, StorageId partner);
   /// Whether the put now has all the copies under way that it needs.
@@ -102,8 +114,8 @@ class BlobWriter {
   void land(StorageId node, const Flight& flight, bool stored);
   bool finish_if_stored(Puts::iterator entry);
   void note_delay(StorageId node, const Flight& flight);
-  void shun(StorageId node);
-  void find_overdue();
+  Duration late_after(Urgency urgency) const;
+  void review(StorageId node, Flight& flight);
 
   World& world_;
   StorageView& view_;
@@ -114,8 +126,10 @@ class BlobWriter {
   Puts puts_;
   std::set<Key> waiting_;  ///< Puts that need a copy sent.
   std::vector<Target> targets_;
-  /// By urgency: the time to a put's first acknowledgement, which one slow node does not affect.
+  /// By urgency: the time to a put's first acknowledgement from a node that is not local, which one slow node
+  /// hardly affects.
   std::vector<TypicalDelay> delays_;
+  int64_t hedge_bytes_ = 0;  ///< The budget for late copies. One more may be sent while it is positive.
   Instant next_check_{};
 };
 

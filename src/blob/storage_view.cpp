@@ -9,6 +9,16 @@ namespace {
 
 constexpr Duration round_interval = 100ms;
 constexpr Duration longest_round = 2 * round_interval;
+/// Heartbeats are spread over the rounds, so that their rate does not grow with the number of nodes.
+constexpr size_t heartbeats_per_round = 4;
+/// Just under the second after which TCP would send a keepalive instead.
+constexpr size_t most_rounds_per_heartbeat = 9;
+/// For a dial, a handshake and a heartbeat.
+constexpr Duration time_to_answer = 300ms;
+/// For the copies that are still on their way to a node that is no longer in use.
+constexpr Duration linger = 5s;
+/// A node is much fuller than the others if the median one has this many times its room.
+constexpr uint64_t room_ratio = 4;
 /// A node that is silent for this long is left out of can_store() and free_bytes().
 constexpr Duration unusable_silence = 1s;
 /// A connection can die without a word, and a new one recovers from a cut sooner than TCP's backoff does.
@@ -38,18 +48,28 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
   return domains;
 }
 
-StorageView::StorageView(World& world, const Config& config)
+StorageView::StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners)
     : world_(world),
       config_(config),
       nodes_(config.nodes_of(Role::storage)),
+      partners_(std::move(partners)),
+      duties_(log_duties(config)),
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
       domains_(failure_domains(config, orders())),
       last_round_(world.now()) {
   for (const Node& node : nodes_) {
     all_.emplace_back(node.index);
-    world_.dial(node.id);
-    if (world_.is_open(peer_of(node))) {
-      on_open(StorageId{node.index});
+    has_several_hosts_ = has_several_hosts_ || node.host != nodes_.front().host;
+  }
+  if (partners_) {
+    review_partners();
+  } else {
+    in_use_ = all_;
+  }
+  for (const StorageId node : in_use_) {
+    world_.dial(id(node));
+    if (world_.is_open(peer(node))) {
+      on_open(node);
     }
   }
 }
@@ -79,6 +99,51 @@ bool StorageView::is_usable(StorageId node, BlobKind kind) const {
   return takes(node, kind) && silence(node) < unusable_silence;
 }
 
+bool StorageView::is_awaited(StorageId node) const {
+  return !links_[node.value].first_new_page && silence(node) < time_to_answer;
+}
+
+bool StorageView::is_well(StorageId node) const {
+  return is_awaited(node) ||
+         (is_usable(node, BlobKind::pack) && room(node) >= max_blob_bytes && !is_much_fuller(node));
+}
+
+void StorageView::review_room() {
+  std::vector<uint64_t> rooms;
+  for (const StorageId node : in_use_) {
+    if (takes(node, BlobKind::pack) && !is_control(node)) {
+      rooms.push_back(room(node));
+    }
+  }
+  if (!rooms.empty()) {
+    const auto median = rooms.begin() + (std::ssize(rooms) - 1) / 2;
+    std::ranges::nth_element(rooms, median);
+    little_room_ = *median / room_ratio;
+  }
+}
+
+void StorageView::review_partners() {
+  const PartnerOrder& order = partners_.value();
+  in_use_.clear();
+  size_t well = 0;
+  for (const StorageHost& host : order.hosts) {
+    for (const StorageId node : host) {
+      Link& link = links_[node.value];
+      if (well < order.wanted) {
+        if (!link.open && listened() >= link.needed_until) {
+          link.silent_since = listened();
+        }
+        link.needed_until = listened() + linger;
+        in_use_.push_back(node);
+        world_.dial_once(peer(node));
+      } else if (link.open && listened() >= link.needed_until) {
+        world_.close(peer(node));
+      }
+    }
+    well += std::ranges::any_of(host, std::bind_front(&StorageView::is_well, this)) ? 1 : 0;
+  }
+}
+
 bool StorageView::can_store(BlobKind kind) const {
   const auto takes_kind = [&](StorageId node) { return is_usable(node, kind); };
   return find_two_apart(all() | std::views::filter(takes_kind)).has_value();
@@ -86,7 +151,13 @@ bool StorageView::can_store(BlobKind kind) const {
 
 uint64_t StorageView::free_bytes() const {
   if (!free_bytes_) {
-    const auto takes_packs = [this](StorageId node) { return is_usable(node, BlobKind::pack); };
+    const auto is_live_data_node = [this](StorageId node) {
+      return !is_control(node) && (is_usable(node, BlobKind::page) || is_awaited(node));
+    };
+    const bool needs_control = !find_two_apart(all() | std::views::filter(is_live_data_node));
+    const auto takes_packs = [&](StorageId node) {
+      return is_usable(node, BlobKind::pack) && (needs_control || !is_control(node));
+    };
     const auto filesystem = [this](StorageId node) {
       return std::pair(std::string_view(nodes_[node.value].host), links_[node.value].state.room.filesystem);
     };
@@ -200,7 +271,8 @@ void StorageView::on_open(StorageId node) {
 }
 
 void StorageView::on_close(StorageId node) {
-  links_[node.value] = {.silent_since = links_[node.value].silent_since.value_or(listened())};
+  Link& link = links_[node.value];
+  link = {.needed_until = link.needed_until, .silent_since = link.silent_since.value_or(listened())};
   free_bytes_.reset();
   if (std::ranges::none_of(links_, &Link::open)) {
     history_.doubt();
@@ -234,6 +306,12 @@ void StorageView::ask(StorageId node) {
   expect_answer(node);
 }
 
+bool StorageView::is_heartbeat_due(StorageId node) const {
+  const size_t rounds = std::clamp<size_t>((in_use_.size() + heartbeats_per_round - 1) / heartbeats_per_round,
+                                           1, most_rounds_per_heartbeat);
+  return closely_ && (is_control(node) || (rounds_ + node.value) % rounds == 0);
+}
+
 void StorageView::tend(StorageId node) {
   Link& link = links_[node.value];
   // On a slow network a heartbeat waits behind large blobs. A queue that drains shows life as well.
@@ -241,7 +319,7 @@ void StorageView::tend(StorageId node) {
   if (queued < std::exchange(link.queued_bytes, queued)) {
     on_any_message(node);
   }
-  if (!link.asked && (closely_ || link.silent_since || !link.state.takes_pages)) {
+  if (!link.asked && (is_heartbeat_due(node) || link.silent_since || !link.state.takes_pages || needs_orders(node))) {
     ask(node);
   } else if (link.asked && std::min(silence(node), listened() - link.asked_at) > redial_silence) {
     link.asked_at = listened();
@@ -253,7 +331,12 @@ Instant StorageView::step() {
   if (world_.now() >= last_round_ + round_interval) {
     listened_ = listened();
     last_round_ = world_.now();
+    ++rounds_;
     free_bytes_.reset();
+    review_room();
+    if (partners_) {
+      review_partners();
+    }
     for (const StorageId node : all_) {
       if (is_open(node)) {
         tend(node);

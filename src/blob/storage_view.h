@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "blob/known_history.h"
+#include "blob/storage_layout.h"
 #include "net/world.h"
 
 namespace pluck {
@@ -24,12 +25,23 @@ constexpr Peer second_peer_of(NodeId node) {
 ///
 /// A node is silent from the moment that it owes an answer, so a client that has not asked for a while does
 /// not mistake its own idleness for a fault.
+///
+/// A builder dials and watches only the hosts that it needs: the first ones of its PartnerOrder, and one more
+/// for each of those that is down, silent, drained or much fuller than the others. So it is stuck only when
+/// all hosts but one are, as assured_room() assumes.
 class StorageView {
  public:
-  StorageView(World& world, const Config& config);
+  /// Without `partners` it uses all nodes.
+  StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners = std::nullopt);
 
   uint32_t size() const { return nodes_.size(); }
   std::span<const StorageId> all() const { return all_; }
+  /// The nodes that may be given copies.
+  std::span<const StorageId> in_use() const { return in_use_; }
+  bool is_local(StorageId node) const { return partners_ && std::ranges::count(partners_->local, node) > 0; }
+  std::span<const LogDuty> duties() const { return duties_; }
+  bool is_control(StorageId node) const { return duties_[node.value] == LogDuty::control; }
+  bool has_several_hosts() const { return has_several_hosts_; }
   Peer peer(StorageId node) const { return peer_of(nodes_[node.value]); }
   NodeId id(StorageId node) const { return nodes_[node.value].id; }
   const std::string& name(StorageId node) const { return nodes_[node.value].name; }
@@ -46,6 +58,9 @@ class StorageView {
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
+  bool is_much_fuller(StorageId node) const { return room(node) < little_room_; }
+  /// Whether it has had too little time to answer for the first time, or again after its connection closed.
+  bool is_awaited(StorageId node) const;
   std::span<const uint32_t> domains() const { return domains_; }
   const StorageOrders& orders() const { return history_.latest(); }
   bool are_apart(StorageId a, StorageId b) const { return domains_[a.value] != domains_[b.value]; }
@@ -57,9 +72,10 @@ class StorageView {
   }
 
   bool can_store(BlobKind kind) const;
+  /// Control nodes count only while packs have no two other hosts to go to, full or not.
   uint64_t free_bytes() const;
 
-  /// Sends frequent heartbeats to all nodes from now on, as a writer needs.
+  /// Sends heartbeats to the nodes in use from now on, as a writer needs.
   void watch_closely() const { closely_ = true; }
   /// A request has gone to the node, so its silence counts from now.
   void expect_answer(StorageId node);
@@ -85,6 +101,7 @@ class StorageView {
  private:
   struct Link {
     bool open = false;
+    Duration needed_until{};  ///< By listened(). A node that stood in for another is then hung up on.
     bool asked = false;   ///< A heartbeat is unanswered.
     Duration asked_at{};  ///< By listened(), as is the next.
     std::optional<Duration> silent_since;
@@ -95,16 +112,24 @@ class StorageView {
   };
 
   void review_domains();
+  void review_room();
+  bool is_well(StorageId node) const;
+  void review_partners();
+  bool is_heartbeat_due(StorageId node) const;
   bool needs_orders(StorageId node) const;
   void ask(StorageId node);
   void tend(StorageId node);
   bool is_usable(StorageId node, BlobKind kind) const;
-  uint64_t room_outside(std::optional<uint32_t> domain) const;
 
   World& world_;
   const Config& config_;
   std::span<const Node> nodes_;
   std::vector<StorageId> all_;
+  std::optional<PartnerOrder> partners_;
+  std::vector<StorageId> in_use_;
+  std::vector<LogDuty> duties_;
+  bool has_several_hosts_ = false;
+  uint64_t little_room_ = 0;
   std::vector<Link> links_;
   KnownHistory history_;
   std::optional<StorageOrders> announced_;  ///< As they were when they last changed.
@@ -116,6 +141,7 @@ class StorageView {
   std::optional<StorageId> taken_back_;
   Instant taken_back_until_{};
   Instant last_round_;
+  uint64_t rounds_ = 0;
   Duration listened_{};  ///< At the last round.
   mutable bool closely_ = false;
   mutable std::optional<uint64_t> free_bytes_;  ///< Kept until the next round, or until there is news.

@@ -26,7 +26,7 @@ bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) co
 }
 
 std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) {
-  return find_from(world_.random(), view_.size(),
+  return find_third(view_.duties(), world_.random(),
                    [&](StorageId node) { return can_take(node, first, second); });
 }
 

@@ -29,15 +29,4 @@ inline bool is_fit_third(std::span<const uint32_t> domains, const StorageOrders&
   return domains[first.value] != domains[second.value];
 }
 
-/// The first of `nodes` nodes that is wanted, going round from the one that `start` falls on.
-template <class Wanted>
-std::optional<StorageId> find_from(uint64_t start, uint32_t nodes, Wanted wanted) {
-  for (uint32_t step = 0; step < nodes; ++step) {
-    if (const StorageId node{static_cast<uint32_t>((start % nodes + step) % nodes)}; wanted(node)) {
-      return node;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace pluck

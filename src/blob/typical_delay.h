@@ -18,10 +18,9 @@ class TypicalDelay {
     typical_ += (delay - typical_) / (delay > typical_ ? 4 : 16);
   }
 
-  /// What an answer may take without being unusual.
-  Duration usual_limit() const { return 3 * typical_; }
+  Duration typical() const { return typical_; }
   /// An answer that takes longer is overdue.
-  Duration patience() const { return usual_limit() + least_patience_; }
+  Duration patience() const { return 3 * typical_ + least_patience_; }
 
  private:
   Duration least_patience_;

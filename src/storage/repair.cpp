@@ -32,6 +32,7 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
       started_(world.now()),
       first_incarnation_(world.random()),
       domains_(failure_domains(config, orders.current())),
+      duties_(log_duties(config)),
       pace_(restore_bytes_per_second, restore_burst) {
   for (const Node& node : nodes_) {
     if (const StorageId id{node.index}; id != inventory.self()) {
@@ -198,7 +199,7 @@ void Repair::find_third_nodes() {
   for (const BlobId& id : pages) {
     const StorageId partner = inventory_.partners_of(id).at(0);
     const std::optional<StorageId> third =
-        find_from(id.writer + id.serial, nodes_.size(), [&](StorageId node) {
+        find_third(duties_, id.writer + id.serial, [&](StorageId node) {
           return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) &&
                  !is_lost(node) &&
                  std::max(partners_.at(node).silence(), partners_.at(node).refusal()) <= replace_after;

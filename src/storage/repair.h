@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "blob/storage_layout.h"
 #include "storage/copy_reader.h"
 #include "storage/orders_keeper.h"
 #include "storage/pace.h"
@@ -77,6 +78,7 @@ class Repair {
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;
   std::vector<uint32_t> domains_;
+  std::vector<LogDuty> duties_;
   std::vector<StorageId> discounted_;
   Instant next_move_{};
   BlobId next_for_third_;  ///< Where find_third_nodes() goes on.

@@ -1,0 +1,225 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "blob/storage_layout.h"
+#include "simulated_storage.h"
+
+namespace pluck {
+namespace {
+
+using Blob = SimulatedStorage::Blob;
+
+/// Data hosts with a readout, builder and storage node each, in groups of ten, and three control hosts.
+Config striped(uint32_t hosts) {
+  Config config{.layout = LinkLayout::striped,
+                .nodes = sim_nodes({{Role::readout, hosts},
+                                    {Role::trigger, 3},
+                                    {Role::builder, hosts},
+                                    {Role::storage, hosts + 3}})};
+  config.detector.modules = hosts;
+  config.detector.links_per_module = std::min(hosts, 10U);
+  for (Node& node : config.nodes) {
+    node.host = fmt::format("host-{}", node.role == Role::trigger ? hosts + node.index : node.index);
+  }
+  return config;
+}
+
+std::set<uint32_t> nodes_in_use(const Config& config, const Node& builder) {
+  const PartnerOrder order = partner_order(config, builder);
+  std::set<uint32_t> nodes;
+  for (const StorageHost& host : std::span(order.hosts).first(order.wanted)) {
+    for (const StorageId node : host) {
+      nodes.insert(node.value);
+    }
+  }
+  return nodes;
+}
+
+TEST(Layout, PartnersAreEightMutualAndOutsideTheGroup) {
+  for (const uint32_t hosts : {30, 40, 150}) {
+    const Config config = striped(hosts);
+    const std::span<const Node> builders = config.nodes_of(Role::builder);
+    for (const Node& builder : builders) {
+      std::set<uint32_t> partners = nodes_in_use(config, builder);
+      ASSERT_EQ(partners.erase(builder.index), 1);
+      ASSERT_EQ(partners.size(), 8) << hosts;
+      for (const uint32_t partner : partners) {
+        ASSERT_LT(partner, hosts);
+        ASSERT_NE(partner / 10, builder.index / 10);
+        ASSERT_TRUE(nodes_in_use(config, builders[partner]).contains(builder.index));
+      }
+    }
+  }
+}
+
+TEST(Layout, BuildersOnOtherHostsUseEveryNodeAboutEqually) {
+  for (const auto& [builders, nodes] : {std::pair(2U, 80U), {30U, 30U}, {80U, 20U}, {1U, 2U}}) {
+    const Config config{.nodes = sim_nodes({{Role::builder, builders}, {Role::storage, nodes}})};
+    std::vector<int> writers(nodes);
+    for (const Node& builder : config.nodes_of(Role::builder)) {
+      for (const uint32_t node : nodes_in_use(config, builder)) {
+        ++writers[node];
+      }
+    }
+    EXPECT_GT(std::ranges::min(writers), 0);
+    EXPECT_LE(std::ranges::max(writers), std::ranges::min(writers) + 1);
+  }
+}
+
+TEST(Layout, HasControlNodesOnlyIfTwoOtherHostsAreLeft) {
+  EXPECT_EQ(std::ranges::count(log_duties(striped(1)), LogDuty::control), 0);
+  EXPECT_EQ(std::ranges::count(log_duties(striped(2)), LogDuty::control), 3);
+  EXPECT_EQ(std::ranges::count(log_duties(striped(150)), LogDuty::backup), 8);
+}
+
+/// The storage nodes of striped(), written to by the builder of host 0.
+class Placement : public testing::Test {
+ protected:
+  static constexpr uint32_t hosts = 30;
+
+  Placement() {
+    use_builder();
+    partners.erase(0);
+  }
+
+  void use_builder() {
+    storage.client = storage.new_builder(0);
+    storage.client->blobs->can_store(BlobKind::pack);
+    storage.loop.run_for(1s);
+  }
+
+  /// How many acknowledged copies each node gets, of blobs that are written 5 ms apart.
+  std::map<uint32_t, int> write(int count, const BlobLabel& label = pack_of(1), size_t size = 5000) {
+    storage.blobs.clear();
+    for (int blob = 0; blob < count; ++blob) {
+      storage.start_put(label, size);
+      storage.loop.run_for(5ms);
+    }
+    EXPECT_TRUE(storage.loop.run_until([&] { return storage.all_acknowledged(); }));
+    std::map<uint32_t, int> copies;
+    for (const Blob& blob : storage.blobs) {
+      ++copies[blob.ref.value().first_copy.value];
+      ++copies[blob.ref.value().second_copy.value];
+    }
+    return copies;
+  }
+
+  std::ptrdiff_t slower_than(Duration limit) const {
+    return std::ranges::count_if(storage.blobs, [=](const Blob& blob) { return blob.took > limit; });
+  }
+
+  size_t connections() const {
+    return std::ranges::count_if(storage.config.nodes_of(Role::storage), [&](const Node& node) {
+      return storage.client->world.is_open(peer_of(node));
+    });
+  }
+
+  SimulatedStorage storage{striped(hosts)};
+  std::set<uint32_t> partners = nodes_in_use(storage.config, storage.config.nodes_of(Role::builder)[0]);
+};
+
+TEST_F(Placement, OneCopyIsLocalAndTheOthersAreSpreadOverThePartners) {
+  std::map<uint32_t, int> copies = write(800);
+  EXPECT_EQ(copies[0], 800);
+  for (const uint32_t partner : partners) {
+    EXPECT_NEAR(copies[partner], 100, 40);
+  }
+  EXPECT_EQ(connections(), 9);
+  EXPECT_EQ(storage.total("stored_blobs"), 1600);
+}
+
+TEST_F(Placement, ASilentPartnerDelaysFewPacksAndNoneForLong) {
+  write(100);
+  storage.world(*partners.begin()).pause();
+  write(400);
+  EXPECT_EQ(slower_than(40ms), 0);
+  EXPECT_LE(slower_than(10ms), 2);
+}
+
+TEST_F(Placement, HedgesStayWithinATenth) {
+  write(100);
+  // Every copy on the local node is late, and none is overdue.
+  storage.disks[0].conditions.delay = 40ms;
+  write(1000);
+  storage.loop.run_for(1s);
+  EXPECT_GT(slower_than(35ms), 800);
+  EXPECT_LT(slower_than(35ms), 950);
+  EXPECT_LE(storage.total("stored_blobs"), 2.1 * 1100 + 1);
+}
+
+TEST_F(Placement, ALocalNodeThatIsOutIsReplacedOutsideTheBudget) {
+  storage.world(0).pause();
+  write(400);
+  EXPECT_EQ(slower_than(200ms), 0);
+  EXPECT_LT(slower_than(20ms), 40);
+  storage.world(0).resume();
+  storage.loop.run_for(1s);
+  EXPECT_EQ(write(100)[0], 100);
+}
+
+TEST_F(Placement, AMuchFullerNodeIsSparedEvenIfItIsLocal) {
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.disks[node].conditions.capacity = node == 0 ? 100U << 20 : 1U << 30;
+  }
+  storage.loop.run_for(2s);
+  EXPECT_EQ(write(100)[0], 0);
+}
+
+TEST_F(Placement, FurtherNodesStandInUntilThePartnersAreBack) {
+  partners.insert(0);
+  for (const uint32_t node : partners) {
+    storage.world(node).crash();
+  }
+  write(100);
+  EXPECT_EQ(slower_than(1s), 0);
+  for (const uint32_t node : partners) {
+    storage.start(node);
+  }
+  storage.loop.run_for(7s);
+  EXPECT_EQ(connections(), 9);
+}
+
+TEST_F(Placement, TheAssuredRoomIsThereEvenIfItIsAllOnTwoNodesOfTheWritersGroup) {
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.disks[node].conditions.capacity = node == 8 || node == 9 || node >= hosts ? 24U << 20 : 1U << 20;
+  }
+  storage.loop.run_for(2s);
+  const uint64_t room = storage.leader->blobs->free_bytes();
+  ASSERT_GT(room, 16U << 20);
+  ASSERT_LT(room, 24U << 20) << "control nodes do not count";
+  const std::map<uint32_t, int> copies = write(static_cast<int>(room >> 20), pack_of(1), 1U << 20);
+  EXPECT_LT(copies.rbegin()->first, hosts);
+}
+
+TEST_F(Placement, ControlNodesTakePacksOnlyIfOneOtherHostIsLeft) {
+  for (uint32_t node = 2; node < hosts; ++node) {
+    storage.world(node).crash();
+  }
+  storage.loop.run_for(3s);
+  EXPECT_THAT(write(20), testing::ElementsAre(std::pair(0, 20), std::pair(1, 20)));
+  storage.world(1).crash();
+  EXPECT_EQ(write(20)[0], 20);
+  storage.loop.run_for(1s);
+  EXPECT_GT(storage.leader->blobs->free_bytes(), 0);
+}
+
+TEST_F(Placement, PagesCommitOnControlNodesWhileThoseWork) {
+  storage.client = storage.new_client();
+  storage.loop.run_for(1s);
+  EXPECT_GE(write(90, page_at(1, 1)).begin()->first, hosts);
+  storage.loop.run_for(100ms);
+  double third_copies = 0;
+  for (uint32_t node = 0; node < hosts; ++node) {
+    third_copies += storage.metric(node, "stored_blobs").value();
+  }
+  EXPECT_EQ(third_copies, 90);
+
+  storage.world(hosts).pause();
+  storage.world(hosts + 1).crash();
+  EXPECT_EQ(write(90, page_at(1, 2))[hosts + 2], 90);
+  EXPECT_EQ(slower_than(50ms), 0);
+}
+
+}  // namespace
+}  // namespace pluck
