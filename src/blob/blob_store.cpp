@@ -12,7 +12,8 @@ namespace {
 /// Routes calls and events to the writer, the reader, the surveyor and their shared view of the nodes.
 class RemoteBlobStore final : public BlobStore {
  public:
-  RemoteBlobStore(World& world, const Config& config, ReadSettings reading, std::optional<PartnerOrder> partners)
+  RemoteBlobStore(World& world, const Config& config, ReadSettings reading,
+                  std::optional<PartnerOrder> partners)
       : world_(world),
         view_(world, config, std::move(partners)),
         writer_(world, view_),
@@ -160,7 +161,8 @@ std::unique_ptr<BlobStore> BlobStore::create(World& world, const Config& config,
   return std::make_unique<RemoteBlobStore>(world, config, reading, std::nullopt);
 }
 
-std::unique_ptr<BlobStore> BlobStore::create_for_builder(World& world, const Config& config, const Node& self) {
+std::unique_ptr<BlobStore> BlobStore::create_for_builder(World& world, const Config& config,
+                                                         const Node& self) {
   return std::make_unique<RemoteBlobStore>(world, config, ReadSettings{}, partner_order(config, self));
 }
 

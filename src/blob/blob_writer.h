@@ -17,13 +17,14 @@ namespace pluck {
 /// A put is done only when two nodes in different failure domains have acknowledged it. Everything else here,
 /// the choice of nodes, the pacing and the hedging, decides only how soon that happens.
 ///
-/// A pack's first copy stays on the writer's own host, and the second goes to the partner that owes the least.
-/// Pages go to the control nodes. storage_layout.h says which those are.
+/// A pack's first copy stays on the writer's own host, and the second goes to the partner that owes the
+/// least. Pages go to the control nodes. storage_layout.h says which those are.
 ///
-/// A copy that takes too long is not withdrawn: another is sent beside it, and the first two to be acknowledged
-/// count. For a *late* copy, which is slow by this writer's recent standard, that is paid from a budget of a
-/// tenth of all bytes, so overload does not multiply itself. An *overdue* copy shows a node in trouble. It is
-/// replaced whatever the budget, and its node gets no more, so when all are in trouble the puts queue here.
+/// A copy that takes too long is not withdrawn: another is sent beside it, and the first two to be
+/// acknowledged count. For a *late* copy, which is slow by this writer's recent standard, that is paid from a
+/// budget of a tenth of all bytes, so overload does not multiply itself. An *overdue* copy shows a node in
+/// trouble. It is replaced whatever the budget, and its node gets no more, so when all are in trouble the
+/// puts queue here.
 ///
 /// Large packs have a second connection to each node, so that small ones and heartbeats overtake them.
 class BlobWriter {

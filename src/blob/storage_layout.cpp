@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "core/groups.h"
+
 namespace pluck {
 namespace {
 
@@ -48,21 +50,15 @@ StorageHosts find_storage_hosts(const Config& config) {
   return hosts;
 }
 
-/// The hosts that serve a module together with this one.
-HostNames group_of(const Config& config, std::string_view host) {
-  const std::span<const Node> readouts = config.nodes_of(Role::readout);
-  HostNames group{host};
-  if (readouts.empty()) {
-    return group;
-  }
-  for (const std::vector<LinkRun>& module : link_runs_by_module(config)) {
-    if (std::ranges::any_of(module, [&](const LinkRun& run) { return readouts[run.readout].host == host; })) {
-      for (const LinkRun& run : module) {
-        group.insert(readouts[run.readout].host);
-      }
+/// The hosts that are in a group with this one.
+HostNames group_of(const ReadoutGroups& groups, std::string_view host) {
+  HostNames hosts{host};
+  for (const ReadoutGroup& group : groups) {
+    if (std::ranges::binary_search(group.hosts, host)) {
+      hosts.insert(group.hosts.begin(), group.hosts.end());
     }
   }
-  return group;
+  return hosts;
 }
 
 /// `count` distances round a ring, evenly spread and none shorter than `margin` either way. Each comes with
@@ -107,7 +103,8 @@ PartnerOrder partner_order(const Config& config, const Node& builder) {
   const auto name_of_host = [&](const StorageHost& host) -> std::string_view {
     return config.nodes_of(Role::storage)[host.front().value].host;
   };
-  const HostNames group = all.are_real ? group_of(config, builder.host) : HostNames{};
+  const ReadoutGroups groups(config);
+  const HostNames group = all.are_real ? group_of(groups, builder.host) : HostNames{};
   const auto is_outside = [&](const StorageHost& host) { return !group.contains(name_of_host(host)); };
 
   PartnerOrder order;
@@ -115,18 +112,21 @@ PartnerOrder partner_order(const Config& config, const Node& builder) {
   size_t home = builder.index * ring.size() / builders;
   size_t partners = std::min(partners_for(ring.size(), builders), ring.size());
   std::vector<size_t> distances;
-  if (const auto own = std::ranges::find(ring, builder.host, name_of_host); all.are_real && own != ring.end()) {
+  if (const auto own = std::ranges::find(ring, builder.host, name_of_host);
+      all.are_real && own != ring.end()) {
     order.local = *own;
     home = own - ring.begin();
     partners = std::min(partners_for(ring.size(), hosts_with(config, Role::builder).size()), ring.size() - 1);
-    distances = spread_distances(ring.size(), ring.size() - std::ranges::count_if(ring, is_outside), partners);
+    distances =
+        spread_distances(ring.size(), ring.size() - std::ranges::count_if(ring, is_outside), partners);
   }
   for (size_t distance = 0; distance < ring.size(); ++distance) {
     distances.push_back(distance);
   }
   std::vector<bool> is_listed(ring.size());
   for (const size_t distance : distances) {
-    if (const size_t place = (home + distance) % ring.size(); !is_listed[place] && ring[place] != order.local) {
+    if (const size_t place = (home + distance) % ring.size();
+        !is_listed[place] && ring[place] != order.local) {
       is_listed[place] = true;
       order.hosts.push_back(ring[place]);
     }

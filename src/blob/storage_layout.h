@@ -52,8 +52,8 @@ struct PartnerOrder {
   /// The nodes for the first copy, if its own host has any and there are other storage hosts.
   StorageHost local;
   /// All storage hosts, in the order in which it takes them into use: its own, its partners, the others
-  /// outside its group, those within, and the control hosts. Its group is the hosts that share a module with
-  /// its own, and which are therefore busy when it is.
+  /// outside its group, those within, and the control hosts. The hosts of its group
+  /// (core/groups.h) are busy when its own is.
   std::vector<StorageHost> hosts;
   size_t wanted = 0;  ///< How many hosts it uses while all are well.
 };

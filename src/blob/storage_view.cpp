@@ -319,7 +319,8 @@ void StorageView::tend(StorageId node) {
   if (queued < std::exchange(link.queued_bytes, queued)) {
     on_any_message(node);
   }
-  if (!link.asked && (is_heartbeat_due(node) || link.silent_since || !link.state.takes_pages || needs_orders(node))) {
+  if (!link.asked &&
+      (is_heartbeat_due(node) || link.silent_since || !link.state.takes_pages || needs_orders(node))) {
     ask(node);
   } else if (link.asked && std::min(silence(node), listened() - link.asked_at) > redial_silence) {
     link.asked_at = listened();

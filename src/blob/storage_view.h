@@ -102,8 +102,8 @@ class StorageView {
   struct Link {
     bool open = false;
     Duration needed_until{};  ///< By listened(). A node that stood in for another is then hung up on.
-    bool asked = false;   ///< A heartbeat is unanswered.
-    Duration asked_at{};  ///< By listened(), as is the next.
+    bool asked = false;       ///< A heartbeat is unanswered.
+    Duration asked_at{};      ///< By listened(), as is the next.
     std::optional<Duration> silent_since;
     size_t queued_bytes = 0;
     StorageState state;

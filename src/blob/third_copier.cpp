@@ -27,7 +27,7 @@ bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) co
 
 std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) {
   return find_third(view_.duties(), world_.random(),
-                   [&](StorageId node) { return can_take(node, first, second); });
+                    [&](StorageId node) { return can_take(node, first, second); });
 }
 
 void ThirdCopier::send(uint64_t request, const BlobRef& ref, const BlobLabel& label,

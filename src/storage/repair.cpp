@@ -198,12 +198,10 @@ void Repair::find_third_nodes() {
   next_for_third_ = pages.size() < blobs_per_move ? BlobId{} : pages.back();
   for (const BlobId& id : pages) {
     const StorageId partner = inventory_.partners_of(id).at(0);
-    const std::optional<StorageId> third =
-        find_third(duties_, id.writer + id.serial, [&](StorageId node) {
-          return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) &&
-                 !is_lost(node) &&
-                 std::max(partners_.at(node).silence(), partners_.at(node).refusal()) <= replace_after;
-        });
+    const std::optional<StorageId> third = find_third(duties_, id.writer + id.serial, [&](StorageId node) {
+      return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) && !is_lost(node) &&
+             std::max(partners_.at(node).silence(), partners_.at(node).refusal()) <= replace_after;
+    });
     if (third && has_room_for_more(*third)) {
       expect_copy(id, *third);
     }

@@ -12,11 +12,10 @@ using Blob = SimulatedStorage::Blob;
 
 /// Data hosts with a readout, builder and storage node each, in groups of ten, and three control hosts.
 Config striped(uint32_t hosts) {
-  Config config{.layout = LinkLayout::striped,
-                .nodes = sim_nodes({{Role::readout, hosts},
-                                    {Role::trigger, 3},
-                                    {Role::builder, hosts},
-                                    {Role::storage, hosts + 3}})};
+  Config config{
+      .layout = LinkLayout::striped,
+      .nodes = sim_nodes(
+          {{Role::readout, hosts}, {Role::trigger, 3}, {Role::builder, hosts}, {Role::storage, hosts + 3}})};
   config.detector.modules = hosts;
   config.detector.links_per_module = std::min(hosts, 10U);
   for (Node& node : config.nodes) {

@@ -29,8 +29,8 @@ inline BlobLabel page_at(uint64_t epoch, uint64_t number, BlobKind kind = BlobKi
 /// A BlobStore that also collects the nodes' reports.
 class StorageClient final : public Machine {
  public:
-  StorageClient(SimWorld& own_world, const Config& config, ReadSettings reading)
-      : world(own_world), blobs(BlobStore::create(world, config, reading)) {
+  StorageClient(SimWorld& own_world, std::unique_ptr<BlobStore> store)
+      : world(own_world), blobs(std::move(store)) {
     world.run(*this);
   }
   ~StorageClient() override { world.crash(); }
@@ -64,9 +64,15 @@ class SimulatedStorage {
 
   /// `hosts` has one letter for each node.
   explicit SimulatedStorage(std::string_view hosts = "abc", uint64_t seed = 1, uint64_t quota = 0)
-      : loop(seed), config(configure(hosts, quota)), network(loop, config), machines_(hosts.size()) {
+      : SimulatedStorage(configure(hosts, quota), seed) {}
+  /// Only its storage nodes run. The calls below take their numbers within that role.
+  explicit SimulatedStorage(Config cluster, uint64_t seed = 1)
+      : loop(seed),
+        config(std::move(cluster)),
+        network(loop, config),
+        machines_(config.nodes_of(Role::storage).size()) {
     network.on_rejected = [](NodeId, NodeId, const Message& message) { ADD_FAILURE() << message.kind; };
-    for (uint32_t node = 0; node < hosts.size(); ++node) {
+    for (uint32_t node = 0; node < machines_.size(); ++node) {
       disks.emplace_back(loop);
       start(node);
     }
@@ -78,15 +84,22 @@ class SimulatedStorage {
   }
 
   uint32_t size() const { return disks.size(); }
-  SimWorld& world(uint32_t node) const { return network.world(NodeId{node}); }
+  NodeId id(uint32_t node) const { return config.nodes_of(Role::storage)[node].id; }
+  SimWorld& world(uint32_t node) const { return network.world(id(node)); }
   std::unique_ptr<StorageClient> new_client(ReadSettings reading = {}) {
-    return std::make_unique<StorageClient>(network.start(network.add_client()), config, reading);
+    SimWorld& life = network.start(network.add_client());
+    return std::make_unique<StorageClient>(life, BlobStore::create(life, config, reading));
+  }
+  std::unique_ptr<StorageClient> new_builder(uint32_t index) {
+    const Node& builder = config.nodes_of(Role::builder)[index];
+    SimWorld& life = network.start(builder.id);
+    return std::make_unique<StorageClient>(life, BlobStore::create_for_builder(life, config, builder));
   }
 
   void start(uint32_t node) {
-    SimWorld& life = network.start(NodeId{node});
+    SimWorld& life = network.start(id(node));
     disks[node].mount(life);
-    machines_[node] = make_storage_node(life, disks[node], config, config.nodes[node]);
+    machines_[node] = make_storage_node(life, disks[node], config, config.node(id(node)));
     life.run(*machines_[node]);
   }
   /// Calls `change` while the node is down.
@@ -185,10 +198,11 @@ class SimulatedStorage {
   }
 
   Report report(uint32_t node) {
-    PLUCK_CHECK(loop.run_until([&] { return observer_->world.is_open(Peer{node}); }));
+    const Peer peer = peer_of(id(node));
+    PLUCK_CHECK(loop.run_until([&] { return observer_->world.is_open(peer); }));
     observer_->report.reset();
-    observer_->world.send(Peer{node}, AskReport{});
-    loop.run_until([&] { return observer_->report || !observer_->world.is_open(Peer{node}); });
+    observer_->world.send(peer, AskReport{});
+    loop.run_until([&] { return observer_->report || !observer_->world.is_open(peer); });
     return observer_->report ? *observer_->report : report(node);
   }
   std::optional<double> metric(uint32_t node, std::string_view name) {
