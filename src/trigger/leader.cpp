@@ -39,21 +39,16 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
               .on_command = std::bind_front(&Leader::on_command, this)}),
 
-      dispatcher_(context,
+      dispatcher_(context, readouts_.modules(),
                   [this](Job& job) {
                     job.epoch = log_.epoch();
                     job.run_id = log_.state().lineage.id_of(job.run);
                     job.unreachable = readouts_.unreachable();
-                    job.overdue = waiting_room_.overdue();
                     job.excluded = log_.state().excluded;
                   }),
-      planner_(
-          context, dispatcher_, budget_,
-          {.on_record = std::bind_front(&Leader::record, this),
-           .on_handed_back =
-               [this](TriggerId id) { waiting_room_.enter(*unsaved_.find(id), {now_, detector_now_}); }}),
+      planner_(context, dispatcher_, budget_, std::bind_front(&Leader::record, this)),
       waiting_room_(context.config, readouts_.modules(),
-                    [this](Trigger& trigger) { planner_.plan(trigger); }),
+                    [this](Trigger& trigger) { planner_.plan(trigger, now_); }),
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
       judge_(context, keys_, log_, sessions_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
@@ -156,11 +151,8 @@ void Leader::on_job_done(JobDone report) {
     return;
   }
   log_.change_state().counts.bytes_fetched += report.bytes_fetched;
-  if (std::optional<FinishedJob> finished = dispatcher_.on_done(std::move(report))) {
-    for (const ModuleId module : finished->result.deferred) {
-      readouts_.suspect(module);
-    }
-    planner_.on_finished(std::move(*finished));
+  if (std::optional<Progress> progress = dispatcher_.on_done(std::move(report))) {
+    planner_.on_progress(std::move(*progress));
   }
 }
 
@@ -245,11 +237,10 @@ Instant Leader::step() {
   }
   run_loop([this] { take_decisions(); });
   run_loop([&] { due = std::min(due, waiting_room_.step({now_, detector_now_})); });
-  dispatcher_.step();
-  const bool was_full = planner_.is_full();
-  due = std::min(due, planner_.step());
-  due = was_full && !planner_.is_full() ? now_ : due;
-  dispatcher_.step();
+  run_loop([this] { dispatcher_.review(budget_); });
+  run_loop([this] { dispatcher_.hand_out(budget_); });
+  due = std::min(due, plan());
+  run_loop([this] { dispatcher_.hand_out(budget_); });
   runs_.step();
   departures_.step();
   due = std::min(due, log_.step());
@@ -275,6 +266,13 @@ void Leader::take_decisions() {
   if (run_clock_.is_set() && to_release_.empty() && !planner_.is_full() && inbox_.step()) {
     has_more_to_do_ = true;
   }
+}
+
+/// Decisions that have waited for the planner are taken as soon as it has caught up.
+Instant Leader::plan() {
+  const bool was_full = planner_.is_full();
+  const Instant due = planner_.step();
+  return was_full && !planner_.is_full() ? now_ : due;
 }
 
 void Leader::set_run_clock() {
@@ -345,9 +343,7 @@ TriggerStatus Leader::status() const {
     status.state->counts.refused = log_.state().counts.refused;
   }
   status.busy = serving_ ? admission_.busy_everywhere() : std::nullopt;
-  for (const Lane lane : all_lanes) {
-    status.backlog_bytes += dispatcher_.backlog(lane);
-  }
+  status.backlog_bytes = dispatcher_.backlog_bytes();
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];
     const std::vector<SampleRange> wanted = claims_.demand().ranges(id, all_time, 1);

@@ -68,6 +68,7 @@ class Leader {
   /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
   void run_loop(absl::FunctionRef<void()> loop);
   void take_decisions();
+  Instant plan();
   void set_run_clock();
   void review();
   DeadTimeLog::Inhibits inhibits(Instant reviewed_before) const;

@@ -26,7 +26,8 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
       claims_(claims),
       departures_(departures),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
-      hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples) {
+      hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
+      groups_(dispatcher.groups().size()) {
   const Config& config = context.config;
   std::vector<TypeShare> parts{{"", 1}};
   for (const TypeShare& reserved : config.shares) {
@@ -66,22 +67,21 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
     return *cause == DeadCause::storage ? busy("storage is full") : busy("backlog is full");
   }
-  if (is_large(config.detector, samples, modules.size()) && gauge_.wait(Lane::large) > shares_[0].wait &&
-      !has_own_room(share)) {
+  if (is_large(config.detector, samples, modules.size()) && !has_own_room(share) &&
+      !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
     return busy("backlog of large triggers is full");
   }
   if (!disks_have_room(bytes)) {
     return busy("storage has no room for this record");
   }
-  const bool all_have_room = !slow_lane_is_full_ && !heavy_.is_full &&
-                             claims_.windows() < shares_[0].max_windows &&
+  const bool all_have_room = !any_class_is_full_ && claims_.windows() < shares_[0].max_windows &&
                              claims_.demand().surely_fits(modules, frames, shares_[0].hold_samples);
   for (const ModuleId module : modules) {
     if (departures_.is_closed(module)) {
       return busy(fmt::format("module {}: its readout host is going down", module));
     }
     if (!all_have_room &&
-        (lane_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share))) {
+        (class_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share))) {
       shares_[share].turned_away[module] = frames;
       return busy(fmt::format("module {}: readout backlog", module));
     }
@@ -93,7 +93,7 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
   if (!disks_have_room(least_free_bytes)) {
     return DeadCause::storage;
   }
-  const bool common_is_full = common_.is_full || shares_[0].triggers >= shares_[0].max_triggers;
+  const bool common_is_full = all_are_full_ || shares_[0].triggers >= shares_[0].max_triggers;
   if (is_stalled_ || log_.is_full() || (common_is_full && !has_own_room(share))) {
     return DeadCause::backlog;
   }
@@ -105,14 +105,15 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
 bool Admission::is_busy(ModuleId module, uint32_t share) const {
   const int64_t margin = shares_[0].hold_samples / 20;
   const bool is_full = !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin);
-  return departures_.is_closed(module) || lane_is_full(module, share) || node_is_full(module, share) ||
+  return departures_.is_closed(module) || class_is_full(module, share) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
-bool Admission::lane_is_full(ModuleId module, uint32_t share) const {
-  const Lane lane = planner_.lane_of(module);
-  return ((lane == Lane::slow && slow_lane_is_full_) || (lane == Lane::heavy && heavy_.is_full)) &&
-         !has_own_room(share, module, shares_[share].hold_samples / 20);
+bool Admission::class_is_full(ModuleId module, uint32_t share) const {
+  const Group& group = group_of(module);
+  return (group.normal.is_full && !all_are_full_ && !has_own_room(share)) ||
+         (group.bulk.is_full && planner_.is_over_share(module) &&
+          !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
 bool Admission::node_is_full(ModuleId module, uint32_t share) const {
@@ -168,34 +169,47 @@ void Admission::review(const Inbox& inbox) {
     free_bytes_ = context_.blobs.free_bytes();
   }
   const Duration max_wait = context_.config.max_wait;
-  // A priority job that is only slow, behind another type's bytes on the network, must not cost its type its
-  // share.
-  is_stalled_ = log_.delay() > max_wait ||
-                std::min(dispatcher_.delay(Lane::priority), gauge_.time_without_progress()) > max_wait;
-  slow_lane_is_full_ = dispatcher_.delay(Lane::slow) > max_wait;
   gauge_.review(inbox.delay());
-  common_.review(gauge_.wait(Lane::small), shares_[0].wait, inbox.is_crowded());
-  heavy_.review(gauge_.wait(Lane::heavy), shares_[0].wait, false);
+  // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its
+  // share.
+  is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
+  review_groups(inbox.is_crowded());
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
   }
 }
 
+void Admission::review_groups(bool is_crowded) {
+  const Duration longest = shares_[0].wait;
+  all_are_full_ = true;
+  any_class_is_full_ = false;
+  for (uint32_t index = 0; index < groups_.size(); ++index) {
+    Group& group = groups_[index];
+    group.normal.review(gauge_.wait(index, Lane::small), longest, is_crowded);
+    group.bulk.review(gauge_.wait(index, Lane::large), longest, false);
+    group.takes_large = gauge_.wait(index, Lane::large) <= longest;
+    all_are_full_ = all_are_full_ && group.normal.is_full;
+    any_class_is_full_ = any_class_is_full_ || group.normal.is_full || group.bulk.is_full;
+  }
+}
+
 std::vector<Inhibit> Admission::inhibits() const {
+  const bool any_takes_large = std::ranges::any_of(groups_, &Group::takes_large);
   std::vector<Inhibit> inhibits;
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     const std::optional<std::string> type =
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
     if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
       inhibits.push_back({*cause, std::nullopt, type});
-    } else if (gauge_.wait(Lane::large) > shares_[0].wait && !has_own_room(share)) {
+    } else if (!any_takes_large && !has_own_room(share)) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }
     for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
       if (is_busy(module, share)) {
         inhibits.push_back({DeadCause::module, module, type});
-      } else if (shares_[share].turned_away.contains(module)) {
+      } else if (shares_[share].turned_away.contains(module) ||
+                 (any_takes_large && !group_of(module).takes_large && !has_own_room(share))) {
         inhibits.push_back({DeadCause::large_backlog, module, type});
       }
     }

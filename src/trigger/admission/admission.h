@@ -19,8 +19,9 @@ namespace pluck {
 /// sharing.
 ///
 /// A burst may use the whole wait. Once it has run out, the backlog is held at a quarter of it until the
-/// overload is over, so that lasting overload gives short waits and a quick recovery. The heavy lane's
-/// backlog turns away only triggers on heavy modules.
+/// overload is over, so that lasting overload gives short waits and a quick recovery. A group's normal
+/// backlog turns away only the triggers on its modules. Its bulk backlog turns away only large triggers on
+/// them, and small ones on those that are over their share.
 ///
 /// A type with a reserved share has that part of the wait and of each hold area to itself, and competes for
 /// the common part with all others.
@@ -68,10 +69,18 @@ class Admission {
     void review(Duration wait, Duration longest, bool is_crowded);
   };
 
+  struct Group {
+    Backlog normal;
+    Backlog bulk;
+    bool takes_large = true;
+  };
+
   void count(const Trigger& trigger, int64_t sign);
   bool has_own_room(uint32_t share) const;
   bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
-  bool lane_is_full(ModuleId module, uint32_t share) const;
+  const Group& group_of(ModuleId module) const { return groups_[dispatcher_.groups().of(module)]; }
+  bool class_is_full(ModuleId module, uint32_t share) const;
+  void review_groups(bool is_crowded);
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
   bool disks_have_room(uint64_t bytes) const;
@@ -88,9 +97,9 @@ class Admission {
 
   uint64_t free_bytes_ = 0;
   bool is_stalled_ = false;
-  Backlog common_;
-  Backlog heavy_;
-  bool slow_lane_is_full_ = false;
+  std::vector<Group> groups_;
+  bool all_are_full_ = false;  ///< Whether the normal class is full in every group.
+  bool any_class_is_full_ = false;
 };
 
 }  // namespace pluck

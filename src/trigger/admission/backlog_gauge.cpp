@@ -3,53 +3,69 @@
 namespace pluck {
 namespace {
 
-/// What a builder is taken to manage until the cluster has been measured at its limit.
+/// What a builder is taken to manage until its group has been measured at its limit.
 constexpr double assumed_bytes_per_second = 200e6;
-constexpr Duration measuring_time = 200ms;
+constexpr Duration measuring_time = 100ms;
 /// Tiny jobs that finish between two big ones say nothing of the speed.
 constexpr uint64_t least_measured_bytes = 64U << 10;
+
+Duration time_at(double bytes_per_second, uint64_t bytes) {
+  return from_seconds(std::min(static_cast<double>(bytes) / bytes_per_second, seconds(24h)));
+}
 
 }  // namespace
 
 BacklogGauge::BacklogGauge(World& world, const Dispatcher& dispatcher, size_t builders)
-    : world_(world),
-      dispatcher_(dispatcher),
-      bytes_per_second_(assumed_bytes_per_second * static_cast<double>(builders)) {}
-
-void BacklogGauge::review(Duration inbox_delay) {
-  inbox_delay_ = inbox_delay;
-  for (const Lane lane : all_lanes) {
-    delays_[lane] = dispatcher_.delay(lane);
+    : world_(world), dispatcher_(dispatcher), drains_(dispatcher.groups().size()) {
+  const double assumed =
+      assumed_bytes_per_second * static_cast<double>(builders) / static_cast<double>(drains_.size());
+  for (ByLane<Drain>& drains : drains_) {
+    for (const Lane lane : all_lanes) {
+      drains[lane].bytes_per_second = assumed;
+    }
   }
+}
 
-  // The speed shows only while jobs are queuing. A stall is no measure of it, and shows in the delays.
-  const Instant now = world_.now();
-  if (std::exchange(finished_at_last_review_, dispatcher_.bytes_finished()) != dispatcher_.bytes_finished()) {
-    progress_at_ = now;
-  }
-  const Duration measured = now - measured_since_;
-  const uint64_t finished = dispatcher_.bytes_finished() - finished_before_;
-  if (dispatcher_.is_saturated() && finished > 0) {
+/// The speed shows only while jobs are queuing. A stall is no measure of it, and shows in the delay.
+void BacklogGauge::Drain::measure(const Dispatcher::Backlog& backlog, Instant now) {
+  const Duration measured = now - measured_since;
+  const uint64_t finished = backlog.bytes_finished - finished_before;
+  if (backlog.is_saturated && finished > 0) {
     if (measured < measuring_time || finished < least_measured_bytes) {
       return;
     }
-    bytes_per_second_ = (bytes_per_second_ + static_cast<double>(finished) / seconds(measured)) / 2;
+    bytes_per_second = (bytes_per_second + static_cast<double>(finished) / seconds(measured)) / 2;
   }
-  measured_since_ = now;
-  finished_before_ = dispatcher_.bytes_finished();
+  measured_since = now;
+  finished_before = backlog.bytes_finished;
+}
+
+void BacklogGauge::review(Duration inbox_delay) {
+  const Instant now = world_.now();
+  uint64_t finished = 0;
+  Duration reserved_delay{};
+  bytes_per_second_ = 0;
+  for (uint32_t group = 0; group < drains_.size(); ++group) {
+    for (const Lane lane : all_lanes) {
+      const Dispatcher::Backlog backlog = dispatcher_.backlog(group, lane);
+      Drain& drain = drains_[group][lane];
+      drain.measure(backlog, now);
+      // Without a queue the speed is out of date, and a new job would not wait for the others anyway.
+      const Duration queued = backlog.is_saturated ? time_at(drain.bytes_per_second, backlog.bytes) : 0ns;
+      drain.wait = inbox_delay + std::max(queued, backlog.delay);
+      finished += backlog.bytes_finished;
+    }
+    reserved_delay = std::max(reserved_delay, dispatcher_.backlog(group, Lane::priority).delay);
+    bytes_per_second_ += drains_[group][Lane::small].bytes_per_second;
+  }
+  if (std::exchange(bytes_finished_, finished) != finished) {
+    progress_at_ = now;
+  }
+  stall_ = std::min(reserved_delay, now - progress_at_);
 }
 
 Duration BacklogGauge::time_for(uint64_t bytes) const {
-  const double length = std::min(static_cast<double>(bytes) / bytes_per_second_, seconds(24h));
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(length));
-}
-
-Duration BacklogGauge::wait(Lane lane) const {
-  uint64_t bytes = 0;
-  for (const Lane other : all_lanes) {
-    bytes += other <= lane ? dispatcher_.backlog(other) : 0;
-  }
-  return inbox_delay_ + std::max(time_for(bytes), delays_[lane]);
+  return time_at(bytes_per_second_, bytes);
 }
 
 }  // namespace pluck

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <vector>
+
 #include "trigger/planning/dispatcher.h"
 
 namespace pluck {
 
-/// Says how long the work ahead of a new trigger will take, from the bytes of unfinished jobs and the speed
-/// at which the cluster has been seen to finish them.
+/// Says how long the work ahead of a new trigger will take in each group and class, from the bytes of its
+/// unfinished jobs and the speed at which they have been seen to finish. A job ends with its slowest part, so
+/// that is the speed of the group's slowest host that answers.
 class BacklogGauge {
  public:
   BacklogGauge(World& world, const Dispatcher& dispatcher, size_t builders);
@@ -13,21 +16,29 @@ class BacklogGauge {
   /// Measures. Call it every few milliseconds.
   void review(Duration inbox_delay);
 
-  Duration time_without_progress() const { return world_.now() - progress_at_; }
+  Duration wait(uint32_t group, Lane lane) const { return drains_[group][lane].wait; }
+  /// How long all groups together take for this much.
   Duration time_for(uint64_t bytes) const;
-  /// The wait behind this lane and the earlier ones.
-  Duration wait(Lane lane) const;
+  /// For how long reserved jobs have waited while no job at all has finished.
+  Duration stall() const { return stall_; }
 
  private:
+  struct Drain {
+    double bytes_per_second = 0;
+    Duration wait{};
+    Instant measured_since;
+    uint64_t finished_before = 0;
+
+    void measure(const Dispatcher::Backlog& backlog, Instant now);
+  };
+
   World& world_;
   const Dispatcher& dispatcher_;
-  double bytes_per_second_;
-  Duration inbox_delay_{};
-  ByLane<Duration> delays_;
+  std::vector<ByLane<Drain>> drains_;  ///< By group.
+  double bytes_per_second_ = 1;        ///< Of the normal class, in all groups.
+  Duration stall_{};
   Instant progress_at_;
-  uint64_t finished_at_last_review_ = 0;
-  Instant measured_since_;
-  uint64_t finished_before_ = 0;
+  uint64_t bytes_finished_ = 0;
 };
 
 }  // namespace pluck

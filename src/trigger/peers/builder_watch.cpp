@@ -4,6 +4,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration ask_interval = 100ms;
+constexpr size_t turns_per_round = 20;
 constexpr Duration patience = 500ms;
 
 std::optional<Duration> find_unreached(std::span<const Unreached> unreached, uint32_t readout) {
@@ -99,11 +100,14 @@ Instant BuilderWatch::step() {
   if (now < next_round_) {
     return next_round_;
   }
+  for (size_t turn = 0; turn < std::min(turns_per_round, builders_.size()); ++turn) {
+    ask_soon(next_turn_++ % builders_.size());
+  }
   for (const Node& node : nodes_) {
     Builder& builder = builders_[node.index];
     if (builder.silence.has_lasted(patience, now)) {
       builder.answers = false;
-    } else if (!builder.silence.waiting() && world_.is_open(peer_of(node))) {
+    } else if (builder.is_due && !builder.silence.waiting() && world_.is_open(peer_of(node))) {
       on_open(node.index);
     }
   }

@@ -12,7 +12,8 @@ namespace pluck {
 /// After a cut, some connections come back this much later than others.
 inline constexpr Duration time_to_reconnect = 3s;
 
-/// Knows which builders answer, which of those can take a job, and which readout nodes they reach.
+/// Knows which builders answer, which of those can take a job, and which readout nodes they reach. Many
+/// builders are asked in turn, so that the packets of a trigger node do not grow with their number.
 class BuilderWatch {
  public:
   BuilderWatch(World& world, const Config& config);
@@ -34,6 +35,9 @@ class BuilderWatch {
   std::vector<uint32_t> sources_in_doubt(const Job& job) const;
   size_t count_unreached(uint32_t builder, std::span<const uint32_t> readouts) const;
 
+  /// Asks it in the next round, and not only in its turn.
+  void ask_soon(uint32_t builder) { builders_[builder].is_due = true; }
+
   void on_state(uint32_t builder, BuilderState state);
   void on_open(uint32_t builder);
   void on_close(uint32_t builder) { builders_[builder] = {}; }
@@ -43,6 +47,7 @@ class BuilderWatch {
   struct Builder {
     bool answers = false;
     bool can_store = false;
+    bool is_due = false;
     Silence silence;
     Instant answers_since;
     std::vector<Unreached> unreached;
@@ -53,6 +58,7 @@ class BuilderWatch {
   std::vector<std::vector<LinkRun>> link_runs_;
   std::vector<Builder> builders_;
   Instant next_round_;
+  size_t next_turn_ = 0;
 };
 
 }  // namespace pluck

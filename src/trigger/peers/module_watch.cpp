@@ -52,7 +52,7 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
     return readout.silent_since || readout.lead != 0ns || !readout.last.links.empty();
   });
   awaited_.clear();
-  if (!std::exchange(had_trouble_, has_trouble) && !has_trouble && suspects_ == 0) {
+  if (!std::exchange(had_trouble_, has_trouble) && !has_trouble) {
     return;
   }
   wrong_clocks_.clear();
@@ -68,8 +68,9 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
     }
     review_clocks(module, in_use);
     review_outage(module, in_use, now, excluded);
-    if (module.is_suspect) {
-      review_suspect(id, in_use, excluded);
+    if (!module.behind.empty()) {
+      review_behind(id, in_use, excluded);
+      had_trouble_ = true;
     }
   }
 }
@@ -157,10 +158,10 @@ void ModuleWatch::note_wrong_clock(WrongClock wrong) {
   wrong_clocks_.push_back(wrong);
 }
 
-void ModuleWatch::review_suspect(ModuleId id, std::span<Part* const> parts,
-                                 const RangeSet<LinkId>& excluded) {
+void ModuleWatch::review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded) {
   Module& module = modules_[id.value];
   module.answerable = all_samples;
+  module.behind = {};
   for (Part* part : parts) {
     const ReadoutState& readout = readouts_[part->readout];
     if (part->has_caught_up || readout.is_out) {
@@ -178,31 +179,33 @@ void ModuleWatch::review_suspect(ModuleId id, std::span<Part* const> parts,
     }
     if (!part->has_caught_up) {
       module.answerable = std::min(module.answerable, answerable);
+      module.behind.add(part->links);
       awaited_.push_back(part->readout);
     }
   }
-  if (module.answerable == all_samples) {
-    module.is_suspect = false;
-    --suspects_;
-  }
 }
 
-void ModuleWatch::suspect(ModuleId id) {
-  if (id.value >= modules_.size()) {
-    return;
-  }
-  Module& module = modules_[id.value];
-  suspects_ += std::exchange(module.is_suspect, true) ? 0 : 1;
-  module.answerable = {};
-  for (Part& part : module.parts) {
-    part.stale_answers = readouts_[part.readout].answers;
-    part.has_caught_up = false;
+void ModuleWatch::note_behind(const RangeSet<LinkId>& links) {
+  const Geometry& detector = config_.detector;
+  had_trouble_ = true;
+  for (const LinkRange range : links.ranges) {
+    for (ModuleId id = detector.module_of(range.begin); id <= detector.module_of(range.end - 1); ++id) {
+      Module& module = modules_.at(id.value);
+      module.answerable = {};
+      for (Part& part : module.parts) {
+        if (part.links.overlaps(range)) {
+          part.stale_answers = readouts_[part.readout].answers;
+          part.has_caught_up = false;
+          module.behind.add(part.links);
+        }
+      }
+    }
   }
 }
 
 bool ModuleWatch::can_answer(ModuleId id, SampleIndex end) const {
   const Module& module = modules_[id.value];
-  return !module.is_suspect || end <= module.answerable;
+  return module.behind.empty() || end <= module.answerable;
 }
 
 bool ModuleWatch::is_reachable(ModuleId id) const {

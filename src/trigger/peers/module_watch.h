@@ -55,11 +55,12 @@ class ModuleWatch {
   uint64_t clock_changes() const { return clock_changes_; }
   void note_clock_change() { ++clock_changes_; }
 
-  /// A builder got no answer for this module. Until it has caught up, can_answer() relies on its nodes' word.
-  void suspect(ModuleId id);
-  size_t suspects() const { return suspects_; }
+  /// A builder got no samples from these links. Until they have caught up, can_answer() relies on their
+  /// nodes' word.
+  void note_behind(const RangeSet<LinkId>& links);
+  const RangeSet<LinkId>& links_behind(ModuleId id) const { return modules_[id.value].behind; }
   bool can_answer(ModuleId id, SampleIndex end) const;
-  /// The nodes that suspect modules are waiting for, once for each module.
+  /// The nodes of the links that are behind, once for each module.
   std::span<const uint32_t> awaited() const { return awaited_; }
 
   const std::optional<Outage>& outage_of(ModuleId id) const { return modules_[id.value].outage; }
@@ -74,14 +75,14 @@ class ModuleWatch {
   struct Part {
     uint32_t readout = 0;
     RangeSet<LinkId> links;
-    uint64_t stale_answers = 0;  ///< The node's count when the module became suspect.
+    uint64_t stale_answers = 0;  ///< The node's count when these links fell behind.
     bool has_caught_up = true;
     std::optional<Instant> clock_wrong_since;
   };
   struct Module {
     std::vector<Part> parts;
-    bool is_suspect = false;
-    SampleIndex answerable;  ///< While it is suspect.
+    RangeSet<LinkId> behind;
+    SampleIndex answerable;  ///< By those links.
     Duration least_lead{};
     Duration most_lead{};
     std::optional<Outage> outage;
@@ -90,7 +91,7 @@ class ModuleWatch {
   void review_clocks(Module& module, std::span<Part* const> parts);
   void review_outage(Module& module, std::span<Part* const> parts, Instant now,
                      const RangeSet<LinkId>& excluded);
-  void review_suspect(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
+  void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
   void note_losses(const LinkProgress& link, const ReadoutState& readout);
   void note_wrong_clock(WrongClock wrong);
 
@@ -98,7 +99,6 @@ class ModuleWatch {
   Duration longest_lag_;
   std::span<const ReadoutState> readouts_;
   std::vector<Module> modules_;
-  size_t suspects_ = 0;
   std::vector<uint32_t> awaited_;
   std::vector<WrongClock> wrong_clocks_;
   std::vector<uint64_t> known_losses_;  ///< By link.

@@ -21,8 +21,8 @@ class ReadoutWatch {
   /// Whether that comes from the readout nodes yet, and not from this host's clock.
   bool knows_time() const { return clock_.is_measured(); }
   const ModuleWatch& modules() const { return modules_; }
+  ModuleWatch& modules() { return modules_; }
   std::vector<Skip> take_skips() { return modules_.take_skips(); }
-  void suspect(ModuleId module) { modules_.suspect(module); }
   /// The links of nodes that have been silent for so long that records no longer wait for them.
   const RangeSet<LinkId>& unreachable() const { return unreachable_; }
   std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }

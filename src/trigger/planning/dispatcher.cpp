@@ -6,162 +6,235 @@
 namespace pluck {
 namespace {
 
-constexpr uint64_t bytes_per_builder = 24U << 20;
 /// Few enough that small packs do not queue for long behind large ones on their way to storage.
-constexpr uint64_t large_bytes_per_builder = 6U << 20;
-
-JobResult join_parts(JobDone report, const Geometry& detector) {
-  JobResult result{.lagging = std::move(report.lagging)};
-  RangeSet<LinkId> deferred;
-  for (const Part& part : report.parts) {
-    if (part.pack.blob.size > 0) {
-      result.packs.push_back(part.pack);
-    }
-    result.gaps.insert(result.gaps.end(), part.gaps.begin(), part.gaps.end());
-    deferred.add(part.deferred);
-  }
-  merge_gaps(result.gaps);
-  for (const LinkRange links : deferred.ranges) {
-    for (ModuleId module = detector.module_of(links.begin); module <= detector.module_of(links.end - 1);
-         ++module) {
-      if (result.deferred.empty() || result.deferred.back() != module) {
-        result.deferred.push_back(module);
-      }
-    }
-  }
-  return result;
-}
+constexpr uint64_t full_bulk_jobs_per_builder = 3;
+/// A builder that has jobs and has reported none for this long is asked whether it is well.
+constexpr Duration usual_job_time = 100ms;
+/// In the units of a Budget.
+constexpr uint64_t work_per_job = 128;
 
 }  // namespace
 
-Dispatcher::Dispatcher(const TriggerContext& context, std::function<void(Job&)> complete_job)
+Dispatcher::Dispatcher(const TriggerContext& context, ModuleWatch& modules,
+                       std::function<void(Job&)> complete_job)
     : context_(context),
       complete_job_(std::move(complete_job)),
-      assigned_bytes_(context.builders.nodes().size()) {
-  for (const Lane lane : all_lanes) {
-    lanes_[lane].loads.resize(assigned_bytes_.size());
+      groups_(context.config),
+      retries_(context.config, modules),
+      queues_(groups_.size()),
+      builders_(context.builders.nodes().size()),
+      last_chosen_(groups_.size()) {
+  std::vector<uint32_t> spare;
+  for (const Node& builder : context.builders.nodes()) {
+    all_builders_.push_back(builder.index);
+    if (std::ranges::count(context.config.nodes_of(Role::readout), builder.host, &Node::host) == 0) {
+      spare.push_back(builder.index);
+    }
+  }
+  for (const ReadoutGroup& group : groups_) {
+    std::ranges::merge(group.builders, spare, std::back_inserter(own_builders_.emplace_back()));
   }
 }
 
 void Dispatcher::submit(Order order) {
-  LaneState& lane = lanes_[order.job.lane];
-  const JobNumber number = order.job.number;
-  lane.backlog += order.bytes;
-  lane.queue.insert(number);
-  lane.open[number].order = std::move(order);
+  const Instant created = order.created;
+  enqueue(std::move(order), created);
 }
 
-void Dispatcher::promote(const Promotion& promotion) {
-  LaneState& large = lanes_[Lane::large];
-  if (large.queue.erase(promotion.number) == 0) {
-    return;
-  }
-  Order order = std::move(large.open.extract(promotion.number).mapped().order);
-  large.backlog -= order.bytes;
-  order.job.lane = promotion.lane;
-  order.job.number = promotion.new_number;
-  // Its age so far is no delay of the new lane.
-  order.created = context_.world.now();
-  submit(std::move(order));
+void Dispatcher::enqueue(Order order, Instant since) {
+  const JobNumber number = order.job.number = ++last_number_;
+  Queue& queue = queues_[order.group][order.job.lane];
+  queue.bytes += order.bytes;
+  queue.unfinished.emplace(number, since);
+  queue.waiting.insert(number);
+  open_[number].order = std::move(order);
 }
 
-/// Of those that reach most of `sources`, the least loaded in this lane: counting large jobs first would send
-/// all small ones through the few ports that have none. Ties go round, so a job that one builder hands back
-/// is soon tried on another.
-std::optional<uint32_t> Dispatcher::choose_builder(Lane lane, std::span<const uint32_t> sources) const {
-  const uint64_t most_bytes = lane >= Lane::large ? large_bytes_per_builder : bytes_per_builder;
+Order Dispatcher::remove(JobNumber number) {
+  auto entry = open_.extract(number);
+  unassign(entry.mapped());
+  Order& order = entry.mapped().order;
+  Queue& queue = queues_[order.group][order.job.lane];
+  queue.bytes -= order.bytes;
+  queue.unfinished.erase(number);
+  queue.waiting.erase(number);
+  return std::move(order);
+}
+
+std::span<const uint32_t> Dispatcher::builders_for(uint32_t group) const {
+  const auto is_usable = [this](uint32_t builder) { return context_.builders.is_usable(builder); };
+  return std::ranges::any_of(own_builders_[group], is_usable) ? own_builders_[group] : all_builders_;
+}
+
+bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, Lane lane) const {
+  const Load& load = builders_[builder].loads[lane];
+  const uint64_t full_jobs = lane == Lane::large ? full_bulk_jobs_per_builder : jobs_per_builder;
+  return load.jobs < jobs_per_builder && load.bytes < full_jobs * most_job_bytes(groups_[group]) &&
+         context_.builders.is_usable(builder);
+}
+
+bool Dispatcher::has_room(uint32_t group, Lane lane) const {
+  return queues_[group][lane].waiting.empty() &&
+         std::ranges::any_of(builders_for(group),
+                             [&](uint32_t builder) { return has_room_at(builder, group, lane); });
+}
+
+/// Of those that reach most of the job's nodes, the least loaded in its class: counting bulk jobs first would
+/// send all normal ones through the few ports that have none. Ties go round, so links that one builder defers
+/// are soon tried on another.
+std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
+  const std::span<const uint32_t> choice = builders_for(order.group);
+  const std::vector<uint32_t> sources = context_.builders.sources_in_doubt(order.job);
   const auto cost = [&](uint32_t builder) {
-    return std::tuple(context_.builders.count_unreached(builder, sources), lanes_[lane].loads[builder].bytes,
-                      assigned_bytes_[builder]);
+    return std::tuple(context_.builders.count_unreached(builder, sources),
+                      builders_[builder].loads[order.job.lane].bytes, builders_[builder].jobs.size(),
+                      builder <= last_chosen_[order.group]);
   };
   std::optional<uint32_t> best;
-  for (uint32_t turn = 1; turn <= assigned_bytes_.size(); ++turn) {
-    const uint32_t builder = (last_chosen_ + turn) % assigned_bytes_.size();
-    const Load& load = lanes_[lane].loads[builder];
-    if (context_.builders.is_usable(builder) && load.jobs < jobs_per_builder && load.bytes < most_bytes &&
-        (!best || cost(builder) < cost(*best))) {
+  for (const uint32_t builder : choice) {
+    if (has_room_at(builder, order.group, order.job.lane) && (!best || cost(builder) < cost(*best))) {
       best = builder;
     }
   }
   return best;
 }
 
-void Dispatcher::step() {
-  for (uint32_t builder = 0; builder < assigned_bytes_.size(); ++builder) {
-    if (assigned_bytes_[builder] > 0 && context_.builders.has_better_than(builder)) {
+void Dispatcher::review(Budget& budget) {
+  const Instant now = context_.world.now();
+  for (const uint32_t builder : all_builders_) {
+    if (builders_[builder].jobs.empty()) {
+      continue;
+    }
+    if (context_.builders.has_better_than(builder)) {
       take_back(builder);
+    } else if (now >= builders_[builder].quiet_since + usual_job_time) {
+      context_.builders.ask_soon(builder);
     }
   }
-  for (const Lane lane : all_lanes) {
-    hand_out(lane);
-  }
-}
-
-void Dispatcher::hand_out(Lane lane) {
-  LaneState& state = lanes_[lane];
-  while (!state.queue.empty()) {
-    const Job& next = state.open.at(*state.queue.begin()).order.job;
-    const std::optional<uint32_t> builder = choose_builder(lane, context_.builders.sources_in_doubt(next));
-    if (!builder) {
-      return;
+  while (!budget.is_spent()) {
+    std::optional<Order> order = retries_.take_due(now);
+    if (!order) {
+      break;
     }
-    Open& open = state.open.at(state.queue.extract(state.queue.begin()).value());
-    open.builder = last_chosen_ = *builder;
-    ++state.loads[*builder].jobs;
-    state.loads[*builder].bytes += open.order.bytes;
-    assigned_bytes_[*builder] += open.order.bytes;
-    if (lane == Lane::large) {
-      handed_out_.push_back(open.order.first_number);
-    }
-    for (const ModuleRanges& wanted : open.order.job.wanted) {
-      prefetch(wanted.ranges.data(), wanted.ranges.size());
-    }
-    complete_job_(open.order.job);
-    context_.world.send(peer_of(context_.builders.nodes()[*builder]), open.order.job);
+    budget.spend(work_per_job + order->job.wanted.size());
+    // A node that comes back has seconds of retries, which the group's other modules must not wait for.
+    order->job.lane = order->job.lane == Lane::priority ? Lane::priority : Lane::large;
+    enqueue(std::move(*order), now);
   }
 }
 
-void Dispatcher::take_back(uint32_t builder) {
+/// The groups take turns, since they may have builders in common.
+void Dispatcher::hand_out(Budget& budget) {
   for (const Lane lane : all_lanes) {
-    for (auto& [number, open] : lanes_[lane].open) {
-      if (lanes_[lane].loads[builder].jobs == 0) {
-        break;  // The rest may be a long queue.
-      }
-      if (open.builder == builder) {
-        unassign(open);
-        lanes_[lane].queue.insert(number);
+    uint32_t group = last_group_;
+    for (uint32_t idle = 0; idle < groups_.size() && !budget.is_spent();) {
+      group = group + 1 == groups_.size() ? 0 : group + 1;
+      if (hand_out_next(group, lane, budget)) {
+        last_group_ = group;
+        idle = 0;
+      } else {
+        ++idle;
       }
     }
   }
+}
+
+bool Dispatcher::hand_out_next(uint32_t group, Lane lane, Budget& budget) {
+  Queue& queue = queues_[group][lane];
+  if (queue.waiting.empty()) {
+    return false;
+  }
+  Open& open = open_.at(*queue.waiting.begin());
+  Job& job = open.order.job;
+  const std::optional<uint32_t> builder = choose_builder(open.order);
+  if (!builder) {
+    return false;
+  }
+  budget.spend(work_per_job + job.wanted.size());
+  if (!std::exchange(open.was_sent, true) && !retries_.leave_out_links_behind(open.order)) {
+    retries_.add(remove(job.number));
+    return true;
+  }
+  queue.waiting.erase(queue.waiting.begin());
+  assign(open, *builder);
+  for (const ModuleRanges& wanted : job.wanted) {
+    prefetch(wanted.ranges.data(), wanted.ranges.size());
+  }
+  complete_job_(job);
+  context_.world.send(peer_of(context_.builders.nodes()[*builder]), job);
+  return true;
+}
+
+void Dispatcher::assign(Open& open, uint32_t builder) {
+  open.builder = last_chosen_[open.order.group] = builder;
+  Builder& state = builders_[builder];
+  if (state.jobs.empty()) {
+    state.quiet_since = context_.world.now();
+  }
+  state.jobs.push_back(open.order.job.number);
+  Load& load = state.loads[open.order.job.lane];
+  ++load.jobs;
+  load.bytes += open.order.bytes;
 }
 
 void Dispatcher::unassign(Open& open) {
   if (const std::optional<uint32_t> builder = std::exchange(open.builder, std::nullopt)) {
-    Load& load = lanes_[open.order.job.lane].loads[*builder];
+    Builder& state = builders_[*builder];
+    state.quiet_since = context_.world.now();
+    std::erase(state.jobs, open.order.job.number);
+    Load& load = state.loads[open.order.job.lane];
     --load.jobs;
     load.bytes -= open.order.bytes;
-    assigned_bytes_[*builder] -= open.order.bytes;
   }
 }
 
-std::optional<FinishedJob> Dispatcher::on_done(JobDone report) {
-  for (const Lane lane : all_lanes) {
-    LaneState& state = lanes_[lane];
-    if (auto found = state.open.extract(report.number)) {
-      unassign(found.mapped());
-      Order& order = found.mapped().order;
-      state.queue.erase(report.number);
-      state.backlog -= order.bytes;
-      bytes_finished_ += order.bytes;
-      return FinishedJob{std::move(order), join_parts(std::move(report), context_.config.detector)};
+void Dispatcher::take_back(uint32_t builder) {
+  while (!builders_[builder].jobs.empty()) {
+    Open& open = open_.at(builders_[builder].jobs.back());
+    unassign(open);
+    queues_[open.order.group][open.order.job.lane].waiting.insert(open.order.job.number);
+  }
+}
+
+std::optional<Progress> Dispatcher::on_done(JobDone report) {
+  if (!open_.contains(report.number)) {
+    return std::nullopt;
+  }
+  Order order = remove(report.number);
+  queues_[order.group][order.job.lane].bytes_finished += order.bytes;
+  Progress progress{order.task};
+  for (Part& part : report.parts) {
+    if (part.pack.blob.size > 0) {
+      progress.packs.push_back(std::move(part.pack));
+    }
+    progress.gaps.insert(progress.gaps.end(), part.gaps.begin(), part.gaps.end());
+    if (!part.deferred.empty()) {
+      retries_.note_deferred(order, part.deferred);
     }
   }
-  return std::nullopt;
+  if (order.missing.empty()) {
+    progress.spent = std::move(order.job.wanted);
+  } else {
+    progress.awaited = retries_.add(std::move(order));
+  }
+  return progress;
 }
 
-Duration Dispatcher::delay(Lane lane) const {
-  const auto& open = lanes_[lane].open;
-  return open.empty() ? 0ns : context_.world.now() - open.begin()->second.order.created;
+Dispatcher::Backlog Dispatcher::backlog(uint32_t group, Lane lane) const {
+  const Queue& queue = queues_[group][lane];
+  return {queue.bytes,
+          queue.unfinished.empty() ? 0ns : context_.world.now() - queue.unfinished.begin()->second,
+          !queue.waiting.empty(), queue.bytes_finished};
+}
+
+uint64_t Dispatcher::backlog_bytes() const {
+  uint64_t bytes = 0;
+  for (const ByLane<Queue>& queues : queues_) {
+    for (const Lane lane : all_lanes) {
+      bytes += queues[lane].bytes;
+    }
+  }
+  return bytes;
 }
 
 }  // namespace pluck

@@ -2,76 +2,96 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <functional>
 #include <optional>
 #include <vector>
 
+#include "core/groups.h"
 #include "trigger/context.h"
-#include "trigger/planning/planning.h"
+#include "trigger/planning/retries.h"
 
 namespace pluck {
 
-/// Hands jobs to builders with room in their lane, and to another if one falls silent. The first report of a
-/// job counts, and the pack of any other attempt is an orphan that no record names (T2).
+/// Hands each job to a builder of its group that has room in its class, and to another if that one falls
+/// silent. The first report of a job counts, and the packs of any other attempt are orphans that no record
+/// names (T2). The links that a report lacks become a new job, when the Retries say so.
 class Dispatcher {
  public:
+  /// The unfinished jobs of one class of one group.
+  struct Backlog {
+    uint64_t bytes = 0;
+    Duration delay{};  ///< The age of the oldest.
+    bool is_saturated =
+        false;  ///< Whether some wait for a builder, so that the others go as fast as they can.
+    uint64_t bytes_finished = 0;
+  };
+
   /// `complete_job` adds what is known only when a job goes out.
-  Dispatcher(const TriggerContext& context, std::function<void(Job&)> complete_job);
+  Dispatcher(const TriggerContext& context, ModuleWatch& modules, std::function<void(Job&)> complete_job);
 
   void submit(Order order);
-  void promote(const Promotion& promotion);
-  /// The large jobs that have gone to a builder since the last call.
-  std::vector<JobNumber> take_handed_out() { return std::exchange(handed_out_, {}); }
-  /// Whether a job submitted now would go out at once.
-  bool has_room(Lane lane) const { return lanes_[lane].queue.empty() && choose_builder(lane).has_value(); }
-
-  /// The job that this report finishes, unless an earlier one did.
-  std::optional<FinishedJob> on_done(JobDone report);
+  /// What the report adds to its task. Nothing if an earlier report has counted.
+  std::optional<Progress> on_done(JobDone report);
   void on_close(uint32_t builder) { take_back(builder); }
-  void step();
 
-  /// The bytes of the lane's unfinished jobs.
-  uint64_t backlog(Lane lane) const { return lanes_[lane].backlog; }
-  /// For how long the lane's oldest unfinished job has existed.
-  Duration delay(Lane lane) const;
-  /// Whether jobs are waiting for the builders, so that they work as fast as they can.
-  bool is_saturated() const {
-    return std::ranges::any_of(std::array{Lane::small, Lane::heavy, Lane::large},
-                               [this](Lane lane) { return !lanes_[lane].queue.empty(); });
-  }
-  uint64_t bytes_finished() const { return bytes_finished_; }
+  /// Takes the jobs from builders that have failed, and queues the retries that are due.
+  void review(Budget& budget);
+  /// Sends the queued jobs for which there is room.
+  void hand_out(Budget& budget);
+
+  const ReadoutGroups& groups() const { return groups_; }
+  /// Whether a job submitted now would go out at once.
+  bool has_room(uint32_t group, Lane lane) const;
+  Backlog backlog(uint32_t group, Lane lane) const;
+  uint64_t backlog_bytes() const;
 
  private:
+  struct Open {
+    Order order;
+    bool was_sent = false;  ///< From then on its links stay the same, since any attempt may report.
+    std::optional<uint32_t> builder;
+  };
+  struct Queue {
+    absl::btree_map<JobNumber, Instant> unfinished;  ///< With the time since when each counts as delayed.
+    absl::btree_set<JobNumber> waiting;
+    uint64_t bytes = 0;
+    uint64_t bytes_finished = 0;
+  };
   struct Load {
     size_t jobs = 0;
     uint64_t bytes = 0;
   };
-  struct Open {
-    Order order;
-    std::optional<uint32_t> builder;
+  struct Builder {
+    ByLane<Load> loads;
+    std::vector<JobNumber> jobs;
+    Instant quiet_since;  ///< While it has jobs.
   };
 
-  struct LaneState {
-    absl::btree_map<JobNumber, Open> open;
-    absl::btree_set<JobNumber> queue;
-    std::vector<Load> loads;  ///< By builder.
-    uint64_t backlog = 0;
-  };
-
-  std::optional<uint32_t> choose_builder(Lane lane, std::span<const uint32_t> sources = {}) const;
-  void hand_out(Lane lane);
-  void take_back(uint32_t builder);
+  void enqueue(Order order, Instant since);
+  Order remove(JobNumber number);
+  std::span<const uint32_t> builders_for(uint32_t group) const;
+  bool has_room_at(uint32_t builder, uint32_t group, Lane lane) const;
+  std::optional<uint32_t> choose_builder(const Order& order) const;
+  /// False if there was no job, or no room for it.
+  bool hand_out_next(uint32_t group, Lane lane, Budget& budget);
+  void assign(Open& open, uint32_t builder);
   void unassign(Open& open);
+  void take_back(uint32_t builder);
 
   TriggerContext context_;
   std::function<void(Job&)> complete_job_;
-  ByLane<LaneState> lanes_;
-  std::vector<uint64_t> assigned_bytes_;  ///< By builder, in all lanes.
-  uint32_t last_chosen_ = 0;
-  std::vector<JobNumber> handed_out_;
-
-  uint64_t bytes_finished_ = 0;
+  ReadoutGroups groups_;
+  Retries retries_;
+  absl::node_hash_map<JobNumber, Open> open_;
+  std::vector<ByLane<Queue>> queues_;  ///< By group.
+  std::vector<Builder> builders_;
+  std::vector<uint32_t> all_builders_;
+  std::vector<std::vector<uint32_t>> own_builders_;  ///< By group: those on its hosts, or on no readout host.
+  std::vector<uint32_t> last_chosen_;                ///< By group.
+  uint32_t last_group_ = 0;
+  JobNumber last_number_;
 };
 
 }  // namespace pluck

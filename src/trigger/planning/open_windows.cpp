@@ -10,44 +10,32 @@ constexpr Duration least_length = 20ms;
 /// it, and are from half to twice as long.
 constexpr int64_t parts = 32;
 
-/// A record's windows share at most this many jobs in all, so that its lists of packs fit a page.
-constexpr size_t most_shared_jobs = 3U << 17;
 constexpr size_t few_modules = 32;
 
 }  // namespace
 
-OpenWindows::OpenWindows(const Geometry& detector)
-    : detector_(detector), least_samples_(std::max(parts, least_length / detector.sample_period)) {}
+OpenWindows::OpenWindows(const Geometry& detector, size_t most_jobs)
+    : detector_(detector),
+      most_jobs_(most_jobs),
+      least_samples_(std::max(parts, least_length / detector.sample_period)) {}
 
 const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigger, ModuleId module,
                                                                Lane lane, Instant now) {
   const SampleRange samples = trigger.samples;
   const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
   const bool is_wide = trigger.modules.size() > few_modules;
-  const Key key{module, lane, run_of(trigger.id), is_wide, samples.end.value >> bits, bits};
+  const Key key{module, lane, run_of(trigger.id), is_wide, trigger.held.count(), samples.end.value >> bits,
+                bits};
   std::shared_ptr<SharedWindow>& window = joinable_[key];
   if (window == nullptr) {
-    window = open(key, module, samples, now);
+    window = std::make_shared<SharedWindow>();
+    window->is_shared_window = true;
     window->samples = {samples.begin, samples.begin};
-    window->most_shared_jobs = most_shared_jobs / (is_wide ? detector_.modules : few_modules);
+    window->modules = {module};
+    window->unfinished = 1;
+    window->most_shared_jobs = most_jobs_ / (is_wide ? detector_.modules : few_modules);
+    closing_.emplace(now + detector_.sample_period * (samples.size() / parts), std::pair(key, window));
   }
-  return window;
-}
-
-std::shared_ptr<SharedWindow> OpenWindows::open_again(const SharedWindow& earlier, Instant now) {
-  std::shared_ptr<SharedWindow> window = open({}, earlier.modules.front(), earlier.samples, now);
-  window->most_shared_jobs = earlier.most_shared_jobs;
-  return window;
-}
-
-std::shared_ptr<SharedWindow> OpenWindows::open(const Key& key, ModuleId module, SampleRange samples,
-                                                Instant now) {
-  auto window = std::make_shared<SharedWindow>();
-  window->is_shared_window = true;
-  window->samples = samples;
-  window->modules = {module};
-  window->unfinished = 1;
-  closing_.emplace(now + detector_.sample_period * (samples.size() / parts), std::pair(key, window));
   return window;
 }
 

@@ -18,7 +18,8 @@ namespace pluck {
 /// windows.
 class OpenWindows {
  public:
-  explicit OpenWindows(const Geometry& detector);
+  /// A record may have `most_jobs` in all its windows together.
+  OpenWindows(const Geometry& detector, size_t most_jobs);
 
   /// Whether a window is worth sharing. A shorter one has few jobs.
   bool is_long(SampleRange samples) const { return samples.size() >= least_samples_; }
@@ -26,8 +27,6 @@ class OpenWindows {
   /// The window that this trigger is to join on the module. It is new and empty if none fits.
   const std::shared_ptr<SharedWindow>& find_or_open(const Wish& trigger, ModuleId module, Lane lane,
                                                     Instant now);
-  /// A new window for the same samples, which only those who know of it can join.
-  std::shared_ptr<SharedWindow> open_again(const SharedWindow& earlier, Instant now);
   /// No later trigger joins a window that is open now.
   void forget_all() { joinable_.clear(); }
 
@@ -36,13 +35,12 @@ class OpenWindows {
   std::shared_ptr<SharedWindow> close_next();
 
  private:
-  /// The module, the lane, the run, whether the triggers have many modules, and the window's end in units of
-  /// 2^N samples, with that N.
-  using Key = std::tuple<ModuleId, Lane, RunNumber, bool, int64_t, int>;
-
-  std::shared_ptr<SharedWindow> open(const Key& key, ModuleId module, SampleRange samples, Instant now);
+  /// The module, the class, the run, whether the triggers have many modules, Wish::held, and the window's end
+  /// in units of 2^N samples, with that N.
+  using Key = std::tuple<ModuleId, Lane, RunNumber, bool, uint16_t, int64_t, int>;
 
   Geometry detector_;
+  size_t most_jobs_;
   int64_t least_samples_;
   absl::flat_hash_map<Key, std::shared_ptr<SharedWindow>> joinable_;
   std::multimap<Instant, std::pair<Key, std::shared_ptr<SharedWindow>>> closing_;

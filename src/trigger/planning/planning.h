@@ -10,10 +10,10 @@
 
 namespace pluck {
 
+/// A large trigger's work is bulk.
 inline bool is_large(const Geometry& detector, SampleRange samples, size_t modules) {
-  constexpr uint64_t most_small_bytes = 16U << 20;
-  constexpr size_t most_small_modules = 32;
-  return modules > most_small_modules || detector.module_bytes(samples) * modules > most_small_bytes;
+  constexpr size_t few_modules = 32;
+  return detector.module_bytes(samples) * modules > (modules > few_modules ? 512U << 10 : 16U << 20);
 }
 
 /// A trigger whose samples can be fetched now.
@@ -22,50 +22,46 @@ struct Wish {
   SampleRange samples;
   ModuleList modules;
   bool has_share = false;
+  /// For how long a slow clock has held it back, in tenths of a second. It is overdue that much sooner.
+  std::chrono::duration<uint16_t, std::deci> held{};
 
   uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
 };
 
+using TaskNumber = Ordinal<struct TaskTag, uint64_t>;
+
+/// A job, and what the leader needs to know of it. A task is one job, and more if some links must be retried.
 struct Order {
   Job job;
-  JobNumber first_number;  ///< The planner's name for it.
+  TaskNumber task;
+  uint32_t group = 0;
   uint64_t bytes = 0;
-  Instant created;
+  Instant created;           ///< That of its task.
+  Instant ripe_at;           ///< That of its triggers. The wait for links that lag counts from then.
+  RangeSet<LinkId> missing;  ///< Links that it was not asked for, or has deferred.
 };
 
-/// Moves a job of the large lane to the end of an earlier lane, unless a builder has it.
-struct Promotion {
-  JobNumber number;
-  JobNumber new_number;
-  Lane lane = Lane::small;
-};
-
-/// The parts of a job, taken together.
-struct JobResult {
+/// What one job has added to its task.
+struct Progress {
+  TaskNumber task;
   std::vector<PackRef> packs;
-  std::vector<Gap> gaps;           ///< Merged.
-  std::vector<ModuleId> deferred;  ///< Those with a deferred link, ascending.
-  std::vector<ModuleId> lagging;   ///< As in JobDone.
+  std::vector<Gap> gaps;
+  std::vector<ModuleId> awaited;    ///< The modules that still lack a link, ascending.
+  std::vector<ModuleRanges> spent;  ///< Only here to be freed by the thread that allocated them.
 };
 
-struct FinishedJob {
-  Order order;
-  JobResult result;
-};
-
-struct LaneLoad {
+struct ClassLoad {
   bool has_room = false;  ///< Whether a job would go out at once.
-  uint64_t backlog = 0;   ///< The bytes of unfinished jobs.
-  Duration delay{};       ///< The age of the oldest of them.
+  Duration delay{};       ///< The age of the oldest unfinished job.
 };
+using GroupLoads = std::vector<ByLane<ClassLoad>>;
 
 struct PlanningInput {
   Instant now;
-  ByLane<LaneLoad> loads;
+  GroupLoads loads;
   /// From here on nothing is shared with what was planned before.
   bool forget = false;
-  std::vector<JobNumber> handed_out;  ///< Jobs of the large lane that went to a builder.
-  std::vector<FinishedJob> finished;
+  std::vector<Progress> progress;
   std::vector<Wish> wishes;
   /// What does not fit it is left to later rounds.
   Budget budget{INT64_MAX};
@@ -81,22 +77,17 @@ struct PlanningOutput {
   };
 
   std::vector<Order> orders;
-  std::vector<Promotion> promotions;
   std::vector<PackRef> packs;
   std::vector<Record> records;
-  /// A builder handed back one of these triggers' modules, so they must be wished for again.
-  std::vector<TriggerId> handed_back;
-  std::vector<Lane> module_lanes;  ///< Where small triggers' new ranges go.
-  Instant due = never;             ///< When the planner next has something to do without input.
-  bool is_behind = false;          ///< Whether some wishes are in no job yet.
-  uint64_t work = 0;               ///< In the units of a Budget.
+  std::vector<Lane> module_classes;  ///< Where small triggers' new ranges go.
+  Instant due = never;               ///< When the planner next has something to do without input.
+  bool is_behind = false;            ///< Whether some wishes are in no job yet.
+  uint64_t work = 0;                 ///< In the units of a Budget.
 
   void clear() {
     orders.clear();
-    promotions.clear();
     packs.clear();
     clear_for_reuse(records);
-    clear_for_reuse(handed_back);
     due = never;
   }
 };

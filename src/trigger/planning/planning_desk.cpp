@@ -17,20 +17,21 @@ constexpr Duration longest_interval = 10ms;
 
 }  // namespace
 
-PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, Hooks hooks)
+PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget,
+                           OnRecord on_record)
     : world_(context.world),
       detector_(context.config.detector),
       dispatcher_(dispatcher),
       budget_(budget),
-      hooks_(std::move(hooks)),
+      on_record_(std::move(on_record)),
       work_(std::make_shared<Work>(Planner(context.config, world_.now()))),
       last_round_(world_.now()),
       loaded_until_(last_round_),
-      module_lanes_(detector_.modules, Lane::small) {}
+      module_classes_(detector_.modules, Lane::small) {}
 
-void PlanningDesk::plan(const Trigger& trigger) {
-  const Wish& wish =
-      input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0);
+void PlanningDesk::plan(const Trigger& trigger, Instant now) {
+  Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0);
+  wish.held = std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
   input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
   if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent()) {
     start_round(world_.now())();
@@ -62,7 +63,7 @@ Instant PlanningDesk::next_round() const {
   if (due_ <= last_round_) {
     return last_round_;
   }
-  if (input_.wishes.empty() && input_.finished.empty()) {
+  if (input_.wishes.empty() && input_.progress.empty()) {
     return std::min(due_, last_round_ + longest_interval);
   }
   return last_round_ < loaded_until_ ? last_round_ + loaded_interval : last_round_;
@@ -70,18 +71,20 @@ Instant PlanningDesk::next_round() const {
 
 std::function<void()> PlanningDesk::start_round(Instant now) {
   input_.now = last_round_ = now;
-  for (const Lane lane : all_lanes) {
-    input_.loads[lane] = {dispatcher_.has_room(lane), dispatcher_.backlog(lane), dispatcher_.delay(lane)};
+  input_.loads.resize(dispatcher_.groups().size());
+  for (uint32_t group = 0; group < input_.loads.size(); ++group) {
+    for (const Lane lane : all_lanes) {
+      input_.loads[group][lane] = {dispatcher_.has_room(group, lane), dispatcher_.backlog(group, lane).delay};
+    }
   }
   input_.budget = Budget(work_per_round);
-  input_.handed_out = dispatcher_.take_handed_out();
   std::swap(input_, work_->input);
   input_.forget = false;
   input_bytes_ = 0;
   is_under_way_ = true;
   return [work = work_] {
     work->planner.run(work->input, work->output);
-    work->input.finished.clear();
+    work->input.progress.clear();
     clear_for_reuse(work->input.wishes);
     work->is_done.store(true, std::memory_order_release);
   };
@@ -95,12 +98,9 @@ void PlanningDesk::finish_round_if_done() {
   PlanningOutput& output = work_->output;
   due_ = output.due;
   is_behind_ = output.is_behind;
-  module_lanes_ = output.module_lanes;
+  module_classes_ = output.module_classes;
   for (Order& order : output.orders) {
     dispatcher_.submit(std::move(order));
-  }
-  for (const Promotion& promotion : output.promotions) {
-    dispatcher_.promote(promotion);
   }
   std::vector<const PackRef*> packs;
   for (PlanningOutput::Record& record : output.records) {
@@ -108,10 +108,7 @@ void PlanningDesk::finish_round_if_done() {
     for (const uint32_t place : record.packs) {
       packs.push_back(&output.packs[place]);
     }
-    hooks_.on_record(record.id, {packs, record.lists}, std::move(record.missing));
-  }
-  for (const TriggerId id : output.handed_back) {
-    hooks_.on_handed_back(id);
+    on_record_(record.id, {packs, record.lists}, std::move(record.missing));
   }
   is_under_way_ = false;
 }

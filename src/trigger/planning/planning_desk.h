@@ -14,27 +14,22 @@ namespace pluck {
 /// passes on what comes of it. Under load the rounds run on a thread of their own.
 class PlanningDesk {
  public:
-  struct Hooks {
-    /// Every sample of the trigger is in one of the packs, or in `missing`.
-    std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing)> on_record;
-    /// The trigger must be planned again.
-    std::function<void(TriggerId)> on_handed_back;
-  };
+  /// Every sample of the trigger is in one of the packs, or in `missing`.
+  using OnRecord = std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing)>;
 
   /// `budget` is that of the loop that calls plan().
-  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, Hooks hooks);
+  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, OnRecord on_record);
 
-  /// One of the hooks is called for it, now or later.
-  void plan(const Trigger& trigger);
-  void on_finished(FinishedJob finished) { input_.finished.push_back(std::move(finished)); }
+  /// `on_record` is called for it, now or later.
+  void plan(const Trigger& trigger, Instant now);
+  void on_progress(Progress progress) { input_.progress.push_back(std::move(progress)); }
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
   Instant step();
 
   /// Whether the planner is behind, so that new triggers should wait where admission sees them.
   bool is_full() const;
-  /// Where small triggers' new ranges on this module go.
-  Lane lane_of(ModuleId module) const { return module_lanes_[module.value]; }
+  bool is_over_share(ModuleId module) const { return module_classes_[module.value] == Lane::large; }
 
  private:
   /// All but `is_done` belongs to the other thread during a round.
@@ -54,7 +49,7 @@ class PlanningDesk {
   Geometry detector_;
   Dispatcher& dispatcher_;
   Budget& budget_;
-  Hooks hooks_;
+  OnRecord on_record_;
   std::shared_ptr<Work> work_;
   PlanningInput input_;
   uint64_t input_bytes_ = 0;
@@ -64,7 +59,7 @@ class PlanningDesk {
   Instant last_round_;
   Instant due_ = never;
   Instant loaded_until_;
-  std::vector<Lane> module_lanes_;
+  std::vector<Lane> module_classes_;
 };
 
 }  // namespace pluck

@@ -19,6 +19,7 @@ using SharedWindows = std::vector<std::shared_ptr<SharedWindow>>;
 struct Plan : Wish {
   uint32_t unfinished = 0;  ///< How many things it waits for.
   bool is_shared_window = false;
+  Lane lane = Lane::small;  ///< Its class, on modules that are within their share.
   Tasks tasks;
   SharedWindows windows;
 };
@@ -29,34 +30,32 @@ struct SharedWindow : Plan {
   size_t most_shared_jobs = 0;
   std::vector<Plan*> dependants;  ///< Until it is finished.
 
-  // Once it is finished. It keeps its tasks only if it is spoiled.
+  // Once it is finished.
   PackList packs;  ///< By descending Task::end, so that a window that begins later needs only the first.
   std::vector<SampleIndex> pack_ends;
   std::vector<Gap> missing;  ///< Merged.
-  bool is_deferred = false;
-  bool is_spoiled = false;
-  std::shared_ptr<SharedWindow> next_attempt;
-  uint64_t last_round = 0;  ///< The round whose output last had its packs.
+  uint64_t last_round = 0;   ///< The round whose output last had its packs.
 };
 
-/// The planner's side of a job.
+/// The planner's side of a job and its retries.
 struct Task {
-  Job job;  ///< With its ranges only once it is done, and spoiled.
-  uint64_t bytes = 0;
-  uint64_t fragments = 0;
+  RunNumber run;
+  TriggerId last_trigger;
+  Lane lane = Lane::small;
   SampleIndex end;  ///< Of its latest range.
   Instant created;
-  std::optional<Instant> handed_out;  ///< Known in the large lane only.
-  uint32_t serial = 0;                ///< Its name in the Coverage.
-  std::vector<Plan*> dependants;      ///< Until it is done.
+  decltype(Wish::held) held{};    ///< That of its triggers, more or less.
+  uint32_t serial = 0;            ///< Its name in the Coverage.
+  std::vector<Plan*> dependants;  ///< Those that wait for it.
 
-  std::optional<JobResult> result;
-  /// Modules that a later trigger must fetch again, because they were handed back or have a gap that may not
-  /// last. Ascending.
+  PackList packs;                 ///< Null until the first report.
+  std::vector<Gap> gaps;          ///< Merged.
+  std::vector<ModuleId> awaited;  ///< As in Progress.
+  /// Modules that a later trigger must fetch again, because they have a gap that may not last. Ascending.
   std::vector<ModuleId> spoiled;
 
   uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.
-  uint64_t last_round = 0;  ///< The round whose output last listed its packs, and where they begin.
+  uint64_t last_round = 0;  ///< The round whose output last listed its only pack, and where.
   uint32_t pack_place = 0;
 };
 

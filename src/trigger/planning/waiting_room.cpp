@@ -5,8 +5,6 @@ namespace {
 
 /// The end of a long stall must not keep the leader from etcd for so long that a standby takes over.
 constexpr int most_for_a_step = 2048;
-/// Every node that answers at all has reached this sample.
-constexpr SampleIndex any_sample{1};
 
 }  // namespace
 
@@ -36,37 +34,10 @@ void WaitingRoom::enter(Trigger& trigger, Now now) {
                         &trigger);
     return;
   }
-  if (modules_.suspects() > 0 && !trigger.samples.empty()) {
-    const SampleIndex needed = is_overdue ? any_sample : trigger.samples.end;
-    for (const ModuleId module : trigger.modules) {
-      if (!modules_.can_answer(module, needed)) {
-        lagging_[module].emplace(std::pair(needed, trigger.id), &trigger);
-        if (!is_overdue) {
-          deadlines_.emplace(std::pair(deadline(trigger), trigger.id), Lagging{module, &trigger});
-        }
-        return;
-      }
-    }
-  }
-  if (is_overdue) {
-    note_overdue(trigger, now.steady);
-  }
   on_ready_(trigger);
 }
 
-/// If the trigger's jobs go out later than this lasts, they may be handed back, and it comes here again.
-void WaitingRoom::note_overdue(const Trigger& trigger, Instant now) {
-  const SampleRange samples = trigger.samples;
-  overdue_ = overdue_.empty()
-                 ? samples
-                 : SampleRange{std::min(overdue_.begin, samples.begin), std::max(overdue_.end, samples.end)};
-  overdue_until_ = now + patience_;
-}
-
 Instant WaitingRoom::step(Now now) {
-  if (now.steady >= overdue_until_) {
-    overdue_ = {};
-  }
   if (misjudged_.empty() &&
       std::exchange(clock_changes_, modules_.clock_changes()) != modules_.clock_changes()) {
     misjudged_.swap(early_);
@@ -82,24 +53,10 @@ Instant WaitingRoom::step(Now now) {
   while (left > 0 && !misjudged_.empty()) {
     enter(*take_first(misjudged_), now);
   }
-  while (left > 0 && !deadlines_.empty() && deadlines_.begin()->first.first <= now.steady) {
-    const auto [module, trigger] = take_first(deadlines_);
-    lagging_.at(module).erase({trigger->samples.end, trigger->id});
-    enter(*trigger, now);
-  }
-  for (auto& [module, queue] : lagging_) {
-    while (left > 0 && !queue.empty() && modules_.can_answer(module, queue.begin()->first.first)) {
-      Trigger& trigger = *take_first(queue);
-      deadlines_.erase({deadline(trigger), trigger.id});
-      enter(trigger, now);
-    }
-  }
-  std::erase_if(lagging_, [](const auto& entry) { return entry.second.empty(); });
   if (left == 0) {
     return now.steady;
   }
-  return std::min(early_.empty() ? never : early_.begin()->first.first,
-                  deadlines_.empty() ? never : deadlines_.begin()->first.first);
+  return early_.empty() ? never : early_.begin()->first.first;
 }
 
 }  // namespace pluck

@@ -7,7 +7,7 @@ namespace {
 
 using Attempts = std::vector<const Attempt*>;
 
-/// Notes the jobs that go out, and can keep the leader from hearing that those of one lane are done.
+/// Notes the jobs that go out, and can keep the leader from hearing that those of one class are done.
 class JobTap {
  public:
   explicit JobTap(Trial& trial) : trial_(trial), other_tap_(trial.cluster.network.tap) {
@@ -66,8 +66,18 @@ bool is_busy(const Attempt* attempt) {
   return attempt->refusal == RefusalReason::busy;
 }
 
+/// Both readout nodes on one host, so that all modules are in one group.
+Config one_group_config() {
+  Config config = small_config();
+  const std::span<const Node> readouts = config.nodes_of(Role::readout);
+  for (const Role role : {Role::link, Role::readout}) {
+    config.nodes[config.nodes_of(role).back().id.value].host = readouts.front().host;
+  }
+  return config;
+}
+
 TEST_P(Scenario, BystandersDoNotTravelWithAHotModule) {
-  Trial& trial = begin();
+  Trial& trial = begin(one_group_config());
   Attempts hot;
   Attempts bystanders;
   const auto play = [&](Duration length) {
@@ -87,12 +97,12 @@ TEST_P(Scenario, BystandersDoNotTravelWithAHotModule) {
   EXPECT_LT(longest_wait(bystanders), 100ms);
 }
 
-TEST_P(Scenario, AFullHeavyLaneMakesOnlyItsOwnModulesBusy) {
-  Config config = small_config();
+TEST_P(Scenario, AFullBulkClassMakesOnlyTheHotModulesBusy) {
+  Config config = one_group_config();
   config.max_wait = 500ms;
   Trial& trial = begin(config);
   JobTap tap(trial);
-  tap.held_up = Lane::heavy;
+  tap.held_up = Lane::large;
   Attempts hot;
   Attempts bystanders;
   while (hot.size() < 300) {
@@ -127,31 +137,23 @@ TEST_P(Scenario, ATinyTriggerFetchesAgainToOvertakeALargeOne) {
   EXPECT_EQ(tap.samples_in(Lane::small), 100);
 }
 
-TEST_P(Scenario, ASizeableTriggerTakesALargeOnesQueuedJobsIntoItsOwnLane) {
+TEST_P(Scenario, ASizeableTriggerDoesNotWaitForALargeOne) {
   Trial& trial = begin(config_with_bytes());
   JobTap tap(trial);
   tap.held_up = Lane::large;
   const Decision large = decision(AllModules{}, -10ms, 1500ms);
   const Decision tail = decision(AllModules{}, -10ms, 400ms);
-  const Decision whole = decision(module(0), -10ms, 1500ms);
   accepted(trial.submit(large));
   EXPECT_EQ(answered(trial.submit(tail)).complete, true);
-  EXPECT_GT(tap.samples_in(Lane::small), 3 * 4000) << "whole jobs, and not just its own window";
-
-  // It does not wait for a job that the builder has had for long.
-  trial.run_for(250ms);
-  EXPECT_EQ(answered(trial.submit(whole)).complete, true);
+  EXPECT_EQ(tap.samples_in(Lane::small), 3 * 4000);
 }
 
-TEST_P(Scenario, AShortWindowOnAllModulesRidesInASmallJobIfItAddsLittle) {
+TEST_P(Scenario, AShortWindowOnAllModulesIsNoBulkWork) {
   Trial& trial =
       begin(config_with({.modules = 40, .links_per_module = 1, .channels = 1, .sample_period = 100us}));
   const JobTap tap(trial);
-  answered(trial.submit(decision(RandomModules{20}, -1s, 20ms)));
   answered(trial.submit(decision(AllModules{}, -500ms, 1ms)));
-  EXPECT_EQ(tap.samples_in(Lane::large), 0);
-  answered(trial.submit(decision(AllModules{}, -100ms, 1ms)));
-  EXPECT_EQ(tap.samples_in(Lane::large), 40 * 10);
+  EXPECT_EQ(tap.samples_in(Lane::small), 40 * 10);
 }
 
 TEST_P(Scenario, AHoldAreaThatIsAllButFullTakesTheWindowsThatFit) {

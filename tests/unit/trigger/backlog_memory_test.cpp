@@ -78,19 +78,22 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
     const SampleIndex begin{20 * static_cast<int64_t>(id - nth_trigger(0))};
     return Wish{id, {begin, begin + 10}, {ModuleId{0}}};
   };
-  PlanningInput input;
+  PlanningInput input{.loads = GroupLoads(1)};
   for (int64_t number = 0; number < backlog; ++number) {
     input.wishes.push_back(wish_for(nth_trigger(number)));
   }
   size_t records = 0;
+  std::vector<TaskNumber> deferred;
   for (int round = 0; round < 8; ++round) {
     planner.run(input, output);
     records += output.records.size();
-    input = {.now = input.now + 20s};
-    std::ranges::transform(output.handed_back, std::back_inserter(input.wishes), wish_for);
-    for (Order& order : output.orders) {
-      // The first attempts are handed back.
-      input.finished.push_back({std::move(order), {.deferred = std::vector<ModuleId>(round == 0 ? 1 : 0)}});
+    input = {.now = input.now + 20s, .loads = GroupLoads(1)};
+    for (const TaskNumber task : std::exchange(deferred, {})) {
+      input.progress.push_back({task});
+    }
+    for (const Order& order : output.orders) {
+      input.progress.push_back({.task = order.task, .awaited = {ModuleId{0}}});
+      deferred.push_back(order.task);
     }
   }
   ASSERT_EQ(records, backlog);

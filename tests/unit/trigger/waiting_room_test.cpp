@@ -31,22 +31,11 @@ class WaitingRoomTest : public testing::Test {
   /// Returns how long it is until the room is next due.
   Duration step_at(Duration steady, std::optional<Duration> detector = std::nullopt) {
     now_ = {Instant{steady}, DetectorTime{detector.value_or(steady)}};
-    modules_.review(now_.steady, excluded_);
+    modules_.review(now_.steady, {});
     return room_.step(now_) - now_.steady;
   }
 
-  void lag(ModuleId module) { modules_.suspect(module); }
-  /// The module's first link is behind.
-  void catch_up(ModuleId module, int64_t end) {
-    ReadoutState& readout = readouts_[module.value];
-    readout.last = {.clock = now_.detector,
-                    .modules = {{module, config_.detector.sample_from(now_.detector)}},
-                    .links = {{config_.detector.links_of(module).begin, SampleIndex{end}}}};
-    ++readout.answers;
-  }
   void set_lead(ModuleId module, Duration lead) { readouts_[module.value].lead = lead; }
-  void exclude(LinkRange links) { excluded_.add(links); }
-  SampleRange overdue() const { return room_.overdue(); }
 
   /// Where the windows end, of the triggers that were let go since the last call.
   std::vector<int64_t> take_ready() { return std::exchange(ready_, {}); }
@@ -55,7 +44,6 @@ class WaitingRoomTest : public testing::Test {
   Config config_{
       .detector = {2, 2, 1, 1us}, .buffer = 2s, .nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}})};
   std::vector<ReadoutState> readouts_{2};
-  RangeSet<LinkId> excluded_;
   ModuleWatch modules_{config_, readouts_};
   std::vector<int64_t> ready_;
   WaitingRoom room_{config_, modules_,
@@ -75,26 +63,11 @@ TEST_F(WaitingRoomTest, ATriggerGoesWhenItsLastSampleIsTaken) {
   EXPECT_EQ(take_ready(), Ends{101});
 }
 
-TEST_F(WaitingRoomTest, ALaggingModuleHoldsBackOnlyWhatItCannotAnswer) {
-  step_at(1s);
-  lag(first);
-  enter(300, first);
-  enter(100, first);
-  enter(200, second);
-  EXPECT_EQ(take_ready(), Ends{200});
-  catch_up(first, 299);
-  step_at(2s);
-  EXPECT_EQ(take_ready(), Ends{100});
-}
-
 TEST_F(WaitingRoomTest, ALongStallEndsInShortStepsThatFollowAtOnceAndLoseNothing) {
   constexpr int64_t count = 50'000;
-  step_at(1s);
-  lag(first);
-  for (int64_t end = 1; end <= count; ++end) {
+  for (int64_t end = 2; end <= count + 1; ++end) {
     enter(end, first);
   }
-  catch_up(first, count);
   Ends all;
   for (Duration pause{}; pause == 0ns;) {
     pause = step_at(2s);
@@ -104,30 +77,6 @@ TEST_F(WaitingRoomTest, ALongStallEndsInShortStepsThatFollowAtOnceAndLoseNothing
   }
   EXPECT_EQ(all.size(), count);
   EXPECT_TRUE(std::ranges::is_sorted(all, std::less_equal{}));
-}
-
-TEST_F(WaitingRoomTest, ExcludingTheLinkThatLagsFreesItsTriggers) {
-  step_at(1s);
-  lag(first);
-  enter(300, first);
-  catch_up(first, 100);
-  step_at(1s);
-  EXPECT_EQ(take_ready(), Ends{});
-  exclude({LinkId{0}, LinkId{1}});
-  step_at(1s);
-  EXPECT_EQ(take_ready(), Ends{300});
-}
-
-TEST_F(WaitingRoomTest, ExcludingTheLinksOfASilentNodeFreesItsTriggers) {
-  step_at(1s);
-  lag(first);
-  enter(300, first);
-  exclude({LinkId{0}, LinkId{1}});
-  step_at(1s);
-  EXPECT_EQ(take_ready(), Ends{});
-  exclude({LinkId{1}, LinkId{2}});
-  step_at(1s);
-  EXPECT_EQ(take_ready(), Ends{300});
 }
 
 TEST_F(WaitingRoomTest, AHostThatIsBehindDelaysOnlyItsOwnTriggers) {
@@ -147,21 +96,8 @@ TEST_F(WaitingRoomTest, AClockThatStandsStillHoldsATriggerOnlyUntilItIsOverdue) 
   enter(2'000'000, first);
   step_at(14'999ms, 1s);
   EXPECT_EQ(take_ready(), Ends{});
-  EXPECT_TRUE(overdue().empty());
   step_at(15s, 1s);
   EXPECT_EQ(take_ready(), Ends{2'000'000});
-  EXPECT_TRUE(overdue().contains(SampleIndex{1'999'999}));
-}
-
-TEST_F(WaitingRoomTest, AnOverdueTriggerWaitsOnlyForAnAnswer) {
-  step_at(1s);
-  lag(first);
-  enter(300, first);
-  step_at(20s);
-  EXPECT_EQ(take_ready(), Ends{});
-  catch_up(first, 100);
-  step_at(20s);
-  EXPECT_EQ(take_ready(), Ends{300});
 }
 
 }  // namespace

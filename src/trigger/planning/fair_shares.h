@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "core/groups.h"
+#include "trigger/planning/planning.h"
+
+namespace pluck {
+
+/// Tells which modules ask for more than their share. Their small triggers' work goes into the bulk class, so
+/// that the other modules of the group do not wait for it. Any choice is safe, since a class decides only how
+/// soon samples are fetched.
+///
+/// Each module has a token bucket, in samples. A module that empties its bucket is over its share until the
+/// bucket is full again and the excess has been fetched. All of its work is bulk meanwhile, because windows
+/// that overlap would otherwise be fetched once in each class.
+class FairShares {
+ public:
+  FairShares(const Geometry& detector, Instant now);
+
+  /// The class of the module's new ranges, for a trigger of the class `own`.
+  Lane class_of(ModuleId module, Lane own) const { return own == Lane::small ? classes_[module.value] : own; }
+  /// For a small trigger, by module.
+  const std::vector<Lane>& classes() const { return classes_; }
+
+  /// Counts samples that are to be fetched for small triggers.
+  void charge(ModuleId id, int64_t samples, Instant now) {
+    Module& module = modules_[id.value];
+    module.used += samples;
+    module.tokens -= samples;
+    if (module.tokens < 0) {
+      module.tokens = 0;
+      module.emptied_at = now;
+      classes_[id.value] = Lane::large;
+    }
+  }
+  /// Fills the buckets.
+  void review(Instant now, const ReadoutGroups& groups, const GroupLoads& loads);
+
+ private:
+  struct Module {
+    int64_t tokens = 0;
+    int64_t used = 0;  ///< Since `measured_since_`.
+    Instant emptied_at;
+  };
+
+  void measure_share(Instant now);
+
+  Duration sample_period_;
+  int64_t bucket_;
+  double share_;  ///< Of a module's own rate.
+  Instant filled_at_;
+  Instant measured_since_;
+  std::vector<Module> modules_;
+  std::vector<Lane> classes_;
+};
+
+}  // namespace pluck

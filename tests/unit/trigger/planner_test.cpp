@@ -1,0 +1,118 @@
+#include "trigger/planning/planner.h"
+
+#include <gtest/gtest.h>
+
+namespace pluck {
+namespace {
+
+/// Four modules of two links at 100 MB/s. The even modules are on two hosts, and the odd ones on two others.
+class PlannerTest : public testing::Test {
+ protected:
+  static Config config() {
+    Config config{.detector = {4, 2, 50, 1us}, .buffer = 1s, .layout = LinkLayout::striped};
+    for (const Role role : {Role::readout, Role::builder}) {
+      for (uint32_t index = 0; index < 4; ++index) {
+        config.nodes.push_back({.role = role, .index = index, .host = std::to_string(index)});
+      }
+    }
+    return config;
+  }
+
+  /// For a window that ends now.
+  TriggerId wish(Duration length, ModuleList modules) {
+    const SampleIndex end{now_.time_since_epoch() / 1us};
+    input_.wishes.push_back({++last_, {end - length / 1us, end}, std::move(modules)});
+    return last_;
+  }
+  void report(const Order& order, size_t packs, std::vector<ModuleId> awaited = {}) {
+    Progress& progress = input_.progress.emplace_back(Progress{.task = order.task, .awaited = awaited});
+    while (progress.packs.size() < packs) {
+      progress.packs.push_back({.blob = {.id = {1, ++packs_}, .size = 1}});
+    }
+  }
+  /// Returns the jobs.
+  std::vector<Order> run(Duration then = 10ms) {
+    input_.now = now_;
+    input_.loads.resize(2);
+    for (ByLane<ClassLoad>& loads : input_.loads) {
+      loads[Lane::small].has_room = loads[Lane::large].has_room = true;
+    }
+    planner_.run(input_, output_);
+    input_ = {};
+    now_ += then;
+    return output_.orders;
+  }
+
+  Instant now_{1h};
+  TriggerId last_ = trigger_id(RunNumber{1}, 0);
+  uint64_t packs_ = 0;
+  Planner planner_{config(), now_};
+  PlanningInput input_;
+  PlanningOutput output_;
+};
+
+TEST_F(PlannerTest, EachGroupGetsAJobAndARecordNamesEachAsOneList) {
+  wish(100us, {ModuleId{0}, ModuleId{1}, ModuleId{2}});
+  const std::vector<Order> orders = run();
+  ASSERT_EQ(orders.size(), 2);
+  EXPECT_EQ(orders[0].job.wanted.size(), 2);
+  EXPECT_EQ(orders[1].job.wanted.size(), 1);
+  report(orders[0], 2);
+  report(orders[1], 2);
+  run();
+  ASSERT_EQ(output_.records.size(), 1);
+  EXPECT_TRUE(output_.records[0].packs.empty());
+  EXPECT_EQ(output_.records[0].lists.size(), 2);
+}
+
+TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
+  const TriggerId held = wish(100us, {ModuleId{0}});
+  const TriggerId bystander = wish(100us, {ModuleId{2}});
+  const Order order = run().at(0);
+  report(order, 2, {ModuleId{0}});
+  run();
+  ASSERT_EQ(output_.records.size(), 1);
+  EXPECT_EQ(output_.records[0].id, bystander);
+  report(order, 1);
+  EXPECT_TRUE(run().empty());
+  ASSERT_EQ(output_.records.size(), 1);
+  EXPECT_EQ(output_.records[0].id, held);
+  EXPECT_EQ(output_.records[0].lists.at(0).count, 3);
+}
+
+TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {
+  wish(200ms, {ModuleId{0}});
+  std::vector<Order> orders = run();
+  std::ranges::copy(run(), std::back_inserter(orders));
+  uint64_t bytes = 0;
+  for (const Order& order : orders) {
+    EXPECT_LE(order.bytes, 4U << 20);
+    bytes += order.bytes;
+    report(order, 1, std::vector<ModuleId>(&order == &orders[3] ? 1 : 0));
+  }
+  ASSERT_EQ(bytes, 40'000'000);
+  run(10s);
+  EXPECT_TRUE(output_.records.empty());
+  report(orders[3], 1);
+  EXPECT_TRUE(run().empty());
+  ASSERT_EQ(output_.records.size(), 1);
+  EXPECT_EQ(output_.records[0].lists.at(0).count, orders.size() + 1);
+}
+
+TEST_F(PlannerTest, OnlyAModuleThatAsksForFarMoreThanTheOthersIsBulk) {
+  const auto play = [&](const ModuleList& modules) {
+    for (int tick = 0; tick < 100; ++tick) {
+      wish(8ms, modules);
+      wish(100us, {ModuleId{2}});
+      run();
+    }
+    return output_.module_classes;
+  };
+  using enum Lane;
+  EXPECT_EQ(play({ModuleId{0}}), std::vector({large, small, small, small}));
+  EXPECT_EQ(play({}), std::vector(4, small));
+  EXPECT_EQ(play({ModuleId{0}, ModuleId{1}, ModuleId{2}, ModuleId{3}}), std::vector(4, small));
+}
+
+}  // namespace
+}  // namespace pluck
