@@ -7,6 +7,7 @@
 #include <cmath>
 #include <random>
 
+#include "core/range.h"
 #include "core/units.h"
 
 namespace pluck {
@@ -31,6 +32,7 @@ class Dice {
     return boost::random::uniform_int_distribution<Integer>(least, most)(engine_);
   }
   Duration up_to(Duration most) { return Duration{between<int64_t>(0, most.count())}; }
+  Duration within(Range<Duration> lengths) { return lengths.begin + up_to(lengths.size()); }
   /// The seconds to the next event of a Poisson process.
   double gap(double rate_hz) { return boost::random::exponential_distribution<double>(rate_hz)(engine_); }
   double log_normal(double median, double sigma) {

@@ -65,13 +65,22 @@ std::optional<Duration> Figures::recovery_time() const {
   return std::max(normal_from - traffic.overload_peak().end, 0ns);
 }
 
+Duration Figures::drain_time() const {
+  const Duration end = traffic.overload_peak().end;
+  Duration drained = end;
+  for (size_t second = 0; second < tally.series.size() && 1s * static_cast<int64_t>(second) < end; ++second) {
+    drained = std::max(drained, tally.series[second].last_saved - tally.origin);
+  }
+  return drained - end;
+}
+
 std::vector<std::string> Figures::failed_checks() const {
   std::vector<std::string> failed;
   if (unanswered() > 0) {
     failed.push_back(fmt::format("{} decisions had no final answer", unanswered()));
   }
-  if (tally.incomplete > 0) {
-    failed.push_back(fmt::format("{} records are incomplete", tally.incomplete));
+  if (const uint64_t excused = outage ? outage->excused : 0; tally.incomplete > excused) {
+    failed.push_back(fmt::format("{} records are incomplete", tally.incomplete - excused));
   }
   if (const uint64_t saved = tally.total(&Second::saved); saved != logged.records) {
     failed.push_back(
@@ -82,7 +91,7 @@ std::vector<std::string> Figures::failed_checks() const {
       failed.push_back(fmt::format("{} decisions were refused as {}", count, name_of(reason)));
     }
   }
-  if (own_cluster && !usage.died.empty()) {
+  if (own_cluster && !outage && !usage.died.empty()) {
     failed.push_back(fmt::format("nodes died: {}", fmt::join(usage.died, ", ")));
   }
   if (verified && !verified->ok()) {
@@ -98,12 +107,12 @@ std::vector<std::string> Figures::shortfalls() const {
     found.push_back(fmt::format("{} refused ({})", refused, tally.first_refusal));
   }
   for (size_t kind = 0; kind < tally.waits.size(); ++kind) {
-    if (tally.waits[kind].quantile(0.99) > sustained_wait) {
+    if (judged_waits()[kind].quantile(0.99) > sustained_wait) {
       found.push_back(
           fmt::format("the p99 of {} is over {} ms", trigger_kind_names[kind], sustained_wait / 1ms));
     }
   }
-  if (!backlog_is_flat()) {
+  if (!outage && !backlog_is_flat()) {
     found.emplace_back("the backlog grew");
   }
   return found;

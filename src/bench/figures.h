@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "bench/breakdown.h"
+#include "bench/outage.h"
 #include "bench/tally.h"
 #include "bench/usage.h"
 #include "verify/verify.h"
@@ -47,6 +49,8 @@ struct Figures {
   LoggedVolume logged;
   std::optional<uint64_t> stored_bytes;  ///< Both copies and the log. Unknown if a storage node was silent.
   Usage usage;
+  Breakdown breakdown;
+  std::optional<OutageTally> outage;
   std::optional<VerifyReport> verified;  ///< Nothing if the user skipped it.
   Duration verify_time{};
 
@@ -58,16 +62,20 @@ struct Figures {
   /// Both copies of each saved sample, before compression. A sample that was fetched again counts once.
   uint64_t sample_bytes() const { return 2 * std::min(logged.union_bytes, logged.fetched_bytes); }
   uint64_t unanswered() const;
+  /// Without the triggers that an outage explains.
+  const WaitsByKind& judged_waits() const { return outage ? outage->untouched : tally.waits; }
   /// Whether the clients were themselves so late that the waits say too little about the cluster.
   bool generator_limited() const;
   /// Whether the backlog in the last third is within 50 ms of traffic of that in the first, by their medians.
   bool backlog_is_flat() const;
 
-  /// For `overload`: records saved a second during the peak.
+  /// For a mix with a peak: records saved a second during the peak.
   double peak_saved_rate() const;
-  /// For `overload`: from the end of the peak to the end of the last second with a refusal or a long p99.
+  /// Likewise: from the end of the peak to the end of the last second with a refusal or a long p99.
   /// Nothing if that is the last second of the traffic, or if a decision was never answered.
   std::optional<Duration> recovery_time() const;
+  /// Likewise: from the end of the peak until the last record that was asked for in it was saved.
+  Duration drain_time() const;
 
   /// Wrong results, in plain words. Being slow or busy is not one.
   std::vector<std::string> failed_checks() const;

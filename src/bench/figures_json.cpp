@@ -6,7 +6,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json spread(const Histogram& lengths) {
+template <class Lengths>
+Json spread(const Lengths& lengths) {
   if (lengths.count() == 0) {
     return nullptr;
   }
@@ -39,12 +40,81 @@ Json traffic(const TrafficSpec& spec) {
           {"max_late_s", seconds(spec.history())}};
 }
 
-Json waits(const Tally& tally) {
+template <class Values, class Convert>
+Json by_kind(const Values& values, Convert convert) {
   Json json;
-  for (size_t kind = 0; kind < tally.waits.size(); ++kind) {
-    json[std::string(trigger_kind_names[kind])] = spread(tally.waits[kind]);
+  for (size_t kind = 0; kind < values.size(); ++kind) {
+    json[std::string(trigger_kind_names[kind])] = convert(values[kind]);
   }
   return json;
+}
+
+Json waits(const WaitsByKind& lengths) {
+  return by_kind(lengths, spread<Histogram>);
+}
+
+Json apart(const std::optional<OutageTally>& outage) {
+  if (!outage) {
+    return nullptr;
+  }
+  return {{"names", outage->names},
+          {"untouched", waits(outage->untouched)},
+          {"touched", waits(outage->touched)},
+          {"excused_incomplete", outage->excused}};
+}
+
+template <class Stages, size_t Count>
+Json spreads(const Stages& stages, const std::array<NamedStage<Stages>, Count>& names) {
+  Json json;
+  for (const NamedStage<Stages>& stage : names) {
+    json[std::string(stage.name)] = spread(stages.*stage.times);
+  }
+  return json;
+}
+
+Json stages(const Breakdown& breakdown) {
+  if (!breakdown.times) {
+    return nullptr;
+  }
+  Json json{{"all", Json::object()},
+            {"groups", Json::array()},
+            {"nodes", Json::object()},
+            {"hosts", Json::array()}};
+  for (const auto& [name, times] : breakdown.stages()) {
+    json["all"][std::string(name)] = spread(times);
+  }
+  for (const GroupStages& group : breakdown.times->groups) {
+    json["groups"].push_back(spreads(group, group_stages));
+  }
+  for (size_t i = 0; i < std::min(breakdown.builder_names.size(), breakdown.times->builders.size()); ++i) {
+    json["nodes"][breakdown.builder_names[i]] = spreads(breakdown.times->builders[i], builder_stages);
+  }
+  for (const HostStages& host : breakdown.hosts) {
+    json["hosts"].push_back({{"host", host.host}, {"part_ms", in_ms(host.part_time())}});
+  }
+  return json;
+}
+
+Json network_use(const NetworkUse& use) {
+  return {{"nodes", use.nodes},
+          {"messages_sent_hz", use.messages_sent_hz},
+          {"messages_received_hz", use.messages_received_hz},
+          {"remote_bytes_sent", use.remote_bytes_sent},
+          {"remote_bytes_received", use.remote_bytes_received},
+          {"connections", use.connections}};
+}
+
+Json network(const Figures& figures) {
+  const Breakdown& breakdown = figures.breakdown;
+  Json by_role = Json::object();
+  for (const auto& [name, use] : breakdown.roles) {
+    by_role[name] = network_use(use);
+  }
+  return {{"bytes_between_hosts", breakdown.bytes_between_hosts()},
+          {"between_hosts_over_union", figures.logged.over_union(breakdown.bytes_between_hosts())},
+          {"roles", by_role},
+          {"leader", breakdown.leader ? network_use(*breakdown.leader) : Json()},
+          {"uncounted", breakdown.uncounted}};
 }
 
 Json refusals(const Tally& tally) {
@@ -94,11 +164,12 @@ Json series(const Figures& figures) {
 }
 
 Json overload(const Figures& figures) {
-  if (figures.traffic.mix != Mix::overload) {
+  if (!figures.traffic.has_peak()) {
     return nullptr;
   }
   const std::optional<Duration> recovery = figures.recovery_time();
   return {{"peak_saved_hz", figures.peak_saved_rate()},
+          {"drain_s", seconds(figures.drain_time())},
           {"recovery_s", recovery ? Json(seconds(*recovery)) : Json()}};
 }
 
@@ -136,8 +207,12 @@ std::string to_json(const Figures& figures) {
       {"incomplete", tally.incomplete},
       {"refused", tally.total(&Second::refused)},
       {"refusals", refusals(tally)},
+      {"refused_by_kind", by_kind(tally.refused_by_kind, std::identity{})},
       {"unanswered", figures.unanswered()},
-      {"waits", waits(tally)},
+      {"waits", waits(tally.waits)},
+      {"apart", apart(figures.outage)},
+      {"stages", stages(figures.breakdown)},
+      {"network", network(figures)},
       {"bytes", bytes(figures)},
       {"fragments_per_s", figures.per_second(figures.logged.fragments)},
       {"record_gb_per_s", figures.gb_per_second(figures.logged.record_bytes)},

@@ -43,15 +43,74 @@ std::string roles(const Usage& usage) {
   return usage.died.empty() ? text : text + fmt::format("died meanwhile: {}\n", fmt::join(usage.died, ", "));
 }
 
-std::string waits(const Tally& tally) {
-  std::string text = "waits              count    p50 ms    p99 ms     max ms\n";
-  for (size_t kind = 0; kind < tally.waits.size(); ++kind) {
-    if (const Histogram& lengths = tally.waits[kind]; lengths.count() > 0) {
-      text += fmt::format("{:14} {:9} {:9.1f} {:9.1f} {:10.1f}\n", trigger_kind_names[kind], lengths.count(),
-                          in_ms(lengths.quantile(0.5)), in_ms(lengths.quantile(0.99)), in_ms(lengths.max()));
-    }
+std::string spread_heading(std::string_view title) {
+  return fmt::format("{:14}     count    p50 ms    p99 ms     max ms\n", title);
+}
+
+template <class Lengths>
+std::string spread(std::string_view name, const Lengths& lengths) {
+  return lengths.count() == 0
+             ? ""
+             : fmt::format("{:14} {:9} {:9.1f} {:9.1f} {:10.1f}\n", name, lengths.count(),
+                           in_ms(lengths.quantile(0.5)), in_ms(lengths.quantile(0.99)), in_ms(lengths.max()));
+}
+
+std::string waits(std::string_view title, const WaitsByKind& lengths) {
+  std::string text = spread_heading(title);
+  for (size_t kind = 0; kind < lengths.size(); ++kind) {
+    text += spread(trigger_kind_names[kind], lengths[kind]);
   }
   return text;
+}
+
+std::string waits(const Figures& figures) {
+  const std::optional<OutageTally>& outage = figures.outage;
+  if (!outage) {
+    return waits("waits", figures.tally.waits);
+  }
+  return fmt::format("{}{}The touched need a link of {}; {} of them lack samples of those links alone.\n",
+                     waits("untouched", outage->untouched), waits("touched", outage->touched),
+                     fmt::join(outage->names, ", "), outage->excused);
+}
+
+std::string stages(const Breakdown& breakdown) {
+  std::string text = spread_heading("stages");
+  for (const auto& [name, times] : breakdown.stages()) {
+    text += spread(name, times);
+  }
+  if (breakdown.hosts.size() < 2) {
+    return text;
+  }
+  const auto row = [](std::string_view name, const HostStages& host) {
+    const auto& [fetch, store] = host.stages;
+    return fmt::format("{:14} {:9.1f} {:9.1f} {:9.1f} {:10.1f} {:9.1f}\n", name, in_ms(host.part_time()),
+                       in_ms(fetch.quantile(0.5)), in_ms(fetch.quantile(0.99)), in_ms(store.quantile(0.5)),
+                       in_ms(store.quantile(0.99)));
+  };
+  text += "\nslowest hosts    mean ms fetch p50       p99  store p50       p99\n";
+  for (const HostStages& host :
+       std::span(breakdown.hosts).first(std::min(breakdown.hosts.size(), SlowestHosts::most_named))) {
+    text += row(host.host, host);
+  }
+  return text + row("(median host)", breakdown.hosts[breakdown.hosts.size() / 2]);
+}
+
+std::string network(const Breakdown& breakdown) {
+  const auto row = [](std::string_view name, const NetworkUse& use) {
+    const double nodes = use.nodes;
+    return fmt::format("{:14} {:9} {:9.0f} {:11.0f} {:12.0f} {:18.1f}\n", name, use.nodes,
+                       use.messages_sent_hz / nodes, use.messages_received_hz / nodes,
+                       static_cast<double>(use.connections) / nodes,
+                       megabytes(use.remote_bytes_sent) / nodes);
+  };
+  std::string text = "each node          nodes    sent/s  received/s  connections  MB to other hosts\n";
+  for (const auto& [name, use] : breakdown.roles) {
+    text += row(name, use);
+  }
+  text += breakdown.leader ? row("(the leader)", *breakdown.leader) : "";
+  return breakdown.uncounted.empty()
+             ? text
+             : text + fmt::format("not counted: {}\n", some_of(breakdown.uncounted, 8));
 }
 
 std::string decisions(const Tally& tally) {
@@ -60,6 +119,11 @@ std::string decisions(const Tally& tally) {
                   tally.total(&Second::saved), tally.incomplete, tally.total(&Second::refused));
   for (const auto& [reason, count] : tally.refusals) {
     text += fmt::format("; {} {}", name_of(reason), count);
+  }
+  for (size_t kind = 0; kind < tally.refused_by_kind.size(); ++kind) {
+    if (const uint64_t count = tally.refused_by_kind[kind]; count > 0) {
+      text += fmt::format("; {} {}", trigger_kind_names[kind], count);
+    }
   }
   return text + "\n";
 }
@@ -74,6 +138,10 @@ std::string volume(const Figures& figures) {
       logged.over_union(logged.record_bytes));
   text += fmt::format("Samples    {:.1f} MB, {:.3f} GB/s, with both copies\n",
                       megabytes(figures.sample_bytes()), figures.gb_per_second(figures.sample_bytes()));
+  if (const uint64_t bytes = figures.breakdown.bytes_between_hosts(); bytes > 0) {
+    text += fmt::format("Network    {:.1f} MB between hosts, {:.3f} times the union\n", megabytes(bytes),
+                        logged.over_union(bytes));
+  }
   if (figures.stored_bytes) {
     text += fmt::format("Stored     {:.1f} MB, {:.3f} GB/s, compressed, with both copies and the log\n",
                         megabytes(*figures.stored_bytes), figures.gb_per_second(*figures.stored_bytes));
@@ -82,13 +150,15 @@ std::string volume(const Figures& figures) {
 }
 
 std::string overload(const Figures& figures) {
-  if (figures.traffic.mix != Mix::overload) {
+  if (!figures.traffic.has_peak()) {
     return {};
   }
   const std::optional<Duration> recovery = figures.recovery_time();
-  return fmt::format("Overload   saved {:.0f} a second at the peak, {:.0f}% of the rate; {}\n",
-                     figures.peak_saved_rate(), figures.peak_saved_rate() / figures.traffic.rate_hz * 100,
-                     recovery ? fmt::format("normal within {:g} s", seconds(*recovery)) : "did not recover");
+  return fmt::format(
+      "Overload   saved {:.0f} a second at the peak, {:.0f}% of the rate; drained in {:.1f} s; {}\n",
+      figures.peak_saved_rate(), figures.peak_saved_rate() / figures.traffic.rate_hz * 100,
+      seconds(figures.drain_time()),
+      recovery ? fmt::format("normal within {:g} s", seconds(*recovery)) : "did not recover");
 }
 
 std::string generator(const Figures& figures) {
@@ -100,7 +170,8 @@ std::string generator(const Figures& figures) {
 
 std::string verification(const Figures& figures) {
   if (!figures.verified) {
-    return "Verify     skipped\n";
+    return fmt::format("Verify     skipped; `pluck verify {} --part K/N` shares it among N hosts\n",
+                       figures.run);
   }
   return fmt::format("Verify     {} records{} in {:.1f} s: {} faults\n", figures.verified->records,
                      figures.verified->values_checked ? " and every sample" : "",
@@ -114,7 +185,7 @@ std::string headline(const Figures& figures) {
                                  name_of(figures.traffic.mix), figures.profile, figures.traffic.rate_hz,
                                  seconds(figures.traffic.length), figures.saved_rate());
   for (size_t kind = 0; kind < figures.tally.waits.size(); ++kind) {
-    if (const Histogram& lengths = figures.tally.waits[kind]; lengths.count() > 0) {
+    if (const Histogram& lengths = figures.judged_waits()[kind]; lengths.count() > 0) {
       text += fmt::format(", {} p99 {:.1f} ms", trigger_kind_names[kind], in_ms(lengths.quantile(0.99)));
     }
   }
@@ -125,8 +196,9 @@ std::string headline(const Figures& figures) {
 }
 
 std::string to_text(const Figures& figures) {
-  return fmt::format("{}\n{}\n{}\n{}\n{}{}{}{}{}\n{}", setup(figures), series(figures), roles(figures.usage),
-                     waits(figures.tally), decisions(figures.tally), volume(figures), overload(figures),
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}{}{}{}{}\n{}", setup(figures), series(figures),
+                     roles(figures.usage), network(figures.breakdown), stages(figures.breakdown),
+                     waits(figures), decisions(figures.tally), volume(figures), overload(figures),
                      generator(figures), verification(figures), headline(figures));
 }
 

@@ -1,5 +1,6 @@
 #include "bench/mix.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace pluck {
@@ -10,6 +11,8 @@ constexpr double overload_calm_factor = 0.5;
 constexpr double overload_peak_factor = 5;
 /// The rise to the peak takes one such part of the length, so 1 s of 30.
 constexpr int overload_parts = 30;
+constexpr double flood_factor = 10;
+constexpr Duration flood_length = 5s;
 
 double overload_factor(const TrafficSpec& spec, Duration elapsed) {
   const Range<Duration> peak = spec.overload_peak();
@@ -23,10 +26,22 @@ double overload_factor(const TrafficSpec& spec, Duration elapsed) {
 
 }  // namespace
 
+bool TrafficSpec::is_mixed() const {
+  constexpr std::array mixes{Mix::mixed,  Mix::incast, Mix::overload, Mix::clustered,
+                             Mix::giants, Mix::tails,  Mix::flood};
+  return std::ranges::count(mixes, mix) > 0;
+}
+
+Range<Duration> TrafficSpec::overload_peak() const {
+  const Duration begin = length / 5;
+  return {begin, begin + (mix == Mix::flood ? std::min(length / 2, flood_length) : length / 2)};
+}
+
 Duration TrafficSpec::median_window() const {
   switch (mix) {
     case Mix::hot:
     case Mix::bystanders:
+    case Mix::roaming:
       return window.value_or(500us);
     case Mix::overlap:
       return window.value_or(3ms);
@@ -45,11 +60,15 @@ double TrafficSpec::rate_at(Duration elapsed) const {
   if (seconds(elapsed % spills.period) >= spills.duty * seconds(spills.period)) {
     return 0;
   }
+  if (mix == Mix::flood && overload_peak().contains(elapsed)) {
+    return peak_rate();
+  }
   return rate_hz / spills.duty * (mix == Mix::overload ? overload_factor(*this, elapsed) : 1);
 }
 
 double TrafficSpec::peak_rate() const {
-  return rate_hz / spills.duty * (mix == Mix::overload ? overload_peak_factor : 1);
+  const double factor = mix == Mix::flood ? flood_factor : overload_peak_factor;
+  return rate_hz / spills.duty * (has_peak() ? factor : 1);
 }
 
 }  // namespace pluck

@@ -18,11 +18,17 @@ enum class Mix : uint8_t {
   incast,      ///< `mixed`, with many more full-detector triggers.
   bulk,        ///< `single`, with windows twice as long.
   overload,    ///< `mixed` at half the rate, then five times the rate, then half again.
-  single       ///< One module each, evenly.
+  single,      ///< One module each, evenly.
+  clustered,   ///< `mixed`, with more full-detector triggers, which come in clusters.
+  roaming,     ///< `hot`, on five modules that change every second.
+  giants,      ///< `incast`, with a giant every 2.5 s.
+  tails,       ///< `mixed`, with a few long windows, and a giant of varying size every 2.5 s.
+  flood        ///< `mixed`, and for 5 s ten times the rate and the whole detector in slices.
 };
 /// In the order of Mix.
-inline constexpr std::array<std::string_view, 8> mix_names{"mixed",  "hot",  "bystanders", "overlap",
-                                                           "incast", "bulk", "overload",   "single"};
+inline constexpr std::array<std::string_view, 13> mix_names{
+    "mixed",  "hot",       "bystanders", "overlap", "incast", "bulk", "overload",
+    "single", "clustered", "roaming",    "giants",  "tails",  "flood"};
 constexpr std::string_view name_of(Mix mix) {
   return mix_names.at(static_cast<size_t>(mix));
 }
@@ -46,15 +52,17 @@ struct TrafficSpec {
   int64_t min_charge = 0;  ///< No hit has less.
 
   /// Whether it is `mixed` or built on that, and so has late and full-detector triggers.
-  bool is_mixed() const { return mix == Mix::mixed || mix == Mix::incast || mix == Mix::overload; }
+  bool is_mixed() const;
+  /// Whether it offers more than a cluster can take for a while.
+  bool has_peak() const { return mix == Mix::overload || mix == Mix::flood; }
   Duration median_window() const;
   /// How long before the origin a late decision's window can end.
   Duration history() const;
   /// The rate of the Poisson arrivals, this long after the origin.
   double rate_at(Duration elapsed) const;
   double peak_rate() const;
-  /// When `overload` is at its peak: half of the length, so 15 s of 30.
-  Range<Duration> overload_peak() const { return {length / 5, length * 7 / 10}; }
+  /// When the peak is: half of the length, so 15 s of 30, and for `flood` at most 5 s.
+  Range<Duration> overload_peak() const;
 };
 
 }  // namespace pluck

@@ -20,12 +20,13 @@ constexpr size_t max_sends_per_step = 2048;
 class Player final : public Machine {
  public:
   Player(std::unique_ptr<SocketWorld> world, const Config& config, const TrafficSpec& spec,
-         DetectorTime origin, Shard shard)
+         DetectorTime origin, Shard shard, bool keeps_each_wait)
       : world_(std::move(world)),
         session_(*world_, config, {.on_event = [this](const DecisionEvent& event) { count(event); }}),
         traffic_(spec, config.detector, origin, shard),
         next_(traffic_.next()),
-        tally_{.origin = origin} {}
+        tally_{.origin = origin},
+        keeps_each_wait_(keeps_each_wait) {}
 
   Tally run() {
     world_->run(*this);
@@ -93,10 +94,13 @@ class Player final : public Machine {
   void count(const DecisionEvent& event) {
     progress_at_ = received_at_;
     if (event.kind == DecisionEvent::Kind::saved) {
-      tally_.count_saved(kind_in(event.tag), send_in(event.tag), event.decision.window(), received_at_,
-                         event.complete);
+      const Duration wait = tally_.count_saved(kind_in(event.tag), send_in(event.tag),
+                                               event.decision.window(), received_at_, event.complete);
+      if (keeps_each_wait_) {
+        tally_.each_wait.push_back({event.trigger, wait, kind_in(event.tag)});
+      }
     } else if (event.kind == DecisionEvent::Kind::refused) {
-      tally_.count_refused(received_at_, event.reason, event.detail);
+      tally_.count_refused(kind_in(event.tag), received_at_, event.reason, event.detail);
     }
   }
 
@@ -105,6 +109,7 @@ class Player final : public Machine {
   Traffic traffic_;
   std::optional<Arrival> next_;
   Tally tally_;
+  bool keeps_each_wait_;
   DetectorTime send_at_;
   DetectorTime received_at_;
   DetectorTime progress_at_;
@@ -120,13 +125,13 @@ uint32_t clients_for(const TrafficSpec& spec) {
 }
 
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,
-                   const std::function<void()>& on_second) {
+                   bool keeps_each_wait, const std::function<void()>& on_second) {
   std::vector<std::unique_ptr<Player>> players;
   for (uint32_t index = 0; index < clients; ++index) {
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
     PLUCK_TRY(world);
-    players.push_back(
-        std::make_unique<Player>(std::move(*world), config, spec, origin, Shard{index, clients}));
+    players.push_back(std::make_unique<Player>(std::move(*world), config, spec, origin, Shard{index, clients},
+                                               keeps_each_wait));
   }
   std::vector<std::future<Tally>> tallies;
   tallies.reserve(clients);
@@ -134,7 +139,7 @@ Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime o
     tallies.push_back(std::async(std::launch::async, &Player::run, player.get()));
   }
   Tally total{.origin = origin};
-  DetectorTime tick = origin;
+  DetectorTime tick = origin - config.links.clock_offset;
   for (std::future<Tally>& tally : tallies) {
     for (; tally.wait_until(tick) == std::future_status::timeout; tick += 1s) {
       on_second();
@@ -142,6 +147,7 @@ Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime o
     total.add(tally.get());
   }
   on_second();
+  std::ranges::sort(total.each_wait, {}, &TriggerWait::trigger);
   return total;
 }
 

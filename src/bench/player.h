@@ -16,6 +16,6 @@ uint32_t clients_for(const TrafficSpec& spec);
 /// every decision has its final answer, or the cluster has long given none. `on_second` is called on the
 /// caller's thread, at the origin and at the end of each second of the tally.
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,
-                   const std::function<void()>& on_second);
+                   bool keeps_each_wait, const std::function<void()>& on_second);
 
 }  // namespace pluck

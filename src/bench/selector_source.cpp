@@ -7,6 +7,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration ranking_period = 3s;
+constexpr Duration roaming_period = 1s;
 
 constexpr uint32_t max_count = 10;
 /// Each count of modules is this much as likely as the one before, which makes the mean 3.5.
@@ -49,8 +50,9 @@ SelectorSource::SelectorSource(const TrafficSpec& spec, const Geometry& detector
 }
 
 void SelectorSource::shift_ranking(Duration elapsed) {
-  if (elapsed / ranking_period != period_) {
-    shuffle_ranking(elapsed / ranking_period);
+  const int64_t period = elapsed / (spec_.mix == Mix::roaming ? roaming_period : ranking_period);
+  if (period != period_) {
+    shuffle_ranking(period);
   }
 }
 

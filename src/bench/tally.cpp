@@ -17,21 +17,24 @@ void Tally::count_offered(DetectorTime send) {
   ++second_of(send).offered;
 }
 
-void Tally::count_saved(TriggerKind kind, DetectorTime send, TimeRange window, DetectorTime at,
-                        bool complete) {
+Duration Tally::count_saved(TriggerKind kind, DetectorTime send, TimeRange window, DetectorTime at,
+                            bool complete) {
   const Duration wait = at - std::max(send, window.end);
   waits.at(static_cast<size_t>(kind)).add(wait);
   second_of(send).waits.add(wait);
+  second_of(send).last_saved = std::max(second_of(send).last_saved, at);
   ++second_of(at).saved;
   incomplete += complete ? 0 : 1;
   last_saved = std::max(last_saved, at);
+  return wait;
 }
 
-void Tally::count_refused(DetectorTime at, RefusalReason reason, std::string_view detail) {
+void Tally::count_refused(TriggerKind kind, DetectorTime at, RefusalReason reason, std::string_view detail) {
   if (refusals.empty()) {
     first_refusal = detail;
   }
   ++refusals[reason];
+  ++refused_by_kind.at(static_cast<size_t>(kind));
   ++second_of(at).refused;
 }
 
@@ -40,12 +43,15 @@ void Tally::add(const Tally& other) {
   for (size_t i = 0; i < other.series.size(); ++i) {
     series[i].offered += other.series[i].offered;
     series[i].waits.add(other.series[i].waits);
+    series[i].last_saved = std::max(series[i].last_saved, other.series[i].last_saved);
     series[i].saved += other.series[i].saved;
     series[i].refused += other.series[i].refused;
   }
   for (size_t kind = 0; kind < waits.size(); ++kind) {
     waits[kind].add(other.waits[kind]);
+    refused_by_kind[kind] += other.refused_by_kind[kind];
   }
+  each_wait.insert(each_wait.end(), other.each_wait.begin(), other.each_wait.end());
   if (refusals.empty()) {
     first_refusal = other.first_refusal;
   }

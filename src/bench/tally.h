@@ -5,23 +5,34 @@
 #include <map>
 #include <vector>
 
-#include "bench/histogram.h"
 #include "bench/traffic.h"
+#include "core/histogram.h"
 
 namespace pluck {
 
 struct Second {
-  uint64_t offered = 0;  ///< Scheduled in this second.
-  Histogram waits;       ///< Of those.
-  uint64_t saved = 0;    ///< Answered in this second.
-  uint64_t refused = 0;  ///< Likewise.
+  uint64_t offered = 0;     ///< Scheduled in this second.
+  Histogram waits;          ///< Of those.
+  DetectorTime last_saved;  ///< Likewise.
+  uint64_t saved = 0;       ///< Answered in this second.
+  uint64_t refused = 0;     ///< Answered in this second.
+};
+
+using WaitsByKind = std::array<Histogram, trigger_kind_names.size()>;
+
+struct TriggerWait {
+  TriggerId trigger;
+  Duration wait{};
+  TriggerKind kind = TriggerKind::small;
 };
 
 /// Each thread keeps its own, and they are added up at the end.
 struct Tally {
   DetectorTime origin;
   std::vector<Second> series;
-  std::array<Histogram, trigger_kind_names.size()> waits;
+  WaitsByKind waits;
+  std::vector<TriggerWait> each_wait;  ///< Only if it was asked for.
+  std::array<uint64_t, trigger_kind_names.size()> refused_by_kind{};
   std::map<RefusalReason, uint64_t> refusals;
   std::string first_refusal;  ///< Its detail.
   uint64_t incomplete = 0;
@@ -33,9 +44,9 @@ struct Tally {
 
   void count_offered(DetectorTime send);
   /// A wait runs from the scheduled send, however late the decision really left, or from the end of the
-  /// window if that is later.
-  void count_saved(TriggerKind kind, DetectorTime send, TimeRange window, DetectorTime at, bool complete);
-  void count_refused(DetectorTime at, RefusalReason reason, std::string_view detail);
+  /// window if that is later. Returns it.
+  Duration count_saved(TriggerKind kind, DetectorTime send, TimeRange window, DetectorTime at, bool complete);
+  void count_refused(TriggerKind kind, DetectorTime at, RefusalReason reason, std::string_view detail);
   void add(const Tally& other);
 
   uint64_t total(uint64_t Second::* field) const;

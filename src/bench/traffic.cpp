@@ -18,6 +18,19 @@ constexpr double incast_hz = 100;
 constexpr double long_trigger_period_s = 5;
 constexpr Duration long_trigger_window = 5ms;
 
+/// With the usual share of `mixed`, one trigger in 300 then reads all modules.
+constexpr double clustered_share = 0.00233;
+constexpr double mean_cluster_size = 8;
+constexpr double within_cluster_hz = 2000;
+
+// On the real detector a millisecond is 0.3 GB.
+constexpr double giant_period_s = 2.5;
+constexpr Duration giant_window = 5333us;
+constexpr Range<Duration> tail_giant_windows{3333us, 13333us};
+constexpr double long_window_share = 0.01;
+constexpr Range<Duration> long_windows{3ms, 5ms};
+constexpr Duration flood_slice = 2ms;
+
 }  // namespace
 
 Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Shard shard)
@@ -28,9 +41,18 @@ Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime
       selectors_(spec, detector, Dice(spec.seed, 2 * uint64_t{shard.index} + 1)) {
   PLUCK_CHECK(spec.rate_hz > 0 && spec.spills.duty > 0 && spec.spills.period > 0s && detector.modules > 0);
   next_s_ = arrival_after(0);
-  if (spec.mix == Mix::incast && shard.index == 0) {
-    next_incast_s_ = dice_.gap(incast_hz);
+  if (shard.index != 0) {
+    return;
+  }
+  if (spec.mix == Mix::incast || spec.mix == Mix::giants || spec.mix == Mix::clustered) {
+    next_extra_s_ = extra_gap();
+  }
+  if (spec.mix == Mix::incast) {
     next_long_s_ = long_trigger_period_s / 2;
+  } else if (spec.mix == Mix::giants || spec.mix == Mix::tails) {
+    next_long_s_ = giant_period_s / 2;
+  } else if (spec.mix == Mix::flood) {
+    next_long_s_ = seconds(spec.overload_peak().begin + flood_slice);
   }
 }
 
@@ -43,19 +65,16 @@ std::optional<Arrival> Traffic::next() {
 }
 
 std::optional<Arrival> Traffic::next_of_any_kind() {
-  const double due_s = std::min({next_s_, next_incast_s_, next_long_s_});
+  const double due_s = std::min({next_s_, next_extra_s_, next_long_s_});
   if (due_s >= seconds(spec_.length)) {
     return std::nullopt;
   }
   const DetectorTime send = origin_ + from_seconds(due_s);
   if (due_s == next_long_s_) {
-    next_long_s_ += long_trigger_period_s;
-    return arrival(send, TriggerKind::full_detector, {send - long_trigger_window, send}, AllModules{});
+    return long_trigger(send);
   }
-  if (due_s == next_incast_s_) {
-    next_incast_s_ += dice_.gap(incast_hz);
-    return arrival(send, TriggerKind::full_detector, window_ending(send, spec_.median_window()),
-                   AllModules{});
+  if (due_s == next_extra_s_) {
+    return extra_full_detector(send);
   }
   next_s_ = arrival_after(next_s_);
   return of_mix(send);
@@ -89,8 +108,42 @@ Arrival Traffic::arrival(DetectorTime send, TriggerKind kind, TimeRange window, 
                    .selector = std::move(selector)}};
 }
 
+/// The seconds from one extra full-detector trigger to the next.
+double Traffic::extra_gap() {
+  if (spec_.mix != Mix::clustered) {
+    return dice_.gap(incast_hz);
+  }
+  const bool ends_cluster = dice_.chance(1 / mean_cluster_size);
+  return dice_.gap(ends_cluster ? spec_.rate_hz * clustered_share / mean_cluster_size : within_cluster_hz);
+}
+
+Arrival Traffic::extra_full_detector(DetectorTime send) {
+  next_extra_s_ += extra_gap();
+  return arrival(send, TriggerKind::full_detector, window_ending(send, spec_.median_window()), AllModules{});
+}
+
+Arrival Traffic::long_trigger(DetectorTime send) {
+  if (spec_.mix == Mix::incast) {
+    next_long_s_ += long_trigger_period_s;
+    return arrival(send, TriggerKind::full_detector, {send - long_trigger_window, send}, AllModules{});
+  }
+  Duration length = flood_slice;
+  if (spec_.mix == Mix::flood) {
+    const Duration next = send - origin_ + flood_slice;
+    next_long_s_ =
+        next <= spec_.overload_peak().end ? seconds(next) : std::numeric_limits<double>::infinity();
+  } else {
+    next_long_s_ += giant_period_s;
+    length = spec_.mix == Mix::giants ? giant_window : dice_.within(tail_giant_windows);
+  }
+  return arrival(send, TriggerKind::giant, {send - length, send}, AllModules{});
+}
+
 Arrival Traffic::of_mix(DetectorTime send) {
   switch (spec_.mix) {
+    case Mix::roaming:
+      selectors_.shift_ranking(send - origin_);
+      return hot(send);
     case Mix::hot:
     case Mix::bystanders:
       return hot(send);
@@ -112,6 +165,10 @@ Arrival Traffic::mixed(DetectorTime send) {
     return arrival(send, TriggerKind::full_detector, window, AllModules{});
   }
   selectors_.shift_ranking(send - origin_);
+  if (spec_.mix == Mix::tails && dice_.chance(long_window_share)) {
+    const TimeRange longer{window.end - dice_.within(long_windows), window.end};
+    return arrival(send, TriggerKind::long_window, longer, selectors_.any(longer));
+  }
   return arrival(send, TriggerKind::small, window, selectors_.any(window));
 }
 

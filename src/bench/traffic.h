@@ -14,9 +14,16 @@
 namespace pluck {
 
 /// The kinds of trigger whose waits are reported apart.
-enum class TriggerKind : uint8_t { small, full_detector, bystander };
+enum class TriggerKind : uint8_t {
+  small,
+  full_detector,
+  bystander,
+  long_window,  ///< Milliseconds of a few modules.
+  giant         ///< Milliseconds of all modules.
+};
 /// In the order of TriggerKind.
-inline constexpr std::array<std::string_view, 3> trigger_kind_names{"small", "full_detector", "bystander"};
+inline constexpr std::array<std::string_view, 5> trigger_kind_names{"small", "full_detector", "bystander",
+                                                                    "long_window", "giant"};
 
 struct Arrival {
   DetectorTime send;
@@ -44,6 +51,9 @@ class Traffic {
   TimeRange window_ending(DetectorTime end, Duration median);
   Arrival arrival(DetectorTime send, TriggerKind kind, TimeRange window, Selector selector);
 
+  double extra_gap();
+  Arrival extra_full_detector(DetectorTime send);
+  Arrival long_trigger(DetectorTime send);
   Arrival of_mix(DetectorTime send);
   Arrival mixed(DetectorTime send);
   Arrival hot(DetectorTime send);
@@ -57,9 +67,10 @@ class Traffic {
   uint64_t serial_ = 0;
   TimeRange chain_;  ///< The window that the next one of `overlap` hangs on.
 
-  // Seconds from the origin to the next arrival of the mix, and to the two kinds that `incast` adds.
+  // Seconds from the origin to the next arrival of the mix, and to the two kinds on all modules that some
+  // mixes add.
   double next_s_ = 0;
-  double next_incast_s_ = std::numeric_limits<double>::infinity();
+  double next_extra_s_ = std::numeric_limits<double>::infinity();
   double next_long_s_ = std::numeric_limits<double>::infinity();
 };
 

@@ -1,10 +1,16 @@
 #include "bench/trial.h"
 
+#include <future>
+#include <thread>
+
 #include "bench/player.h"
 #include "bench/window_union.h"
 
 namespace pluck {
 namespace {
+
+/// The nodes' counts are read this long before the load, so that their rates have little idle time in them.
+constexpr Duration poll_lead = 100ms;
 
 /// The links may have only just started, so the traffic begins once the rings hold its oldest window. The
 /// clients connect meanwhile.
@@ -21,11 +27,10 @@ TrafficSpec fit_to(const Config& config, TrafficSpec spec) {
   return spec;
 }
 
-std::optional<uint64_t> stored_bytes(const Config& config, Client& client) {
-  const Result<ClusterStatus> status = client.status();
+std::optional<uint64_t> stored_bytes(const Config& config, const ClusterStatus& status) {
   double bytes = 0;
   for (const Node& node : config.nodes_of(Role::storage)) {
-    const std::optional<Report> report = status ? status->reports.at(node.id.value) : std::nullopt;
+    const std::optional<Report>& report = status.reports.at(node.id.value);
     const std::optional<double> stored = report ? find_metric(*report, "stored_bytes") : std::nullopt;
     if (!stored) {
       return std::nullopt;
@@ -36,16 +41,19 @@ std::optional<uint64_t> stored_bytes(const Config& config, Client& client) {
 }
 
 /// From the log, because only the leader knows what the random and sequential selectors chose.
-Result<LoggedVolume> read_volume(Client& client, RunNumber number) {
+Result<LoggedVolume> read_volume(Client& client, Figures& figures) {
   const Result<Head> head = client.head();
   PLUCK_TRY(head);
-  const Result<RunInfo> run = client.find_run(number);
+  const Result<RunInfo> run = client.find_run(figures.run);
   PLUCK_TRY(run);
   WindowUnion windows(run->settings.detector);
   uint64_t records = 0;
   PLUCK_TRY(client.read_records(*run, {}, [&](Record&& record) -> Result<> {
     ++records;
     windows.add(record.window(), record.accepted.modules);
+    if (figures.outage) {
+      figures.outage->add(record, figures.tally.each_wait);
+    }
     return {};
   }));
   return LoggedVolume{.records = records,
@@ -56,16 +64,28 @@ Result<LoggedVolume> read_volume(Client& client, RunNumber number) {
 }
 
 Result<> measure_load(const Config& config, Client& client, Figures& figures) {
-  const std::optional<uint64_t> stored_before = stored_bytes(config, client);
+  // A first poll dials every node, which is better done well before the load.
+  PLUCK_TRY(client.status());
+  const DetectorTime origin = choose_origin(config, figures.traffic);
+  std::future<Result<ClusterStatus>> first_poll = std::async(std::launch::async, [&] {
+    std::this_thread::sleep_until(origin - config.links.clock_offset - poll_lead);
+    return client.poll(StatusDetail::counts);
+  });
   UsageMeter meter(config);
-  Result<Tally> tally = play(config, figures.traffic, choose_origin(config, figures.traffic), figures.clients,
+  Result<Tally> tally = play(config, figures.traffic, origin, figures.clients, figures.outage.has_value(),
                              [&] { meter.sample(); });
+  const Result<ClusterStatus> before = first_poll.get();
+  const Result<ClusterStatus> after = client.poll(StatusDetail::counts);
   PLUCK_TRY(client.command(SetPhase{figures.run, RunPhase::stopped}));
   PLUCK_TRY(tally);
+  PLUCK_TRY(before);
+  PLUCK_TRY(after);
   figures.tally = std::move(*tally);
   figures.usage = meter.result();
-  if (const auto after = stored_bytes(config, client); stored_before && after >= stored_before) {
-    figures.stored_bytes = *after - *stored_before;
+  figures.breakdown = break_down(config, *before, *after);
+  const std::optional<uint64_t> stored_before = stored_bytes(config, *before);
+  if (const auto stored = stored_bytes(config, *after); stored_before && stored >= stored_before) {
+    figures.stored_bytes = *stored - *stored_before;
   }
   return {};
 }
@@ -89,8 +109,13 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
                   .traffic = fit_to(config, options.traffic),
                   .clients = options.clients != 0 ? options.clients : clients_for(options.traffic),
                   .run = run};
+  if (!options.apart.empty()) {
+    PLUCK_TRY(OutageTally::create(config, options.apart).map([&](OutageTally outage) {
+      figures.outage = std::move(outage);
+    }));
+  }
   PLUCK_TRY(measure_load(config, client, figures));
-  const Result<LoggedVolume> logged = read_volume(client, run);
+  const Result<LoggedVolume> logged = read_volume(client, figures);
   PLUCK_TRY(logged);
   figures.logged = *logged;
   if (options.verify) {

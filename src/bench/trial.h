@@ -9,6 +9,7 @@ struct TrialOptions {
   TrafficSpec traffic;
   uint32_t clients = 0;  ///< Or 0 to fit the rate.
   bool verify = true;
+  std::vector<std::string> apart;  ///< Readout nodes or hosts that are expected to fail.
 };
 
 /// Plays one load into a run that has just started, stops the run, and reads it back. A slow or wrong cluster

@@ -94,7 +94,7 @@ Result<> search(const CommandLine& line, const BenchOptions& options) {
 Result<> bench(const CommandLine& line, const BenchOptions& options) {
   if (options.find_sustained) {
     const Mix mix = options.trial.traffic.mix;
-    return mix == Mix::overload || mix == Mix::bystanders
+    return options.trial.traffic.has_peak() || mix == Mix::bystanders
                ? bad_input("--find-sustained needs a mix that keeps to --rate, and {} does not", name_of(mix))
                : search(line, options);
   }
@@ -165,6 +165,10 @@ void describe(CommandLine& line) {
   bind_integer<uint32_t>(command, "--clients", options->trial.clients,
                          "Threads that submit (default: to fit the rate)")
       ->check(within(1, 64));
+  command
+      .add_option("--apart", options->trial.apart,
+                  "Readout nodes or hosts that will fail: report the triggers that need them apart")
+      ->delimiter(',');
   command.add_flag("--json", options->json, "Print one JSON object for each trial");
   describe_traffic(*command.add_option_group("Traffic"), options->trial.traffic);
   describe_cluster(*command.add_option_group("Temporary cluster"), *options);

@@ -43,6 +43,13 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   json["activity"] = status.trigger ? Json(status.trigger->activity) : Json();
   json["busy"] = status.leader && status.trigger->busy ? Json(name_of(*status.trigger->busy)) : Json();
   json["backlog_bytes"] = status.leader ? Json(status.trigger->backlog_bytes) : Json();
+  json["slowest_hosts"] = Json::array();
+  for (const HostPace& pace : status.leader ? status.trigger->slowest.hosts : std::span<const HostPace>()) {
+    json["slowest_hosts"].push_back({{"host", pace.host},
+                                     {"part_s", seconds(pace.part_time)},
+                                     {"typical_part_s", seconds(status.trigger->slowest.typical_part_time)},
+                                     {"slow_for_s", seconds(pace.slow_for)}});
+  }
   json["not_answering"] = names_of(status.not_answering, config);
   json["not_ready"] = names_of(status.not_ready, config);
   json["retired"] = names_of(status.retired, config);
@@ -87,6 +94,17 @@ void print_nodes(const ClusterStatus& status, const Config& config) {
   print_row("Nodes ready", fmt::to_string(fmt::join(counts, ", ")));
 }
 
+void print_slowest(const SlowestHosts& slowest) {
+  std::vector<std::string> hosts;
+  std::ranges::transform(slowest.hosts, std::back_inserter(hosts), [](const HostPace& pace) {
+    return fmt::format("{} {}", pace.host, pace.part_time / 1ms);
+  });
+  if (!hosts.empty()) {
+    print_row("Slowest hosts", fmt::format("{} ms to fetch and store; typical {} ms", fmt::join(hosts, ", "),
+                                           slowest.typical_part_time / 1ms));
+  }
+}
+
 /// The advice follows the last alarm of each kind.
 void print_alarms(std::span<const Alarm> alarms) {
   print_row("Alarms", alarms.empty() ? "none" : fmt::to_string(alarms.size()));
@@ -107,6 +125,7 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
     print_row("Leader", fmt::format("{}, epoch {}", config.node(*status.leader).name, leader.epoch));
     print_row("Backlog", fmt::format("{:.1f} MB{}", megabytes(leader.backlog_bytes),
                                      leader.busy ? fmt::format(", busy ({})", name_of(*leader.busy)) : ""));
+    print_slowest(leader.slowest);
   } else {
     print_row("Leader", status.trigger ? "none: " + status.trigger->activity : "none");
   }

@@ -223,7 +223,7 @@ Result<> Client::set_phase(RunPhase phase) {
   return command(SetPhase{now->state.run, phase});
 }
 
-Result<ClusterStatus> Client::status() {
+Result<ClusterStatus> Client::poll(StatusDetail detail) {
   if (!status_world_) {
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config_, std::nullopt);
     PLUCK_TRY(world);
@@ -233,7 +233,7 @@ Result<ClusterStatus> Client::status() {
         *status_world_, [this](Peer) { return status_poll_.get(); }, [this] { return status_poll_->step(); },
         while_waiting_);
   }
-  status_poll_->start();
+  status_poll_->start(detail);
   status_driver_->run_until([&] { return status_poll_->finished(); });
   ClusterStatus status = status_poll_->result();
   status.refusal = status_world_->refusal();

@@ -45,7 +45,8 @@ class Client {
   /// The same, but has the leader write a new page if that one is lost. It has the catalog in memory.
   Result<Head> readable_head();
 
-  Result<ClusterStatus> status();
+  Result<ClusterStatus> status() { return poll(StatusDetail::brief); }
+  Result<ClusterStatus> poll(StatusDetail detail);
 
   /// The run as it is now. Reading with it sees no later records.
   Result<RunInfo> find_run(RunNumber run);

@@ -31,7 +31,10 @@ std::optional<double> find_metric(const Report& report, std::string_view name) {
 
 StatusPoll::StatusPoll(World& world, const Config& config) : world_(world), config_(config) {}
 
-void StatusPoll::start() {
+void StatusPoll::start(StatusDetail detail) {
+  detail_ = detail;
+  stages_.reset();
+  network_.assign(config_.nodes.size(), std::nullopt);
   reports_.assign(config_.nodes.size(), std::nullopt);
   triggers_.assign(config_.nodes_of(Role::trigger).size(), std::nullopt);
   links_.assign(config_.nodes_of(Role::readout).size(), {});
@@ -53,7 +56,14 @@ void StatusPoll::on_open(Peer peer) {
   if (finished_ || !world_.is_open(peer)) {
     return;
   }
+  // The answers come in order, and that to AskReport ends the wait for a node.
+  if (detail_ == StatusDetail::counts) {
+    world_.send(peer, AskNetworkCounts{});
+  }
   if (index_of(peer, config_.nodes_of(Role::trigger))) {
+    if (detail_ == StatusDetail::counts) {
+      world_.send(peer, AskStages{});
+    }
     world_.send(peer, AskStatus{});
   } else if (index_of(peer, config_.nodes_of(Role::etcd))) {
     world_.send(peer, AskEtcdState{});
@@ -71,6 +81,13 @@ bool StatusPoll::on_message(Peer peer, const Message& message) {
   const bool had_answered = has_answered(node);
   const bool understood =
       dispatch<Report>(message, [&](Report report) { reports_[node.id.value] = std::move(report); }) ||
+      dispatch<NetworkCounts>(message, [&](NetworkCounts counts) { network_[node.id.value] = counts; }) ||
+      dispatch<StageTimes>(message,
+                           [&](StageTimes times) {
+                             if (times.epoch > (stages_ ? stages_->epoch : Epoch{})) {
+                               stages_ = std::move(times);
+                             }
+                           }) ||
       dispatch<EtcdState>(
           message, [&](const EtcdState& state) { retired_etcd_ = std::max(retired_etcd_, state.retired); }) ||
       (node.role == Role::readout &&
@@ -107,7 +124,7 @@ Instant StatusPoll::step() {
 }
 
 ClusterStatus StatusPoll::result() const {
-  ClusterStatus status{.reports = reports_, .during = during_};
+  ClusterStatus status{.reports = reports_, .during = during_, .stages = stages_, .network = network_};
   for (const std::vector<LinkReport>& links : links_) {
     status.links.insert(status.links.end(), links.begin(), links.end());
   }

@@ -7,9 +7,15 @@
 #include "core/result.h"
 #include "format/link_report.h"
 #include "format/trigger_messages.h"
+#include "net/network_counts.h"
 #include "net/world.h"
 
 namespace pluck {
+
+enum class StatusDetail : uint8_t {
+  brief,
+  counts  ///< Also the times of the stages, and what each node has sent and received.
+};
 
 struct ClusterStatus {
   /// By NodeId. Nothing for a node that did not answer, and for links, which are never asked.
@@ -25,6 +31,10 @@ struct ClusterStatus {
   std::optional<Error> refusal;   ///< As SocketWorld::refusal. StatusPoll leaves it to its owner.
   TimeRange during;               ///< When the nodes were asked and answered, by this host's clock.
 
+  // Only with StatusDetail::counts.
+  std::optional<StageTimes> stages;
+  std::vector<std::optional<NetworkCounts>> network;  ///< By NodeId.
+
   bool is_retired(NodeId node) const { return std::ranges::find(retired, node) != retired.end(); }
 };
 
@@ -39,7 +49,7 @@ class StatusPoll final : public Machine {
   StatusPoll(World& world, const Config& config);
 
   /// Starts a round. The round before it must have finished.
-  void start();
+  void start(StatusDetail detail = StatusDetail::brief);
   bool finished() const { return finished_; }
   ClusterStatus result() const;
 
@@ -59,6 +69,9 @@ class StatusPoll final : public Machine {
   std::vector<std::optional<TriggerStatus>> triggers_;
   std::vector<std::vector<LinkReport>> links_;  ///< By readout node.
   std::optional<uint32_t> retired_etcd_;
+  StatusDetail detail_ = StatusDetail::brief;
+  std::optional<StageTimes> stages_;
+  std::vector<std::optional<NetworkCounts>> network_;
   size_t awaited_ = 0;
   TimeRange during_;
   Instant started_at_;

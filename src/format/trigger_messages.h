@@ -12,6 +12,7 @@
 
 #include "format/message.h"
 #include "format/page.h"
+#include "format/stage_times.h"
 
 namespace pluck {
 
@@ -202,6 +203,7 @@ struct TriggerStatus {
   /// that.
   std::vector<uint64_t> waits;
   std::vector<ModuleStatus> modules;
+  SlowestHosts slowest;
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

@@ -22,6 +22,7 @@ constexpr double most_dead_ratio = 0.01;
 /// The edge of the bucket of waits that lies just above the promised 250 ms.
 constexpr Duration longest_wait = 262144us;
 constexpr Duration least_time_until_full = 30min;
+constexpr Duration longest_slow_spell = 10s;
 constexpr Duration clock_tolerance = 500ms;
 
 using enum Severity;
@@ -43,6 +44,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"modules_busy", warning, "Lower the rate or shorten the windows on these modules."},
     {"buffer_margin", warning, "Find what holds up saving, and do not restart these readout hosts."},
     {"slow_records", warning, "Look for a hot module, a silent node or a slow disk."},
+    {"slow_host", warning, "Look at the host's processors, disk and network, and at what else runs there."},
     {"disk_filling", warning, "Export and release a run."},
     {"clock_skew", warning, "Fix time synchronisation on these hosts."},
     {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
@@ -58,6 +60,7 @@ class AlarmFinder {
     check_nodes();
     check_reports();
     check_modules();
+    check_paces();
     check_copies();
     check_fragments();
     check_exclusions();
@@ -181,6 +184,19 @@ class AlarmFinder {
               "triggers are refused on module {}");
     raise_for(modules_where([](const ModuleStatus& module) { return module.margin < 0ns; }), "buffer_margin",
               "unsaved triggers need samples older than the buffer on module {}");
+  }
+
+  void check_paces() {
+    for (const HostPace& pace :
+         status_.leader ? status_.trigger->slowest.hosts : std::span<const HostPace>()) {
+      if (pace.slow_for >= longest_slow_spell) {
+        raise(
+            "slow_host",
+            fmt::format("host {} has been slow for {} s: it takes {} ms to fetch and store, and others {} ms",
+                        pace.host, pace.slow_for / 1s, pace.part_time / 1ms,
+                        status_.trigger->slowest.typical_part_time / 1ms));
+      }
+    }
   }
 
   void check_copies() {

@@ -76,6 +76,52 @@ void add_waits(Families& out, std::span<const uint64_t> waits) {
       .metric.push_back({.histogram = std::move(histogram)});
 }
 
+/// With a bucket for each doubling from about 1 ms to 9 s.
+void add_times(Families& out, const std::string& name, std::string_view help, const CoarseHistogram& times,
+               Labels labels) {
+  prometheus::ClientMetric::Histogram histogram{.sample_count = times.count(),
+                                                .sample_sum = seconds(times.sum)};
+  for (Duration limit{1 << 20}; limit < 10s; limit *= 2) {
+    histogram.bucket.push_back({times.count_below(limit), seconds(limit)});
+  }
+  histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+  out.family(name, help, MetricType::Histogram)
+      .metric.push_back({.label = std::move(labels), .histogram = std::move(histogram)});
+}
+
+void add_stages(Families& out, const StageTimes& times, std::span<const Node> builders) {
+  add_times(out, "ready_seconds", "How long triggers waited until their readout nodes could answer.",
+            times.ready, {});
+  for (size_t group = 0; group < times.groups.size(); ++group) {
+    for (const auto& stage : group_stages) {
+      add_times(out, "group_stage_seconds", "How long the group's batches spent in the stage.",
+                times.groups[group].*stage.times,
+                {{"group", fmt::to_string(group)}, {"stage", std::string(stage.name)}});
+    }
+  }
+  for (size_t builder = 0; builder < std::min(times.builders.size(), builders.size()); ++builder) {
+    const Node& node = builders[builder];
+    for (const auto& stage : builder_stages) {
+      add_times(out, "node_stage_seconds", "How long the builder's parts spent in the stage.",
+                times.builders[builder].*stage.times,
+                {{"node", node.name}, {"host", node.host}, {"stage", std::string(stage.name)}});
+    }
+  }
+  add_times(out, "commit_seconds", "How long log pages took from their first entry to their commit.",
+            times.commit, {});
+}
+
+void add_network(Families& out, const Node& node, const NetworkCounts& counts) {
+  const Labels labels{{"node", node.name}};
+  out.add("node_messages_sent_total", "Messages that the node has sent.", counts.messages_sent, labels);
+  out.add("node_messages_received_total", "Messages that it has received.", counts.messages_received, labels);
+  out.add("node_remote_sent_bytes_total", "Bytes that it has sent to other hosts.", counts.remote_bytes_sent,
+          labels);
+  out.add("node_remote_received_bytes_total", "Bytes that it has received from other hosts.",
+          counts.remote_bytes_received, labels);
+  out.add("node_connections", "Its open connections.", counts.connections, labels);
+}
+
 void add_leader(Families& out, const TriggerStatus& leader) {
   out.add("busy", "1 while triggers are refused on all modules.", leader.busy.has_value());
   out.add("backlog_bytes", "Sample bytes that wait to be saved.", leader.backlog_bytes);
@@ -131,12 +177,18 @@ std::string prometheus_text(const ClusterStatus& status, const Config& config) {
     add_run(out, *log_state(status));
     add_leader(out, *status.trigger);
   }
+  if (status.stages) {
+    add_stages(out, *status.stages, config.nodes_of(Role::builder));
+  }
   if (status.single_copy_blobs) {
     out.add("single_copy_blobs", "Pages and packs that are on one disk only.", *status.single_copy_blobs);
   }
   for (const Node& node : config.nodes) {
     if (node.role != Role::link && !status.is_retired(node.id)) {
       add_node(out, node, status.reports.at(node.id.value));
+    }
+    if (node.id.value < status.network.size() && status.network[node.id.value]) {
+      add_network(out, node, *status.network[node.id.value]);
     }
   }
   for (const LinkReport& link : status.links) {

@@ -39,7 +39,7 @@ Instant Monitor::step() {
   if (!is_polling_ && world_.now() >= next_poll_) {
     is_polling_ = true;
     next_poll_ = world_.now() + interval_;
-    poll_.start();
+    poll_.start(StatusDetail::counts);
   }
   const Instant deadline = poll_.step();
   if (is_polling_ && poll_.finished()) {

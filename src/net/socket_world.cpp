@@ -17,6 +17,8 @@
 #include "net/connection.h"
 #include "net/connector.h"
 #include "net/credentials.h"
+#include "net/frame.h"
+#include "net/network_counts.h"
 #include "net/setup.h"
 
 namespace pluck {
@@ -93,6 +95,13 @@ class AsioWorld final : public SocketWorld {
     const auto found = channels_.find(peer);
     if (found == channels_.end()) {
       return;
+    }
+    ++counts_.messages_sent;
+    if (!found->second->is_local) {
+      counts_.remote_bytes_sent += sizeof(FrameHeader) + body.size();
+      for (const Bytes& piece : payload) {
+        counts_.remote_bytes_sent += piece.size();
+      }
     }
     SendQueue& unsent = found->second->connection.unsent();
     const bool was_idle = unsent.bytes() == 0;
@@ -279,8 +288,16 @@ class AsioWorld final : public SocketWorld {
     const auto deliver = [this, &channel](Message message) {
       message.version = channel->version;
       step_due_ = true;
+      ++counts_.messages_received;
+      if (!channel->is_local) {
+        counts_.remote_bytes_received += sizeof(FrameHeader) + message.body.size() + message.payload.size();
+      }
       if (is_node_ && message.kind == AskSetup::kind) {
         send(channel->peer, Setup{clock(), settings_});
+      } else if (is_node_ && message.kind == AskNetworkCounts::kind) {
+        counts_.age = now() - started_at_;
+        counts_.connections = channels_.size();
+        send(channel->peer, counts_);
       } else if (!machine_->on_message(channel->peer, message)) {
         drop(channel->peer,
              fmt::format("it sent a malformed or unexpected message of kind {}", message.kind));
@@ -331,6 +348,8 @@ class AsioWorld final : public SocketWorld {
   bool is_node_ = false;
   std::vector<Setting> settings_;
   std::mt19937_64 generator_ = seeded_generator();
+  Instant started_at_ = std::chrono::steady_clock::now();
+  NetworkCounts counts_{.process = generator_()};
   Buffer scratch_{scratch_bytes};
 
   absl::flat_hash_map<Peer, std::shared_ptr<Channel>> channels_;

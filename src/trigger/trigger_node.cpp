@@ -65,7 +65,7 @@ class TriggerNode : public Machine {
         }
       });
     }
-    if (dispatch<AskStatus, AskConfiguration, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
+    if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
             message, [&](auto body) { answer(peer, body); })) {
       return true;
     }
@@ -126,6 +126,8 @@ class TriggerNode : public Machine {
   TriggerStatus status() const { return leader_ ? leader_->status() : standby_->status(); }
 
   void answer(Peer peer, AskStatus /*ask*/) { context_.world.send(peer, status()); }
+
+  void answer(Peer peer, AskStages /*ask*/) { context_.world.send(peer, StageTimes{}); }
 
   void answer(Peer peer, TakeBack word) {
     blobs_->take_back(word.storage);

@@ -155,7 +155,7 @@ LogWriter::Mark LogWriter::after_commit() {
 }
 
 Duration LogWriter::delay() const {
-  const Instant since = uncommitted_.empty() ? draft_since_ : uncommitted_.front().since;
+  const Instant since = uncommitted_.empty() ? draft_since_ : uncommitted_.front().commit.since;
   return since == never ? 0ns : context_.world.now() - since;
 }
 
@@ -178,8 +178,7 @@ void LogWriter::seal() {
   uncommitted_.push_back({std::move(page.contents),
                           page.events,
                           page.entries,
-                          {last_accepted_, std::move(page.saved), state_, draft_page_},
-                          draft_since_});
+                          {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_}});
   state_.is_clean_end = false;
   draft_bytes_ = 0;
   draft_since_ = never;

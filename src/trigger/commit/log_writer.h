@@ -36,6 +36,7 @@ class LogWriter {
     std::vector<TriggerId> saved;
     LogState state;
     PageNumber page;
+    Instant since;  ///< When the page got its first entry.
   };
   struct Hooks {
     std::function<DetectorTime()> detector_now;
@@ -87,7 +88,6 @@ class LogWriter {
     Bytes events;
     Bytes entries;
     Commit commit;
-    Instant since;
     std::optional<BlobRef> ref;  ///< Once it is on two storage nodes.
   };
 

@@ -25,7 +25,7 @@ Figures trial(const std::function<std::optional<Duration>(Duration)>& wait_of, M
       tally.count_saved(TriggerKind::small, send, {send - 50us, send}, send + *wait, true);
       ++figures.logged.records;
     } else {
-      tally.count_refused(send, RefusalReason::busy, "backlog");
+      tally.count_refused(TriggerKind::small, send, RefusalReason::busy, "backlog");
     }
   }
   figures.tally.add(shards[0]);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "core/config.h"
+#include "format/builder_messages.h"
+#include "format/stage_times.h"
+
+namespace pluck {
+
+/// Times the stages of records' waits from what the leader hears anyway, and finds the slow machines. It
+/// costs a few additions for each trigger and each part, and no message.
+class StageMeter {
+ public:
+  StageMeter(const Config& config, Epoch epoch);
+
+  void count_ready(Duration waited) { times_.ready.add(waited); }
+  void count_batch(uint32_t group, Instant created, Instant sent, Instant now, std::span<const Part> parts);
+  void count_commit(Duration waited) { times_.commit.add(waited); }
+
+  const StageTimes& times() const { return times_; }
+  SlowestHosts slowest(Instant now) const;
+
+ private:
+  struct Host {
+    HostPace pace;
+    // Of the period in hand.
+    Duration time{};
+    uint32_t parts = 0;
+  };
+
+  void compare_hosts(Instant now);
+
+  StageTimes times_;
+  std::vector<Host> hosts_;
+  std::vector<uint32_t> host_of_builder_;
+  Instant period_start_ = never;
+  SlowestHosts slowest_;
+};
+
+}  // namespace pluck
