@@ -66,12 +66,7 @@ std::optional<Duration> Figures::recovery_time() const {
 }
 
 Duration Figures::drain_time() const {
-  const Duration end = traffic.overload_peak().end;
-  Duration drained = end;
-  for (size_t second = 0; second < tally.series.size() && 1s * static_cast<int64_t>(second) < end; ++second) {
-    drained = std::max(drained, tally.series[second].last_saved - tally.origin);
-  }
-  return drained - end;
+  return std::max(tally.peak_saved - tally.origin - traffic.overload_peak().end, 0ns);
 }
 
 std::vector<std::string> Figures::failed_checks() const {

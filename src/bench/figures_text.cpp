@@ -170,7 +170,7 @@ std::string generator(const Figures& figures) {
 
 std::string verification(const Figures& figures) {
   if (!figures.verified) {
-    return fmt::format("Verify     skipped; `pluck verify {} --part K/N` shares it among N hosts\n",
+    return fmt::format("Verify     skipped; `pluck verify --run {} --part K/N` shares it among N hosts\n",
                        figures.run);
   }
   return fmt::format("Verify     {} records{} in {:.1f} s: {} faults\n", figures.verified->records,

@@ -25,7 +25,7 @@ class Player final : public Machine {
         session_(*world_, config, {.on_event = [this](const DecisionEvent& event) { count(event); }}),
         traffic_(spec, config.detector, origin, shard),
         next_(traffic_.next()),
-        tally_{.origin = origin},
+        tally_{.origin = origin, .peak_end = origin + spec.overload_peak().end},
         keeps_each_wait_(keeps_each_wait) {}
 
   Tally run() {

@@ -22,7 +22,7 @@ Duration Tally::count_saved(TriggerKind kind, DetectorTime send, TimeRange windo
   const Duration wait = at - std::max(send, window.end);
   waits.at(static_cast<size_t>(kind)).add(wait);
   second_of(send).waits.add(wait);
-  second_of(send).last_saved = std::max(second_of(send).last_saved, at);
+  peak_saved = send <= peak_end ? std::max(peak_saved, at) : peak_saved;
   ++second_of(at).saved;
   incomplete += complete ? 0 : 1;
   last_saved = std::max(last_saved, at);
@@ -43,7 +43,6 @@ void Tally::add(const Tally& other) {
   for (size_t i = 0; i < other.series.size(); ++i) {
     series[i].offered += other.series[i].offered;
     series[i].waits.add(other.series[i].waits);
-    series[i].last_saved = std::max(series[i].last_saved, other.series[i].last_saved);
     series[i].saved += other.series[i].saved;
     series[i].refused += other.series[i].refused;
   }
@@ -60,6 +59,7 @@ void Tally::add(const Tally& other) {
   }
   incomplete += other.incomplete;
   last_saved = std::max(last_saved, other.last_saved);
+  peak_saved = std::max(peak_saved, other.peak_saved);
   send_lag.add(other.send_lag);
   held_back = std::max(held_back, other.held_back);
 }

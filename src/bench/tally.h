@@ -11,11 +11,10 @@
 namespace pluck {
 
 struct Second {
-  uint64_t offered = 0;     ///< Scheduled in this second.
-  Histogram waits;          ///< Of those.
-  DetectorTime last_saved;  ///< Likewise.
-  uint64_t saved = 0;       ///< Answered in this second.
-  uint64_t refused = 0;     ///< Answered in this second.
+  uint64_t offered = 0;  ///< Scheduled in this second.
+  Histogram waits;       ///< Of those.
+  uint64_t saved = 0;    ///< Answered in this second.
+  uint64_t refused = 0;  ///< Likewise.
 };
 
 using WaitsByKind = std::array<Histogram, trigger_kind_names.size()>;
@@ -37,6 +36,8 @@ struct Tally {
   std::string first_refusal;  ///< Its detail.
   uint64_t incomplete = 0;
   DetectorTime last_saved;
+  DetectorTime peak_end;
+  DetectorTime peak_saved;  ///< When the last record that was asked for by `peak_end` was saved.
   /// How long after its time each decision was handed to the client, unless the client was held back.
   Histogram send_lag;
   /// The longest, in all, that one client had too many open decisions or was catching up after that.

@@ -38,8 +38,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
              {.settings = [this] { return runs_.settings(); },
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
               .on_command = std::bind_front(&Leader::on_command, this)}),
-
-      dispatcher_(context, readouts_.modules(),
+      stages_(context.config, mandate.office.epoch),
+      dispatcher_(context, readouts_.modules(), stages_,
                   [this](Job& job) {
                     job.epoch = log_.epoch();
                     job.run_id = log_.state().lineage.id_of(job.run);
@@ -48,7 +48,10 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                   }),
       planner_(context, dispatcher_, budget_, std::bind_front(&Leader::record, this)),
       waiting_room_(context.config, readouts_.modules(),
-                    [this](Trigger& trigger) { planner_.plan(trigger, now_); }),
+                    [this](Trigger& trigger) {
+                      stages_.count_ready(now_ - trigger.ripe_at);
+                      planner_.plan(trigger, now_);
+                    }),
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
       judge_(context, keys_, log_, sessions_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
@@ -167,6 +170,9 @@ void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
 
 void Leader::on_commit(const LogWriter::Commit& commit) {
   committed_ = commit.last_accepted;
+  if (!commit.saved.empty()) {
+    stages_.count_commit(context_.world.now() - commit.since);
+  }
   to_release_.insert(to_release_.end(), commit.saved.begin(), commit.saved.end());
 }
 
@@ -343,6 +349,7 @@ TriggerStatus Leader::status() const {
     status.state->counts.refused = log_.state().counts.refused;
   }
   status.busy = serving_ ? admission_.busy_everywhere() : std::nullopt;
+  status.slowest = stages_.slowest(now_);
   status.backlog_bytes = dispatcher_.backlog_bytes();
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];

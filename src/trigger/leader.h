@@ -19,6 +19,7 @@
 #include "trigger/planning/planning_desk.h"
 #include "trigger/planning/waiting_room.h"
 #include "trigger/run_control.h"
+#include "trigger/stage_meter.h"
 #include "trigger/standby/standby.h"
 #include "trigger/status_counts.h"
 #include "trigger/trigger_table.h"
@@ -51,6 +52,7 @@ class Leader {
   Instant step();
 
   TriggerStatus status() const;
+  const StageTimes& stage_times() const { return stages_.times(); }
   const ConfigurationLog& configuration() const { return configuration_; }
 
  private:
@@ -86,6 +88,7 @@ class Leader {
   RunControl runs_;
   Departures departures_;
   Inbox inbox_;
+  StageMeter stages_;
   Dispatcher dispatcher_;
   PlanningDesk planner_;
   WaitingRoom waiting_room_;

@@ -127,7 +127,9 @@ class TriggerNode : public Machine {
 
   void answer(Peer peer, AskStatus /*ask*/) { context_.world.send(peer, status()); }
 
-  void answer(Peer peer, AskStages /*ask*/) { context_.world.send(peer, StageTimes{}); }
+  void answer(Peer peer, AskStages /*ask*/) {
+    context_.world.send(peer, leader_ ? leader_->stage_times() : StageTimes{});
+  }
 
   void answer(Peer peer, TakeBack word) {
     blobs_->take_back(word.storage);

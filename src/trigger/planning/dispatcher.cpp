@@ -15,9 +15,10 @@ constexpr uint64_t work_per_job = 128;
 
 }  // namespace
 
-Dispatcher::Dispatcher(const TriggerContext& context, ModuleWatch& modules,
+Dispatcher::Dispatcher(const TriggerContext& context, ModuleWatch& modules, StageMeter& stages,
                        std::function<void(Job&)> complete_job)
     : context_(context),
+      stages_(stages),
       complete_job_(std::move(complete_job)),
       groups_(context.config),
       retries_(context.config, modules),
@@ -167,6 +168,7 @@ bool Dispatcher::hand_out_next(uint32_t group, Lane lane, Budget& budget) {
 
 void Dispatcher::assign(Open& open, uint32_t builder) {
   open.builder = last_chosen_[open.order.group] = builder;
+  open.assigned_at = context_.world.now();
   Builder& state = builders_[builder];
   if (state.jobs.empty()) {
     state.quiet_since = context_.world.now();
@@ -200,7 +202,9 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   if (!open_.contains(report.number)) {
     return std::nullopt;
   }
+  const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
+  stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
   queues_[order.group][order.job.lane].bytes_finished += order.bytes;
   Progress progress{order.task};
   for (Part& part : report.parts) {

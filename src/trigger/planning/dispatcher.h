@@ -11,6 +11,7 @@
 #include "core/groups.h"
 #include "trigger/context.h"
 #include "trigger/planning/retries.h"
+#include "trigger/stage_meter.h"
 
 namespace pluck {
 
@@ -29,7 +30,8 @@ class Dispatcher {
   };
 
   /// `complete_job` adds what is known only when a job goes out.
-  Dispatcher(const TriggerContext& context, ModuleWatch& modules, std::function<void(Job&)> complete_job);
+  Dispatcher(const TriggerContext& context, ModuleWatch& modules, StageMeter& stages,
+             std::function<void(Job&)> complete_job);
 
   void submit(Order order);
   /// What the report adds to its task. Nothing if an earlier report has counted.
@@ -52,6 +54,7 @@ class Dispatcher {
     Order order;
     bool was_sent = false;  ///< From then on its links stay the same, since any attempt may report.
     std::optional<uint32_t> builder;
+    Instant assigned_at;
   };
   struct Queue {
     absl::btree_map<JobNumber, Instant> unfinished;  ///< With the time since when each counts as delayed.
@@ -81,6 +84,7 @@ class Dispatcher {
   void take_back(uint32_t builder);
 
   TriggerContext context_;
+  StageMeter& stages_;
   std::function<void(Job&)> complete_job_;
   ReadoutGroups groups_;
   Retries retries_;
