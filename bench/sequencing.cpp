@@ -1,6 +1,6 @@
 // Measures the leader's sequencing thread alone, in processor time for each trigger of `mixed` on `wide`, or
 // of overlapping windows on a hot region. Time is simulated and there are no sockets, so other work on the
-// machine disturbs the figure little.
+// machine disturbs the figure little. With modelled hosts it shows what the leader admits on striped `full`.
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <random>
@@ -10,6 +10,7 @@
 #include "config/profiles.h"
 #include "core/heap.h"
 #include "instant_cluster.h"
+#include "model_hosts.h"
 #include "trigger/leader.h"
 
 namespace pluck {
@@ -54,11 +55,14 @@ struct HotRegion {
 
 class Rig {
  public:
-  explicit Rig(const Config& config)
+  Rig(const Config& config, double host_bytes_per_second)
       : builders_(cluster_, config),
         leader_({cluster_, cluster_, cluster_, builders_, config, config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config) {
+    if (host_bytes_per_second > 0) {
+      hosts_.emplace(config, host_bytes_per_second);
+    }
     while (!leader_.is_serving()) {
       run_tick();
     }
@@ -71,7 +75,11 @@ class Rig {
     }
   }
 
-  void play(const TrafficSpec& spec, const HotRegion& hot) {
+  void play(const TrafficSpec& spec, const HotRegion& hot, bool loses_a_host) {
+    if (loses_a_host) {
+      cluster_.after(1s, [this] { hosts_.value().lose_first_host(); });
+    }
+    start_ = cluster_.now();
     std::vector<Source> shards;
     for (Shard shard{0, clients}; shard.index < clients; ++shard.index) {
       const auto traffic = std::make_shared<Traffic>(spec, config_.detector, cluster_.clock(), shard);
@@ -86,6 +94,8 @@ class Rig {
     fmt::print("{} offered, {} saved, {} ns of the thread and {} bytes of log for each; longest step {} us\n",
                offered_, saved_, busy_.count() / std::max<uint64_t>(saved_, 1),
                cluster_.bytes_put() / std::max<uint64_t>(saved_, 1), longest_ / 1us);
+    fmt::print("{} jobs; {} refused, the last at {:.2f} s; longest wait {:.3f} s\n", jobs_, refused_,
+               seconds(last_refusal_), seconds(longest_wait_));
   }
 
  private:
@@ -103,7 +113,8 @@ class Rig {
         break;
       }
       send = arrival->send;
-      submit.submissions.push_back({++offered_, std::move(arrival->decision)});
+      submit.submissions.push_back({offered_++, std::move(arrival->decision)});
+      sent_at_.push_back(cluster_.now());
     }
     return message_of(submit);
   }
@@ -134,32 +145,85 @@ class Rig {
     }
     cluster_.do_offloaded_work();
     for (const auto& [peer, message] : cluster_.take_sent()) {
-      dispatch<AskBuilder, Job, Keep, Answers>(message, [&](const auto& body) { answer(peer, body); });
+      dispatch<AskBuilder, Job, Keep, Answers>(message, [&](const auto& body) {
+        if (!is_lost(peer)) {
+          answer(peer, body);
+        }
+      });
     }
+  }
+
+  bool is_lost(Peer peer) const {
+    return hosts_ && hosts_->is_lost(0) &&
+           (peer == peer_of(builders_.nodes().front()) ||
+            peer == peer_of(config_.nodes_of(Role::readout).front()));
   }
 
   void answer(Peer peer, AskBuilder /*ask*/) {
     builders_.on_state(index_of(peer, builders_.nodes()).value(), {.can_store = true});
   }
   void answer(Peer /*peer*/, const Job& job) {
-    const JobDone done{job.epoch, job.number, {Part{.pack = {.blob = cluster_.new_blob()}}}};
-    cluster_.after(job_time, [this, done] { leader_.on_job_done(done); });
+    ++jobs_;
+    auto [done, at] =
+        hosts_ ? hosts_->build(job, cluster_.now())
+               : ModelHosts::Outcome{{job.epoch, job.number, {Part{.pack = {.blob = {.size = 1}}}}},
+                                     cluster_.now()};
+    for (Part& part : done.parts) {
+      part.pack.blob.id = cluster_.new_blob().id;
+    }
+    cluster_.after(at - cluster_.now() + job_time,
+                   [this, report = std::move(done)]() mutable { leader_.on_job_done(std::move(report)); });
   }
   void answer(Peer peer, const Keep& keep) {
     leader_.readouts().on_kept(index_of(peer, config_.nodes_of(Role::readout)).value(),
                                {keep.epoch, keep.serial, keep.through, cluster_.clock()});
   }
-  void answer(Peer /*peer*/, const Answers& answers) { saved_ += answers.saved.size(); }
+  void answer(Peer /*peer*/, const Answers& answers) {
+    saved_ += answers.saved.size();
+    for (const SavedAnswer& saved : answers.saved) {
+      longest_wait_ = std::max(longest_wait_, cluster_.now() - sent_at_[saved.tag]);
+    }
+    for (const RefusedAnswer& refused : answers.refused) {
+      refused_ += refused.tags.size();
+      last_refusal_ = cluster_.now() - start_;
+    }
+  }
 
   InstantCluster cluster_;
   BuilderWatch builders_;
   Leader leader_;
   const Config& config_;
+  std::optional<ModelHosts> hosts_;
+  Instant start_;
+  std::vector<Instant> sent_at_;  ///< By tag.
+  Duration longest_wait_{};
+  Duration last_refusal_{};
+  uint64_t jobs_ = 0;
+  uint64_t refused_ = 0;
   Duration busy_{};
   Duration longest_{};
   uint64_t offered_ = 0;
   uint64_t saved_ = 0;
 };
+
+/// Striped, with a readout node and a builder on each of 150 hosts.
+Config full_config() {
+  Profile profile = *find_profile("wide");
+  profile.detector = find_profile("full")->detector;
+  Config config = parse_config(config_text(profile), "pluck.toml").value();
+  config.buffer = 10s;
+  config.hold = 3s;
+  config.layout = LinkLayout::striped;
+  config.nodes.clear();
+  for (const auto& [role, count] :
+       {std::pair(Role::readout, 150U), {Role::trigger, 3}, {Role::builder, 150}}) {
+    for (uint32_t index = 0; index < count; ++index) {
+      const NodeId id{static_cast<uint32_t>(config.nodes.size())};
+      config.nodes.push_back({.id = id, .role = role, .index = index, .host = std::to_string(index)});
+    }
+  }
+  return config;
+}
 
 }  // namespace
 }  // namespace pluck
@@ -178,13 +242,24 @@ int main(int count, char** arguments) {
       ->check(CLI::Range(1.0, 1e9));
   app.add_option("--modules", hot.modules, "The size of that region")->check(CLI::Range(1, 150));
   app.add_option("--chosen", hot.chosen, "How many of those each trigger names")->check(CLI::PositiveNumber);
+  std::string mix = "mixed";
+  app.add_option("--mix", mix)->check(CLI::IsMember(pluck::mix_names));
+  double host_mb_s = 0;
+  CLI::Option* hosts =
+      app.add_option("--host-speed", host_mb_s, "MB/s. With it the cluster is striped `full`");
+  hosts->check(CLI::PositiveNumber);
+  bool loses_a_host = false;
+  app.add_flag("--lose-host", loses_a_host, "One host dies after a second")->needs(hosts);
   CLI11_PARSE(app, count, arguments);
+  spec.mix = static_cast<pluck::Mix>(std::ranges::find(pluck::mix_names, mix) - pluck::mix_names.begin());
   spec.length = pluck::from_seconds(seconds);
   pluck::set_up_heap(pluck::Role::trigger);
   pluck::Profile profile = *pluck::find_profile("wide");
   if (hot.window_s > 0) {
     profile.detector.sample_period = std::chrono::nanoseconds{640};
   }
-  const pluck::Config config = pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
-  pluck::Rig(config).play(spec, hot);
+  const pluck::Config config = host_mb_s > 0
+                                   ? pluck::full_config()
+                                   : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
+  pluck::Rig(config, 1e6 * host_mb_s).play(spec, hot, loses_a_host);
 }
