@@ -76,7 +76,7 @@ class Cluster:
                 yield
             finally:
                 for host in self._nodes:
-                    self._pluck(host, "down", "--keep-run", "--host", host)
+                    self._pluck(host, "down", "--keep-run", "--force", "--timeout", "0", "--host", host)
 
     def bench(self, mix: list[str], seconds: int) -> Any:
         """The figures of `pluck bench`, also of a trial that failed a check."""

@@ -1,0 +1,132 @@
+#include "config/in_force.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "config/host_copy.h"
+#include "config/load.h"
+#include "config/parse.h"
+#include "support/temporary_folder.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const std::string detector =
+    "[detector]\nmodules = 8\nlinks_per_module = 2\nchannels = 1\nsample_period_ns = 640\nbuffer_s = 1\n";
+
+std::string host(const std::string& name, const std::string& nodes) {
+  return fmt::format("[[host]]\nname = '{}'\n{}\n", name, nodes);
+}
+
+const std::string control = host("control", "triggers = 3\netcd = 3\nmonitor = 1\nbuilders = 1");
+
+Config after(const Config& earlier, const std::string& text) {
+  return parse_source({text, earlier.source.places}, "/etc/p.toml").value();
+}
+
+std::map<std::string, std::string> places_of(const Config& config) {
+  std::map<std::string, std::string> places;
+  for (const Node& node : config.nodes) {
+    places[node.name] = fmt::format("{}:{} {}", node.host, node.port, node.dir.native());
+  }
+  return places;
+}
+
+TEST(Numbering, ReorderedTablesAndDisksChangeNothing) {
+  const std::string a = host("a", "readouts = 1\nstorage_dirs = ['/x', '/y']");
+  const std::string swapped = host("a", "readouts = 1\nstorage_dirs = ['/y', '/x']");
+  const std::string b = host("b", "readouts = 2\nstorage = 1");
+  const Config first = after({}, detector + control + a + b);
+  EXPECT_EQ(places_of(after(first, detector + b + swapped + control)), places_of(first));
+}
+
+TEST(Numbering, ANewHostAtTheTopMovesNoOtherNode) {
+  const std::string rest = control + host("a", "readouts = 1\nstorage = 2");
+  const Config first = after({}, detector + rest);
+  const Config second = after(first, detector + host("new", "builders = 1\nstorage = 1") + rest);
+  auto expected = places_of(first);
+  expected["builder-1"] = "new:7018 /etc/state/builder-1";
+  expected["storage-2"] = "new:7019 /etc/state/storage-2";
+  EXPECT_EQ(places_of(second), expected);
+  EXPECT_EQ(places_of(after(second, second.source.text)), expected);
+}
+
+TEST(Numbering, OtherReadoutNodesAreNumberedInTheOrderOfTheFile) {
+  const std::string b = host("b", "readouts = 1\nstorage = 2");
+  const Config first = after({}, detector + control + host("a", "readouts = 1") + b);
+  const Config second = after(first, detector + control + host("a", "readouts = 2") + b);
+  EXPECT_EQ(second.nodes_of(Role::readout)[2].host, "b");
+  EXPECT_EQ(second.nodes_of(Role::storage)[0].port, first.nodes_of(Role::storage)[0].port);
+}
+
+class InForce : public testing::Test {
+ protected:
+  InForce() {
+    write("[cluster]\ndir = 'data'\nbuilders = 2");
+    Config config = load_config(file_).value();
+    config.standing = Standing::in_force;
+    EXPECT_TRUE(store_copy(config, file_));
+  }
+
+  void write(const std::string& rest) const { folder_.write("one/pluck.toml", detector + rest); }
+  size_t builders() const { return load_config(file_).value().nodes_of(Role::builder).size(); }
+
+  std::vector<std::string> differing_keys() const {
+    std::vector<std::string> keys;
+    const Proposal proposal = read_proposal(load_config(file_).value(), file_).value();
+    std::ranges::transform(proposal.differences, std::back_inserter(keys), &Difference::key);
+    return keys;
+  }
+
+  TemporaryFolder folder_;
+  fs::path file_ = folder_.path() / "one/pluck.toml";
+};
+
+TEST_F(InForce, TheCopyCountsUntilItIsEnded) {
+  write("[cluster]\ndir = 'data'\nbuilders = 3");
+  EXPECT_EQ(builders(), 2);
+  EXPECT_TRUE(end_copies(file_.parent_path() / "data"));
+  EXPECT_EQ(builders(), 3);
+}
+
+TEST_F(InForce, TheCopyIsFoundWithoutTheFile) {
+  fs::remove(file_);
+  EXPECT_EQ(builders(), 2);
+}
+
+TEST_F(InForce, TheCopyIsFoundFromABrokenFileInAFolderThatCouldTakeNoLink) {
+  fs::remove(file_.parent_path() / ".pluck.toml.in-force");
+  write("[cluster\n  dir = \"data\" # here\nbuilders =");
+  EXPECT_EQ(builders(), 2);
+}
+
+TEST_F(InForce, ACopiedClusterUsesNoFolderOfTheOriginal) {
+  const fs::path other = fs::canonical(folder_.path()) / "two";
+  fs::copy(file_.parent_path(), other, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+  const Config config = load_config(other / "pluck.toml").value();
+  EXPECT_EQ(config.nodes_of(Role::storage)[0].dir, other / "data/storage-0");
+}
+
+TEST_F(InForce, ADamagedCopyIsNotUsed) {
+  folder_.write("one/data/in-force/pluck.toml.copy", "rubbish");
+  write("[cluster]\ndir = 'data'\nbuilders = 3");
+  EXPECT_EQ(builders(), 3);
+}
+
+TEST_F(InForce, OnlyValuesDiffer) {
+  write("# A comment.\n[cluster]\nbuilders = 2\nstorage = 3\ndir = './data/'\n[admission]\nmax_wait_s = 2.0");
+  EXPECT_THAT(differing_keys(), IsEmpty());
+  write("[cluster]\ndir = 'data'\nbuilders = 2\n[admission]\nshares = { beam = 0.1 }\n[selection]\nseed = 5");
+  EXPECT_THAT(differing_keys(), ElementsAre("admission.shares.beam", "selection.seed"));
+}
+
+}  // namespace
+}  // namespace pluck
