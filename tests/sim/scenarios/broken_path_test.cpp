@@ -1,4 +1,5 @@
 // What one node cannot reach, others may.
+#include "format/builder_messages.h"
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -23,6 +24,24 @@ TEST_P(Scenario, AReadoutNodeThatOnlyTheLeadersServerHasLostCostsNoSample) {
   }
   EXPECT_EQ(before.complete, true);
   EXPECT_EQ(trial.office().epoch, epoch);
+}
+
+TEST_P(Scenario, ABuilderThatHasLostAReadoutNodeGetsOnlyJobsThatItCanDo) {
+  Trial& trial = begin(small_config({.readouts = 2, .builders = 3}));
+  const NodeId builder = trial.node(Role::builder, 0).id;
+  trial.faults.cut(builder, trial.node(Role::readout, 1).id, 1h);
+  const auto jobs_for = [&](const Selector& selector) {
+    const auto jobs = std::make_shared<int>();
+    for (int sent = 0; sent < 9; ++sent) {
+      trial.faults.ambush(Job::kind, [=](NodeId /*from*/, NodeId to) { *jobs += to == builder ? 1 : 0; });
+      EXPECT_EQ(answered(trial.submit(decision(selector)), 2s).complete, true);
+    }
+    return *jobs;
+  };
+  EXPECT_GT(jobs_for(module(3)), 0);
+  trial.run_for(200ms);
+  EXPECT_EQ(jobs_for(module(3)), 0);
+  EXPECT_GT(jobs_for(module(0)), 0);
 }
 
 TEST_P(Scenario, ClaimsGetRoundACutBetweenTheLeaderAndAReadoutNode) {
@@ -50,6 +69,10 @@ TEST_P(Scenario, ANewLeaderStillWaitsForAReadoutNodeThatHasJustFailed) {
   config.buffer = 6s;
   Trial& trial = begin(config);
   trial.faults.cut(trial.node(Role::builder, 0).id, trial.node(Role::readout, 1).id, 1h);
+  // So that the builder notices.
+  for (int sent = 0; sent < 4; ++sent) {
+    EXPECT_EQ(answered(trial.submit(decision()), 2s).complete, true);
+  }
   trial.run_for(12s);
   trial.faults.crash(trial.node(Role::readout, 1), 3s);
   trial.faults.crash(trial.leader(), 1h);
