@@ -117,7 +117,7 @@ Result<bool> Reader::advance() {
   if (run_ > head_->state.run) {
     return false;
   }
-  if (head_->state.released.contains(run_)) {
+  if (head_->state.released.contains(run_) || head_->state.skipped.contains(run_)) {
     ++run_;
     return true;
   }

@@ -1,5 +1,6 @@
 #include "sim/ledger.h"
 
+#include "log/reserve.h"
 #include "log/selection.h"
 
 namespace pluck::sim {
@@ -25,6 +26,9 @@ void Ledger::commit(const BlobRef& head) {
     fresh.push_back(*page);
     page = page->header.catalog.empty() ? std::nullopt : load(page->header.catalog.back().last_page);
   }
+  if (page && !fresh.empty() && is_salvage(fresh.back().header.epoch, page->header)) {
+    drop_tail(page->header.number.value);
+  }
   for (const uint64_t kept = page ? page->header.number.value : 0; pages_.size() > kept; pages_.pop_back()) {
     findings_.require(pages_.back().is_opening, "log only grows", "committed page {} of epoch {} is dropped",
                       pages_.back().header.number, pages_.back().header.epoch);
@@ -32,8 +36,36 @@ void Ledger::commit(const BlobRef& head) {
   std::for_each(fresh.rbegin(), fresh.rend(), [this](const Page& next) { apply(next); });
 }
 
+void Ledger::drop_tail(size_t kept) {
+  if (kept == pages_.size()) {
+    return;
+  }
+  pages_.resize(kept);
+  const PageHeader& last = pages_.back().header;
+  std::tie(run_, counts_, cursor_) = std::tie(last.state.run, last.state.counts, last.state.cursor);
+  for (auto& [id, trigger] : triggers_) {
+    if (trigger.saved_in > last.number) {
+      trigger.saved_at.reset();
+    }
+  }
+}
+
+void Ledger::give_up_unsaved() {
+  std::erase_if(triggers_, [](const auto& entry) { return !entry.second.saved_at; });
+  std::erase_if(by_name_, [this](const auto& entry) { return !triggers_.contains(entry.second); });
+  unsaved_ = 0;
+}
+
 void Ledger::apply(const Page& page) {
   const PageHeader& header = page.header;
+  if (!pages_.empty() && is_salvage(header.epoch, pages_.back().header)) {
+    findings_.require(allows_salvage_, "log only grows", "epoch {} salvages unasked", header.epoch);
+    give_up_unsaved();
+  }
+  const bool is_new_epoch = pages_.empty() || header.epoch != pages_.back().header.epoch;
+  findings_.require(!is_new_epoch || !allows_salvage_ || header.epoch > highest_epoch_, "log only grows",
+                    "epoch {} is used again", header.epoch);
+  highest_epoch_ = std::max(highest_epoch_, header.epoch);
   PageBody body = page.body().value();
   gaps_.complete(header, body);
   loop_.trace("page {} of epoch {} is committed: run {} {}, {} accepted, {} saved", header.number,
@@ -56,7 +88,9 @@ void Ledger::apply(const Page& page) {
   for (const RunEvent& event : body.events) {
     if (const auto* started = std::get_if<RunStarted>(&event.what)) {
       apply_accepted_before(event.run);
-      findings_.require(event.run == run_ + 1, "one record", "run {} starts after run {}", event.run, run_);
+      findings_.require(event.run > highest_run_ && (event.run == run_ + 1 || header.state.skipped.contains(event.run - 1)),
+                        "one record", "run {} starts after run {}", event.run, highest_run_);
+      highest_run_ = event.run;
       std::tie(run_, settings_, counts_, cursor_) = std::tuple(event.run, started->settings, RunCounts{}, 0);
     } else if (const auto* changed = std::get_if<ExclusionsChanged>(&event.what)) {
       pages_.back().excluded.add(changed->excluded);
@@ -96,6 +130,7 @@ void Ledger::apply(const Saved& saved, const PageBody& body) {
   }
   LoggedTrigger& trigger = found->second;
   trigger.saved_at = loop_.elapsed();
+  trigger.saved_in = pages_.back().header.number;
   trigger.missing = saved.missing;
   std::vector<uint32_t> packs = body.packs_in(saved.lists);
   packs.insert(packs.begin(), saved.packs.begin(), saved.packs.end());

@@ -22,6 +22,7 @@ struct LoggedTrigger {
   Duration accepted_at{};
   std::optional<Duration> announced_at;  ///< When a client first heard of it.
   std::optional<Duration> saved_at;
+  std::optional<PageNumber> saved_in;
   std::vector<Gap> missing;
   std::vector<PackRef> packs;
 };
@@ -44,6 +45,8 @@ class Ledger {
   void note_submitted(const Decision& decision) {
     submitted_.emplace(Name{decision.key, decision.t}, loop_.elapsed());
   }
+  /// An operator has given up the log's tail. The truth loses it too, but for the numbers that it used.
+  void allow_salvage() { allows_salvage_ = true; }
   void note_announced(TriggerId trigger);
 
   const std::vector<LoggedPage>& pages() const { return pages_; }
@@ -63,6 +66,8 @@ class Ledger {
 
   std::optional<Page> load(const BlobRef& ref);
   bool is_committed(const Page& page) const;
+  void drop_tail(size_t kept);
+  void give_up_unsaved();
   void apply(const Page& page);
   void apply(const Accepted& accepted);
   void apply(const Saved& saved, const PageBody& body);
@@ -78,6 +83,9 @@ class Ledger {
   std::map<Name, TriggerId> by_name_;
   size_t unsaved_ = 0;
   GapCollector gaps_;
+  bool allows_salvage_ = false;
+  RunNumber highest_run_;
+  Epoch highest_epoch_;
   // Of the latest run.
   RunNumber run_;
   RunSettings settings_;

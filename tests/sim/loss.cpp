@@ -76,8 +76,39 @@ void Loss::settle() {
     return std::ranges::all_of(trial_.senders, &Sender::idle) && trial_.answers.open_commands() == 0 &&
            trial_.reader.idle();
   };
-  if (trial_.await("every answer", is_answered, 60s) && takes_a_new_run() && answers_retries()) {
-    reads_what_is_left();
+  if (trial_.await("every answer", is_answered, 60s) && takes_a_new_run()) {
+    if (has_lost_disks_) {
+      note_what_no_disk_has();
+    }
+    if (answers_retries()) {
+      reads_what_is_left();
+    }
+  }
+}
+
+void Loss::note_what_no_disk_has() {
+  std::set<BlobId> left;
+  for (const Node& node : trial_.config.nodes_of(Role::storage)) {
+    for (const auto& [file, contents] : trial_.cluster.disk(StorageId{node.index}).files) {
+      const std::optional<SegmentName> name = SegmentName::parse(file);
+      SegmentScanner scanner(name ? name->salt : 0, name ? contents.bytes.size() : 0);
+      for (ByteRange part = scanner.wanted(); !part.empty(); part = scanner.wanted()) {
+        scanner.feed(ByteView(contents.bytes).subspan(part.begin, part.size()));
+      }
+      std::ranges::transform(scanner.entries(), std::inserter(left, left.end()), &SegmentEntry::id);
+    }
+  }
+  for (const LoggedPage& page : trial_.ledger.pages()) {
+    if (!left.contains(page.ref.id)) {
+      lost_pages_.insert(page.header.number);
+    }
+  }
+  for (const auto& [id, trigger] : trial_.ledger.triggers()) {
+    for (const PackRef& pack : trigger.packs) {
+      if (!left.contains(pack.blob.id)) {
+        lost_packs_.insert(pack.blob.id);
+      }
+    }
   }
 }
 

@@ -23,6 +23,9 @@ class Loss final : private ReadObserver {
   void lose_page(PageNumber number);
   void lose_pack(const BlobRef& pack);
 
+  /// Whatever no disk has when the trial settles may be lost as well.
+  void allow_lost_disks() { has_lost_disks_ = true; }
+
   /// The pages that hold a trigger's entries.
   struct Pages {
     PageNumber accepted;
@@ -38,6 +41,7 @@ class Loss final : private ReadObserver {
   const RangeSet<LinkId>& links_with_lost_samples() const { return damaged_links_; }
 
  private:
+  void note_what_no_disk_has();
   void destroy(const BlobRef& blob);
   bool has_both_pages(TriggerId trigger);
   bool has_its_packs(TriggerId trigger) const;
@@ -58,6 +62,7 @@ class Loss final : private ReadObserver {
   std::set<PageNumber> lost_pages_;
   std::set<BlobId> lost_packs_;
   std::map<TriggerId, Pages> pages_;
+  bool has_lost_disks_ = false;
   size_t indexed_pages_ = 0;
   std::map<RunNumber, Losses> named_;
   RangeSet<LinkId> damaged_links_;

@@ -1,0 +1,102 @@
+#include "sim/lost_disks.h"
+
+#include "sim/workload.h"
+
+namespace pluck::sim {
+
+Salvager::Salvager(Trial& trial)
+    : trial_(trial), world_(trial.cluster.network.start(trial.cluster.network.add_client("salvage"))) {
+  world_.run(*this);
+}
+
+std::optional<UnknownEnd> Salvager::await_verdict() {
+  one_leads_ = false;
+  doubt_.reset();
+  trial_.await("a leader or a doubt", [this] { return one_leads_ || doubt_; }, 60s);
+  return one_leads_ ? std::nullopt : doubt_;
+}
+
+void Salvager::salvage() {
+  trial_.ledger.allow_salvage();
+  consents_ = true;
+  trial_.await("a leader after the salvage", [this] { return one_leads_; }, 60s);
+  consents_ = false;
+}
+
+bool Salvager::on_message(Peer /*peer*/, const Message& message) {
+  return dispatch<TriggerStatus>(message, [&](const TriggerStatus& status) {
+    one_leads_ = one_leads_ || status.leading;
+    doubt_ = status.unknown_end ? status.unknown_end : doubt_;
+  });
+}
+
+Instant Salvager::step() {
+  if (world_.now() < next_round_) {
+    return next_round_;
+  }
+  next_round_ = world_.now() + 100ms;
+  for (const Node& node : trial_.config.nodes_of(Role::trigger)) {
+    world_.dial(node.id);
+    if (consents_ && doubt_ && doubt_->last) {
+      world_.send(peer_of(node), Salvage{doubt_->last->ref.id});
+    } else {
+      world_.send(peer_of(node), AskStatus{});
+    }
+  }
+  return next_round_;
+}
+
+void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes) {
+  for (const StorageId node : nodes) {
+    trial.faults.note_repaired();
+    trial.faults.lose_disk(node, Faults::DiskLoss::wiped, 100ms);
+  }
+  for (Sender& sender : trial.senders) {
+    sender.restart();
+  }
+}
+
+void start_cold(Trial& trial) {
+  for (const Role role : {Role::trigger, Role::storage}) {
+    for (const Node& node : trial.config.nodes_of(role)) {
+      trial.faults.crash(node, 100ms);
+    }
+  }
+  trial.faults.replace_etcd(50ms);
+}
+
+void run_two_lost_disks(Trial& trial) {
+  SimRandom& random = trial.loop.random();
+  const std::span<const Node> nodes = trial.config.nodes_of(Role::storage);
+  const uint64_t first = random.below(nodes.size());
+  const auto node_at = [&](uint64_t step) { return StorageId{nodes[(first + step) % nodes.size()].index}; };
+  Loss loss(trial);
+  loss.allow_lost_disks();
+  Traffic traffic = random_traffic(random, trial.config.detector);
+  traffic.read_every = 0s;
+  {
+    const Workload workload(trial, traffic);
+    trial.run_for(random.between(100ms, 1s));
+    const Duration length = random.between(10ms, 2s);
+    if (random.chance(0.5)) {
+      trial.faults.crash(nodes[node_at(2).value], length);
+    }
+    trial.run_for(length);
+  }
+  wipe_disks(trial, {node_at(0), node_at(1)});
+  trial.run_for(random.one_of<Duration>({0s, 0s, 110ms, 500ms}));
+  if (random.chance(0.6)) {
+    start_cold(trial);
+  } else if (random.chance(0.7)) {
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+      trial.faults.crash(node, random.between(10ms, 1s));
+    }
+  }
+  trial.run_for(200ms);
+  if (Salvager salvager(trial); salvager.await_verdict()) {
+    salvager.salvage();
+  }
+  loss.settle();
+}
+
+}  // namespace pluck::sim

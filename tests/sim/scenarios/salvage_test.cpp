@@ -1,0 +1,160 @@
+// Two lost disks, and the end of the log that may have gone with them.
+#include "log/reserve.h"
+#include "sim/lost_disks.h"
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr StorageId first{0};
+constexpr StorageId second{1};
+constexpr StorageId third{2};
+
+class TwoDisks : public Scenario {
+ protected:
+  void SetUp() override {
+    trial = &begin();
+    loss.emplace(*trial).allow_lost_disks();
+    salvager.emplace(*trial);
+    answered(trial->submit(decision()));
+    trial->run_for(100ms);
+  }
+  void TearDown() override {
+    loss->settle();
+    EXPECT_THAT(trial->findings.all(), testing::IsEmpty());
+  }
+
+  /// The third node misses a record and the start of a run.
+  void go_on_without_the_third() {
+    trial->cluster.crash(trial->node(Role::storage, third.value));
+    answered(trial->submit(decision()));
+    carry_out(RollRun{trial->ledger.state().run + 1});
+  }
+  std::optional<UnknownEnd> lose_two_and_start_cold() {
+    wipe_disks(*trial, {first, second});
+    start_cold(*trial);
+    trial->run_for(200ms);
+    return salvager->await_verdict();
+  }
+
+  Trial* trial = nullptr;
+  std::optional<Loss> loss;
+  std::optional<Salvager> salvager;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoDisks, testing::Range<uint64_t>(1, 4), testing::PrintToStringParamName());
+
+TEST_P(TwoDisks, CostNoPageAndNeedNoOperatorAfterACleanEnd) {
+  carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
+  carry_out(MarkCleanEnd{});
+  EXPECT_FALSE(lose_two_and_start_cold());
+  loss->settle();
+  EXPECT_TRUE(loss->named().at(RunNumber{1}).records.empty());
+  EXPECT_EQ(trial->ledger.state().run, RunNumber{2});
+}
+
+TEST_P(TwoDisks, ACleanEndIsTakenBackOnThreeNodes) {
+  carry_out(MarkCleanEnd{});
+  trial->faults.trouble_disk(third, Faults::DiskTrouble::slow, 1s);
+  trial->cluster.disk(third).conditions.delay = 300ms;
+  carry_out(RollRun{RunNumber{2}});
+  trial->faults.power_off(trial->node(Role::storage, third.value).host, 100ms);
+  EXPECT_TRUE(lose_two_and_start_cold());
+  salvager->salvage();
+}
+
+TEST_P(TwoDisks, ACleanEndIsOverOnceAnotherEpochHasOpened) {
+  carry_out(MarkCleanEnd{});
+  const Epoch ended = trial->office().epoch;
+  const BlobRef end = trial->office().head.value();
+  start_cold(*trial);
+  trial->loop.run_until([&] { return trial->office().epoch > ended && trial->office().head->id != end.id; });
+  go_on_without_the_third();
+  EXPECT_TRUE(lose_two_and_start_cold());
+  salvager->salvage();
+}
+
+TEST_P(TwoDisks, ALostTailWaitsForAnOperatorAndItsNumbersAreSkipped) {
+  const Attempt& unsaved = accepted(trial->submit(decision(AllModules{}, 200ms)));
+  trial->run_for(50ms);
+  go_on_without_the_third();
+  EXPECT_THAT(lose_two_and_start_cold().value_or(UnknownEnd{}).cause, HasSubstr("storage-1 is empty"));
+  trial->run_for(10s);
+  start_cold(*trial);
+  trial->run_for(200ms);
+  EXPECT_TRUE(salvager->await_verdict());
+  salvager->salvage();
+  EXPECT_GT(trial->office().epoch.value, reserved_epochs);
+  EXPECT_TRUE(answered(trial->submit(unsaved.decision)).is_unknown);
+}
+
+TEST_P(TwoDisks, ASalvageOutlivesItsFirstLeader) {
+  go_on_without_the_third();
+  EXPECT_TRUE(lose_two_and_start_cold());
+  trial->faults.ambush(PutBlob::kind, [this](NodeId from, NodeId /*to*/) {
+    trial->faults.crash(trial->config.node(from), 3s);
+  });
+  salvager->salvage();
+}
+
+TEST_P(TwoDisks, ThatAreRolledBackAreNoticedByWhatTheThirdHas) {
+  trial->faults.snapshot_disk(first);
+  trial->faults.snapshot_disk(second);
+  const size_t old_pages = trial->ledger.pages().size();
+  // The catalog has just been folded at a multiple of 8, and may then name only one of the two.
+  while (trial->ledger.pages().size() < old_pages + 16 || trial->ledger.pages().size() % 8 < 6) {
+    carry_out(SetExcluded{{LinkId{0}, LinkId{1}}, false});
+  }
+  trial->run_for(20ms);
+  go_on_without_the_third();
+  for (const StorageId node : {first, second}) {
+    trial->faults.note_repaired();
+    trial->faults.lose_disk(node, Faults::DiskLoss::rolled_back, 100ms);
+  }
+  start_cold(*trial);
+  trial->run_for(200ms);
+  EXPECT_THAT(salvager->await_verdict().value_or(UnknownEnd{}).cause, HasSubstr("lost its newest pages"));
+  salvager->salvage();
+}
+
+TEST_P(TwoDisks, ThatTakeTheHeadWithThemLeaveEtcdToASalvage) {
+  go_on_without_the_third();
+  wipe_disks(*trial, {first, second});
+  trial->cluster.start(trial->node(Role::storage, third.value));
+  for (const Node& node : trial->config.nodes_of(Role::trigger)) {
+    trial->faults.crash(node, 50ms);
+  }
+  trial->run_for(200ms);
+  EXPECT_TRUE(salvager->await_verdict());
+  salvager->salvage();
+}
+
+TEST_P(TwoDisks, UnderAnIdleLeaderAreStampedOnlyBehindANewPage) {
+  go_on_without_the_third();
+  carry_out(SetPhase{RunNumber{2}, RunPhase::stopped});
+  trial->run_for(100ms);
+  const size_t pages = trial->ledger.pages().size();
+  wipe_disks(*trial, {first, second});
+  trial->cluster.start(trial->node(Role::storage, third.value));
+  trial->run_for(2s);
+  EXPECT_GT(trial->ledger.pages().size(), pages);
+  start_cold(*trial);
+  trial->run_for(200ms);
+  EXPECT_FALSE(salvager->await_verdict());
+}
+
+TEST_P(TwoDisks, NoRunNumberIsUsedThatTheThirdNodeHasNotReserved) {
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  for (uint32_t run = 2; run <= reserved_runs + 5; ++run) {
+    trial->command(RollRun{RunNumber{run}});
+  }
+  trial->await("the rolls", [this] { return trial->answers.open_commands() == 0; });
+  EXPECT_EQ(trial->ledger.state().run, RunNumber{1 + reserved_runs});
+  EXPECT_TRUE(lose_two_and_start_cold());
+  salvager->salvage();
+}
+
+}  // namespace
+}  // namespace pluck::sim
