@@ -209,6 +209,17 @@ struct RunCounts {
   uint64_t bytes_fetched = 0;
 };
 
+/// Whether the cluster is about to stop. Unless it is `none`, the page and its successor, if there is one
+/// after all, wait for their third copies.
+enum class LogEnding : uint8_t {
+  none,
+  announced,
+  clean  ///< The page before had announced it and was committed, so any takeover knows of it too.
+};
+constexpr LogEnding last_of(LogEnding /*type*/) {
+  return LogEnding::clean;
+}
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -230,8 +241,7 @@ struct LogState {
   std::optional<DetectorTime> accounted_until;
   Duration run_clock_lead{};   ///< Over the detector time.
   uint32_t storage_nodes = 0;  ///< How many the configuration has. 0 if that is not known.
-  /// The cluster is about to stop. The next page, if there is one after all, waits for its third copy.
-  bool is_clean_end = false;
+  LogEnding ending = LogEnding::none;
   RunNumber reserved_through;     ///< A page that is on three nodes has reserved the run numbers up to this.
   RangeSet<RunNumber> skipped;    ///< Numbers that a lost tail of the log may have used.
   RangeSet<RunNumber> cut_short;  ///< Runs that had not stopped where a lost tail began.

@@ -117,7 +117,7 @@ struct SetRetired {
   StorageId storage;
   bool retired = false;
 };
-/// Sets LogState::is_clean_end for one page.
+/// Announces the log's end. Given again with no page in between, it marks that end as clean.
 struct MarkCleanEnd {};
 /// Puts another configuration in force, if the one in force is still that which the operator was shown.
 struct Reconfigure {

@@ -43,6 +43,7 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
       break;
     }
   }
+  PLUCK_TRY((*client)->command(MarkCleanEnd{}));
   return (*client)->command(MarkCleanEnd{});
 }
 

@@ -300,7 +300,9 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
 }
 
 Result<> RunControl::carry_out(MarkCleanEnd /*mark*/, bool /*repeated*/) {
-  log_.change_state().is_clean_end = true;
+  const bool is_announced = log_.committed_state().ending != LogEnding::none &&
+                            log_.has_reached({.page = log_.after_commit().page});
+  log_.change_state().ending = is_announced ? LogEnding::clean : LogEnding::announced;
   return {};
 }
 

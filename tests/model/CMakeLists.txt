@@ -28,11 +28,9 @@ rule_tests(takeover SIZE ${long_terms}
                  second_page token token_before_search epoch_order epoch_above_all restoring hearing_all
                  avoiding_retired firm_retirement)
 
-set(cold_starts TERMS=3 PAGES=8 WIPES=2)
-set(takeovers TERMS=3 PAGES=7 WIPES=2 TAKEOVERS)
-model_test(cold_starts holds lost_tail ${cold_starts})
-model_test(takeovers holds lost_tail ${takeovers})
-rule_tests(lost_tail SIZE ${cold_starts} RULES leaving_the_disks_alone reserving)
-rule_tests(lost_tail SIZE ${takeovers}
-           RULES counting_empty_disks holding_back_repair a_new_page_before_a_stamp clean_end waiting_for_a_clean_end
-                 waiting_after_a_clean_end waiting_after_a_search looking_for_a_successor skipping_runs skipping_epochs)
+set(two_disks TERMS=2 PAGES=7 WIPES=2)
+model_test(two_disks holds lost_tail ${two_disks})
+rule_tests(lost_tail SIZE ${two_disks}
+           RULES counting_empty_disks holding_back_repair a_new_page_before_a_stamp leaving_the_disks_alone clean_end
+                 announcing_the_end waiting_for_a_clean_end waiting_after_a_clean_end waiting_after_a_search
+                 looking_for_a_successor reserving skipping_runs skipping_epochs)

@@ -1,7 +1,7 @@
 /* The end of the log through the loss of two disks out of three (rules T9 and T10).
  *
  * takeover.pml shows that leaders act as if they came one after another, so here one process is all of them.
- * Each term begins with a search, as after a power cut, or with TAKEOVERS also from etcd's head. It may end
+ * Each term begins with a search, as after a power cut, or from etcd's head. It may end
  * after any step. The disks are explicit, and the first two may be emptied at any moments, WIPES times in all.
  * An operator salvages whenever the search is in doubt.
  *
@@ -20,13 +20,14 @@
 #define ON_THREE (acks == 7)
 #define NEWER(a, b) (page[a].epoch > page[b].epoch || (page[a].epoch == page[b].epoch && a > b))
 
-/* Pages are numbered as they are begun. Page 0 is the end of a first term, and is on all disks. */
+/* Pages are numbered as they are begun. The first leader has committed page 0, which is on all disks. */
 typedef Page {
   byte epoch = 1;
   byte chain = 1;                /* The page and all before it. */
   byte last_run;                 /* The latest run's number, or the last that a salvage skipped. */
   byte reserved = RESERVED_RUNS; /* LogState::reserved_through. */
   bit opening;
+  bit ending;                    /* Announced or clean. */
   bit clean_end
 };
 Page page[PAGES];
@@ -44,12 +45,12 @@ bit told_clean_end; /* And no page has been begun since. */
 /* The leader. */
 byte terms;
 byte last, committed; /* The pages that it has begun and committed last. */
-byte acks;            /* The disks that have acknowledged `last`. */
-byte reserved, reserve_on_three;
+byte acks = 7;         /* The disks that have acknowledged `last`. */
+byte reserved = RESERVED_RUNS, reserve_on_three;
 byte seen_blank;      /* The disks that it has seen blank, and that have not been emptied again... */
 byte blank_before;    /* ...before it began `last`... */
 byte may_stamp;       /* ...and before it began a page that is committed. */
-bit leading, after_search, waits, starts_run;
+bit leading = true, after_search, waits, starts_run;
 
 hidden byte d, flaws, highest;
 
@@ -95,13 +96,19 @@ inline copy_head() {
 #ifdef WITHOUT_WAITING_AFTER_A_CLEAN_END
 #define FOLLOWS_CLEAN_END false
 #else
-#define FOLLOWS_CLEAN_END page[last].clean_end
+#define FOLLOWS_CLEAN_END page[last].ending
 #endif
 
 #ifdef WITHOUT_WAITING_FOR_A_CLEAN_END
 #define CLEAN_END_WAITS false
 #else
 #define CLEAN_END_WAITS true
+#endif
+
+#ifdef WITHOUT_ANNOUNCING_THE_END
+#define IS_ANNOUNCED true
+#else
+#define IS_ANNOUNCED (page[committed].ending && committed == pages - 2)
 #endif
 
 #ifdef WITHOUT_RESERVING
@@ -238,13 +245,12 @@ inline lose_power() {
 active proctype cluster() {
   do
   :: d_step { !leading && terms < TERMS && pages < PAGES -> start_cold() }
-#ifdef TAKEOVERS
   :: d_step { leading && terms < TERMS && pages < PAGES -> take_over() }
-#endif
   :: d_step { MAY_BEGIN_PAGE -> begin_page() }
   :: d_step { MAY_BEGIN_PAGE && IS_OPEN && MAY_START_RUN -> begin_page(); page[last].last_run++; starts_run = true }
   :: d_step { MAY_BEGIN_PAGE && IS_OPEN ->
-              begin_page(); page[last].clean_end = true; waits = waits || CLEAN_END_WAITS }
+              begin_page(); page[last].ending = true; page[last].clean_end = IS_ANNOUNCED;
+              waits = waits || CLEAN_END_WAITS }
   :: d_step { leading && !(acks & BIT(0)) -> store(0) }
   :: d_step { leading && !(acks & BIT(1)) -> store(1) }
   :: d_step { leading && !(acks & BIT(2)) -> store(2) }

@@ -26,6 +26,9 @@ void Ledger::commit(const BlobRef& head) {
     fresh.push_back(*page);
     page = page->header.catalog.empty() ? std::nullopt : load(page->header.catalog.back().last_page);
   }
+  if (allows_salvage_ && fresh.empty()) {
+    return;  // The tail goes with the salvage's first page.
+  }
   if (page && !fresh.empty() && is_salvage(fresh.back().header.epoch, page->header)) {
     drop_tail(page->header.number.value);
   }
@@ -88,8 +91,9 @@ void Ledger::apply(const Page& page) {
   for (const RunEvent& event : body.events) {
     if (const auto* started = std::get_if<RunStarted>(&event.what)) {
       apply_accepted_before(event.run);
-      findings_.require(event.run > highest_run_ && (event.run == run_ + 1 || header.state.skipped.contains(event.run - 1)),
-                        "one record", "run {} starts after run {}", event.run, highest_run_);
+      findings_.require(
+          event.run > highest_run_ && (event.run == run_ + 1 || header.state.skipped.contains(event.run - 1)),
+          "one record", "run {} starts after run {}", event.run, highest_run_);
       highest_run_ = event.run;
       std::tie(run_, settings_, counts_, cursor_) = std::tuple(event.run, started->settings, RunCounts{}, 0);
     } else if (const auto* changed = std::get_if<ExclusionsChanged>(&event.what)) {

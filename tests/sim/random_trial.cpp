@@ -98,7 +98,8 @@ Outcome run_random_trial(uint64_t seed, std::function<void(std::string_view)> tr
   }
   if (random.chance(0.2) && trial.findings.all().empty()) {
     run_random_losses(trial);
-  } else if (random.chance(0.2) && config.nodes_of(Role::storage).size() > 2 && trial.findings.all().empty()) {
+  } else if (random.chance(0.2) && config.nodes_of(Role::storage).size() > 2 &&
+             trial.findings.all().empty()) {
     run_two_lost_disks(trial);
   }
 

@@ -46,7 +46,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   state_.version = std::max(state_.version, oldest_spoken_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
-  state_.is_clean_end = false;
+  state_.ending = LogEnding::none;
   if (state_.reserved_through == RunNumber{0}) {
     state_.reserved_through = reserve_of(state_);
   }
@@ -180,7 +180,7 @@ void LogWriter::seal() {
                           page.entries,
                           {last_accepted_, std::move(page.saved), state_, draft_page_},
                           draft_since_});
-  state_.is_clean_end = false;
+  state_.ending = LogEnding::none;
   draft_bytes_ = 0;
   draft_since_ = never;
   ++draft_page_;
@@ -229,7 +229,7 @@ Instant LogWriter::write_next_page(Instant now) {
                           .contents = sealed.contents,
                           .catalog = std::move(catalog_)};
   last_write_ = now;
-  clean_end_lapses_at_ = header.state.is_clean_end ? now + clean_end_lifetime : never;
+  clean_end_lapses_at_ = header.state.ending != LogEnding::none ? now + clean_end_lifetime : never;
   store(header, sealed);
   return never;
 }

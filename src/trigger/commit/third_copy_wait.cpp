@@ -15,14 +15,14 @@ ThirdCopyWait::ThirdCopyWait(const Office& office, const PageHeader& head)
     : waiting_through_(head.number), storage_nodes_(head.state.storage_nodes) {
   if (is_salvage(office.epoch, head)) {
     waiting_through_ = head.number + 2;
-  } else if (head.state.is_clean_end || office.lineage) {
+  } else if (head.state.ending != LogEnding::none || office.lineage) {
     // A search may have found the page after a clean end on two nodes, before that had its third copy.
     waiting_through_ = head.number + 1;
   }
 }
 
 void ThirdCopyWait::begin_page(const PageHeader& header) {
-  if (header.state.is_clean_end) {
+  if (header.state.ending != LogEnding::none) {
     waiting_through_ = std::max(waiting_through_, header.number + 1);
   }
   const bool has_other_nodes = header.state.storage_nodes != storage_nodes_;

@@ -107,7 +107,7 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   if (const std::optional<std::string> flaw = flaw_of_retired(surveys, *newest, all)) {
     flaws.push_back(*flaw);
   }
-  const bool has_ended_cleanly = newest->state.is_clean_end && !has_successor && witnesses > 0;
+  const bool has_ended_cleanly = newest->state.ending == LogEnding::clean && !has_successor && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
     return std::nullopt;
   }

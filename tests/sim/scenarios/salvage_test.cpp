@@ -26,6 +26,11 @@ class TwoDisks : public Scenario {
     EXPECT_THAT(trial->findings.all(), testing::IsEmpty());
   }
 
+  void mark_clean_end() {
+    carry_out(MarkCleanEnd{});
+    carry_out(MarkCleanEnd{});
+    EXPECT_EQ(trial->ledger.state().ending, LogEnding::clean);
+  }
   /// The third node misses a record and the start of a run.
   void go_on_without_the_third() {
     trial->cluster.crash(trial->node(Role::storage, third.value));
@@ -48,7 +53,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, TwoDisks, testing::Range<uint64_t>(1, 4), testin
 
 TEST_P(TwoDisks, CostNoPageAndNeedNoOperatorAfterACleanEnd) {
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
-  carry_out(MarkCleanEnd{});
+  mark_clean_end();
   EXPECT_FALSE(lose_two_and_start_cold());
   loss->settle();
   EXPECT_TRUE(loss->named().at(RunNumber{1}).records.empty());
@@ -56,7 +61,7 @@ TEST_P(TwoDisks, CostNoPageAndNeedNoOperatorAfterACleanEnd) {
 }
 
 TEST_P(TwoDisks, ACleanEndIsTakenBackOnThreeNodes) {
-  carry_out(MarkCleanEnd{});
+  mark_clean_end();
   trial->faults.trouble_disk(third, Faults::DiskTrouble::slow, 1s);
   trial->cluster.disk(third).conditions.delay = 300ms;
   carry_out(RollRun{RunNumber{2}});
@@ -66,7 +71,7 @@ TEST_P(TwoDisks, ACleanEndIsTakenBackOnThreeNodes) {
 }
 
 TEST_P(TwoDisks, ACleanEndIsOverOnceAnotherEpochHasOpened) {
-  carry_out(MarkCleanEnd{});
+  mark_clean_end();
   const Epoch ended = trial->office().epoch;
   const BlobRef end = trial->office().head.value();
   start_cold(*trial);
