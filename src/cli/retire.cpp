@@ -15,9 +15,9 @@ constexpr std::string_view storage_risk =
 second copies of what it held, and the cluster starts without waiting for it.
 
 The risk: until those copies are made, {0} counts as the one disk that may be lost. If another storage disk
-was wiped or rolled back as well, records that were only on those two are lost, and a start without {0} may
-silently go on from an earlier end of the log and give their numbers to other triggers. Pluck cannot see
-this from inside. If {0} can be brought back with its data, do that instead.
+was wiped or rolled back as well, samples that were only on those two are lost, and so may be the end of the
+log. A start without {0} then asks for `pluck salvage`, unless the other disk is an old copy that no folder
+shows to be old. If {0} can be brought back with its data, do that instead.
 )";
 
 constexpr std::string_view etcd_risk =
