@@ -4,15 +4,12 @@
 namespace pluck::sim {
 namespace {
 
-using DiskLoss = Faults::DiskLoss;
-using DiskTrouble = Faults::DiskTrouble;
-
 constexpr StorageId first{0};
 constexpr StorageId second{1};
 constexpr StorageId third{2};
 
 /// What was on the troubled disk and the second must be on the third by the time that the second is lost.
-void outlive_with_a_second_loss(Trial& trial, DiskTrouble trouble) {
+void outlive_with_a_second_loss(Trial& trial, Faults::DiskTrouble trouble) {
   {
     const Workload workload(trial, {});
     trial.run_for(1s);
@@ -20,23 +17,23 @@ void outlive_with_a_second_loss(Trial& trial, DiskTrouble trouble) {
     trial.run_for(1s);
   }
   trial.run_for(55s);
-  trial.faults.lose_disk(first, DiskLoss::wiped, 1h);
+  trial.faults.lose_disk(first, Faults::DiskLoss::wiped, 1h);
   trial.faults.note_repaired();
-  trial.faults.lose_disk(second, DiskLoss::wiped, 100ms);
+  trial.faults.lose_disk(second, Faults::DiskLoss::wiped, 100ms);
 }
 
 TEST_P(Scenario, CopiesOnADiskWhoseReadsHangAreMadeElsewhere) {
-  outlive_with_a_second_loss(begin(), DiskTrouble::hung_reads);
+  outlive_with_a_second_loss(begin(), Faults::DiskTrouble::hung_reads);
 }
 
 TEST_P(Scenario, CopiesOnADiskThatIsNotMountedAreMadeElsewhere) {
-  outlive_with_a_second_loss(begin(), DiskTrouble::unmounted);
+  outlive_with_a_second_loss(begin(), Faults::DiskTrouble::unmounted);
 }
 
 TEST_P(Scenario, UnevenDisksSaveEveryTriggerThatTheyAccept) {
   Trial& trial = begin();
-  trial.faults.trouble_disk(second, DiskTrouble::small, 1h);
-  trial.faults.trouble_disk(third, DiskTrouble::small, 1h);
+  trial.faults.trouble_disk(second, Faults::DiskTrouble::small, 1h);
+  trial.faults.trouble_disk(third, Faults::DiskTrouble::small, 1h);
   trial.run_for(1s);
   trial.await(
       "busy",
@@ -82,7 +79,7 @@ TEST_P(Scenario, PagesThatARetiredNodeTookBackAreNotOverlooked) {
 
   // Now only the second node, which the first takes for retired, has the end of the log.
   trial.faults.crash(trial.node(Role::storage, second.value), 8s);
-  trial.faults.lose_disk(third, DiskLoss::wiped, 100ms);
+  trial.faults.lose_disk(third, Faults::DiskLoss::wiped, 100ms);
   lose_trigger_nodes_and_etcd();
   trial.run_for(200ms);
   trial.cluster.start(trial.node(Role::storage, first.value));
