@@ -66,8 +66,9 @@ class Foreground {
       return {};
     }
     // One host of many may stop, as for a reboot, without ending the run.
-    return with_present_host(
-        [](const Host& host) { return bring_down(host, {.stop_run = host.is_whole_cluster()}); });
+    return with_present_host([&](const Host& host) {
+      return bring_down(host, {.stop_run = host.is_whole_cluster(), .config_file = launcher_.config_file});
+    });
   }
 
  private:

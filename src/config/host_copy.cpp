@@ -4,12 +4,14 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
+#include <cstdio>
 #include <fstream>
 #include <sstream>
 
 #include "config/parse.h"
 #include "core/files.h"
 #include "format/codec.h"
+#include "format/configuration.h"
 
 namespace pluck {
 namespace {
@@ -96,6 +98,14 @@ std::vector<fs::path> likely_dirs(const fs::path& file, const std::string& text)
   return dirs;
 }
 
+/// On a full disk, an ended copy of the same source can still be put back in force.
+bool revive(const fs::path& copy, const ConfigSource& source) {
+  const fs::path ended = fs::path(copy).replace_extension(ended_suffix);
+  const std::optional<Contents> contents = read_contents(ended);
+  return contents && checksum_of(contents->source) == checksum_of(source) &&
+         rename(ended.c_str(), copy.c_str()) == 0;
+}
+
 /// Several hosts may share a machine and a folder.
 Result<> with_copies_locked(const fs::path& dir, absl::FunctionRef<Result<>()> work) {
   Result<> result;
@@ -158,7 +168,10 @@ Result<> store_copy(const Config& config, const fs::path& file) {
     const Bytes bytes = encode(contents);
     const Envelope envelope{.sum = checksum(bytes.view()), .contents = bytes};
     const fs::path path = copy_path(config.dir, file);
-    PLUCK_TRY(replace_file(path, encode(envelope).text()));
+    if (Result<> written = replace_file(path, encode(envelope).text());
+        !written && !revive(path, config.source)) {
+      return written;
+    }
     fs::remove(fs::path(path).replace_extension(ended_suffix), ignored);
     if (fs::read_symlink(link_beside(file), ignored) != copies_dir(config.dir)) {
       fs::remove(link_beside(file), ignored);

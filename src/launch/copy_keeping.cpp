@@ -17,16 +17,6 @@ bool has_many_hosts(const Config& config) {
   return std::ranges::any_of(config.nodes, is_elsewhere);
 }
 
-/// The copy may have been replaced by `pluck apply` since the nodes started.
-Result<> mark_in_force(const Config& config, const fs::path& file) {
-  std::optional<HostCopy> copy = copy_in_force(config.dir, file);
-  if (!copy || copy->config.standing == Standing::in_force) {
-    return {};
-  }
-  copy->config.standing = Standing::in_force;
-  return store_copy(copy->config, file);
-}
-
 Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {
   const Result<Config> config = config_from(known, host.config(), file);
   PLUCK_TRY(config);
@@ -70,6 +60,16 @@ Result<> put_in_force(const Host& host, const fs::path& file) {
                  stored.error().message, file.native());
   }
   return {};
+}
+
+Result<> mark_in_force(const Config& config, const fs::path& file) {
+  // `pluck apply` may have replaced the copy since `config` was read.
+  std::optional<HostCopy> copy = copy_in_force(config.dir, file);
+  if (!copy || copy->config.standing == Standing::in_force) {
+    return {};
+  }
+  copy->config.standing = Standing::in_force;
+  return store_copy(copy->config, file);
 }
 
 std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<void()> on_replaced) {

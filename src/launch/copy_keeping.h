@@ -24,6 +24,9 @@ Result<Start> begin_start(const std::filesystem::path& dir, const std::filesyste
 /// Makes the host's copy, unless one is in force.
 Result<> put_in_force(const Host& host, const std::filesystem::path& file);
 
+/// Notes that a leader has been seen to work with the host's copy. The next proposal inherits its places.
+Result<> mark_in_force(const Config& config, const std::filesystem::path& file);
+
 /// Waits on a thread of its own for the leader's word on the host's configuration. A host may have started
 /// while it could not ask, and from a file or a copy that the cluster does not work with. Then the copy is
 /// replaced and `on_replaced` is called, on that thread, for the nodes to be started again.

@@ -9,6 +9,7 @@
 #include "config/host_copy.h"
 #include "launch/badge.h"
 #include "launch/clean_end.h"
+#include "launch/copy_keeping.h"
 #include "launch/launch_lock.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
@@ -129,9 +130,13 @@ Result<> finish_work(const Host& host, WindDown& wind_down, const DownOptions& o
   }
   if (!is_led) {
     spdlog::warn("{}; their records will list samples as missing", is_led.error().message);
-  } else if (const Result<> marked = *is_led ? mark_clean_end(host.config(), options.limit) : Result<>();
-             !marked) {
-    spdlog::warn("the log's end is not marked as clean: {}", marked.error().message);
+  } else if (*is_led) {
+    const auto warn = [](const Error& error) {
+      spdlog::warn("the end is not marked as clean: {}", error.message);
+    };
+    // The supervisor may not have heard from the leader yet.
+    mark_in_force(host.config(), options.config_file).map_error(warn);
+    mark_clean_end(host.config(), options.limit).map_error(warn);
   }
   return {};
 }

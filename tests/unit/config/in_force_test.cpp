@@ -97,6 +97,14 @@ TEST_F(InForce, TheCopyCountsUntilItIsEnded) {
   EXPECT_EQ(builders(), 3);
 }
 
+TEST_F(InForce, AnUnchangedFileComesBackInForceWhereNothingCanBeWritten) {
+  EXPECT_TRUE(end_copies(file_.parent_path() / "data"));
+  fs::create_directory(file_.parent_path() / "data/in-force/pluck.toml.copy.partial");
+  EXPECT_TRUE(store_copy(load_config(file_).value(), file_));
+  write("[cluster]\ndir = 'data'\nbuilders = 3");
+  EXPECT_EQ(builders(), 2);
+}
+
 TEST_F(InForce, TheCopyIsFoundWithoutTheFile) {
   fs::remove(file_);
   EXPECT_EQ(builders(), 2);
