@@ -16,23 +16,33 @@ void WindowCount::Profile::extend(Profile next) {
   last += next.last;
 }
 
-/// Makes the leaf if there is none, and marks it stale.
-WindowCount::Leaf& WindowCount::open_leaf(int64_t number) {
-  Node* node = root_.get();
-  for (int shift = root_bits - leaf_bits - branch_bits; shift >= 0; shift -= branch_bits) {
-    node->is_stale = true;
+/// Goes down by the last digits of `number`. It makes the nodes that are missing, and marks all as stale. The
+/// last level is that of the leaves if `to_leaf`.
+WindowCount::Node& WindowCount::descend(Node& from, int levels, int64_t number, bool to_leaf) {
+  Node* node = &from;
+  for (int shift = (levels - 1) * branch_bits; shift >= 0; shift -= branch_bits) {
     auto& children = static_cast<Branch*>(node)->children;
     std::unique_ptr<Node>& child = children[static_cast<uint64_t>(number >> shift) % children.size()];
-    if (child == nullptr && shift == 0) {
+    if (child == nullptr && shift == 0 && to_leaf) {
       child = std::make_unique<Leaf>();
     } else if (child == nullptr) {
       child = std::make_unique<Branch>();
     }
     node = child.get();
+    node->is_stale = true;
   }
-  node->is_stale = true;
-  shortcut_to(number) = {number, static_cast<Leaf*>(node)};
-  return *static_cast<Leaf*>(node);
+  return *node;
+}
+
+WindowCount::Leaf& WindowCount::open_leaf(int64_t number) {
+  constexpr int levels = (root_bits - leaf_bits) / branch_bits;
+  constexpr int below_trunk = 3;
+  if (const int64_t trunk = number >> (below_trunk * branch_bits); trunk != trunk_.number) {
+    root_->is_stale = true;
+    trunk_ = {trunk, &descend(*root_, levels - below_trunk, trunk, false)};
+  }
+  shortcut_to(number) = {number, &descend(*trunk_.node, below_trunk, number, true)};
+  return *static_cast<Leaf*>(shortcut_to(number).node);
 }
 
 /// Also frees the nodes below in which the count never changes.
@@ -68,6 +78,7 @@ template <class Visit>
 void WindowCount::walk(SampleRange within, Visit& visit) const {
   if (root_->is_stale) {
     shortcuts_ = {};
+    trunk_ = {};
     refresh(*root_, root_bits);
   }
   walk({root_.get(), 0, root_bits, 0}, {within.begin.value / frame_samples, within.end.value / frame_samples},

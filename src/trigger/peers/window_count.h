@@ -63,7 +63,7 @@ class WindowCount {
   };
   struct Shortcut {
     int64_t number = -1;
-    Leaf* leaf = nullptr;
+    Node* node = nullptr;
   };
 
   void change(SampleRange range, int32_t by) {
@@ -79,11 +79,12 @@ class WindowCount {
   Leaf& leaf_of(uint64_t frame) {
     const auto number = static_cast<int64_t>(frame >> leaf_bits);
     const Shortcut& shortcut = shortcut_to(number);
-    return shortcut.number == number ? *shortcut.leaf : open_leaf(number);
+    return shortcut.number == number ? *static_cast<Leaf*>(shortcut.node) : open_leaf(number);
   }
   Shortcut& shortcut_to(int64_t number) const {
     return shortcuts_[static_cast<uint64_t>(number) % shortcuts_.size()];
   }
+  static Node& descend(Node& from, int levels, int64_t number, bool to_leaf);
   Leaf& open_leaf(int64_t number);
   static void refresh(Node& node, int bits);
   template <class Visit>
@@ -93,8 +94,9 @@ class WindowCount {
   template <class Visit>
   static bool walk(Place place, Range<int64_t> within, Visit& visit);
 
-  /// To stale leaves only, so that a change through one has nothing to mark.
-  mutable std::array<Shortcut, 8> shortcuts_;
+  /// To stale nodes only, so that a change through one has nothing to mark.
+  mutable std::array<Shortcut, 16> shortcuts_;
+  mutable Shortcut trunk_;  ///< To a branch a few levels above the leaves, which has seconds of them.
   std::unique_ptr<Branch> root_ = std::make_unique<Branch>();
 };
 
