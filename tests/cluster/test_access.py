@@ -14,9 +14,23 @@ from harness.client import decision
 from harness.waiting import PATIENCE_S
 
 LOOPBACK = "127.0.0.1"
-ASK_REPORT = struct.pack("<HHII", 0xF7A3, 1, 0, 0)
 # From the base port, as docs/configuration.md lists them.
 WEB_OFFSET, ETCD_OFFSETS = 1, (5, 8, 11)
+
+
+def crc64(data, start):
+    crc = start ^ (2**64 - 1)
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0xC96C5795D7870F42 if crc & 1 else 0)
+    return crc ^ (2**64 - 1)
+
+
+def ask_report():
+    """A frame of kind 1 with an empty body, as src/net/frame.h lays it out."""
+    fields = struct.pack("<QHHII", 0, 1, 0, 0, 0)
+    return fields + struct.pack("<I", crc64(fields, 0xF7A3) % 2**32)
 
 
 @pytest.fixture
@@ -39,8 +53,8 @@ def answer_to_a_question(port, credentials):
                 (credentials / "secret").read_bytes().strip(), bytes(8) + ours + theirs, "sha256"
             )
             try:
-                connection.sendall(proof + ASK_REPORT)
-                return stream.read(2)
+                connection.sendall(proof + ask_report())
+                return stream.read(10)[8:]  # The kind of the answer.
             except ConnectionError:
                 return b""
 
@@ -74,7 +88,7 @@ def test_no_node_answers_a_peer_with_other_credentials(cluster, foreign):
     ports = set(cluster.listening_ports()) - not_pluck_s
     assert len(ports) == len(cluster.nodes()) - len(cluster.names("link"))
     for port in ports:
-        assert answer_to_a_question(port, cluster.root / "state" / "credentials") == ASK_REPORT[:2]
+        assert answer_to_a_question(port, cluster.root / "state" / "credentials") == struct.pack("<H", 2)
         assert answer_to_a_question(port, foreign) == b""
 
 
