@@ -81,6 +81,16 @@ def test_every_command_works_on_the_runs_of_version_1(upgraded):
     assert cluster.verifies(4)
 
 
+def test_the_pages_of_version_1_get_a_third_copy(upgraded):
+    cluster = upgraded
+    cluster.up()
+    cluster.down()
+    cluster.wipe("storage-0", "storage-1")
+    cluster.up()
+    for run, lines in answers()["list"].items():
+        assert_has(cluster.objects("list", "--run", run)[: len(lines)], lines)
+
+
 def test_a_foreign_folder_of_version_1_stops_the_upgrade_and_nothing_changes(upgraded):
     cluster = upgraded
     put_in_place(cluster, "storage-2", FOREIGN)

@@ -28,9 +28,13 @@ rule_tests(takeover SIZE ${long_terms}
                  second_page token token_before_search epoch_order epoch_above_all restoring hearing_all
                  avoiding_retired firm_retirement)
 
-set(two_disks TERMS=2 PAGES=7 WIPES=2)
-model_test(two_disks holds lost_tail ${two_disks})
-rule_tests(lost_tail SIZE ${two_disks}
-           RULES counting_empty_disks holding_back_repair a_new_page_before_a_stamp leaving_the_disks_alone clean_end
-                 announcing_the_end waiting_for_a_clean_end waiting_after_a_clean_end waiting_after_a_search
-                 looking_for_a_successor reserving skipping_runs skipping_epochs)
+set(runs TERMS=2 PAGES=6 WIPES=3 RUNS)
+set(ends TERMS=2 PAGES=7 WIPES=2 ENDS)
+model_test(runs holds lost_tail ${runs})
+model_test(ends holds lost_tail ${ends})
+rule_tests(lost_tail SIZE ${runs}
+           RULES counting_empty_disks holding_back_repair a_new_page_before_a_stamp leaving_the_disks_alone reserving
+                 skipping_runs skipping_epochs)
+rule_tests(lost_tail SIZE ${ends}
+           RULES clean_end announcing_the_end waiting_after_a_clean_end waiting_after_a_search
+                 looking_for_a_successor)

@@ -8,6 +8,9 @@
  * A page that must wait for its third copy always does. The product gives up on a node that is out, which makes
  * that a third failed disk. Repair is left out but for what it could hide, so nothing here relies on it.
  *
+ * Scenarios:
+ *   RUNS   a leader may start runs.
+ *   ENDS   a leader may announce and mark a clean end.
  * Defining WITHOUT_<RULE> leaves that rule out.
  */
 
@@ -47,9 +50,8 @@ byte terms;
 byte last, committed; /* The pages that it has begun and committed last. */
 byte acks = 7;         /* The disks that have acknowledged `last`. */
 byte reserved = RESERVED_RUNS, reserve_on_three;
-byte seen_blank;      /* The disks that it has seen blank, and that have not been emptied again... */
-byte blank_before;    /* ...before it began `last`... */
-byte may_stamp;       /* ...and before it began a page that is committed. */
+byte blank_before;    /* The disks that were blank when it began `last`, and have not been emptied again. */
+byte may_stamp;       /* The same for a page that is committed. */
 bit leading = true, after_search, waits, starts_run;
 
 hidden byte d, flaws, highest;
@@ -99,12 +101,6 @@ inline copy_head() {
 #define FOLLOWS_CLEAN_END page[last].ending
 #endif
 
-#ifdef WITHOUT_WAITING_FOR_A_CLEAN_END
-#define CLEAN_END_WAITS false
-#else
-#define CLEAN_END_WAITS true
-#endif
-
 #ifdef WITHOUT_ANNOUNCING_THE_END
 #define IS_ANNOUNCED true
 #else
@@ -118,7 +114,7 @@ inline copy_head() {
 #endif
 
 #ifdef WITHOUT_A_NEW_PAGE_BEFORE_A_STAMP
-#define STAMPABLE (IS_OPEN -> seen_blank : 0)
+#define STAMPABLE (IS_OPEN -> 7 : 0)
 #else
 #define STAMPABLE may_stamp
 #endif
@@ -133,8 +129,10 @@ inline begin_page() {
   page[pages].last_run = page[last].last_run;
   page[pages].reserved = reserved;
   waits = FOLLOWS_CLEAN_END;
+#ifdef RUNS
   reserve_on_three = page[committed].last_run + RESERVED_RUNS;
-  blank_before = seen_blank;
+#endif
+  blank_before = 7 & ~stamped;
   acks = 0;
   starts_run = false;
   told_clean_end = false;
@@ -145,7 +143,6 @@ inline begin_page() {
 inline open_epoch() {
   committed = last;
   reserved = page[last].reserved;
-  seen_blank = 7 & ~stamped;
   may_stamp = 0;
   begin_page();
   page[last].opening = true;
@@ -221,7 +218,6 @@ inline wipe(which) {
   newest[which] = NO_PAGE;
   top_epoch[which] = 0;
   stamped = stamped & ~BIT(which);
-  seen_blank = seen_blank & ~BIT(which);
   blank_before = blank_before & ~BIT(which);
   may_stamp = may_stamp & ~BIT(which);
   wipes++
@@ -235,7 +231,6 @@ inline lose_power() {
   acks = 0;
   reserved = 0;
   reserve_on_three = 0;
-  seen_blank = 0;
   blank_before = 0;
   may_stamp = 0;
   waits = false;
@@ -247,15 +242,17 @@ active proctype cluster() {
   :: d_step { !leading && terms < TERMS && pages < PAGES -> start_cold() }
   :: d_step { leading && terms < TERMS && pages < PAGES -> take_over() }
   :: d_step { MAY_BEGIN_PAGE -> begin_page() }
+#ifdef RUNS
   :: d_step { MAY_BEGIN_PAGE && IS_OPEN && MAY_START_RUN -> begin_page(); page[last].last_run++; starts_run = true }
+#endif
+#ifdef ENDS
   :: d_step { MAY_BEGIN_PAGE && IS_OPEN ->
-              begin_page(); page[last].ending = true; page[last].clean_end = IS_ANNOUNCED;
-              waits = waits || CLEAN_END_WAITS }
+              begin_page(); page[last].ending = true; page[last].clean_end = IS_ANNOUNCED; waits = true }
+#endif
   :: d_step { leading && !(acks & BIT(0)) -> store(0) }
   :: d_step { leading && !(acks & BIT(1)) -> store(1) }
   :: d_step { leading && !(acks & BIT(2)) -> store(2) }
   :: d_step { leading && committed != last && IS_WRITTEN -> commit() }
-  :: d_step { leading && seen_blank != (7 & ~stamped) -> seen_blank = 7 & ~stamped }
   :: d_step { leading && STAMPABLE & ~stamped -> stamped = stamped | STAMPABLE }
 #ifdef WITHOUT_HOLDING_BACK_REPAIR
   :: d_step { newest[0] == NO_PAGE -> put(newest[2], 0) }

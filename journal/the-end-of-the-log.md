@@ -1,0 +1,58 @@
+# The end of the log after two lost disks
+
+## The problem
+
+Pages had two copies. With two of three disks wiped, 88ce916 either never started or could list nothing, although
+two thirds of the blobs lived. Where only the newest pages were gone, its search would take the newest that it saw for the end.
+One unreadable block in a log file kept a node from ever answering that search.
+
+`tests/cluster/test_salvage.py` was run against 88ce916. Four tests timed out in `up` (two wiped disks, a lost tail, disks
+that come back, folders copied in turn), one in `list` ("no storage node shows a good copy"), one waiting for a leader
+after the repaired block, and one because `retire` never mentions a doubt. The eighth, a block first met at the start, was cut off unfinished.
+
+## The third copy
+
+| Option | Why or why not |
+|---|---|
+| Send three at once, commit on two | Not built. The three would share the leader's port, so large pages would commit later. |
+| Leave it to repair | Not built. Repair gives a new blob 3 s, which would be the usual length of a lost tail. |
+| **The writer sends it after the first two, and repair watches two partners** | Chosen. The entry header's run field, unused for pages, names the second partner, so a restart needs no search. |
+
+The first version let commits go to a node that was behind with third copies. With one disk 400 ms slow, 6 of 1,000
+simulated pages were delayed, where the test allows 5. Those bytes now count in the choice. The cost on real disks has not been measured apart.
+
+`single_copy_blobs` counts a page once for each partner that lacks it. An exact count would have to walk those pages at every poll.
+
+## Knowing that the end is unknown
+
+The first design had a marker file of its own, and tickets by which a leader enrolled a node. The folder stamps made both
+needless: nothing is repaired before a stamp, so an empty folder stays visibly empty through any number of restarts.
+
+A leader that writes the doubt into the log was rejected. Its pages would outrank the real tail, and disks that were only
+unplugged could no longer put things right. So nobody leads, and standbys hand the last page to readers.
+
+Calling every stopped run a clean end was rejected too. A node that dies between runs would then vouch for an old end for as long as it is away.
+
+The operator's word travels as a jump of the epoch by 10^9. It is then in etcd and in the opening page with no field of its own.
+
+## What the model found
+
+`tests/model/lost_tail.pml` broke two versions that had passed the simulator's seeds and the cluster tests.
+
+1. The page after a clean end reached two nodes, the power failed, and the next search went on from it. The third node still showed
+   the clean end. Now the opening page of every cold start waits for its third copy.
+2. A clean end reached the third node but was never committed, and a takeover went on from the page before. Making every
+   takeover wait for a third copy would cost up to a second when a host dies. So the end is announced first, and marked only once that is committed.
+
+Writing the model also showed that a folder could be emptied and stamped while a page that it had acknowledged was still
+uncommitted. A blank folder is now stamped only behind a newer page.
+
+The model's first "no errors" was false comfort: the search had run out of memory. It is now split in two, of 5.7 and 12.5 million states.
+
+## What is left
+
+- An old copy of a folder shows only if a newer page survives that names it.
+- A page that must wait for its third copy gives up on a node that is out, or after 1 s. One failed node must not stop the log.
+- Two folders that are emptied under running nodes are stamped again at once. If the third node also lacks the newest page, and
+  the power fails before another is written, the loss goes unseen.
+- If no page at all is left there is nothing to salvage from, and the cluster must begin on empty folders.
