@@ -34,7 +34,10 @@ WindowCount::Node& WindowCount::descend(Node& from, int levels, int64_t number, 
   return *node;
 }
 
-WindowCount::Leaf& WindowCount::open_leaf(int64_t number) {
+WindowCount::Leaf& WindowCount::open_leaf(int64_t number) const {
+  if (shortcut_to(number).number == number) {
+    return *static_cast<Leaf*>(shortcut_to(number).node);
+  }
   constexpr int levels = (root_bits - leaf_bits) / branch_bits;
   constexpr int below_trunk = 3;
   if (const int64_t trunk = number >> (below_trunk * branch_bits); trunk != trunk_.number) {
@@ -43,6 +46,30 @@ WindowCount::Leaf& WindowCount::open_leaf(int64_t number) {
   }
   shortcut_to(number) = {number, &descend(*trunk_.node, below_trunk, number, true)};
   return *static_cast<Leaf*>(shortcut_to(number).node);
+}
+
+void WindowCount::apply(Change change) const {
+  step_at(open_leaf(leaf_number(change.range.begin)), change.range.begin) += change.by;
+  step_at(open_leaf(leaf_number(change.range.end)), change.range.end) -= change.by;
+}
+
+void WindowCount::change_elsewhere(Change change) {
+  constexpr size_t most_put_off = 16;
+  const int64_t leaf = leaf_number(change.range.end);
+  newest_leaf_ = std::max(newest_leaf_, leaf);
+  if (leaf + std::ssize(shortcuts_) / 2 > newest_leaf_) {
+    apply(change);
+    return;
+  }
+  const auto opposite = std::ranges::find_if(
+      put_off_, [&](const Change& other) { return other.range == change.range && other.by != change.by; });
+  if (opposite != put_off_.end()) {
+    put_off_.erase(opposite);
+  } else if (put_off_.size() < most_put_off) {
+    put_off_.push_back(change);
+  } else {
+    apply(change);
+  }
 }
 
 /// Also frees the nodes below in which the count never changes.
@@ -76,6 +103,9 @@ void WindowCount::refresh(Node& node, int bits) {
 /// parts.
 template <class Visit>
 void WindowCount::walk(SampleRange within, Visit& visit) const {
+  for (; !put_off_.empty(); put_off_.pop_back()) {
+    apply(put_off_.back());
+  }
   if (root_->is_stale) {
     shortcuts_ = {};
     trunk_ = {};

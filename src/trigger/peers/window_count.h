@@ -66,26 +66,31 @@ class WindowCount {
     Node* node = nullptr;
   };
 
+  struct Change {
+    SampleRange range;
+    int32_t by = 0;
+  };
+
+  static uint64_t frame_of(SampleIndex sample) { return static_cast<uint64_t>(sample.value) / frame_samples; }
+  static int64_t leaf_number(SampleIndex sample) { return static_cast<int64_t>(frame_of(sample) >> leaf_bits); }
+  static int32_t& step_at(Leaf& leaf, SampleIndex sample) { return leaf.steps[frame_of(sample) % leaf.steps.size()]; }
+
   void change(SampleRange range, int32_t by) {
-    const uint64_t first = static_cast<uint64_t>(range.begin.value) / frame_samples;
-    const uint64_t end = static_cast<uint64_t>(range.end.value) / frame_samples;
-    Leaf* leaf = &leaf_of(first);
-    leaf->steps[first % leaf->steps.size()] += by;
-    if (end >> leaf_bits != first >> leaf_bits) {
-      leaf = &leaf_of(end);
+    const Shortcut& shortcut = shortcut_to(leaf_number(range.begin));
+    if (shortcut.number == leaf_number(range.begin) && shortcut.number == leaf_number(range.end)) [[likely]] {
+      step_at(*static_cast<Leaf*>(shortcut.node), range.begin) += by;
+      step_at(*static_cast<Leaf*>(shortcut.node), range.end) -= by;
+    } else {
+      change_elsewhere({range, by});
     }
-    leaf->steps[end % leaf->steps.size()] -= by;
   }
-  Leaf& leaf_of(uint64_t frame) {
-    const auto number = static_cast<int64_t>(frame >> leaf_bits);
-    const Shortcut& shortcut = shortcut_to(number);
-    return shortcut.number == number ? *static_cast<Leaf*>(shortcut.node) : open_leaf(number);
-  }
+  void change_elsewhere(Change change);
+  void apply(Change change) const;
   Shortcut& shortcut_to(int64_t number) const {
     return shortcuts_[static_cast<uint64_t>(number) % shortcuts_.size()];
   }
   static Node& descend(Node& from, int levels, int64_t number, bool to_leaf);
-  Leaf& open_leaf(int64_t number);
+  Leaf& open_leaf(int64_t number) const;
   static void refresh(Node& node, int bits);
   template <class Visit>
   void walk(SampleRange within, Visit& visit) const;
@@ -97,6 +102,10 @@ class WindowCount {
   /// To stale nodes only, so that a change through one has nothing to mark.
   mutable std::array<Shortcut, 16> shortcuts_;
   mutable Shortcut trunk_;  ///< To a branch a few levels above the leaves, which has seconds of them.
+  /// Changes to old leaves that are out of reach of the shortcuts. Most late triggers are saved before a question
+  /// is asked, and then cost no leaf.
+  mutable std::vector<Change> put_off_;
+  int64_t newest_leaf_ = 0;
   std::unique_ptr<Branch> root_ = std::make_unique<Branch>();
 };
 
