@@ -72,8 +72,12 @@ class WindowCount {
   };
 
   static uint64_t frame_of(SampleIndex sample) { return static_cast<uint64_t>(sample.value) / frame_samples; }
-  static int64_t leaf_number(SampleIndex sample) { return static_cast<int64_t>(frame_of(sample) >> leaf_bits); }
-  static int32_t& step_at(Leaf& leaf, SampleIndex sample) { return leaf.steps[frame_of(sample) % leaf.steps.size()]; }
+  static int64_t leaf_number(SampleIndex sample) {
+    return static_cast<int64_t>(frame_of(sample) >> leaf_bits);
+  }
+  static int32_t& step_at(Leaf& leaf, SampleIndex sample) {
+    return leaf.steps[frame_of(sample) % leaf.steps.size()];
+  }
 
   void change(SampleRange range, int32_t by) {
     const Shortcut& shortcut = shortcut_to(leaf_number(range.begin));
@@ -102,8 +106,8 @@ class WindowCount {
   /// To stale nodes only, so that a change through one has nothing to mark.
   mutable std::array<Shortcut, 16> shortcuts_;
   mutable Shortcut trunk_;  ///< To a branch a few levels above the leaves, which has seconds of them.
-  /// Changes to old leaves that are out of reach of the shortcuts. Most late triggers are saved before a question
-  /// is asked, and then cost no leaf.
+  /// Changes to old leaves that are out of reach of the shortcuts. Most late triggers are saved before a
+  /// question is asked, and then cost no leaf.
   mutable std::vector<Change> put_off_;
   int64_t newest_leaf_ = 0;
   std::unique_ptr<Branch> root_ = std::make_unique<Branch>();
