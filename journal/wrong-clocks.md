@@ -32,6 +32,13 @@ In 88ce916 a link counted as stalled only if it wrote nothing, and a trigger wai
 - **The key index doubts only the times of slices that it has dropped.** Its horizon only rose, so after a clock had leapt ahead
   and returned, every new decision would have been looked up in the log until real time caught up. This was read, not measured.
 
+## A wrong guess
+
+At first the writer allowed every link the lead by which its host's clock had been set back, and a node took its time from the link that was
+furthest ahead. One of 1,200 simulated seeds had a link that was seconds ahead for good, and a host that stepped back. That link was then
+written, gave the node its time, and every trigger was `too_late`. Now only a link that was on time until the step gets the allowance, and a node follows
+its links only if most of them agree.
+
 ## What was not done
 
 Links that follow their host back to timestamps that they have used stay silent until those have passed. Writing them again was

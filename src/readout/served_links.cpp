@@ -82,14 +82,16 @@ DetectorTime ServedLinks::clock(DetectorTime host_clock) const {
 
 Instant ServedLinks::observe(Instant now, DetectorTime host_clock) {
   // Well beyond what a writer admits, since this thread may have been held up since it read the clock.
-  SampleIndex furthest = geometry_.sample_from(host_clock + 3 * max_link_clock_lead);
-  leading_ = nullptr;
+  const SampleIndex beyond = geometry_.sample_from(host_clock + 3 * max_link_clock_lead);
+  const ServedLink* furthest = nullptr;
+  int majority = 0;
   for (const ServedLink& link : links_) {
-    if (const SampleIndex written = link.ring.written(); written > furthest && link.watch.is_writing()) {
-      furthest = written;
-      leading_ = &link;
+    if (link.watch.is_writing()) {
+      majority += link.ring.written() > beyond ? 1 : -1;
+      furthest = furthest == nullptr || link.ring.written() > furthest->ring.written() ? &link : furthest;
     }
   }
+  leading_ = majority > 0 ? furthest : nullptr;
   const DetectorTime time = clock(host_clock);
   Instant next_look = never;
   for (ServedLink& link : links_) {

@@ -41,7 +41,7 @@ class ServedLinks {
   /// Ascending.
   std::span<const ServedModule> modules() const { return modules_; }
 
-  /// Detector time on this node. It is the host's clock, unless that was set back under links that go on.
+  /// Detector time on this node. It is the host's clock, unless that was set back under most of its links.
   DetectorTime clock(DetectorTime host_clock) const;
   /// Has every link's watch take a look. Returns when they next want to.
   Instant observe(Instant now, DetectorTime host_clock);

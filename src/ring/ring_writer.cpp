@@ -1,6 +1,12 @@
 #include "ring/ring_writer.h"
 
 namespace pluck {
+namespace {
+
+/// Long enough that a few misstamped packets do not count against a link.
+constexpr Duration recently = 100ms;
+
+}  // namespace
 
 RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
     : ring_(layout, memory, index),
@@ -77,14 +83,19 @@ SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now) {
   const auto limit_at = [&](DetectorTime host_time) {
     return geometry_.sample_from(std::min(host_time + clock_offset_ + max_link_clock_lead, end_of_time));
   };
-  if (const Duration back = std::exchange(last_now_, now) - now; back > max_link_clock_lead / 2) {
-    set_back_ += back;
+  // Only a link that was on time until the step can be said to go on. One that was ahead is still wrong.
+  const DetectorTime before = std::exchange(last_now_, now);
+  if (before - now > max_link_clock_lead / 2 && std::chrono::abs(before - on_time_at_) < recently) {
+    set_back_ += before - now;
   }
-  if (const SampleIndex plain = limit_at(now); offered <= plain) {
+  SampleIndex end = limit_at(now);
+  if (offered <= end) {
     set_back_ = {};
-    return plain;
+  } else {
+    end = limit_at(now + set_back_);
   }
-  return limit_at(now + set_back_);
+  on_time_at_ = offered <= end ? now : on_time_at_;
+  return end;
 }
 
 /// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.

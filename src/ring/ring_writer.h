@@ -62,6 +62,7 @@ class RingWriter {
   Geometry geometry_;
   Duration clock_offset_;
   DetectorTime last_now_;
+  DetectorTime on_time_at_;  ///< The last `now` at which the link was within the limit.
   Duration set_back_{};  ///< How far the host's clock has gone back since the link last agreed with it.
   WriterHistory* history_;
   SampleIndex stretch_begin_;

@@ -127,6 +127,14 @@ TEST_F(RingWriterTest, ALinkGoesOnWhenTheHostsClockIsSetBackUnderItButMayStillNo
   EXPECT_EQ(ring(0).written(), t0 + 256);
 }
 
+TEST_F(RingWriterTest, ALinkThatWasAheadStaysRefusedWhenItGoesBackWithTheHost) {
+  const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
+  RingWriter writer(layout, memory, 0);
+  writer.write(at(3008, 3072), time_at(64), leave_as_is);
+  writer.write(at(3072 - hour, 3136 - hour), time_at(128 - hour), leave_as_is);
+  EXPECT_EQ(ring(0).written(), SampleIndex{0});
+}
+
 RC_GTEST_PROP(RingWriterProperty, NoTimestampIsWrittenTwiceWhateverTheClocksDo,
               (const std::vector<uint8_t>& lengths)) {
   HeapRings rings;
