@@ -115,11 +115,12 @@ class Explainer {
     if (clock != nullptr && clock->whose == WrongClock::Whose::link) {
       return fmt::format("The link's clock was {} its host's.", offset_in_words(clock->offset));
     }
-    if (clock != nullptr && clock->whose == WrongClock::Whose::host) {
-      return fmt::format("The clock of the link's host was {} the others'.", offset_in_words(clock->offset));
-    }
+    // When all hosts go back together, each seems behind for the moment until the leader's time follows.
     const bool went_back =
         trace_.saved && trace_.saved->written_at + notable_delay < trace_.accepted.written_at;
+    if (clock != nullptr && clock->whose == WrongClock::Whose::host && !went_back) {
+      return fmt::format("The clock of the link's host was {} the others'.", offset_in_words(clock->offset));
+    }
     return clock != nullptr || went_back ? "The clock of the link's host was set back." : "";
   }
 

@@ -63,7 +63,7 @@ class RingWriter {
   Duration clock_offset_;
   DetectorTime last_now_;
   DetectorTime on_time_at_;  ///< The last `now` at which the link was within the limit.
-  Duration set_back_{};  ///< How far the host's clock has gone back since the link last agreed with it.
+  Duration set_back_{};      ///< How far the host's clock has gone back since the link last agreed with it.
   WriterHistory* history_;
   SampleIndex stretch_begin_;
   SampleSet earlier_;  ///< Covers every timestamp that was written before the current stretch.
