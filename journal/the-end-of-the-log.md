@@ -49,8 +49,15 @@ uncommitted. A blank folder is now stamped only behind a newer page.
 
 The model's first "no errors" was false comfort: the search had run out of memory. It is now split in two, of 5.7 and 12.5 million states.
 
+## Damage to the last pages
+
+With a bit flipped in every copy of the last six pages after a crash, the search took them for torn writes, and went on with 334
+of 346 records. Nodes now report their newest damaged page. Three such copies, or a page two beyond the newest good one, are more
+than a power cut leaves. The exception is a hedged page that is torn on three nodes at once, which asks for a salvage without need.
+
 ## What is left
 
+- With two storage nodes, damage to both copies of only the very last page cannot be told from a torn write.
 - An old copy of a folder shows only if a newer page survives that names it.
 - A page that must wait for its third copy gives up on a node that is out, or after 1 s. One failed node must not stop the log.
 - Two folders that are emptied under running nodes are stamped again at once. If the third node also lacks the newest page, and

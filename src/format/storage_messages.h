@@ -138,6 +138,8 @@ struct PageCustody {
   PageNumber highest_page;  ///< Opening pages count.
   /// It has lost its newest page since it started, or cannot read a part of a file that may hold a newer one.
   bool may_hide_pages = false;
+  /// The newest page with a good header and bad bytes. A power cut leaves such pages too.
+  std::optional<LogPlace> newest_damaged;
 };
 
 struct Surveyed {

@@ -34,7 +34,8 @@ std::vector<ModuleId> modules_of(const Host& host) {
 
 bool has_triggers_at_risk(const Host& host) {
   const Result<ClusterStatus> status = Client::connect(host.config()).and_then(&Client::status);
-  if (!status) {
+  // Waiting would not help: no leader starts before a salvage, and that gives up the unsaved triggers.
+  if (!status || (status->trigger && status->trigger->unknown_end)) {
     return false;
   }
   const LogState* const state = log_state(*status);
@@ -90,7 +91,7 @@ class WindDown::Request final : public Machine {
       led_at_ = world_->now();
     }
     const Instant end = std::min(led_at_ + leader_limit, deadline_);
-    if (answer_ || world_->now() >= end) {
+    if (answer_ || world_->now() >= end || session_.unknown_end() != nullptr) {
       world_->stop();
     }
     return std::min(next, end);

@@ -87,6 +87,11 @@ void Inventory::add(SegmentId segment, const SegmentEntry& entry, bool fresh) {
   }
 }
 
+bool Inventory::note_damaged_page(LogPlace place) {
+  newest_damaged_ = std::max(newest_damaged_, std::optional(place));
+  return !newest_ever_ || LogPlace{newest_ever_->epoch, newest_ever_->number} < place;
+}
+
 void Inventory::lose(const BlobId& id) {
   if (const std::optional<SegmentId> segment = segment_of(id)) {
     segments_.at(*segment).damaged = true;

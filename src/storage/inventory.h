@@ -116,6 +116,9 @@ class Inventory {
   // These two count opening pages, and pages that have been lost since the start.
   Epoch highest_epoch() const { return highest_epoch_; }
   PageNumber highest_page() const { return highest_page_; }
+  /// For a page that a scan has found damaged. Returns whether no page that it has listed is as new.
+  bool note_damaged_page(LogPlace place);
+  const std::optional<LogPlace>& newest_damaged_page() const { return newest_damaged_; }
   /// Whether the newest page that it has listed since the start is gone.
   bool has_lost_newest_page() const { return newest_ever_ && !segment_of(newest_ever_->id); }
 
@@ -137,6 +140,7 @@ class Inventory {
   Epoch highest_epoch_;
   PageNumber highest_page_;
   std::optional<PageRank> newest_ever_;
+  std::optional<LogPlace> newest_damaged_;
 };
 
 }  // namespace pluck

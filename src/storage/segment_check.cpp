@@ -129,13 +129,17 @@ void SegmentCheck::finish_scan() {
     adopt(entry);
     segment.newest_page = std::max(segment.newest_page, PageRank::of(entry));
   }
+  // A footer would hide such a page from the next start, and it may be the last of the log.
+  const bool has_damaged_end =
+      scanner_.damaged_page() && inventory_.note_damaged_page(*scanner_.damaged_page());
   if (was_cut) {
     segment.damaged = true;
     inventory_.resize_segment(id_, scanner_.size());
     if (scanner_.size() == 0) {
       inventory_.forget_segment(id_);
     }
-  } else if (mode_ == Mode::load && !error_ && !entries.empty() && segment.size % block_bytes == 0) {
+  } else if (mode_ == Mode::load && !error_ && !has_damaged_end && !entries.empty() &&
+             segment.size % block_bytes == 0) {
     due_footer_ = {id_, entries};
   }
 }

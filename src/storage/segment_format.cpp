@@ -225,6 +225,9 @@ void SegmentScanner::feed(ByteView bytes) {
     }
     if (decode_entry(rest, position_, salt_)) {
       entries_.push_back(*header);
+    } else if (header->label.kind == BlobKind::page) {
+      damaged_page_ =
+          std::max(damaged_page_, std::optional(LogPlace{header->label.epoch, header->label.page}));
     }
     position_ = entry_end_;
   }

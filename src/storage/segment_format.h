@@ -10,6 +10,7 @@
 
 #include "core/range.h"
 #include "format/blob.h"
+#include "format/lineage.h"
 #include "storage/disk.h"
 
 namespace pluck {
@@ -98,6 +99,8 @@ class SegmentScanner {
   uint64_t size() const { return size_; }
   /// Ascending.
   const std::vector<SegmentEntry>& entries() const { return entries_; }
+  /// The newest page with a good header and bad bytes, leaving out opening pages.
+  const std::optional<LogPlace>& damaged_page() const { return damaged_page_; }
 
  private:
   static constexpr uint64_t most_window_bytes = 1U << 20;
@@ -109,6 +112,7 @@ class SegmentScanner {
   uint64_t stride_ = block_bytes;  ///< It grows while nothing can be read.
   uint64_t entry_end_ = 0;         ///< Of the entry at position_, if its header has been seen.
   std::vector<SegmentEntry> entries_;
+  std::optional<LogPlace> damaged_page_;
 };
 
 }  // namespace pluck

@@ -1,6 +1,8 @@
 """Two storage disks are lost, or the end of the log with them. No number is used twice."""
 
+import re
 import shutil
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -95,7 +97,7 @@ def test_a_lost_tail_is_served_for_reading_and_salvaged_at_new_numbers(cluster):
     assert "pluck salvage" in cluster.pluck("run", "start", expect=1).stderr
 
     # Nothing hides the loss from the next start.
-    cluster.kill_everything()
+    cluster.down()
     start_in_doubt(cluster)
     asked = cluster.pluck("salvage", expect=1)
     assert "storage-0 is empty" in asked.stdout and "Run 1 was running" in asked.stdout
@@ -109,6 +111,35 @@ def test_a_lost_tail_is_served_for_reading_and_salvaged_at_new_numbers(cluster):
     cluster.up()
     assert listed(cluster, 1) == known
     assert assert_takes_data(cluster) == 1003
+
+
+def page_ends(cluster):
+    """Each copy of each page: its number, its file, and the place of its last byte."""
+    for file in (file for name in cluster.names("storage") for file in cluster.folder(name).rglob("pages-*")):
+        data = file.read_bytes()
+        for header in re.finditer(b"PLKE", data):
+            offset, size, number = struct.unpack_from("<8xII16xQ", data, header.start())
+            if offset == header.start():
+                yield number, file, offset + 72 + size - 1
+
+
+@pytest.mark.parametrize("pages", [1, 6])
+def test_damage_to_every_copy_of_the_last_pages_is_not_taken_for_a_torn_write(cluster, pages):
+    fill(cluster)
+    cluster.stop_run()
+    time.sleep(0.3)  # For the third copies.
+    cluster.kill_everything()
+    copies = list(page_ends(cluster))
+    for number, file, place in copies:
+        if number > max(copies)[0] - pages:
+            data = bytearray(file.read_bytes())
+            data[place] ^= 1
+            file.write_bytes(data)
+    for _ in range(2):
+        cluster.kill_everything()
+        start_in_doubt(cluster)
+    cluster.pluck("salvage", "--yes")
+    assert assert_takes_data(cluster) == 1002
 
 
 def test_disks_that_come_back_before_a_salvage_end_the_doubt(cluster):

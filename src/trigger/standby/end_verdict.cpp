@@ -47,6 +47,20 @@ bool is_behind(StorageId node, const PageSurvey& survey, const PageHeader& newes
   });
 }
 
+/// A power cut can tear the two copies of the page that is being written. A third copy, or the page after
+/// it, is begun only once those are synced.
+bool has_damaged_tail(const PageHeader& newest, const Surveys& surveys) {
+  std::map<LogPlace, size_t> copies;
+  for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
+    const std::optional<LogPlace> damaged = survey ? survey->custody.newest_damaged : std::nullopt;
+    if (damaged > LogPlace{newest.epoch, newest.number} &&
+        (++copies[*damaged] > 2 || (damaged->epoch == newest.epoch && damaged->page > newest.number + 1))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Why the node is no witness.
 std::optional<std::string_view> flaw_of(StorageId node, const std::optional<PageSurvey>& survey,
                                         const PageHeader& newest, const Summary& all) {
@@ -85,6 +99,10 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   }
   if (all.reached > LogPlace{newest->epoch, newest->number}) {
     return fmt::format("it had reached page {}, which no storage node has", all.reached->page);
+  }
+
+  if (has_damaged_tail(*newest, surveys)) {
+    return "every copy of its newest pages is damaged";
   }
 
   const bool has_successor = all.highest_epoch > newest->epoch;
