@@ -80,10 +80,11 @@ class WindowCount {
   }
 
   void change(SampleRange range, int32_t by) {
-    const Shortcut& shortcut = shortcut_to(leaf_number(range.begin));
-    if (shortcut.number == leaf_number(range.begin) && shortcut.number == leaf_number(range.end)) [[likely]] {
-      step_at(*static_cast<Leaf*>(shortcut.node), range.begin) += by;
-      step_at(*static_cast<Leaf*>(shortcut.node), range.end) -= by;
+    const Shortcut first = shortcut_to(leaf_number(range.begin));
+    const Shortcut last = shortcut_to(leaf_number(range.end));
+    if (first.number == leaf_number(range.begin) && last.number == leaf_number(range.end)) [[likely]] {
+      step_at(*static_cast<Leaf*>(first.node), range.begin) += by;
+      step_at(*static_cast<Leaf*>(last.node), range.end) -= by;
     } else {
       change_elsewhere({range, by});
     }
