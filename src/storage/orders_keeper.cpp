@@ -40,7 +40,7 @@ bool OrdersKeeper::on_listed(std::span<const Disk::File> files, bool has_new_seg
 
 void OrdersKeeper::step(Inventory& inventory, CopyReader& reader) {
   if (stage_ == Stage::listed && !file_.is_reading()) {
-    if (const std::vector<Stamp> stamps = file_.found(); !stamps.empty()) {
+    if (const std::vector<FolderStamp> stamps = file_.found(); !stamps.empty()) {
       identify_by_stamps(stamps);
     } else {
       identify_by_contents(inventory, reader);
@@ -54,8 +54,8 @@ void OrdersKeeper::step(Inventory& inventory, CopyReader& reader) {
   }
 }
 
-void OrdersKeeper::identify_by_stamps(const std::vector<Stamp>& stamps) {
-  orders_ = std::ranges::max(stamps, {}, [](const Stamp& stamp) { return stamp.orders.as_of; }).orders;
+void OrdersKeeper::identify_by_stamps(const std::vector<FolderStamp>& stamps) {
+  orders_ = std::ranges::max(stamps, {}, [](const FolderStamp& stamp) { return stamp.orders.as_of; }).orders;
   reached_ = orders_.position();
   fault_ = find_fault(stamps);
   stage_ = Stage::identified;
@@ -107,7 +107,7 @@ void OrdersKeeper::review() {
   }
   review_is_due_ = false;
   const bool had_fault = fault_.has_value();
-  const std::vector<Stamp> stamps = file_.found();
+  const std::vector<FolderStamp> stamps = file_.found();
   if (has_obeyed_ || stamps.empty()) {
     fault_ = find_fault(stamps);
   } else {
@@ -121,15 +121,15 @@ void OrdersKeeper::review() {
   }
 }
 
-std::optional<std::string> OrdersKeeper::find_fault(const std::vector<Stamp>& stamps) const {
-  const auto is_foreign = [this](const Stamp& stamp) {
+std::optional<std::string> OrdersKeeper::find_fault(const std::vector<FolderStamp>& stamps) const {
+  const auto is_foreign = [this](const FolderStamp& stamp) {
     return !orders_.lineage.admits(stamp.orders.position());
   };
   if (std::ranges::any_of(stamps, is_foreign) || (stamps.empty() && has_new_segments_)) {
     return "has been given files from elsewhere";
   }
   // Of two nodes that have stamped one folder at once, the lower keeps it.
-  if (const auto owner = std::ranges::min_element(stamps, {}, &Stamp::node);
+  if (const auto owner = std::ranges::min_element(stamps, {}, &FolderStamp::node);
       owner != stamps.end() && owner->node != self_) {
     return fmt::format("belongs to storage-{}", owner->node);
   }

@@ -40,11 +40,11 @@ class OrdersKeeper {
  private:
   enum class Stage : uint8_t { unlisted, listed, reading_page, identified };
 
-  void identify_by_stamps(const std::vector<Stamp>& stamps);
+  void identify_by_stamps(const std::vector<FolderStamp>& stamps);
   void identify_by_contents(Inventory& inventory, CopyReader& reader);
   void identify_by_page(const CopyReader::Checked& page);
   void review();
-  std::optional<std::string> find_fault(const std::vector<Stamp>& stamps) const;
+  std::optional<std::string> find_fault(const std::vector<FolderStamp>& stamps) const;
 
   StampFile file_;
   StorageId self_;

@@ -13,7 +13,7 @@ struct StoredStamp {
   Bytes encoded;
 };
 
-std::optional<Stamp> parse(ByteView bytes) {
+std::optional<FolderStamp> parse(ByteView bytes) {
   Decoder decoder(bytes);
   StoredStamp stored;
   decoder.get(stored);
@@ -21,7 +21,7 @@ std::optional<Stamp> parse(ByteView bytes) {
       stored.checksum != checksum(stored.encoded.view())) {
     return std::nullopt;
   }
-  return decode<Stamp>(stored.encoded.view(), stored.version);
+  return decode<FolderStamp>(stored.encoded.view(), stored.version);
 }
 
 }  // namespace
@@ -57,8 +57,8 @@ void StampFile::read(const Disk::File& file) {
              });
 }
 
-std::vector<Stamp> StampFile::found() const {
-  std::vector<Stamp> stamps;
+std::vector<FolderStamp> StampFile::found() const {
+  std::vector<FolderStamp> stamps;
   for (const auto& [name, stamp] : read_) {
     if (stamp) {
       stamps.push_back(*stamp);
@@ -67,7 +67,7 @@ std::vector<Stamp> StampFile::found() const {
   return stamps;
 }
 
-void StampFile::keep(const Stamp& stamp) {
+void StampFile::keep(const FolderStamp& stamp) {
   if (stamp.orders != wanted_.orders) {
     wanted_ = stamp;
     file_.clear();

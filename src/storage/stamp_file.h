@@ -10,7 +10,7 @@
 namespace pluck {
 
 /// Whose a storage folder is: the node's number, and the last orders that it obeyed there.
-struct Stamp {
+struct FolderStamp {
   StorageId node;
   StorageOrders orders;
 };
@@ -26,10 +26,10 @@ class StampFile {
   void on_listed(std::span<const Disk::File> files);
   bool is_reading() const { return reading_ > 0; }
   /// The good stamps of the last listing.
-  std::vector<Stamp> found() const;
+  std::vector<FolderStamp> found() const;
 
   /// Writes the stamp, unless the last listing showed it. Call it again after each listing.
-  void keep(const Stamp& stamp);
+  void keep(const FolderStamp& stamp);
   /// Has the next keep() write it anew.
   void distrust() { file_.clear(); }
 
@@ -39,10 +39,10 @@ class StampFile {
 
   World& world_;
   Disk& disk_;
-  std::map<std::string, std::optional<Stamp>> read_;  ///< By file. Nothing: it is damaged.
+  std::map<std::string, std::optional<FolderStamp>> read_;  ///< By file. Nothing: it is damaged.
   std::vector<std::string> listed_;                   ///< With the files of version 1's orders.
   size_t reading_ = 0;
-  Stamp wanted_;
+  FolderStamp wanted_;
   std::string file_;  ///< The one that holds `wanted_`, if any does.
   std::optional<std::string> writing_;
 };
