@@ -5,8 +5,10 @@
 namespace pluck {
 namespace {
 
-/// These two bound what a clock that comes and goes can add to the log.
-constexpr Duration least_interval = 1s;
+/// These bound what a clock that comes and goes can add to the log. Links are found wrong one after another, so
+/// a burst is allowed: a record that is saved meanwhile is explained by what the log has until then.
+constexpr Duration mean_interval = 1s;
+constexpr int longest_burst = 32;
 constexpr size_t max_entries = 2048;
 
 /// A slow clock's offset changes all the time, and is logged again only when it has doubled.
@@ -21,7 +23,7 @@ void WrongClockLog::update(std::span<const WrongClock> clocks, Instant now, Dete
   const LogState& state = log_.state();
   if (std::exchange(run_, state.run) != state.run) {
     logged_.clear();
-    next_entry_ = now;
+    next_entry_ = now - longest_burst * mean_interval;
   }
   clocks = clocks.first(std::min(clocks.size(), max_entries));
   if (state.phase == RunPhase::stopped || now < next_entry_ ||
@@ -29,7 +31,7 @@ void WrongClockLog::update(std::span<const WrongClock> clocks, Instant now, Dete
     return;
   }
   logged_.assign(clocks.begin(), clocks.end());
-  next_entry_ = now + least_interval;
+  next_entry_ = std::max(next_entry_, now - longest_burst * mean_interval) + mean_interval;
   log_.append({run_, detector_now, WrongClocksChanged{logged_}});
 }
 
