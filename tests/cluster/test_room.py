@@ -120,6 +120,7 @@ def test_triggers_are_saved_that_were_accepted_before_something_else_took_the_ro
     configured, cleanup, left_bytes
 ):
     cluster, disks = on_disks(configured, cleanup, [{}] * 3)
+    resume = cluster.pause(*cluster.names("builder"))  # However long the filling takes, it comes first.
     client = cluster.client(
         [decision(f"k{n}", now() + (2000 + 20 * n) * MS, send=0) for n in range(20)], timeout=20
     )
@@ -127,6 +128,7 @@ def test_triggers_are_saved_that_were_accepted_before_something_else_took_the_ro
     for disk in disks:
         disk.fill(leaving=left_bytes)
     assert client.heard("saved") == []
+    resume()
     assert {outcome.result for outcome in client.finish()} == {"saved"}
     assert cluster.status()["busy"] == "storage"
     cluster.check()
