@@ -40,7 +40,7 @@ class StampFile {
   World& world_;
   Disk& disk_;
   std::map<std::string, std::optional<FolderStamp>> read_;  ///< By file. Nothing: it is damaged.
-  std::vector<std::string> listed_;                   ///< With the files of version 1's orders.
+  std::vector<std::string> listed_;                         ///< With the files of version 1's orders.
   size_t reading_ = 0;
   FolderStamp wanted_;
   std::string file_;  ///< The one that holds `wanted_`, if any does.

@@ -1,5 +1,6 @@
-// The bytes of every message, of a log page and of a storage folder's stamp, in each version that is still spoken or written. A schema may gain
-// fields behind a `Since`, but whatever changes an earlier version's bytes fails here.
+// The bytes of every message, of a log page and of a storage folder's stamp, in each version that is still
+// spoken or written. A schema may gain fields behind a `Since`, but whatever changes an earlier version's
+// bytes fails here.
 #include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
@@ -103,7 +104,13 @@ std::set<std::string> describe_all(FormatVersion version) {
 }
 
 std::set<std::string> schemas(FormatVersion version) {
-  return describe_all<PageHeader, PageBody, FolderStamp, Job, JobDone, AskBuilder, BuilderState, KeepVia, KeptVia, AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd, AskLinks, LinkReports, AskLinkTroubles, LinkTroubles, AskReport, Report, Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound, AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader, Submit, Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack, Salvage, Detour, AskSetup, pluck::Setup>(version);
+  return describe_all<PageHeader, PageBody, FolderStamp, Job, JobDone, AskBuilder, BuilderState, KeepVia,
+                      KeptVia, AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd,
+                      AskLinks, LinkReports, AskLinkTroubles, LinkTroubles, AskReport, Report, Fetch, Fetched,
+                      Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound,
+                      AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader,
+                      Submit, Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus,
+                      TriggerStatus, GoOnWithout, TakeBack, Salvage, Detour, AskSetup, pluck::Setup>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.
@@ -128,7 +135,8 @@ TEST(Golden, NoMessageIsLeftOutAndNoTwoShareAKind) {
   for (const auto& file : std::filesystem::recursive_directory_iterator("../../../src")) {
     const std::string source(file.path().extension() == ".h" ? read_golden(file).text() : "");
     for (std::sregex_iterator found(source.begin(), source.end(), declaration), end; found != end; ++found) {
-      EXPECT_NE(pinned.find(fmt::format("{} {}: ", found->str(1), found->str(2))), pinned.npos) << found->str(1);
+      EXPECT_NE(pinned.find(fmt::format("{} {}: ", found->str(1), found->str(2))), pinned.npos)
+          << found->str(1);
       EXPECT_TRUE(kinds.insert(found->str(2)).second) << found->str(1);
     }
   }

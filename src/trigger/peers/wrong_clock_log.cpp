@@ -5,8 +5,8 @@
 namespace pluck {
 namespace {
 
-/// These bound what a clock that comes and goes can add to the log. Links are found wrong one after another, so
-/// a burst is allowed: a record that is saved meanwhile is explained by what the log has until then.
+/// These bound what a clock that comes and goes can add to the log. Links are found wrong one after another,
+/// so a burst is allowed: a record that is saved meanwhile is explained by what the log has until then.
 constexpr Duration mean_interval = 1s;
 constexpr int longest_burst = 32;
 constexpr size_t max_entries = 2048;
