@@ -47,6 +47,20 @@ bool is_behind(StorageId node, const PageSurvey& survey, const PageHeader& newes
   });
 }
 
+/// A power cut can tear the two copies of the page that is being written. A third copy, or the page after
+/// it, is begun only once those are synced.
+bool has_damaged_tail(const PageHeader& newest, const Surveys& surveys) {
+  std::map<LogPlace, size_t> copies;
+  for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
+    const std::optional<LogPlace> damaged = survey ? survey->custody.newest_damaged : std::nullopt;
+    if (damaged > LogPlace{newest.epoch, newest.number} &&
+        (++copies[*damaged] > 2 || (damaged->epoch == newest.epoch && damaged->page > newest.number + 1))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Why the node is no witness.
 std::optional<std::string_view> flaw_of(StorageId node, const std::optional<PageSurvey>& survey,
                                         const PageHeader& newest, const Summary& all) {
@@ -87,6 +101,10 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
     return fmt::format("it had reached page {}, which no storage node has", all.reached->page);
   }
 
+  if (has_damaged_tail(*newest, surveys)) {
+    return "every copy of its newest pages is damaged";
+  }
+
   const bool has_successor = all.highest_epoch > newest->epoch;
   const uint32_t members = newest->state.storage_nodes;
   std::vector<std::string> flaws;
@@ -107,7 +125,7 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   if (const std::optional<std::string> flaw = flaw_of_retired(surveys, *newest, all)) {
     flaws.push_back(*flaw);
   }
-  const bool has_ended_cleanly = newest->state.is_clean_end && !has_successor && witnesses > 0;
+  const bool has_ended_cleanly = newest->state.ending == LogEnding::clean && !has_successor && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
     return std::nullopt;
   }
