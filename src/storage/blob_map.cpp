@@ -53,11 +53,15 @@ void BlobMap::erase(const BlobId& id) {
   }
 }
 
-void BlobMap::for_each_in(absl::FunctionRef<bool(SegmentId)> is_wanted,
-                          absl::FunctionRef<void(const BlobId&)> visit) {
-  for (auto next = chunks_.begin(); next != chunks_.end();) {
+std::optional<BlobId> BlobMap::for_each_in(absl::FunctionRef<bool(SegmentId)> is_wanted,
+                          absl::FunctionRef<void(const BlobId&)> visit, BlobId from, size_t limit) {
+  size_t seen = 0;
+  for (auto next = chunks_.lower_bound(from); next != chunks_.end();) {
     const BlobId start = next->first;
     const Chunk& chunk = next->second;
+    if (std::exchange(seen, seen + chunk.size) >= limit) {
+      return start;
+    }
     std::vector<uint32_t> places;
     for (const Listed blob : chunk.list) {
       if (is_wanted(blob.segment)) {
@@ -75,6 +79,7 @@ void BlobMap::for_each_in(absl::FunctionRef<bool(SegmentId)> is_wanted,
     }
     next = chunks_.upper_bound(start);
   }
+  return std::nullopt;
 }
 
 }  // namespace pluck

@@ -3,6 +3,11 @@
 #include <absl/container/btree_set.h>
 
 namespace pluck {
+namespace {
+
+constexpr size_t blobs_per_release = 8192;
+
+}  // namespace
 
 std::optional<PageRank> PageRank::of(const SegmentEntry& entry) {
   if (entry.label.kind == BlobKind::page) {
@@ -109,18 +114,27 @@ void Inventory::lose_all_but(SegmentId segment, const BlobSet& good) {
                       });
 }
 
-void Inventory::release(const StorageOrders& orders) {
+bool Inventory::release(const StorageOrders& orders) {
   absl::btree_set<SegmentId> released;
   for (const auto& [id, segment] : segments_) {
     if (segment.name.run && orders.frees(*segment.name.run, segment.name.run_id)) {
       released.insert(id);
     }
   }
-  copies_.for_each_in([&](SegmentId id) { return released.contains(id); },
-                      [this](const BlobId& id) { drop(id); });
+  if (!released.empty()) {
+    release_from_ = copies_
+                        .for_each_in([&](SegmentId id) { return released.contains(id); },
+                                     [this](const BlobId& id) { drop(id); }, release_from_, blobs_per_release)
+                        .value_or(BlobId{});
+  }
+  if (std::ranges::any_of(released, [this](SegmentId id) { return segments_.at(id).copies > 0; })) {
+    return false;
+  }
   for (const SegmentId id : released) {
     forget_segment(id);
   }
+  release_from_ = {};
+  return true;
 }
 
 void Inventory::pair_with(const BlobId& id, StorageId partner) {

@@ -95,8 +95,9 @@ class Inventory {
   void lose_all_but(SegmentId segment, const BlobSet& good);
   /// How many have been lost since the start.
   uint64_t losses() const { return losses_; }
-  /// Drops the segments of the runs that the orders free, and their copies.
-  void release(const StorageOrders& orders);
+  /// Drops the segments of the runs that the orders free, and their copies. It takes some milliseconds at
+  /// most, so with many blobs it must be repeated until it returns true.
+  bool release(const StorageOrders& orders);
 
   Pairing& pairing(StorageId partner) { return pairings_.at(partner.value); }
   /// The blob must be here. It starts out as neither fresh nor lacking.
@@ -130,6 +131,7 @@ class Inventory {
   StorageId self_;
   std::map<SegmentId, Segment> segments_;
   BlobMap copies_;
+  BlobId release_from_;
   PageIndex pages_;
   SegmentId next_segment_;
   uint64_t next_segment_number_ = 0;

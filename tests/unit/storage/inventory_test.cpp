@@ -86,9 +86,35 @@ TEST(Inventory, TakesUnderThreeBytesForEachBlobOfAClosedSegment) {
   EXPECT_EQ(inventory.segment_of({2, 1001}), SegmentId{2});
   EXPECT_EQ(inventory.segment_of({2, 1002}), std::nullopt);
 
-  inventory.release({.released = {{{RunNumber{1}, RunNumber{2}}}}});
+  for (bool is_done = false; !is_done;) {
+    const size_t before = inventory.size();
+    is_done = inventory.release({.released = {{{RunNumber{1}, RunNumber{2}}}}});
+    ASSERT_LT(before - inventory.size(), 20'000) << "in one step";
+  }
   EXPECT_EQ(inventory.size(), 0);
   EXPECT_TRUE(inventory.pairing(StorageId{1}).blobs.empty());
+}
+
+/// As on one of 150 hosts: all the packs of its own builder, and an eighth of each of eight others'.
+TEST(Inventory, TakesUnderEightBytesForEachBlobWithEightPartners) {
+  const HeapGrowth growth;
+  Inventory inventory(StorageId{0}, 150);
+  uint64_t serial = 0;
+  for (uint64_t number = 0; number < 1000; ++number) {
+    const SegmentId id = inventory.add_segment({RunNumber{1}, number}, 0);
+    std::vector<SegmentEntry> entries;
+    for (const uint64_t end = serial + 650; serial < end; ++serial) {
+      const uint32_t partner = 10 + 18 * (serial % 8);
+      for (const uint64_t writer : {0U, partner}) {
+        entries.push_back({.id = {writer, serial}, .partner = StorageId{partner}});
+        inventory.add(id, entries.back(), false);
+      }
+    }
+    std::ranges::sort(entries, {}, &SegmentEntry::id);
+    inventory.resize_segment(id, full_segment_bytes);
+    inventory.find_segment(id)->rely_on_footer(entries);
+  }
+  EXPECT_LT(growth.bytes(), 8 * inventory.size());
 }
 
 }  // namespace
