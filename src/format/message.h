@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/bytes.h"
+#include "core/range.h"
 #include "format/blob.h"
 #include "format/codec.h"
 
@@ -56,6 +57,8 @@ struct Report {
   DetectorTime clock;  ///< Its host's clock.
   std::vector<Metric> metrics;
   std::vector<std::string> alarms;  ///< In plain words.
+  /// From a storage node: the others that could be gone now without its `single_copy_blobs` being too low.
+  RangeSet<StorageId> covered;
 };
 
 }  // namespace pluck

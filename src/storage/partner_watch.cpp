@@ -4,7 +4,12 @@ namespace pluck {
 namespace {
 
 constexpr Duration round_interval = 250ms;
-constexpr Duration pass_interval = 60s;
+/// With nothing to ask about, a round only shows that the partner is there.
+constexpr Duration idle_round_interval = 500ms;
+constexpr Duration least_pass_interval = 60s;
+/// So the passes that no new incarnation calls for cost the same however much is stored.
+constexpr Duration pass_interval_per_blob = 1ms;
+constexpr Duration linger = 5s;
 /// A partner that owes an answer for this long is silent.
 constexpr Duration patience = 2s;
 constexpr Duration redial_silence = 8s;
@@ -39,7 +44,36 @@ InventoryDigest digest_of(const BlobSet& blobs, BlobId from, BlobId last, uint32
 }
 
 PartnerWatch::PartnerWatch(World& world, Peer peer, Pairing& pairing)
-    : world_(world), peer_(peer), pairing_(pairing), owes_since_(world.now()) {}
+    : world_(world), peer_(peer), pairing_(pairing) {}
+
+void PartnerWatch::wake() {
+  awake_until_ = world_.now() + linger;
+  if (!std::exchange(awake_, true)) {
+    owes_since_ = owes_since_.value_or(world_.now());
+    world_.dial_once(peer_);
+  }
+}
+
+void PartnerWatch::tend() {
+  if (!pairing_.blobs.empty() || (!has_vouched_ && silence() == Duration::zero())) {
+    wake();
+  }
+  if (!awake_) {
+    if (world_.is_open(peer_)) {
+      world_.close(peer_);
+    }
+  } else if (world_.now() < awake_until_) {
+    world_.dial_once(peer_);
+  } else {
+    // A partner that was silent stays so until it is heard again.
+    owes_since_ = silence() > Duration::zero() ? owes_since_ : std::nullopt;
+    awake_ = false;
+    takes_blobs_ = false;
+    refuses_since_.reset();
+    forget_question();
+    world_.close(peer_);
+  }
+}
 
 Duration PartnerWatch::silence() const {
   const Duration owed = owes_since_ ? world_.now() - *owes_since_ : Duration::zero();
@@ -55,14 +89,24 @@ void PartnerWatch::note_incarnation(uint64_t incarnation) {
   if (earlier != incarnation) {
     verified_ = false;
     next_pass_ = {};
+    has_vouched_ = false;
     // It may have acknowledged these and lost them, so they get no more time.
     pairing_.fresh.clear();
+  }
+  if (!has_vouched_) {
+    wake();
   }
 }
 
 void PartnerWatch::on_close() {
-  gone_ = true;
-  owes_since_ = owes_since_.value_or(world_.now());
+  if (awake_) {
+    gone_ = true;
+    owes_since_ = owes_since_.value_or(world_.now());
+    forget_question();
+  }
+}
+
+void PartnerWatch::forget_question() {
   asked_.reset();
   passing_for_.reset();
   unclear_.clear();
@@ -88,6 +132,7 @@ bool PartnerWatch::on_compared(const Compared& answer) {
   takes_blobs_ = answer.takes_blobs;
   refuses_since_ = takes_blobs_ ? std::nullopt : std::optional(refuses_since_.value_or(world_.now()));
   note_incarnation(answer.from->incarnation);
+  has_vouched_ = question.has_shown_all == incarnation_;
 
   for (const uint32_t place : answer.differing) {
     const InventoryDigest& digest = question.digests[place];
@@ -122,6 +167,11 @@ void PartnerWatch::judge(const BlobId& id, bool lacks) {
   }
 }
 
+Instant PartnerWatch::next_round() const {
+  const bool is_idle = has_vouched_ && !gone_ && pairing_.fresh.empty() && pairing_.lacking.empty();
+  return last_round_ + (is_idle ? idle_round_interval : round_interval);
+}
+
 bool PartnerWatch::has_urgent_work() const {
   const bool can_restore = !pairing_.lacking.empty() && to_restore.empty() && restoring == 0;
   return !gone_ && incarnation_ &&
@@ -132,7 +182,7 @@ void PartnerWatch::add_pass_work(Compare& question) {
   if (!passing_for_ && incarnation_ && !gone_ && world_.now() >= next_pass_) {
     passing_for_ = incarnation_;
     pass_from_ = BlobId{};
-    next_pass_ = world_.now() + pass_interval;
+    next_pass_ = world_.now() + std::max<Duration>(least_pass_interval, pass_interval_per_blob * pairing_.blobs.size());
   }
   while (passing_for_ && pass_from_ && unclear_.empty() && question.digests.size() < max_compared_digests) {
     const InventoryDigest digest = digest_of(pairing_.blobs, *pass_from_, highest_blob_id, max_digest_blobs);
@@ -168,15 +218,15 @@ Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
     asked_at_ = now;
     world_.close(peer_);
   }
-  const bool round_is_due = now >= next_round_;
+  const bool round_is_due = now >= next_round();
   if (asked_ || !(round_is_due || has_urgent_work()) || !world_.is_open(peer_)) {
-    return round_is_due ? never : next_round_;
+    return round_is_due ? never : next_round();
   }
   Compare& question = asked_.emplace(Compare{self()});
   question.has_shown_all = verified_ && pairing_.lacking.empty() ? incarnation_ : std::nullopt;
   add_pass_work(question);
   if (round_is_due) {
-    next_round_ = now + round_interval;
+    last_round_ = now;
     add_fresh(question);
   }
   if (to_restore.empty() && restoring == 0) {
@@ -185,7 +235,7 @@ Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
   world_.send(peer_, question);
   asked_at_ = now;
   owes_since_ = owes_since_.value_or(now);
-  return next_round_;
+  return next_round();
 }
 
 }  // namespace pluck

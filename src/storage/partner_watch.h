@@ -17,6 +17,9 @@ InventoryDigest digest_of(const BlobSet& blobs, BlobId from, BlobId last, uint32
 /// which changes whenever it restarts or loses something. Then, and now and again anyway, a pass goes over
 /// all blobs by digest, and asks by name only where digests differ. So the steady cost is a few bytes for
 /// each new blob.
+///
+/// A watch sleeps, without a connection, while this node shares no blob with the partner and has no other use
+/// for it. It wakes once for each new incarnation of either, so that both know that they share none.
 class PartnerWatch {
  public:
   PartnerWatch(World& world, Peer peer, Pairing& pairing);
@@ -29,6 +32,12 @@ class PartnerWatch {
   bool takes_blobs() const { return takes_blobs_ && silence() == Duration::zero(); }
   /// Whether a whole pass has been made since its incarnation last changed.
   bool is_verified() const { return verified_; }
+
+  bool is_awake() const { return awake_; }
+  /// Keeps the watch awake for a few seconds.
+  void wake();
+  /// Dials, hangs up, wakes or falls asleep, as is due. Call it several times a second.
+  void tend();
 
   /// Blobs that it has twice said that it lacks. More are asked about once these are gone.
   std::deque<BlobId> to_restore;
@@ -44,7 +53,9 @@ class PartnerWatch {
   Instant step(const std::function<StoragePeer()>& self);
 
  private:
+  Instant next_round() const;
   bool has_urgent_work() const;
+  void forget_question();
   void add_pass_work(Compare& question);
   void add_fresh(Compare& question);
   void add_lacking(Compare& question);
@@ -54,9 +65,13 @@ class PartnerWatch {
   Peer peer_;
   Pairing& pairing_;
 
+  bool awake_ = false;
+  Instant awake_until_{};
+  bool has_vouched_ = false;  ///< Whether it has answered a question with Compare::has_shown_all.
+
   std::optional<Compare> asked_;
   Instant asked_at_{};
-  Instant next_round_{};
+  Instant last_round_{};
   std::optional<Instant> owes_since_;
   bool gone_ = false;  ///< Its connection has closed, and it has not answered since.
   bool takes_blobs_ = false;

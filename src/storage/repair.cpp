@@ -37,7 +37,26 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
   for (const Node& node : nodes_) {
     if (const StorageId id{node.index}; id != inventory.self()) {
       partners_.try_emplace(id, world, peer_of(node), inventory.pairing(id));
-      world.dial(node.id);
+    }
+  }
+  wake_all();
+}
+
+void Repair::wake_all() {
+  for (auto& [node, partner] : partners_) {
+    partner.wake();
+  }
+}
+
+void Repair::tend_partners() {
+  if (std::exchange(announced_losses_, inventory_.losses()) != inventory_.losses()) {
+    wake_all();
+  }
+  awake_.clear();
+  for (auto& [node, partner] : partners_) {
+    partner.tend();
+    if (partner.is_awake()) {
+      awake_.push_back(&partner);
     }
   }
 }
@@ -70,10 +89,21 @@ std::optional<uint64_t> Repair::single_copy_blobs() {
 }
 
 uint64_t Repair::covered_partners() {
-  return std::ranges::count_if(partners_, [&, incarnation = self().incarnation](const auto& entry) {
-    const auto& [node, partner] = entry;
-    return !is_lost(node) && partner.silence() > Duration::zero() && partner.vouches_for == incarnation;
+  return std::ranges::count_if(partners_, [nodes = covered()](const auto& entry) {
+    return nodes.contains(entry.first) && entry.second.silence() > Duration::zero();
   });
+}
+
+RangeSet<StorageId> Repair::covered() {
+  RangeSet<StorageId> nodes;
+  const uint64_t incarnation = self().incarnation;
+  for (const auto& [node, partner] : partners_) {
+    if (!is_lost(node) && partner.vouches_for == incarnation &&
+        (partner.silence() > Duration::zero() || inventory_.pairing(node).blobs.empty())) {
+      nodes.add({node, node + 1});
+    }
+  }
+  return nodes;
 }
 
 std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs) {
@@ -133,10 +163,11 @@ Instant Repair::step() {
   if (world_.now() >= next_move_) {
     next_move_ = world_.now() + move_interval;
     find_new_partners();
+    tend_partners();
   }
   Instant next = std::min(next_move_, restore());
-  for (auto& [node, partner] : partners_) {
-    next = std::min(next, partner.step([this] { return self(); }));
+  for (PartnerWatch* partner : awake_) {
+    next = std::min(next, partner->step([this] { return self(); }));
   }
   return next;
 }
@@ -155,6 +186,8 @@ void Repair::find_new_partners() {
   }
   if (could_make_third_copies()) {
     find_third_nodes();
+  } else if (!inventory_.pages_with_one_partner().empty()) {
+    wake_all();
   }
 }
 
@@ -163,14 +196,33 @@ bool Repair::has_room_for_more(StorageId node) const {
          inventory_.pairing(node).lacking.size() < blobs_per_move;
 }
 
-void Repair::move_some(StorageId from, const BlobSet& blobs) {
+std::vector<StorageId> Repair::find_candidates() {
+  enum Rank : uint8_t { shares_blobs, shares_none, control, unfit };
+  const auto rank_of = [this](const Node& each) {
+    const StorageId node{each.index};
+    if (!can_be_partner(node) || partners_.at(node).silence() > 0s || partners_.at(node).refusal() > 0s) {
+      return unfit;
+    }
+    if (duties_[node.value] == LogDuty::control) {
+      return control;
+    }
+    return inventory_.pairing(node).blobs.empty() ? shares_none : shares_blobs;
+  };
+  const Rank best = std::ranges::min(nodes_ | std::views::transform(rank_of));
+  if (best != shares_blobs) {
+    wake_all();
+  }
   std::vector<StorageId> candidates;
-  for (auto partner = partners_.begin(); !blobs.empty() && partner != partners_.end(); ++partner) {
-    const StorageId node = partner->first;
-    if (can_be_partner(node) && has_room_for_more(node)) {
-      candidates.push_back(node);
+  for (const Node& node : nodes_) {
+    if (best != unfit && rank_of(node) == best && has_room_for_more(StorageId{node.index})) {
+      candidates.emplace_back(node.index);
     }
   }
+  return candidates;
+}
+
+void Repair::move_some(StorageId from, const BlobSet& blobs) {
+  const std::vector<StorageId> candidates = blobs.empty() ? std::vector<StorageId>{} : find_candidates();
   for (const BlobId& id : blobs.list({}, highest_blob_id, candidates.empty() ? 0 : blobs_per_move)) {
     if (from != inventory_.self() && inventory_.is_page(id)) {
       inventory_.unpair_page(id, from);
@@ -202,6 +254,9 @@ void Repair::find_third_nodes() {
       return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) && !is_lost(node) &&
              std::max(partners_.at(node).silence(), partners_.at(node).refusal()) <= replace_after;
     });
+    if (third) {
+      partners_.at(*third).wake();
+    }
     if (third && has_room_for_more(*third)) {
       expect_copy(id, *third);
     }

@@ -20,6 +20,9 @@ namespace pluck {
 /// The partner in a segment entry is only where to start. A node that shows that it holds the blob becomes
 /// the partner, which is how the copies of a hedged or repaired write find each other, again after each
 /// restart.
+///
+/// A node talks to all others when it starts or loses something, and after that only to those that it shares
+/// blobs with. New partners are taken from among those, so their number does not grow with the cluster.
 class Repair {
  public:
   /// For a node whose folder has been confirmed.
@@ -32,6 +35,8 @@ class Repair {
   /// The silent partners that single_copy_blobs() fully accounts for, because this node had all that they
   /// expected of it and has lost nothing since.
   uint64_t covered_partners();
+  /// Those, and the nodes that share no blob with this one and have said so.
+  RangeSet<StorageId> covered();
   /// Whether it has, or may have, copies to make that the nodes which answer could take.
   bool has_work();
   uint64_t restored_blobs() const { return restored_blobs_; }
@@ -56,8 +61,11 @@ class Repair {
   StoragePeer self();
   bool is_lost(StorageId node) const;
   bool can_be_partner(StorageId node) const;
+  void wake_all();
+  void tend_partners();
   void find_new_partners();
   bool has_room_for_more(StorageId node) const;
+  std::vector<StorageId> find_candidates();
   void move_some(StorageId from, const BlobSet& blobs);
   bool could_make_third_copies() const;
   void find_third_nodes();
@@ -77,6 +85,8 @@ class Repair {
   Instant started_;
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;
+  std::vector<PartnerWatch*> awake_;  ///< As of the last tend_partners().
+  uint64_t announced_losses_ = 0;
   std::vector<uint32_t> domains_;
   std::vector<LogDuty> duties_;
   std::vector<StorageId> discounted_;

@@ -120,6 +120,7 @@ void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::La
     encode_entry(write.entry, std::move(write.blob), segment.name.salt, parts);
     end = write.entry.end();
   }
+  ++syncs_;
   disk_.append(
       segment.name.file(), segment.size, std::move(parts), lane,
       [this, &stream, open, lane](const Result<>& result) { on_appended(stream, open, lane, result); });

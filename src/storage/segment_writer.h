@@ -38,6 +38,7 @@ class SegmentWriter {
   /// Taken, and not yet reported, with the most that each can cost beside its bytes.
   uint64_t unwritten_bytes(Disk::Lane lane) const { return state(lane).unwritten_bytes; }
   uint64_t written_bytes() const { return written_bytes_; }
+  uint64_t syncs() const { return syncs_; }
   uint64_t failures() const { return failures_; }
   /// The cause of a present or recent failure.
   std::optional<std::string> trouble() const;
@@ -87,6 +88,7 @@ class SegmentWriter {
   std::map<Holds, Stream> streams_;
   std::array<LaneState, 2> lanes_;
   uint64_t written_bytes_ = 0;
+  uint64_t syncs_ = 0;
   uint64_t failures_ = 0;
   std::string last_error_;
   Instant last_error_at_{};

@@ -20,6 +20,7 @@ constexpr uint64_t max_unwritten_bytes = 256U << 20;
 /// Likewise for a reader that has not taken this much of its answers.
 constexpr uint64_t max_unsent_bytes = 64U << 20;
 constexpr uint64_t busy_disk_bytes = 1U << 20;
+constexpr Duration release_pause = 5ms;
 constexpr Duration loss_memory = 10s;
 constexpr Duration sharing_review_interval = 250ms;
 
@@ -66,9 +67,12 @@ class StorageNode final : public Machine {
   }
 
   Instant step() override {
+    if (world_.now() >= next_release_) {
+      obey_orders();
+    }
     locator_.step();
     const bool disk_is_busy = writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes;
-    const Instant next = std::min({writer_.step(), inspector_.step(disk_is_busy), space_.step()});
+    const Instant next = std::min({writer_.step(), inspector_.step(disk_is_busy), space_.step(), next_release_});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -116,8 +120,11 @@ class StorageNode final : public Machine {
 
   void obey_orders() {
     writer_.release(orders_.current());
-    inventory_.release(orders_.current());
-    inspector_.list_soon();
+    const bool is_done = inventory_.release(orders_.current());
+    next_release_ = is_done ? never : world_.now() + release_pause;
+    if (is_done) {
+      inspector_.list_soon();
+    }
   }
 
   void answer(Peer peer, const AskStorage& ask) {
@@ -261,7 +268,7 @@ class StorageNode final : public Machine {
   }
 
   void answer(Peer peer, const AskReport& /*ask*/) {
-    world_.send(peer, Report{is_ready(), world_.clock(), metrics(), alarms()});
+    world_.send(peer, Report{.ready = is_ready(), .clock = world_.clock(), .metrics = metrics(), .alarms = alarms(), .covered = repairs() ? repair_->covered() : RangeSet<StorageId>{}});
   }
 
   /// A refused folder holds nothing of this cluster's, and its partners count what it should hold.
@@ -290,6 +297,7 @@ class StorageNode final : public Machine {
     add("unwritten_bytes",
         writer_.unwritten_bytes(Disk::Lane::log) + writer_.unwritten_bytes(Disk::Lane::bulk));
     add("written_bytes_total", writer_.written_bytes());
+    add("syncs_total", writer_.syncs());
     add("write_failures_total", writer_.failures());
     add("scrubbed_bytes_total", inspector_.scrubbed_bytes());
     add("damaged_blobs_total", inventory_.losses());
@@ -334,6 +342,7 @@ class StorageNode final : public Machine {
   SpaceWatch space_;
   SharedDisk sharing_;
   Instant next_sharing_review_{};
+  Instant next_release_ = never;  ///< While a large release is under way.
   std::optional<Repair> repair_;  ///< Once its folder has been confirmed.
   std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
   std::set<Peer> listeners_;

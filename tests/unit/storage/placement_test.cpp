@@ -220,5 +220,86 @@ TEST_F(Placement, PagesCommitOnControlNodesWhileThoseWork) {
   EXPECT_EQ(slower_than(50ms), 0);
 }
 
+TEST_F(Placement, ALostNodeIsNoticedAndItsBlobsGoToNodesThatAreKnownAlready) {
+  const uint32_t lost = *partners.begin();
+  const int held = write(200)[lost];
+  storage.loop.run_for(10s);
+  const auto all_cover_it = [&] {
+    return std::ranges::all_of(std::views::iota(0U, storage.size()), [&](uint32_t node) {
+      return node == lost || storage.report(node).covered.contains(StorageId{lost});
+    });
+  };
+  ASSERT_FALSE(all_cover_it());
+  storage.world(lost).power_off();
+  EXPECT_TRUE(storage.within(3s, [&] { return storage.single_copies() == held && all_cover_it(); }));
+  EXPECT_TRUE(storage.within(35s, [&] { return storage.single_copies() == 0; }));
+  EXPECT_TRUE(storage.all_on_two_disks(lost));
+  for (uint32_t node = 1; node < storage.size(); ++node) {
+    EXPECT_TRUE(partners.contains(node) || storage.metric(node, "stored_blobs") == 0) << node;
+  }
+
+  storage.restart(20, [](SimDisk& disk) { disk.wipe(); });
+  storage.loop.run_for(10s);
+  EXPECT_FALSE(storage.report(20).covered.contains(StorageId{lost})) << "it cannot know what they shared";
+}
+
+TEST_F(Placement, RepairWakesOtherNodesWhenItKnowsNone) {
+  const uint32_t holder = *partners.begin();
+  write(100);
+  storage.loop.run_for(10s);
+  storage.retire(0);
+  EXPECT_TRUE(storage.within(3s, [&] { return storage.all_on_two_disks(0); }));
+  EXPECT_EQ(storage.metric(hosts, "stored_blobs"), 0);
+  EXPECT_EQ(storage.metric(holder, "single_copy_blobs"), 0);
+}
+
+struct IdleCost {
+  size_t connections = 0;  ///< That its builder and its storage node have dialled.
+  double messages_per_second = 0;
+};
+
+/// Of the busiest data host, once every builder has stored some packs.
+IdleCost idle_cost(uint32_t hosts) {
+  SimulatedStorage storage(striped(hosts));
+  std::vector<std::unique_ptr<StorageClient>> builders;
+  for (uint32_t host = 0; host < hosts; ++host) {
+    storage.client = storage.new_builder(host);
+    storage.loop.run_for(10ms);
+    for (int pack = 0; pack < 40; ++pack) {
+      storage.start_put(pack_of(1), 100);
+    }
+    builders.push_back(std::move(storage.client));
+  }
+  storage.loop.run_for(8s);
+  EXPECT_TRUE(storage.all_acknowledged());
+
+  std::map<std::string, int> sent;
+  storage.network.tap = [&](NodeId from, NodeId /*to*/, std::vector<Message>& /*messages*/) {
+    sent[from.value < storage.config.nodes.size() ? storage.config.node(from).host : "clients"] += 1;
+  };
+  storage.loop.run_for(3s);
+  storage.network.tap = nullptr;
+  IdleCost most;
+  for (uint32_t host = 0; host < hosts; ++host) {
+    size_t connections = 0;
+    for (const Node& node : storage.config.nodes_of(Role::storage)) {
+      connections += builders[host]->world.is_open(peer_of(node)) ? 1 : 0;
+      connections += storage.world(host).is_open(peer_of(node)) ? 1 : 0;
+    }
+    most = {std::max(most.connections, connections),
+            std::max(most.messages_per_second, sent[fmt::format("host-{}", host)] / 3.0)};
+  }
+  return most;
+}
+
+TEST(IdleStorage, CostsEachHostTheSameInALargeClusterAsInASmallOne) {
+  const IdleCost small = idle_cost(20);
+  const IdleCost large = idle_cost(150);
+  EXPECT_EQ(large.connections, 9 + 8);
+  EXPECT_LE(large.connections, small.connections);
+  EXPECT_LT(small.messages_per_second, 110);
+  EXPECT_LE(large.messages_per_second, small.messages_per_second);
+}
+
 }  // namespace
 }  // namespace pluck

@@ -112,6 +112,21 @@ TEST(Writing, ASmallPackOvertakesALargeOneThatIsHeldUp) {
   EXPECT_TRUE(storage.loop.run_until([&] { return large.ref.has_value(); }));
 }
 
+TEST(Writing, SmallPacksShareTheirSyncsOnceTheDiskIsBusy) {
+  SimulatedStorage storage("ab");
+  for (SimDisk& disk : storage.disks) {
+    disk.conditions.delay = 8ms;
+  }
+  for (int pack = 0; pack < 400; ++pack) {
+    storage.start_put(pack_of(1), 50'000);
+    storage.loop.run_for(2500us);
+  }
+  ASSERT_TRUE(storage.loop.run_until([&] { return storage.all_acknowledged(); }));
+  const Duration longest = std::ranges::max(storage.blobs | std::views::transform(&Blob::took));
+  EXPECT_LT(storage.metric(0, "syncs_total").value(), 4 / 0.016 + 10) << "four at a time, of 16 ms each";
+  EXPECT_LT(longest, 40ms);
+}
+
 TEST(Writing, SurvivesTheLossOfEitherConnection) {
   for (const Peer lost : {peer_of(NodeId{0}), peer_of(NodeId{0}, 1)}) {
     SimulatedStorage storage("ab");
@@ -190,6 +205,18 @@ TEST(Space, PacksThatAreQueuedWhenTheirRunIsReleasedLeaveNothing) {
   EXPECT_EQ(storage.total("stored_blobs"), 0);
   for (const Bytes& pack : packs) {
     EXPECT_EQ(storage.find_on_disk(0, {pack}), nullptr);
+  }
+}
+
+TEST(Space, ALargeReleaseFreesEverythingInSteps) {
+  SimulatedStorage storage("ab");
+  storage.put_many(40'000, 16);
+  storage.release(1);
+  storage.loop.run_for(1s);
+  EXPECT_EQ(storage.total("stored_blobs"), 2 * 10'000) << "the pages";
+  EXPECT_EQ(storage.single_copies(), 0);
+  for (const auto& [name, file] : storage.disks[0].files) {
+    EXPECT_FALSE(name.starts_with("run")) << name;
   }
 }
 
