@@ -8,7 +8,6 @@ namespace {
 constexpr size_t parallel_page_segments = 2;
 constexpr size_t parallel_pack_segments = 4;
 constexpr uint64_t full_group_bytes = 4U << 20;
-constexpr uint64_t small_group_bytes = 1U << 20;
 constexpr size_t full_group_entries = 1024;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
@@ -88,22 +87,12 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
   });
 }
 
-bool SegmentWriter::should_gather(const Stream& stream) {
-  const auto is_small = [](const auto& writes) {
-    uint64_t bytes = 0;
-    return std::ranges::all_of(writes, [&](const Write& write) { return (bytes += cost_of(write.entry)) < small_group_bytes; });
-  };
-  return is_small(stream.queue) && std::ranges::any_of(stream.open, [&](const OpenSegment& open) {
-           return !open.writing.empty() && is_small(open.writing);
-         });
-}
-
 void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane) {
   const auto [run, run_id] = holds;
   if (is_failing(lane)) {
     refuse_queued(stream);
   }
-  while (!stream.queue.empty() && !(run && should_gather(stream))) {
+  while (!stream.queue.empty()) {
     auto open =
         std::ranges::find_if(stream.open, [](const OpenSegment& each) { return each.writing.empty(); });
     if (open == stream.open.end()) {

@@ -74,8 +74,6 @@ class SegmentWriter {
   /// The open segment that must be finished early to save memory, if any.
   std::optional<SegmentId> find_surplus() const;
   void close_finished(Stream& stream, Disk::Lane lane, std::optional<SegmentId> surplus);
-  /// Whether the queued packs are few, and can share a sync after an append that will soon be done.
-  static bool should_gather(const Stream& stream);
   void drain(const Holds& holds, Stream& stream, Disk::Lane lane);
   void append(Stream& stream, OpenSegments::iterator open, Disk::Lane lane);
   void on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane, const Result<>& result);
