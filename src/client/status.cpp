@@ -178,12 +178,14 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
 /// Nobody can answer for the blobs that two silent nodes share.
 std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& status) const {
   std::optional<uint64_t> sum;
-  size_t silent = 0;
-  bool is_covered = true;
+  std::vector<StorageId> silent;
+  std::vector<const Report*> witnesses;
   for (const Node& node : config_.nodes_of(Role::storage)) {
     const std::optional<Report>& report = reports_[node.id.value];
     if (!report || find_metric(*report, "disk_out")) {
-      silent += status.is_retired(node.id) ? 0 : 1;
+      if (!status.is_retired(node.id)) {
+        silent.emplace_back(node.index);
+      }
       continue;
     }
     const std::optional<double> count = find_metric(*report, "single_copy_blobs");
@@ -191,9 +193,13 @@ std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& sta
       return std::nullopt;
     }
     sum = sum.value_or(0) + static_cast<uint64_t>(*count);
-    is_covered = is_covered && (status.is_retired(node.id) || find_metric(*report, "covered_partners") == 1);
+    if (!status.is_retired(node.id)) {
+      witnesses.push_back(&*report);
+    }
   }
-  return sum != 0 || silent == 0 || (silent == 1 && is_covered) ? sum : std::nullopt;
+  const auto covers = [&](const Report* report) { return report->covered.contains(silent.front()); };
+  const bool is_sure = silent.empty() || (silent.size() == 1 && std::ranges::all_of(witnesses, covers));
+  return sum != 0 || is_sure ? sum : std::nullopt;
 }
 
 }  // namespace pluck

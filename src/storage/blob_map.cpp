@@ -54,7 +54,8 @@ void BlobMap::erase(const BlobId& id) {
 }
 
 std::optional<BlobId> BlobMap::for_each_in(absl::FunctionRef<bool(SegmentId)> is_wanted,
-                          absl::FunctionRef<void(const BlobId&)> visit, BlobId from, size_t limit) {
+                                           absl::FunctionRef<void(const BlobId&)> visit, BlobId from,
+                                           size_t limit) {
   size_t seen = 0;
   for (auto next = chunks_.lower_bound(from); next != chunks_.end();) {
     const BlobId start = next->first;

@@ -27,10 +27,11 @@ class BlobMap {
   void erase(const BlobId& id);
   size_t size() const { return size_; }
 
-  /// Calls `visit` with the blobs of the wanted segments, which it may erase. It looks at about `limit` blobs,
-  /// starting with `from`, and returns where to go on, if there are more.
+  /// Calls `visit` with the blobs of the wanted segments, which it may erase. It looks at about `limit`
+  /// blobs, starting with `from`, and returns where to go on, if there are more.
   std::optional<BlobId> for_each_in(absl::FunctionRef<bool(SegmentId)> is_wanted,
-                   absl::FunctionRef<void(const BlobId&)> visit, BlobId from = {}, size_t limit = SIZE_MAX);
+                                    absl::FunctionRef<void(const BlobId&)> visit, BlobId from = {},
+                                    size_t limit = SIZE_MAX);
 
  private:
   static constexpr uint64_t chunk_serials = 4096;

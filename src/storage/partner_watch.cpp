@@ -182,7 +182,8 @@ void PartnerWatch::add_pass_work(Compare& question) {
   if (!passing_for_ && incarnation_ && !gone_ && world_.now() >= next_pass_) {
     passing_for_ = incarnation_;
     pass_from_ = BlobId{};
-    next_pass_ = world_.now() + std::max<Duration>(least_pass_interval, pass_interval_per_blob * pairing_.blobs.size());
+    next_pass_ = world_.now() +
+                 std::max<Duration>(least_pass_interval, pass_interval_per_blob * pairing_.blobs.size());
   }
   while (passing_for_ && pass_from_ && unclear_.empty() && question.digests.size() < max_compared_digests) {
     const InventoryDigest digest = digest_of(pairing_.blobs, *pass_from_, highest_blob_id, max_digest_blobs);

@@ -72,7 +72,8 @@ class StorageNode final : public Machine {
     }
     locator_.step();
     const bool disk_is_busy = writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes;
-    const Instant next = std::min({writer_.step(), inspector_.step(disk_is_busy), space_.step(), next_release_});
+    const Instant next =
+        std::min({writer_.step(), inspector_.step(disk_is_busy), space_.step(), next_release_});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -268,7 +269,11 @@ class StorageNode final : public Machine {
   }
 
   void answer(Peer peer, const AskReport& /*ask*/) {
-    world_.send(peer, Report{.ready = is_ready(), .clock = world_.clock(), .metrics = metrics(), .alarms = alarms(), .covered = repairs() ? repair_->covered() : RangeSet<StorageId>{}});
+    world_.send(peer, Report{.ready = is_ready(),
+                             .clock = world_.clock(),
+                             .metrics = metrics(),
+                             .alarms = alarms(),
+                             .covered = repairs() ? repair_->covered() : RangeSet<StorageId>{}});
   }
 
   /// A refused folder holds nothing of this cluster's, and its partners count what it should hold.

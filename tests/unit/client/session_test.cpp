@@ -205,10 +205,11 @@ TEST_F(StatusTest, TakesTheLeadersCountsOrElseTheHighest) {
 
 TEST_F(StatusTest, SingleCopiesAreZeroOnceTheOthersAnswerForOneSilentNode) {
   nodes[5].world.crash();
-  nodes[3].report.metrics = {{"single_copy_blobs", 0}, {"covered_partners", 1}};
-  nodes[4].report.metrics = {{"single_copy_blobs", 0}, {"covered_partners", 0}};
+  nodes[3].report.metrics = nodes[4].report.metrics = {{"single_copy_blobs", 0}};
+  nodes[3].report.covered.add({StorageId{1}, StorageId{3}});
+  nodes[4].report.covered.add({StorageId{0}, StorageId{1}});
   EXPECT_EQ(ask().single_copy_blobs, std::nullopt);
-  nodes[4].report.metrics = nodes[3].report.metrics;
+  nodes[4].report.covered.add({StorageId{2}, StorageId{3}});
   EXPECT_EQ(ask().single_copy_blobs, 0);
   nodes[4].world.crash();
   EXPECT_EQ(ask().single_copy_blobs, std::nullopt);
