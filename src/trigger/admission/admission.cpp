@@ -25,6 +25,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
       planner_(planner),
       claims_(claims),
       departures_(departures),
+      size_limit_(context.config.detector, dispatcher.groups()),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
       groups_(dispatcher.groups().size()) {
@@ -67,7 +68,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
     return *cause == DeadCause::storage ? busy("storage is full") : busy("backlog is full");
   }
-  if (is_large(config.detector, samples, modules.size()) && !has_own_room(share) &&
+  if (size_limit_.is_large(samples, modules.size()) && !has_own_room(share) &&
       !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
     return busy("backlog of large triggers is full");
   }

@@ -91,6 +91,7 @@ class Admission {
   const PlanningDesk& planner_;
   const ClaimBook& claims_;
   const Departures& departures_;
+  SizeLimit size_limit_;
   BacklogGauge gauge_;
   int64_t hold_samples_;
   std::vector<Share> shares_;

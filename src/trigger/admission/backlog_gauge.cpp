@@ -21,7 +21,8 @@ BacklogGauge::BacklogGauge(World& world, const Dispatcher& dispatcher, size_t bu
       assumed_bytes_per_second * static_cast<double>(builders) / static_cast<double>(drains_.size());
   for (ByLane<Drain>& drains : drains_) {
     for (const Lane lane : all_lanes) {
-      drains[lane].bytes_per_second = assumed;
+      // A few large triggers can ask for seconds of work before any of it has been measured.
+      drains[lane].bytes_per_second = lane == Lane::large ? assumed / 2 : assumed;
     }
   }
 }

@@ -67,9 +67,12 @@ std::span<const uint32_t> Dispatcher::builders_for(uint32_t group) const {
   return std::ranges::any_of(own_builders_[group], is_usable) ? own_builders_[group] : all_builders_;
 }
 
+/// Once normal jobs queue too, bulk ones get as much room. They then keep at least half of the speed at which
+/// their triggers were admitted.
 bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, Lane lane) const {
   const Load& load = builders_[builder].loads[lane];
-  const uint64_t full_jobs = lane == Lane::large ? full_bulk_jobs_per_builder : jobs_per_builder;
+  const bool yields = lane == Lane::large && queues_[group][Lane::small].waiting.empty();
+  const uint64_t full_jobs = yields ? full_bulk_jobs_per_builder : jobs_per_builder;
   return load.jobs < jobs_per_builder && load.bytes < full_jobs * most_job_bytes(groups_[group]) &&
          context_.builders.is_usable(builder);
 }

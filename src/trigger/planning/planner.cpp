@@ -1,6 +1,5 @@
 #include "trigger/planning/planner.h"
 
-#include "trigger/planning/job_limits.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
@@ -98,6 +97,7 @@ void depend_on_window(Plan& trigger, const std::shared_ptr<SharedWindow>& window
 Planner::Planner(const Config& config, Instant now)
     : detector_(config.detector),
       groups_(config),
+      size_limit_(detector_, groups_),
       job_interval_(job_interval(config, groups_)),
       job_samples_(static_cast<int64_t>(job_bytes / (detector_.sample_bytes() * detector_.links_per_module))),
       stripes_(stripes_per_builder * config.nodes_of(Role::builder).size()),
@@ -157,7 +157,7 @@ void Planner::plan(Wish wish) {
   static_cast<Wish&>(trigger) = std::move(wish);
   ++plans_;
   budget_.spend_on_trigger(trigger.modules.size());
-  if (is_large(detector_, trigger.samples, trigger.modules.size())) {
+  if (size_limit_.is_large(trigger.samples, trigger.modules.size())) {
     trigger.lane = Lane::large;
     part_bytes_ = std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes);
   } else {

@@ -8,6 +8,7 @@
 
 #include "trigger/planning/coverage.h"
 #include "trigger/planning/fair_shares.h"
+#include "trigger/planning/job_limits.h"
 #include "trigger/planning/open_windows.h"
 #include "trigger/planning/plan_pool.h"
 
@@ -73,6 +74,7 @@ class Planner {
 
   Geometry detector_;
   ReadoutGroups groups_;
+  SizeLimit size_limit_;
   Duration job_interval_;
   int64_t job_samples_;  ///< Of one module.
   uint64_t stripes_;

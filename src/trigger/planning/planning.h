@@ -10,12 +10,6 @@
 
 namespace pluck {
 
-/// A large trigger's work is bulk.
-inline bool is_large(const Geometry& detector, SampleRange samples, size_t modules) {
-  constexpr size_t few_modules = 32;
-  return detector.module_bytes(samples) * modules > (modules > few_modules ? 512U << 10 : 16U << 20);
-}
-
 /// A trigger whose samples can be fetched now.
 struct Wish {
   TriggerId id;
