@@ -128,15 +128,17 @@ SampleSet ClaimBook::put_claims(ModuleId module, SampleSet spans, size_t& room, 
 Keep ClaimBook::next_keep(uint32_t index) {
   Readout& readout = readouts_[index];
   Keep keep{.epoch = epoch_, .serial = ++serial_, .through = claimed_, .changes = KeepChanges{readout.base}};
-  size_t room = ranges_left_ + least_ranges;
+  // A silent node falls ever further behind, and what it is sent is most likely lost.
+  const size_t allowed = readout.is_passed_over ? 0 : ranges_left_;
+  size_t room = allowed + least_ranges;
   Unanswered sent{keep.serial};
   for (size_t place = 0; place < readout.modules.size(); ++place) {
     spread_changes(readout.modules[place]);
     sent.behind.push_back(put_claims(readout.modules[place], readout.behind[place], room, keep));
   }
-  ranges_left_ = std::min(ranges_left_, room - std::min(room, least_ranges));
+  ranges_left_ -= allowed - std::min(allowed, room - std::min(room, least_ranges));
   keep.changes->is_last = std::ranges::all_of(sent.behind, &SampleSet::empty);
-  readout.is_urgent = !keep.changes->is_last;
+  readout.is_urgent = !keep.changes->is_last && !readout.is_passed_over;
   readout.unanswered.push_back(std::move(sent));
   if (readout.unanswered.size() > most_unanswered) {
     readout.unanswered.pop_front();
@@ -165,7 +167,10 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
 
 void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
   const bool was_silent = std::exchange(readouts_[readout].is_passed_over, is_silent);
-  has_return_ = has_return_ || (was_silent && !is_silent);
+  if (was_silent && !is_silent) {
+    has_return_ = true;
+    readouts_[readout].is_urgent = true;
+  }
 }
 
 void ClaimBook::review() {

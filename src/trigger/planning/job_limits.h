@@ -29,7 +29,8 @@ class SizeLimit {
   }
 
   bool is_large(SampleRange samples, size_t modules) const {
-    return detector_.module_bytes(samples) * modules > (modules > few_modules ? most_wide_bytes_ : most_bytes);
+    return detector_.module_bytes(samples) * modules >
+           (modules > few_modules ? most_wide_bytes_ : most_bytes);
   }
 
  private:

@@ -102,6 +102,19 @@ TEST_F(ClaimBookTest, ABacklogGoesInPartsAndIsNotSentAgain) {
   EXPECT_TRUE(in_force() == needed());
 }
 
+TEST_F(ClaimBookTest, ASilentNodeGetsLittleUntilItAnswers) {
+  for (int64_t number = 0; number < 50'000; ++number) {
+    claim(2 * number, 1, number % modules);
+  }
+  book_.pass_over(0, true);
+  EXPECT_LE(exchange(), 256);
+  EXPECT_FALSE(book_.is_urgent(0));
+  book_.pass_over(0, false);
+  EXPECT_TRUE(book_.is_urgent(0));
+  exchange();
+  EXPECT_TRUE(in_force() == needed());
+}
+
 TEST_F(ClaimBookTest, TheClaimsInForceAreAlwaysWhatWasNeededWhenTheirKeepWasWritten) {
   std::mt19937 random(1);
   std::map<uint64_t, Frames> needed_at;
