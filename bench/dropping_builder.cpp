@@ -12,6 +12,12 @@ constexpr Duration least_age = 2ms;
 constexpr Duration greatest_age = 250ms;
 constexpr Duration release_interval = 100ms;
 
+std::vector<uint32_t> all_readouts(const Config& config) {
+  std::vector<uint32_t> all;
+  std::ranges::transform(config.nodes_of(Role::readout), std::back_inserter(all), &Node::index);
+  return all;
+}
+
 class DroppingBuilder final : public Machine {
  public:
   DroppingBuilder(World& world, const Config& config, const Node& self, BuildingLoad load,
@@ -24,21 +30,24 @@ class DroppingBuilder final : public Machine {
         window_samples_(load.window / config.detector.sample_period),
         spacing_samples_(load.spacing / config.detector.sample_period),
         windows_per_job_(std::max<int64_t>(1, static_cast<int64_t>(job_bytes / bytes_per_window()))),
-        fetcher_(world, config, self, [this](PackDraft& draft) { drop(draft); }, std::move(find_rings)) {}
+        readouts_(world, config.nodes_of(Role::readout), all_readouts(config)),
+        fetcher_(world, config, self, readouts_, std::move(find_rings)) {}
 
   void on_close(Peer peer) override {
-    if (fetcher_.owns(peer)) {
-      fetcher_.on_close(peer);
+    if (const std::optional<uint32_t> readout = readouts_.index_of(peer)) {
+      readouts_.on_close(*readout);
+      fetcher_.on_close(*readout);
     }
   }
 
   bool on_message(Peer peer, const Message& message) override {
-    return message.kind == Kept::kind || (fetcher_.owns(peer) && fetcher_.on_message(peer, message));
+    const std::optional<uint32_t> readout = readouts_.index_of(peer);
+    return message.kind == Kept::kind || (readout && fetcher_.on_message(*readout, message));
   }
 
   Instant step() override {
     const Instant now = world_.now();
-    if (fetcher_.unreachable_sources() == 0) {
+    if (readouts_.reaches_neighbours()) {
       start_jobs();
     }
     if (self_.index == 0 && now >= next_release_) {
@@ -64,7 +73,7 @@ class DroppingBuilder final : public Machine {
     for (const uint64_t end = job_at(least_age); next_job_ < end && open_jobs_ < jobs_per_builder;
          next_job_ += builders) {
       ++open_jobs_;
-      fetcher_.fetch(std::make_shared<PackDraft>(Peer{}, job(next_job_), config_.detector));
+      fetcher_.fetch(std::make_shared<PackDraft>(job(next_job_), config_.detector, [this](PackDraft& draft) { drop(draft); }));
     }
   }
 
@@ -108,6 +117,7 @@ class DroppingBuilder final : public Machine {
   int64_t window_samples_;
   int64_t spacing_samples_;
   int64_t windows_per_job_;
+  Dialler readouts_;
   Fetcher fetcher_;
   uint64_t next_job_ = 0;
   size_t open_jobs_ = 0;

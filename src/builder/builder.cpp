@@ -1,9 +1,7 @@
 #include "builder/builder.h"
 
-#include <set>
-
 #include "blob/blob_store.h"
-#include "builder/fetcher.h"
+#include "builder/batches.h"
 #include "builder/keep_relay.h"
 
 namespace pluck {
@@ -11,7 +9,7 @@ namespace {
 
 /// Far more than a leader hands out. It is reached only if leaders come and go while storage takes nothing.
 constexpr size_t max_jobs = 256;
-/// How long a new builder waits for all of its connections before it takes jobs without some.
+/// How long a new builder waits for the connections to its neighbours before it takes jobs without some.
 constexpr Duration warm_up = 1s;
 
 bool is_sensible(const Job& job, const Geometry& detector) {
@@ -34,28 +32,34 @@ class Builder : public Machine {
  public:
   Builder(World& world, const Config& config, const Node& self, FindRings find_rings)
       : world_(world),
-        index_(self.index),
         detector_(config.detector),
+        self_(self.index),
+        sites_(config, self),
         blobs_(BlobStore::create(world, config)),
-        fetcher_(
-            world, config, self, [this](PackDraft& draft) { store(draft); }, std::move(find_rings)),
-        relay_(world, config),
+        readouts_(world, config.nodes_of(Role::readout), sites_.neighbour_readouts()),
+        fetcher_(world, config, self, readouts_, std::move(find_rings)),
+        relay_(world, readouts_),
+        maker_(world, config, self, fetcher_, *blobs_),
+        batches_(world, config, self, sites_, maker_, [this] { return take_bytes_fetched(); }),
         warm_at_(world.now() + warm_up) {}
 
   void on_open(Peer peer) override {
     if (blobs_->owns(peer)) {
       blobs_->on_open(peer);
-    } else if (fetcher_.owns(peer)) {
-      relay_.on_open(peer);
+    } else if (const std::optional<uint32_t> readout = readouts_.index_of(peer)) {
+      relay_.on_open(*readout);
     }
   }
 
   void on_close(Peer peer) override {
     if (blobs_->owns(peer)) {
       blobs_->on_close(peer);
-    } else if (fetcher_.owns(peer)) {
-      relay_.on_close(peer);
-      fetcher_.on_close(peer);
+    } else if (const std::optional<uint32_t> readout = readouts_.index_of(peer)) {
+      readouts_.on_close(*readout);
+      relay_.on_close(*readout);
+      fetcher_.on_close(*readout);
+    } else if (batches_.owns(peer)) {
+      batches_.on_close(peer);
     }
   }
 
@@ -63,101 +67,102 @@ class Builder : public Machine {
     if (blobs_->owns(peer)) {
       return blobs_->on_message(peer, message);
     }
-    if (fetcher_.owns(peer)) {
-      return relay_.on_message(peer, message) || fetcher_.on_message(peer, message);
+    if (const std::optional<uint32_t> readout = readouts_.index_of(peer)) {
+      return relay_.on_message(*readout, message) || fetcher_.on_message(*readout, message);
     }
-    return dispatch<Job, KeepVia, AskBuilder, AskReport>(message,
-                                                         [&](auto body) { handle(peer, std::move(body)); });
+    if (batches_.owns(peer)) {
+      return batches_.on_message(peer, message);
+    }
+    return dispatch<Job, MakePart, KeepVia, AskBuilder, AskReport>(
+        message, [&](auto body) { handle(peer, std::move(body)); });
   }
 
+  /// Each stage may give work to those after it.
   Instant step() override {
-    const Instant fetcher_due = std::min(relay_.step(), fetcher_.step());
-    return std::min(fetcher_due, blobs_->step());
+    return std::min({batches_.step(), relay_.step(), fetcher_.step(), readouts_.step(), blobs_->step()});
   }
 
  private:
   void handle(Peer leader, Job job) {
-    if (open_jobs_.size() >= max_jobs || !is_sensible(job, detector_)) {
+    if (batches_.size() >= max_jobs || !is_sensible(job, detector_)) {
       world_.close(leader);
-      return;
-    }
-    // A leader that took this builder for silent may send a job that it is still working on.
-    if (!open_jobs_.emplace(leader, job.epoch, job.number).second) {
-      return;
-    }
-    fetcher_.fetch(std::make_shared<PackDraft>(leader, std::move(job), detector_));
-  }
-
-  void handle(Peer leader, const KeepVia& via) {
-    if (!relay_.pass_on(leader, via)) {
-      world_.close(leader);
+    } else {
+      batches_.start(leader, std::move(job));
     }
   }
 
-  void handle(Peer peer, AskBuilder /*ask*/) {
-    world_.send(
-        peer, BuilderState{is_warm() && blobs_->can_store(BlobKind::pack) && open_jobs_.size() < max_jobs / 2,
-                           relay_.unreached()});
+  void handle(Peer builder, MakePart order) {
+    const auto answer = [this, builder, request = order.request](PartOutcome outcome) {
+      world_.send(builder, PartDone{request, std::move(outcome), take_bytes_fetched()});
+    };
+    if (!is_sensible(order.job, detector_)) {
+      world_.close(builder);
+    } else if (maker_.is_able()) {
+      maker_.make({std::move(order.job), [this, builder] { return world_.is_open(builder); }, answer});
+    } else {
+      answer(not_made(order.job.only, self_));
+    }
+  }
+
+  void handle(Peer leader, KeepVia via) {
+    if (via.readout < readouts_.size()) {
+      relay_.pass_on(leader, std::move(via));
+    } else {
+      world_.close(leader);
+    }
+  }
+
+  void handle(Peer peer, const AskBuilder& ask) {
+    for (const Range<uint32_t> range : ask.in_doubt.ranges) {
+      for (uint32_t readout = range.begin; readout < std::min<size_t>(range.end, readouts_.size()); ++readout) {
+        readouts_.use(readout);
+      }
+    }
+    world_.send(peer, BuilderState{is_warm() && maker_.is_able() && batches_.size() < max_jobs / 2,
+                                   readouts_.unreached()});
   }
 
   void handle(Peer peer, AskReport /*ask*/) {
     // Full disks must not keep the cluster from coming up, or nobody could release a run.
     Report report{.ready = is_warm() && blobs_->can_store(BlobKind::page), .clock = world_.clock()};
-    report.metrics = {{"jobs_total", static_cast<double>(finished_jobs_)},
-                      {"open_jobs", static_cast<double>(open_jobs_.size())},
-                      {"credit_bytes", static_cast<double>(fetcher_.credit_bytes())},
+    report.metrics = {{"jobs_total", static_cast<double>(batches_.finished())},
+                      {"open_jobs", static_cast<double>(batches_.size())},
+                      {"parts_total", static_cast<double>(maker_.parts_made())},
+                      {"parts_taken_over_total", static_cast<double>(batches_.parts_taken_over())},
+                      {"credit_bytes", static_cast<double>(fetcher_.cap_bytes())},
                       {"fetched_bytes_total", static_cast<double>(fetcher_.bytes_fetched())}};
     if (!blobs_->can_store(BlobKind::pack)) {
       report.alarms.emplace_back("fewer than two storage nodes take its packs");
     }
-    if (const size_t unreachable = fetcher_.unreachable_sources()) {
-      report.alarms.push_back(fmt::format("it cannot reach {} of the readout nodes", unreachable));
+    uint32_t unreached = 0;
+    for (const Unreached& some : readouts_.unreached()) {
+      unreached += some.readouts.size();
+    }
+    if (unreached > 0) {
+      report.alarms.push_back(fmt::format("it cannot reach {} of the readout nodes", unreached));
     }
     world_.send(peer, report);
   }
 
-  bool is_warm() const { return world_.now() >= warm_at_ || fetcher_.unreachable_sources() == 0; }
-
-  void store(PackDraft& draft) {
-    auto [parts, part, lagging] = draft.finish();
-    const Job& job = draft.job();
-    part.builder = index_;
-    JobDone report{.epoch = job.epoch, .number = job.number, .parts = {part}, .lagging = std::move(lagging)};
-    const Peer leader = draft.leader();
-    if (parts.empty() || !world_.is_open(leader)) {
-      finish(leader, std::move(report));
-      return;
-    }
-    blobs_->put_pack({.kind = BlobKind::pack, .run = job.run, .epoch = job.epoch, .run_id = job.run_id},
-                     std::move(parts),
-                     [this, leader, done = std::move(report)](const std::optional<BlobRef>& pack) mutable {
-                       Part& made = done.parts.front();
-                       if (pack) {
-                         made.pack.blob = *pack;
-                       } else {
-                         made = {.links = made.links, .deferred = made.links, .builder = index_};
-                       }
-                       finish(leader, std::move(done));
-                     });
+  bool is_warm() const {
+    return world_.now() >= warm_at_ || (readouts_.reaches_neighbours() && batches_.reaches_neighbours());
   }
 
-  void finish(Peer leader, JobDone report) {
-    report.bytes_fetched = fetcher_.bytes_fetched() - bytes_reported_;
-    bytes_reported_ += report.bytes_fetched;
-    world_.send(leader, report);
-    open_jobs_.erase({leader, report.epoch, report.number});
-    ++finished_jobs_;
+  uint64_t take_bytes_fetched() {
+    return fetcher_.bytes_fetched() - std::exchange(bytes_reported_, fetcher_.bytes_fetched());
   }
 
   World& world_;
-  uint32_t index_;
   Geometry detector_;
+  uint32_t self_;
+  Sites sites_;
   std::unique_ptr<BlobStore> blobs_;
+  Dialler readouts_;
   Fetcher fetcher_;
   KeepRelay relay_;
+  PartMaker maker_;
+  Batches batches_;
   Instant warm_at_;
-  std::set<std::tuple<Peer, Epoch, JobNumber>> open_jobs_;
-  uint64_t finished_jobs_ = 0;
   uint64_t bytes_reported_ = 0;
 };
 

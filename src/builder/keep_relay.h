@@ -1,41 +1,36 @@
 #pragma once
 
 #include <map>
-#include <span>
-#include <vector>
+#include <optional>
 
+#include "builder/dialler.h"
 #include "core/silence.h"
-#include "format/builder_messages.h"
-#include "net/world.h"
 
 namespace pluck {
 
-/// Lends the builder's connections to a leader that cannot reach a readout node itself, and knows which nodes
-/// the builder cannot reach either. So one broken path costs no samples, and delays no `accepted` for long.
+/// Lends the builder's connections to a leader that cannot reach a readout node itself. So one broken path
+/// costs no samples, and delays no `accepted` for long.
 class KeepRelay {
  public:
-  KeepRelay(World& world, const Config& config);
+  KeepRelay(World& world, Dialler& readouts) : world_(world), readouts_(readouts) {}
 
-  /// False if there is no such readout node.
-  bool pass_on(Peer leader, const KeepVia& via);
+  void pass_on(Peer leader, KeepVia via);
   /// For every message from a readout node. True if it was a Kept, which has gone back to the leader.
-  bool on_message(Peer readout, const Message& message);
-  void on_open(Peer readout);
-  void on_close(Peer readout);
+  bool on_message(uint32_t readout, const Message& message);
+  void on_open(uint32_t readout);
+  void on_close(uint32_t readout) { errands_.erase(readout); }
   Instant step();
-
-  std::vector<Unreached> unreached() const;
 
  private:
   struct Errand {
     Peer leader;
+    std::optional<Keep> unsent;  ///< While the connection is being opened.
     Silence silence;
   };
 
   World& world_;
-  std::span<const Node> readouts_;
+  Dialler& readouts_;
   std::map<uint32_t, Errand> errands_;
-  std::map<uint32_t, Instant> closed_since_;
 };
 
 }  // namespace pluck

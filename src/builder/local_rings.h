@@ -10,15 +10,14 @@ namespace pluck {
 
 /// The rings of a readout node on the builder's own host. Copying from them spares two copies and TCP.
 ///
-/// The node is still asked first: it claims the ranges and says when the samples are there. Only whole pieces
-/// are taken, under the same check of the stamps as in the node, so it stays the one judge of what is
-/// missing.
+/// Only whole pieces are taken, under the same check of the stamps as in the node, so it stays the one judge of
+/// what is missing or late.
 class LocalRings {
  public:
   /// attach_block() has accepted the memory, and `owner` keeps it alive.
   LocalRings(const RingLayout& layout, Memory memory, std::shared_ptr<const void> owner = {});
 
-  /// Completes the answer to a Fetch that was `in_place`, and returns the payload that the node left out.
+  /// Fills in the pieces that `reply` has as ready, and returns their bytes.
   /// Nothing if any sample is not in the rings.
   std::optional<Bytes> complete(std::span<const Piece> pieces, Fetched& reply) const;
 

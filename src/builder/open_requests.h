@@ -2,25 +2,21 @@
 
 #include <absl/container/btree_map.h>
 
-#include <boost/dynamic_bitset.hpp>
 #include <vector>
 
 #include "builder/pending.h"
 
 namespace pluck {
 
-/// The requests that have been sent and not answered. The sources that owe replies can be listed without
-/// visiting the others.
+/// The requests that have been sent and not answered, and which of their sources are late.
+///
+/// The time that replies spend in the builder's own port, or waiting for its thread, does not count against
+/// their sources.
 class OpenRequests {
  public:
   using ByNumber = absl::btree_map<uint64_t, Pending>;
-  struct Source {
-    Instant silent_since;  ///< Its last reply, or when it began to owe one.
-    ByNumber asked;
-    uint64_t bytes = 0;
-  };
 
-  explicit OpenRequests(size_t readouts) : sources_(readouts), owing_(readouts) {}
+  explicit OpenRequests(size_t readouts) : sources_(readouts) {}
 
   /// For Fetch::request.
   uint64_t new_number() { return next_number_++; }
@@ -31,14 +27,30 @@ class OpenRequests {
   Pending take(uint32_t readout, uint64_t number, Instant now);
   ByNumber take_all(uint32_t readout);
 
-  bool empty() const { return owing_.none(); }
-  /// The readout nodes with open requests, ascending.
-  std::vector<uint32_t> owing() const;
-  Source& source(uint32_t readout) { return sources_[readout]; }
+  bool empty() const { return count_ == 0; }
+  uint64_t bytes_owed(uint32_t readout) const { return sources_[readout].bytes; }
+
+  /// Takes back the loans of the sources that are quiet, and returns those that have failed.
+  std::vector<uint32_t> check(Instant now);
 
  private:
+  struct Source {
+    Instant silent_since;  ///< Its last reply, or when it began to owe one.
+    ByNumber asked;
+    uint64_t bytes = 0;
+  };
+  /// The replies that come one way: through the port, or from the builder's own host.
+  struct Queue {
+    Instant last_reply_at;
+    Instant newest_answered;  ///< When the newest request that has its reply was sent.
+  };
+
+  Queue& queue_of(const Pending& pending) { return pending.delivery == Delivery::compressed ? port_ : host_; }
+
   std::vector<Source> sources_;
-  boost::dynamic_bitset<> owing_;
+  Queue port_;
+  Queue host_;
+  size_t count_ = 0;
   uint64_t next_number_ = 0;
 };
 

@@ -3,19 +3,25 @@
 #include "format/piece_store.h"
 
 namespace pluck {
-namespace {
 
-void insert_once(std::vector<ModuleId>& ascending, ModuleId module) {
-  const auto place = std::ranges::lower_bound(ascending, module);
-  if (place == ascending.end() || *place != module) {
-    ascending.insert(place, module);
+uint64_t bytes_of(const Job& job, const Geometry& detector) {
+  uint64_t samples = 0;
+  for (const ModuleRanges& wanted : job.wanted) {
+    const LinkRange all = detector.links_of(wanted.module);
+    uint64_t links = job.only.empty() ? all.size() : 0;
+    for (const LinkRange only : job.only.ranges) {
+      links += (only & all).size();
+    }
+    for (const SampleRange range : wanted.ranges) {
+      samples += links * range.size();
+    }
   }
+  return samples * detector.sample_bytes();
 }
 
-}  // namespace
-
-PackDraft::PackDraft(Peer leader, Job job, const Geometry& detector)
-    : leader_(leader), job_(std::move(job)), detector_(detector) {
+PackDraft::PackDraft(Job job, const Geometry& detector, Complete on_complete)
+    : job_(std::move(job)), detector_(detector), on_complete_(std::move(on_complete)) {
+  RangeSet<LinkId>& links = outcome_.part.links;
   for (ModuleRanges& wanted : job_.wanted) {
     std::ranges::sort(wanted.ranges);
     SampleSet joined;
@@ -24,57 +30,88 @@ PackDraft::PackDraft(Peer leader, Job job, const Geometry& detector)
       joined.add(range);
     }
     wanted.ranges = std::move(joined.ranges);
-    report_.links.add(detector_.links_of(wanted.module));
+    links.add(detector_.links_of(wanted.module));
   }
   if (!job_.only.empty()) {
-    report_.links = report_.links & job_.only;
+    links = links & job_.only;
   }
 }
 
-void PackDraft::add(Piece piece, PieceContents contents, Bytes bytes) {
+void PackDraft::pass_on_if_complete() {
+  if (has_all_pieces() && on_complete_) {
+    std::exchange(on_complete_, {})(*this);
+  }
+}
+
+void PackDraft::add(StoredPiece piece, Bytes bytes) {
   --awaited_;
-  report_.gaps.insert(report_.gaps.end(), contents.gaps.begin(), contents.gaps.end());
-  received_.push_back({{std::move(piece), std::move(contents)}, std::move(bytes)});
+  std::vector<Gap>& gaps = outcome_.part.gaps;
+  gaps.insert(gaps.end(), piece.contents.gaps.begin(), piece.contents.gaps.end());
+  received_.push_back({std::move(piece), std::move(bytes)});
 }
 
 void PackDraft::defer(const Piece& piece) {
   --awaited_;
-  report_.deferred.add(piece.links);
+  outcome_.part.deferred.add(piece.links);
 }
 
-void PackDraft::note_lag(const Piece& piece) {
-  insert_once(lagging_, detector_.module_of(piece.links.begin));
+void PackDraft::leave_to_others(const Piece& piece) {
+  defer(piece);
+  outcome_.try_elsewhere.add(piece.links);
 }
 
 void PackDraft::give_up(const Piece& piece, GapReason reason) {
   --awaited_;
   for (LinkId link = piece.links.begin; link < piece.links.end; ++link) {
     for (const SampleRange range : piece.ranges) {
-      report_.gaps.push_back({link, range, reason});
+      outcome_.part.gaps.push_back({link, range, reason});
     }
   }
 }
 
 PackDraft::Finished PackDraft::finish() {
   PLUCK_CHECK(has_all_pieces());
+  Finished finished{.outcome = std::move(outcome_)};
+  Part& part = finished.outcome.part;
+  std::erase_if(part.gaps, [&](const Gap& gap) { return part.deferred.contains(gap.link); });
+  std::erase_if(received_, [&](const Received& got) {
+    return got.bytes.empty() || part.deferred.overlaps(got.stored.piece.links);
+  });
+  if (received_.empty()) {
+    return finished;
+  }
   // In order of link, so that a record's samples lie close together.
   std::ranges::stable_sort(received_, {}, [](const Received& got) { return got.stored.piece.links.begin; });
-  std::erase_if(report_.gaps, [this](const Gap& gap) { return report_.deferred.contains(gap.link); });
-  Finished finished{.report = std::move(report_), .lagging = std::move(lagging_)};
   PackIndex index;
-  for (Received& got : received_) {
-    if (!got.bytes.empty() && !finished.report.deferred.overlaps(got.stored.piece.links)) {
-      index.pieces.push_back(std::move(got.stored));
-      finished.parts.push_back(std::move(got.bytes));
+  index.pieces.reserve(received_.size());
+  for (auto next = received_.begin(); next != received_.end();) {
+    if (next->stored.stored_size > 0) {
+      index.pieces.push_back(std::move(next->stored));
+      finished.pack.push_back(std::move(next++->bytes));
+    } else {
+      const auto end =
+          std::find_if(next, received_.end(), [](const Received& got) { return got.stored.stored_size > 0; });
+      append_compressed({std::exchange(next, end), end}, index, finished.pack);
     }
   }
-  if (!finished.parts.empty()) {
-    finished.parts = {store_pieces(index.pieces, finished.parts, detector_)};
-    const Bytes& encoded = finished.parts.emplace_back(encode(index));
-    finished.report.pack.index_size = encoded.size();
-    finished.report.pack.index_checksum = checksum(encoded.view());
+  if (finished.pack.size() > 1) {
+    finished.pack = {Bytes::join(finished.pack)};
   }
+  const Bytes& encoded = finished.pack.emplace_back(encode(index));
+  part.pack.index_size = encoded.size();
+  part.pack.index_checksum = checksum(encoded.view());
   return finished;
+}
+
+void PackDraft::append_compressed(std::span<Received> pieces, PackIndex& index,
+                                  std::vector<Bytes>& pack) const {
+  std::vector<Bytes> samples;
+  samples.reserve(pieces.size());
+  for (Received& got : pieces) {
+    index.pieces.push_back(std::move(got.stored));
+    samples.push_back(std::move(got.bytes));
+  }
+  pack.push_back(store_pieces(std::span(index.pieces).last(pieces.size()), samples, detector_));
 }
 
 }  // namespace pluck

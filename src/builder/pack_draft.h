@@ -1,39 +1,42 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "format/builder_messages.h"
-#include "net/world.h"
 
 namespace pluck {
 
-/// A job whose pieces are coming in. It holds the readout nodes' replies as they arrived, and compresses
-/// them into the pack at the end.
+/// The samples that a job asks for, counting twice what it names twice.
+uint64_t bytes_of(const Job& job, const Geometry& detector);
+
+/// A part whose pieces are coming in. It holds them as they arrived, and at the end compresses those that
+/// their readout node has not.
 class PackDraft {
  public:
-  PackDraft(Peer leader, Job job, const Geometry& detector);
+  using Complete = std::function<void(PackDraft&)>;
+  PackDraft(Job job, const Geometry& detector, Complete on_complete = {});
 
-  Peer leader() const { return leader_; }
   const Job& job() const { return job_; }
-  const RangeSet<LinkId>& links() const { return report_.links; }
+  const RangeSet<LinkId>& links() const { return outcome_.part.links; }
   const Geometry& detector() const { return detector_; }
 
   void expect_pieces(size_t count) { awaited_ += count; }
   bool has_all_pieces() const { return awaited_ == 0; }
-  bool lacks_samples() const { return !report_.gaps.empty() || !report_.deferred.empty(); }
+  void pass_on_if_complete();
+  bool lacks_samples() const { return !outcome_.part.gaps.empty() || !outcome_.part.deferred.empty(); }
 
-  // Each expected piece ends in one of these three.
-  void add(Piece piece, PieceContents contents, Bytes bytes);
+  // Each expected piece ends in one of these four.
+  /// A stored size of 0 says that the bytes are still to be compressed.
+  void add(StoredPiece piece, Bytes bytes);
   void defer(const Piece& piece);
+  /// Defers it because this builder cannot reach its node.
+  void leave_to_others(const Piece& piece);
   void give_up(const Piece& piece, GapReason reason);
 
-  /// The piece's readout node is holding up the job.
-  void note_lag(const Piece& piece);
-
   struct Finished {
-    std::vector<Bytes> parts;  ///< The pack, or nothing if it has no samples.
-    Part report;               ///< All but the pack's name, the builder and the times.
-    std::vector<ModuleId> lagging;
+    std::vector<Bytes> pack;  ///< Empty if it has no samples.
+    PartOutcome outcome;      ///< All but the pack's name, the builder and the times.
   };
   Finished finish();
 
@@ -43,13 +46,14 @@ class PackDraft {
     Bytes bytes;
   };
 
-  Peer leader_;
+  void append_compressed(std::span<Received> pieces, PackIndex& index, std::vector<Bytes>& pack) const;
+
   Job job_;
   Geometry detector_;
+  Complete on_complete_;
   size_t awaited_ = 0;
   std::vector<Received> received_;
-  Part report_;
-  std::vector<ModuleId> lagging_;
+  PartOutcome outcome_;
 };
 
 }  // namespace pluck

@@ -2,30 +2,30 @@
 
 #include <memory>
 
-#include "builder/loan.h"
+#include "builder/cap.h"
 #include "builder/pack_draft.h"
 #include "builder/request_list.h"
 
 namespace pluck {
 
-/// A request, from when its job is cut up until its pieces go into the draft by deliver() or hand_back().
+/// A request, from when its job is cut up until its pieces go into the draft.
 struct Pending {
   std::shared_ptr<PackDraft> draft;
   Request request;
-  bool in_place = false;  ///< As in Fetch.
-  Loan loan;
+  Delivery delivery = Delivery::raw;
+  Cap::Loan loan;
   Instant turn_came = never;  ///< Since then it has been waiting for its source alone.
   Instant sent;
 
   Lane lane() const { return draft->job().lane; }
 
-  /// The checksums cover the request, so a reply to any other fails this as a damaged one does (S1).
+  /// The checksums cover the request, so a reply to any other fails this as a damaged one does (S1). A
+  /// compressed piece is checked as a reader will check it.
   bool is_answered_by(const Fetched& reply, const Bytes& payload) const;
-  void deliver(Fetched reply, const Bytes& payload);
+  /// Returns the bytes of the samples.
+  uint64_t deliver(Fetched reply, const Bytes& payload);
   /// Its source cannot be reached.
   void hand_back() const;
-  /// Its source is holding up the job.
-  void note_lag() const;
 };
 
 }  // namespace pluck

@@ -24,13 +24,12 @@ void split_links(LinkRange links, const RangeSet<LinkId>& set, Visit visit) {
 
 }  // namespace
 
-RequestList::RequestList(const Config& config, std::vector<uint64_t> request_bytes)
+RequestList::RequestList(const Config& config)
     : sample_bytes_(config.detector.sample_bytes()),
       link_runs_(link_runs_by_module(config)),
-      request_bytes_(std::move(request_bytes)),
-      latest_(request_bytes_.size()) {}
+      latest_(config.nodes_of(Role::readout).size()) {}
 
-std::vector<Request> RequestList::of(PackDraft& draft) {
+std::vector<Request> RequestList::of(PackDraft& draft, absl::FunctionRef<uint64_t(uint32_t)> most_bytes) {
   for (const ModuleRanges& wanted : draft.job().wanted) {
     for (const LinkRun& run : link_runs_[wanted.module.value]) {
       const auto take = [&](LinkRange links, bool excluded) {
@@ -38,7 +37,7 @@ std::vector<Request> RequestList::of(PackDraft& draft) {
           draft.expect_pieces(1);
           draft.give_up({links, wanted.ranges}, GapReason::excluded);
         } else {
-          add(run.readout, links, wanted.ranges);
+          add(run.readout, links, wanted.ranges, most_bytes(run.readout));
         }
       };
       split_links(run.links, draft.links(), [&](LinkRange links, bool is_wanted) {
@@ -54,15 +53,15 @@ std::vector<Request> RequestList::of(PackDraft& draft) {
   return std::exchange(requests_, {});
 }
 
-void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges) {
+void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges, uint64_t most_bytes) {
   const uint64_t row_bytes = sample_bytes_ * links.size();
-  const auto most_samples = static_cast<int64_t>(std::max<uint64_t>(1, request_bytes_[readout] / row_bytes));
+  const auto most_samples = static_cast<int64_t>(std::max<uint64_t>(1, most_bytes / row_bytes));
   const size_t most_ranges = std::min<size_t>(ranges.size(), most_samples);
   for (SampleRange rest : ranges) {
     while (!rest.empty()) {
       const SampleRange part = rest & SampleRange{rest.begin, rest.begin + most_samples};
       rest.begin = part.end;
-      Request& request = request_with_room(readout, part.size() * row_bytes);
+      Request& request = request_with_room(readout, part.size() * row_bytes, most_bytes);
       if (request.pieces.empty() || request.pieces.back().links != links) {
         request.pieces.emplace_back(Piece{links}).ranges.reserve(most_ranges);
       }
@@ -72,10 +71,10 @@ void RequestList::add(uint32_t readout, LinkRange links, const std::vector<Sampl
   }
 }
 
-Request& RequestList::request_with_room(uint32_t readout, uint64_t bytes) {
+Request& RequestList::request_with_room(uint32_t readout, uint64_t bytes, uint64_t most_bytes) {
   size_t& latest = latest_[readout];
   if (latest >= requests_.size() || requests_[latest].readout != readout ||
-      requests_[latest].bytes + bytes > request_bytes_[readout]) {
+      requests_[latest].bytes + bytes > most_bytes) {
     latest = requests_.size();
     requests_.push_back({readout});
   }

@@ -28,6 +28,10 @@ constexpr Lane last_of(Lane /*type*/) {
 }
 inline constexpr std::array all_lanes{Lane::priority, Lane::small, Lane::heavy, Lane::large, Lane::slow};
 
+constexpr bool is_bulk(Lane lane) {
+  return lane >= Lane::large;
+}
+
 template <class T>
 class ByLane {
  public:
@@ -58,7 +62,7 @@ struct Job {
 /// What became of some of a batch's links. Each wanted sample of them is in the pack or in a gap, unless its
 /// link is deferred.
 struct Part {
-  RangeSet<LinkId> links;  ///< Those of one readout host, or of all hosts that have no builder.
+  RangeSet<LinkId> links;  ///< Of one readout host, or of all those that have no builder.
   PackRef pack;            ///< Synced on two storage nodes. Of size 0 if there was no sample to store.
   std::vector<Gap> gaps;
   /// Links of which the part has no sample and no gap, because a node was silent or said "not yet". A
@@ -86,18 +90,26 @@ struct MakePart {
   Job job;
 };
 
+struct PartOutcome {
+  Part part;
+  /// The deferred links that another builder may do better with, since this one lacks their node or storage.
+  RangeSet<LinkId> try_elsewhere;
+};
+
 struct PartDone {
   static constexpr MessageKind kind = 37;
   uint64_t request = 0;
-  Part part;
+  PartOutcome outcome;
   uint64_t bytes_fetched = 0;  ///< As in JobDone.
 };
 
 struct AskBuilder {
   static constexpr MessageKind kind = 32;
+  /// Readout nodes that some builder does not reach. This one is to try them too.
+  RangeSet<uint32_t> in_doubt;
 };
 
-/// Readout nodes to which a builder has had no connection for at least this long.
+/// Readout nodes to which a builder has tried to connect, in vain, for at least this long.
 struct Unreached {
   Range<uint32_t> readouts;
   Duration lasted{};

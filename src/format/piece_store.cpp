@@ -51,6 +51,15 @@ Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples
   return stored.share(0, filled);
 }
 
+bool is_intact(const Piece& piece, const PieceContents& contents, ByteView stored, const Geometry& detector) {
+  if (stored.size() == contents.size) {
+    return piece_checksum(piece, contents.gaps, stored) == contents.checksum;
+  }
+  Buffer samples(contents.size);
+  return expand_samples(stored, detector.channels, samples.span()) &&
+         is_intact(piece, contents, samples.span(), detector);
+}
+
 std::optional<Bytes> restore_pieces(std::span<const StoredPiece> pieces, ByteView stored,
                                     const Geometry& detector) {
   size_t size = 0;

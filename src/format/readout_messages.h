@@ -11,6 +11,17 @@ namespace pluck {
 
 inline constexpr uint64_t max_fetch_bytes = 4U << 20;
 
+enum class Delivery : uint8_t {
+  raw,
+  /// The builder will copy the samples from the rings itself. The reply has no payload, and says only which
+  /// pieces are not there yet.
+  in_place,
+  compressed  ///< Each piece comes as a pack would hold it.
+};
+constexpr Delivery last_of(Delivery /*type*/) {
+  return Delivery::compressed;
+}
+
 /// Asks for samples. Replies may come in any order.
 ///
 /// A fetch also claims its ranges, until a Keep that supersedes it: one of a later epoch, or one of the same
@@ -21,9 +32,7 @@ struct Fetch {
   Epoch epoch;
   TriggerId last_trigger;
   std::vector<Piece> pieces;  ///< At most max_fetch_bytes in all.
-  /// The builder will copy the samples from the rings itself. The reply has no payload, and says only which
-  /// pieces are not there yet.
-  bool in_place = false;
+  Delivery delivery = Delivery::raw;
   SampleRange overdue;  ///< Ranges that end in here are not waited for.
 };
 
@@ -34,6 +43,7 @@ struct Fetched {
   /// One for each piece. Nothing means "not yet": a link that is still running has not got that far, even
   /// after a short wait.
   std::vector<std::optional<PieceContents>> pieces;
+  std::vector<uint64_t> stored_sizes;  ///< One for each piece if they are compressed, as in StoredPiece.
 };
 
 /// Ranges of samples on all the links of a module.

@@ -1,5 +1,7 @@
 #include "readout/fetch_server.h"
 
+#include "format/piece_store.h"
+
 namespace pluck {
 namespace {
 
@@ -143,7 +145,8 @@ std::optional<Duration> FetchServer::time_to_wait(const Piece& piece, SampleRang
 void FetchServer::answer(const Request& request) {
   reply_.request = request.fetch.request;
   counts_.pieces_not_yet += std::ranges::count_if(reply_.pieces, [](const auto& piece) { return !piece; });
-  if (request.fetch.in_place) {
+  reply_.stored_sizes.clear();
+  if (request.fetch.delivery == Delivery::in_place) {
     world_.send(request.peer, reply_);
     return;
   }
@@ -167,8 +170,22 @@ void FetchServer::answer(const Request& request) {
     }
   }
   counts_.bytes += size;
-  const Bytes payload = buffer.share(0, size);
+  const Bytes samples = buffer.share(0, size);
+  const Bytes payload = request.fetch.delivery == Delivery::compressed ? compress(samples) : samples;
   world_.send(request.peer, reply_, {&payload, 1});
+}
+
+/// Takes the bytes of the pieces in `reply_`, and notes there what each has shrunk to.
+Bytes FetchServer::compress(const Bytes& samples) {
+  std::vector<Bytes> pieces;
+  size_t offset = 0;
+  for (const std::optional<PieceContents>& contents : reply_.pieces) {
+    offset += pieces.emplace_back(samples.slice(offset, contents ? contents->size : 0)).size();
+  }
+  std::vector<StoredPiece> stored(pieces.size());
+  Bytes payload = samples.empty() ? samples : store_pieces(stored, pieces, geometry_);
+  std::ranges::transform(stored, std::back_inserter(reply_.stored_sizes), &StoredPiece::stored_size);
+  return payload;
 }
 
 void FetchServer::prefetch(const Piece& piece) {

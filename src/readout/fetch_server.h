@@ -56,6 +56,7 @@ class FetchServer {
   std::optional<Duration> time_to_wait(const Piece& piece, SampleRange overdue, Instant now);
   SampleIndex awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const;
   void answer(const Request& request);
+  Bytes compress(const Bytes& samples);
   void prefetch(const Piece& piece);
   PieceContents read(const Piece& piece, std::byte* out);
 

@@ -15,39 +15,40 @@ constexpr uint64_t shallow_queue = 256'000;
 constexpr Duration tick = 50us;
 
 /// A builder's port on a switch, and behind it readout nodes that answer at once. Each has one module with
-/// samples of 8 bytes. The first `on_own_host` of them answer without crossing the network.
+/// samples of 8 bytes that do not shrink. The first `on_own_host` of them answer without crossing the network.
 class Port final : public World {
  public:
   Port(uint32_t readouts, double bytes_per_second, uint32_t on_own_host = 0)
       : config_{.detector = {readouts, 1, 4, 1us}, .nodes = place_nodes(readouts, on_own_host)},
         rate_(bytes_per_second),
-        fetcher(*this, config_, config_.nodes.back(),
-                [this](PackDraft& draft) { finished[draft.job().number] = draft.finish(); }) {}
+        readouts_(*this, config_.nodes_of(Role::readout), {}),
+        fetcher(*this, config_, config_.nodes.back(), readouts_) {}
 
   JobNumber fetch(Lane lane, uint32_t modules, int64_t bytes_of_each) {
     Job job{.number = ++last_job_, .lane = lane};
     for (ModuleId module; module.value < modules; ++module) {
       job.wanted.push_back({module, {{SampleIndex{0}, SampleIndex{bytes_of_each / 8}}}});
     }
-    fetcher.fetch(std::make_shared<PackDraft>(Peer{}, job, config_.detector));
+    fetcher.fetch(std::make_shared<PackDraft>(job, config_.detector, [this](PackDraft& draft) { finished[draft.job().number] = draft.finish().outcome.part; }));
     return job.number;
   }
 
   void run_for(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += tick) {
       for (const Reply& reply : std::exchange(loopback_, {})) {
-        EXPECT_TRUE(fetcher.on_message(reply.peer, reply.message));
+        EXPECT_TRUE(fetcher.on_message(reply.peer.value, reply.message));
       }
       for (; !uplink_.empty() && uplink_.front().through_at <= now_; uplink_.pop_front()) {
         enter_port(std::move(uplink_.front()));
       }
       for (; !queue_.empty() && queue_.front().through_at <= now_; queue_.pop_front()) {
-        EXPECT_TRUE(fetcher.on_message(queue_.front().peer, queue_.front().message));
+        EXPECT_TRUE(fetcher.on_message(queue_.front().peer.value, queue_.front().message));
       }
       fetcher.step();
       for (const Peer peer : std::exchange(closing_, {})) {
         std::erase_if(queue_, [&](const Reply& reply) { return reply.peer == peer; });
-        fetcher.on_close(peer);
+        readouts_.on_close(peer.value);
+        fetcher.on_close(peer.value);
       }
       now_ += std::exchange(writing_, {});
     }
@@ -72,6 +73,9 @@ class Port final : public World {
     closing_.push_back(peer);
   }
   size_t queued_bytes(Peer /*peer*/) const override { return 0; }
+  std::optional<TcpCounters> counters(Peer /*peer*/) const override {
+    return TcpCounters{.least_round_trip = round_trip};
+  }
 
   void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> /*payload*/) override {
     writing_ += time_to_write;
@@ -104,6 +108,9 @@ class Port final : public World {
       PieceContents& contents = reply.pieces.emplace_back().emplace();
       contents.size = bytes.size();
       contents.checksum = piece_checksum(piece, {}, bytes.view());
+      if (fetch.delivery == Delivery::compressed) {
+        reply.stored_sizes.push_back(bytes.size());
+      }
     }
     Reply sent{peer, {Fetched::kind, encode(reply), Bytes::join(payload)}};
     if (config_.nodes[peer.value].host == config_.nodes.back().host) {
@@ -138,6 +145,7 @@ class Port final : public World {
   std::deque<Reply> queue_;
   std::vector<Peer> closing_;
   JobNumber last_job_;
+  Dialler readouts_;
 
  public:
   Fetcher fetcher;
@@ -149,7 +157,7 @@ class Port final : public World {
   std::set<Peer> narrow;
   double narrow_rate = 0;
   std::set<Peer> closed;
-  std::map<JobNumber, PackDraft::Finished> finished;
+  std::map<JobNumber, Part> finished;
   uint64_t longest_queue = 0;
 };
 
@@ -170,7 +178,7 @@ TEST(Fetcher, AFloodBehindASlowPortOverflowsNothingAndLetsALargeJobThrough) {
   }
 }
 
-TEST(Fetcher, SilentSourcesHoldNoCreditAndAreHandedBack) {
+TEST(Fetcher, SilentSourcesHoldNoneOfTheCapAndAreHandedBack) {
   Port port(20, 25e6);
   for (Peer peer{10}; peer < Peer{20}; ++peer) {
     port.silent.insert(peer);
@@ -182,47 +190,33 @@ TEST(Fetcher, SilentSourcesHoldNoCreditAndAreHandedBack) {
   EXPECT_TRUE(port.closed.empty());
   port.run_for(500ms);
   EXPECT_EQ(port.closed, port.silent);
-  EXPECT_EQ(length_of(port.finished.at(touched).report.deferred), 10);
+  EXPECT_EQ(length_of(port.finished.at(touched).deferred), 10);
 }
 
-/// The modules that are named in a backlog of the slow lane.
-std::set<ModuleId> lagging_in_backlog(Port& port, uint32_t modules, int64_t bytes_of_each, size_t jobs) {
-  for (size_t job = 0; job < jobs; ++job) {
-    port.fetch(Lane::slow, modules, bytes_of_each);
-  }
-  port.run_for(8s);
-  EXPECT_EQ(port.finished.size(), jobs);
-  std::set<ModuleId> lagging;
-  for (const auto& [number, report] : port.finished) {
-    lagging.insert(report.lagging.begin(), report.lagging.end());
-  }
-  return lagging;
-}
-
-TEST(Fetcher, ABacklogAtItsOwnPortNamesNoLaggard) {
+TEST(Fetcher, ABacklogAtItsOwnPortCostsNoSourceItsConnection) {
   for (const int64_t bytes : {1'000, 16'000, 200'000}) {
     SCOPED_TRACE(bytes);
     Port port(10, 2.5e6);
-    EXPECT_TRUE(lagging_in_backlog(port, 10, bytes, 1'000'000 / bytes).empty());
+    for (int64_t job = 0; job < 1'000'000 / bytes; ++job) {
+      port.fetch(Lane::large, 10, bytes);
+    }
+    port.run_for(8s);
+    EXPECT_EQ(port.finished.size(), 1'000'000 / bytes);
+    EXPECT_TRUE(port.closed.empty());
   }
 }
 
-TEST(Fetcher, NamesOnlyTheSourceBehindANarrowUplink) {
-  // At the higher rate each reply is prompt, and only the queue shows the trouble.
-  for (const double rate : {1e5, 2e6}) {
-    SCOPED_TRACE(rate);
-    Port port(10, 125e6);
-    port.narrow = {Peer{0}};
-    port.narrow_rate = rate;
-    EXPECT_EQ(lagging_in_backlog(port, 10, 8'000, std::llround(rate / 4'000)), std::set{ModuleId{0}});
-  }
-}
-
-TEST(Fetcher, NamesASourceWhoseReplyIsOverdueWithNoQueue) {
+TEST(Fetcher, ASourceBehindANarrowUplinkHoldsUpNoOthers) {
   Port port(10, 125e6);
-  port.narrow = {Peer{3}};
-  port.narrow_rate = 2'500;
-  EXPECT_EQ(lagging_in_backlog(port, 10, 1'000, 1), std::set{ModuleId{3}});
+  port.narrow = {Peer{9}};
+  port.narrow_rate = 2e5;
+  for (int job = 0; job < 20; ++job) {
+    port.fetch(Lane::large, 10, 32'000);
+  }
+  port.run_for(100ms);
+  const JobNumber bystander = port.fetch(Lane::small, 9, 32'000);
+  port.run_for(10ms);
+  EXPECT_TRUE(port.finished.contains(bystander));
 }
 
 TEST(Fetcher, BlamesNoSourceForAFreezeOfItsOwn) {
@@ -232,18 +226,18 @@ TEST(Fetcher, BlamesNoSourceForAFreezeOfItsOwn) {
   port.freeze_for(1s);
   port.run_for(1s);
   EXPECT_TRUE(port.closed.empty());
-  EXPECT_TRUE(port.finished.at(job).report.deferred.empty());
+  EXPECT_TRUE(port.finished.at(job).deferred.empty());
   EXPECT_LE(port.longest_queue, shallow_queue * 3 / 4);
 }
 
 TEST(Fetcher, TheTimeToWriteManyRequestsIsNotTakenForALongPath) {
   Port port(150, 22e6);
   port.time_to_write = 30us;
-  const uint64_t on_a_short_path = port.fetcher.credit_bytes();
+  const uint64_t on_a_short_path = port.fetcher.cap_bytes();
   for (int job = 0; job < 100; ++job) {
     port.fetch(Lane::small, 150, 1000);
     port.run_for(20ms);
-    ASSERT_LT(port.fetcher.credit_bytes(), on_a_short_path + 16'000);
+    ASSERT_LT(port.fetcher.cap_bytes(), on_a_short_path + 16'000);
   }
 }
 

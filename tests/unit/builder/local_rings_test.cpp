@@ -23,11 +23,10 @@ class LocalRingsTest : public testing::Test, private World {
   /// Fetches module 0. `meanwhile` runs between the node's first answer and its arrival.
   PackDraft::Finished fetch(SampleRange range, const std::function<void()>& meanwhile = [] {}) {
     std::optional<PackDraft::Finished> finished;
-    Fetcher fetcher(
-        *this, node.config, node.config.nodes.back(), [&](PackDraft& draft) { finished = draft.finish(); },
-        [this](uint32_t /*readout*/) { return rings; });
+    Dialler readouts(*this, node.config.nodes_of(Role::readout), {});
+    Fetcher fetcher(*this, node.config, builder, readouts, [this](uint32_t /*readout*/) { return rings; });
     const Job job{.epoch = Epoch{1}, .last_trigger = TriggerId{1}, .wanted = {{ModuleId{0}, {range}}}};
-    fetcher.fetch(std::make_shared<PackDraft>(Peer{}, job, node.config.detector));
+    fetcher.fetch(std::make_shared<PackDraft>(job, node.config.detector, [&](PackDraft& draft) { finished = draft.finish(); }));
     for (bool first = true; !asked_.empty(); asked_.pop_front(), first = false) {
       node.ask<Fetched>(asked_.front());
       const Message reply = node.replies.at(0);
@@ -35,7 +34,7 @@ class LocalRingsTest : public testing::Test, private World {
       if (first) {
         meanwhile();
       }
-      EXPECT_TRUE(fetcher.on_message(peer_of(node.config.nodes_of(Role::readout).front()), reply));
+      EXPECT_TRUE(fetcher.on_message(0, reply));
     }
     return finished.value();
   }
@@ -48,11 +47,12 @@ class LocalRingsTest : public testing::Test, private World {
     return pack;
   }
   static std::string text_of(const PackDraft::Finished& finished) {
-    return std::string(Bytes::join(finished.parts).text());
+    return std::string(Bytes::join(finished.pack).text());
   }
 
   ReadoutRig node{detector_with_builder()};
   std::shared_ptr<const LocalRings> rings = std::make_shared<LocalRings>(node.layout, node.memory);
+  Node builder = node.config.nodes.back();
   uint64_t bytes_sent = 0;
 
  private:
@@ -71,37 +71,56 @@ class LocalRingsTest : public testing::Test, private World {
   std::deque<Fetch> asked_;
 };
 
-TEST_F(LocalRingsTest, GiveTheSamePackWithoutAPayload) {
+TEST_F(LocalRingsTest, GiveTheSamePackWithoutAskingTheNode) {
   node.run_until(300);
   const std::string expected = pack_over_tcp(at(10, 200));
-  EXPECT_EQ(text_of(fetch(at(10, 200))), expected);
+  EXPECT_EQ(text_of(fetch(at(10, 200), [] { ADD_FAILURE(); })), expected);
+}
+
+TEST_F(LocalRingsTest, SamplesThatAreMomentsAwayComeWithoutAPayload) {
+  node.run_until(180);
+  const std::string pack = text_of(fetch(at(10, 200)));
   EXPECT_EQ(bytes_sent, 0);
+  EXPECT_EQ(pack, pack_over_tcp(at(10, 200)));
+}
+
+TEST_F(LocalRingsTest, AnotherHostGetsTheSamePackCompressedByTheNode) {
+  node.run_until(300);
+  const PackDraft::Finished expected = fetch(at(-5, 200));
+  bytes_sent = 0;
+  rings.reset();
+  builder.host = "another";
+  const PackDraft::Finished remote = fetch(at(-5, 200));
+  EXPECT_EQ(text_of(remote), text_of(expected));
+  EXPECT_EQ(remote.outcome.part.gaps, expected.outcome.part.gaps);
+  EXPECT_EQ(bytes_sent, remote.pack.front().size());
+  EXPECT_LT(bytes_sent, node.config.detector.module_bytes(at(0, 200)));
 }
 
 TEST_F(LocalRingsTest, SamplesThatLeaveTheRingMeanwhileComeFromTheHoldArea) {
-  node.run_until(300);
+  node.run_until(180);
   const PackDraft::Finished late = fetch(at(10, 200), [&] { node.run_until(5000); });
   EXPECT_GT(bytes_sent, 0);
-  EXPECT_THAT(late.report.gaps, testing::IsEmpty());
+  EXPECT_THAT(late.outcome.part.gaps, testing::IsEmpty());
   EXPECT_EQ(text_of(late), pack_over_tcp(at(10, 200)));
 }
 
 TEST_F(LocalRingsTest, LeaveGapsToTheNode) {
   node.run_until(300);
-  EXPECT_THAT(fetch(at(-5, 20)).report.gaps,
+  EXPECT_THAT(fetch(at(-5, 20)).outcome.part.gaps,
               testing::ElementsAre(gap(0, -5, 0, GapReason::link_gap), gap(1, -5, 0, GapReason::link_gap)));
 }
 
 TEST_F(LocalRingsTest, SamplesThatAreNotThereYetAreHandedBack) {
   node.run_until(300);
-  EXPECT_THAT(fetch(at(200, 900)).report.deferred.ranges,
+  EXPECT_THAT(fetch(at(200, 900)).outcome.part.deferred.ranges,
               testing::ElementsAre(LinkRange{LinkId{0}, LinkId{2}}));
 }
 
 TEST_F(LocalRingsTest, RingsThatAreLetGoMeanwhileCostOnlyASecondFetch) {
-  node.run_until(300);
-  const std::string expected = pack_over_tcp(at(10, 200));
-  EXPECT_EQ(text_of(fetch(at(10, 200), [&] { rings.reset(); })), expected);
+  node.run_until(180);
+  const std::string pack = text_of(fetch(at(10, 200), [&] { rings.reset(); }));
+  EXPECT_EQ(pack, pack_over_tcp(at(10, 200)));
 }
 
 }  // namespace

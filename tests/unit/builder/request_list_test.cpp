@@ -31,6 +31,10 @@ void count(Samples& counts, LinkRange links, const std::vector<SampleRange>& ran
   }
 }
 
+auto cut_at(uint64_t bytes) {
+  return [bytes](uint32_t /*readout*/) { return bytes; };
+}
+
 Job random_job(std::mt19937& random) {
   Job job;
   for (ModuleId module; module.value < 4; ++module) {
@@ -52,15 +56,15 @@ TEST(RequestList, AsksForEachSampleOnceOfTheNodeThatHasIt) {
   for (uint32_t round = 0; round < 240; ++round) {
     const uint32_t readouts = 1 + round / 2 % 12;
     const Config config = make_config(readouts, round % 2 == 0 ? LinkLayout::by_module : LinkLayout::striped);
-    RequestList list(config, std::vector(readouts, most_bytes));
+    RequestList list(config);
     for (int job = 0; job < 3; ++job) {
-      PackDraft draft(Peer{}, random_job(random), config.detector);
+      PackDraft draft(random_job(random), config.detector);
       Samples wanted;
       for (const ModuleRanges& module : draft.job().wanted) {
         count(wanted, config.detector.links_of(module.module), module.ranges);
       }
       Samples asked;
-      for (const Request& request : list.of(draft)) {
+      for (const Request& request : list.of(draft, cut_at(most_bytes))) {
         uint64_t bytes = 0;
         for (const Piece& piece : request.pieces) {
           EXPECT_EQ(config.readout_of(piece.links.begin), request.readout);
@@ -85,30 +89,43 @@ TEST(RequestList, ANodeGetsOneRequestForAllOfItsModules) {
   for (ModuleId module; module.value < 4; ++module) {
     job.wanted.push_back({module, {samples(0, 10), samples(20, 30)}});
   }
-  PackDraft draft(Peer{}, job, config.detector);
-  EXPECT_EQ(RequestList(config, {1000, 1000}).of(draft).size(), 2U);
+  PackDraft draft(job, config.detector);
+  EXPECT_EQ(RequestList(config).of(draft, cut_at(1000)).size(), 2U);
 }
 
 TEST(RequestList, ARowThatExceedsTheSizeGoesAlone) {
   const Config config = make_config(1);
-  PackDraft draft(Peer{}, {.wanted = {{ModuleId{0}, {samples(0, 5)}}}}, config.detector);
-  EXPECT_EQ(RequestList(config, {1}).of(draft).size(), 5U);
+  PackDraft draft({.wanted = {{ModuleId{0}, {samples(0, 5)}}}}, config.detector);
+  EXPECT_EQ(RequestList(config).of(draft, cut_at(1)).size(), 5U);
 }
 
 TEST(RequestList, AnExcludedLinkIsAGapAndIsNotAskedFor) {
   const Config config = make_config(1);
   Job job{.wanted = {{ModuleId{1}, {samples(3, 9)}}}};
   job.excluded.add({LinkId{4}, LinkId{5}});
-  PackDraft draft(Peer{}, job, config.detector);
+  PackDraft draft(job, config.detector);
   std::vector<LinkRange> asked;
-  for (const Request& request : RequestList(config, {1000}).of(draft)) {
+  for (const Request& request : RequestList(config).of(draft, cut_at(1000))) {
     for (const Piece& piece : request.pieces) {
       asked.push_back(piece.links);
-      draft.defer(piece);
+      draft.add({piece}, {});
     }
   }
   EXPECT_EQ(asked, (std::vector<LinkRange>{{LinkId{3}, LinkId{4}}, {LinkId{5}, LinkId{6}}}));
-  EXPECT_EQ(draft.finish().report.gaps, (std::vector<Gap>{{LinkId{4}, samples(3, 9), GapReason::excluded}}));
+  EXPECT_EQ(draft.finish().outcome.part.gaps, (std::vector<Gap>{{LinkId{4}, samples(3, 9), GapReason::excluded}}));
+}
+
+TEST(RequestList, AJobThatIsLimitedToSomeLinksAsksForNoOthers) {
+  const Config config = make_config(1);
+  Job job{.wanted = {{ModuleId{1}, {samples(3, 9)}}}};
+  job.only.add({LinkId{5}, LinkId{8}});
+  job.excluded.add({LinkId{4}, LinkId{5}});
+  PackDraft draft(job, config.detector);
+  const std::vector<Request> requests = RequestList(config).of(draft, cut_at(1000));
+  ASSERT_EQ(requests.size(), 1);
+  ASSERT_EQ(requests[0].pieces.size(), 1);
+  EXPECT_EQ(requests[0].pieces[0].links, (LinkRange{LinkId{5}, LinkId{6}}));
+  EXPECT_FALSE(draft.lacks_samples());
 }
 
 }  // namespace

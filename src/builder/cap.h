@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+
+#include "format/builder_messages.h"
+#include "net/tcp_counters.h"
+
+namespace pluck {
+
+/// Limits the bytes that a builder has asked of other hosts and not yet received (B1). They are counted
+/// before compression, which may gain nothing.
+///
+/// No one figure serves every network. On a short path it is half of a shallow switch queue, which then holds
+/// the replies even if all come at once. A long path keeps most of them elsewhere, and gets what fills it.
+/// If its queue is too shallow for that, packets are lost: each loss halves the cap, and thousands of
+/// replies double it again.
+class Cap {
+ public:
+  static constexpr uint64_t least = 128U << 10;
+  static constexpr uint64_t most = 4U << 20;
+
+  /// `fixed` is 0 to fit the cap to the network.
+  explicit Cap(uint64_t fixed) : fixed_(fixed) {}
+
+  uint64_t bytes() const;
+  bool allows(Lane lane, uint64_t bytes) const;
+
+  struct GiveBack {
+    Lane lane;
+    uint64_t bytes;
+    void operator()(Cap* cap) const;
+  };
+  /// The part of the cap that one request holds. It goes back however the request ends.
+  using Loan = std::unique_ptr<Cap, GiveBack>;
+  Loan lend(Lane lane, uint64_t bytes);
+
+  /// `was_lost` says that a packet of the reply had to be sent again.
+  void on_reply(uint64_t bytes, Duration least_round_trip, bool was_lost);
+
+ private:
+  uint64_t fixed_;
+  uint64_t lent_ = 0;
+  ByLane<uint64_t> lent_to_;
+  Duration round_trip_ = Duration::max();  ///< The least of any connection.
+  uint64_t on_long_path_ = most;
+  uint64_t bytes_until_next_cut_ = 0;  ///< One overflow hits many connections, and halves the cap once.
+};
+
+}  // namespace pluck

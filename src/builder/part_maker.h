@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+
+#include "blob/blob_store.h"
+#include "builder/fetcher.h"
+
+namespace pluck {
+
+/// Makes parts on this builder: fetches their samples, and stores each as a pack.
+class PartMaker {
+ public:
+  PartMaker(World& world, const Config& config, const Node& self, Fetcher& fetcher, BlobStore& blobs)
+      : world_(world), detector_(config.detector), self_(self.index), fetcher_(fetcher), blobs_(blobs) {}
+
+  struct Order {
+    Job job;
+    /// Asked before the pack is stored. If it says no, all of the part is deferred.
+    std::function<bool()> is_wanted;
+    /// It may be called before make() returns.
+    std::function<void(PartOutcome)> done;
+  };
+  void make(Order order);
+
+  /// Whether it can store packs, and has room for more parts.
+  bool is_able() const;
+  uint64_t parts_made() const { return parts_made_; }
+
+ private:
+  void store(PackDraft& draft, const Order& order, Instant began);
+
+  World& world_;
+  Geometry detector_;
+  uint32_t self_;
+  Fetcher& fetcher_;
+  BlobStore& blobs_;
+  uint64_t open_bytes_ = 0;
+  uint64_t parts_made_ = 0;
+};
+
+/// The outcome of a part that `builder` has not made.
+inline PartOutcome not_made(const RangeSet<LinkId>& links, uint32_t builder) {
+  return {{.links = links, .deferred = links, .builder = builder}, links};
+}
+
+}  // namespace pluck

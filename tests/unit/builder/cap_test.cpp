@@ -1,0 +1,172 @@
+#include "builder/cap.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+
+namespace pluck {
+namespace {
+
+constexpr uint64_t request_bytes = 32U << 10;
+constexpr uint64_t shallow_queue = 256'000;
+constexpr Duration tick = 10us;
+constexpr Lane first_lane = all_lanes.front();
+constexpr Lane bulk_lane = all_lanes.back();
+
+std::vector<Cap::Loan> take_all(Cap& cap, Lane lane, uint64_t bytes = request_bytes) {
+  std::vector<Cap::Loan> loans;
+  while (cap.allows(lane, bytes)) {
+    loans.push_back(cap.lend(lane, bytes));
+  }
+  return loans;
+}
+
+/// Sources that answer after a round trip, and a switch port that passes their replies on at a fixed rate.
+class Path {
+ public:
+  Path(double bytes_per_second, Duration round_trip, uint64_t fixed_cap = 0)
+      : cap(fixed_cap), round_trip_(round_trip), rate_(bytes_per_second) {}
+
+  /// Asks for all that the cap allows. Returns the part of the port's rate that was used.
+  double pull_for(Duration length) {
+    const uint64_t before = replies;
+    for (const Instant end = now_ + length; now_ < end; now_ += tick) {
+      deliver();
+      for (Cap::Loan& loan : take_all(cap, lane)) {
+        send({now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
+      }
+    }
+    return static_cast<double>((replies - before) * request_bytes) / (rate_ * seconds(length));
+  }
+
+  Cap cap;
+  Lane lane = first_lane;
+  /// Sources answer only at multiples of this, as when they wait for their links or a processor.
+  Duration bunching = tick;
+  /// Each reply takes up to this much longer.
+  Duration jitter{};
+  /// A reply that finds the queue full is lost, and comes again a round trip later.
+  uint64_t queue_capacity = UINT64_MAX;
+  uint64_t longest_queue = 0;
+  uint64_t replies = 0;
+  uint64_t losses = 0;
+
+ private:
+  struct Reply {
+    Instant due;
+    Cap::Loan loan;
+    bool was_lost = false;
+  };
+
+  void send(Reply reply) {
+    const auto place = std::ranges::upper_bound(coming_, reply.due, {}, &Reply::due);
+    coming_.insert(place, std::move(reply));
+  }
+
+  void enqueue(Reply reply) {
+    if ((queue_.size() + 1) * request_bytes > queue_capacity) {
+      ++losses;
+      send({now_ + round_trip_, std::move(reply.loan), true});
+      return;
+    }
+    reply.due = port_free_ = std::max(port_free_, now_) + Duration{std::llround(1e9 * request_bytes / rate_)};
+    queue_.push_back(std::move(reply));
+  }
+
+  void deliver() {
+    while (!coming_.empty() && coming_.front().due <= now_ - now_.time_since_epoch() % bunching) {
+      Reply reply = std::move(coming_.front());
+      coming_.pop_front();
+      enqueue(std::move(reply));
+    }
+    longest_queue = std::max(longest_queue, queue_.size() * request_bytes);
+    for (; !queue_.empty() && queue_.front().due <= now_; queue_.pop_front()) {
+      cap.on_reply(request_bytes, round_trip_, queue_.front().was_lost);
+      ++replies;
+    }
+  }
+
+  Duration round_trip_;
+  double rate_;
+  std::minstd_rand dice_;
+  Instant now_;
+  Instant port_free_;
+  std::deque<Reply> coming_;
+  std::deque<Reply> queue_;
+};
+
+TEST(Cap, FillsAShortPathWithoutOverflowingAShallowQueue) {
+  for (const double rate : {2.5e6, 25e6, 300e6, 1250e6}) {
+    SCOPED_TRACE(rate);
+    Path path(rate, 50us);
+    EXPECT_GT(path.pull_for(1s), 0.95);
+    EXPECT_LE(path.longest_queue, shallow_queue);
+  }
+}
+
+TEST(Cap, SourcesThatStallAndAnswerTogetherOverflowNothing) {
+  Path path(25e6, 100us);
+  path.bunching = 10ms;
+  path.pull_for(5s);
+  EXPECT_LE(path.longest_queue, shallow_queue);
+}
+
+TEST(Cap, EveryLaneFillsALongPathWithJitterFromTheStart) {
+  for (const Lane lane : all_lanes) {
+    Path path(300e6, 2ms);
+    path.lane = lane;
+    path.jitter = 4ms;
+    EXPECT_GT(path.pull_for(200ms), 0.9) << "lane " << static_cast<int>(lane);
+  }
+}
+
+TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
+  for (const double rate : {25e6, 300e6}) {
+    for (const Duration bunching : {tick, Duration(5ms)}) {
+      Path path(rate, 3ms);
+      path.jitter = 10ms;
+      path.bunching = bunching;
+      path.queue_capacity = shallow_queue;
+      while (path.replies < 40'000) {
+        path.pull_for(1s);
+      }
+      EXPECT_LT(1000 * path.losses, path.replies)
+          << rate << " B/s, in bunches of " << bunching.count() << " ns";
+    }
+  }
+}
+
+TEST(Cap, ARareLossCostsNothing) {
+  Path path(300e6, 3ms);
+  path.jitter = 4ms;
+  path.pull_for(1s);
+  for (int loss = 0; loss < 5; ++loss) {
+    path.cap.on_reply(0, 3ms, true);
+    EXPECT_GT(path.pull_for(1s), 0.95);
+  }
+}
+
+TEST(Cap, BulkRequestsLeaveMostOfItToOthers) {
+  Cap cap(0);
+  const std::vector<Cap::Loan> bulk = take_all(cap, bulk_lane);
+  EXPECT_GT(take_all(cap, first_lane).size(), bulk.size());
+}
+
+TEST(Cap, NoLaneStarves) {
+  Cap cap(0);
+  const std::vector<Cap::Loan> others = take_all(cap, first_lane);
+  for (const Lane lane : std::span(all_lanes).subspan(1)) {
+    EXPECT_EQ(take_all(cap, lane).size(), 1);
+    EXPECT_GE(take_all(cap, lane, 700).size(), 30);
+  }
+}
+
+TEST(Cap, AConfiguredOneIsKept) {
+  Path path(300e6, 3ms, 2 * request_bytes);
+  EXPECT_LT(path.pull_for(500ms), 0.1);
+  EXPECT_EQ(path.longest_queue, 2 * request_bytes);
+}
+
+}  // namespace
+}  // namespace pluck
