@@ -178,7 +178,13 @@ void Batches::settle(uint64_t request, PartOutcome outcome) {
 }
 
 void Batches::finish(uint64_t request, Part part) {
-  release_helper(open_.at(request));
+  OpenPart& open = open_.at(request);
+  release_helper(open);
+  // The time that was lost is the first builder's, or taking parts over would hide the slow machines.
+  if (open.sent != never && (part.builder != open.first_builder || part.fetch_time + part.store_time == 0ns)) {
+    part.builder = open.first_builder;
+    part.fetch_time = world_.now() - open.sent - part.store_time;
+  }
   const BatchName name = open_.extract(request).mapped().batch;
   Batch& batch = batches_.at(name);
   batch.parts.push_back(std::move(part));

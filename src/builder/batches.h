@@ -54,7 +54,7 @@ class Batches {
     bool was_tried_here = false;
     bool is_being_made_here = false;
     uint64_t bytes = 0;
-    Instant sent;
+    Instant sent = never;  ///< To its helper.
   };
   struct Helper {
     uint64_t owed_bytes = 0;

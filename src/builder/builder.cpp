@@ -35,7 +35,7 @@ class Builder : public Machine {
         detector_(config.detector),
         self_(self.index),
         sites_(config, self),
-        blobs_(BlobStore::create(world, config)),
+        blobs_(BlobStore::create_for_builder(world, config, self)),
         readouts_(world, config.nodes_of(Role::readout), sites_.neighbour_readouts()),
         fetcher_(world, config, self, readouts_, std::move(find_rings)),
         relay_(world, readouts_),

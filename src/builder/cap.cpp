@@ -9,8 +9,15 @@ constexpr Duration long_round_trip = 250us;
 /// What any lane may have under way, whatever the others take, so that none starves. It counts bytes, because
 /// a trigger on the whole detector can be hundreds of tiny requests.
 constexpr uint64_t least_per_lane = 24U << 10;
-/// Each reply adds one part in this many.
+/// Behind a slow port, a larger cap would only make urgent requests wait longer.
+constexpr Duration longest_prompt_reply = 40ms;
+/// After a loss each reply adds one part in this many, so that probing costs a tiny share of the packets.
 constexpr uint64_t growth_parts = 8192;
+
+/// Bulk requests leave most of the cap free, which bounds how much they delay others.
+constexpr uint64_t bulk_part_of(uint64_t cap) {
+  return cap * 3 / 8;
+}
 
 }  // namespace
 
@@ -20,11 +27,10 @@ uint64_t Cap::bytes() const {
   return fixed_ > 0 ? fixed_ : fitted;
 }
 
-/// Bulk requests leave most of the cap free, which bounds how much they delay others.
 bool Cap::allows(Lane lane, uint64_t bytes) const {
   const uint64_t all = this->bytes();
   const bool is_its_due = lent_to_[lane] == 0 || lent_to_[lane] + bytes <= std::min(least_per_lane, all / 4);
-  return is_its_due || lent_ + bytes <= (is_bulk(lane) ? all * 3 / 8 : all);
+  return is_its_due || lent_ + bytes <= (is_bulk(lane) ? bulk_part_of(all) : all);
 }
 
 Cap::Loan Cap::lend(Lane lane, uint64_t bytes) {
@@ -39,14 +45,16 @@ void Cap::GiveBack::operator()(Cap* cap) const {
   cap->lent_to_[lane] -= bytes;
 }
 
-void Cap::on_reply(uint64_t bytes, Duration least_round_trip, bool was_lost) {
-  round_trip_ = std::min(round_trip_, least_round_trip);
-  bytes_until_next_cut_ -= std::min(bytes_until_next_cut_, bytes);
-  if (was_lost && bytes_until_next_cut_ == 0) {
+void Cap::on_reply(const Reply& reply) {
+  round_trip_ = std::min(round_trip_, reply.least_round_trip);
+  bytes_until_next_cut_ -= std::min(bytes_until_next_cut_, reply.bytes);
+  if (reply.was_lost && bytes_until_next_cut_ == 0) {
+    has_seen_loss_ = true;
     bytes_until_next_cut_ = on_long_path_;
     on_long_path_ = std::max(least, on_long_path_ / 2);
-  } else {
-    on_long_path_ = std::min(most, on_long_path_ + on_long_path_ / growth_parts);
+  } else if (lent_ + reply.bytes >= bulk_part_of(on_long_path_)) {
+    const uint64_t step = has_seen_loss_ ? on_long_path_ / growth_parts : std::min(reply.bytes, least) / 8;
+    on_long_path_ = std::clamp(reply.took < longest_prompt_reply ? on_long_path_ + step : on_long_path_ - step, least, most);
   }
 }
 

@@ -11,9 +11,8 @@ namespace pluck {
 /// before compression, which may gain nothing.
 ///
 /// No one figure serves every network. On a short path it is half of a shallow switch queue, which then holds
-/// the replies even if all come at once. A long path keeps most of them elsewhere, and gets what fills it.
-/// If its queue is too shallow for that, packets are lost: each loss halves the cap, and thousands of
-/// replies double it again.
+/// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap grows while
+/// it is used and replies are prompt. As in TCP, it grows quickly until the first loss, and each loss halves it.
 class Cap {
  public:
   static constexpr uint64_t least = 128U << 10;
@@ -34,15 +33,21 @@ class Cap {
   using Loan = std::unique_ptr<Cap, GiveBack>;
   Loan lend(Lane lane, uint64_t bytes);
 
-  /// `was_lost` says that a packet of the reply had to be sent again.
-  void on_reply(uint64_t bytes, Duration least_round_trip, bool was_lost);
+  struct Reply {
+    uint64_t bytes = 0;
+    Duration took{};
+    Duration least_round_trip{};  ///< Of its connection.
+    bool was_lost = false;        ///< Whether a packet of it had to be sent again.
+  };
+  void on_reply(const Reply& reply);
 
  private:
   uint64_t fixed_;
   uint64_t lent_ = 0;
   ByLane<uint64_t> lent_to_;
   Duration round_trip_ = Duration::max();  ///< The least of any connection.
-  uint64_t on_long_path_ = most;
+  uint64_t on_long_path_ = least;
+  bool has_seen_loss_ = false;
   uint64_t bytes_until_next_cut_ = 0;  ///< One overflow hits many connections, and halves the cap once.
 };
 

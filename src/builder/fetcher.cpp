@@ -139,7 +139,7 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
   }
   Pending pending = open_.take(readout, reply.request, world_.now());
   if (pending.delivery == Delivery::compressed) {
-    tell_cap_of_reply(pending.request);
+    tell_cap_of_reply(pending);
   }
   if (pending.delivery != Delivery::in_place) {
     deliver(pending, std::move(reply), payload);
@@ -150,11 +150,12 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
   return true;
 }
 
-void Fetcher::tell_cap_of_reply(const Request& request) {
+void Fetcher::tell_cap_of_reply(const Pending& pending) {
+  const Request& request = pending.request;
   if (const std::optional<TcpCounters> counters = world_.counters(readouts_.peer(request.readout))) {
     const uint32_t before =
         std::exchange(sources_[request.readout].packets_out_of_order, counters->packets_out_of_order);
-    cap_.on_reply(request.bytes, counters->least_round_trip, counters->packets_out_of_order > before);
+    cap_.on_reply({request.bytes, world_.now() - pending.sent, counters->least_round_trip, counters->packets_out_of_order > before});
   }
 }
 

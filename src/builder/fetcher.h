@@ -46,7 +46,7 @@ class Fetcher {
   void ask_what_cap_allows(Lane lane, Instant now);
   void ask(Pending pending);
   bool receive(uint32_t readout, Fetched reply, const Bytes& payload);
-  void tell_cap_of_reply(const Request& request);
+  void tell_cap_of_reply(const Pending& pending);
   void deliver(Pending& pending, Fetched reply, const Bytes& payload);
   void hand_back_unreached();
 

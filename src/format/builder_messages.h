@@ -68,7 +68,7 @@ struct Part {
   /// Links of which the part has no sample and no gap, because a node was silent or said "not yet". A
   /// readout node's links of one module are deferred together.
   RangeSet<LinkId> deferred;
-  uint32_t builder = 0;   ///< The builder that made it, or that was first asked to.
+  uint32_t builder = 0;   ///< The builder that was first asked to make it.
   Duration fetch_time{};  ///< From its arrival at that builder until the pack was compressed.
   Duration store_time{};  ///< From then until both copies were synced.
 };

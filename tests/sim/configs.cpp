@@ -20,10 +20,12 @@ LinkFault random_link_fault(SimRandom& random, const Geometry& detector) {
           .offset = random.spread(10ms, 60s) * random.one_of({-1, 1})};
 }
 
-/// Puts a builder beside a readout node, which it then asks without credit.
-void share_a_readout_host(Config& config) {
-  config.nodes[config.nodes_of(Role::builder).front().id.value].host =
-      config.nodes_of(Role::readout).front().host;
+/// Puts some builders beside readout nodes, whose parts they then make.
+void share_readout_hosts(Config& config, size_t builders) {
+  const std::span<const Node> readouts = config.nodes_of(Role::readout);
+  for (const Node& builder : config.nodes_of(Role::builder).first(builders)) {
+    config.nodes[builder.id.value].host = readouts[builder.index % readouts.size()].host;
+  }
 }
 
 /// Puts two storage nodes on one host, which then must not hold both copies of a blob.
@@ -96,8 +98,8 @@ Config random_config(SimRandom& random) {
   if (config.nodes_of(Role::storage).size() > 2 && random.chance(0.2)) {
     share_a_storage_host(config);
   }
-  if (config.simulation.seed % 4 == 0) {
-    share_a_readout_host(config);
+  if (config.simulation.seed % 2 == 0) {
+    share_readout_hosts(config, config.simulation.seed % 4 == 0 ? 1 : config.nodes_of(Role::builder).size());
   }
   if (!wide && config.simulation.seed % 50 == 1) {
     grow_to_whole_detector(config);

@@ -34,7 +34,7 @@ class Path {
     for (const Instant end = now_ + length; now_ < end; now_ += tick) {
       deliver();
       for (Cap::Loan& loan : take_all(cap, lane)) {
-        send({now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
+        send({now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
       }
     }
     return static_cast<double>((replies - before) * request_bytes) / (rate_ * seconds(length));
@@ -54,6 +54,7 @@ class Path {
 
  private:
   struct Reply {
+    Instant asked;
     Instant due;
     Cap::Loan loan;
     bool was_lost = false;
@@ -67,7 +68,7 @@ class Path {
   void enqueue(Reply reply) {
     if ((queue_.size() + 1) * request_bytes > queue_capacity) {
       ++losses;
-      send({now_ + round_trip_, std::move(reply.loan), true});
+      send({reply.asked, now_ + round_trip_, std::move(reply.loan), true});
       return;
     }
     reply.due = port_free_ = std::max(port_free_, now_) + Duration{std::llround(1e9 * request_bytes / rate_)};
@@ -82,7 +83,7 @@ class Path {
     }
     longest_queue = std::max(longest_queue, queue_.size() * request_bytes);
     for (; !queue_.empty() && queue_.front().due <= now_; queue_.pop_front()) {
-      cap.on_reply(request_bytes, round_trip_, queue_.front().was_lost);
+      cap.on_reply({request_bytes, now_ - queue_.front().asked, round_trip_, queue_.front().was_lost});
       ++replies;
     }
   }
@@ -112,13 +113,21 @@ TEST(Cap, SourcesThatStallAndAnswerTogetherOverflowNothing) {
   EXPECT_LE(path.longest_queue, shallow_queue);
 }
 
-TEST(Cap, EveryLaneFillsALongPathWithJitterFromTheStart) {
+TEST(Cap, EveryLaneFillsALongPathWithJitter) {
   for (const Lane lane : all_lanes) {
     Path path(300e6, 2ms);
     path.lane = lane;
     path.jitter = 4ms;
-    EXPECT_GT(path.pull_for(200ms), 0.9) << "lane " << static_cast<int>(lane);
+    path.pull_for(500ms);
+    EXPECT_GT(path.pull_for(500ms), 0.9) << "lane " << static_cast<int>(lane);
   }
+}
+
+TEST(Cap, FillsAPathWhoseSourcesTakeManyRoundTripsToAnswer) {
+  Path path(150e6, 3ms);
+  path.jitter = 40ms;
+  path.pull_for(2s);
+  EXPECT_GT(path.pull_for(1s), 0.95);
 }
 
 TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
@@ -142,9 +151,16 @@ TEST(Cap, ARareLossCostsNothing) {
   path.jitter = 4ms;
   path.pull_for(1s);
   for (int loss = 0; loss < 5; ++loss) {
-    path.cap.on_reply(0, 3ms, true);
+    path.cap.on_reply({0, 3ms, 3ms, true});
     EXPECT_GT(path.pull_for(1s), 0.95);
   }
+}
+
+TEST(Cap, ASlowPortEarnsNoMoreThanAShallowQueueHolds) {
+  Path path(2.5e6, 3ms);
+  path.jitter = 100ms;
+  path.pull_for(20s);
+  EXPECT_LT(path.cap.bytes(), 200'000);
 }
 
 TEST(Cap, BulkRequestsLeaveMostOfItToOthers) {

@@ -27,6 +27,7 @@ class LocalRingsTest : public testing::Test, private World {
     Fetcher fetcher(*this, node.config, builder, readouts, [this](uint32_t /*readout*/) { return rings; });
     const Job job{.epoch = Epoch{1}, .last_trigger = TriggerId{1}, .wanted = {{ModuleId{0}, {range}}}};
     fetcher.fetch(std::make_shared<PackDraft>(job, node.config.detector, [&](PackDraft& draft) { finished = draft.finish(); }));
+    fetcher.step();
     for (bool first = true; !asked_.empty(); asked_.pop_front(), first = false) {
       node.ask<Fetched>(asked_.front());
       const Message reply = node.replies.at(0);
