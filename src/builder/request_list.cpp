@@ -3,6 +3,9 @@
 namespace pluck {
 namespace {
 
+/// A piece is the least that a reader can fetch and check, so one of this size gets no further window.
+constexpr uint64_t enough_piece_bytes = 12U << 10;
+
 /// Calls `visit` with each stretch of `links`, and whether it lies in `set`.
 template <class Visit>
 void split_links(LinkRange links, const RangeSet<LinkId>& set, Visit visit) {
@@ -56,16 +59,19 @@ std::vector<Request> RequestList::of(PackDraft& draft, absl::FunctionRef<uint64_
 void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges, uint64_t most_bytes) {
   const uint64_t row_bytes = sample_bytes_ * links.size();
   const auto most_samples = static_cast<int64_t>(std::max<uint64_t>(1, most_bytes / row_bytes));
-  const size_t most_ranges = std::min<size_t>(ranges.size(), most_samples);
+  const size_t most_ranges = std::min<size_t>(ranges.size(), enough_piece_bytes / row_bytes + 1);
+  uint64_t piece_bytes = 0;
   for (SampleRange rest : ranges) {
     while (!rest.empty()) {
       const SampleRange part = rest & SampleRange{rest.begin, rest.begin + most_samples};
       rest.begin = part.end;
       Request& request = request_with_room(readout, part.size() * row_bytes, most_bytes);
-      if (request.pieces.empty() || request.pieces.back().links != links) {
+      if (request.pieces.empty() || request.pieces.back().links != links || piece_bytes >= enough_piece_bytes) {
+        piece_bytes = 0;
         request.pieces.emplace_back(Piece{links}).ranges.reserve(most_ranges);
       }
       request.pieces.back().ranges.push_back(part);
+      piece_bytes += part.size() * row_bytes;
       request.bytes += part.size() * row_bytes;
     }
   }

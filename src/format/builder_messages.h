@@ -79,8 +79,6 @@ struct JobDone {
   JobNumber number;
   std::vector<Part> parts;     ///< Each of the batch's links is in exactly one.
   uint64_t bytes_fetched = 0;  ///< Before compression, since the builder's last report.
-  /// In the slow lane, the modules whose own readout nodes held up the job, and not just a backlog.
-  std::vector<ModuleId> lagging;  ///< Ascending.
 };
 
 /// From one builder to another: make one part of the job's links, and answer with PartDone.

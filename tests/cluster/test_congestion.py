@@ -9,7 +9,7 @@ from checker.detector import MS, SECOND, Detector
 from harness.client import window
 from harness.waiting import now
 
-# A module gives 0.4 MB/s. A trigger on more than 32 modules is large.
+# A module gives 0.4 MB/s, which crosses the network about 2.5 times smaller. A trigger on more than 32 modules is large.
 DETECTOR = Detector(modules=40, links_per_module=1, channels=4)
 BUILDERS = ["build0", "build1"]
 HOSTS = {
@@ -24,12 +24,12 @@ EDGE_MODULE = 39
 
 @pytest.fixture
 def congested(running):
-    """Makes a cluster whose builders take 2.5 MB/s each."""
+    """Makes a cluster whose builders take 1 MB/s each, which is about 2.5 MB/s of samples."""
 
     def make(**settings):
         cluster = running(detector=DETECTOR, readouts=20, hosts=HOSTS, isolated=True, settings=settings)
         for host in BUILDERS:
-            cluster.network.throttle(host, mbit=20)
+            cluster.network.throttle(host, mbit=8)
         return cluster
 
     return make
@@ -91,7 +91,7 @@ def test_a_module_in_trouble_makes_only_its_own_triggers_busy(congested, trouble
     if trouble == "paused":
         recover = cluster.pause("readout-19")
     else:
-        recover = cluster.network.throttle("edge", mbit=1.6, sending=True)
+        recover = cluster.network.throttle("edge", mbit=0.64, sending=True)
     start = now() + SECOND
     hot = cluster.client(stream("hot", start, 300, 20 * MS, 20 * MS, modules=[EDGE_MODULE]))
     bystanders = cluster.submit(*stream("bystander", start, 300, 20 * MS, MS, modules=[0, 17, 30]))

@@ -105,7 +105,7 @@ std::set<std::string> describe_all(FormatVersion version) {
 
 std::set<std::string> schemas(FormatVersion version) {
   return describe_all<PageHeader, PageBody, FolderStamp, Job, JobDone, AskBuilder, BuilderState, KeepVia,
-                      KeptVia, AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd,
+                      KeptVia, MakePart, PartDone, AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd,
                       AskLinks, LinkReports, AskLinkTroubles, LinkTroubles, AskReport, Report, Fetch, Fetched,
                       Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound,
                       AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader,

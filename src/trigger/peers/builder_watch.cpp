@@ -91,7 +91,7 @@ void BuilderWatch::on_state(uint32_t builder, BuilderState state) {
 }
 
 void BuilderWatch::on_open(uint32_t builder) {
-  world_.send(peer_of(nodes_[builder]), AskBuilder{});
+  world_.send(peer_of(nodes_[builder]), AskBuilder{in_doubt_});
   builders_[builder].silence.expect_answer(world_.now());
 }
 
@@ -99,6 +99,12 @@ Instant BuilderWatch::step() {
   const Instant now = world_.now();
   if (now < next_round_) {
     return next_round_;
+  }
+  in_doubt_ = {};
+  for (const Builder& builder : builders_) {
+    for (const Unreached& some : builder.answers ? builder.unreached : std::span<const Unreached>()) {
+      in_doubt_.add(some.readouts);
+    }
   }
   for (size_t turn = 0; turn < std::min(turns_per_round, builders_.size()); ++turn) {
     ask_soon(next_turn_++ % builders_.size());

@@ -27,7 +27,7 @@ class BuilderWatch {
   /// Whether its jobs would fare better elsewhere. When storage holds up all builders, they would not.
   bool has_better_than(uint32_t builder) const;
 
-  /// The first builder from this one on, going round, that answers and has a connection to the readout node.
+  /// The first builder from this one on, going round, that answers and has not failed to reach the node.
   std::optional<uint32_t> next_that_reaches(uint32_t readout, uint32_t first) const;
   /// For how long it is sure that no builder that answers has reached the readout node.
   Duration unreached_for(uint32_t readout) const;
@@ -57,6 +57,8 @@ class BuilderWatch {
   std::span<const Node> nodes_;
   std::vector<std::vector<LinkRun>> link_runs_;
   std::vector<Builder> builders_;
+  /// A builder connects only to the readout nodes that it uses. So all are asked to try those that one lacks.
+  RangeSet<uint32_t> in_doubt_;
   Instant next_round_;
   size_t next_turn_ = 0;
 };
