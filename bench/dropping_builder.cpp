@@ -73,7 +73,8 @@ class DroppingBuilder final : public Machine {
     for (const uint64_t end = job_at(least_age); next_job_ < end && open_jobs_ < jobs_per_builder;
          next_job_ += builders) {
       ++open_jobs_;
-      fetcher_.fetch(std::make_shared<PackDraft>(job(next_job_), config_.detector, [this](PackDraft& draft) { drop(draft); }));
+      fetcher_.fetch(std::make_shared<PackDraft>(job(next_job_), config_.detector,
+                                                 [this](PackDraft& draft) { drop(draft); }));
     }
   }
 

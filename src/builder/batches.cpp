@@ -18,11 +18,14 @@ constexpr Duration longest_quiet = 100ms;
 /// How long a batch's finished parts wait for the next one. It outlasts a silent node's time, so that the
 /// deadline is left for nodes that are slow.
 constexpr Duration straggler_wait = 2 * peer_patience;
+/// A batch of one part has no deadline. After this long the part is made here too, whatever the budget.
+constexpr Duration longest_wait_for_helper = 2 * straggler_wait;
 
 Job part_of(const Job& job, RangeSet<LinkId> links, const Geometry& detector) {
   Job part = job;
-  std::erase_if(part.wanted,
-                [&](const ModuleRanges& wanted) { return !links.overlaps(detector.links_of(wanted.module)); });
+  std::erase_if(part.wanted, [&](const ModuleRanges& wanted) {
+    return !links.overlaps(detector.links_of(wanted.module));
+  });
   part.only = std::move(links);
   return part;
 }
@@ -181,7 +184,8 @@ void Batches::finish(uint64_t request, Part part) {
   OpenPart& open = open_.at(request);
   release_helper(open);
   // The time that was lost is the first builder's, or taking parts over would hide the slow machines.
-  if (open.sent != never && (part.builder != open.first_builder || part.fetch_time + part.store_time == 0ns)) {
+  if (open.sent != never &&
+      (part.builder != open.first_builder || part.fetch_time + part.store_time == 0ns)) {
     part.builder = open.first_builder;
     part.fetch_time = world_.now() - open.sent - part.store_time;
   }
@@ -227,11 +231,13 @@ void Batches::check(uint64_t request, Instant now) {
   if (now - part.sent >= longest_quiet) {
     check_helper(part.first_builder, now);
   }
-  // A hedge could give up samples that the helper is about to deliver, if only this builder has lost them.
   const Duration delay = std::max(least_hedge_delay, usual_times_per_hedge * usual_time_[part.job.lane]);
-  if (!part.was_tried_here && now - part.sent >= delay && hedge_savings_ >= parts_per_hedge &&
-      !part.job.unreachable.overlaps(part.job.only) && maker_.is_able()) {
-    hedge_savings_ -= parts_per_hedge;
+  // A hedge could give up samples that the helper is about to deliver, if only this builder has lost them.
+  const bool earns_hedge = now - part.sent >= delay && hedge_savings_ >= parts_per_hedge &&
+                           !part.job.unreachable.overlaps(part.job.only);
+  if (!part.was_tried_here && (earns_hedge || now - part.sent >= longest_wait_for_helper) &&
+      maker_.is_able()) {
+    hedge_savings_ -= earns_hedge ? parts_per_hedge : 0;
     make_here(request);
   }
 }

@@ -114,7 +114,8 @@ class Builder : public Machine {
 
   void handle(Peer peer, const AskBuilder& ask) {
     for (const Range<uint32_t> range : ask.in_doubt.ranges) {
-      for (uint32_t readout = range.begin; readout < std::min<size_t>(range.end, readouts_.size()); ++readout) {
+      for (uint32_t readout = range.begin; readout < std::min<size_t>(range.end, readouts_.size());
+           ++readout) {
         readouts_.use(readout);
       }
     }

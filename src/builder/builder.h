@@ -2,7 +2,8 @@
 //
 // 1. Batches cuts it into parts by their Sites, and hands each to a builder there or keeps it.
 // 2. That builder's PartMaker opens a PackDraft, which RequestList cuts into requests.
-// 3. Fetcher copies each from LocalRings, or sends it as the Cap allows and keeps it in OpenRequests until its
+// 3. Fetcher copies each from LocalRings, or sends it as the Cap allows and keeps it in OpenRequests until
+// its
 //    reply has been checked.
 // 4. Once each piece has come or been handed back, the draft becomes a pack, which BlobStore stores twice.
 // 5. Batches gathers the parts, and the leader hears JobDone.

@@ -54,7 +54,8 @@ void Cap::on_reply(const Reply& reply) {
     on_long_path_ = std::max(least, on_long_path_ / 2);
   } else if (lent_ + reply.bytes >= bulk_part_of(on_long_path_)) {
     const uint64_t step = has_seen_loss_ ? on_long_path_ / growth_parts : std::min(reply.bytes, least) / 8;
-    on_long_path_ = std::clamp(reply.took < longest_prompt_reply ? on_long_path_ + step : on_long_path_ - step, least, most);
+    on_long_path_ = std::clamp(
+        reply.took < longest_prompt_reply ? on_long_path_ + step : on_long_path_ - step, least, most);
   }
 }
 

@@ -11,8 +11,9 @@ namespace pluck {
 /// before compression, which may gain nothing.
 ///
 /// No one figure serves every network. On a short path it is half of a shallow switch queue, which then holds
-/// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap grows while
-/// it is used and replies are prompt. As in TCP, it grows quickly until the first loss, and each loss halves it.
+/// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap grows
+/// while it is used and replies are prompt. As in TCP, it grows quickly until the first loss, and each loss
+/// halves it.
 class Cap {
  public:
   static constexpr uint64_t least = 128U << 10;

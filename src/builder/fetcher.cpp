@@ -85,7 +85,8 @@ Instant Fetcher::step() {
       world_.close(readouts_.peer(failed));
     }
     hand_back_unreached();
-    if (open_.empty() && std::ranges::all_of(all_lanes, [this](Lane lane) { return waiting_[lane].empty(); })) {
+    if (open_.empty() &&
+        std::ranges::all_of(all_lanes, [this](Lane lane) { return waiting_[lane].empty(); })) {
       timer_.stop();
     }
   }
@@ -155,7 +156,8 @@ void Fetcher::tell_cap_of_reply(const Pending& pending) {
   if (const std::optional<TcpCounters> counters = world_.counters(readouts_.peer(request.readout))) {
     const uint32_t before =
         std::exchange(sources_[request.readout].packets_out_of_order, counters->packets_out_of_order);
-    cap_.on_reply({request.bytes, world_.now() - pending.sent, counters->least_round_trip, counters->packets_out_of_order > before});
+    cap_.on_reply({request.bytes, world_.now() - pending.sent, counters->least_round_trip,
+                   counters->packets_out_of_order > before});
   }
 }
 

@@ -10,8 +10,8 @@ namespace pluck {
 
 /// The rings of a readout node on the builder's own host. Copying from them spares two copies and TCP.
 ///
-/// Only whole pieces are taken, under the same check of the stamps as in the node, so it stays the one judge of
-/// what is missing or late.
+/// Only whole pieces are taken, under the same check of the stamps as in the node, so it stays the one judge
+/// of what is missing or late.
 class LocalRings {
  public:
   /// attach_block() has accepted the memory, and `owner` keeps it alive.

@@ -56,7 +56,8 @@ std::vector<Request> RequestList::of(PackDraft& draft, absl::FunctionRef<uint64_
   return std::exchange(requests_, {});
 }
 
-void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges, uint64_t most_bytes) {
+void RequestList::add(uint32_t readout, LinkRange links, const std::vector<SampleRange>& ranges,
+                      uint64_t most_bytes) {
   const uint64_t row_bytes = sample_bytes_ * links.size();
   const auto most_samples = static_cast<int64_t>(std::max<uint64_t>(1, most_bytes / row_bytes));
   const size_t most_ranges = std::min<size_t>(ranges.size(), enough_piece_bytes / row_bytes + 1);
@@ -66,7 +67,8 @@ void RequestList::add(uint32_t readout, LinkRange links, const std::vector<Sampl
       const SampleRange part = rest & SampleRange{rest.begin, rest.begin + most_samples};
       rest.begin = part.end;
       Request& request = request_with_room(readout, part.size() * row_bytes, most_bytes);
-      if (request.pieces.empty() || request.pieces.back().links != links || piece_bytes >= enough_piece_bytes) {
+      if (request.pieces.empty() || request.pieces.back().links != links ||
+          piece_bytes >= enough_piece_bytes) {
         piece_bytes = 0;
         request.pieces.emplace_back(Piece{links}).ranges.reserve(most_ranges);
       }

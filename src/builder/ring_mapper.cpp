@@ -13,8 +13,7 @@ constexpr Duration look_interval = 500ms;
 RingMapper::RingMapper(const Config& config, const Node& self) : config_(config) {
   std::vector<uint32_t> readouts;
   for (const Node& node : config.nodes_of(Role::readout)) {
-    if (node.host == self.host &&
-        config.detector.frame_bytes() >= least_frame_bytes) {
+    if (node.host == self.host && config.detector.frame_bytes() >= least_frame_bytes) {
       readouts.push_back(node.index);
     }
   }

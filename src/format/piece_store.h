@@ -15,7 +15,8 @@ namespace pluck {
 /// `samples` has the bytes of each piece. Sets the pieces' stored sizes.
 Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples, const Geometry& detector);
 
-/// Whether the bytes, compressed or not, are the piece's samples. The caller must have put a bound on their size.
+/// Whether the bytes, compressed or not, are the piece's samples. The caller must have put a bound on their
+/// size.
 bool is_intact(const Piece& piece, const PieceContents& contents, ByteView stored, const Geometry& detector);
 
 /// The samples of neighbouring pieces, one after another, or nothing if any is damaged. The caller must have

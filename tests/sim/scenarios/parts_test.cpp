@@ -39,7 +39,8 @@ std::shared_ptr<Traffic> watch(Trial& trial) {
     const Message message = messages.front();
     dispatch<JobDone>(message, [&](JobDone done) { traffic->reports.push_back(std::move(done)); });
     traffic->remote_fetches += message.kind == Fetch::kind && config.node(from).host != config.node(to).host;
-    traffic->between_builders += config.node(from).role == Role::builder && config.node(to).role == Role::builder;
+    traffic->between_builders +=
+        config.node(from).role == Role::builder && config.node(to).role == Role::builder;
     if (message.kind == PartDone::kind && from == traffic->mute) {
       messages.clear();
     }

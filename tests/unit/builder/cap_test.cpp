@@ -34,7 +34,8 @@ class Path {
     for (const Instant end = now_ + length; now_ < end; now_ += tick) {
       deliver();
       for (Cap::Loan& loan : take_all(cap, lane)) {
-        send({now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
+        send(
+            {now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
       }
     }
     return static_cast<double>((replies - before) * request_bytes) / (rate_ * seconds(length));

@@ -15,7 +15,8 @@ constexpr uint64_t shallow_queue = 256'000;
 constexpr Duration tick = 50us;
 
 /// A builder's port on a switch, and behind it readout nodes that answer at once. Each has one module with
-/// samples of 8 bytes that do not shrink. The first `on_own_host` of them answer without crossing the network.
+/// samples of 8 bytes that do not shrink. The first `on_own_host` of them answer without crossing the
+/// network.
 class Port final : public World {
  public:
   Port(uint32_t readouts, double bytes_per_second, uint32_t on_own_host = 0)
@@ -29,7 +30,9 @@ class Port final : public World {
     for (ModuleId module; module.value < modules; ++module) {
       job.wanted.push_back({module, {{SampleIndex{0}, SampleIndex{bytes_of_each / 8}}}});
     }
-    fetcher.fetch(std::make_shared<PackDraft>(job, config_.detector, [this](PackDraft& draft) { finished[draft.job().number] = draft.finish().outcome.part; }));
+    fetcher.fetch(std::make_shared<PackDraft>(job, config_.detector, [this](PackDraft& draft) {
+      finished[draft.job().number] = draft.finish().outcome.part;
+    }));
     return job.number;
   }
 

@@ -26,7 +26,8 @@ class LocalRingsTest : public testing::Test, private World {
     Dialler readouts(*this, node.config.nodes_of(Role::readout), {});
     Fetcher fetcher(*this, node.config, builder, readouts, [this](uint32_t /*readout*/) { return rings; });
     const Job job{.epoch = Epoch{1}, .last_trigger = TriggerId{1}, .wanted = {{ModuleId{0}, {range}}}};
-    fetcher.fetch(std::make_shared<PackDraft>(job, node.config.detector, [&](PackDraft& draft) { finished = draft.finish(); }));
+    fetcher.fetch(std::make_shared<PackDraft>(job, node.config.detector,
+                                              [&](PackDraft& draft) { finished = draft.finish(); }));
     fetcher.step();
     for (bool first = true; !asked_.empty(); asked_.pop_front(), first = false) {
       node.ask<Fetched>(asked_.front());

@@ -112,7 +112,8 @@ TEST(RequestList, AnExcludedLinkIsAGapAndIsNotAskedFor) {
     }
   }
   EXPECT_EQ(asked, (std::vector<LinkRange>{{LinkId{3}, LinkId{4}}, {LinkId{5}, LinkId{6}}}));
-  EXPECT_EQ(draft.finish().outcome.part.gaps, (std::vector<Gap>{{LinkId{4}, samples(3, 9), GapReason::excluded}}));
+  EXPECT_EQ(draft.finish().outcome.part.gaps,
+            (std::vector<Gap>{{LinkId{4}, samples(3, 9), GapReason::excluded}}));
 }
 
 TEST(RequestList, AJobThatIsLimitedToSomeLinksAsksForNoOthers) {
