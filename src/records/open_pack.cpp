@@ -9,7 +9,7 @@
 namespace pluck {
 namespace {
 
-constexpr uint64_t block_bytes = 256U << 10;
+constexpr uint64_t block_bytes = 4U << 10;
 
 /// With this, no size or offset computed from the piece can overflow.
 bool is_plausible(const Piece& piece, const Geometry& detector) {
@@ -113,9 +113,21 @@ std::span<const OpenPack::Extent> OpenPack::extents_near(ModuleId module, Sample
   return {first, std::find_if(first, extents_.end(), is_past)};
 }
 
-std::optional<Bytes> OpenPack::unpack(const Block& block, ByteView stored) const {
-  return restore_pieces(std::span(index_.pieces).subspan(block.pieces.begin, block.pieces.size()), stored,
-                        detector_);
+std::vector<Bytes> OpenPack::unpack(Range<uint32_t> blocks, ByteView stored) const {
+  PLUCK_CHECK(stored.size() == range_of(blocks).size());
+  std::vector<Bytes> samples;
+  samples.reserve(blocks.size());
+  for (const Block& block : std::span(blocks_).subspan(blocks.begin, blocks.size())) {
+    std::optional<Bytes> restored =
+        restore_pieces(std::span(index_.pieces).subspan(block.pieces.begin, block.pieces.size()),
+                       stored.first(block.range.size()), detector_);
+    if (!restored) {
+      return {};
+    }
+    samples.push_back(std::move(*restored));
+    stored = stored.subspan(block.range.size());
+  }
+  return samples;
 }
 
 }  // namespace pluck

@@ -12,8 +12,7 @@ namespace pluck {
 /// memory.
 class OpenPack {
  public:
-  /// Neighbouring pieces, which are read and checked together. A pack may have thousands of tiny pieces, and
-  /// a request for each would cost more than the bytes that come along unwanted.
+  /// The least that is read and cached: one piece, or tiny neighbours that together fit a page of the disk.
   struct Block {
     ByteRange range;    ///< In the pack.
     uint64_t size = 0;  ///< Of its samples.
@@ -46,8 +45,11 @@ class OpenPack {
   /// By their beginning, then by link. They include all that overlap the window, and may include others.
   std::span<const Extent> extents_near(ModuleId module, SampleRange window) const;
   Block& block(uint32_t number) { return blocks_[number]; }
-  /// The block's samples, or nothing if what was read from the pack is damaged.
-  std::optional<Bytes> unpack(const Block& block, ByteView stored) const;
+  ByteRange range_of(Range<uint32_t> blocks) const {
+    return {blocks_[blocks.begin].range.begin, blocks_[blocks.end - 1].range.end};
+  }
+  /// Each block's samples, or none at all if what was read from their range_of() is damaged.
+  std::vector<Bytes> unpack(Range<uint32_t> blocks, ByteView stored) const;
 
  private:
   bool add_piece(size_t number, const Geometry& detector);

@@ -1,11 +1,28 @@
 #include "records/pack_cache.h"
 
+#include <algorithm>
+
 #include "records/record.h"
 
 namespace pluck {
 namespace {
 
 constexpr size_t max_reads = 256;
+constexpr uint64_t max_read_bytes = 256U << 10;
+/// Unwanted samples that cost less to read and unpack than one more request does.
+constexpr uint64_t max_skipped_bytes = 12U << 10;
+
+/// Whether the request for `stretch` should also fetch block `next`, and those between.
+bool can_extend(OpenPack& pack, Range<uint32_t> stretch, uint32_t next) {
+  uint64_t skipped = 0;
+  for (uint32_t number = stretch.end; number < next; ++number) {
+    skipped += pack.block(number).size;
+    if (pack.block(number).requested || skipped > max_skipped_bytes) {
+      return false;
+    }
+  }
+  return pack.range_of({stretch.begin, next + 1}).size() <= max_read_bytes;
+}
 
 /// An index grows about eightfold when it is decoded and arranged.
 uint64_t index_footprint(const PackRef& ref) {
@@ -50,33 +67,63 @@ std::shared_ptr<OpenPack> PackCache::open(const PackRef& ref) {
   return pack;
 }
 
-bool PackCache::can_use() const {
-  return block_reads_ < max_reads && used_bytes_ <= budget_bytes_ / 4;
+bool PackCache::runs_low() const {
+  return block_reads_ < max_reads && used_bytes_ <= budget_bytes_ / 6;
 }
 
-void PackCache::use(const std::shared_ptr<OpenPack>& pack, OpenPack::Block& block) {
+bool PackCache::can_use() const {
+  return used_bytes_ <= budget_bytes_ / 3;
+}
+
+void PackCache::use(const std::shared_ptr<OpenPack>& pack, uint32_t number) {
+  OpenPack::Block& block = pack->block(number);
   if (block.users++ == 0) {
     used_bytes_ += block.size;
   }
-  if (std::exchange(block.requested, true)) {
-    return;
+  if (!std::exchange(block.requested, true)) {
+    const auto [place, is_new] = wanted_places_.try_emplace(pack.get(), wanted_.size());
+    (is_new ? wanted_.emplace_back(Wanted{pack}) : wanted_[place->second]).blocks.push_back(number);
   }
-  blocks_.push_back({std::shared_ptr<OpenPack::Block>(pack, &block), block.size});
-  cached_bytes_ += block.size;
-  evict_blocks();
+}
 
+void PackCache::read_wanted() {
+  wanted_places_.clear();
+  for (auto& [pack, blocks] : std::exchange(wanted_, {})) {
+    std::ranges::sort(blocks);
+    Range<uint32_t> stretch{blocks.front(), blocks.front() + 1};
+    for (const uint32_t next : std::span(blocks).subspan(1)) {
+      if (!can_extend(*pack, stretch, next)) {
+        read_blocks(pack, stretch);
+        stretch.begin = next;
+      }
+      stretch.end = next + 1;
+    }
+    read_blocks(pack, stretch);
+  }
+  evict_blocks();
+}
+
+void PackCache::read_blocks(const std::shared_ptr<OpenPack>& pack, Range<uint32_t> stretch) {
+  for (uint32_t number = stretch.begin; number < stretch.end; ++number) {
+    OpenPack::Block& block = pack->block(number);
+    block.requested = true;
+    blocks_.push_back({std::shared_ptr<OpenPack::Block>(pack, &block), block.size});
+    cached_bytes_ += block.size;
+  }
   ++block_reads_;
   // Only unpacking shows whether a copy is intact, so the check keeps its result.
-  const auto samples = std::make_shared<Bytes>();
-  const auto is_intact = [pack, &block, samples](const Bytes& stored) {
-    const std::optional<Bytes> unpacked = pack->unpack(block, stored.view());
-    *samples = unpacked.value_or(*samples);
-    return unpacked.has_value();
+  const auto samples = std::make_shared<std::vector<Bytes>>();
+  const auto is_intact = [pack, stretch, samples](const Bytes& stored) {
+    *samples = pack->unpack(stretch, stored.view());
+    return !samples->empty();
   };
-  read(pack->ref().blob, {block.range, is_intact},
-       [this, pack, &block, samples](const Result<Bytes>& stored) {
+  read(pack->ref().blob, {pack->range_of(stretch), is_intact},
+       [this, pack, stretch, samples](const Result<Bytes>& stored) {
          --block_reads_;
-         block.bytes = stored.map([&](const Bytes& /*intact*/) { return std::move(*samples); });
+         for (uint32_t number = stretch.begin; number < stretch.end; ++number) {
+           pack->block(number).bytes = stored.map(
+               [&](const Bytes& /*intact*/) { return std::move(samples->at(number - stretch.begin)); });
+         }
        });
 }
 

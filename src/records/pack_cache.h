@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "blob/blob_store.h"
 #include "core/lifetime.h"
@@ -23,10 +24,15 @@ class PackCache {
   /// Starts reading the index, unless it is known.
   std::shared_ptr<OpenPack> open(const PackRef& ref);
 
+  /// Whether it is time to use() more blocks. Asking for many at a time lets neighbours share a request.
+  bool runs_low() const;
   /// Whether the blocks in use leave room for another.
   bool can_use() const;
-  /// Starts reading the block, unless it is there, and keeps it until as many calls of release().
-  void use(const std::shared_ptr<OpenPack>& pack, OpenPack::Block& block);
+  /// Notes the block for read_wanted(), unless it is there, and keeps it until as many calls of release().
+  void use(const std::shared_ptr<OpenPack>& pack, uint32_t number);
+  /// Starts reading the noted blocks, neighbours in one request. So one record costs only its own pieces, and
+  /// many records that share a pack cost few requests.
+  void read_wanted();
   void release(OpenPack::Block& block);
 
  private:
@@ -35,6 +41,12 @@ class PackCache {
     uint64_t size = 0;
   };
 
+  struct Wanted {
+    std::shared_ptr<OpenPack> pack;
+    std::vector<uint32_t> blocks;
+  };
+
+  void read_blocks(const std::shared_ptr<OpenPack>& pack, Range<uint32_t> stretch);
   void read(const BlobRef& blob, const BlobStore::Read& part, BlobStore::GetCallback done, int attempt = 1);
   void evict_blocks();
 
@@ -44,6 +56,8 @@ class PackCache {
   absl::flat_hash_map<BlobId, std::shared_ptr<OpenPack>> packs_;
   std::deque<PackRef> pack_order_;
   uint64_t index_bytes_ = 0;
+  std::vector<Wanted> wanted_;  ///< In the order of first use.
+  absl::flat_hash_map<const OpenPack*, size_t> wanted_places_;
   std::deque<CachedBlock> blocks_;
   uint64_t cached_bytes_ = 0;
   uint64_t used_bytes_ = 0;

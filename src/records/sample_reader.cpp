@@ -28,7 +28,9 @@ class PipelinedReader final : public SampleReader {
   Result<bool> deliver(SampleSink& sink) override {
     queue_.open_packs();
     plan();
-    read_blocks();
+    if (cache_->runs_low()) {
+      read_blocks();
+    }
     size_t played = 0;
     for (uint64_t bytes = 0;
          played < max_steps_at_once && bytes < max_bytes_at_once && read_ > 0 && is_ready(steps_.front());
@@ -150,10 +152,11 @@ class PipelinedReader final : public SampleReader {
         continue;
       }
       if (step->block().users == 0 && !cache_->can_use()) {
-        return;
+        break;
       }
-      cache_->use(*step->source.pack, step->block());
+      cache_->use(*step->source.pack, step->source.extent->block);
     }
+    cache_->read_wanted();
   }
 
   static bool is_ready(const Step& step) { return !step.has_samples() || step.block().bytes; }

@@ -117,9 +117,9 @@ class FakeLog {
   }
   static Saved saved(uint64_t number) { return {trigger_id(run, number)}; }
 
-  static std::string values(LinkId link, SampleRange range) {
-    std::string bytes(range.size() * detector.sample_bytes(), 0);
-    simulate_samples({}, detector, link, range, std::as_writable_bytes(std::span(bytes)));
+  static std::string values(LinkId link, SampleRange range, const Geometry& shape = detector) {
+    std::string bytes(range.size() * shape.sample_bytes(), 0);
+    simulate_samples({}, shape, link, range, std::as_writable_bytes(std::span(bytes)));
     return bytes;
   }
 
@@ -139,14 +139,14 @@ class FakeLog {
     std::vector<Bytes> parts;
     for (auto& [piece, contents, stored_size] : pieces) {
       std::string own;
-      for_each_span(piece, contents, detector, [&](PieceSpan span) {
-        own += values(span.link, {span.range.begin + shift, span.range.end + shift});
+      for_each_span(piece, contents, settings.detector, [&](PieceSpan span) {
+        own += values(span.link, {span.range.begin + shift, span.range.end + shift}, settings.detector);
       });
       contents.size = own.size();
       contents.checksum = piece_checksum(piece, contents.gaps, std::as_bytes(std::span(own)));
       parts.push_back(Bytes::copy_of(own));
     }
-    const Bytes stored = store_pieces(pieces, parts, detector);
+    const Bytes stored = store_pieces(pieces, parts, settings.detector);
     const Bytes index = encode(PackIndex{.pieces = std::move(pieces)});
     return {blobs.add(Bytes::join(std::array{stored, index})), index.size(), checksum(index.view())};
   }
@@ -174,7 +174,7 @@ class FakeLog {
   }
 
   Result<> read(const std::vector<Record>& records, SampleSink& sink, uint64_t cache = 64U << 20) {
-    const auto reader = SampleReader::create(blobs, detector, cache);
+    const auto reader = SampleReader::create(blobs, settings.detector, cache);
     for (const Record& one : records) {
       reader->add(one);
     }
