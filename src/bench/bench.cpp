@@ -38,13 +38,15 @@ class Scratch {
   void keep_logs() { keep_logs_ = true; }
 
   Result<> start() {
+    const Result<std::string> text = config_text_replaying(cluster_.profile, cluster_.waveform);
+    PLUCK_TRY(text);
     std::string folder = fs::absolute(cluster_.parent / "pluck-bench-XXXXXX");
     if (mkdtemp(folder.data()) == nullptr) {
       return bad_input("cannot make a folder in {}: {}", cluster_.parent.native(), std::strerror(errno));
     }
     folder_ = folder;
     const fs::path file = folder_ / "pluck.toml";
-    if (!(std::ofstream(file) << config_text(cluster_.profile) << std::flush)) {
+    if (!(std::ofstream(file) << *text << std::flush)) {
       return failure("cannot write {}: {}", file.native(), std::strerror(errno));
     }
     PLUCK_TRY(load_config(file).map([&](Config config) { config_ = std::move(config); }));

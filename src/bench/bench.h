@@ -16,6 +16,7 @@ struct ScratchCluster {
   /// It gets a new folder in this one. Not /tmp, which is often no disk.
   std::filesystem::path parent = "/var/tmp";
   bool keep_data = false;
+  std::filesystem::path waveform;  ///< For its links to replay, unless it is empty.
 };
 
 /// Starts a cluster for this trial alone, and deletes it afterwards. After a failure its logs are kept.

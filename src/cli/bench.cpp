@@ -20,6 +20,7 @@ struct BenchOptions {
   std::optional<uint32_t> storage;
   uint16_t base_port = 15000;
   std::string dir = ScratchCluster{}.parent;
+  std::string waveform;
   bool keep = false;
   bool find_sustained = false;
   bool json = false;
@@ -33,7 +34,8 @@ Result<ScratchCluster> scratch_cluster(const BenchOptions& options) {
     profile.builders = options.builders.value_or(profile.builders);
     profile.storage = options.storage.value_or(profile.storage);
     profile.base_port = options.base_port;
-    return ScratchCluster{profile, options.dir, options.keep};
+    profile.has_hosts = false;
+    return ScratchCluster{profile, options.dir, options.keep, options.waveform};
   });
 }
 
@@ -149,6 +151,7 @@ void describe_cluster(CLI::App& group, BenchOptions& options) {
   group.add_option("--dir", options.dir, "A folder on the disk to measure")->capture_default_str();
   bind_integer<uint16_t>(group, "--base-port", options.base_port, "Its first port")
       ->default_str(fmt::to_string(options.base_port));
+  group.add_option("--waveform", options.waveform, "A file of samples for its links to replay");
   group.add_flag("--keep", options.keep, "Keep its folder, with the records and the logs");
 }
 

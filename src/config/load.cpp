@@ -12,6 +12,7 @@
 #include "config/placement.h"
 #include "config/section.h"
 #include "core/tracks.h"
+#include "core/waveform.h"
 #include "format/decision.h"
 #include "format/link_packet.h"
 
@@ -92,10 +93,22 @@ LinkFault read_fault(Section& section, const Geometry& detector) {
   return fault;
 }
 
+std::optional<WaveformFile> read_waveform(Section& section) {
+  if (!section.has("waveform") && !section.has("waveform_checksum")) {
+    return std::nullopt;
+  }
+  const std::optional<Checksum> sum = parse_checksum(section.text("waveform_checksum", ""));
+  if (!sum) {
+    section.refuse("waveform_checksum", "must be the 16 digits that `pluck init --waveform FILE -` prints");
+  }
+  return WaveformFile{section.folder("waveform", section.text("waveform")), sum.value_or(Checksum{})};
+}
+
 void read_simulation(Section& section, Config& config) {
   config.simulation.seed = section.integer("seed", {0, max_uint32}, config.simulation.seed);
   const auto most_tracks = static_cast<int64_t>(std::min<uint64_t>(Tracks::max_hz(config.detector), 100'000));
   config.simulation.tracks_hz = section.integer("tracks_hz", {0, most_tracks}, 0);
+  config.simulation.waveform = read_waveform(section);
   for (Section* fault : section.sections("fault")) {
     config.simulation.faults.push_back(read_fault(*fault, config.detector));
   }

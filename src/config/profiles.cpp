@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "core/waveform.h"
+
 namespace pluck {
 namespace {
 
@@ -17,7 +19,16 @@ constexpr std::array all_profiles{
             5,
             4,
             3},
-    Profile{"full", "the whole detector, on many hosts", {150, 10, 64, 640ns}, 10s, 150, 50, 50},
+    Profile{"full",
+            "the whole detector, on many hosts",
+            {150, 10, 64, 640ns},
+            10s,
+            150,
+            150,
+            153,
+            3s,
+            LinkLayout::striped,
+            true},
 };
 
 constexpr std::string_view pattern = R"(# Pluck's "{name}" profile: {purpose}.
@@ -41,12 +52,8 @@ buffer_s = {buffer}
 dir = "state"
 # Ports count up from here.
 base_port = {base_port}
-# There are also 3 trigger nodes, 3 etcd members, a monitor, and a link process for each readout node.
-readouts = {readouts}
-builders = {builders}
-storage = {storage}
-# "by_module" gives each readout node a block of links, and "striped" deals them out in turn.
-# layout = "by_module"
+{counts}# "by_module" gives each readout node a block of links, and "striped" deals them out in turn.
+{layout}
 # The most that each storage node keeps; 0 is what its disk holds.
 # storage_quota_bytes = 0
 
@@ -68,17 +75,58 @@ storage = {storage}
 seed = {seed}
 # Particle tracks a second. `pluck tracks` prints a decision for each.
 # tracks_hz = 0
+{waveform}
+{hosts})";
 
-# Without [[host]] tables, every node runs on this machine and listens on loopback only. With them, the counts
+constexpr std::string_view example_hosts =
+    R"(# Without [[host]] tables, every node runs on this machine and listens on loopback only. With them, the counts
 # in [cluster] may be left out. See docs/deployment.md.
 #
 # [[host]]
-# name = "daq{{1..3}}"
-# address = "10.0.0.{{1..3}}"
+# name = "daq{1..3}"
+# address = "10.0.0.{1..3}"
 # triggers = 1
 # etcd = 1
 # storage = 1
 )";
+
+constexpr std::string_view hosts_pattern =
+    R"(# Put your machines' names here. A name that does not resolve needs an `address`. See docs/deployment.md.
+# The control hosts' storage nodes keep the log, and the others keep the samples.
+[[host]]
+name = "control1"
+triggers = 1
+etcd = 1
+storage = 1
+monitor = 1
+
+[[host]]
+name = "control{{2..3}}"
+triggers = 1
+etcd = 1
+storage = 1
+
+# Each builder reads its own host's links, and stores the first copy there.
+[[host]]
+name = "daq{{001..{:03}}}"
+readouts = 1
+builders = 1
+storage = 1
+)";
+
+constexpr std::string_view counts_pattern =
+    R"(# There are also 3 trigger nodes, 3 etcd members, a monitor, and a link process for each readout node.
+readouts = {}
+builders = {}
+storage = {}
+)";
+
+std::string waveform_keys(const WaveformFile& waveform) {
+  return fmt::format(
+      "# The links replay this file. The readout hosts need it, and so does `pluck verify`.\n"
+      "waveform = {:?}\nwaveform_checksum = \"{}\"\n",
+      waveform.path.native(), checksum_text(waveform.checksum));
+}
 
 }  // namespace
 
@@ -94,18 +142,34 @@ Result<Profile> find_profile(std::string_view name) {
   return *found;
 }
 
-std::string config_text(const Profile& profile) {
+std::string config_text(const Profile& profile, const std::optional<WaveformFile>& waveform) {
   using namespace fmt::literals;
   const Geometry& detector = profile.detector;
   const std::string hold = fmt::format("{}hold_s = {}", profile.hold ? "" : "# ",
                                        seconds(profile.hold.value_or(profile.buffer / 2)));
+  const std::string counts =
+      profile.has_hosts ? ""
+                        : fmt::format(counts_pattern, profile.readouts, profile.builders, profile.storage);
+  const std::string hosts =
+      profile.has_hosts ? fmt::format(hosts_pattern, profile.readouts) : std::string(example_hosts);
   return fmt::format(
       pattern, "name"_a = profile.name, "purpose"_a = profile.purpose, "modules"_a = detector.modules,
       "links_per_module"_a = detector.links_per_module, "channels"_a = detector.channels,
       "link_rate"_a = static_cast<double>(detector.sample_bytes()) / seconds(detector.sample_period) / 1e6,
       "period"_a = detector.sample_period.count(), "buffer"_a = seconds(profile.buffer), "hold"_a = hold,
-      "base_port"_a = profile.base_port, "readouts"_a = profile.readouts, "builders"_a = profile.builders,
-      "storage"_a = profile.storage, "seed"_a = profile.seed);
+      "base_port"_a = profile.base_port, "counts"_a = counts, "hosts"_a = hosts,
+      "layout"_a =
+          profile.layout == LinkLayout::striped ? R"(layout = "striped")" : R"(# layout = "by_module")",
+      "seed"_a = profile.seed, "waveform"_a = waveform ? waveform_keys(*waveform) : "");
+}
+
+Result<std::string> config_text_replaying(const Profile& profile, const std::filesystem::path& waveform) {
+  if (waveform.empty()) {
+    return config_text(profile);
+  }
+  return describe_waveform(waveform, profile.detector).map([&](const WaveformFile& file) {
+    return config_text(profile, file);
+  });
 }
 
 }  // namespace pluck

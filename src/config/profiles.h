@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "core/geometry.h"
+#include "core/config.h"
 #include "core/result.h"
 
 namespace pluck {
@@ -21,6 +21,10 @@ struct Profile {
   uint32_t builders = 0;
   uint32_t storage = 0;
   std::optional<Duration> hold;
+  LinkLayout layout = LinkLayout::by_module;
+  /// Whether each readout node has a host of its own, with a builder and a storage node, beside three control
+  /// hosts. Otherwise all nodes run on this machine.
+  bool has_hosts = false;
   uint16_t base_port = 7000;
   uint32_t seed = 1;
 };
@@ -30,6 +34,8 @@ std::span<const Profile> profiles();
 Result<Profile> find_profile(std::string_view name);
 
 /// A commented configuration file that keeps its data in the folder "state" beside it.
-std::string config_text(const Profile& profile);
+std::string config_text(const Profile& profile, const std::optional<WaveformFile>& waveform = {});
+/// The same, but reads the waveform for its checksum, unless the path is empty.
+Result<std::string> config_text_replaying(const Profile& profile, const std::filesystem::path& waveform);
 
 }  // namespace pluck

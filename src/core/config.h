@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/bytes.h"
 #include "core/geometry.h"
 #include "core/units.h"
 
@@ -79,11 +80,21 @@ struct LinkFault {
   Duration offset{};
 };
 
+struct WaveformFile {
+  std::filesystem::path path;
+  Checksum checksum{};
+};
+
 struct Simulation {
   uint32_t seed = 1;
   /// Particle tracks a second, whose pulses the links add to their samples.
   uint32_t tracks_hz = 0;
   std::vector<LinkFault> faults;
+  std::optional<WaveformFile> waveform;  ///< Replayed in place of noise.
+
+  std::optional<Checksum> waveform_checksum() const {
+    return waveform ? std::optional(waveform->checksum) : std::nullopt;
+  }
 };
 
 /// Where the links' samples come from.

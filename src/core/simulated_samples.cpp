@@ -104,6 +104,36 @@ constexpr std::array fills{fill_baseline, fill_avx2, fill_avx512};
 constexpr std::array fills{fill_baseline};
 #endif
 
+void make_noise(uint32_t link_key, const Geometry& geometry, SampleRange range, std::span<std::byte> out,
+                VectorUnit unit) {
+  const auto fill_block = fills.at(static_cast<size_t>(unit));
+  for (SampleRange rest = range; !rest.empty();) {
+    const auto number = static_cast<uint64_t>(rest.begin.value);
+    const auto samples = std::min<uint64_t>(rest.size(), block_samples - number % block_samples);
+    const uint32_t start =
+        static_cast<uint32_t>(number) + mix(static_cast<uint32_t>(number >> 32) + link_key);
+    fill_block({start, static_cast<uint32_t>(samples), geometry.channels,
+                &out[(rest.begin - range.begin) * geometry.sample_bytes()]});
+    rest.begin = rest.begin + static_cast<int64_t>(samples);
+  }
+}
+
+/// Each pass of each link through the waveform starts at another place. So samples from a wrong link, or from
+/// a whole number of passes ago, differ from the right ones.
+void replay(ByteView waveform, uint32_t link_key, const Geometry& geometry, SampleRange range,
+            std::span<std::byte> out) {
+  const uint64_t sample_bytes = geometry.sample_bytes();
+  const uint64_t length = waveform.size() / sample_bytes;
+  for (auto number = static_cast<uint64_t>(range.begin.value); !out.empty();) {
+    const uint64_t done = number % length;
+    const uint64_t place = (done + mix(static_cast<uint32_t>(number / length) + link_key)) % length;
+    const uint64_t samples = std::min(out.size() / sample_bytes, length - std::max(done, place));
+    std::memcpy(out.data(), &waveform[place * sample_bytes], samples * sample_bytes);
+    out = out.subspan(samples * sample_bytes);
+    number += samples;
+  }
+}
+
 }  // namespace
 
 VectorUnit best_vector_unit() {
@@ -121,16 +151,11 @@ VectorUnit best_vector_unit() {
 void simulate_samples(const SampleRecipe& recipe, const Geometry& geometry, LinkId link, SampleRange range,
                       std::span<std::byte> out, VectorUnit unit) {
   PLUCK_CHECK(out.size() == range.size() * geometry.sample_bytes());
-  const auto fill_block = fills.at(static_cast<size_t>(unit));
   const uint32_t link_key = mix(link.value + mix(recipe.seed));
-  for (SampleRange rest = range; !rest.empty();) {
-    const auto number = static_cast<uint64_t>(rest.begin.value);
-    const auto samples = std::min<uint64_t>(rest.size(), block_samples - number % block_samples);
-    const uint32_t start =
-        static_cast<uint32_t>(number) + mix(static_cast<uint32_t>(number >> 32) + link_key);
-    fill_block({start, static_cast<uint32_t>(samples), geometry.channels,
-                &out[(rest.begin - range.begin) * geometry.sample_bytes()]});
-    rest.begin = rest.begin + static_cast<int64_t>(samples);
+  if (recipe.waveform.empty()) {
+    make_noise(link_key, geometry, range, out, unit);
+  } else {
+    replay(recipe.waveform.view(), link_key, geometry, range, out);
   }
   if (recipe.tracks_hz != 0) {
     Tracks(recipe, geometry).add_pulses(link, range, out);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "core/bytes.h"
 #include "core/geometry.h"
 
 namespace pluck {
@@ -13,6 +14,7 @@ namespace pluck {
 struct SampleRecipe {
   uint32_t seed = 1;
   uint32_t tracks_hz = 0;
+  Bytes waveform;  ///< Whole samples to replay, or none for noise.
 };
 
 /// The generator is compiled once for each of these, and they all give the same values.

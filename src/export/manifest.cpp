@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "core/waveform.h"
 #include "export/files.h"
 #include "output/json.h"
 #include "output/losses_json.h"
@@ -109,6 +110,10 @@ std::string id_text(uint64_t id) {
 
 std::string configuration_json(const RunSettings& settings) {
   const Geometry& detector = settings.detector;
+  Json simulation{{"seed", settings.simulation_seed}, {"tracks_hz", settings.tracks_hz}};
+  if (settings.waveform) {
+    simulation["waveform_checksum"] = checksum_text(*settings.waveform);
+  }
   return json_text(Json{{"detector",
                          {{"modules", detector.modules},
                           {"links_per_module", detector.links_per_module},
@@ -118,9 +123,7 @@ std::string configuration_json(const RunSettings& settings) {
                          {{"weights", settings.selection.weights},
                           {"min_charge", settings.selection.min_charge},
                           {"seed", settings.selection.seed}}},
-                        {"simulation", settings.simulated ? Json{{"seed", settings.simulation_seed},
-                                                                 {"tracks_hz", settings.tracks_hz}}
-                                                          : Json()}});
+                        {"simulation", settings.simulated ? simulation : Json()}});
 }
 
 std::string selection_json(const RecordQuery& query) {

@@ -19,6 +19,9 @@ Checksum shape_of(const Config& config) {
   const auto put = [&](const auto&... values) { (shape.put(values), ...); };
   put(config.detector, config.layout, config.buffer, config.hold, config.links.clock_offset);
   put(config.links.are_simulated(), config.simulation.seed, config.simulation.tracks_hz);
+  if (config.simulation.waveform) {
+    put(config.simulation.waveform->checksum);
+  }
   for (const Node& node : config.nodes) {
     put(node.role, node.host, node.port);
   }

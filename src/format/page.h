@@ -69,7 +69,10 @@ struct RunSettings {
   SelectionSettings selection;
   uint32_t simulation_seed = 0;
   uint32_t tracks_hz = 0;
-  bool simulated = true;  ///< Whether the samples can be recomputed from the two values above.
+  bool simulated = true;  ///< Whether the samples can be recomputed from these settings.
+
+  Since<2> version_2;
+  std::optional<Checksum> waveform;  ///< Of the file that simulated links replayed.
 };
 
 enum class RunPhase : uint8_t { stopped, running, paused, stopping };

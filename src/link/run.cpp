@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "core/cores.h"
+#include "core/waveform.h"
 #include "link/pacing.h"
 #include "link/simulated_links.h"
 #include "link/udp_receiver.h"
@@ -23,14 +24,14 @@ void write_in_step(const std::stop_token& stop, SimulatedLinks& links, Duration 
 }
 
 /// This and the next return with no error when another file has taken the rings' place.
-Result<> simulate_links(const Config& config, const Pacing& pacing, const RingLayout& layout,
-                        SharedFile& file) {
+Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacing& pacing,
+                        const RingLayout& layout, SharedFile& file) {
   const DetectorTime start = std::chrono::system_clock::now();
   std::vector<SimulatedLinks> shares;
   for (size_t thread = 0; thread < pacing.threads; ++thread) {
     const Range<size_t> share{layout.links.size() * thread / pacing.threads,
                               layout.links.size() * (thread + 1) / pacing.threads};
-    shares.emplace_back(config, layout, file.memory(), share, start).write_until(start);
+    shares.emplace_back(config, layout, file.memory(), share, start, waveform).write_until(start);
   }
   PLUCK_TRY(file.announce_writing());
   spdlog::info("writing {} links on {} threads, every {:.1f} ms", layout.links.size(), pacing.threads,
@@ -65,6 +66,8 @@ Result<> run_link(const Config& config, const Node& node) {
   if (config.links.source == LinkSettings::Source::external) {
     return bad_input("links.source is \"external\", so another program takes the place of {}", node.name);
   }
+  const Result<SampleRecipe> recipe = config.links.are_simulated() ? load_recipe(config) : SampleRecipe{};
+  PLUCK_TRY(recipe);
   const Pacing pacing = choose_pacing(config, node, available_cores());
   LinkRings::Options options{.fault_in_threads = pacing.fault_in_threads};
   if (config.links.are_simulated()) {
@@ -74,7 +77,7 @@ Result<> run_link(const Config& config, const Node& node) {
   for (;;) {
     const Result<std::unique_ptr<SharedFile>> file = open_for_writing(config, node.index, layout, options);
     PLUCK_TRY(file);
-    PLUCK_TRY(config.links.are_simulated() ? simulate_links(config, pacing, layout, **file)
+    PLUCK_TRY(config.links.are_simulated() ? simulate_links(config, recipe->waveform, pacing, layout, **file)
                                            : receive_links(config, node.index, layout, **file));
     spdlog::warn("the rings' file was deleted and made anew, so the samples in it are lost");
   }

@@ -14,10 +14,10 @@ SampleIndex due_at(const Geometry& geometry, DetectorTime now) {
 }  // namespace
 
 SimulatedLinks::SimulatedLinks(const Config& config, const RingLayout& layout, Memory memory,
-                               Range<size_t> share, DetectorTime start)
+                               Range<size_t> share, DetectorTime start, Bytes waveform)
     : geometry_(config.detector),
       clock_offset_(config.links.clock_offset),
-      recipe_{config.simulation.seed, config.simulation.tracks_hz},
+      recipe_{config.simulation.seed, config.simulation.tracks_hz, std::move(waveform)},
       catch_up_samples_((geometry_.frames_in(std::max(config.buffer, ordinary_delay)) + 1) * frame_samples),
       start_(start + clock_offset_),
       next_(start_of_frame(due_at(geometry_, start_) - 1)) {

@@ -13,9 +13,9 @@ class SimulatedLinks {
  public:
   /// `share` is a range of places in `layout.links`, and attach_block() has accepted `memory`. The links
   /// begin with the frame that `start` lies in, and their faults are timed from `start`. Like `now`, it is
-  /// the host's own clock.
+  /// the host's own clock. `waveform` is as in SampleRecipe.
   SimulatedLinks(const Config& config, const RingLayout& layout, Memory memory, Range<size_t> share,
-                 DetectorTime start);
+                 DetectorTime start, Bytes waveform = {});
 
   /// Writes every sample whose time has come. It catches up after a pause of up to Config::buffer, and goes
   /// on from the present after a longer one or a jump of the clock.

@@ -6,7 +6,7 @@
 #include <random>
 #include <thread>
 
-#include "core/simulated_samples.h"
+#include "core/waveform.h"
 #include "format/link_packet.h"
 #include "link/link_port.h"
 #include "ring/frame.h"
@@ -22,6 +22,7 @@ constexpr Duration misstamp_lead = 90ms;
 
 struct Plan {
   UdpAddress to;
+  SampleRecipe recipe;
   uint16_t version = 1;
   int64_t samples = 0;  ///< In each packet.
   size_t packet_bytes = 0;
@@ -38,7 +39,9 @@ Result<Plan> make_plan(const Config& config, uint32_t readout, const SenderOptio
   const Geometry& geometry = config.detector;
   const auto frames =
       static_cast<int64_t>((mtu - udp_header_bytes - link_packet_overhead(1)) / geometry.frame_bytes());
-  Plan plan{.to = *to};
+  const Result<SampleRecipe> recipe = load_recipe(config);
+  PLUCK_TRY(recipe);
+  Plan plan{.to = *to, .recipe = *recipe};
   if (frames > 0) {
     plan.samples = std::clamp<int64_t>(longest_packet / geometry.frame_period(), 1, frames) * frame_samples;
   } else {
@@ -128,7 +131,7 @@ class Sender {
     const std::span<std::byte> datagram = std::span(batch_).subspan(used_, plan_.packet_bytes);
     const std::span<std::byte> samples =
         datagram.subspan(link_packet_header_bytes(plan_.version), range.size() * geometry.sample_bytes());
-    simulate_samples({config_.simulation.seed, config_.simulation.tracks_hz}, geometry, link, range, samples);
+    simulate_samples(plan_.recipe, geometry, link, range, samples);
     const int64_t lead =
         happens(mistreatment_.misstamp) ? geometry.frames_in(misstamp_lead) * frame_samples : 0;
     seal_link_packet(datagram, geometry,

@@ -3,8 +3,13 @@
 namespace pluck {
 
 RunSettings settings_of(const Config& config) {
-  return {config.detector, config.selection, config.simulation.seed, config.simulation.tracks_hz,
-          config.links.are_simulated()};
+  return {config.detector,
+          config.selection,
+          config.simulation.seed,
+          config.simulation.tracks_hz,
+          config.links.are_simulated(),
+          {},
+          config.simulation.waveform_checksum()};
 }
 
 std::optional<RunEvent> as_restatement(const RunEvent& event, PageNumber page) {

@@ -61,6 +61,9 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   size = carver.size();
   identity = identity_of(geometry, links, slots, config.simulation.seed, config.simulation.tracks_hz,
                          config.links.are_simulated(), clock_offset);
+  if (config.simulation.waveform) {
+    identity = identity_of(identity, config.simulation.waveform->checksum);
+  }
 }
 
 // A window as long as Config::hold may begin anywhere in a frame, and so touch one more.

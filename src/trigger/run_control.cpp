@@ -82,7 +82,7 @@ void RunControl::restate_start() {
 
 bool RunControl::detector_has_changed() const {
   const auto data_of = [](const RunSettings& run) {
-    return std::tie(run.detector, run.simulation_seed, run.tracks_hz, run.simulated);
+    return std::tie(run.detector, run.simulation_seed, run.tracks_hz, run.simulated, run.waveform);
   };
   return data_of(*open_settings_) != data_of(*next_settings_);
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "core/simulated_samples.h"
 #include "log/selection.h"
 
 namespace pluck {
@@ -41,8 +40,7 @@ void SampleCheck::on_samples(const Record& record, LinkId link, SampleRange rang
     return;
   }
   expected_.resize(std::max(expected_.size(), samples.size()));
-  simulate_samples({settings_.simulation_seed, settings_.tracks_hz}, settings_.detector, link, range,
-                   std::span(expected_).first(samples.size()));
+  simulate_samples(recipe_, settings_.detector, link, range, std::span(expected_).first(samples.size()));
   if (std::memcmp(samples.data(), expected_.data(), samples.size()) != 0) {
     found_wrong_value_ = true;
     const int64_t place = std::ranges::mismatch(samples, expected_).in1 - samples.begin();

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/simulated_samples.h"
 #include "records/sample_reader.h"
 #include "verify/verify.h"
 
@@ -11,8 +12,12 @@ namespace pluck {
 /// under its checksums, and simulated links' samples have the right values.
 class SampleCheck final : public SampleSink {
  public:
-  /// Counts fragments and bytes in the report, and adds to its faults.
-  SampleCheck(RunSettings settings, VerifyReport& report) : settings_(std::move(settings)), report_(report) {}
+  /// Counts fragments and bytes in the report, and adds to its faults. `waveform` is the run's, if it has
+  /// one.
+  SampleCheck(RunSettings settings, VerifyReport& report, Bytes waveform = {})
+      : settings_(std::move(settings)),
+        recipe_{settings_.simulation_seed, settings_.tracks_hz, std::move(waveform)},
+        report_(report) {}
 
   /// Checks the record's header, and returns the slices to give to the SampleReader.
   std::vector<Record> prepare(Record record) override;
@@ -25,6 +30,7 @@ class SampleCheck final : public SampleSink {
   bool has_sound_gaps(const Record& record) const;
 
   RunSettings settings_;
+  SampleRecipe recipe_;
   VerifyReport& report_;
   std::vector<std::byte> expected_;
   bool found_wrong_value_ = false;

@@ -1,11 +1,14 @@
 #include "verify/verify.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <future>
 #include <mutex>
 
 #include "client/client.h"
 #include "core/cores.h"
+#include "core/waveform.h"
 #include "verify/log_audit.h"
 #include "verify/sample_check.h"
 
@@ -87,14 +90,34 @@ Result<bool> check_share(Client& client, const RunInfo& run, Shares& shares, Sam
   return scan.status().map([&] { return (found_any || !lost.records.empty()) && !lost.has_open_end(); });
 }
 
-VerifyReport check_samples(const Config& config, const RunInfo& run, Shares& shares, uint64_t cache_bytes) {
+/// What the run's links replayed, which is empty for noise. Nothing if its samples cannot be computed again.
+Result<std::optional<Bytes>> waveform_of(const Config& config, const RunInfo& run) {
+  const RunSettings& settings = run.settings;
+  if (!settings.simulated || run.start_is_lost) {
+    return std::nullopt;
+  }
+  if (!settings.waveform) {
+    return Bytes{};
+  }
+  if (settings.waveform != config.simulation.waveform_checksum() || settings.detector != config.detector) {
+    spdlog::warn(
+        "run {} replayed the waveform with the checksum {}, which is no longer configured for its "
+        "detector, so only the samples' checksums are checked",
+        run.number, checksum_text(*settings.waveform));
+    return std::nullopt;
+  }
+  return load_recipe(config).map([](const SampleRecipe& recipe) { return std::optional(recipe.waveform); });
+}
+
+VerifyReport check_samples(const Config& config, const RunInfo& run, const std::optional<Bytes>& waveform,
+                           Shares& shares, uint64_t cache_bytes) {
   VerifyReport report;
   const Result<> result =
       Client::connect(config).and_then([&](const std::unique_ptr<Client>& client) -> Result<> {
         const auto reader = SampleReader::create(client->blobs(), run.settings.detector, cache_bytes);
         RunSettings settings = run.settings;
-        settings.simulated = settings.simulated && !run.start_is_lost;
-        SampleCheck check(settings, report);
+        settings.simulated = waveform.has_value();
+        SampleCheck check(settings, report, waveform.value_or(Bytes{}));
         Result<bool> more = true;
         while (more.value_or(false)) {
           more = check_share(*client, run, shares, *reader, check, report.losses);
@@ -128,6 +151,8 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
   const Result<RunInfo> info = client.find_run(run);
   PLUCK_TRY(info);
   PLUCK_TRY(check_not_released(*info));
+  const Result<std::optional<Bytes>> waveform = waveform_of(config, *info);
+  PLUCK_TRY(waveform);
 
   const unsigned threads =
       options.threads != 0 ? options.threads : std::clamp(available_cores(), 1U, max_threads);
@@ -135,7 +160,8 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
   Shares shares(rough_length(client, *info), threads, options.part);
   std::vector<std::future<VerifyReport>> parts(threads);
   for (std::future<VerifyReport>& part : parts) {
-    part = std::async(std::launch::async, [&] { return check_samples(config, *info, shares, cache_bytes); });
+    part = std::async(std::launch::async,
+                      [&] { return check_samples(config, *info, *waveform, shares, cache_bytes); });
   }
 
   Instant show_at = std::chrono::steady_clock::now() + progress_every;
@@ -145,7 +171,7 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
       show_at = std::chrono::steady_clock::now() + progress_every;
     }
   };
-  VerifyReport report{.values_checked = info->settings.simulated && !info->start_is_lost};
+  VerifyReport report{.values_checked = waveform->has_value()};
   LogAudit audit(client.blobs(), *info, options.part, report);
   client.work_until([&] {
     show_progress();

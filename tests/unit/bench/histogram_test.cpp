@@ -7,6 +7,20 @@
 namespace pluck {
 namespace {
 
+TEST(Histogram, ACoarseOneLessItsEarlierSelfHasOnlyTheLaterLengths) {
+  CoarseHistogram lengths;
+  lengths.add(3s);
+  const CoarseHistogram earlier = lengths;
+  lengths.add(1ms);
+  lengths.add(21ms);
+  lengths.subtract(earlier);
+  EXPECT_EQ(lengths.count(), 2);
+  EXPECT_EQ(lengths.mean(), 11ms);
+  EXPECT_EQ(lengths.count_below(Duration{1 << 20}), 1);
+  EXPECT_GE(lengths.max(), 21ms);
+  EXPECT_LE(lengths.max(), 21'000us * 9 / 8);
+}
+
 TEST(Histogram, QuantilesAreNeverLowAndUnderOnePercentHigh) {
   Dice dice(1, 0);
   std::vector<Duration> lengths;

@@ -114,6 +114,45 @@ TEST(Traffic, EveryMixIsValidAndInOrderOnAnyDetector) {
   }
 }
 
+TEST(Traffic, ClusteredHasOneFullDetectorTriggerIn300AndMostFollowAnotherClosely) {
+  const Arrivals all = generate({.mix = Mix::clustered, .seed = 1, .length = 30s});
+  const Arrivals full = of_kind(all, TriggerKind::full_detector);
+  EXPECT_NEAR(static_cast<double>(full.size()) / static_cast<double>(all.size()), 0.0033, 0.0007);
+  DetectorTime previous = origin;
+  const Spread gaps(
+      full, [&](const Arrival& one) { return seconds(one.send - std::exchange(previous, one.send)); });
+  EXPECT_LT(gaps.at(0.5), 0.002);
+}
+
+TEST(Traffic, RoamingHeatsFiveOtherModulesEachSecond) {
+  const Arrivals hot = of_kind(generate({.mix = Mix::roaming, .seed = 1, .length = 3s}), TriggerKind::small);
+  EXPECT_EQ(popularity(sent_in(hot, {1s, 2s})).size(), 5);
+  EXPECT_GT(popularity(hot).size(), 10);
+}
+
+TEST(Traffic, GiantsComeEveryTwoAndAHalfSecondsAndTailsHasLongWindowsToo) {
+  const Spread giants(of_kind(generate({.mix = Mix::giants, .length = 10s}), TriggerKind::giant), window_us);
+  EXPECT_EQ(giants.count(), 4);
+  EXPECT_NEAR(giants.mean() * 300e3, 1.6e9, 1e6);
+  const Arrivals tails = generate({.mix = Mix::tails, .length = 10s});
+  EXPECT_EQ(of_kind(tails, TriggerKind::giant).size(), 4);
+  const Spread longer(of_kind(tails, TriggerKind::long_window), window_us);
+  EXPECT_NEAR(longer.count(), 2000, 200);
+  EXPECT_NEAR(longer.at(0), 3000, 50);
+  EXPECT_NEAR(longer.at(1), 5000, 50);
+}
+
+TEST(Traffic, FloodAsksForTheWholeDetectorAtTenTimesTheRateForFiveSeconds) {
+  const Arrivals all = generate({.mix = Mix::flood, .rate_hz = 1000, .length = 20s});
+  const Arrivals slices = of_kind(all, TriggerKind::giant);
+  ASSERT_EQ(slices.size(), 2500);
+  EXPECT_EQ(slices.front().decision.window().begin, origin + 4s);
+  EXPECT_EQ(slices.back().decision.window().end, origin + 9s);
+  const Arrivals small = of_kind(all, TriggerKind::small);
+  EXPECT_NEAR(sent_in(small, {4s, 9s}).size(), 50'000, 1000);
+  EXPECT_NEAR(sent_in(small, {9s, 20s}).size(), 11'000, 500);
+}
+
 TEST(Traffic, TheSeedDecidesEverything) {
   EXPECT_EQ(encoded(generate({.seed = 7, .length = 50ms})), encoded(generate({.seed = 7, .length = 50ms})));
   EXPECT_NE(encoded(generate({.seed = 7, .length = 50ms})), encoded(generate({.seed = 8, .length = 50ms})));

@@ -184,5 +184,35 @@ TEST(Profiles, EachReadsBackAsItself) {
   EXPECT_FALSE(find_profile("narrow"));
 }
 
+TEST(Profiles, FullHasABuilderAndAStorageNodeBesideEachStripeAndTheLogOnControlHosts) {
+  const Config config = parsed(config_text(find_profile("full").value()));
+  EXPECT_EQ(config.layout, LinkLayout::striped);
+  EXPECT_EQ(config.hold, 3s);
+  EXPECT_EQ(config.nodes_of(Role::builder).size(), 150);
+  EXPECT_EQ(config.nodes_of(Role::storage).size(), 153);
+  const auto count_beside = [&](const Node& node, Role role) {
+    return std::ranges::count(config.nodes_of(role), node.host, &Node::host);
+  };
+  for (const Node& node : config.nodes_of(Role::readout)) {
+    EXPECT_EQ(count_beside(node, Role::builder), 1);
+    EXPECT_EQ(count_beside(node, Role::storage), 1);
+  }
+  for (const Node& node : config.nodes_of(Role::trigger)) {
+    EXPECT_EQ(count_beside(node, Role::readout), 0);
+    EXPECT_EQ(count_beside(node, Role::etcd), 1);
+    EXPECT_EQ(count_beside(node, Role::storage), 1);
+  }
+}
+
+TEST(Profiles, AWaveformReadsBackWithItsChecksumAndIsRefusedWithoutOne) {
+  const WaveformFile waveform{"/no such/\"wires'.u16", Checksum{0xab}};
+  std::string text = config_text(profiles().front(), waveform);
+  const WaveformFile read = parsed(text).simulation.waveform.value();
+  EXPECT_EQ(read.path, waveform.path);
+  EXPECT_EQ(read.checksum, waveform.checksum);
+  text.insert(text.find("waveform_checksum"), "# ");
+  EXPECT_THAT(parse_config(text, "p.toml").error().message, HasSubstr("pluck init --waveform"));
+}
+
 }  // namespace
 }  // namespace pluck

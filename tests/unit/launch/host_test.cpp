@@ -57,6 +57,7 @@ TEST(Memory, IsTheLeastThatTheMachineAndEachCgroupHaveLeft) {
 
 TEST(Memory, ADetectorThatCannotFitIsRefusedWithTheAmount) {
   Profile profile = find_profile("full").value();
+  profile.has_hosts = false;
   profile.buffer = 1h;
   const Config config = parse_config(config_text(profile), "p.toml").value();
   const Result<> checked = check_memory(Host::find(config).value());

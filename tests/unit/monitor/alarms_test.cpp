@@ -50,6 +50,11 @@ TEST_F(Alarms, CriticalOnesComeFirst) {
                                     alarm("single_copies", "7")));
 }
 
+TEST_F(Alarms, AHostThatStaysSlowIsNamed) {
+  leader().slowest = {12ms, {{"daq017", 200ms, 10s}, {"daq003", 150ms, 8s}, {"daq090", 20ms, 0s}}};
+  EXPECT_THAT(alarms(), ElementsAre(alarm("slow_host", "daq017")));
+}
+
 TEST_F(Alarms, ANodeOfAnotherVersionIsNotOnlySilent) {
   report_of("builder-1").reset();
   status.refusal = Error{.message = "cannot talk to builder-1: it speaks version 1"};

@@ -1,0 +1,76 @@
+"""`pluck bench` on a cluster that is up: its stages and counts, an expected outage, and measured waveforms."""
+
+import base64
+import subprocess
+import tomllib
+
+import numpy as np
+
+from checker.detector import Detector
+from harness.client import decision
+from harness.cluster import json_lines
+from harness.layout import THREE_SERVERS
+from harness.waiting import eventually
+from harness.web import Site
+
+
+def test_the_stages_and_the_bytes_between_hosts_come_from_the_nodes(configured):
+    cluster = configured(hosts=THREE_SERVERS, isolated=True, detector=Detector(channels=64))
+    cluster.up()
+    (figures,) = cluster.objects("bench", "--rate", 200, "--seconds", 2, "--window-us", 1000)
+    stages, network = figures["stages"], figures["network"]
+    assert list(stages["all"]) == ["ready", "queue", "relay", "fetch", "store", "commit"]
+    assert 0 < stages["all"]["store"]["p50_ms"] < figures["waits"]["small"]["max_ms"]
+    assert sorted(host["host"] for host in stages["hosts"]) == ["a", "b", "c"]
+    assert network["uncounted"] == [] and network["leader"]["messages_sent_hz"] > 0
+    # No builder is on the readout host, and of two copies at most one is on the builder's.
+    compressed = figures["bytes"]["union"] / 4
+    assert network["roles"]["readout"]["remote_bytes_sent"] > compressed
+    assert network["roles"]["storage"]["remote_bytes_received"] > compressed
+    assert network["bytes_between_hosts"] > 2 * compressed
+
+
+def test_triggers_that_need_a_dead_readout_node_are_reported_apart(configured):
+    cluster = configured(detector=Detector(buffer_s=3))
+    cluster.up()
+    load = ["bench", "--mix", "single", "--rate", 100, "--seconds", 4, "--json"]
+    assert "no readout node" in cluster.pluck(*load, "--apart", "builder-0", expect=2).stderr
+    bench = cluster.spawn(*load, "--apart", "readout-1", stdout=subprocess.PIPE, text=True)
+    eventually(lambda: (cluster.status()["saved"] or 0) > 0, "the load to begin")
+    cluster.kill("readout-1")
+    (figures,) = json_lines(subprocess.CompletedProcess([], 0, bench.communicate()[0]))
+    apart = figures["apart"]
+    assert bench.returncode == 0 and apart["excused_incomplete"] == figures["incomplete"] > 0
+    assert apart["touched"]["small"]["count"] + apart["untouched"]["small"]["count"] == figures["saved"]
+    assert apart["untouched"]["small"]["max_ms"] < apart["touched"]["small"]["max_ms"]
+    assert figures["network"]["uncounted"] == ["readout-1"]
+
+
+def test_the_metrics_have_each_stage(cluster):
+    site = Site(cluster)
+    cluster.submit(decision("one", modules=[3]))
+    eventually(lambda: site.metrics().get("pluck_commit_seconds_count") == 1, "the record's page")
+    metrics = site.metrics()
+    assert metrics["pluck_ready_seconds_count"] == 1
+    for family, stages in [("group", 4), ("node", 2)]:
+        prefix = f"pluck_{family}_stage_seconds_count"
+        assert sum(count for name, count in metrics.items() if name.startswith(prefix)) == stages
+    assert metrics['pluck_node_messages_sent_total{node="builder-0"}'] > 0
+
+
+def test_links_replay_a_waveform_and_verify_checks_every_sample_against_it(configured, running, tmp_path):
+    wires = np.arange(2000, dtype="<u2")
+    file = tmp_path / "wires.u16"
+    wires.tofile(file)
+    keys = tomllib.loads(configured().pluck("init", "--waveform", file, "-").stdout)["simulation"]
+    cluster = running(settings={f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")})
+    cluster.submit(decision("one", modules=[3]))
+    cluster.stop_run()
+    (record,) = cluster.objects("get", "--run", 1, 1)
+    for fragment in record["fragments"]:
+        values = np.frombuffer(base64.b64decode(fragment["spans"][0]["samples"]), "<u2").astype(int)
+        assert values.max() < 2000 and np.count_nonzero(np.diff(values) % 2000 != 1) <= 1
+    assert cluster.objects("verify", "--run", 1)[0]["values_checked"]
+
+    wires[::-1].tofile(file)
+    assert keys["waveform_checksum"] in cluster.pluck("verify", "--run", 1, expect=2).stderr

@@ -1,0 +1,74 @@
+#include "trigger/stage_meter.h"
+
+#include <gtest/gtest.h>
+
+#include "support/sim_config.h"
+
+namespace pluck {
+namespace {
+
+Config many_hosts() {
+  Config config;
+  config.detector = {150, 10, 64, 640ns};
+  config.layout = LinkLayout::striped;
+  config.nodes = sim_nodes({{Role::readout, 150}, {Role::builder, 150}});
+  return config;
+}
+
+class Stages : public testing::Test {
+ protected:
+  /// Every builder makes a part each 100 ms. Those of builder 7 take `store_time`, and the others' 10 ms.
+  void work(Duration length, Duration store_time) {
+    std::vector<Part> parts(150);
+    for (uint32_t builder = 0; builder < parts.size(); ++builder) {
+      parts[builder] = {
+          .builder = builder, .fetch_time = 2ms, .store_time = builder == 7 ? store_time : 10ms};
+    }
+    for (const Instant end = now + length; now < end; now += 100ms) {
+      meter.count_batch(0, now, now, now, parts);
+    }
+  }
+
+  StageMeter meter{many_hosts(), Epoch{1}};
+  Instant now{100s};
+};
+
+TEST_F(Stages, ThoseOfABatchFollowItsSlowestPartAndAddUpToItsTime) {
+  const std::array parts{Part{.builder = 1, .fetch_time = 9ms, .store_time = 1ms},
+                         Part{.builder = 2, .fetch_time = 3ms, .store_time = 20ms},
+                         Part{.builder = 150, .fetch_time = 1s}};
+  meter.count_batch(3, now, now + 5ms, now + 35ms, parts);
+  const GroupStages& group = meter.times().groups.at(3);
+  EXPECT_EQ(group.queue.sum, 5ms);
+  EXPECT_EQ(group.relay.sum, 7ms);
+  EXPECT_EQ(group.fetch.sum, 3ms);
+  EXPECT_EQ(group.store.sum, 20ms);
+  EXPECT_EQ(meter.times().builders.at(1).fetch.sum, 9ms);
+  EXPECT_EQ(meter.times().groups.at(2).queue.count(), 0);
+}
+
+TEST_F(Stages, AHostIsSlowOnlyWhileItStaysFarBehindTheOthers) {
+  work(5s, 35ms);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).host, "builder-7");
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 0s);
+  work(12s, 200ms);
+  EXPECT_GE(meter.slowest(now).hosts.at(0).slow_for, 10s);
+  EXPECT_EQ(meter.slowest(now).hosts.at(1).slow_for, 0s);
+  EXPECT_EQ(meter.slowest(now).typical_part_time, 12ms);
+  work(4s, 20ms);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 0s);
+}
+
+TEST_F(Stages, AnIdleClusterNamesNobody) {
+  work(12s, 200ms);
+  EXPECT_TRUE(meter.slowest(now + 5s).hosts.empty());
+}
+
+TEST_F(Stages, TheirPartOfAStatusStaysSmallWithManyHosts) {
+  work(5s, 200ms);
+  EXPECT_LT(encode(meter.slowest(now)).size(), 150);
+  EXPECT_LT(encode(meter.times()).size(), 25'000);
+}
+
+}  // namespace
+}  // namespace pluck
