@@ -129,7 +129,7 @@ bool Batches::receive(uint32_t helper, PartDone done) {
   if (part.first_builder != helper || done.outcome.part.links != part.job.only) {
     return false;
   }
-  Duration& usual = usual_time_[part.job.lane];
+  Duration& usual = usual_time_[part.job.job_class];
   usual += (world_.now() - part.sent - usual) / parts_in_average;
   release_helper(part);
   settle(done.request, std::move(done.outcome));
@@ -231,7 +231,7 @@ void Batches::check(uint64_t request, Instant now) {
   if (now - part.sent >= longest_quiet) {
     check_helper(part.first_builder, now);
   }
-  const Duration delay = std::max(least_hedge_delay, usual_times_per_hedge * usual_time_[part.job.lane]);
+  const Duration delay = std::max(least_hedge_delay, usual_times_per_hedge * usual_time_[part.job.job_class]);
   // A hedge could give up samples that the helper is about to deliver, if only this builder has lost them.
   const bool earns_hedge = now - part.sent >= delay && hedge_savings_ >= parts_per_hedge &&
                            !part.job.unreachable.overlaps(part.job.only);

@@ -85,8 +85,8 @@ class Batches {
   std::map<uint64_t, OpenPart> open_;  ///< By MakePart::request.
   uint64_t next_request_ = 0;
   CheckTimer timer_;
-  ByLane<Duration> usual_time_;  ///< A moving average of what helpers take.
-  int64_t hedge_savings_;        ///< In parts handed out.
+  ByClass<Duration> usual_time_;  ///< A moving average of what helpers take.
+  int64_t hedge_savings_;         ///< In parts handed out.
   uint64_t helpers_bytes_fetched_ = 0;
   uint64_t finished_ = 0;
   uint64_t parts_taken_over_ = 0;

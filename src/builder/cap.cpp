@@ -6,9 +6,9 @@ namespace pluck {
 namespace {
 
 constexpr Duration long_round_trip = 250us;
-/// What any lane may have under way, whatever the others take, so that none starves. It counts bytes, because
-/// a trigger on the whole detector can be hundreds of tiny requests.
-constexpr uint64_t least_per_lane = 24U << 10;
+/// What any class may have under way, whatever the others take, so that none starves. It counts bytes,
+/// because a trigger on the whole detector can be hundreds of tiny requests.
+constexpr uint64_t least_per_class = 24U << 10;
 /// Behind a slow port, a larger cap would only make urgent requests wait longer.
 constexpr Duration longest_prompt_reply = 40ms;
 /// After a loss each reply adds one part in this many, so that probing costs a tiny share of the packets.
@@ -27,22 +27,23 @@ uint64_t Cap::bytes() const {
   return fixed_ > 0 ? fixed_ : fitted;
 }
 
-bool Cap::allows(Lane lane, uint64_t bytes) const {
+bool Cap::allows(JobClass job_class, uint64_t bytes) const {
   const uint64_t all = this->bytes();
-  const bool is_its_due = lent_to_[lane] == 0 || lent_to_[lane] + bytes <= std::min(least_per_lane, all / 4);
-  return is_its_due || lent_ + bytes <= (is_bulk(lane) ? bulk_part_of(all) : all);
+  const bool is_its_due =
+      lent_to_[job_class] == 0 || lent_to_[job_class] + bytes <= std::min(least_per_class, all / 4);
+  return is_its_due || lent_ + bytes <= (is_bulk(job_class) ? bulk_part_of(all) : all);
 }
 
-Cap::Loan Cap::lend(Lane lane, uint64_t bytes) {
+Cap::Loan Cap::lend(JobClass job_class, uint64_t bytes) {
   lent_ += bytes;
-  lent_to_[lane] += bytes;
-  return {this, GiveBack{lane, bytes}};
+  lent_to_[job_class] += bytes;
+  return {this, GiveBack{job_class, bytes}};
 }
 
 void Cap::GiveBack::operator()(Cap* cap) const {
-  PLUCK_CHECK(bytes <= cap->lent_to_[lane]);
+  PLUCK_CHECK(bytes <= cap->lent_to_[job_class]);
   cap->lent_ -= bytes;
-  cap->lent_to_[lane] -= bytes;
+  cap->lent_to_[job_class] -= bytes;
 }
 
 void Cap::on_reply(const Reply& reply) {

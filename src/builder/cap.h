@@ -23,16 +23,16 @@ class Cap {
   explicit Cap(uint64_t fixed) : fixed_(fixed) {}
 
   uint64_t bytes() const;
-  bool allows(Lane lane, uint64_t bytes) const;
+  bool allows(JobClass job_class, uint64_t bytes) const;
 
   struct GiveBack {
-    Lane lane;
+    JobClass job_class;
     uint64_t bytes;
     void operator()(Cap* cap) const;
   };
   /// The part of the cap that one request holds. It goes back however the request ends.
   using Loan = std::unique_ptr<Cap, GiveBack>;
-  Loan lend(Lane lane, uint64_t bytes);
+  Loan lend(JobClass job_class, uint64_t bytes);
 
   struct Reply {
     uint64_t bytes = 0;
@@ -45,7 +45,7 @@ class Cap {
  private:
   uint64_t fixed_;
   uint64_t lent_ = 0;
-  ByLane<uint64_t> lent_to_;
+  ByClass<uint64_t> lent_to_;
   Duration round_trip_ = Duration::max();  ///< The least of any connection.
   uint64_t on_long_path_ = least;
   bool has_seen_loss_ = false;

@@ -49,7 +49,7 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
       pending.hand_back();
     } else {
       pending.delivery = Delivery::compressed;
-      waiting_[draft->job().lane].push_back(std::move(pending));
+      waiting_[draft->job().job_class].push_back(std::move(pending));
       timer_.start(world_.now());
     }
   }
@@ -85,27 +85,29 @@ Instant Fetcher::step() {
       world_.close(readouts_.peer(failed));
     }
     hand_back_unreached();
-    if (open_.empty() &&
-        std::ranges::all_of(all_lanes, [this](Lane lane) { return waiting_[lane].empty(); })) {
+    if (open_.empty() && std::ranges::all_of(all_classes, [this](JobClass job_class) {
+          return waiting_[job_class].empty();
+        })) {
       timer_.stop();
     }
   }
-  for (const Lane lane : all_lanes) {
-    ask_what_cap_allows(lane, now);
+  for (const JobClass job_class : all_classes) {
+    ask_what_cap_allows(job_class, now);
   }
   return timer_.due();
 }
 
-void Fetcher::ask_what_cap_allows(Lane lane, Instant now) {
-  std::list<Pending>& waiting = waiting_[lane];
-  for (auto next = waiting.begin(); next != waiting.end() && cap_.allows(lane, wire_bytes(next->request));) {
+void Fetcher::ask_what_cap_allows(JobClass job_class, Instant now) {
+  std::list<Pending>& waiting = waiting_[job_class];
+  for (auto next = waiting.begin();
+       next != waiting.end() && cap_.allows(job_class, wire_bytes(next->request));) {
     const uint64_t owed = open_.bytes_owed(next->request.readout);
     if (owed > 0 ? owed + next->request.bytes > cap_.bytes() / 2
                  : !world_.is_open(readouts_.peer(next->request.readout))) {
       next->turn_came = std::min(next->turn_came, now);
       ++next;
     } else {
-      next->loan = cap_.lend(lane, wire_bytes(next->request));
+      next->loan = cap_.lend(job_class, wire_bytes(next->request));
       ask(std::move(*next));
       next = waiting.erase(next);
     }
@@ -176,11 +178,11 @@ void Fetcher::on_close(uint32_t readout) {
 
 void Fetcher::hand_back_unreached() {
   std::list<Pending> lost;
-  for (const Lane lane : all_lanes) {
-    for (auto next = waiting_[lane].begin(); next != waiting_[lane].end();) {
+  for (const JobClass job_class : all_classes) {
+    for (auto next = waiting_[job_class].begin(); next != waiting_[job_class].end();) {
       const auto pending = next++;
       if (readouts_.use(pending->request.readout) == Dialler::State::unreached) {
-        lost.splice(lost.end(), waiting_[lane], pending);
+        lost.splice(lost.end(), waiting_[job_class], pending);
       }
     }
   }

@@ -14,7 +14,7 @@ namespace pluck {
 /// Fills drafts from the readout nodes.
 ///
 /// Samples on the builder's own host are copied from the rings if they are there, and otherwise asked for at
-/// once. Other hosts send theirs compressed. Requests to them go out as the Cap allows, earlier lanes first
+/// once. Other hosts send theirs compressed. Requests to them go out as the Cap allows, earlier classes first
 /// and sources in shuffled order, and no source gets more than half of the cap.
 ///
 /// Each piece is asked for once. A reply counts only if it answers an open request and its checksums hold. A
@@ -43,7 +43,7 @@ class Fetcher {
   void pull_from_own_host(Pending pending);
   /// False if any sample of the pieces that `reply` has as ready is not in the rings.
   bool copy_from_rings(Pending& pending, Fetched reply);
-  void ask_what_cap_allows(Lane lane, Instant now);
+  void ask_what_cap_allows(JobClass job_class, Instant now);
   void ask(Pending pending);
   bool receive(uint32_t readout, Fetched reply, const Bytes& payload);
   void tell_cap_of_reply(const Pending& pending);
@@ -56,7 +56,7 @@ class Fetcher {
   std::vector<Source> sources_;  ///< By readout node.
   RequestList request_list_;
   Cap cap_;  ///< It outlives the requests below, which hold loans of it.
-  ByLane<std::list<Pending>> waiting_;
+  ByClass<std::list<Pending>> waiting_;
   OpenRequests open_;
   CheckTimer timer_;
   uint64_t bytes_fetched_ = 0;

@@ -54,8 +54,8 @@ std::vector<uint32_t> OpenRequests::check(Instant now) {
       if (served - source.silent_since >= loan_patience) {
         pending.loan.reset();
       }
-      const bool is_overdue = is_bulk(pending.lane()) ? now - pending.sent > bulk_patience
-                                                      : served - pending.turn_came > peer_patience;
+      const bool is_overdue = is_bulk(pending.job_class()) ? now - pending.sent > bulk_patience
+                                                           : served - pending.turn_came > peer_patience;
       if (is_overdue || served - source.silent_since >= peer_patience) {
         failed.push_back(pending.request.readout);
         break;

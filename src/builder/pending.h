@@ -17,7 +17,7 @@ struct Pending {
   Instant turn_came = never;  ///< Since then it has been waiting for its source alone.
   Instant sent;
 
-  Lane lane() const { return draft->job().lane; }
+  JobClass job_class() const { return draft->job().job_class; }
 
   /// The checksums cover the request, so a reply to any other fails this as a damaged one does (S1). A
   /// compressed piece is checked as a reader will check it.

@@ -15,31 +15,29 @@ using JobNumber = Ordinal<struct JobTag, uint64_t>;
 /// The most samples that a job may ask for, in bytes.
 inline constexpr uint64_t max_job_bytes = 8U << 20;
 
-/// Each lane has its own jobs and its own room at a builder. Earlier lanes overtake later ones.
-enum class Lane : uint8_t {
-  priority,  ///< Small triggers of a type that has a reserved share.
-  small,
-  heavy,  ///< Small triggers' ranges on the few modules that have most of their bytes.
-  large,
-  slow  ///< Modules whose readout nodes have lately kept a builder waiting.
+/// Each class has its own jobs and its own room at a builder. Earlier classes overtake later ones.
+enum class JobClass : uint8_t {
+  reserved,  ///< Small triggers of a type that has a reserved share.
+  normal,
+  bulk  ///< Large triggers, modules that are over their fair share, and retries.
 };
-constexpr Lane last_of(Lane /*type*/) {
-  return Lane::slow;
+constexpr JobClass last_of(JobClass /*type*/) {
+  return JobClass::bulk;
 }
-inline constexpr std::array all_lanes{Lane::priority, Lane::small, Lane::heavy, Lane::large, Lane::slow};
+inline constexpr std::array all_classes{JobClass::reserved, JobClass::normal, JobClass::bulk};
 
-constexpr bool is_bulk(Lane lane) {
-  return lane >= Lane::large;
+constexpr bool is_bulk(JobClass job_class) {
+  return job_class == JobClass::bulk;
 }
 
 template <class T>
-class ByLane {
+class ByClass {
  public:
-  T& operator[](Lane lane) { return values_[static_cast<size_t>(lane)]; }
-  const T& operator[](Lane lane) const { return values_[static_cast<size_t>(lane)]; }
+  T& operator[](JobClass job_class) { return values_[static_cast<size_t>(job_class)]; }
+  const T& operator[](JobClass job_class) const { return values_[static_cast<size_t>(job_class)]; }
 
  private:
-  std::array<T, all_lanes.size()> values_{};
+  std::array<T, all_classes.size()> values_{};
 };
 
 /// A batch: fetch these samples and store them. The builder that gets it cuts it into parts, has each made
@@ -50,7 +48,7 @@ struct Job {
   JobNumber number;
   RunNumber run;
   TriggerId last_trigger;
-  Lane lane = Lane::small;
+  JobClass job_class = JobClass::normal;
   std::vector<ModuleRanges> wanted;  ///< By ascending module. The builder sorts and joins the ranges.
   RangeSet<LinkId> unreachable;      ///< Links to list as gaps if the builder cannot reach them either.
   RangeSet<LinkId> excluded;         ///< Links to list as gaps without asking.

@@ -187,9 +187,9 @@ void Admission::review_groups(bool is_crowded) {
   any_class_is_full_ = false;
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
-    group.normal.review(gauge_.wait(index, Lane::small), longest, is_crowded);
-    group.bulk.review(gauge_.wait(index, Lane::large), longest, false);
-    group.takes_large = gauge_.wait(index, Lane::large) <= longest;
+    group.normal.review(gauge_.wait(index, JobClass::normal), longest, is_crowded);
+    group.bulk.review(gauge_.wait(index, JobClass::bulk), longest, false);
+    group.takes_large = gauge_.wait(index, JobClass::bulk) <= longest;
     all_are_full_ = all_are_full_ && group.normal.is_full;
     any_class_is_full_ = any_class_is_full_ || group.normal.is_full || group.bulk.is_full;
   }

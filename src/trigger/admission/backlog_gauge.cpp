@@ -19,10 +19,10 @@ BacklogGauge::BacklogGauge(World& world, const Dispatcher& dispatcher, size_t bu
     : world_(world), dispatcher_(dispatcher), drains_(dispatcher.groups().size()) {
   const double assumed =
       assumed_bytes_per_second * static_cast<double>(builders) / static_cast<double>(drains_.size());
-  for (ByLane<Drain>& drains : drains_) {
-    for (const Lane lane : all_lanes) {
+  for (ByClass<Drain>& drains : drains_) {
+    for (const JobClass job_class : all_classes) {
       // A few large triggers can ask for seconds of work before any of it has been measured.
-      drains[lane].bytes_per_second = lane == Lane::large ? assumed / 2 : assumed;
+      drains[job_class].bytes_per_second = job_class == JobClass::bulk ? assumed / 2 : assumed;
     }
   }
 }
@@ -47,17 +47,17 @@ void BacklogGauge::review(Duration inbox_delay) {
   Duration reserved_delay{};
   bytes_per_second_ = 0;
   for (uint32_t group = 0; group < drains_.size(); ++group) {
-    for (const Lane lane : all_lanes) {
-      const Dispatcher::Backlog backlog = dispatcher_.backlog(group, lane);
-      Drain& drain = drains_[group][lane];
+    for (const JobClass job_class : all_classes) {
+      const Dispatcher::Backlog backlog = dispatcher_.backlog(group, job_class);
+      Drain& drain = drains_[group][job_class];
       drain.measure(backlog, now);
       // Without a queue the speed is out of date, and a new job would not wait for the others anyway.
       const Duration queued = backlog.is_saturated ? time_at(drain.bytes_per_second, backlog.bytes) : 0ns;
       drain.wait = inbox_delay + std::max(queued, backlog.delay);
       finished += backlog.bytes_finished;
     }
-    reserved_delay = std::max(reserved_delay, dispatcher_.backlog(group, Lane::priority).delay);
-    bytes_per_second_ += drains_[group][Lane::small].bytes_per_second;
+    reserved_delay = std::max(reserved_delay, dispatcher_.backlog(group, JobClass::reserved).delay);
+    bytes_per_second_ += drains_[group][JobClass::normal].bytes_per_second;
   }
   if (std::exchange(bytes_finished_, finished) != finished) {
     progress_at_ = now;

@@ -16,7 +16,7 @@ class BacklogGauge {
   /// Measures. Call it every few milliseconds.
   void review(Duration inbox_delay);
 
-  Duration wait(uint32_t group, Lane lane) const { return drains_[group][lane].wait; }
+  Duration wait(uint32_t group, JobClass job_class) const { return drains_[group][job_class].wait; }
   /// How long all groups together take for this much.
   Duration time_for(uint64_t bytes) const;
   /// For how long reserved jobs have waited while no job at all has finished.
@@ -34,8 +34,8 @@ class BacklogGauge {
 
   World& world_;
   const Dispatcher& dispatcher_;
-  std::vector<ByLane<Drain>> drains_;  ///< By group.
-  double bytes_per_second_ = 1;        ///< Of the normal class, in all groups.
+  std::vector<ByClass<Drain>> drains_;  ///< By group.
+  double bytes_per_second_ = 1;         ///< Of the normal class, in all groups.
   Duration stall_{};
   Instant progress_at_;
   uint64_t bytes_finished_ = 0;

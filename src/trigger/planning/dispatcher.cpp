@@ -44,7 +44,7 @@ void Dispatcher::submit(Order order) {
 
 void Dispatcher::enqueue(Order order, Instant since) {
   const JobNumber number = order.job.number = ++last_number_;
-  Queue& queue = queues_[order.group][order.job.lane];
+  Queue& queue = queues_[order.group][order.job.job_class];
   queue.bytes += order.bytes;
   queue.unfinished.emplace(number, since);
   queue.waiting.insert(number);
@@ -55,7 +55,7 @@ Order Dispatcher::remove(JobNumber number) {
   auto entry = open_.extract(number);
   unassign(entry.mapped());
   Order& order = entry.mapped().order;
-  Queue& queue = queues_[order.group][order.job.lane];
+  Queue& queue = queues_[order.group][order.job.job_class];
   queue.bytes -= order.bytes;
   queue.unfinished.erase(number);
   queue.waiting.erase(number);
@@ -69,18 +69,18 @@ std::span<const uint32_t> Dispatcher::builders_for(uint32_t group) const {
 
 /// Once normal jobs queue too, bulk ones get as much room. They then keep at least half of the speed at which
 /// their triggers were admitted.
-bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, Lane lane) const {
-  const Load& load = builders_[builder].loads[lane];
-  const bool yields = lane == Lane::large && queues_[group][Lane::small].waiting.empty();
+bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, JobClass job_class) const {
+  const Load& load = builders_[builder].loads[job_class];
+  const bool yields = job_class == JobClass::bulk && queues_[group][JobClass::normal].waiting.empty();
   const uint64_t full_jobs = yields ? full_bulk_jobs_per_builder : jobs_per_builder;
   return load.jobs < jobs_per_builder && load.bytes < full_jobs * most_job_bytes(groups_[group]) &&
          context_.builders.is_usable(builder);
 }
 
-bool Dispatcher::has_room(uint32_t group, Lane lane) const {
-  return queues_[group][lane].waiting.empty() &&
+bool Dispatcher::has_room(uint32_t group, JobClass job_class) const {
+  return queues_[group][job_class].waiting.empty() &&
          std::ranges::any_of(builders_for(group),
-                             [&](uint32_t builder) { return has_room_at(builder, group, lane); });
+                             [&](uint32_t builder) { return has_room_at(builder, group, job_class); });
 }
 
 /// Of those that reach most of the job's nodes, the least loaded in its class: counting bulk jobs first would
@@ -91,12 +91,12 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
   const std::vector<uint32_t> sources = context_.builders.sources_in_doubt(order.job);
   const auto cost = [&](uint32_t builder) {
     return std::tuple(context_.builders.count_unreached(builder, sources),
-                      builders_[builder].loads[order.job.lane].bytes, builders_[builder].jobs.size(),
+                      builders_[builder].loads[order.job.job_class].bytes, builders_[builder].jobs.size(),
                       builder <= last_chosen_[order.group]);
   };
   std::optional<uint32_t> best;
   for (const uint32_t builder : choice) {
-    if (has_room_at(builder, order.group, order.job.lane) && (!best || cost(builder) < cost(*best))) {
+    if (has_room_at(builder, order.group, order.job.job_class) && (!best || cost(builder) < cost(*best))) {
       best = builder;
     }
   }
@@ -122,18 +122,18 @@ void Dispatcher::review(Budget& budget) {
     }
     budget.spend(work_per_job + order->job.wanted.size());
     // A node that comes back has seconds of retries, which the group's other modules must not wait for.
-    order->job.lane = order->job.lane == Lane::priority ? Lane::priority : Lane::large;
+    order->job.job_class = order->job.job_class == JobClass::reserved ? JobClass::reserved : JobClass::bulk;
     enqueue(std::move(*order), now);
   }
 }
 
 /// The groups take turns, since they may have builders in common.
 void Dispatcher::hand_out(Budget& budget) {
-  for (const Lane lane : all_lanes) {
+  for (const JobClass job_class : all_classes) {
     uint32_t group = last_group_;
     for (uint32_t idle = 0; idle < groups_.size() && !budget.is_spent();) {
       group = group + 1 == groups_.size() ? 0 : group + 1;
-      if (hand_out_next(group, lane, budget)) {
+      if (hand_out_next(group, job_class, budget)) {
         last_group_ = group;
         idle = 0;
       } else {
@@ -143,8 +143,8 @@ void Dispatcher::hand_out(Budget& budget) {
   }
 }
 
-bool Dispatcher::hand_out_next(uint32_t group, Lane lane, Budget& budget) {
-  Queue& queue = queues_[group][lane];
+bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budget) {
+  Queue& queue = queues_[group][job_class];
   if (queue.waiting.empty()) {
     return false;
   }
@@ -177,7 +177,7 @@ void Dispatcher::assign(Open& open, uint32_t builder) {
     state.quiet_since = context_.world.now();
   }
   state.jobs.push_back(open.order.job.number);
-  Load& load = state.loads[open.order.job.lane];
+  Load& load = state.loads[open.order.job.job_class];
   ++load.jobs;
   load.bytes += open.order.bytes;
 }
@@ -187,7 +187,7 @@ void Dispatcher::unassign(Open& open) {
     Builder& state = builders_[*builder];
     state.quiet_since = context_.world.now();
     std::erase(state.jobs, open.order.job.number);
-    Load& load = state.loads[open.order.job.lane];
+    Load& load = state.loads[open.order.job.job_class];
     --load.jobs;
     load.bytes -= open.order.bytes;
   }
@@ -197,7 +197,7 @@ void Dispatcher::take_back(uint32_t builder) {
   while (!builders_[builder].jobs.empty()) {
     Open& open = open_.at(builders_[builder].jobs.back());
     unassign(open);
-    queues_[open.order.group][open.order.job.lane].waiting.insert(open.order.job.number);
+    queues_[open.order.group][open.order.job.job_class].waiting.insert(open.order.job.number);
   }
 }
 
@@ -208,7 +208,7 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
   stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
-  queues_[order.group][order.job.lane].bytes_finished += order.bytes;
+  queues_[order.group][order.job.job_class].bytes_finished += order.bytes;
   Progress progress{order.task};
   for (Part& part : report.parts) {
     if (part.pack.blob.size > 0) {
@@ -227,8 +227,8 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   return progress;
 }
 
-Dispatcher::Backlog Dispatcher::backlog(uint32_t group, Lane lane) const {
-  const Queue& queue = queues_[group][lane];
+Dispatcher::Backlog Dispatcher::backlog(uint32_t group, JobClass job_class) const {
+  const Queue& queue = queues_[group][job_class];
   return {queue.bytes,
           queue.unfinished.empty() ? 0ns : context_.world.now() - queue.unfinished.begin()->second,
           !queue.waiting.empty(), queue.bytes_finished};
@@ -236,9 +236,9 @@ Dispatcher::Backlog Dispatcher::backlog(uint32_t group, Lane lane) const {
 
 uint64_t Dispatcher::backlog_bytes() const {
   uint64_t bytes = 0;
-  for (const ByLane<Queue>& queues : queues_) {
-    for (const Lane lane : all_lanes) {
-      bytes += queues[lane].bytes;
+  for (const ByClass<Queue>& queues : queues_) {
+    for (const JobClass job_class : all_classes) {
+      bytes += queues[job_class].bytes;
     }
   }
   return bytes;

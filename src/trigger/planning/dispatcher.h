@@ -45,8 +45,8 @@ class Dispatcher {
 
   const ReadoutGroups& groups() const { return groups_; }
   /// Whether a job submitted now would go out at once.
-  bool has_room(uint32_t group, Lane lane) const;
-  Backlog backlog(uint32_t group, Lane lane) const;
+  bool has_room(uint32_t group, JobClass job_class) const;
+  Backlog backlog(uint32_t group, JobClass job_class) const;
   uint64_t backlog_bytes() const;
 
  private:
@@ -67,7 +67,7 @@ class Dispatcher {
     uint64_t bytes = 0;
   };
   struct Builder {
-    ByLane<Load> loads;
+    ByClass<Load> loads;
     std::vector<JobNumber> jobs;
     Instant quiet_since;  ///< While it has jobs.
   };
@@ -75,10 +75,10 @@ class Dispatcher {
   void enqueue(Order order, Instant since);
   Order remove(JobNumber number);
   std::span<const uint32_t> builders_for(uint32_t group) const;
-  bool has_room_at(uint32_t builder, uint32_t group, Lane lane) const;
+  bool has_room_at(uint32_t builder, uint32_t group, JobClass job_class) const;
   std::optional<uint32_t> choose_builder(const Order& order) const;
   /// False if there was no job, or no room for it.
-  bool hand_out_next(uint32_t group, Lane lane, Budget& budget);
+  bool hand_out_next(uint32_t group, JobClass job_class, Budget& budget);
   void assign(Open& open, uint32_t builder);
   void unassign(Open& open);
   void take_back(uint32_t builder);
@@ -89,7 +89,7 @@ class Dispatcher {
   ReadoutGroups groups_;
   Retries retries_;
   absl::node_hash_map<JobNumber, Open> open_;
-  std::vector<ByLane<Queue>> queues_;  ///< By group.
+  std::vector<ByClass<Queue>> queues_;  ///< By group.
   std::vector<Builder> builders_;
   std::vector<uint32_t> all_builders_;
   std::vector<std::vector<uint32_t>> own_builders_;  ///< By group: those on its hosts, or on no readout host.

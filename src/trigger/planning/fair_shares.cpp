@@ -23,7 +23,7 @@ FairShares::FairShares(const Geometry& detector, Instant now)
       filled_at_(now),
       measured_since_(now),
       modules_(detector.modules, {.tokens = bucket_}),
-      classes_(detector.modules, Lane::small) {}
+      classes_(detector.modules, JobClass::normal) {}
 
 void FairShares::review(Instant now, const ReadoutGroups& groups, const GroupLoads& loads) {
   if (now >= measured_since_ + measuring_time) {
@@ -37,9 +37,9 @@ void FairShares::review(Instant now, const ReadoutGroups& groups, const GroupLoa
   for (ModuleId id; id.value < modules_.size(); ++id) {
     Module& module = modules_[id.value];
     module.tokens = std::min(bucket_, module.tokens + tokens);
-    const Instant oldest_bulk = now - loads[groups.of(id)][Lane::large].delay;
+    const Instant oldest_bulk = now - loads[groups.of(id)][JobClass::bulk].delay;
     if (module.tokens == bucket_ && oldest_bulk > module.emptied_at) {
-      classes_[id.value] = Lane::small;
+      classes_[id.value] = JobClass::normal;
     }
   }
 }

@@ -19,9 +19,11 @@ class FairShares {
   FairShares(const Geometry& detector, Instant now);
 
   /// The class of the module's new ranges, for a trigger of the class `own`.
-  Lane class_of(ModuleId module, Lane own) const { return own == Lane::small ? classes_[module.value] : own; }
+  JobClass class_of(ModuleId module, JobClass own) const {
+    return own == JobClass::normal ? classes_[module.value] : own;
+  }
   /// For a small trigger, by module.
-  const std::vector<Lane>& classes() const { return classes_; }
+  const std::vector<JobClass>& classes() const { return classes_; }
 
   /// Counts samples that are to be fetched for small triggers.
   void charge(ModuleId id, int64_t samples, Instant now) {
@@ -31,7 +33,7 @@ class FairShares {
     if (module.tokens < 0) {
       module.tokens = 0;
       module.emptied_at = now;
-      classes_[id.value] = Lane::large;
+      classes_[id.value] = JobClass::bulk;
     }
   }
   /// Fills the buckets.
@@ -52,7 +54,7 @@ class FairShares {
   Instant filled_at_;
   Instant measured_since_;
   std::vector<Module> modules_;
-  std::vector<Lane> classes_;
+  std::vector<JobClass> classes_;
 };
 
 }  // namespace pluck

@@ -20,12 +20,12 @@ OpenWindows::OpenWindows(const Geometry& detector, size_t most_jobs)
       least_samples_(std::max(parts, least_length / detector.sample_period)) {}
 
 const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigger, ModuleId module,
-                                                               Lane lane, Instant now) {
+                                                               JobClass job_class, Instant now) {
   const SampleRange samples = trigger.samples;
   const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
   const bool is_wide = trigger.modules.size() > few_modules;
-  const Key key{module, lane, run_of(trigger.id), is_wide, trigger.held.count(), samples.end.value >> bits,
-                bits};
+  const Key key{
+      module, job_class, run_of(trigger.id), is_wide, trigger.held.count(), samples.end.value >> bits, bits};
   std::shared_ptr<SharedWindow>& window = joinable_[key];
   if (window == nullptr) {
     window = std::make_shared<SharedWindow>();

@@ -107,8 +107,8 @@ Planner::Planner(const Config& config, Instant now)
       shares_(detector_, now),
       open_(groups_.size()),
       open_windows_(detector_, long_trigger_factor * most_shared_jobs_) {
-  for (const Lane lane : all_lanes) {
-    ranges_[lane].resize(detector_.modules);
+  for (const JobClass job_class : all_classes) {
+    ranges_[job_class].resize(detector_.modules);
   }
 }
 
@@ -158,12 +158,12 @@ void Planner::plan(Wish wish) {
   ++plans_;
   budget_.spend_on_trigger(trigger.modules.size());
   if (size_limit_.is_large(trigger.samples, trigger.modules.size())) {
-    trigger.lane = Lane::large;
+    trigger.job_class = JobClass::bulk;
     part_bytes_ = std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes);
   } else {
     // Triggers that were held back would cut the normal jobs short.
-    const Lane usual = trigger.held > deadline_slack ? Lane::large : Lane::small;
-    trigger.lane = trigger.has_share ? Lane::priority : usual;
+    const JobClass usual = trigger.held > deadline_slack ? JobClass::bulk : JobClass::normal;
+    trigger.job_class = trigger.has_share ? JobClass::reserved : usual;
     part_bytes_ = job_bytes;
   }
   if (open_windows_.is_long(trigger.samples)) {
@@ -180,17 +180,17 @@ void Planner::join_windows(Plan& trigger) {
   const SampleRange samples = trigger.samples;
   trigger.windows.reserve(trigger.modules.size());
   for (const ModuleId module : trigger.modules) {
-    const Lane lane = shares_.class_of(module, trigger.lane);
-    depend_on_window(trigger, open_windows_.find_or_open(trigger, module, lane, now_));
+    const JobClass job_class = shares_.class_of(module, trigger.job_class);
+    depend_on_window(trigger, open_windows_.find_or_open(trigger, module, job_class, now_));
     SharedWindow& window = *trigger.windows.back();
-    window.lane = trigger.lane;
+    window.job_class = trigger.job_class;
     window.held = trigger.held;
     const SampleRange had = window.samples;
     for (const SampleRange added :
          {SampleRange{samples.begin, had.begin}, SampleRange{had.end, samples.end}}) {
       if (!added.empty()) {
         ++window.unfinished;
-        extensions_.push_back({&window, added, lane});
+        extensions_.push_back({&window, added, job_class});
       }
     }
     window.samples = {std::min(had.begin, samples.begin), std::max(had.end, samples.end)};
@@ -201,15 +201,15 @@ void Planner::join_windows(Plan& trigger) {
 /// They take turns, a job at a time, so that all of their readout nodes work at once.
 void Planner::cover_extensions() {
   for (; !extensions_.empty() && !budget_.is_spent(); extensions_.pop_front()) {
-    const auto [window, range, lane] = extensions_.front();
+    const auto [window, range, job_class] = extensions_.front();
     const SampleIndex end = std::min(range.end, range.begin + job_samples_);
     ++plans_;
     if (!window->tasks.empty()) {
       window->tasks.back()->last_plan = plans_;
     }
-    cover(*window, window->modules.front(), {range.begin, end}, lane);
+    cover(*window, window->modules.front(), {range.begin, end}, job_class);
     if (end < range.end) {
-      extensions_.push_back({window, {end, range.end}, lane});
+      extensions_.push_back({window, {end, range.end}, job_class});
     } else {
       count_down(*window);
     }
@@ -221,28 +221,28 @@ void Planner::cover_all(Plan& trigger) {
   for (SampleRange rest = trigger.samples; !rest.empty(); rest.begin = rest.begin + job_samples_) {
     for (const ModuleId module : trigger.modules) {
       cover(trigger, module, rest & SampleRange{rest.begin, rest.begin + job_samples_},
-            shares_.class_of(module, trigger.lane));
+            shares_.class_of(module, trigger.job_class));
     }
   }
 }
 
-bool Planner::can_share(const Task& task, const Plan& trigger, Lane lane) const {
+bool Planner::can_share(const Task& task, const Plan& trigger, JobClass job_class) const {
   const size_t most_jobs = trigger.is_shared_window
                                ? static_cast<const SharedWindow&>(trigger).most_shared_jobs
                                : most_shared_jobs_;
   if (task.run != run_of(trigger.id) || trigger.tasks.size() >= most_jobs || touches(trigger, task.spoiled)) {
     return false;
   }
-  return !waits_for(trigger, task) || ((task.packs != nullptr || task.lane <= lane) &&
+  return !waits_for(trigger, task) || ((task.packs != nullptr || task.job_class <= job_class) &&
                                        task.created - task.held <= now_ - trigger.held + deadline_slack);
 }
 
-void Planner::cover(Plan& trigger, ModuleId module, SampleRange range, Lane lane) {
+void Planner::cover(Plan& trigger, ModuleId module, SampleRange range, JobClass job_class) {
   while (!range.empty()) {
     budget_.spend(1);
     Coverage::Stretch stretch = coverage_.first_stretch(module, range);
-    if (stretch.task == nullptr || !can_share(**stretch.task, trigger, lane)) {
-      stretch.task = &request(trigger, module, stretch.range, lane);
+    if (stretch.task == nullptr || !can_share(**stretch.task, trigger, job_class)) {
+      stretch.task = &request(trigger, module, stretch.range, job_class);
       coverage_.assign(stretch.range, **stretch.task);
     }
     depend_on(trigger, *stretch.task);
@@ -251,26 +251,26 @@ void Planner::cover(Plan& trigger, ModuleId module, SampleRange range, Lane lane
 }
 
 const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId module, SampleRange range,
-                                              Lane lane) {
+                                              JobClass job_class) {
   const uint32_t group = groups_.of(module);
-  OpenJob& open = open_[group][lane];
+  OpenJob& open = open_[group][job_class];
   const uint64_t bytes = detector_.module_bytes(range);
   if (open.task && (open.bytes + bytes > open.most_bytes || open.fragments > job_fragments ||
                     open.task->run != run_of(trigger.id) ||
                     std::chrono::abs(Duration{open.task->held} - trigger.held) > deadline_slack)) {
-    seal(group, lane);
+    seal(group, job_class);
   }
   if (!open.task) {
     open.task = std::make_shared<Task>(
-        Task{.run = run_of(trigger.id), .lane = lane, .created = now_, .held = trigger.held});
+        Task{.run = run_of(trigger.id), .job_class = job_class, .created = now_, .held = trigger.held});
     open.most_bytes = most_job_bytes(groups_[group], part_bytes_);
     coverage_.add_task(open.task);
     open.task->dependants.reserve(open.last_dependants);
   }
-  if (trigger.lane == Lane::small) {
+  if (trigger.job_class == JobClass::normal) {
     shares_.charge(module, range.size(), now_);
   }
-  std::vector<SampleRange>& ranges = ranges_[lane][module.value];
+  std::vector<SampleRange>& ranges = ranges_[job_class][module.value];
   if (!ranges.empty() && ranges.back().end == range.begin) {
     ranges.back().end = range.end;
   } else {
@@ -295,12 +295,12 @@ void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const 
   }
 }
 
-void Planner::seal(uint32_t group, Lane lane) {
-  OpenJob& open = open_[group][lane];
+void Planner::seal(uint32_t group, JobClass job_class) {
+  OpenJob& open = open_[group][job_class];
   budget_.spend_on_trigger(groups_[group].modules.size() / 8);
-  Job job{.run = open.task->run, .last_trigger = open.task->last_trigger, .lane = lane};
+  Job job{.run = open.task->run, .last_trigger = open.task->last_trigger, .job_class = job_class};
   for (const ModuleId module : groups_[group].modules) {
-    if (std::vector<SampleRange>& ranges = ranges_[lane][module.value]; !ranges.empty()) {
+    if (std::vector<SampleRange>& ranges = ranges_[job_class][module.value]; !ranges.empty()) {
       job.wanted.push_back({module, ranges});
       ranges.clear();
     }
@@ -314,15 +314,15 @@ void Planner::seal(uint32_t group, Lane lane) {
 /// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
 void Planner::seal_due_jobs(const GroupLoads& loads) {
   for (uint32_t group = 0; group < groups_.size(); ++group) {
-    for (const Lane lane : all_lanes) {
-      const OpenJob& open = open_[group][lane];
+    for (const JobClass job_class : all_classes) {
+      const OpenJob& open = open_[group][job_class];
       if (!open.task) {
         continue;
       }
-      const Instant seal_at =
-          loads[group][lane].has_room ? open.last_sealed + job_interval_ : open.task->created + longest_open;
+      const Instant seal_at = loads[group][job_class].has_room ? open.last_sealed + job_interval_
+                                                               : open.task->created + longest_open;
       if (now_ >= seal_at) {
-        seal(group, lane);
+        seal(group, job_class);
       } else {
         output_->due = std::min(output_->due, seal_at);
       }

@@ -46,7 +46,7 @@ class Planner {
   struct Extension {
     SharedWindow* window = nullptr;
     SampleRange range;
-    Lane lane = Lane::small;
+    JobClass job_class = JobClass::normal;
   };
   /// Those that waited for a task when it made progress, or for a window that is finished.
   struct Notice {
@@ -56,15 +56,16 @@ class Planner {
 
   void plan_wishes(std::vector<Wish>& wishes);
   void plan(Wish wish);
-  bool can_share(const Task& task, const Plan& trigger, Lane lane) const;
+  bool can_share(const Task& task, const Plan& trigger, JobClass job_class) const;
   void cover_all(Plan& trigger);
   void join_windows(Plan& trigger);
   void cover_extensions();
-  void cover(Plan& trigger, ModuleId module, SampleRange range, Lane lane);
+  void cover(Plan& trigger, ModuleId module, SampleRange range, JobClass job_class);
   /// Returns the task that will fetch the range.
-  const std::shared_ptr<Task>& request(const Plan& trigger, ModuleId module, SampleRange range, Lane lane);
+  const std::shared_ptr<Task>& request(const Plan& trigger, ModuleId module, SampleRange range,
+                                       JobClass job_class);
   void depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const;
-  void seal(uint32_t group, Lane lane);
+  void seal(uint32_t group, JobClass job_class);
   void seal_due_jobs(const GroupLoads& loads);
   void on_progress(Progress& progress);
   void notify_dependants();
@@ -83,9 +84,9 @@ class Planner {
   Coverage coverage_;
   Duration sharing_time_;
   FairShares shares_;
-  std::vector<ByLane<OpenJob>> open_;                     ///< By group.
-  ByLane<std::vector<std::vector<SampleRange>>> ranges_;  ///< Those of the open jobs, by module.
-  uint64_t part_bytes_ = 0;                               ///< For jobs that the trigger in hand opens.
+  std::vector<ByClass<OpenJob>> open_;                     ///< By group.
+  ByClass<std::vector<std::vector<SampleRange>>> ranges_;  ///< Those of the open jobs, by module.
+  uint64_t part_bytes_ = 0;                                ///< For jobs that the trigger in hand opens.
   uint64_t plans_ = 0;
   absl::flat_hash_map<TaskNumber, std::shared_ptr<Task>> sealed_;  ///< Until they are finished.
   TaskNumber last_number_;

@@ -48,7 +48,7 @@ struct ClassLoad {
   bool has_room = false;  ///< Whether a job would go out at once.
   Duration delay{};       ///< The age of the oldest unfinished job.
 };
-using GroupLoads = std::vector<ByLane<ClassLoad>>;
+using GroupLoads = std::vector<ByClass<ClassLoad>>;
 
 struct PlanningInput {
   Instant now;
@@ -73,10 +73,10 @@ struct PlanningOutput {
   std::vector<Order> orders;
   std::vector<PackRef> packs;
   std::vector<Record> records;
-  std::vector<Lane> module_classes;  ///< Where small triggers' new ranges go.
-  Instant due = never;               ///< When the planner next has something to do without input.
-  bool is_behind = false;            ///< Whether some wishes are in no job yet.
-  uint64_t work = 0;                 ///< In the units of a Budget.
+  std::vector<JobClass> module_classes;  ///< Where small triggers' new ranges go.
+  Instant due = never;                   ///< When the planner next has something to do without input.
+  bool is_behind = false;                ///< Whether some wishes are in no job yet.
+  uint64_t work = 0;                     ///< In the units of a Budget.
 
   void clear() {
     orders.clear();

@@ -27,7 +27,7 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       work_(std::make_shared<Work>(Planner(context.config, world_.now()))),
       last_round_(world_.now()),
       loaded_until_(last_round_),
-      module_classes_(detector_.modules, Lane::small) {}
+      module_classes_(detector_.modules, JobClass::normal) {}
 
 void PlanningDesk::plan(const Trigger& trigger, Instant now) {
   Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0);
@@ -73,8 +73,9 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   input_.now = last_round_ = now;
   input_.loads.resize(dispatcher_.groups().size());
   for (uint32_t group = 0; group < input_.loads.size(); ++group) {
-    for (const Lane lane : all_lanes) {
-      input_.loads[group][lane] = {dispatcher_.has_room(group, lane), dispatcher_.backlog(group, lane).delay};
+    for (const JobClass job_class : all_classes) {
+      input_.loads[group][job_class] = {dispatcher_.has_room(group, job_class),
+                                        dispatcher_.backlog(group, job_class).delay};
     }
   }
   input_.budget = Budget(work_per_round);

@@ -29,7 +29,7 @@ class PlanningDesk {
 
   /// Whether the planner is behind, so that new triggers should wait where admission sees them.
   bool is_full() const;
-  bool is_over_share(ModuleId module) const { return module_classes_[module.value] == Lane::large; }
+  bool is_over_share(ModuleId module) const { return module_classes_[module.value] == JobClass::bulk; }
 
  private:
   /// All but `is_done` belongs to the other thread during a round.
@@ -59,7 +59,7 @@ class PlanningDesk {
   Instant last_round_;
   Instant due_ = never;
   Instant loaded_until_;
-  std::vector<Lane> module_classes_;
+  std::vector<JobClass> module_classes_;
 };
 
 }  // namespace pluck

@@ -19,7 +19,7 @@ using SharedWindows = std::vector<std::shared_ptr<SharedWindow>>;
 struct Plan : Wish {
   uint32_t unfinished = 0;  ///< How many things it waits for.
   bool is_shared_window = false;
-  Lane lane = Lane::small;  ///< Its class, on modules that are within their share.
+  JobClass job_class = JobClass::normal;  ///< Its class, on modules that are within their share.
   Tasks tasks;
   SharedWindows windows;
 };
@@ -41,7 +41,7 @@ struct SharedWindow : Plan {
 struct Task {
   RunNumber run;
   TriggerId last_trigger;
-  Lane lane = Lane::small;
+  JobClass job_class = JobClass::normal;
   SampleIndex end;  ///< Of its latest range.
   Instant created;
   decltype(Wish::held) held{};    ///< That of its triggers, more or less.

@@ -23,9 +23,9 @@ class JobTap {
     }
   }
 
-  int64_t samples_in(Lane lane) const { return samples_[lane]; }
+  int64_t samples_in(JobClass job_class) const { return samples_[job_class]; }
 
-  std::optional<Lane> held_up;
+  std::optional<JobClass> held_up;
 
  private:
   void see(NodeId from, NodeId to, std::vector<Message>& messages) {
@@ -33,25 +33,25 @@ class JobTap {
     const Message message = messages.front();
     dispatch<Job>(message, std::bind_front(&JobTap::note, this));
     dispatch<JobDone>(message, [&](const JobDone& done) {
-      if (lanes_[{done.epoch, done.number}] == held_up) {
+      if (classes_[{done.epoch, done.number}] == held_up) {
         messages.clear();
       }
     });
   }
 
   void note(const Job& job) {
-    lanes_[{job.epoch, job.number}] = job.lane;
+    classes_[{job.epoch, job.number}] = job.job_class;
     for (const ModuleRanges& wanted : job.wanted) {
       for (const SampleRange range : wanted.ranges) {
-        samples_[job.lane] += range.size();
+        samples_[job.job_class] += range.size();
       }
     }
   }
 
   Trial& trial_;
-  ByLane<int64_t> samples_;
+  ByClass<int64_t> samples_;
   decltype(SimNetwork::tap) other_tap_;
-  std::map<std::pair<Epoch, JobNumber>, Lane> lanes_;
+  std::map<std::pair<Epoch, JobNumber>, JobClass> classes_;
 };
 
 Duration longest_wait(const Attempts& attempts) {
@@ -102,7 +102,7 @@ TEST_P(Scenario, AFullBulkClassMakesOnlyTheHotModulesBusy) {
   config.max_wait = 500ms;
   Trial& trial = begin(config);
   JobTap tap(trial);
-  tap.held_up = Lane::large;
+  tap.held_up = JobClass::bulk;
   Attempts hot;
   Attempts bystanders;
   while (hot.size() < 300) {
@@ -131,21 +131,21 @@ Config config_with_bytes() {
 TEST_P(Scenario, ATinyTriggerFetchesAgainToOvertakeALargeOne) {
   Trial& trial = begin(config_with_bytes());
   JobTap tap(trial);
-  tap.held_up = Lane::large;
+  tap.held_up = JobClass::bulk;
   accepted(trial.submit(decision(AllModules{}, 0s, 1500ms)));
   EXPECT_EQ(answered(trial.submit(decision(module(1), -300ms, 10ms))).complete, true);
-  EXPECT_EQ(tap.samples_in(Lane::small), 100);
+  EXPECT_EQ(tap.samples_in(JobClass::normal), 100);
 }
 
 TEST_P(Scenario, ASizeableTriggerDoesNotWaitForALargeOne) {
   Trial& trial = begin(config_with_bytes());
   JobTap tap(trial);
-  tap.held_up = Lane::large;
+  tap.held_up = JobClass::bulk;
   const Decision large = decision(AllModules{}, -10ms, 1500ms);
   const Decision tail = decision(AllModules{}, -10ms, 400ms);
   accepted(trial.submit(large));
   EXPECT_EQ(answered(trial.submit(tail)).complete, true);
-  EXPECT_EQ(tap.samples_in(Lane::small), 3 * 4000);
+  EXPECT_EQ(tap.samples_in(JobClass::normal), 3 * 4000);
 }
 
 TEST_P(Scenario, AShortWindowOnAllModulesIsNoBulkWork) {
@@ -153,7 +153,7 @@ TEST_P(Scenario, AShortWindowOnAllModulesIsNoBulkWork) {
       begin(config_with({.modules = 40, .links_per_module = 1, .channels = 1, .sample_period = 100us}));
   const JobTap tap(trial);
   answered(trial.submit(decision(AllModules{}, -500ms, 1ms)));
-  EXPECT_EQ(tap.samples_in(Lane::small), 40 * 10);
+  EXPECT_EQ(tap.samples_in(JobClass::normal), 40 * 10);
 }
 
 TEST_P(Scenario, AHoldAreaThatIsAllButFullTakesTheWindowsThatFit) {
@@ -176,7 +176,7 @@ TEST_P(Scenario, AnInheritedTriggerKeepsItsReservedShare) {
   const Attempt& early = accepted(trial.submit(beam));
   trial.faults.crash(trial.leader(), 2s);
   answered(early);
-  EXPECT_EQ(tap.samples_in(Lane::priority), 100);
+  EXPECT_EQ(tap.samples_in(JobClass::reserved), 100);
 }
 
 }  // namespace

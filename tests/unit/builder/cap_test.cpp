@@ -11,13 +11,13 @@ namespace {
 constexpr uint64_t request_bytes = 32U << 10;
 constexpr uint64_t shallow_queue = 256'000;
 constexpr Duration tick = 10us;
-constexpr Lane first_lane = all_lanes.front();
-constexpr Lane bulk_lane = all_lanes.back();
+constexpr JobClass first_class = all_classes.front();
+constexpr JobClass bulk_class = all_classes.back();
 
-std::vector<Cap::Loan> take_all(Cap& cap, Lane lane, uint64_t bytes = request_bytes) {
+std::vector<Cap::Loan> take_all(Cap& cap, JobClass job_class, uint64_t bytes = request_bytes) {
   std::vector<Cap::Loan> loans;
-  while (cap.allows(lane, bytes)) {
-    loans.push_back(cap.lend(lane, bytes));
+  while (cap.allows(job_class, bytes)) {
+    loans.push_back(cap.lend(job_class, bytes));
   }
   return loans;
 }
@@ -33,7 +33,7 @@ class Path {
     const uint64_t before = replies;
     for (const Instant end = now_ + length; now_ < end; now_ += tick) {
       deliver();
-      for (Cap::Loan& loan : take_all(cap, lane)) {
+      for (Cap::Loan& loan : take_all(cap, job_class)) {
         send(
             {now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
       }
@@ -42,7 +42,7 @@ class Path {
   }
 
   Cap cap;
-  Lane lane = first_lane;
+  JobClass job_class = first_class;
   /// Sources answer only at multiples of this, as when they wait for their links or a processor.
   Duration bunching = tick;
   /// Each reply takes up to this much longer.
@@ -114,13 +114,13 @@ TEST(Cap, SourcesThatStallAndAnswerTogetherOverflowNothing) {
   EXPECT_LE(path.longest_queue, shallow_queue);
 }
 
-TEST(Cap, EveryLaneFillsALongPathWithJitter) {
-  for (const Lane lane : all_lanes) {
+TEST(Cap, EveryClassFillsALongPathWithJitter) {
+  for (const JobClass job_class : all_classes) {
     Path path(300e6, 2ms);
-    path.lane = lane;
+    path.job_class = job_class;
     path.jitter = 4ms;
     path.pull_for(500ms);
-    EXPECT_GT(path.pull_for(500ms), 0.9) << "lane " << static_cast<int>(lane);
+    EXPECT_GT(path.pull_for(500ms), 0.9) << "class " << static_cast<int>(job_class);
   }
 }
 
@@ -166,16 +166,16 @@ TEST(Cap, ASlowPortEarnsNoMoreThanAShallowQueueHolds) {
 
 TEST(Cap, BulkRequestsLeaveMostOfItToOthers) {
   Cap cap(0);
-  const std::vector<Cap::Loan> bulk = take_all(cap, bulk_lane);
-  EXPECT_GT(take_all(cap, first_lane).size(), bulk.size());
+  const std::vector<Cap::Loan> bulk = take_all(cap, bulk_class);
+  EXPECT_GT(take_all(cap, first_class).size(), bulk.size());
 }
 
-TEST(Cap, NoLaneStarves) {
+TEST(Cap, NoClassStarves) {
   Cap cap(0);
-  const std::vector<Cap::Loan> others = take_all(cap, first_lane);
-  for (const Lane lane : std::span(all_lanes).subspan(1)) {
-    EXPECT_EQ(take_all(cap, lane).size(), 1);
-    EXPECT_GE(take_all(cap, lane, 700).size(), 30);
+  const std::vector<Cap::Loan> others = take_all(cap, first_class);
+  for (const JobClass job_class : std::span(all_classes).subspan(1)) {
+    EXPECT_EQ(take_all(cap, job_class).size(), 1);
+    EXPECT_GE(take_all(cap, job_class, 700).size(), 30);
   }
 }
 

@@ -25,8 +25,8 @@ class Port final : public World {
         readouts_(*this, config_.nodes_of(Role::readout), {}),
         fetcher(*this, config_, config_.nodes.back(), readouts_) {}
 
-  JobNumber fetch(Lane lane, uint32_t modules, int64_t bytes_of_each) {
-    Job job{.number = ++last_job_, .lane = lane};
+  JobNumber fetch(JobClass job_class, uint32_t modules, int64_t bytes_of_each) {
+    Job job{.number = ++last_job_, .job_class = job_class};
     for (ModuleId module; module.value < modules; ++module) {
       job.wanted.push_back({module, {{SampleIndex{0}, SampleIndex{bytes_of_each / 8}}}});
     }
@@ -169,10 +169,10 @@ TEST(Fetcher, AFloodBehindASlowPortOverflowsNothingAndLetsALargeJobThrough) {
     SCOPED_TRACE(rate);
     Port port(20, rate);
     for (int job = 0; job < 60; ++job) {
-      port.fetch(Lane::small, 10, 16'000);
+      port.fetch(JobClass::normal, 10, 16'000);
     }
     port.run_for(200ms);
-    const JobNumber large = port.fetch(Lane::large, 20, 16'000);
+    const JobNumber large = port.fetch(JobClass::bulk, 20, 16'000);
     port.run_for(3s);
     EXPECT_LE(port.longest_queue, shallow_queue * 3 / 4);
     EXPECT_TRUE(port.closed.empty());
@@ -186,8 +186,8 @@ TEST(Fetcher, SilentSourcesHoldNoneOfTheCapAndAreHandedBack) {
   for (Peer peer{10}; peer < Peer{20}; ++peer) {
     port.silent.insert(peer);
   }
-  const JobNumber touched = port.fetch(Lane::small, 20, 32'000);
-  const JobNumber untouched = port.fetch(Lane::small, 10, 32'000);
+  const JobNumber touched = port.fetch(JobClass::normal, 20, 32'000);
+  const JobNumber untouched = port.fetch(JobClass::normal, 10, 32'000);
   port.run_for(400ms);
   EXPECT_TRUE(port.finished.contains(untouched));
   EXPECT_TRUE(port.closed.empty());
@@ -201,7 +201,7 @@ TEST(Fetcher, ABacklogAtItsOwnPortCostsNoSourceItsConnection) {
     SCOPED_TRACE(bytes);
     Port port(10, 2.5e6);
     for (int64_t job = 0; job < 1'000'000 / bytes; ++job) {
-      port.fetch(Lane::large, 10, bytes);
+      port.fetch(JobClass::bulk, 10, bytes);
     }
     port.run_for(8s);
     EXPECT_EQ(port.finished.size(), 1'000'000 / bytes);
@@ -214,17 +214,17 @@ TEST(Fetcher, ASourceBehindANarrowUplinkHoldsUpNoOthers) {
   port.narrow = {Peer{9}};
   port.narrow_rate = 2e5;
   for (int job = 0; job < 20; ++job) {
-    port.fetch(Lane::large, 10, 32'000);
+    port.fetch(JobClass::bulk, 10, 32'000);
   }
   port.run_for(100ms);
-  const JobNumber bystander = port.fetch(Lane::small, 9, 32'000);
+  const JobNumber bystander = port.fetch(JobClass::normal, 9, 32'000);
   port.run_for(10ms);
   EXPECT_TRUE(port.finished.contains(bystander));
 }
 
 TEST(Fetcher, BlamesNoSourceForAFreezeOfItsOwn) {
   Port port(20, 2.5e6);
-  const JobNumber job = port.fetch(Lane::small, 20, 16'000);
+  const JobNumber job = port.fetch(JobClass::normal, 20, 16'000);
   port.run_for(30ms);
   port.freeze_for(1s);
   port.run_for(1s);
@@ -238,7 +238,7 @@ TEST(Fetcher, TheTimeToWriteManyRequestsIsNotTakenForALongPath) {
   port.time_to_write = 30us;
   const uint64_t on_a_short_path = port.fetcher.cap_bytes();
   for (int job = 0; job < 100; ++job) {
-    port.fetch(Lane::small, 150, 1000);
+    port.fetch(JobClass::normal, 150, 1000);
     port.run_for(20ms);
     ASSERT_LT(port.fetcher.cap_bytes(), on_a_short_path + 16'000);
   }
@@ -249,7 +249,7 @@ TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeALongPathLookShort) {
     Port port(20, 125e6, on_own_host);
     port.round_trip = 3ms;
     for (int job = 0; job < 250; ++job) {
-      port.fetch(Lane::small, 20, 16'000);
+      port.fetch(JobClass::normal, 20, 16'000);
       port.run_for(3ms);
     }
     return port.finished.size();
@@ -261,10 +261,10 @@ TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeALongPathLookShort) {
 TEST(Fetcher, ASourceOnItsOwnHostDoesNotMakeQueuedRepliesLookLate) {
   Port port(20, 1e6, 1);
   for (int job = 0; job < 60; ++job) {
-    port.fetch(Lane::small, 20, 16'000);
+    port.fetch(JobClass::normal, 20, 16'000);
   }
   for (int job = 0; job < 300; ++job) {
-    port.fetch(Lane::small, 1, 1000);
+    port.fetch(JobClass::normal, 1, 1000);
     port.run_for(10ms);
   }
   EXPECT_LE(port.longest_queue, shallow_queue * 3 / 4);

@@ -34,8 +34,8 @@ class PlannerTest : public testing::Test {
   std::vector<Order> run(Duration then = 10ms) {
     input_.now = now_;
     input_.loads.resize(2);
-    for (ByLane<ClassLoad>& loads : input_.loads) {
-      loads[Lane::small].has_room = loads[Lane::large].has_room = true;
+    for (ByClass<ClassLoad>& loads : input_.loads) {
+      loads[JobClass::normal].has_room = loads[JobClass::bulk].has_room = true;
     }
     planner_.run(input_, output_);
     input_ = {};
@@ -108,10 +108,10 @@ TEST_F(PlannerTest, OnlyAModuleThatAsksForFarMoreThanTheOthersIsBulk) {
     }
     return output_.module_classes;
   };
-  using enum Lane;
-  EXPECT_EQ(play({ModuleId{0}}), std::vector({large, small, small, small}));
-  EXPECT_EQ(play({}), std::vector(4, small));
-  EXPECT_EQ(play({ModuleId{0}, ModuleId{1}, ModuleId{2}, ModuleId{3}}), std::vector(4, small));
+  using enum JobClass;
+  EXPECT_EQ(play({ModuleId{0}}), std::vector({bulk, normal, normal, normal}));
+  EXPECT_EQ(play({}), std::vector(4, normal));
+  EXPECT_EQ(play({ModuleId{0}, ModuleId{1}, ModuleId{2}, ModuleId{3}}), std::vector(4, normal));
 }
 
 }  // namespace
