@@ -1,4 +1,4 @@
-"""`pluck bench` on a cluster that is up: its stages and counts, an expected outage, and measured waveforms."""
+"""`pluck bench` on a running cluster: its stages and counts, slow hosts, an outage, and waveforms."""
 
 import base64
 import subprocess
@@ -9,7 +9,7 @@ import numpy as np
 from checker.detector import Detector
 from harness.client import decision
 from harness.cluster import json_lines
-from harness.layout import THREE_SERVERS
+from harness.layout import HOST_FOR_EACH_NODE, THREE_SERVERS
 from harness.waiting import eventually
 from harness.web import Site
 
@@ -74,3 +74,15 @@ def test_links_replay_a_waveform_and_verify_checks_every_sample_against_it(confi
 
     wires[::-1].tofile(file)
     assert keys["waveform_checksum"] in cluster.pluck("verify", "--run", 1, expect=2).stderr
+
+
+def test_status_and_an_alarm_name_a_host_with_a_slow_network(configured):
+    cluster = configured(hosts=HOST_FOR_EACH_NODE, isolated=True, detector=Detector(channels=64))
+    cluster.up()
+    cluster.network.throttle("builder-1", 1, sending=True)
+    bench = cluster.spawn("bench", "--mix", "single", "--rate", 100, "--window-us", 4000, "--seconds", 60)
+    eventually(lambda: "slow_host" in cluster.status()["alarm_kinds"], "the alarm")
+    assert cluster.status()["slowest_hosts"][0]["host"] == "builder-1"
+    assert "Slowest hosts  builder-1" in cluster.pluck("status").stdout
+    bench.terminate()
+    bench.wait()
