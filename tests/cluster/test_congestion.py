@@ -9,7 +9,8 @@ from checker.detector import MS, SECOND, Detector
 from harness.client import window
 from harness.waiting import now
 
-# A module gives 0.4 MB/s, which crosses the network about 2.5 times smaller. A trigger on more than 32 modules is large.
+# A module gives 0.4 MB/s, which crosses the network about 2.5 times smaller.
+# A trigger on more than 32 modules is large.
 DETECTOR = Detector(modules=40, links_per_module=1, channels=4)
 BUILDERS = ["build0", "build1"]
 HOSTS = {

@@ -82,7 +82,12 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
       process.config = std::make_unique<Config>(trigger_config.value_or(config_));
       return make_trigger_node(world, *process.etcd, *process.config, node);
     case Role::builder:
-      return make_builder(world, config_, node);
+      // In a third of the trials the builders go without rings, as they do until they have mapped them.
+      return make_builder(world, config_, node, [this](uint32_t readout) {
+        return config_.simulation.seed % 3 == 0
+                   ? nullptr
+                   : std::make_shared<LocalRings>(RingLayout(config_, readout), memories_[readout].rings);
+      });
     default:
       PLUCK_CHECK(node.role == Role::storage);
       disks_[node.index].mount(world);
