@@ -18,10 +18,11 @@ void subtract_each(std::vector<Stages>& later, const std::vector<Stages>& earlie
 std::optional<StageTimes> times_between(const std::optional<StageTimes>& before,
                                         std::optional<StageTimes> after) {
   if (before && after && before->epoch == after->epoch) {
-    after->ready.subtract(before->ready);
+    for (const auto& stage : leader_stages) {
+      ((*after).*stage.times).subtract((*before).*stage.times);
+    }
     subtract_each(after->groups, before->groups, group_stages);
     subtract_each(after->builders, before->builders, builder_stages);
-    after->commit.subtract(before->commit);
   }
   return after;
 }
@@ -68,7 +69,8 @@ std::vector<std::pair<std::string_view, CoarseHistogram>> Breakdown::stages() co
   if (!times) {
     return {};
   }
-  std::vector<std::pair<std::string_view, CoarseHistogram>> all{{"ready", times->ready}};
+  std::vector<std::pair<std::string_view, CoarseHistogram>> all{
+      {"intake", times->intake}, {"ready", times->ready}, {"plan", times->plan}};
   for (const auto& stage : group_stages) {
     CoarseHistogram& sum = all.emplace_back(stage.name, CoarseHistogram{}).second;
     for (const GroupStages& group : times->groups) {

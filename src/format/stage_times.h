@@ -46,13 +46,24 @@ struct AskStages {
 struct StageTimes {
   static constexpr MessageKind kind = 99;
   Epoch epoch;
-  /// For each trigger: from its arrival, or the end of its window, until its readout nodes could answer.
+  /// For each message of decisions: from its arrival until all of them were judged.
+  CoarseHistogram intake;
+  /// For each trigger: from its acceptance, or the end of its window, until its readout nodes could answer.
   CoarseHistogram ready;
+  /// For each round of planning: from its first trigger or report until its batches and records were out.
+  CoarseHistogram plan;
   std::vector<GroupStages> groups;
   std::vector<BuilderStages> builders;
   /// For each page with records: from its first entry until its commit.
   CoarseHistogram commit;
 };
+
+/// Those that belong to no group.
+inline constexpr auto leader_stages =
+    std::to_array<NamedStage<StageTimes>>({{"intake", &StageTimes::intake},
+                                           {"ready", &StageTimes::ready},
+                                           {"plan", &StageTimes::plan},
+                                           {"commit", &StageTimes::commit}});
 
 /// How long a machine's builders have lately taken to fetch and store a part, on average.
 struct HostPace {

@@ -90,8 +90,10 @@ void add_times(Families& out, const std::string& name, std::string_view help, co
 }
 
 void add_stages(Families& out, const StageTimes& times, std::span<const Node> builders) {
-  add_times(out, "ready_seconds", "How long triggers waited until their readout nodes could answer.",
-            times.ready, {});
+  for (const auto& stage : leader_stages) {
+    add_times(out, "leader_stage_seconds", "How long the leader's own stage took.", times.*stage.times,
+              {{"stage", std::string(stage.name)}});
+  }
   for (size_t group = 0; group < times.groups.size(); ++group) {
     for (const auto& stage : group_stages) {
       add_times(out, "group_stage_seconds", "How long the group's batches spent in the stage.",
@@ -107,8 +109,6 @@ void add_stages(Families& out, const StageTimes& times, std::span<const Node> bu
                 {{"node", node.name}, {"host", node.host}, {"stage", std::string(stage.name)}});
     }
   }
-  add_times(out, "commit_seconds", "How long log pages took from their first entry to their commit.",
-            times.commit, {});
 }
 
 void add_network(Families& out, const Node& node, const NetworkCounts& counts) {

@@ -338,6 +338,13 @@ void Leader::review() {
   sessions_.publish(std::move(busy));
 }
 
+StageTimes Leader::stage_times() const {
+  StageTimes times = stages_.times();
+  times.intake = inbox_.stays();
+  times.plan = planner_.round_times();
+  return times;
+}
+
 TriggerStatus Leader::status() const {
   const Config& config = context_.config;
   TriggerStatus status = counts_.status();

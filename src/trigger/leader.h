@@ -52,7 +52,7 @@ class Leader {
   Instant step();
 
   TriggerStatus status() const;
-  const StageTimes& stage_times() const { return stages_.times(); }
+  StageTimes stage_times() const;
   const ConfigurationLog& configuration() const { return configuration_; }
 
  private:

@@ -19,7 +19,7 @@ def test_the_stages_and_the_bytes_between_hosts_come_from_the_nodes(configured):
     cluster.up()
     (figures,) = cluster.objects("bench", "--rate", 200, "--seconds", 2, "--window-us", 1000)
     stages, network = figures["stages"], figures["network"]
-    assert list(stages["all"]) == ["ready", "queue", "relay", "fetch", "store", "commit"]
+    assert list(stages["all"]) == ["intake", "ready", "plan", "queue", "relay", "fetch", "store", "commit"]
     assert 0 < stages["all"]["store"]["p50_ms"] < figures["waits"]["small"]["max_ms"]
     assert sorted(host["host"] for host in stages["hosts"]) == ["a", "b", "c"]
     assert network["uncounted"] == [] and network["leader"]["messages_sent_hz"] > 0
@@ -49,9 +49,12 @@ def test_triggers_that_need_a_dead_readout_node_are_reported_apart(configured):
 def test_the_metrics_have_each_stage(cluster):
     site = Site(cluster)
     cluster.submit(decision("one", modules=[3]))
-    eventually(lambda: site.metrics().get("pluck_commit_seconds_count") == 1, "the record's page")
+    leaders = 'pluck_leader_stage_seconds_count{{stage="{}"}}'.format
+    eventually(lambda: site.metrics().get(leaders("commit")) == 1, "the record's page")
     metrics = site.metrics()
-    assert metrics["pluck_ready_seconds_count"] == 1
+    assert (
+        metrics[leaders("ready")] == 1 and metrics[leaders("intake")] >= 1 and metrics[leaders("plan")] >= 2
+    )
     for family, stages in [("group", 4), ("node", 2)]:
         prefix = f"pluck_{family}_stage_seconds_count"
         assert sum(count for name, count in metrics.items() if name.startswith(prefix)) == stages

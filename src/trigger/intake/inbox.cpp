@@ -91,6 +91,7 @@ bool Inbox::pass_on() {
     }
     const std::shared_ptr<Item> item = std::move(items_.front());
     items_.pop_front();
+    stays_.add(world_.now() - item->arrived);
     --started_;
     started_bytes_ -= item->body.size();
     bytes_ -= item->body.size() + item_overhead;

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "core/histogram.h"
 #include "format/trigger_messages.h"
 #include "net/world.h"
 #include "trigger/budget.h"
@@ -38,6 +39,8 @@ class Inbox {
   Duration delay() const { return items_.empty() ? 0ns : world_.now() - items_.front()->arrived; }
   /// Whether triggers should be refused, to empty it before it runs out of room.
   bool is_crowded() const;
+  /// How long the items that have left spent here.
+  const CoarseHistogram& stays() const { return stays_; }
 
  private:
   struct Item {
@@ -64,6 +67,7 @@ class Inbox {
   size_t started_ = 0;  ///< This many of the first items are decoded or being decoded.
   size_t started_bytes_ = 0;
   size_t bytes_ = 0;
+  CoarseHistogram stays_;
 };
 
 }  // namespace pluck

@@ -30,6 +30,7 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       module_classes_(detector_.modules, JobClass::normal) {}
 
 void PlanningDesk::plan(const Trigger& trigger, Instant now) {
+  input_since_ = std::min(input_since_, now);
   Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0);
   wish.held = std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
   input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
@@ -38,6 +39,11 @@ void PlanningDesk::plan(const Trigger& trigger, Instant now) {
     budget_.spend(work_->output.work);
     finish_round_if_done();
   }
+}
+
+void PlanningDesk::on_progress(Progress progress) {
+  input_since_ = std::min(input_since_, world_.now());
+  input_.progress.push_back(std::move(progress));
 }
 
 bool PlanningDesk::is_full() const {
@@ -82,6 +88,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   std::swap(input_, work_->input);
   input_.forget = false;
   input_bytes_ = 0;
+  round_input_since_ = std::exchange(input_since_, never);
   is_under_way_ = true;
   return [work = work_] {
     work->planner.run(work->input, work->output);
@@ -110,6 +117,9 @@ void PlanningDesk::finish_round_if_done() {
       packs.push_back(&output.packs[place]);
     }
     on_record_(record.id, {packs, record.lists}, std::move(record.missing));
+  }
+  if (round_input_since_ != never) {
+    round_times_.add(world_.now() - round_input_since_);
   }
   is_under_way_ = false;
 }

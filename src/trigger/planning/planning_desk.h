@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "core/histogram.h"
 #include "trigger/planning/dispatcher.h"
 #include "trigger/planning/planner.h"
 #include "trigger/trigger.h"
@@ -22,7 +23,7 @@ class PlanningDesk {
 
   /// `on_record` is called for it, now or later.
   void plan(const Trigger& trigger, Instant now);
-  void on_progress(Progress progress) { input_.progress.push_back(std::move(progress)); }
+  void on_progress(Progress progress);
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
   Instant step();
@@ -30,6 +31,8 @@ class PlanningDesk {
   /// Whether the planner is behind, so that new triggers should wait where admission sees them.
   bool is_full() const;
   bool is_over_share(ModuleId module) const { return module_classes_[module.value] == JobClass::bulk; }
+  /// From each round's first input until its output was passed on.
+  const CoarseHistogram& round_times() const { return round_times_; }
 
  private:
   /// All but `is_done` belongs to the other thread during a round.
@@ -53,6 +56,9 @@ class PlanningDesk {
   std::shared_ptr<Work> work_;
   PlanningInput input_;
   uint64_t input_bytes_ = 0;
+  Instant input_since_ = never;
+  Instant round_input_since_ = never;
+  CoarseHistogram round_times_;
 
   bool is_under_way_ = false;
   bool is_behind_ = false;
