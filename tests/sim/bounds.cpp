@@ -6,6 +6,8 @@ namespace {
 /// Both are many times what the busiest healthy trial reaches.
 constexpr size_t max_queued_bytes = 48U << 20;
 constexpr uint64_t max_events_per_second = 400'000;
+/// For clusters of hundreds of nodes, whose busiest second is the one in which they connect.
+constexpr uint64_t max_events_per_node_and_second = 2'500;
 
 }  // namespace
 
@@ -39,7 +41,8 @@ void BoundsChecker::check(const Keep& keep) {
 
 void BoundsChecker::check_pace() {
   const uint64_t events = loop_.events_scheduled() - std::exchange(events_before_, loop_.events_scheduled());
-  findings_.require(events <= max_events_per_second, "bounded", "something spins: {} events in a second",
+  const uint64_t most = std::max(max_events_per_second, max_events_per_node_and_second * config_.nodes.size());
+  findings_.require(events <= most, "bounded", "something spins: {} events in a second",
                     events);
 }
 

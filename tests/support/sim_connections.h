@@ -6,7 +6,7 @@
 namespace pluck {
 
 inline DetectorTime SimWorld::clock() const {
-  return loop().clock() + *network_.places_[self_.value].clock_offset;
+  return loop().clock() + network_.places_[self_.value].host->clock_offset;
 }
 
 inline void SimWorld::crash() {
@@ -149,7 +149,7 @@ inline size_t SimWorld::queued_bytes(Peer peer) const {
 }
 
 inline void SimWorld::push(Socket& socket, Segment segment) {
-  segment.arrival = network_.arrival(self_, segment.message.body.size() + segment.message.payload.size());
+  segment.arrival = network_.arrival(self_, socket.other->world->self_, segment.message.body.size() + segment.message.payload.size());
   socket.sent.push_back(std::move(segment));
   if (!std::exchange(socket.carrying, true)) {
     loop().after(socket.sent.front().arrival - loop().elapsed(), [this, &socket] { carry(socket); });

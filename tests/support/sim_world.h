@@ -14,6 +14,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -28,6 +29,9 @@ struct SimConditions {
   double loss = 0;                  ///< The chance that a message has to be sent again.
   Duration retransmission = 200ms;  ///< The most that this costs.
   double bytes_per_second = 1e9;    ///< For all that one process sends.
+  /// If set, it takes the place of that: a host's processes share a port of this speed, each way, and what
+  /// stays on a host needs neither the port nor the delay.
+  std::optional<double> host_bytes_per_second;
   size_t socket_bytes = 256U << 10;
   size_t max_queued_bytes = 256U << 20;
   Duration keep_alive = 5s;
@@ -108,13 +112,13 @@ class SimNetwork {
   /// `config` must outlive the network. Only its list of nodes matters.
   SimNetwork(SimLoop& loop, const Config& config) : loop_(loop) {
     for (const Node& node : config.nodes) {
-      places_.push_back({node.name, &clock_offsets_[node.host]});
+      places_.push_back({node.name, &hosts_[node.host]});
     }
   }
 
   /// A place for a client, on a host of the same name. Its number, beyond the nodes', is for the calls below.
   NodeId add_client(const std::string& name = "client") {
-    places_.push_back({name, &clock_offsets_[name]});
+    places_.push_back({name, &hosts_[name]});
     return NodeId{static_cast<uint32_t>(places_.size() - 1)};
   }
   /// Begins a new life of the node, whose last one is over.
@@ -128,6 +132,9 @@ class SimNetwork {
   /// The node's latest life.
   SimWorld& world(NodeId node) const { return *places_.at(node.value).world; }
   const std::string& name(NodeId node) const { return places_.at(node.value).name; }
+  bool share_a_host(NodeId one, NodeId other) const {
+    return places_.at(one.value).host == places_.at(other.value).host;
+  }
   uint32_t size() const { return places_.size(); }
 
   /// Nothing gets from the one to the other until it is healed. The other way stays as it was.
@@ -146,7 +153,7 @@ class SimNetwork {
   /// Adds to the delay of all that the node sends.
   void set_delay(NodeId node, Duration extra) { places_.at(node.value).extra_delay = extra; }
   /// Makes the host's clock jump to this far ahead of the true time.
-  void set_clock_offset(const std::string& host, Duration offset) { clock_offsets_[host] = offset; }
+  void set_clock_offset(const std::string& host, Duration offset) { hosts_[host].clock_offset = offset; }
 
   SimConditions conditions;
   /// Sees each message as it is sent, alone in `messages`, and may change, drop or add to it.
@@ -156,9 +163,14 @@ class SimNetwork {
 
  private:
   friend SimWorld;
+  struct Host {
+    Duration clock_offset{};
+    Duration sending_until{};
+    Duration receiving_until{};
+  };
   struct Place {
     std::string name;
-    const Duration* clock_offset;
+    Host* host;
     SimWorld* world = nullptr;
     bool powered = true;
     Duration extra_delay{};
@@ -166,20 +178,32 @@ class SimNetwork {
   };
 
   /// When something that the node sends now arrives, if nothing is in its way.
-  Duration arrival(NodeId from, size_t bytes) {
+  Duration arrival(NodeId from, NodeId to, size_t bytes) {
     Place& place = places_[from.value];
-    const Duration on_wire{
-        static_cast<int64_t>(static_cast<double>(bytes) * 1e9 / conditions.bytes_per_second)};
-    place.sending_until = std::max(place.sending_until, loop_.elapsed()) + on_wire;
+    const double speed = conditions.host_bytes_per_second.value_or(conditions.bytes_per_second);
+    const Duration on_wire{static_cast<int64_t>(static_cast<double>(bytes) * 1e9 / speed)};
+    const auto pass = [&](Duration& busy_until, Duration start) {
+      return busy_until = std::max(busy_until, start) + on_wire;
+    };
+    Duration sent{};
+    if (!conditions.host_bytes_per_second) {
+      sent = pass(place.sending_until, loop_.elapsed());
+    } else if (share_a_host(from, to)) {
+      return loop_.elapsed() + SimConditions{}.delay + place.extra_delay;
+    } else {
+      // The receiver's port takes messages in the order of their sending, which errs on the slow side.
+      const Duration first_bit = pass(place.host->sending_until, loop_.elapsed()) - on_wire;
+      sent = pass(places_[to.value].host->receiving_until, first_bit);
+    }
     SimRandom& random = loop_.random();
     const Duration resent =
         random.chance(conditions.loss) ? random.spread(1ms, conditions.retransmission) : 0ns;
-    return place.sending_until + conditions.delay + place.extra_delay + resent +
+    return sent + conditions.delay + place.extra_delay + resent +
            random.between(0ns, conditions.jitter);
   }
 
   SimLoop& loop_;
-  std::map<std::string, Duration> clock_offsets_;
+  std::map<std::string, Host> hosts_;
   std::vector<Place> places_;
   std::deque<SimWorld> worlds_;
   std::set<std::pair<NodeId, NodeId>> cuts_;
