@@ -1,5 +1,7 @@
 # Reading joins two log entries, and cuts samples from blocks of pieces
 
+The size of blocks has changed since: see `reading-striped-records.md`.
+
 ## Joining
 
 A record's `Saved` entry may come any number of pages after its `Accepted` entry, and records must come out in order.

@@ -41,9 +41,9 @@ void BoundsChecker::check(const Keep& keep) {
 
 void BoundsChecker::check_pace() {
   const uint64_t events = loop_.events_scheduled() - std::exchange(events_before_, loop_.events_scheduled());
-  const uint64_t most = std::max(max_events_per_second, max_events_per_node_and_second * config_.nodes.size());
-  findings_.require(events <= most, "bounded", "something spins: {} events in a second",
-                    events);
+  const uint64_t most =
+      std::max(max_events_per_second, max_events_per_node_and_second * config_.nodes.size());
+  findings_.require(events <= most, "bounded", "something spins: {} events in a second", events);
 }
 
 }  // namespace pluck::sim

@@ -110,7 +110,7 @@ def hunt(mutation: Mutation, build: Build, only_seeds: bool) -> str | None:
         named = [
             scratch / tests,
             "--gtest_fail_fast",
-            "--gtest_filter=-Replay.*",
+            "--gtest_filter=-Replay.*:*RealShape*",
         ], r"^\[ +FAILED +\] ([^\s,]+)"
         if mutation.unit_test:
             return first_failure(*named)

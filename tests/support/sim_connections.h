@@ -149,7 +149,8 @@ inline size_t SimWorld::queued_bytes(Peer peer) const {
 }
 
 inline void SimWorld::push(Socket& socket, Segment segment) {
-  segment.arrival = network_.arrival(self_, socket.other->world->self_, segment.message.body.size() + segment.message.payload.size());
+  segment.arrival = network_.arrival(self_, socket.other->world->self_,
+                                     segment.message.body.size() + segment.message.payload.size());
   socket.sent.push_back(std::move(segment));
   if (!std::exchange(socket.carrying, true)) {
     loop().after(socket.sent.front().arrival - loop().elapsed(), [this, &socket] { carry(socket); });

@@ -198,8 +198,7 @@ class SimNetwork {
     SimRandom& random = loop_.random();
     const Duration resent =
         random.chance(conditions.loss) ? random.spread(1ms, conditions.retransmission) : 0ns;
-    return sent + conditions.delay + place.extra_delay + resent +
-           random.between(0ns, conditions.jitter);
+    return sent + conditions.delay + place.extra_delay + resent + random.between(0ns, conditions.jitter);
   }
 
   SimLoop& loop_;

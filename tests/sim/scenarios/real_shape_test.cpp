@@ -22,8 +22,9 @@ Config real_shape_config() {
                             {Role::storage, readout_hosts + control_hosts}});
   for (Node& node : config.nodes) {
     if (node.role == Role::builder || node.role == Role::storage) {
-      node.host = node.index < readout_hosts ? config.nodes_of(Role::readout)[node.index].host
-                                             : config.nodes_of(Role::trigger)[node.index - readout_hosts].host;
+      node.host = node.index < readout_hosts
+                      ? config.nodes_of(Role::readout)[node.index].host
+                      : config.nodes_of(Role::trigger)[node.index - readout_hosts].host;
     }
   }
   return config;
@@ -33,7 +34,8 @@ Config real_shape_config() {
 class Meter {
  public:
   explicit Meter(Trial& trial) : network_(trial.cluster.network), tap_(network_.tap) {
-    network_.tap = [this, leader = trial.leader().id](NodeId from, NodeId to, std::vector<Message>& messages) {
+    network_.tap = [this, leader = trial.leader().id](NodeId from, NodeId to,
+                                                      std::vector<Message>& messages) {
       if (!network_.share_a_host(from, to)) {
         bytes += messages.front().body.size() + messages.front().payload.size();
         leader_messages += from == leader || to == leader ? 1 : 0;
