@@ -1,0 +1,51 @@
+"""What a cluster's machines send while nobody asks for anything."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from checker.detector import Detector
+from harness.waiting import eventually
+
+MOST_PACKETS_A_SECOND = 500
+
+
+def striped_cluster(running, count):
+    """Data hosts in groups of five, each with a readout, builder and storage node, and three control hosts."""
+    hosts = {f"data{n}": [f"readout-{n}", f"builder-{n}", f"storage-{n}"] for n in range(count)}
+    for n in range(3):
+        hosts[f"control{n}"] = [f"trigger-{n}", f"etcd-{n}", f"storage-{count + n}"]
+    hosts["control0"].append("monitor-0")
+    detector = Detector(modules=count, links_per_module=5, buffer_s=2)
+    return running(hosts=hosts, isolated=True, detector=detector, settings={"cluster.layout": "striped"})
+
+
+def packets_a_second(cluster):
+    """By host, with TCP's keepalives and acknowledgements."""
+
+    def count(host):
+        return time.monotonic(), cluster.network.packets_sent(host)
+
+    before = {host: count(host) for host in cluster.layout.hosts}
+    time.sleep(3)
+    after = {host: count(host) for host in cluster.layout.hosts}
+    return {host: (after[host][1] - sent) / (after[host][0] - then) for host, (then, sent) in before.items()}
+
+
+def idle_cost(running, count):
+    """The busiest data host's packets a second, once the cluster has worked and come to rest."""
+    cluster = striped_cluster(running, count)
+    with cluster.load() as load:
+        load.run_for(3)
+    # Storage nodes greet all others when they start, and hang up on strangers 5 s later.
+    time.sleep(6)
+    rates = packets_a_second(cluster)
+    print(count, {h: (round(r), cluster.network.connections(h)) for h, r in rates.items() if h in ("data0","data7","control0","control1","control2")}, max(r for h, r in rates.items() if h.startswith("data")))
+    cluster.down()
+    return max(rate for host, rate in rates.items() if host.startswith("data"))
+
+
+def test_an_idle_host_sends_little_and_no_more_in_a_larger_cluster(running):
+    import os
+    small, large = [idle_cost(running, int(count)) for count in os.environ["N"].split()]
+    assert small < MOST_PACKETS_A_SECOND
+    assert large < 1.15 * small
