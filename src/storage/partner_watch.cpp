@@ -9,7 +9,7 @@ constexpr Duration idle_round_interval = 500ms;
 constexpr Duration least_pass_interval = 60s;
 /// So the passes that no new incarnation calls for cost the same however much is stored.
 constexpr Duration pass_interval_per_blob = 1ms;
-constexpr Duration linger = 5s;
+constexpr Duration linger = 2s;
 /// A partner that owes an answer for this long is silent.
 constexpr Duration patience = 2s;
 constexpr Duration redial_silence = 8s;
