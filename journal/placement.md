@@ -40,7 +40,7 @@ Packets a second from the busiest data host, with TCP's own, after 3 s of trigge
 |---|---|---|---|
 | 88ce916 | 824 | 2,172 | |
 | Partners, and repair only between nodes that share blobs | 255 | 288 | |
-| And builders that dial readout nodes on demand | 261 | 269 | @150@ |
+| And builders that dial readout nodes on demand | 261 | 269 | 509 |
 
 Keepalives are unchanged. They find a dead connection in seconds, and cost little once connections are few. A writer sends four
 heartbeats every 100 ms, however many nodes it watches, but asks each at least every 0.9 s, since TCP would send a keepalive after a second anyway.

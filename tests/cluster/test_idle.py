@@ -1,10 +1,8 @@
 """What a cluster's machines send while nobody asks for anything."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from checker.detector import Detector
-from harness.waiting import eventually
 
 MOST_PACKETS_A_SECOND = 500
 
@@ -36,16 +34,14 @@ def idle_cost(running, count):
     cluster = striped_cluster(running, count)
     with cluster.load() as load:
         load.run_for(3)
-    # Storage nodes greet all others when they start, and hang up on strangers 5 s later.
+    # Storage nodes greet all others when they start, and hang up on strangers a few seconds later.
     time.sleep(6)
     rates = packets_a_second(cluster)
-    print(count, {h: (round(r), cluster.network.connections(h)) for h, r in rates.items() if h in ("data0","data7","control0","control1","control2")}, max(r for h, r in rates.items() if h.startswith("data")))
     cluster.down()
     return max(rate for host, rate in rates.items() if host.startswith("data"))
 
 
 def test_an_idle_host_sends_little_and_no_more_in_a_larger_cluster(running):
-    import os
-    small, large = [idle_cost(running, int(count)) for count in os.environ["N"].split()]
+    small, large = idle_cost(running, 15), idle_cost(running, 45)
     assert small < MOST_PACKETS_A_SECOND
     assert large < 1.15 * small

@@ -80,9 +80,6 @@ class Network:
         with open(f"/proc/{self._holders[host].pid}/net/dev") as devices:
             return next(int(line.split()[10]) for line in devices if line.split()[0] == "eth0:")
 
-    def connections(self, host):
-        return sum(l.split()[3]=="01" for l in open(f"/proc/{self._holders[host].pid}/net/tcp"))
-
     def _port(self, host):
         return f"port{list(self._addresses).index(host)}"
 
