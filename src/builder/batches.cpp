@@ -18,8 +18,9 @@ constexpr Duration longest_quiet = 100ms;
 /// How long a batch's finished parts wait for the next one. It outlasts a silent node's time, so that the
 /// deadline is left for nodes that are slow.
 constexpr Duration straggler_wait = 2 * peer_patience;
-/// A batch of one part has no deadline. After this long the part is made here too, whatever the budget.
-constexpr Duration longest_wait_for_helper = 2 * straggler_wait;
+/// Bulk work, and any work in an overload, waits this long instead, since doing it twice would slow all of
+/// it. A batch of one part has no deadline, so by then the part is made here too, whatever the budget.
+constexpr Duration longest_wait = 5s;
 
 Job part_of(const Job& job, RangeSet<LinkId> links, const Geometry& detector) {
   Job part = job;
@@ -71,7 +72,7 @@ void Batches::hand_out(uint64_t request) {
   OpenPart& part = open_.at(request);
   Helper& helper = helpers_[part.first_builder];
   if (part.first_builder == self_ || dialler_.use(part.first_builder) != Dialler::State::open ||
-      helper.owed_bytes >= most_owed_bytes) {
+      (helper.owed_bytes >= most_owed_bytes && !maker_.is_busy())) {
     make_here(request);
     return;
   }
@@ -193,10 +194,8 @@ void Batches::finish(uint64_t request, Part part) {
   Batch& batch = batches_.at(name);
   batch.parts.push_back(std::move(part));
   if (--batch.open_parts > 0) {
-    if (const Instant now = world_.now(); now < batch.deadline) {
-      batch.deadline = now + straggler_wait;
-      timer_.start(now);
-    }
+    batch.last_finished = world_.now();
+    timer_.start(batch.last_finished);
     return;
   }
   const auto [leader, epoch, number] = name;
@@ -221,7 +220,10 @@ Instant Batches::step() {
 
 void Batches::check(uint64_t request, Instant now) {
   OpenPart& part = open_.at(request);
-  if (now >= batches_.at(part.batch).deadline) {
+  const bool is_urgent = !is_bulk(part.job.job_class) && !maker_.is_busy();
+  Batch& batch = batches_.at(part.batch);
+  batch.is_overdue |= batch.last_finished <= now - (is_urgent ? straggler_wait : longest_wait);
+  if (batch.is_overdue) {
     finish(request, not_made(part.job.only, part.first_builder).part);
     return;
   }
@@ -233,10 +235,9 @@ void Batches::check(uint64_t request, Instant now) {
   }
   const Duration delay = std::max(least_hedge_delay, usual_times_per_hedge * usual_time_[part.job.job_class]);
   // A hedge could give up samples that the helper is about to deliver, if only this builder has lost them.
-  const bool earns_hedge = now - part.sent >= delay && hedge_savings_ >= parts_per_hedge &&
+  const bool earns_hedge = is_urgent && now - part.sent >= delay && hedge_savings_ >= parts_per_hedge &&
                            !part.job.unreachable.overlaps(part.job.only);
-  if (!part.was_tried_here && (earns_hedge || now - part.sent >= longest_wait_for_helper) &&
-      maker_.is_able()) {
+  if (!part.was_tried_here && (earns_hedge || now - part.sent >= longest_wait) && maker_.is_able()) {
     hedge_savings_ -= earns_hedge ? parts_per_hedge : 0;
     make_here(request);
   }

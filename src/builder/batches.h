@@ -18,8 +18,8 @@ namespace pluck {
 ///
 /// A part is made here instead if its helper is not connected or is far behind. It is made here as well if
 /// the helper fails at it, or is much slower than helpers have lately been, and the first good result counts.
-/// Slowness alone earns that for a tenth of the parts, so an overload does not feed itself. A part that still
-/// holds up the others is reported as deferred.
+/// Slowness alone earns that for a tenth of the parts, and not while this builder is busy, so an overload
+/// does not feed itself. A part that still holds up the others is reported as deferred.
 class Batches {
  public:
   Batches(World& world, const Config& config, const Node& self, const Sites& sites, PartMaker& maker,
@@ -44,7 +44,8 @@ class Batches {
   struct Batch {
     std::vector<Part> parts;  ///< Those that are finished.
     size_t open_parts = 0;
-    Instant deadline = never;
+    Instant last_finished = never;
+    bool is_overdue = false;
   };
   struct OpenPart {
     BatchName batch;

@@ -24,9 +24,14 @@ class PartMaker {
 
   /// Whether it can store packs, and has room for more parts.
   bool is_able() const;
+  /// Whether it has a backlog of its own, so that it would only add to an overload by helping out.
+  bool is_busy() const { return open_bytes_ >= busy_bytes; }
   uint64_t parts_made() const { return parts_made_; }
 
  private:
+  /// 80 ms of a host's work at 80 kHz on the full detector.
+  static constexpr uint64_t busy_bytes = 16U << 20;
+
   void store(PackDraft& draft, const Order& order, Instant began);
 
   World& world_;

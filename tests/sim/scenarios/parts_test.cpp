@@ -121,6 +121,24 @@ TEST_P(Scenario, ADeadHostsLinksAloneAreDeferred) {
   answered(attempt);
 }
 
+TEST_P(Scenario, AnOverduePartIsMadeElsewhereAndCountsAgainstItsFirstBuilder) {
+  Trial& trial = begin(striped_over_hosts());
+  const std::shared_ptr<Traffic> traffic = watch(trial);
+  traffic->mute = trial.node(Role::builder, 0).id;
+  for (int sent = 0; sent < 8; ++sent) {
+    EXPECT_EQ(answered(trial.submit(decision(module(sent % 4), -50ms)), 200ms).complete, true);
+    trial.run_for(20ms);
+  }
+  traffic->mute.reset();
+  Duration longest{};
+  for (const JobDone& report : traffic->reports) {
+    for (const Part& part : report.parts) {
+      longest = part.builder == 0 ? std::max(longest, part.fetch_time) : longest;
+    }
+  }
+  EXPECT_GE(longest, 40ms);
+}
+
 TEST_P(Scenario, ABatchDoesNotWaitForEverForABuilderThatLivesAndNeverDelivers) {
   Trial& trial = begin(striped_over_hosts());
   const std::shared_ptr<Traffic> traffic = watch(trial);
