@@ -32,6 +32,13 @@ With every local copy late, 1,100 packs made at most 2,311 copies.
 Shunning, with its doubling spells, is gone, but not all memory of slowness. A slow node owes nothing once it has answered, and would get the next
 page, behind which all commits wait. It now rests for 16 times its delay. The local node never rests, since each pack that avoids it costs the network a copy.
 
+## Bulk packs
+
+On 30 machines, hot modules filled their hosts' ports, and the p99 of other triggers rose from 43 to 202 ms. A connection of its own
+keeps a bulk pack from standing before others in one socket, but not in the port's queue. So a builder also holds bulk packs
+back while it has others. In the simulator, behind 120 MB of bulk on a port of 300 MB/s, the longest wait of a 200 kB pack was 666 ms with the connection
+alone and 19 ms with both. The bulk was stored within the same half second as the others.
+
 ## Idle traffic
 
 Packets a second from the busiest data host, with TCP's own, after 3 s of triggers (`tests/cluster/test_idle.py`):
@@ -40,7 +47,12 @@ Packets a second from the busiest data host, with TCP's own, after 3 s of trigge
 |---|---|---|---|
 | 88ce916 | 824 | 2,172 | |
 | Partners, and repair only between nodes that share blobs | 255 | 288 | |
-| And builders that dial readout nodes on demand | 261 | 269 | 509 |
+| And builders that dial readout nodes on demand | 261 | 269 | 509, and 419 some 20 s later |
+
+The 150 hosts were 600 processes on 32 cores at a load of 90, so nodes often looked slow. The median host sent 376 and then 284. Two things lay above the figure for 15.
+Builders had tried many readout nodes, and keep such connections for 30 s. And storage nodes shared blobs with about 20 others and not 8:
+when a local node is late, two partners hold the pack, and then compare for as long as it is stored. That is bounded by the
+partners' partners, at 6 packets a second each. Without faults the simulator counts 17 connections and 93 messages a second for a host of 150.
 
 Keepalives are unchanged. They find a dead connection in seconds, and cost little once connections are few. A writer sends four
 heartbeats every 100 ms, however many nodes it watches, but asks each at least every 0.9 s, since TCP would send a keepalive after a second anyway.

@@ -24,20 +24,20 @@ class RemoteBlobStore final : public BlobStore {
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }
 
   void put(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done) override {
-    put_pack(label, std::move(parts), if_stored(std::move(done)));
+    put_pack(label, std::move(parts), false, if_stored(std::move(done)));
   }
 
-  void put_pack(const BlobLabel& label, std::vector<Bytes> parts,
+  void put_pack(const BlobLabel& label, std::vector<Bytes> parts, bool is_bulk,
                 std::function<void(std::optional<BlobRef>)> done) override {
     const BlobRef ref = name(parts);
-    writer_.put(ref, label, std::move(parts), false, std::move(done));
+    writer_.put(ref, label, std::move(parts), {.is_bulk = is_bulk}, std::move(done));
   }
 
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                 std::function<void(bool)> on_third) override {
     view_.note_page(label);
     const BlobRef ref = name(parts);
-    writer_.put(ref, label, std::move(parts), false, if_stored(std::move(done)), std::move(on_third));
+    writer_.put(ref, label, std::move(parts), {}, if_stored(std::move(done)), std::move(on_third));
   }
 
   bool awaits_new_page() const override { return view_.awaits_new_page(); }
@@ -45,7 +45,7 @@ class RemoteBlobStore final : public BlobStore {
   void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
                  std::function<void(BlobRef)> done) override {
     view_.watch_closely();
-    writer_.put(ref, label, {std::move(bytes)}, true, if_stored(std::move(done)));
+    writer_.put(ref, label, {std::move(bytes)}, {.prefer_named = true}, if_stored(std::move(done)));
   }
 
   void get(const BlobRef& ref, Read read, GetCallback done) override {
@@ -101,8 +101,9 @@ class RemoteBlobStore final : public BlobStore {
     if (peer == view_.peer(node)) {
       view_.on_close(node);
       reader_.on_close(node);
-      // Whatever ended the one has probably left the other dead without a word.
-      world_.close(second_peer_of(view_.id(node)));
+      // Whatever ended this one has probably left the others dead without a word.
+      world_.close(large_peer_of(view_.id(node)));
+      world_.close(bulk_peer_of(view_.id(node)));
     }
     writer_.on_close(node, peer);
   }

@@ -46,8 +46,9 @@ class BlobStore : public Machine {
   /// Calls `done` once the blob is synced on two nodes, on different hosts where there are several. It never
   /// gives up: a slow or failing node is written around. Pages overtake packs, and a third copy follows them.
   virtual void put(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done) = 0;
-  /// The same for a pack. `done` gets nothing if its run has been released meanwhile.
-  virtual void put_pack(const BlobLabel& label, std::vector<Bytes> parts,
+  /// The same for a pack. `done` gets nothing if its run has been released meanwhile. Other packs overtake
+  /// bulk ones.
+  virtual void put_pack(const BlobLabel& label, std::vector<Bytes> parts, bool /*is_bulk*/,
                         std::function<void(std::optional<BlobRef>)> done) {
     put(label, std::move(parts), std::move(done));
   }

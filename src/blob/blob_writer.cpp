@@ -9,6 +9,11 @@ namespace {
 constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
+/// Enough to fill a port of 300 MB/s through a round trip and a sync, and so little more that no long queue
+/// forms.
+constexpr uint64_t held_bulk_bytes = 4U << 20;
+/// For how long after any other blob.
+constexpr Duration bulk_hold = 100ms;
 
 constexpr Duration least_patience = 150ms;
 constexpr Duration check_interval = 5ms;
@@ -32,15 +37,18 @@ BlobWriter::BlobWriter(World& world, StorageView& view)
       targets_(view.size()),
       delays_(urgencies, TypicalDelay(least_patience)) {}
 
-void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named,
+void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, Options options,
                      Done done, ThirdCopier::Done on_third) {
   PLUCK_CHECK(ref.size <= max_blob_bytes && ref.size == total_size(parts));
-  const Urgency packs = ref.size > most_small_pack_bytes ? large_packs : small_packs;
+  const Urgency by_size = ref.size > most_small_pack_bytes ? large_packs : small_packs;
+  const Urgency packs = options.is_bulk ? bulk_packs : by_size;
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
-  puts_.emplace(key, Put{ref, label, std::move(parts), prefer_named, std::move(done), std::move(on_third)});
+  puts_.emplace(
+      key, Put{ref, label, std::move(parts), options.prefer_named, std::move(done), std::move(on_third)});
   waiting_.insert(key);
-  // On a single host, a hedge would only add to the load that made the copy late.
+  // On a single host, there is no port to share, and a hedge would only add to the load.
   if (view_.has_several_hosts()) {
+    hold_bulk_until_ = options.is_bulk ? hold_bulk_until_ : world_.now() + bulk_hold;
     hedge_bytes_ =
         std::min(hedge_bytes_ + static_cast<int64_t>(ref.size) / bytes_per_hedged_byte, most_hedge_bytes);
   }
@@ -76,8 +84,19 @@ bool BlobWriter::packs_need_control_nodes(Urgency urgency, const Put& put) const
 
 uint64_t BlobWriter::owed_by(StorageId node, Urgency urgency) const {
   const auto& windows = targets_[node.value].windows;
-  return urgency == pages ? windows[pages].bytes + third_copier_.bytes_in_flight(node)
-                          : windows[small_packs].bytes + windows[large_packs].bytes;
+  return urgency == pages
+             ? windows[pages].bytes + third_copier_.bytes_in_flight(node)
+             : windows[small_packs].bytes + windows[large_packs].bytes + windows[bulk_packs].bytes;
+}
+
+/// What a node in trouble owes is not in the network's queues, and must not stop the others' packs.
+bool BlobWriter::should_hold_bulk() const {
+  uint64_t bytes = 0;
+  for (const StorageId node : view_.in_use()) {
+    const Window& window = targets_[node.value].windows[bulk_packs];
+    bytes += view_.is_local(node) || window.overdue > 0 ? 0 : window.bytes;
+  }
+  return world_.now() < hold_bulk_until_ && bytes >= held_bulk_bytes;
 }
 
 /// Going round a local node costs the network a copy, as a hedge does.
@@ -119,11 +138,12 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
 }
 
 Peer BlobWriter::route(StorageId node, Urgency urgency) {
-  const Peer second = second_peer_of(view_.id(node));
-  if (urgency != pages) {
-    world_.dial_once(second);
+  if (urgency == pages) {
+    return view_.peer(node);
   }
-  return urgency == large_packs && world_.is_open(second) ? second : view_.peer(node);
+  const Peer own = urgency == bulk_packs ? bulk_peer_of(view_.id(node)) : large_peer_of(view_.id(node));
+  world_.dial_once(own);
+  return urgency != small_packs && world_.is_open(own) ? own : view_.peer(node);
 }
 
 void BlobWriter::send(Key key, Put& put, StorageId node, StorageId partner) {
@@ -140,6 +160,9 @@ void BlobWriter::send(Key key, Put& put, StorageId node, StorageId partner) {
 }
 
 bool BlobWriter::place(Key key, Put& put) {
+  if (key.urgency == bulk_packs && put.copies.empty() && should_hold_bulk()) {
+    return false;
+  }
   put.copies.erase(
       std::ranges::remove_if(put.copies, [&](Copy copy) { return view_.is_retired(copy.node); }).begin(),
       put.copies.end());

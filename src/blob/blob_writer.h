@@ -12,6 +12,14 @@
 
 namespace pluck {
 
+// A writer's further connections to a storage node.
+constexpr Peer large_peer_of(NodeId node) {
+  return peer_of(node, 1);
+}
+constexpr Peer bulk_peer_of(NodeId node) {
+  return peer_of(node, 2);
+}
+
 /// Gets each blob onto two storage nodes, and then hands a page on for its third copy.
 ///
 /// A put is done only when two nodes in different failure domains have acknowledged it. Everything else here,
@@ -26,17 +34,21 @@ namespace pluck {
 /// trouble. It is replaced whatever the budget, and its node gets no more, so when all are in trouble the
 /// puts queue here.
 ///
-/// Large packs have a second connection to each node, so that small ones and heartbeats overtake them.
+/// Large packs and bulk packs have a connection each to a node, so that small ones and heartbeats overtake
+/// them. All still share the host's port, so while there are other packs, few bulk bytes may be on their way.
 class BlobWriter {
  public:
   /// Nothing: it is a pack, and its run has been released.
   using Done = std::function<void(std::optional<BlobRef>)>;
+  struct Options {
+    bool is_bulk = false;
+    bool prefer_named = false;  ///< The copies go to the nodes that the BlobRef names, if those are well.
+  };
 
   BlobWriter(World& world, StorageView& view);
 
   BlobId next_id() { return {writer_, next_serial_++}; }
-  /// With `prefer_named`, the copies go to the nodes that `ref` names if those are well.
-  void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, bool prefer_named, Done done,
+  void put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, Options options, Done done,
            ThirdCopier::Done on_third = nullptr);
   /// Their callbacks never come.
   void give_up_pages();
@@ -46,7 +58,7 @@ class BlobWriter {
   Instant step();
 
  private:
-  enum Urgency : uint8_t { pages, small_packs, large_packs, urgencies };
+  enum Urgency : uint8_t { pages, small_packs, large_packs, bulk_packs, urgencies };
   /// The order in which puts are served.
   struct Key {
     Urgency urgency = pages;
@@ -105,6 +117,7 @@ class BlobWriter {
   bool has_room(StorageId node, Urgency urgency, const Put& put) const;
   bool packs_need_control_nodes(Urgency urgency, const Put& put) const;
   uint64_t owed_by(StorageId node, Urgency urgency) const;
+  bool should_hold_bulk() const;
   bool is_slow(StorageId node, Urgency urgency) const;
   std::optional<StorageId> choose(Urgency urgency, const Put& put, std::optional<StorageId> partner);
   void send(Key key, Put& put, StorageId node, StorageId partner);
@@ -131,6 +144,7 @@ class BlobWriter {
   /// hardly affects.
   std::vector<TypicalDelay> delays_;
   int64_t hedge_bytes_ = 0;  ///< The budget for late copies. One more may be sent while it is positive.
+  Instant hold_bulk_until_{};
   Instant next_check_{};
 };
 

@@ -15,11 +15,6 @@ namespace pluck {
 /// that are not retired share one host. The result has one number for each storage node.
 std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders& orders);
 
-/// The connection to a storage node on which large packs delay no others.
-constexpr Peer second_peer_of(NodeId node) {
-  return peer_of(node, 1);
-}
-
 /// What one client knows of the storage nodes, kept fresh by heartbeats. It only steers requests: no promise
 /// depends on it.
 ///
@@ -45,7 +40,7 @@ class StorageView {
   Peer peer(StorageId node) const { return peer_of(nodes_[node.value]); }
   NodeId id(StorageId node) const { return nodes_[node.value].id; }
   const std::string& name(StorageId node) const { return nodes_[node.value].name; }
-  /// For either connection to a node.
+  /// For any connection to a node.
   std::optional<StorageId> node_of(Peer peer) const;
 
   bool is_open(StorageId node) const { return links_[node.value].open; }

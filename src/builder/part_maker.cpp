@@ -43,7 +43,7 @@ void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {
   }
   const Job& job = draft.job();
   blobs_.put_pack({.kind = BlobKind::pack, .run = job.run, .epoch = job.epoch, .run_id = job.run_id},
-                  std::move(pack),
+                  std::move(pack), is_bulk(job.job_class),
                   [this, done = order.done, fetched,
                    made = std::move(outcome)](const std::optional<BlobRef>& blob) mutable {
                     if (!blob) {

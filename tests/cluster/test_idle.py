@@ -8,7 +8,7 @@ MOST_PACKETS_A_SECOND = 500
 
 
 def striped_cluster(running, count):
-    """Data hosts in groups of five, each with a readout, builder and storage node, and three control hosts."""
+    """Data hosts in groups of five, with a readout, builder and storage node, and three control hosts."""
     hosts = {f"data{n}": [f"readout-{n}", f"builder-{n}", f"storage-{n}"] for n in range(count)}
     for n in range(3):
         hosts[f"control{n}"] = [f"trigger-{n}", f"etcd-{n}", f"storage-{count + n}"]

@@ -147,6 +147,19 @@ TEST_F(Placement, HedgesStayWithinATenth) {
   EXPECT_LE(storage.total("stored_blobs"), 2.1 * 1100 + 1);
 }
 
+TEST_F(Placement, BulkPacksThatFillThePortHardlyDelayOthers) {
+  storage.network.conditions.host_bytes_per_second = 300e6;
+  const Bytes bulk = Bytes::copy_of(std::string(800'000, 'x'));
+  int stored = 0;
+  write(20);
+  for (int pack = 0; pack < 150; ++pack) {
+    storage.client->blobs->put_pack(pack_of(1), {bulk}, true, [&](const auto& /*ref*/) { ++stored; });
+  }
+  write(100, pack_of(1), 200'000);
+  EXPECT_EQ(slower_than(30ms), 0);
+  EXPECT_GT(stored, 120) << "the port is still kept busy";
+}
+
 TEST_F(Placement, ALocalNodeThatIsOutIsReplacedOutsideTheBudget) {
   storage.world(0).pause();
   write(400);

@@ -194,7 +194,7 @@ TEST(Space, PacksThatAreQueuedWhenTheirRunIsReleasedLeaveNothing) {
   std::vector<std::optional<BlobRef>> answers;
   for (int pack = 0; pack < 12; ++pack) {
     packs.push_back(Bytes::copy_of(fmt::format("{:-^5000}", pack)));
-    storage.client->blobs->put_pack(pack_of(1), {packs.back()},
+    storage.client->blobs->put_pack(pack_of(1), {packs.back()}, false,
                                     [&](std::optional<BlobRef> ref) { answers.push_back(ref); });
     storage.client->world.wake();
     storage.loop.run_for(1ms);
