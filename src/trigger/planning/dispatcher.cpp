@@ -87,8 +87,21 @@ bool Dispatcher::has_room(uint32_t group, JobClass job_class) const {
 /// send all normal ones through the few ports that have none. Ties go round, so links that one builder defers
 /// are soon tried on another.
 std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
-  const std::span<const uint32_t> choice = builders_for(order.group);
   const std::vector<uint32_t> sources = context_.builders.sources_in_doubt(order.job);
+  const auto fewest_unreached = [&](std::span<const uint32_t> builders) {
+    size_t fewest = SIZE_MAX;
+    for (const uint32_t builder : builders) {
+      if (context_.builders.is_usable(builder)) {
+        fewest = std::min(fewest, context_.builders.count_unreached(builder, sources));
+      }
+    }
+    return fewest;
+  };
+  std::span<const uint32_t> choice = builders_for(order.group);
+  if (const size_t unreached = sources.empty() ? 0 : fewest_unreached(choice);
+      unreached > 0 && fewest_unreached(all_builders_) < unreached) {
+    choice = all_builders_;
+  }
   const auto cost = [&](uint32_t builder) {
     return std::tuple(context_.builders.count_unreached(builder, sources),
                       builders_[builder].loads[order.job.job_class].bytes, builders_[builder].jobs.size(),

@@ -92,6 +92,17 @@ TEST_P(Scenario, TheOtherHostsOfAGroupAreFetchedWhileOneIsDead) {
   stream.expect_all_saved();
 }
 
+TEST_P(Scenario, AnotherGroupsBuilderStandsInForOneThatIsCutFromItsNode) {
+  Config config = folded_config();
+  config.detector.links_per_module = 1;
+  config.detector.modules = hosts;
+  config.selection.weights.resize(hosts, 1);
+  Trial& trial = begin(config);
+  trial.faults.cut(trial.node(Role::builder, 0).id, trial.node(Role::readout, 0).id, 20s);
+  const Attempt& attempt = trial.submit(decision(module(0)));
+  EXPECT_EQ(answered(attempt, 2s).complete, true);
+}
+
 TEST_P(Scenario, ANewLeaderFinishesWhatWaitedForADeadHost) {
   Trial& trial = begin(folded_config());
   Stream stream(trial);
