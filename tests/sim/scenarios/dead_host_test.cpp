@@ -103,6 +103,17 @@ TEST_P(Scenario, AnotherGroupsBuilderStandsInForOneThatIsCutFromItsNode) {
   EXPECT_EQ(answered(attempt, 2s).complete, true);
 }
 
+TEST_P(Scenario, ALateTriggerGetsWhatAnEarlierOneLostToANodeThatIsBack) {
+  Trial& trial = begin(folded_config());
+  trial.faults.crash(trial.node(Role::readout, 0), outage);
+  trial.run_for(outage - 300ms);
+  Decision window = decision(module(0));
+  EXPECT_EQ(answered(trial.submit(window), 300ms).complete, false);
+  trial.run_for(1500ms);
+  window.key = "late";
+  EXPECT_EQ(answered(trial.submit(window)).complete, true);
+}
+
 TEST_P(Scenario, ANewLeaderFinishesWhatWaitedForADeadHost) {
   Trial& trial = begin(folded_config());
   Stream stream(trial);
