@@ -206,17 +206,18 @@ class Rig {
   uint64_t saved_ = 0;
 };
 
-/// Striped, with a readout node and a builder on each of 150 hosts.
-Config full_config() {
+/// Striped, with a readout node and a builder on each host, and as many modules as hosts.
+Config full_config(uint32_t hosts) {
   Profile profile = *find_profile("wide");
   profile.detector = find_profile("full")->detector;
+  profile.detector.modules = profile.readouts = hosts;
   Config config = parse_config(config_text(profile), "pluck.toml").value();
   config.buffer = 10s;
   config.hold = 3s;
   config.layout = LinkLayout::striped;
   config.nodes.clear();
   for (const auto& [role, count] :
-       {std::pair(Role::readout, 150U), {Role::trigger, 3}, {Role::builder, 150}}) {
+       {std::pair(Role::readout, hosts), {Role::trigger, 3}, {Role::builder, hosts}}) {
     for (uint32_t index = 0; index < count; ++index) {
       const NodeId id{static_cast<uint32_t>(config.nodes.size())};
       config.nodes.push_back({.id = id, .role = role, .index = index, .host = std::to_string(index)});
@@ -248,6 +249,8 @@ int main(int count, char** arguments) {
   CLI::Option* hosts =
       app.add_option("--host-speed", host_mb_s, "MB/s. With it the cluster is striped `full`");
   hosts->check(CLI::PositiveNumber);
+  uint32_t host_count = 150;
+  app.add_option("--hosts", host_count)->check(CLI::Range(10, 150))->needs(hosts);
   bool loses_a_host = false;
   app.add_flag("--lose-host", loses_a_host, "One host dies after a second")->needs(hosts);
   CLI11_PARSE(app, count, arguments);
@@ -259,7 +262,7 @@ int main(int count, char** arguments) {
     profile.detector.sample_period = std::chrono::nanoseconds{640};
   }
   const pluck::Config config = host_mb_s > 0
-                                   ? pluck::full_config()
+                                   ? pluck::full_config(host_count)
                                    : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
   pluck::Rig(config, 1e6 * host_mb_s).play(spec, hot, loses_a_host);
 }

@@ -18,7 +18,7 @@ int64_t part_of(int64_t whole, double share) {
 }  // namespace
 
 Admission::Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-                     const PlanningDesk& planner, const ClaimBook& claims, const Departures& departures)
+                     PlanningDesk& planner, const ClaimBook& claims, const Departures& departures)
     : context_(context),
       log_(log),
       dispatcher_(dispatcher),
@@ -84,6 +84,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     if (!all_have_room &&
         (class_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share))) {
       shares_[share].turned_away[module] = frames;
+      planner_.note_refused(modules, samples);
       return busy(fmt::format("module {}: readout backlog", module));
     }
   }

@@ -28,7 +28,7 @@ namespace pluck {
 class Admission {
  public:
   Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-            const PlanningDesk& planner, const ClaimBook& claims, const Departures& departures);
+            PlanningDesk& planner, const ClaimBook& claims, const Departures& departures);
 
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
@@ -88,7 +88,7 @@ class Admission {
   TriggerContext context_;
   const LogWriter& log_;
   const Dispatcher& dispatcher_;
-  const PlanningDesk& planner_;
+  PlanningDesk& planner_;
   const ClaimBook& claims_;
   const Departures& departures_;
   SizeLimit size_limit_;

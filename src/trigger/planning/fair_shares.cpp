@@ -25,7 +25,7 @@ FairShares::FairShares(const Geometry& detector, Instant now)
       modules_(detector.modules, {.tokens = bucket_}),
       classes_(detector.modules, JobClass::normal) {}
 
-void FairShares::review(Instant now, const ReadoutGroups& groups, const GroupLoads& loads) {
+void FairShares::review(Instant now) {
   if (now >= measured_since_ + measuring_time) {
     measure_share(now);
   }
@@ -37,8 +37,7 @@ void FairShares::review(Instant now, const ReadoutGroups& groups, const GroupLoa
   for (ModuleId id; id.value < modules_.size(); ++id) {
     Module& module = modules_[id.value];
     module.tokens = std::min(bucket_, module.tokens + tokens);
-    const Instant oldest_bulk = now - loads[groups.of(id)][JobClass::bulk].delay;
-    if (module.tokens == bucket_ && oldest_bulk > module.emptied_at) {
+    if (module.tokens >= std::clamp(2 * module.window, bucket_ / 10, bucket_)) {
       classes_[id.value] = JobClass::normal;
     }
   }

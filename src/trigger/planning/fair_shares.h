@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "core/groups.h"
 #include "trigger/planning/planning.h"
 
 namespace pluck {
@@ -11,9 +10,9 @@ namespace pluck {
 /// that the other modules of the group do not wait for it. Any choice is safe, since a class decides only how
 /// soon samples are fetched.
 ///
-/// Each module has a token bucket, in samples. A module that empties its bucket is over its share until the
-/// bucket is full again and the excess has been fetched. All of its work is bulk meanwhile, because windows
-/// that overlap would otherwise be fetched once in each class.
+/// Each module has a token bucket, in samples. A module that empties its bucket is over its share until it
+/// has tokens to spare again, which takes milliseconds once a hot region has moved on. All of its work is bulk
+/// meanwhile, because windows that overlap would otherwise be fetched once in each class.
 class FairShares {
  public:
   FairShares(const Geometry& detector, Instant now);
@@ -25,25 +24,25 @@ class FairShares {
   /// For a small trigger, by module.
   const std::vector<JobClass>& classes() const { return classes_; }
 
-  /// Counts samples that are to be fetched for small triggers.
-  void charge(ModuleId id, int64_t samples, Instant now) {
+  /// Counts samples that are to be fetched for a small trigger, whose window has `window` samples.
+  void charge(ModuleId id, int64_t samples, int64_t window) {
     Module& module = modules_[id.value];
     module.used += samples;
     module.tokens -= samples;
     if (module.tokens < 0) {
       module.tokens = 0;
-      module.emptied_at = now;
+      module.window = window;
       classes_[id.value] = JobClass::bulk;
     }
   }
   /// Fills the buckets.
-  void review(Instant now, const ReadoutGroups& groups, const GroupLoads& loads);
+  void review(Instant now);
 
  private:
   struct Module {
     int64_t tokens = 0;
     int64_t used = 0;  ///< Since `measured_since_`.
-    Instant emptied_at;
+    int64_t window = 0;  ///< The length of the one that last emptied the bucket.
   };
 
   void measure_share(Instant now);

@@ -126,9 +126,12 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
     on_progress(progress);
   }
   notify_dependants();
-  shares_.review(now_, groups_, input.loads);
+  for (ModuleId module; module.value < input.refused_samples.size(); ++module) {
+    shares_.charge(module, input.refused_samples[module.value], input.refused_samples[module.value]);
+  }
+  shares_.review(now_);
   plan_wishes(input.wishes);
-  seal_due_jobs(input.loads);
+  seal_due_jobs(input.has_room);
   output.module_classes = shares_.classes();
   output.is_behind = !unplanned_.empty() || !extensions_.empty();
   output.due =
@@ -268,7 +271,7 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
     open.task->dependants.reserve(open.last_dependants);
   }
   if (trigger.job_class == JobClass::normal) {
-    shares_.charge(module, range.size(), now_);
+    shares_.charge(module, range.size(), trigger.samples.size());
   }
   std::vector<SampleRange>& ranges = ranges_[job_class][module.value];
   if (!ranges.empty() && ranges.back().end == range.begin) {
@@ -312,14 +315,14 @@ void Planner::seal(uint32_t group, JobClass job_class) {
 }
 
 /// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
-void Planner::seal_due_jobs(const GroupLoads& loads) {
+void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
   for (uint32_t group = 0; group < groups_.size(); ++group) {
     for (const JobClass job_class : all_classes) {
       const OpenJob& open = open_[group][job_class];
       if (!open.task) {
         continue;
       }
-      const Instant seal_at = loads[group][job_class].has_room ? open.last_sealed + job_interval_
+      const Instant seal_at = has_room[group][job_class] ? open.last_sealed + job_interval_
                                                                : open.task->created + longest_open;
       if (now_ >= seal_at) {
         seal(group, job_class);

@@ -66,7 +66,7 @@ class Planner {
                                        JobClass job_class);
   void depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const;
   void seal(uint32_t group, JobClass job_class);
-  void seal_due_jobs(const GroupLoads& loads);
+  void seal_due_jobs(std::span<const ByClass<bool>> has_room);
   void on_progress(Progress& progress);
   void notify_dependants();
   void count_down(Plan& plan);

@@ -44,15 +44,11 @@ struct Progress {
   std::vector<ModuleRanges> spent;  ///< Only here to be freed by the thread that allocated them.
 };
 
-struct ClassLoad {
-  bool has_room = false;  ///< Whether a job would go out at once.
-  Duration delay{};       ///< The age of the oldest unfinished job.
-};
-using GroupLoads = std::vector<ByClass<ClassLoad>>;
-
 struct PlanningInput {
   Instant now;
-  GroupLoads loads;
+  std::vector<ByClass<bool>> has_room;  ///< By group: whether a job would go out at once.
+  /// By module, or empty: what refused triggers have asked of modules that are over their share.
+  std::vector<int64_t> refused_samples;
   /// From here on nothing is shared with what was planned before.
   bool forget = false;
   std::vector<Progress> progress;

@@ -46,6 +46,13 @@ void PlanningDesk::on_progress(Progress progress) {
   input_.progress.push_back(std::move(progress));
 }
 
+void PlanningDesk::note_refused(const ModuleList& modules, SampleRange samples) {
+  input_.refused_samples.resize(detector_.modules);
+  for (const ModuleId module : modules) {
+    input_.refused_samples[module.value] += is_over_share(module) ? samples.size() : 0;
+  }
+}
+
 bool PlanningDesk::is_full() const {
   return is_behind_ || input_.wishes.size() > most_waiting_wishes;
 }
@@ -77,16 +84,16 @@ Instant PlanningDesk::next_round() const {
 
 std::function<void()> PlanningDesk::start_round(Instant now) {
   input_.now = last_round_ = now;
-  input_.loads.resize(dispatcher_.groups().size());
-  for (uint32_t group = 0; group < input_.loads.size(); ++group) {
+  input_.has_room.resize(dispatcher_.groups().size());
+  for (uint32_t group = 0; group < input_.has_room.size(); ++group) {
     for (const JobClass job_class : all_classes) {
-      input_.loads[group][job_class] = {dispatcher_.has_room(group, job_class),
-                                        dispatcher_.backlog(group, job_class).delay};
+      input_.has_room[group][job_class] = dispatcher_.has_room(group, job_class);
     }
   }
   input_.budget = Budget(work_per_round);
   std::swap(input_, work_->input);
   input_.forget = false;
+  input_.refused_samples.clear();
   input_bytes_ = 0;
   round_input_since_ = std::exchange(input_since_, never);
   is_under_way_ = true;

@@ -24,6 +24,8 @@ class PlanningDesk {
   /// `on_record` is called for it, now or later.
   void plan(const Trigger& trigger, Instant now);
   void on_progress(Progress progress);
+  /// Keeps a module over its share while its triggers are refused for that.
+  void note_refused(const ModuleList& modules, SampleRange samples);
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
   Instant step();

@@ -78,7 +78,7 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
     const SampleIndex begin{20 * static_cast<int64_t>(id - nth_trigger(0))};
     return Wish{id, {begin, begin + 10}, {ModuleId{0}}};
   };
-  PlanningInput input{.loads = GroupLoads(1)};
+  PlanningInput input{.has_room = std::vector<ByClass<bool>>(1)};
   for (int64_t number = 0; number < backlog; ++number) {
     input.wishes.push_back(wish_for(nth_trigger(number)));
   }
@@ -87,7 +87,7 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
   for (int round = 0; round < 8; ++round) {
     planner.run(input, output);
     records += output.records.size();
-    input = {.now = input.now + 20s, .loads = GroupLoads(1)};
+    input = {.now = input.now + 20s, .has_room = std::vector<ByClass<bool>>(1)};
     for (const TaskNumber task : std::exchange(deferred, {})) {
       input.progress.push_back({task});
     }

@@ -33,9 +33,9 @@ class PlannerTest : public testing::Test {
   /// Returns the jobs.
   std::vector<Order> run(Duration then = 10ms) {
     input_.now = now_;
-    input_.loads.resize(2);
-    for (ByClass<ClassLoad>& loads : input_.loads) {
-      loads[JobClass::normal].has_room = loads[JobClass::bulk].has_room = true;
+    input_.has_room.resize(2);
+    for (ByClass<bool>& has_room : input_.has_room) {
+      has_room[JobClass::normal] = has_room[JobClass::bulk] = true;
     }
     planner_.run(input_, output_);
     input_ = {};
@@ -97,6 +97,17 @@ TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) 
   EXPECT_TRUE(run().empty());
   ASSERT_EQ(output_.records.size(), 1);
   EXPECT_EQ(output_.records[0].lists.at(0).count, orders.size() + 1);
+}
+
+TEST_F(PlannerTest, AModuleIsNormalAgainAsSoonAsTheHotRegionHasMovedOn) {
+  for (int tick = 0; tick < 200; ++tick) {
+    wish(500us, {ModuleId{0}});
+    run(500us);
+  }
+  ASSERT_EQ(output_.module_classes[0], JobClass::bulk);
+  run(15ms);
+  wish(500us, {ModuleId{0}});
+  EXPECT_EQ(run().at(0).job.job_class, JobClass::normal);
 }
 
 TEST_F(PlannerTest, OnlyAModuleThatAsksForFarMoreThanTheOthersIsBulk) {
