@@ -49,6 +49,13 @@ A job's patience with a lagging link first counted from its creation. A trigger 
 waited twice, 20 s in the simulator. A job now takes its deadline from its triggers, and those whose deadlines differ by over
 0.3 s share none.
 
+On 30 real machines a hot region that moved every second gave its bystanders a p99 of 1.24 s, the same as its own. A module stayed
+bulk until its old excess was stored. It is now normal after about 10 ms of calm, and refused triggers keep a module that is still hot in bulk.
+
+On the same machines `flood` made accepted triggers wait 12.8 s, where the model gives 2.1 to 2.8. The model's hosts never defer a part. Real
+ones that are overloaded do, and a retry went to the back of the bulk queue with its age forgotten, while its bytes counted as drained.
+Both are corrected. That this was the cause is a guess, and neither change had been measured on real machines when this was written.
+
 ## Not built
 
 The finished parts of a job that waits are not logged, so its triggers keep their claims on the healthy hosts, and a new leader

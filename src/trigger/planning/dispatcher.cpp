@@ -46,9 +46,9 @@ void Dispatcher::enqueue(Order order, Instant since) {
   const JobNumber number = order.job.number = ++last_number_;
   Queue& queue = queues_[order.group][order.job.job_class];
   queue.bytes += order.bytes;
-  queue.unfinished.emplace(number, since);
-  queue.waiting.insert(number);
-  open_[number].order = std::move(order);
+  queue.unfinished.emplace(since, number);
+  queue.waiting.emplace(since, number);
+  open_[number] = {std::move(order), since};
 }
 
 Order Dispatcher::remove(JobNumber number) {
@@ -57,8 +57,10 @@ Order Dispatcher::remove(JobNumber number) {
   Order& order = entry.mapped().order;
   Queue& queue = queues_[order.group][order.job.job_class];
   queue.bytes -= order.bytes;
-  queue.unfinished.erase(number);
-  queue.waiting.erase(number);
+  const Instant since = entry.mapped().since;
+  queue.unfinished.erase({since, number});
+  queue.waiting.erase({since, number});
+  order.delay = context_.world.now() - since;
   return std::move(order);
 }
 
@@ -136,7 +138,10 @@ void Dispatcher::review(Budget& budget) {
     budget.spend(work_per_job + order->job.wanted.size());
     // A node that comes back has seconds of retries, which the group's other modules must not wait for.
     order->job.job_class = order->job.job_class == JobClass::reserved ? JobClass::reserved : JobClass::bulk;
-    enqueue(std::move(*order), now);
+    // The wait for a node is no backlog. The rest counts, or an overload would send a job to the back again
+    // and again.
+    const Instant since = now - order->delay;
+    enqueue(std::move(*order), since);
   }
 }
 
@@ -161,7 +166,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
   if (queue.waiting.empty()) {
     return false;
   }
-  Open& open = open_.at(*queue.waiting.begin());
+  Open& open = open_.at(queue.waiting.begin()->second);
   Job& job = open.order.job;
   const std::optional<uint32_t> builder = choose_builder(open.order);
   if (!builder) {
@@ -210,7 +215,7 @@ void Dispatcher::take_back(uint32_t builder) {
   while (!builders_[builder].jobs.empty()) {
     Open& open = open_.at(builders_[builder].jobs.back());
     unassign(open);
-    queues_[open.order.group][open.order.job.job_class].waiting.insert(open.order.job.number);
+    queues_[open.order.group][open.order.job.job_class].waiting.emplace(open.since, open.order.job.number);
   }
 }
 
@@ -221,7 +226,6 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
   stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
-  queues_[order.group][order.job.job_class].bytes_finished += order.bytes;
   Progress progress{order.task};
   for (Part& part : report.parts) {
     if (part.pack.blob.size > 0) {
@@ -232,6 +236,7 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
       retries_.note_deferred(order, part.deferred);
     }
   }
+  queues_[order.group][order.job.job_class].bytes_finished += order.bytes - retries_.missing_bytes(order);
   if (order.missing.empty()) {
     progress.spent = std::move(order.job.wanted);
   } else {
@@ -243,7 +248,7 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
 Dispatcher::Backlog Dispatcher::backlog(uint32_t group, JobClass job_class) const {
   const Queue& queue = queues_[group][job_class];
   return {queue.bytes,
-          queue.unfinished.empty() ? 0ns : context_.world.now() - queue.unfinished.begin()->second,
+          queue.unfinished.empty() ? 0ns : context_.world.now() - queue.unfinished.begin()->first,
           !queue.waiting.empty(), queue.bytes_finished};
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
@@ -52,13 +51,14 @@ class Dispatcher {
  private:
   struct Open {
     Order order;
+    Instant since;          ///< Its age counts from then, and the oldest job goes first.
     bool was_sent = false;  ///< From then on its links stay the same, since any attempt may report.
     std::optional<uint32_t> builder;
     Instant assigned_at;
   };
   struct Queue {
-    absl::btree_map<JobNumber, Instant> unfinished;  ///< With the time since when each counts as delayed.
-    absl::btree_set<JobNumber> waiting;
+    absl::btree_set<std::pair<Instant, JobNumber>> unfinished;
+    absl::btree_set<std::pair<Instant, JobNumber>> waiting;
     uint64_t bytes = 0;
     uint64_t bytes_finished = 0;
   };

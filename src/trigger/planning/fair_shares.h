@@ -11,8 +11,8 @@ namespace pluck {
 /// soon samples are fetched.
 ///
 /// Each module has a token bucket, in samples. A module that empties its bucket is over its share until it
-/// has tokens to spare again, which takes milliseconds once a hot region has moved on. All of its work is bulk
-/// meanwhile, because windows that overlap would otherwise be fetched once in each class.
+/// has tokens to spare again, which takes milliseconds once a hot region has moved on. All of its work is
+/// bulk meanwhile, because windows that overlap would otherwise be fetched once in each class.
 class FairShares {
  public:
   FairShares(const Geometry& detector, Instant now);
@@ -41,7 +41,7 @@ class FairShares {
  private:
   struct Module {
     int64_t tokens = 0;
-    int64_t used = 0;  ///< Since `measured_since_`.
+    int64_t used = 0;    ///< Since `measured_since_`.
     int64_t window = 0;  ///< The length of the one that last emptied the bucket.
   };
 

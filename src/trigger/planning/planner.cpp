@@ -322,8 +322,8 @@ void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
       if (!open.task) {
         continue;
       }
-      const Instant seal_at = has_room[group][job_class] ? open.last_sealed + job_interval_
-                                                               : open.task->created + longest_open;
+      const Instant seal_at =
+          has_room[group][job_class] ? open.last_sealed + job_interval_ : open.task->created + longest_open;
       if (now_ >= seal_at) {
         seal(group, job_class);
       } else {

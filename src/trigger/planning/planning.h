@@ -32,6 +32,7 @@ struct Order {
   uint64_t bytes = 0;
   Instant created;           ///< That of its task.
   Instant ripe_at;           ///< That of its triggers. The wait for links that lag counts from then.
+  Duration delay{};          ///< For how long its task had been with the Dispatcher when it last left it.
   RangeSet<LinkId> missing;  ///< Links that it was not asked for, or has deferred.
 };
 

@@ -53,7 +53,22 @@ void Retries::note_deferred(Order& order, const RangeSet<LinkId>& deferred) {
   order.missing.add(links);
 }
 
+uint64_t Retries::missing_bytes(const Order& order) const {
+  if (order.missing.empty()) {
+    return 0;
+  }
+  uint64_t bytes = 0;
+  for (const ModuleRanges& wanted : order.job.wanted) {
+    const uint64_t links = length_of(RangeSet<LinkId>{{detector_.links_of(wanted.module)}} & order.missing);
+    for (const SampleRange range : wanted.ranges) {
+      bytes += range.size() * links * detector_.sample_bytes();
+    }
+  }
+  return bytes;
+}
+
 std::vector<ModuleId> Retries::add(Order order) {
+  order.bytes = missing_bytes(order);
   Job& job = order.job;
   job.only = std::exchange(order.missing, {});
   std::erase_if(job.wanted, [&](const ModuleRanges& wanted) {
@@ -61,14 +76,9 @@ std::vector<ModuleId> Retries::add(Order order) {
   });
   PLUCK_CHECK(!job.wanted.empty());
   std::vector<ModuleId> modules;
-  order.bytes = 0;
   for (const ModuleRanges& wanted : job.wanted) {
     modules.push_back(wanted.module);
     by_module_[wanted.module].emplace(needed(job, wanted), order.task);
-    const uint64_t links = length_of(RangeSet<LinkId>{{detector_.links_of(wanted.module)}} & job.only);
-    for (const SampleRange range : wanted.ranges) {
-      order.bytes += range.size() * links * detector_.sample_bytes();
-    }
   }
   if (job.overdue.empty()) {
     deadlines_.emplace(order.ripe_at + patience_, order.task);

@@ -25,6 +25,7 @@ class Retries {
   bool leave_out_links_behind(Order& order) const;
   /// Adds links that a builder has deferred to Order::missing. Later jobs leave them out until they catch up.
   void note_deferred(Order& order, const RangeSet<LinkId>& deferred);
+  uint64_t missing_bytes(const Order& order) const;
 
   /// Cuts the job down to Order::missing and keeps it. Returns the modules of those links, ascending.
   std::vector<ModuleId> add(Order order);
