@@ -41,6 +41,7 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   const SampleIndex written = ring.written();
   const Duration watched = std::min(now - last_look_, 2 * look_interval());
   const Duration overdue = clock - geometry_.time_of(written);
+  const Duration lag_by_steady_clock = std::max(overdue_, 0ns) + (now - last_look_);
   const Duration all_along = std::min(overdue, std::exchange(overdue_, overdue));
   silent_for_ = std::exchange(written_, written) == written ? silent_for_ + watched : 0ns;
   behind_for_ = all_along > notable_lag && !is_stalled() ? behind_for_ + watched : 0ns;
@@ -50,7 +51,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   early_.observe(health[LinkCount::samples_early].value(), last_look_, now);
   passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
                   last_look_, now);
-  lost_.observe(health[LinkCount::samples_lost].value(), last_look_, now);
+  lost_.observe(without_leaps(health[LinkCount::samples_lost].value(), now - last_look_), last_look_, now);
+  real_lag_ = std::clamp(std::min(overdue, lag_by_steady_clock), 0ns, longest_lag_);
   lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
                            std::max(written, SampleIndex{0}));
   dropped_offset_ = health.dropped_offset();
@@ -62,6 +64,21 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   } else if (given_up_ > written) {
     given_up_ = std::min(given_up_, geometry_.sample_from(clock));
   }
+}
+
+/// A clock that leaps ahead passes over timestamps, and the ring counts them as lost. But a link can only
+/// have missed the time since the last look, and what it was behind by then. If that was more than the longest
+/// lag, it has been reported as stalled or wrong.
+uint64_t LinkWatch::without_leaps(uint64_t lost, Duration since_last_look) {
+  const uint64_t before = std::exchange(ring_lost_, lost).value_or(lost);
+  if (lost < before) {
+    leapt_ = 0;
+  } else if (lost > before) {
+    const auto most =
+        static_cast<uint64_t>((real_lag_ + since_last_look + max_link_clock_lead) / geometry_.sample_period);
+    leapt_ += lost - before - std::min(lost - before, most + 1);
+  }
+  return lost - leapt_;
 }
 
 std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {

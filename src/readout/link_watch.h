@@ -53,6 +53,7 @@ class LinkWatch {
   Duration look_interval() const { return link_wait_ / 8; }
   bool is_too_far_behind() const { return far_behind_for_ >= link_wait_; }
   bool has_gone_back_with_host() const;
+  uint64_t without_leaps(uint64_t lost, Duration since_last_look);
   LinkProgress diagnose_stall() const;
   LinkProgress diagnose_flow() const;
 
@@ -69,6 +70,9 @@ class LinkWatch {
   Rise early_;   ///< Samples dropped for being ahead of the clock.
   Rise passed_;  ///< Samples dropped for being behind `written_`.
   Rise lost_;
+  std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
+  uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
+  Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.
   SampleIndex lost_until_;
   Duration dropped_offset_{};
 };

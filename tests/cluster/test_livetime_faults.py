@@ -10,6 +10,7 @@ from harness.client import decision
 from harness.waiting import eventually, now
 from test_clocks import skewed, start_with_skews
 from test_livetime import bracket, dead, livetime
+from test_wrong_clocks import SettableClock
 
 
 def frozen_for(cluster, seconds, *names):
@@ -133,6 +134,25 @@ def test_a_link_that_stalls_just_before_a_roll_is_dead_in_both_runs(cluster):
     eventually(lambda: dead_by_module(cluster, "link", 2)[0], "the stall to be found")
     resume()
     assert dead_by_module(cluster, "link", 1)[0] >= 400 * MS
+
+
+def test_a_readout_host_whose_clock_is_put_right_is_dead_only_for_as_long_as_it_was_wrong(configured):
+    cluster = configured()
+    clock = SettableClock(cluster)
+    for name in cluster.nodes():
+        cluster.start(name, env=clock.env if name in ("link-1", "readout-1") else None)
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    time.sleep(3)
+    began = now()
+    clock.set(-3600)
+    time.sleep(3)
+    clock.set(0)
+    wrong_for = now() - began
+    time.sleep(3)
+    cluster.stop_run()
+    time.sleep(1.5)
+    assert abs(dead_by_module(cluster, "link")[-1] - wrong_for) <= cluster.allow(1) * SECOND
 
 
 def test_short_gaps_are_dead_for_just_their_length(running):
