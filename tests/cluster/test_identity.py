@@ -146,6 +146,18 @@ def test_the_folder_of_a_cluster_with_more_leaders_does_not_pass_for_the_end_of_
     assert_refused(cluster, "storage-2", foreign, "another cluster")
 
 
+def test_one_own_folder_against_one_foreign_one_is_not_called_the_foreign_one(small):
+    other, cluster = small(), small()
+    take_run(other, "other")
+    other.down()
+    take_run(cluster, "own")
+    cluster.down()
+    put_in_place(cluster, "storage-0", back_up(other, "storage-0"))
+    cluster.wipe("storage-1")
+    errors = refuse_to_start(cluster)
+    assert "cannot tell which" in errors and "storage-0" in errors and "storage-2" in errors
+
+
 def test_folders_that_have_changed_nodes_stop_the_start_with_the_cause(small):
     cluster = small()
     records = take_run(cluster, "own")

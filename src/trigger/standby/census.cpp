@@ -57,16 +57,26 @@ void classify(StorageId node, const FolderIdentity& folder, Census& census) {
 std::optional<std::string> find_refusal(const Census& census, const Voters& voters) {
   const size_t votes = votes_for(census.lineage, voters) + census.unproven.size();
   std::vector<std::string> causes;
-  bool has_rival = votes <= 1;
+  bool is_tied = false;
   for (const auto& [node, cause] : census.strangers) {
     if (const auto voter = voters.find(node); voter != voters.end()) {
       causes.push_back(fmt::format("the folder of storage-{} {}", node, cause));
-      has_rival =
-          has_rival || (can_be_proposed(voter->second) && votes_for(voter->second.lineage, voters) >= votes);
+      is_tied =
+          is_tied || (can_be_proposed(voter->second) && votes_for(voter->second.lineage, voters) >= votes);
     }
   }
+  const bool has_rival = votes <= 1 || is_tied;
   if (causes.empty() || (causes.size() == 1 && !has_rival)) {
     return std::nullopt;
+  }
+  // The election then took either side, and an operator must not empty the right folder on its word.
+  if (is_tied) {
+    const auto is_elected = [&](const auto& voter) { return supports(voter.second, census.lineage); };
+    return fmt::format(
+        "the storage folders do not belong together, and Pluck cannot tell which are the right ones: seen from "
+        "storage-{}, {}",
+        fmt::join(voters | std::views::filter(is_elected) | std::views::keys, " and storage-"),
+        fmt::join(causes, "; "));
   }
   return fmt::format("the storage folders do not belong together: {}", fmt::join(causes, "; "));
 }
