@@ -87,7 +87,12 @@ Result<> export_command(const Config& config, const ReadOptions& reading, Export
   progress.clear();
   PLUCK_TRY(manifest);
   print_summary(*manifest, options.folder, reading.json);
-  return manifest->losses.check(manifest->run);
+  if (const Result<> whole = manifest->losses.check(manifest->run); !whole) {
+    return loss(
+        "{}\nThis export keeps those gaps. If the data is back, or comes back, export to a new folder.",
+        whole.error().message);
+  }
+  return {};
 }
 
 Result<> release_command(const Config& config, const RunOptions& run, ReleaseOptions options) {

@@ -87,8 +87,10 @@ Result<> check_accepted(const Losses& losses, const ReleaseOptions& options) {
   if (losses.empty() || options.accept_losses) {
     return {};
   }
-  return failure("no storage node has a copy of {}; if no disk with one will come back, give --accept-losses",
-                 losses.in_words());
+  return failure(
+      "no storage node had a copy of {}. If a disk with one has come back since the export, export to new "
+      "folders; if none will, give --accept-losses",
+      losses.in_words());
 }
 
 /// A file that was written before a loss has more than the cluster, and then its checksum has to do.

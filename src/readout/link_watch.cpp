@@ -67,8 +67,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
 }
 
 /// A clock that leaps ahead passes over timestamps, and the ring counts them as lost. But a link can only
-/// have missed the time since the last look, and what it was behind by then. If that was more than the longest
-/// lag, it has been reported as stalled or wrong.
+/// have missed the time since the last look, and what it was behind by then. If that was more than the
+/// longest lag, it has been reported as stalled or wrong.
 uint64_t LinkWatch::without_leaps(uint64_t lost, Duration since_last_look) {
   const uint64_t before = std::exchange(ring_lost_, lost).value_or(lost);
   if (lost < before) {

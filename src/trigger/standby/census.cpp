@@ -73,7 +73,8 @@ std::optional<std::string> find_refusal(const Census& census, const Voters& vote
   if (is_tied) {
     const auto is_elected = [&](const auto& voter) { return supports(voter.second, census.lineage); };
     return fmt::format(
-        "the storage folders do not belong together, and Pluck cannot tell which are the right ones: seen from "
+        "the storage folders do not belong together, and Pluck cannot tell which are the right ones: seen "
+        "from "
         "storage-{}, {}",
         fmt::join(voters | std::views::filter(is_elected) | std::views::keys, " and storage-"),
         fmt::join(causes, "; "));
