@@ -171,7 +171,7 @@ Result<> Client::command(Action action) {
   session().command(action, [&](Result<> result) { answer = std::move(result); });
   const auto* set = std::get_if<SetPhase>(&action);
   const bool drains = set != nullptr && set->phase == RunPhase::stopped;
-  if (const Result<> waited = await_leader([&] { return answer.has_value(); }, drains); !waited) {
+  if (Result<> waited = await_leader([&] { return answer.has_value(); }, drains); !waited) {
     if (session().unknown_end() != nullptr) {
       return waited;
     }

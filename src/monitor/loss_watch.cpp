@@ -84,7 +84,10 @@ bool LossWatch::audit(Client& client) {
       return is_over || Clock::now() >= publish_at;
     });
     // The packs may be gone because their run has been released meanwhile.
-    if (!audit.findings().runs.empty() && !(head = client.head())) {
+    if (!audit.findings().runs.empty()) {
+      head = client.head();
+    }
+    if (!head) {
       return false;
     }
     publish(audit.findings(), head->state, is_over && audit.is_conclusive());
@@ -113,6 +116,7 @@ std::vector<std::string> LossWatch::alarms() const {
     return {};
   }
   std::vector<std::string> lost;
+  lost.reserve(findings_.packs.size() + 1);
   for (const auto& [run, count] : findings_.packs) {
     lost.push_back(fmt::format("{} of run {}", counted(count, "pack"), run));
   }

@@ -14,6 +14,7 @@ constexpr size_t max_named_ranges = 20;
 template <class T>
 void name(std::vector<std::string>& parts, std::string_view noun, const RangeSet<T>& set) {
   std::vector<std::string> ranges;
+  ranges.reserve(set.ranges.size());
   for (const Range<T> range : set.ranges) {
     // The catalog may not tell how far a run went in a hole.
     ranges.push_back(range.size() == 1                   ? fmt::format("{}", range.begin)
