@@ -77,7 +77,7 @@ Result<> RecordStream::read_samples() {
   }
   filling_ = prepared_ = 0;
   size_t added = 0;
-  const Result<> result = client_->deliver_all(*reader_, *this, [&] {
+  Result<> result = client_->deliver_all(*reader_, *this, [&] {
     for (; added < batch_.size() && reader_->has_room(); ++added) {
       reader_->add(batch_[added].record);
     }
