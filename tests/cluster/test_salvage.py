@@ -11,6 +11,7 @@ import pytest
 
 from harness.client import decision
 from harness.disks import preloading
+from harness.folders import back_up, put_in_place
 from harness.waiting import eventually
 
 TWO = ("storage-0", "storage-1")
@@ -156,6 +157,27 @@ def test_disks_that_come_back_before_a_salvage_end_the_doubt(cluster):
     cluster.stop_run()
     assert cluster.verifies(1) and cluster.verifies(2)
     assert assert_takes_data(cluster) == 3
+
+
+def test_disks_that_come_back_after_a_salvage_do_not_outvote_it(cluster):
+    lose_the_tail(cluster)
+    lost = {name: back_up(cluster, name) for name in TWO}
+    cluster.wipe(*TWO)
+    start_in_doubt(cluster)
+    cluster.pluck("salvage", "--yes")
+    run = assert_takes_data(cluster)
+    cluster.down()
+    replacements = {name: back_up(cluster, name) for name in TWO}
+    for name, folder in lost.items():
+        put_in_place(cluster, name, folder)
+    errors = cluster.pluck("up", "--detach", "--no-restart", "--timeout", 8, expect=1).stderr
+    assert "storage-2 went on after a `pluck salvage`" in errors
+
+    cluster.kill_everything()
+    for name, folder in replacements.items():
+        put_in_place(cluster, name, folder)
+    cluster.up()
+    assert cluster.verifies(run)
 
 
 def test_retiring_one_node_while_another_is_empty_reuses_no_number(cluster):

@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "log/reserve.h"
+
 namespace pluck {
 namespace {
 
@@ -54,12 +56,27 @@ void classify(StorageId node, const FolderIdentity& folder, Census& census) {
   }
 }
 
+/// Whether the folder has gone on after a salvage that the elected history knows nothing of. Only a salvage
+/// skips so many epochs.
+bool is_past_salvage(const FolderIdentity& folder, const Census& census) {
+  return !folder.fault && folder.reached && folder.reached->cluster == census.lineage.cluster &&
+         folder.reached->place.epoch > census.reached.epoch + reserved_epochs / 2;
+}
+
 std::optional<std::string> find_refusal(const Census& census, const Voters& voters) {
   const size_t votes = votes_for(census.lineage, voters) + census.unproven.size();
   std::vector<std::string> causes;
   bool is_tied = false;
   for (const auto& [node, cause] : census.strangers) {
     if (const auto voter = voters.find(node); voter != voters.end()) {
+      // Lost disks that turn up again must not outvote the runs that were taken since.
+      if (is_past_salvage(voter->second.folder, census)) {
+        return fmt::format(
+            "the storage folders do not belong together: the log on storage-{} went on after a `pluck "
+            "salvage`, "
+            "which gave up the one that most of the others have; put back the folders that they had since",
+            node);
+      }
       causes.push_back(fmt::format("the folder of storage-{} {}", node, cause));
       is_tied =
           is_tied || (can_be_proposed(voter->second) && votes_for(voter->second.lineage, voters) >= votes);
@@ -73,9 +90,8 @@ std::optional<std::string> find_refusal(const Census& census, const Voters& vote
   if (is_tied) {
     const auto is_elected = [&](const auto& voter) { return supports(voter.second, census.lineage); };
     return fmt::format(
-        "the storage folders do not belong together, and Pluck cannot tell which are the right ones: seen "
-        "from "
-        "storage-{}, {}",
+        "the storage folders do not belong together, and Pluck cannot tell which are the right ones: "
+        "seen from storage-{}, {}",
         fmt::join(voters | std::views::filter(is_elected) | std::views::keys, " and storage-"),
         fmt::join(causes, "; "));
   }
