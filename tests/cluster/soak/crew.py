@@ -55,12 +55,10 @@ class Crew:
         """Leaves the audit one copy of the export, and what `get` printed."""
         archive = archive_of(self._cluster, run)
         first, second = archive / "a", archive / "b"
-        (export,) = self._cluster.objects(
-            "export", "--run", run, "--follow", "--jobs", 2, "--same-filesystem", first
-        )
+        (export,) = self._cluster.objects("export", "--run", run, "--follow", "--jobs", 2, first)
         get = "get", "--run", run, "--json", f"1-{export['records']}"
         (archive / "records.jsonl").write_text(self._cluster.pluck(*get).stdout if export["records"] else "")
         shutil.copytree(first, second)
-        self._cluster.pluck("release", "--run", run, "--jobs", 2, first, second)
+        self._cluster.pluck("release", "--run", run, "--jobs", 2, "--same-filesystem", first, second)
         shutil.rmtree(second)
         self.released.append(run)
