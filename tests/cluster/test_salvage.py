@@ -12,6 +12,7 @@ import pytest
 from harness.client import decision
 from harness.disks import preloading
 from harness.folders import back_up, put_in_place
+from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 
 TWO = ("storage-0", "storage-1")
@@ -74,6 +75,17 @@ def test_two_disks_wiped_after_a_clean_stop_cost_only_samples_and_need_no_operat
     cluster.wipe("storage-2")
     cluster.up()
     assert listed(cluster, 1) == records
+
+
+def test_hosts_that_go_down_together_leave_a_clean_end(running):
+    cluster = running(hosts=THREE_SERVERS)
+    fill(cluster)
+    records = listed(cluster, 1)
+    cluster.down()
+    cluster.wipe(*TWO)
+    cluster.up()
+    assert listed(cluster, 1) == records
+    assert assert_takes_data(cluster) == 2
 
 
 def test_two_disks_wiped_under_a_running_leader_need_no_operator(cluster):

@@ -163,6 +163,11 @@ bool LogWriter::is_out_of_touch() const {
   return context_.world.now() > confirmed_at_ + out_of_touch_after;
 }
 
+bool LogWriter::is_ending_pending() const {
+  const bool is_sealed = draft_since_ == never && !uncommitted_.empty();
+  return (is_sealed ? uncommitted_.back().commit.state : state_).ending != LogEnding::none;
+}
+
 bool LogWriter::is_full() const {
   return uncommitted_bytes_ > max_uncommitted_bytes;
 }

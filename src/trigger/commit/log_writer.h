@@ -78,6 +78,8 @@ class LogWriter {
   Duration delay() const;
   /// Whether as much awaits its commit as may be kept in memory.
   bool is_full() const;
+  /// Whether the newest page is not committed yet, and announces or marks a clean end.
+  bool is_ending_pending() const;
 
   Instant step();
 
