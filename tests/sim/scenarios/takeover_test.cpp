@@ -25,20 +25,27 @@ TEST_P(Scenario, ARetryThatIsSoughtInTheLogWhileItsFirstAttemptIsSavedIsStillARe
   Config config = small_config();
   config.hold = 6s;
   Trial& trial = begin(config);
-  for (const Node& node : config.nodes_of(Role::storage)) {
-    trial.cluster.disk(StorageId{node.index}).conditions.read_errors = 0.6;
-  }
+  const auto set_read_errors = [&](double chance) {
+    for (const Node& node : config.nodes_of(Role::storage)) {
+      trial.cluster.disk(StorageId{node.index}).conditions.read_errors = chance;
+    }
+  };
   for (int times = 0; times < 20; ++times) {
+    // Only a leader that has just read the log must search it for a time that no earlier decision had.
+    for (const Node& node : config.nodes_of(Role::trigger)) {
+      trial.faults.crash(node, 50ms);
+    }
+    answered(trial.submit(decision(), 0));
+    answered(trial.submit(decision(), 1));
+    set_read_errors(0.6);
     // Its time is older than the leader remembers, and its window is not.
-    Decision old = decision(module(0), -5s, 0s);
-    old.after = 5s;
+    Decision old = decision(module(0), -5500ms, 0s);
+    old.after = 5500ms;
     const Attempt& first = trial.submit(old, 0);
     trial.run_for(500us);
     const Attempt& retry = trial.submit(old, 1);
     EXPECT_EQ(answered(first).trigger, answered(retry).trigger);
-  }
-  for (const Node& node : config.nodes_of(Role::storage)) {
-    trial.cluster.disk(StorageId{node.index}).conditions = {};
+    set_read_errors(0);
   }
 }
 
