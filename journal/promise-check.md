@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 A model that wrote none of the product did this check, on a 32-core virtual machine that was shared with builds and tests.
-The sections are in order of time. [The final check](#the-final-check) has the present state.
+The sections are in order of time. [The last section](#identities-holes-salvage-clocks-and-down) has the present state.
 
 ## The promises, and how a history breaks each
 
@@ -361,3 +361,58 @@ The list at the end of [the stricter audit](#what-still-passed) still applies, a
 - No readout node that keeps its rings is away for longer than the buffer, and the limit of 1.8 million windows is never reached. Cluster tests have both.
 - Live time, `explain`, shares, the busy state and alarms are left to their own cluster tests.
 - In a third of the seconds all triggers come in the first 50 ms, so a fault's wait can be missed.
+
+## Identities, holes, salvage, clocks and `down`
+
+Another model that wrote none of this code checked the promises above, and these new ones:
+
+- Nothing from another cluster or history is obeyed, and only a committed release deletes.
+- A lost page or pack costs only what it held, and readers name it. Two lost disks need `salvage` only after a crash, and no run number is used twice.
+- Samples are given up only if no builder can get them. A wrong clock costs only its own links.
+- An edit of the file applies nothing. `down` saves the accepted triggers first.
+- Live time is true, or errs towards dead.
+
+### On separate machines
+
+Ten virtual machines: three with a trigger, etcd and builder node, three storage, two readout, a builder with the monitor, and the
+clients. The recorder and checker were those of `tests/cluster`, on 16 links with 10 s buffers at 400 Hz (600 for seed 5), which is a light load.
+Every sample was recomputed. The checker allowed any gap and any `busy`, and their times were then compared with the faults by hand.
+Seeds 1 to 4 ran on f80d01d, and seed 5 on 1430827 with the first fix below. The other fixes were tested on one machine only.
+
+| Seed | Faults | Records | Result |
+|---|---|---|---|
+| 1 | The leader's server cut from one readout host for 26 s; power loss of each control machine, a storage and a builder machine; pauses; other cuts | 78,514 | No gap or refusal. Longest wait 1.29 s, and 4.58 s with a readout host cut off for 4 s. |
+| 2 | An edited file throughout; power loss of each role and of all; clocks of six machines stepped by 12 s to an hour; a storage machine destroyed and replaced | 79,167 | Gaps only from readout hosts without power or with a wrong clock. **Wrong live time.** |
+| 3 | `down --keep-run` and `up` on a readout, a storage and the leader's host, then on all | 21,427 | Gaps only on the readout host, round the time that it was down |
+| 4 | Power loss of control and storage, two disks wiped, `salvage`, a further power loss | 4,396 and 15,398 | Every record that was told `saved` is listed, and lost samples are named. 32 unsaved triggers got no record. |
+| 5 | Cuts of 26 and 13 s; storage paused for 14 s; a readout clock an hour behind for 10 s; all but readout without power for 14 s | 69,531 | Gaps only in triggers accepted while the clock was wrong. 9.93 s dead for it. |
+
+### On one busy machine
+
+- 35 scripted mistakes and combinations: salvage with foreign, restored and retired folders and with holes, full disks with takeovers,
+  `apply` with takeovers, an upgrade with an open run and a downgrade after it, a broken file, an interrupted `down`.
+- Twelve random sequences of ten such operations (seeds 1 to 12). Every saved record was still listed, and runs that had not lost two disks verified.
+- The long windows and the hot region of `test_busy_leader.py` with ten links a module, and 200 seeds of the simulator.
+- The soak with `--power`, seed 1212, for 150 s at 2 kHz: 18 episodes, 263,642 records of the bulk load, no broken promise.
+
+### Found and fixed
+
+| Fault | Cause |
+|---|---|
+| A readout host that was an hour behind for 14 s left its modules dead for the rest of the run | The leap back to the right time counted as an hour of lost samples |
+| Two lost disks that turned up after a salvage took the cluster back to their history, and an alarm advised emptying the only folder of the new one | They won the vote. Now they stop the start. |
+| With one folder of its own, one foreign and one empty, the cluster called its own the foreign one | A tie was reported as a verdict |
+| Hosts that went down together left no clean end, in 3 trials of 3; afterwards 6 of 6 did | A second request put an announcement behind the mark |
+| After lost data had come back, `export` and `release` still said that no node had it | They repeat the manifest. Now they also say to export to a new folder. |
+| The soak ended at its first export | An option was given to the wrong command |
+
+### Left as it is
+
+- Hosts that go down together may each warn, after 5 s, that the end is not marked as clean, if another has ended the leader first. A late
+  host's own page can still undo the mark. That costs a `salvage` after two lost disks, and no data.
+- While a readout host was an hour behind, retries that were 30 s old were accepted on its modules instead of `too_late`. Their records list true gaps.
+- After a storage machine was replaced, 91 to 98% of the next three runs' packs went to the other two nodes. So wiping those two left the samples
+  of only 144 records of 4,396 whole. On fresh folders the three shared evenly. The cause was not found.
+- With one of three nodes retired and the other two wiped, the cluster starts at run 1 with no alarm, although the retired folder has an old log.
+- A machine that only runs clients reads an edited file as it is while no trigger node answers.
+- Real UDP links, slow name servers and unmounted disks were not tried here.
