@@ -39,6 +39,16 @@ furthest ahead. One of 1,200 simulated seeds had a link that was seconds ahead f
 written, gave the node its time, and every trigger was `too_late`. Now only a link that was on time until the step gets the allowance, and a node follows
 its links only if most of them agree.
 
+## A lead that was counted twice
+
+A simulated seed saved a window as `not_arrived` 4 ms after accepting it, while its links ran. The first suspects were the judgement of links and a
+node that had just thawed, but the window was 11.2 s ahead and should have been refused. A new leader set its time as soon as most nodes had answered, and
+the modules' leads only at the next review. For up to 10 ms the old leads were added to the new time. Now the time changes only in a review, together with the leads.
+
+The same trace showed that the wait was limited to the longest lag from now, and not from when the window was due. A window 9.5 s ahead lost
+its samples when the clocks went back 5 s and another leader took over. The limit now counts from when the window was due, and a leader that inherits a window
+beyond every clock's reach takes it to be due in 10 s.
+
 ## What was not done
 
 Links that follow their host back to timestamps that they have used stay silent until those have passed. Writing them again was

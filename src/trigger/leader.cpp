@@ -238,6 +238,7 @@ Instant Leader::step() {
   }
   run_loop([this] { release_saved(); });
   Instant due = readouts_.step(log_.state().excluded);
+  detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
 
   set_run_clock();
   if (now_ >= last_review_ + review_interval) {

@@ -13,10 +13,7 @@ void DetectorClock::note(uint32_t readout, DetectorTime reading, Instant asked_a
   const Duration least = offset_of(reading);
   const Duration known = readouts_[readout].offset.value_or(offset_);
   readouts_[readout] = {std::clamp(known, least, least + (world_.now() - asked_at)), true};
-  // A new leader needs the time at once, but the first answer may come from the one clock that is wrong.
-  if (!last_measured_ && ++first_answers_ > readouts_.size() / 2) {
-    has_jumped_ = end_round();
-  }
+  ++answers_;
 }
 
 /// The median over the nodes, with this host's clock to break a tie. It takes two rounds in a row to go back,
@@ -40,7 +37,7 @@ bool DetectorClock::end_round() {
   const Duration measured = clocks_differ(*middle, own) ? *middle : own;
   const Duration before =
       std::exchange(offset_, std::max(measured, std::exchange(last_measured_, measured).value_or(measured)));
-  return std::exchange(has_jumped_, false) || clocks_differ(before, offset_);
+  return clocks_differ(before, offset_);
 }
 
 }  // namespace pluck

@@ -29,7 +29,10 @@ class DetectorClock {
   void note(uint32_t readout, DetectorTime reading, Instant asked_at);
   /// The node is silent, so its clock is unknown.
   void forget(uint32_t readout) { readouts_[readout] = {}; }
-  /// Call it each time that all nodes have been asked. True if now() has jumped.
+  /// A new leader needs the time at once, but the first answer may come from the one clock that is wrong.
+  bool can_end_first_round() const { return !is_measured() && answers_ > readouts_.size() / 2; }
+  /// Call it each time that all nodes have been asked. True if now() has jumped, which it does only here.
+  /// Earlier results of lead_of() must not be added to the new time.
   bool end_round();
 
  private:
@@ -46,8 +49,7 @@ class DetectorClock {
   Duration offset_ = offset_of(world_.clock());
   std::vector<Readout> readouts_;
   std::optional<Duration> last_measured_;
-  size_t first_answers_ = 0;
-  bool has_jumped_ = false;
+  size_t answers_ = 0;
 };
 
 }  // namespace pluck

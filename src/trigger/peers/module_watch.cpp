@@ -220,18 +220,20 @@ TimeRange ModuleWatch::clocks_of(const ModuleList& modules, DetectorTime now) co
   return clocks;
 }
 
-Duration ModuleWatch::time_until(DetectorTime time, const ModuleList& modules, DetectorTime now) const {
+Duration ModuleWatch::time_until(DetectorTime time, const ModuleList& modules, DetectorTime now,
+                                 Duration expected) const {
+  const Duration limit = expected + longest_lag_;
   const Duration common = time - now;
   std::optional<Duration> longest;
   for (size_t i = 0; clocks_differ_ && i < modules.size(); ++i) {
     const Module& module = modules_[modules[i].value];
     for (const Duration wait : {common - module.least_lead, common - module.most_lead}) {
-      if (-config_.buffer < wait && wait <= longest_lag_) {
+      if (-config_.buffer < wait && wait <= limit) {
         longest = std::max(longest.value_or(wait), wait);
       }
     }
   }
-  return std::max(0ns, longest.value_or(common <= longest_lag_ ? common : 0ns));
+  return std::max(0ns, longest.value_or(common <= limit ? common : 0ns));
 }
 
 }  // namespace pluck

@@ -49,8 +49,9 @@ class ModuleWatch {
   /// From the slowest to the fastest of detector time, which is `now`, and these modules' own clocks.
   TimeRange clocks_of(const ModuleList& modules, DetectorTime now) const;
   /// How long it is until these modules have reached `time`. Clocks that are too wrong to deliver it are left
-  /// out, so this is never more than Config::longest_lag.
-  Duration time_until(DetectorTime time, const ModuleList& modules, DetectorTime now) const;
+  /// out, so this is never more than Config::longest_lag beyond the `expected` wait.
+  Duration time_until(DetectorTime time, const ModuleList& modules, DetectorTime now,
+                      Duration expected = {}) const;
   /// Changes when some module's clock has jumped, and earlier answers of time_until() are out of date.
   uint64_t clock_changes() const { return clock_changes_; }
   void note_clock_change() { ++clock_changes_; }

@@ -107,11 +107,10 @@ void ReadoutWatch::take_turns(Duration elapsed) {
     polls_[turn % nodes_.size()].is_due = true;
   }
   round_progress_ += elapsed;
-  if (round_progress_ >= round_) {
-    round_progress_ -= round_;
-    if (clock_.end_round()) {
-      modules_.note_clock_change();
-    }
+  const bool has_asked_all = round_progress_ >= round_;
+  round_progress_ %= round_;
+  if ((has_asked_all || clock_.can_end_first_round()) && clock_.end_round()) {
+    modules_.note_clock_change();
   }
 }
 

@@ -19,19 +19,23 @@ WaitingRoom::WaitingRoom(const Config& config, const ModuleWatch& modules,
 
 Instant WaitingRoom::ripe_at(const Trigger& trigger, Now now) const {
   const Duration by_detector = trigger.window.end - now.detector;
-  return by_detector <= 0ns
-             ? now.steady
-             : now.steady + std::min(by_detector,
-                                     modules_.time_until(trigger.window.end, trigger.modules, now.detector));
+  if (by_detector <= 0ns) {
+    return now.steady;
+  }
+  // A window that is out of every clock's reach was accepted before they went back.
+  const Duration by_fastest = trigger.window.end - modules_.clocks_of(trigger.modules, now.detector).end;
+  const Duration by_modules = modules_.time_until(trigger.window.end, trigger.modules, now.detector);
+  return now.steady + std::max(std::min(by_detector, by_modules), std::min(by_fastest, max_lead));
 }
 
-Duration WaitingRoom::time_until_end(const Trigger& trigger, DetectorTime now) const {
-  return modules_.time_until(detector_.time_of(trigger.samples.end - 1), trigger.modules, now);
+Duration WaitingRoom::time_until_end(const Trigger& trigger, Now now) const {
+  return modules_.time_until(detector_.time_of(trigger.samples.end - 1), trigger.modules, now.detector,
+                             std::max(0ns, trigger.ripe_at - now.steady));
 }
 
 void WaitingRoom::enter(Trigger& trigger, Now now) {
   const bool is_overdue = now.steady >= deadline(trigger);
-  if (const Duration wait = time_until_end(trigger, now.detector); wait > 0ns && !is_overdue) {
+  if (const Duration wait = time_until_end(trigger, now); wait > 0ns && !is_overdue) {
     early_.emplace_hint(early_.end(), std::pair(std::min(now.steady + wait, deadline(trigger)), trigger.id),
                         &trigger);
     return;

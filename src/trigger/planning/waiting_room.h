@@ -42,7 +42,7 @@ class WaitingRoom {
   };
 
   Instant deadline(const Trigger& trigger) const { return trigger.ripe_at + patience_; }
-  Duration time_until_end(const Trigger& trigger, DetectorTime now) const;
+  Duration time_until_end(const Trigger& trigger, Now now) const;
   void note_overdue(const Trigger& trigger, Instant now);
 
   Geometry detector_;

@@ -82,6 +82,36 @@ TEST_P(Scenario, AStepBackDelaysAWindowAndCostsItNothing) {
   EXPECT_EQ(answered(open, 5s).complete, true);
 }
 
+TEST_P(Scenario, AStepBackCostsNothingOfAWindowThatWasAnnouncedFarAhead) {
+  Trial& trial = begin();
+  trial.run_for(5s);
+  const Attempt& open = accepted(trial.submit(decision(AllModules{}, 9500ms)));
+  jump_all_clocks(trial, -5s);
+  if (GetParam() % 2 == 0) {
+    trial.faults.crash(trial.leader(), 1s);
+  }
+  EXPECT_EQ(answered(open, 16s).complete, true);
+}
+
+TEST_P(Scenario, ANewLeaderWhoseClockIsBehindAcceptsNoWindowThatIsTooFarAhead) {
+  Trial& trial = begin(small_config({.readouts = 2}));
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.jump_clock(node.host, -1h, 24h);
+  }
+  trial.run_for(1s);
+  // The new leader knows one node's clock for a while before it knows the time.
+  trial.faults.delay(trial.node(Role::readout, 1).id, 25ms, 5s);
+  trial.faults.crash(trial.leader(), 5s);
+  std::vector<const Attempt*> attempts;
+  for (int i = 0; i < 500; ++i) {
+    attempts.push_back(&trial.submit(decision(AllModules{}, 1min)));
+    trial.run_for(5ms);
+  }
+  for (const Attempt* attempt : attempts) {
+    ASSERT_EQ(answered(*attempt).refusal, RefusalReason::invalid);
+  }
+}
+
 TEST_P(Scenario, OneOfTwoHostsWithAWrongClockCostsOnlyItsOwnLinks) {
   Trial& trial = begin(small_config({.readouts = 2}));
   for (const bool leader_too : {false, true}) {
