@@ -55,6 +55,14 @@ With a bit flipped in every copy of the last six pages after a crash, the search
 of 346 records. Nodes now report their newest damaged page. Three such copies, or a page two beyond the newest good one, are more
 than a power cut leaves. The exception is a hedged page that is torn on three nodes at once, which asks for a salvage without need.
 
+## Two findings that were the checker's
+
+Of 3,000 fresh seeds, three failed after two lost disks, and in each the checker asked for more than is promised.
+
+- In two, a salvage went on from a page that had reached one disk and was never committed. Copying it first would make an empty folder look
+  like a witness if the salvage were then interrupted. The checker now allows such a page in a salvage alone, and requires that repair gives it a second copy.
+- In one, the checker took the remains of a write that a node had answered with an error for a copy of a pack. It now leaves those out.
+
 ## What is left
 
 - With two storage nodes, damage to both copies of only the very last page cannot be told from a torn write.

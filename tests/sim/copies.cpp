@@ -39,10 +39,13 @@ void Copies::note_put(NodeId from, NodeId to, const PutBlob& put, const Bytes& b
 }
 
 void Copies::note_done(NodeId from, NodeId to, const PutDone& done) {
+  const StorageId node{config_.node(from).index};
   if (done.stored != StorageOutcome::yes) {
+    for (const BlobId id : requests_[{to, from, done.request}]) {
+      blobs_.at(id).refusers.insert(node);
+    }
     return;
   }
-  const StorageId node{config_.node(from).index};
   bool is_true = false;
   for (const BlobId id : requests_[{to, from, done.request}]) {
     Blob& blob = blobs_.at(id);
@@ -58,6 +61,22 @@ void Copies::note_done(NodeId from, NodeId to, const PutDone& done) {
 const Bytes* Copies::find(const BlobRef& ref) const {
   const auto found = blobs_.find(ref.id);
   return found == blobs_.end() ? nullptr : &found->second.bytes;
+}
+
+bool Copies::has_refused(StorageId node, BlobId id) const {
+  const auto found = blobs_.find(id);
+  return found != blobs_.end() && found->second.refusers.contains(node) &&
+         !found->second.holders.contains(node);
+}
+
+size_t Copies::hosts_with(const BlobRef& ref) const {
+  std::set<std::string> hosts;
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    if (is_synced_on(cluster_.disk(StorageId{node.index}), blobs_.at(ref.id).bytes)) {
+      hosts.insert(node.host);
+    }
+  }
+  return hosts.size();
 }
 
 void Copies::require_untouched(StorageId node, const SimDisk::Files& folder) const {

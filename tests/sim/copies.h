@@ -24,6 +24,10 @@ class Copies {
 
   /// The blob as it was sent, if it was.
   const Bytes* find(const BlobRef& ref) const;
+  /// Whether the node only ever answered that it could not store the blob. Some of it may be in a file.
+  bool has_refused(StorageId node, BlobId id) const;
+  /// On how many hosts the blob is synced now, acknowledged or not.
+  size_t hosts_with(const BlobRef& ref) const;
   void require_two(const BlobRef& ref, std::string_view what) const;
   void require_untouched(StorageId node, const SimDisk::Files& folder) const;
 
@@ -32,6 +36,7 @@ class Copies {
     Bytes bytes;
     BlobLabel label;
     std::set<StorageId> holders;
+    std::set<StorageId> refusers;
   };
 
   bool are_apart(StorageId a, StorageId b) const;

@@ -64,6 +64,7 @@ void Ledger::apply(const Page& page) {
   if (!pages_.empty() && is_salvage(header.epoch, pages_.back().header)) {
     findings_.require(allows_salvage_, "log only grows", "epoch {} salvages unasked", header.epoch);
     give_up_unsaved();
+    has_salvaged_ = true;
   }
   const bool is_new_epoch = pages_.empty() || header.epoch != pages_.back().header.epoch;
   findings_.require(!is_new_epoch || !allows_salvage_ || header.epoch > highest_epoch_, "log only grows",
@@ -78,7 +79,11 @@ void Ledger::apply(const Page& page) {
   findings_.require(header.number.value == pages_.size() + 1 && header.epoch >= last_epoch, "log only grows",
                     "page {} of epoch {} follows page {} of epoch {}", header.number, header.epoch,
                     pages_.size(), last_epoch);
-  copies_.require_two(page.ref, "page");
+  if (allows_salvage_ && !has_salvaged_ && copies_.hosts_with(page.ref) == 1) {
+    salvaged_pages_.push_back(page.ref);
+  } else {
+    copies_.require_two(page.ref, "page");
+  }
   pages_.push_back({page.ref, header, loop_.elapsed(), header.epoch != last_epoch, header.state.excluded});
   pages_.back().header.catalog.clear();
 

@@ -57,6 +57,8 @@ class Ledger {
   const LoggedTrigger* find(TriggerId trigger) const;
   /// The trigger with the same key and time.
   const LoggedTrigger* find(const Decision& decision) const;
+  /// Pages that were never committed until a salvage went on from them. Repair owes them a second copy.
+  const std::vector<BlobRef>& salvaged_pages() const { return salvaged_pages_; }
   size_t unsaved() const { return unsaved_; }
   /// Whether the test holds for some page that was the head between the two times.
   bool was_ever(Range<Duration> during, const std::function<bool(const LoggedPage&)>& test) const;
@@ -84,6 +86,8 @@ class Ledger {
   size_t unsaved_ = 0;
   GapCollector gaps_;
   bool allows_salvage_ = false;
+  bool has_salvaged_ = false;
+  std::vector<BlobRef> salvaged_pages_;
   RunNumber highest_run_;
   Epoch highest_epoch_;
   // Of the latest run.

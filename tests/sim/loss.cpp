@@ -95,7 +95,11 @@ void Loss::note_what_no_disk_has() {
       for (ByteRange part = scanner.wanted(); !part.empty(); part = scanner.wanted()) {
         scanner.feed(ByteView(contents.bytes).subspan(part.begin, part.size()));
       }
-      std::ranges::transform(scanner.entries(), std::inserter(left, left.end()), &SegmentEntry::id);
+      for (const SegmentEntry& entry : scanner.entries()) {
+        if (!trial_.copies.has_refused(StorageId{node.index}, entry.id)) {
+          left.insert(entry.id);
+        }
+      }
     }
   }
   for (const LoggedPage& page : trial_.ledger.pages()) {

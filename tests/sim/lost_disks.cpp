@@ -21,6 +21,10 @@ void Salvager::salvage() {
   consents_ = true;
   trial_.await("a leader after the salvage", [this] { return one_leads_; }, 60s);
   consents_ = false;
+  const auto has_two = [this](const BlobRef& page) { return trial_.copies.hosts_with(page) >= 2; };
+  trial_.await(
+      "second copies of the salvaged pages",
+      [&] { return std::ranges::all_of(trial_.ledger.salvaged_pages(), has_two); }, 60s);
 }
 
 bool Salvager::on_message(Peer /*peer*/, const Message& message) {

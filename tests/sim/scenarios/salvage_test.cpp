@@ -81,6 +81,17 @@ TEST_P(TwoDisks, ACleanEndIsOverOnceAnotherEpochHasOpened) {
   salvager->salvage();
 }
 
+TEST_P(TwoDisks, AnUncommittedPageThatIsSalvagedGetsItsSecondCopy) {
+  for (const StorageId node : {first, second}) {
+    trial->faults.trouble_disk(node, Faults::DiskTrouble::hung, 500ms);
+  }
+  trial->submit(decision());
+  trial->run_for(450ms);
+  EXPECT_TRUE(lose_two_and_start_cold());
+  salvager->salvage();
+  EXPECT_THAT(trial->ledger.salvaged_pages(), testing::Not(testing::IsEmpty()));
+}
+
 TEST_P(TwoDisks, ALostTailWaitsForAnOperatorAndItsNumbersAreSkipped) {
   const Attempt& unsaved = accepted(trial->submit(decision(AllModules{}, 200ms)));
   trial->run_for(50ms);
