@@ -45,9 +45,9 @@ A simulated seed saved a window as `not_arrived` 4 ms after accepting it, while 
 node that had just thawed, but the window was 11.2 s ahead and should have been refused. A new leader set its time as soon as most nodes had answered, and
 the modules' leads only at the next review. For up to 10 ms the old leads were added to the new time. Now the time changes only in a review, together with the leads.
 
-The same trace showed that the wait was limited to the longest lag from now, and not from when the window was due. A window 9.5 s ahead lost
-its samples when the clocks went back 5 s and another leader took over. The limit now counts from when the window was due, and a leader that inherits a window
-beyond every clock's reach takes it to be due in 10 s.
+The same trace showed that the wait was limited to the longest lag from now, and not from when the window was due. So a window that was accepted
+before its node had told the time was given up when the node did. The limit now counts from when the window was due. And a window 9.5 s ahead became overdue too soon when the
+clocks went back 5 s and another leader took over. A leader that inherits a window beyond every clock's reach now takes it to be due in 10 s.
 
 ## What was not done
 

@@ -112,6 +112,28 @@ TEST_P(Scenario, ANewLeaderWhoseClockIsBehindAcceptsNoWindowThatIsTooFarAhead) {
   }
 }
 
+TEST_P(Scenario, AWindowThatWasAcceptedBeforeItsNodeToldTheTimeLosesNothing) {
+  Trial& trial = begin(small_config({.readouts = 3}));
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.jump_clock(node.host, 3s, 24h);
+  }
+  trial.run_for(1s);
+  // Until this node answers, the new leader takes it to have the leader's clock.
+  trial.faults.delay(trial.node(Role::readout, 2).id, 300ms, 3s);
+  trial.faults.crash(trial.leader(), 5s);
+  std::vector<const Attempt*> attempts;
+  for (int i = 0; i < 50; ++i) {
+    attempts.push_back(&trial.submit(decision(module(trial.config.detector.modules - 1), 12500ms)));
+    trial.run_for(50ms);
+  }
+  int saved = 0;
+  for (const Attempt* attempt : attempts) {
+    EXPECT_TRUE(answered(*attempt).refusal || attempt->complete == true);
+    saved += attempt->complete ? 1 : 0;
+  }
+  EXPECT_GT(saved, 0);
+}
+
 TEST_P(Scenario, OneOfTwoHostsWithAWrongClockCostsOnlyItsOwnLinks) {
   Trial& trial = begin(small_config({.readouts = 2}));
   for (const bool leader_too : {false, true}) {
