@@ -11,6 +11,8 @@ import pytest
 
 from harness.client import decision
 from harness.disks import preloading
+from harness.folders import back_up, put_in_place
+from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 
 TWO = ("storage-0", "storage-1")
@@ -73,6 +75,17 @@ def test_two_disks_wiped_after_a_clean_stop_cost_only_samples_and_need_no_operat
     cluster.wipe("storage-2")
     cluster.up()
     assert listed(cluster, 1) == records
+
+
+def test_hosts_that_go_down_together_leave_a_clean_end(running):
+    cluster = running(hosts=THREE_SERVERS)
+    fill(cluster)
+    records = listed(cluster, 1)
+    cluster.down()
+    cluster.wipe(*TWO)
+    cluster.up()
+    assert listed(cluster, 1) == records
+    assert assert_takes_data(cluster) == 2
 
 
 def test_two_disks_wiped_under_a_running_leader_need_no_operator(cluster):
@@ -156,6 +169,27 @@ def test_disks_that_come_back_before_a_salvage_end_the_doubt(cluster):
     cluster.stop_run()
     assert cluster.verifies(1) and cluster.verifies(2)
     assert assert_takes_data(cluster) == 3
+
+
+def test_disks_that_come_back_after_a_salvage_do_not_outvote_it(cluster):
+    lose_the_tail(cluster)
+    lost = {name: back_up(cluster, name) for name in TWO}
+    cluster.wipe(*TWO)
+    start_in_doubt(cluster)
+    cluster.pluck("salvage", "--yes")
+    run = assert_takes_data(cluster)
+    cluster.down()
+    replacements = {name: back_up(cluster, name) for name in TWO}
+    for name, folder in lost.items():
+        put_in_place(cluster, name, folder)
+    errors = cluster.pluck("up", "--detach", "--no-restart", "--timeout", 8, expect=1).stderr
+    assert "storage-2 went on after a `pluck salvage`" in errors
+
+    cluster.kill_everything()
+    for name, folder in replacements.items():
+        put_in_place(cluster, name, folder)
+    cluster.up()
+    assert cluster.verifies(run)
 
 
 def test_retiring_one_node_while_another_is_empty_reuses_no_number(cluster):

@@ -34,7 +34,7 @@ class WaitingRoom {
   using Queue = std::map<std::pair<Instant, TriggerId>, Trigger*>;
 
   Instant deadline(const Trigger& trigger) const { return trigger.ripe_at + patience_; }
-  Duration time_until_end(const Trigger& trigger, DetectorTime now) const;
+  Duration time_until_end(const Trigger& trigger, Now now) const;
 
   Geometry detector_;
   Duration patience_;
