@@ -139,9 +139,7 @@ class Builder : public Machine {
     for (const Unreached& some : readouts_.unreached()) {
       unreached += some.readouts.size();
     }
-    if (unreached > 0) {
-      report.alarms.push_back(fmt::format("it cannot reach {} of the readout nodes", unreached));
-    }
+    report.metrics.push_back({"unreached_readouts", static_cast<double>(unreached)});
     world_.send(peer, report);
   }
 

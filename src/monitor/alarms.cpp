@@ -59,6 +59,7 @@ class AlarmFinder {
     check_leader();
     check_nodes();
     check_reports();
+    check_paths();
     check_modules();
     check_paces();
     check_copies();
@@ -177,6 +178,17 @@ class AlarmFinder {
         raise(kind, fmt::format("and {} more from {} nodes", count - max_alarms_of_kind, name_of(role)));
       }
     }
+  }
+
+  /// No builder reaches a readout node that is down, and that node has its own alarm.
+  void check_paths() {
+    const auto silent = std::ranges::count_if(config_.nodes_of(Role::readout), [this](const Node& node) {
+      return !status_.reports.at(node.id.value);
+    });
+    raise_for(nodes_where([&](const Node& /*node*/, const std::optional<Report>& report) {
+                return report && find_metric(*report, "unreached_readouts") > static_cast<double>(silent);
+              }),
+              "node_trouble", "some readout nodes that are running cannot be reached from {}");
   }
 
   void check_modules() {

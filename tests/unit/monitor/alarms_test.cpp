@@ -73,6 +73,14 @@ TEST_F(Alarms, AWholeDetectorInTroubleMakesAFewLines) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("readout_silent", "readout-7 and 1492 more")));
 }
 
+TEST_F(Alarms, BuildersThatMissADeadReadoutNodeAddNone) {
+  report_of("builder-0")->metrics = {{"unreached_readouts", 1}};
+  report_of("builder-1")->metrics = {{"unreached_readouts", 1}};
+  EXPECT_THAT(alarms(), ElementsAre(AllOf(alarm("node_trouble", "builder-0"), HasSubstr("builder-1"))));
+  report_of("readout-3").reset();
+  EXPECT_THAT(alarms(), ElementsAre(alarm("readout_silent", "readout-3")));
+}
+
 TEST_F(Alarms, ARetiredStorageNodeIsNotMissed) {
   report_of("storage-1").reset();
   status.retired = {config.find_node("storage-1").value()};
