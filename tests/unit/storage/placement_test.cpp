@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
 #include <set>
 
 #include "blob/storage_layout.h"

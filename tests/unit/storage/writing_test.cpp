@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "simulated_storage.h"
 #include "storage/segment_writer.h"
 
