@@ -107,15 +107,19 @@ def hunt(mutation: Mutation, build: Build, only_seeds: bool) -> str | None:
     with tempfile.TemporaryDirectory(prefix="pluck-mutation-") as folder:
         scratch = Path(folder)
         build.mutate(mutation, [tests] if mutation.unit_test else [tests, "simulate"], scratch)
-        named = [
-            scratch / tests,
-            "--gtest_fail_fast",
-            "--gtest_filter=-Replay.*:*RealShape*",
-        ], r"^\[ +FAILED +\] ([^\s,]+)"
+
+        def named(chosen: str) -> str | None:
+            command: list[str | Path] = [scratch / tests, "--gtest_fail_fast", f"--gtest_filter={chosen}"]
+            return first_failure(command, r"^\[ +FAILED +\] ([^\s,]+)")
+
         if mutation.unit_test:
-            return first_failure(*named)
-        seeds = [scratch / "simulate", "1", "--count", str(SEEDS)], r"^(seed \d+: [a-z ]+):"
-        return (None if only_seeds else first_failure(*named)) or first_failure(*seeds)
+            return named("*")
+        # Most faults show with any seed, so each scenario's first comes before the others.
+        left_out = "Replay.*:*RealShape*"
+        catcher = None if only_seeds else named(f"*/1-{left_out}") or named(f"-*/1:{left_out}")
+        return catcher or first_failure(
+            [scratch / "simulate", "1", "--count", str(SEEDS)], r"^(seed \d+: [a-z ]+):"
+        )
 
 
 def main() -> int:

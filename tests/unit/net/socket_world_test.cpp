@@ -136,8 +136,8 @@ TEST_F(SocketWorldTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   std::mt19937_64 random(1);
   const Bytes pool = random_bytes(random, max_payload_bytes);
   const auto some = [&](int bits) { return pool.slice(random() % 999, random() % (1U << random() % bits)); };
-  std::vector<Message> sent{{7, pool.slice(0, max_body_bytes), pool}};
-  constexpr MessageKind first = AskSetup::kind + 1;  // A node's world answers AskSetup itself.
+  std::vector<Message> sent{{950, pool.slice(0, max_body_bytes), pool}};
+  constexpr MessageKind first = 10;  // A node's world answers some of the kinds below by itself.
   for (MessageKind kind = first; kind < first + 900; ++kind) {
     sent.push_back({kind, some(17), some(21)});
   }
