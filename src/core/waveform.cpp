@@ -35,9 +35,8 @@ std::string checksum_text(Checksum sum) {
 
 std::optional<Checksum> parse_checksum(std::string_view text) {
   uint64_t value = 0;
-  const char* const end = text.data() + text.size();
-  const bool is_whole =
-      text.size() == checksum_digits && std::from_chars(text.data(), end, value, 16).ptr == end;
+  const bool is_whole = text.size() == checksum_digits &&
+                        std::from_chars(text.begin(), text.end(), value, 16).ptr == text.end();
   return is_whole ? std::optional(Checksum{value}) : std::nullopt;
 }
 
