@@ -3,16 +3,14 @@
 import time
 
 from checker.detector import Detector
+from harness.layout import striped_hosts
 
 MOST_PACKETS_A_SECOND = 500
 
 
 def striped_cluster(running, count):
-    """Data hosts in groups of five, with a readout, builder and storage node, and three control hosts."""
-    hosts = {f"data{n}": [f"readout-{n}", f"builder-{n}", f"storage-{n}"] for n in range(count)}
-    for n in range(3):
-        hosts[f"control{n}"] = [f"trigger-{n}", f"etcd-{n}", f"storage-{count + n}"]
-    hosts["control0"].append("monitor-0")
+    """The data hosts form groups of five."""
+    hosts = striped_hosts(count)
     detector = Detector(modules=count, links_per_module=5, buffer_s=2)
     return running(hosts=hosts, isolated=True, detector=detector, settings={"cluster.layout": "striped"})
 

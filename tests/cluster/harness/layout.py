@@ -26,6 +26,15 @@ THREE_SERVERS = {
 HOST_FOR_EACH_NODE = {name: [name] for names in THREE_SERVERS.values() for name in names}
 
 
+def striped_hosts(count):
+    """Data hosts with a readout, builder and storage node, and three control hosts."""
+    hosts = {f"data{n}": [f"readout-{n}", f"builder-{n}", f"storage-{n}"] for n in range(count)}
+    for n in range(3):
+        hosts[f"control{n}"] = [f"trigger-{n}", f"etcd-{n}", f"storage-{count + n}"]
+    hosts["control0"].append("monitor-0")
+    return hosts
+
+
 @dataclass
 class Layout:
     base_port: int

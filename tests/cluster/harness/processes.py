@@ -72,6 +72,11 @@ def shared_memory_folders(pids):
     return {Path(os.fsdecode(folder)) for folders in found for folder in folders}
 
 
+def shared_memory_files(pids):
+    found = (re.findall(rb"/dev/shm/\S+", _read(pid, "maps")) for pid in pids)
+    return {Path(os.fsdecode(file)) for files in found for file in files}
+
+
 def listening_ports(pids):
     return sorted({port for _, port in listening_addresses(pids)})
 
