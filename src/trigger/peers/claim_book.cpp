@@ -22,7 +22,7 @@ void widen(SampleSet& spans, const SampleSet& more) {
 }  // namespace
 
 ClaimBook::ClaimBook(const Config& config, Epoch epoch)
-    : epoch_(epoch), readouts_(config.nodes_of(Role::readout).size()), demand_(config.detector.modules) {
+    : epoch_(epoch), readouts_(config.nodes_of(Role::readout).size()), demand_(config.detector.modules), listings_(config.detector.modules) {
   std::map<std::vector<uint32_t>, uint32_t> known_groups;
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     const ModuleId module{static_cast<uint32_t>(group_of_.size())};
@@ -95,6 +95,7 @@ void ClaimBook::spread_changes(ModuleId module) {
   if (changed.empty()) {
     return;
   }
+  listings_[module.value] = {};
   for (const uint32_t index : readouts_of(module)) {
     Readout& readout = readouts_[index];
     const auto place = std::ranges::lower_bound(readout.modules, module) - readout.modules.begin();
@@ -105,24 +106,35 @@ void ClaimBook::spread_changes(ModuleId module) {
   }
 }
 
-/// Adds the module's claims within the spans, as far as there is room. Returns the spans that are left.
-SampleSet ClaimBook::put_claims(ModuleId module, SampleSet spans, size_t& room, Keep& keep) const {
-  SampleSet covered;
-  std::vector<SampleRange> claims;
+/// For as much of the spans as there is room.
+ClaimBook::Listing ClaimBook::list_claims(ModuleId module, const SampleSet& spans, size_t room) const {
+  Listing listing;
   for (auto span = spans.ranges.begin(); span != spans.ranges.end() && room > 0; ++span) {
     const std::vector<SampleRange> needed = demand_.ranges(module, *span, room);
-    claims.insert(claims.end(), needed.begin(), needed.end());
+    listing.claims.insert(listing.claims.end(), needed.begin(), needed.end());
     room -= needed.size();
-    covered.add({span->begin, room > 0 ? span->end : needed.back().end});
+    listing.spans.add({span->begin, room > 0 ? span->end : needed.back().end});
   }
-  spans = spans - covered;
-  if (!covered.empty()) {
-    keep.changes->spans.push_back({module, std::move(covered.ranges)});
+  return listing;
+}
+
+/// Adds the module's claims within the spans, as far as there is room. Returns the spans that are left.
+SampleSet ClaimBook::put_claims(ModuleId module, const SampleSet& spans, size_t& room, Keep& keep) {
+  if (spans.empty()) {
+    return {};
   }
-  if (!claims.empty()) {
-    keep.claims.push_back({module, std::move(claims)});
+  Listing& listing = listings_[module.value];
+  if (listing.spans != spans || listing.claims.size() >= room) {
+    listing = list_claims(module, spans, room);
   }
-  return spans;
+  room -= listing.claims.size();
+  if (!listing.spans.empty()) {
+    keep.changes->spans.push_back({module, listing.spans.ranges});
+  }
+  if (!listing.claims.empty()) {
+    keep.claims.push_back({module, listing.claims});
+  }
+  return spans - listing.spans;
 }
 
 Keep ClaimBook::next_keep(uint32_t index) {
@@ -132,6 +144,9 @@ Keep ClaimBook::next_keep(uint32_t index) {
   const size_t allowed = readout.is_passed_over ? 0 : ranges_left_;
   size_t room = allowed + least_ranges;
   Unanswered sent{keep.serial};
+  sent.behind.reserve(readout.modules.size());
+  keep.claims.reserve(readout.modules.size());
+  keep.changes->spans.reserve(readout.modules.size());
   for (size_t place = 0; place < readout.modules.size(); ++place) {
     spread_changes(readout.modules[place]);
     sent.behind.push_back(put_claims(readout.modules[place], readout.behind[place], room, keep));

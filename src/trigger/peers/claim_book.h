@@ -75,6 +75,13 @@ class ClaimBook {
     int64_t windows = 0;  ///< As for max_claimed_windows.
   };
 
+  /// All of a module's claims within some spans. A module's nodes are asked one after another, and are mostly
+  /// behind in the same spans, so one listing serves them all.
+  struct Listing {
+    SampleSet spans;
+    std::vector<SampleRange> claims;
+  };
+
   const std::vector<uint32_t>& readouts_of(ModuleId module) const {
     return groups_[group_of_[module.value]].readouts;
   }
@@ -82,7 +89,8 @@ class ClaimBook {
   void count_windows(const Trigger& trigger, int64_t sign);
   static void start_afresh(Readout& readout);
   void spread_changes(ModuleId module);
-  SampleSet put_claims(ModuleId module, SampleSet spans, size_t& room, Keep& keep) const;
+  Listing list_claims(ModuleId module, const SampleSet& spans, size_t room) const;
+  SampleSet put_claims(ModuleId module, const SampleSet& spans, size_t& room, Keep& keep);
 
   Epoch epoch_;
   std::vector<Readout> readouts_;
@@ -90,6 +98,7 @@ class ClaimBook {
   std::vector<uint32_t> group_of_;  ///< By module.
   int64_t windows_ = 0;             ///< Of all groups.
   Demand demand_;
+  std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
   size_t ranges_left_ = 0;  ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
