@@ -18,13 +18,13 @@ void WindowCount::Profile::extend(Profile next) {
 
 /// Goes down by the last digits of `number`. It makes the nodes that are missing, and marks all as stale. The
 /// last level is that of the leaves if `to_leaf`.
-WindowCount::Node& WindowCount::descend(Node& from, int levels, int64_t number, bool to_leaf) {
+WindowCount::Node& WindowCount::descend(Node& from, int levels, int64_t number, bool to_leaf) const {
   Node* node = &from;
   for (int shift = (levels - 1) * branch_bits; shift >= 0; shift -= branch_bits) {
     auto& children = static_cast<Branch*>(node)->children;
     std::unique_ptr<Node>& child = children[static_cast<uint64_t>(number >> shift) % children.size()];
     if (child == nullptr && shift == 0 && to_leaf) {
-      child = std::make_unique<Leaf>();
+      child = new_leaf();
     } else if (child == nullptr) {
       child = std::make_unique<Branch>();
     }
@@ -32,6 +32,15 @@ WindowCount::Node& WindowCount::descend(Node& from, int levels, int64_t number, 
     node->is_stale = true;
   }
   return *node;
+}
+
+std::unique_ptr<WindowCount::Node> WindowCount::new_leaf() const {
+  if (spare_leaves_.empty()) {
+    return std::make_unique<Leaf>();
+  }
+  std::unique_ptr<Node> leaf = std::move(spare_leaves_.back());
+  spare_leaves_.pop_back();
+  return leaf;
 }
 
 WindowCount::Leaf& WindowCount::open_leaf(int64_t number) const {
@@ -73,13 +82,19 @@ void WindowCount::change_elsewhere(Change change) {
 }
 
 /// Also frees the nodes below in which the count never changes.
-void WindowCount::refresh(Node& node, int bits) {
+void WindowCount::refresh(Node& node, int bits) const {
+  constexpr size_t most_spare_leaves = 64;
   if (!std::exchange(node.is_stale, false)) {
     return;
   }
   Profile profile;
   if (bits == leaf_bits) {
-    std::array<int32_t, 1 << leaf_bits> counts = static_cast<Leaf&>(node).steps;
+    const auto& steps = static_cast<Leaf&>(node).steps;
+    if (static constexpr decltype(Leaf::steps) none{}; steps == none) {
+      node.profile = {0, 0, std::ssize(steps)};
+      return;
+    }
+    std::array<int32_t, 1 << leaf_bits> counts = steps;
     std::partial_sum(counts.begin(), counts.end(), counts.begin());
     const int32_t least = std::ranges::min(counts);
     profile = {counts.back(), least, std::ranges::count(counts, least)};
@@ -91,7 +106,10 @@ void WindowCount::refresh(Node& node, int bits) {
       }
       profile.extend(child == nullptr ? level : child->profile);
       if (child != nullptr && child->profile == level) {
-        child.reset();
+        if (bits == leaf_bits + branch_bits && spare_leaves_.size() < most_spare_leaves) {
+          spare_leaves_.push_back(std::move(child));
+        }
+        child = nullptr;
       }
     }
   }

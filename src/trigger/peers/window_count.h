@@ -94,9 +94,10 @@ class WindowCount {
   Shortcut& shortcut_to(int64_t number) const {
     return shortcuts_[static_cast<uint64_t>(number) % shortcuts_.size()];
   }
-  static Node& descend(Node& from, int levels, int64_t number, bool to_leaf);
+  Node& descend(Node& from, int levels, int64_t number, bool to_leaf) const;
+  std::unique_ptr<Node> new_leaf() const;
   Leaf& open_leaf(int64_t number) const;
-  static void refresh(Node& node, int bits);
+  void refresh(Node& node, int bits) const;
   template <class Visit>
   void walk(SampleRange within, Visit& visit) const;
   template <class Visit>
@@ -110,6 +111,8 @@ class WindowCount {
   /// Changes to old leaves that are out of reach of the shortcuts. Most late triggers are saved before a
   /// question is asked, and then cost no leaf.
   mutable std::vector<Change> put_off_;
+  /// Leaves without steps. With fast sampling a leaf serves only a few windows, so they come and go often.
+  mutable std::vector<std::unique_ptr<Node>> spare_leaves_;
   int64_t newest_leaf_ = 0;
   std::unique_ptr<Branch> root_ = std::make_unique<Branch>();
 };
