@@ -51,7 +51,7 @@ struct Saved {
   std::vector<Gap> missing;  ///< Ascending and merged, unless it follows GapParts. Then it is not empty.
 
   Since<2> version_2;
-  std::vector<ListPrefix> lists;  ///< More of its packs.
+  absl::InlinedVector<ListPrefix, 4> lists;  ///< More of its packs.
 };
 
 /// Some of a record's gaps, in any order. The parts have a page each, and the Saved entry is in the last.

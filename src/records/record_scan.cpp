@@ -331,7 +331,7 @@ void RecordScan::join(PageBody& body) {
       record->packs.push_back(body.packs[pack]);
     }
     record->lists_in = saved.lists.empty() ? nullptr : lists;
-    record->lists = std::move(saved.lists);
+    record->lists.assign(saved.lists.begin(), saved.lists.end());
     record->missing = std::move(saved.missing);
     held_bytes_ += footprint(*record);
   }

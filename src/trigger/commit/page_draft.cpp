@@ -79,7 +79,12 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
   for (const Saved& saved : body_.saved) {
     finished.saved.push_back(saved.trigger);
   }
+  const size_t packs = body_.packs.size();
+  const size_t lists = body_.pack_lists.size();
   *this = {};
+  body_.packs.reserve(packs + packs / 2);
+  pack_places_.reserve(packs + packs / 2);
+  list_places_.reserve(lists + lists / 2);
   accepted_.reserve(finished.entries.size());
   body_.saved.reserve(finished.saved.size() + finished.saved.size() / 2);
   return finished;
