@@ -20,6 +20,11 @@ constexpr size_t most_shared_packs = 1U << 16;
 /// A long trigger may have this many times more.
 constexpr size_t long_trigger_factor = 6;
 
+/// What a job's pack costs the leader's thread to put into a page, in the units of a Budget.
+constexpr uint64_t work_per_pack = 8;
+/// While records take whole rounds, as when a dead node is given up, wishes get this part of a round on top.
+constexpr int64_t rounds_per_allowance = 4;
+
 /// Admission sees a job's age only once it is sealed.
 constexpr Duration longest_open = 100ms;
 
@@ -126,6 +131,11 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
     on_progress(progress);
   }
   notify_dependants();
+  const int64_t left_by_records = budget_.left();
+  if (budget_.is_spent() && open_windows_.next_close() > now_) {
+    budget_ = Budget(input.budget.left() / rounds_per_allowance);
+  }
+  const int64_t left_for_wishes = budget_.left();
   for (ModuleId module; module.value < input.refused_samples.size(); ++module) {
     shares_.charge(module, input.refused_samples[module.value], input.refused_samples[module.value]);
   }
@@ -136,7 +146,7 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   output.is_behind = !unplanned_.empty() || !extensions_.empty();
   output.due =
       budget_.is_spent() || !to_notify_.empty() ? now_ : std::min(output.due, open_windows_.next_close());
-  output.work = input.budget.left() - budget_.left();
+  output.work = (input.budget.left() - left_by_records) + (left_for_wishes - budget_.left());
 }
 
 /// In their order, after those that earlier rounds have left.
@@ -433,7 +443,7 @@ void Planner::conclude(Plan& trigger) {
     } else if (!packs.empty()) {
       record.lists.reserve(trigger.tasks.size());
       record.lists.push_back({task->packs, static_cast<uint32_t>(packs.size())});
-      budget_.spend(std::exchange(task->last_round, round_) == round_ ? 0 : packs.size());
+      budget_.spend(std::exchange(task->last_round, round_) == round_ ? 0 : work_per_pack * packs.size());
     }
     if (!task->gaps.empty()) {
       add_gaps(task->gaps, trigger, detector_, record.missing);

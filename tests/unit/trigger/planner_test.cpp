@@ -80,6 +80,26 @@ TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
   EXPECT_EQ(output_.records[0].lists.at(0).count, 3);
 }
 
+TEST_F(PlannerTest, NewTriggersArePlannedWhileThoseThatWereHeldUpGetTheirRecords) {
+  constexpr size_t held = 3 * Budget::for_a_loop / Budget::per_trigger;
+  for (size_t i = 0; i < held; ++i) {
+    wish(100us, {ModuleId{0}});
+  }
+  const Order order = run().at(0);
+  report(order, 2);
+  input_.budget = Budget();
+  wish(100us, {ModuleId{1}});
+  EXPECT_EQ(run().size(), 1);
+  EXPECT_FALSE(output_.is_behind);
+  size_t records = output_.records.size();
+  EXPECT_LT(records, held);
+  while (!output_.records.empty()) {
+    run();
+    records += output_.records.size();
+  }
+  EXPECT_EQ(records, held);
+}
+
 TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {
   wish(200ms, {ModuleId{0}});
   std::vector<Order> orders = run();
