@@ -22,7 +22,10 @@ void widen(SampleSet& spans, const SampleSet& more) {
 }  // namespace
 
 ClaimBook::ClaimBook(const Config& config, Epoch epoch)
-    : epoch_(epoch), readouts_(config.nodes_of(Role::readout).size()), demand_(config.detector.modules), listings_(config.detector.modules) {
+    : epoch_(epoch),
+      readouts_(config.nodes_of(Role::readout).size()),
+      demand_(config.detector.modules),
+      listings_(config.detector.modules) {
   std::map<std::vector<uint32_t>, uint32_t> known_groups;
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     const ModuleId module{static_cast<uint32_t>(group_of_.size())};

@@ -99,7 +99,7 @@ class ClaimBook {
   int64_t windows_ = 0;             ///< Of all groups.
   Demand demand_;
   std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
-  size_t ranges_left_ = 0;  ///< For the Keeps until the next review.
+  size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
   TriggerId secured_;
