@@ -11,8 +11,10 @@ constexpr Duration long_round_trip = 250us;
 constexpr uint64_t least_per_class = 24U << 10;
 /// Behind a slow port, a larger cap would only make urgent requests wait longer.
 constexpr Duration longest_prompt_reply = 40ms;
-/// After a loss each reply adds one part in this many, so that probing costs a tiny share of the packets.
+/// After an overflow each reply adds one part in this many, so that probing costs a tiny share of the packets.
 constexpr uint64_t growth_parts = 8192;
+/// Losses that are rarer than one in this many replies are the path's own, and no sign of a full queue.
+constexpr uint64_t replies_between_lone_losses = 1000;
 
 /// Bulk requests leave most of the cap free, which bounds how much they delay others.
 constexpr uint64_t bulk_part_of(uint64_t cap) {
@@ -49,12 +51,18 @@ void Cap::GiveBack::operator()(Cap* cap) const {
 void Cap::on_reply(const Reply& reply) {
   round_trip_ = std::min(round_trip_, reply.least_round_trip);
   bytes_until_next_cut_ -= std::min(bytes_until_next_cut_, reply.bytes);
-  if (reply.was_lost && bytes_until_next_cut_ == 0) {
-    has_seen_loss_ = true;
+  const bool is_overflow = reply.was_lost && replies_until_loss_is_lone_ > 0;
+  if (reply.was_lost) {
+    replies_until_loss_is_lone_ = replies_between_lone_losses;
+  } else if (replies_until_loss_is_lone_ > 0) {
+    --replies_until_loss_is_lone_;
+  }
+  if (is_overflow && bytes_until_next_cut_ == 0) {
+    has_overflowed_ = true;
     bytes_until_next_cut_ = on_long_path_;
     on_long_path_ = std::max(least, on_long_path_ / 2);
   } else if (lent_ + reply.bytes >= bulk_part_of(on_long_path_)) {
-    const uint64_t step = has_seen_loss_ ? on_long_path_ / growth_parts : std::min(reply.bytes, least) / 8;
+    const uint64_t step = has_overflowed_ ? on_long_path_ / growth_parts : std::min(reply.bytes, least) / 8;
     on_long_path_ = std::clamp(
         reply.took < longest_prompt_reply ? on_long_path_ + step : on_long_path_ - step, least, most);
   }

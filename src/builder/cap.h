@@ -12,8 +12,8 @@ namespace pluck {
 ///
 /// No one figure serves every network. On a short path it is half of a shallow switch queue, which then holds
 /// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap grows
-/// while it is used and replies are prompt. As in TCP, it grows quickly until the first loss, and each loss
-/// halves it.
+/// while it is used and replies are prompt. As in TCP, it grows quickly until the first overflow, and each
+/// overflow halves it. A lone loss is not taken for one, since the cap grows back only slowly.
 class Cap {
  public:
   static constexpr uint64_t least = 128U << 10;
@@ -48,7 +48,8 @@ class Cap {
   ByClass<uint64_t> lent_to_;
   Duration round_trip_ = Duration::max();  ///< The least of any connection.
   uint64_t on_long_path_ = least;
-  bool has_seen_loss_ = false;
+  bool has_overflowed_ = false;
+  uint64_t replies_until_loss_is_lone_ = 0;
   uint64_t bytes_until_next_cut_ = 0;  ///< One overflow hits many connections, and halves the cap once.
 };
 

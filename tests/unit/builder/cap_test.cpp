@@ -148,12 +148,24 @@ TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
 }
 
 TEST(Cap, ARareLossCostsNothing) {
-  Path path(300e6, 3ms);
-  path.jitter = 4ms;
-  path.pull_for(1s);
-  for (int loss = 0; loss < 5; ++loss) {
-    path.cap.on_reply({0, 3ms, 3ms, true});
-    EXPECT_GT(path.pull_for(1s), 0.95);
+  for (const auto& [rate, jitter] : {std::pair{300e6, 4ms}, std::pair{150e6, 40ms}}) {
+    Path path(rate, 3ms);
+    path.jitter = jitter;
+    path.pull_for(2s);
+    for (int loss = 0; loss < 5; ++loss) {
+      path.cap.on_reply({0, 3ms, 3ms, true});
+      EXPECT_GT(path.pull_for(500ms), 0.95) << rate << " B/s";
+    }
+  }
+}
+
+TEST(Cap, FillsALongPathWithADeepQueue) {
+  for (const double rate : {25e6, 300e6, 1250e6}) {
+    for (const Duration round_trip : {500us, 3000us}) {
+      Path path(rate, round_trip);
+      path.pull_for(2s);
+      EXPECT_GT(path.pull_for(500ms), 0.95) << rate << " B/s, " << round_trip.count() << " ns";
+    }
   }
 }
 
