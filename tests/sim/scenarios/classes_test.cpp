@@ -143,9 +143,13 @@ TEST_P(Scenario, ASizeableTriggerDoesNotWaitForALargeOne) {
   tap.held_up = JobClass::bulk;
   const Decision large = decision(AllModules{}, -10ms, 1500ms);
   const Decision tail = decision(AllModules{}, -10ms, 400ms);
+  const Decision whole = decision(module(0), -10ms, 1500ms);
   accepted(trial.submit(large));
   EXPECT_EQ(answered(trial.submit(tail)).complete, true);
   EXPECT_EQ(tap.samples_in(JobClass::normal), 3 * 4000);
+
+  trial.run_for(250ms);
+  EXPECT_EQ(answered(trial.submit(whole)).complete, true);
 }
 
 TEST_P(Scenario, AShortWindowOnAllModulesIsNoBulkWork) {

@@ -76,8 +76,8 @@ class Port final : public World {
     closing_.push_back(peer);
   }
   size_t queued_bytes(Peer /*peer*/) const override { return 0; }
-  std::optional<TcpCounters> counters(Peer /*peer*/) const override {
-    return TcpCounters{.least_round_trip = round_trip};
+  std::optional<TcpCounters> counters(Peer peer) const override {
+    return TcpCounters{.least_round_trip = is_on_own_host(peer) ? tick : round_trip};
   }
 
   void transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> /*payload*/) override {
@@ -88,6 +88,8 @@ class Port final : public World {
   }
 
  private:
+  bool is_on_own_host(Peer peer) const { return config_.nodes[peer.value].host == config_.nodes.back().host; }
+
   struct Reply {
     Peer peer;
     Message message;
@@ -116,7 +118,7 @@ class Port final : public World {
       }
     }
     Reply sent{peer, {Fetched::kind, encode(reply), Bytes::join(payload)}};
-    if (config_.nodes[peer.value].host == config_.nodes.back().host) {
+    if (is_on_own_host(peer)) {
       loopback_.push_back(std::move(sent));
     } else if (narrow.contains(peer)) {
       sent.through_at = (uplink_.empty() ? now_ : uplink_.back().through_at) + time_for(sent, narrow_rate);
