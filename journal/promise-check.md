@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 A model that wrote none of the product did this check, on a 32-core virtual machine that was shared with builds and tests.
-The sections are in order of time. [The last section](#identities-holes-salvage-clocks-and-down) has the present state.
+The sections are in order of time. [The last two sections](#identities-holes-salvage-clocks-and-down) have the present state.
 
 ## The promises, and how a history breaks each
 
@@ -416,3 +416,36 @@ Seeds 1 to 4 ran on f80d01d, and seed 5 on 1430827 with the first fix below. The
 - With one of three nodes retired and the other two wiped, the cluster starts at run 1 with no alarm, although the retired folder has an old log.
 - A machine that only runs clients reads an edited file as it is while no trigger node answers.
 - Real UDP links, slow name servers and unmounted disks were not tried here.
+
+## The data path by group and host
+
+A model that wrote none of this path checked the four promises with the recorder and checker of `tests/cluster`, on one busy machine. Six striped
+data hosts and three control hosts had a network namespace each. The load was light, 300 Hz on 24 links, and waits were not judged.
+**No promise was broken,** and nothing was `busy`. `test_striped_faults.py` keeps the first three rows.
+
+| Faults | Gaps |
+|---|---|
+| A host is lost with its rings and disk, and replaced after more than a buffer: alone, and with a takeover and a roll in either order | Only its own links, in records that were not yet saved |
+| A host is cut off for less than a buffer, through a takeover and a roll | None |
+| Three builders freeze for more than a buffer while no part can end, with and without a takeover | None |
+| A lost host, with nine pauses of other builders and storage nodes, two takeovers, a roll and windows of 1.5 s on all modules. Two seeds at 600 Hz gave 26,183 records. | Only its own links |
+
+### Tests that changed with it
+
+No fault test's limit, timing or seed was loosened. The simulator's limit on events rises only above 160 nodes, which no older trial has.
+The slower ports of `test_congestion.py` still test the cap: with a fixed one of 4 MiB they drop 6.4%, against a limit of 0.1%.
+
+Three tests had lost strictness, and have it back:
+
+- **A rare loss of a packet was no longer free,** and its test had been given a tenth of the jitter. With the old jitter, five lone losses in 2.5 s took the
+  model's port of 300 MB/s from 61% to 2%. A lone loss now leaves the cap alone. That costs 6 to 23 more lost replies in the first 2 s behind a shallow queue.
+- A long window on one module must not wait for a large trigger that is stuck. It does not.
+- The fetcher's model gave a source on its own host the round trip of the others, so one test could not fail.
+
+What the credit and the lanes did, and the product no longer does:
+
+- Behind a queue of 256 kB, on paths of 0.5 and 3 ms, the credit lost nothing and filled the port. In the model the cap loses 0.1 to 0.4% of
+  the replies, and after 2 s uses 39 to 100% of the port. On short paths it still loses nothing.
+- With replies that take 3 to 43 ms, a builder pulls about 180 MB/s, where it filled 300.
+- The cap does not follow a short path that becomes long.
+- The busiest modules of Zipf traffic were never set apart. Now any module over its share is bulk.

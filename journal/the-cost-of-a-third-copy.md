@@ -44,3 +44,23 @@ in 4 runs of 6 and 88ce916 in 5.
 
 The disks take 8% more: 78 bytes a record at 450 kHz, and 110 at 20 kHz. So a disk that limits the rate does so that much
 sooner, and the best figures of 88ce916 should not be assumed for this build.
+
+## With the new data path
+
+The same command on a third such machine, without the trace of the disk. 6aa995c plans by group and makes parts by host. No run had a
+refusal, an incomplete record or a fault in its samples.
+
+| Build | Wait at 450 kHz | Held | Stored, GB | Leader, cores | Builders, cores | Storage, cores | Starved, s |
+|---|---|---|---|---|---|---|---|
+| 88ce916 | 19 / 31 / 74 | yes | 13.2 | 1.33 | 0.91 | 0.89 | 1 |
+| 6aa995c | 19 / 451 / 570 | **no** | 14.2 | 1.38 | 0.91 | 0.92 | 1 |
+| 88ce916 | 19 / 28 / 62 | yes | 13.1 | 1.32 | 0.92 | 0.86 | 1 |
+| 6aa995c | 19 / 32 / 62 | yes | 14.2 | 1.36 | 0.90 | 0.90 | 4 |
+| 88ce916 | 18 / 35 / 66 | yes | 13.1 | 1.29 | 0.91 | 0.87 | 4 |
+| 6aa995c | 19 / 31 / 64 | yes | 14.2 | 1.35 | 0.93 | 0.96 | 1 |
+
+The new path held in 2 runs of 3, and stores no more than the builds above. Its leader takes about 3% more than 88ce916's.
+
+The failed run waited for storage. Its `store` stage had a p99 of 109 ms against 6 in the other two, its longest commit took 430 ms, and its
+storage nodes grew to 84 MB against 20 and 27. Its `queue` and `fetch` stages had their usual p99 of 5 ms. 81408e1 failed in the same way on the first machine,
+before the new path, and also in the second run on a fresh disk. So the disk is the likely cause, but that is not proven.

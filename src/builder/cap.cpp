@@ -11,7 +11,8 @@ constexpr Duration long_round_trip = 250us;
 constexpr uint64_t least_per_class = 24U << 10;
 /// Behind a slow port, a larger cap would only make urgent requests wait longer.
 constexpr Duration longest_prompt_reply = 40ms;
-/// After an overflow each reply adds one part in this many, so that probing costs a tiny share of the packets.
+/// After an overflow each reply adds one part in this many, so that probing costs a tiny share of the
+/// packets.
 constexpr uint64_t growth_parts = 8192;
 /// Losses that are rarer than one in this many replies are the path's own, and no sign of a full queue.
 constexpr uint64_t replies_between_lone_losses = 1000;
