@@ -229,7 +229,7 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   Progress progress{order.task};
   for (Part& part : report.parts) {
     if (part.pack.blob.size > 0) {
-      progress.packs.push_back(std::move(part.pack));
+      progress.packs.push_back(part.pack);
     }
     progress.gaps.insert(progress.gaps.end(), part.gaps.begin(), part.gaps.end());
     if (!part.deferred.empty()) {
