@@ -1,4 +1,8 @@
 // Leaders that come and go, and what clients hear meanwhile.
+#include <optional>
+#include <vector>
+
+#include "format/builder_messages.h"
 #include "format/storage_messages.h"
 #include "sim/scenarios/scenario.h"
 
@@ -145,6 +149,37 @@ TEST_P(Scenario, AJobOfAnEarlierEpochIsNotTakenForOneOfThisEpoch) {
   trial.run_for(250ms);
   EXPECT_THAT(gaps_of(trial.submit(decision(module(3)))), IsEmpty());
   EXPECT_THAT(gaps_of(second_job), IsEmpty());
+}
+
+TEST_P(Scenario, AReportOfAnEarlierEpochDoesNotFinishTheJobThatNowHasItsNumber) {
+  Trial& trial = begin();
+  answered(trial.submit(decision(module(0))));
+
+  // The second job's report arrives just before that of the next epoch's second job.
+  std::optional<JobDone> late;
+  bool has_arrived = false;
+  const auto tap = trial.cluster.network.tap;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    tap(from, to, messages);
+    const Message message = messages.front();
+    dispatch<JobDone>(message, [&](const JobDone& report) {
+      if (!late) {
+        late = report;
+        messages.clear();
+      } else if (report.epoch > late->epoch && report.number == late->number) {
+        messages.insert(messages.begin(), Message{JobDone::kind, encode(*late)});
+        has_arrived = true;
+      }
+    });
+  };
+  const Attempt& interrupted = accepted(trial.submit(decision(module(0))));
+  trial.await("the second report", [&] { return late.has_value(); });
+  lose_trigger_nodes_and_etcd();
+  EXPECT_THAT(gaps_of(interrupted), IsEmpty());
+  EXPECT_FALSE(has_arrived);
+  EXPECT_THAT(gaps_of(trial.submit(decision(module(3)))), IsEmpty());
+  EXPECT_TRUE(has_arrived);
+  trial.cluster.network.tap = tap;
 }
 
 TEST_P(Scenario, ANewLeaderFinishesATriggerThatHasWaitedForLongerThanKeysAreRemembered) {

@@ -70,6 +70,16 @@ TEST_F(HoldTest, AClaimThatStandsIsCopiedAtHalfTheBuffer) {
   EXPECT_EQ(metric("frames_held_total"), 4);
 }
 
+TEST_F(HoldTest, ClaimedFramesAreCopiedWhenTheClockAndTheLinksGoBack) {
+  run_until(200);
+  keep({at(64, 192)});
+  ASSERT_EQ(metric("frames_held_total"), 0);
+  // By whole turns of the ring, so that the node has woken before the links come to the claimed slots.
+  set_back = 6 * ring(0).slots() * frame_samples;
+  run_until(12'000);
+  EXPECT_EQ(fetch(on_link(0, 64, 192)), complete);
+}
+
 TEST_F(HoldTest, AnOutageLosesNothingThoughTheOldestClaimKeepsChanging) {
   run_until(1024);
   for (int64_t begin = 128; begin < 1024; begin += 64) {

@@ -52,7 +52,7 @@ class ReadoutRig : public HeapRings, private World {
       ++time;
       for (uint32_t link = 0; link < layout.links.size(); ++link) {
         if (!silent.contains(link)) {
-          write(link, at(time - 1, time));
+          write(link, at(time - set_back - 1, time - set_back));
         }
       }
       if (!paused && wake <= now()) {
@@ -126,6 +126,7 @@ class ReadoutRig : public HeapRings, private World {
 
   std::vector<std::byte> hold_memory;
   int64_t time = 0;
+  int64_t set_back = 0;  ///< How far the host's clock and the links' timestamps are behind `time`.
   std::set<uint32_t> silent;
   bool warm = true;
   bool paused = false;
@@ -140,7 +141,7 @@ class ReadoutRig : public HeapRings, private World {
   }
 
   Instant now() const override { return Instant{1h + time * 1ms}; }
-  DetectorTime clock() const override { return config.detector.time_of(t0 + time); }
+  DetectorTime clock() const override { return config.detector.time_of(t0 + (time - set_back)); }
   uint64_t random() override { return 0; }
   void keep_open(Peer /*dialled*/) override {}
   bool is_open(Peer /*peer*/) const override { return true; }

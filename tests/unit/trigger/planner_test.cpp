@@ -42,6 +42,17 @@ class PlannerTest : public testing::Test {
     now_ += then;
     return output_.orders;
   }
+  /// The bytes that jobs are asked to fetch for a long window, which is open to others for 15 ms.
+  uint64_t plan_long_window(SampleIndex end) {
+    input_.wishes.push_back({++last_, {end - 500ms / 1us, end}, {ModuleId{0}}});
+    uint64_t bytes = 0;
+    for (const Duration until_next_round : {5ms, 0ms}) {
+      for (const Order& order : run(until_next_round)) {
+        bytes += order.bytes;
+      }
+    }
+    return bytes;
+  }
 
   Instant now_{1h};
   TriggerId last_ = trigger_id(RunNumber{1}, 0);
@@ -117,6 +128,22 @@ TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) 
   EXPECT_TRUE(run().empty());
   ASSERT_EQ(output_.records.size(), 1);
   EXPECT_EQ(output_.records[0].lists.at(0).count, orders.size() + 1);
+}
+
+TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
+  const SampleIndex end{now_.time_since_epoch() / 1us};
+  ASSERT_EQ(plan_long_window(end), 100'000'000);
+  ASSERT_EQ(plan_long_window(end), 0);
+  input_.forget = true;
+  EXPECT_EQ(plan_long_window(end), 100'000'000);
+}
+
+TEST_F(PlannerTest, ALongWindowIsFetchedAgainForAnotherRun) {
+  const SampleIndex end{now_.time_since_epoch() / 1us};
+  ASSERT_EQ(plan_long_window(end), 100'000'000);
+  ASSERT_EQ(plan_long_window(end), 0);
+  last_ = trigger_id(RunNumber{2}, 0);
+  EXPECT_EQ(plan_long_window(end), 100'000'000);
 }
 
 TEST_F(PlannerTest, AModuleIsNormalAgainAsSoonAsTheHotRegionHasMovedOn) {
