@@ -14,7 +14,9 @@ PageBody some_body() {
     const TriggerId trigger = trigger_id(RunNumber{1}, number);
     body.accepted.push_back(
         {trigger, {.key = "k", .t = detector_time(1000) + 1us * number}, 0, {ModuleId{7}}});
-    body.saved.push_back({trigger, {0}});
+    Saved& saved = body.saved.emplace_back();
+    saved.trigger = trigger;
+    saved.packs.push_back(0);
   }
   return body;
 }
