@@ -211,12 +211,12 @@ TEST_P(Scenario, AKeyIsKeptForAsLongAsASearchForItsRetryWaitsForAPage) {
   config.hold = 6s;
   Trial& trial = begin(config);
   const auto set_read_errors = [&](double chance) {
-    for (const Node& node : config.nodes_of(Role::storage)) {
+    for (const Node& node : trial.config.nodes_of(Role::storage)) {
       trial.cluster.disk(StorageId{node.index}).conditions.read_errors = chance;
     }
   };
   // A leader that has only just read the log must search it for any old time.
-  for (const Node& node : config.nodes_of(Role::trigger)) {
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
     trial.faults.crash(node, 50ms);
   }
   answered(trial.submit(decision(), 0));

@@ -30,13 +30,13 @@ TEST_P(Scenario, ARetryThatIsSoughtInTheLogWhileItsFirstAttemptIsSavedIsStillARe
   config.hold = 6s;
   Trial& trial = begin(config);
   const auto set_read_errors = [&](double chance) {
-    for (const Node& node : config.nodes_of(Role::storage)) {
+    for (const Node& node : trial.config.nodes_of(Role::storage)) {
       trial.cluster.disk(StorageId{node.index}).conditions.read_errors = chance;
     }
   };
   for (int times = 0; times < 20; ++times) {
     // Only a leader that has just read the log must search it for a time that no earlier decision had.
-    for (const Node& node : config.nodes_of(Role::trigger)) {
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
       trial.faults.crash(node, 50ms);
     }
     answered(trial.submit(decision(), 0));
