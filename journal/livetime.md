@@ -60,3 +60,8 @@ keeps where its last gap ended, and the leader logs the length that was lost. In
 One event for each gap could be 15,000 a second on the full detector, so a module's gaps are joined for a second.
 
 The test of a window with no sample uses `down --force`, which 88ce916 lacks, so that fault was only read there.
+
+At first every gap that was learnt of after a run's end was added to that run. With a link that kept dropping frames, an export made
+straight after `run stop` then disagreed with `pluck livetime`, which a test of export caught. Gathered gaps are now logged before any command,
+and only stalls and gaps of 0.25 s or more are added later. Holding the run in `stopping` until every link has reported would make all figures
+final, and was not built.

@@ -102,6 +102,7 @@ void Leader::on_command(Peer peer, const Command& command) {
     departures_.begin(peer, command.tag, *depart);
     return;
   }
+  dead_time_.flush_skips(now_);
   runs_.on_command(peer, command);
   if (std::holds_alternative<SetExcluded>(command.action)) {
     planner_.forget_all();

@@ -5,6 +5,8 @@ namespace {
 
 /// The skips of a module that keeps losing samples are logged this often, as one stretch of their length.
 constexpr Duration skip_interval = 1s;
+/// A shorter gap that is learnt of after its run's end does not change figures that may have been exported.
+constexpr Duration least_late_gap = 250ms;
 
 std::optional<RunNumber> open_run_of(const LogState& state) {
   return is_open(state.phase) ? std::optional(state.run) : std::nullopt;
@@ -105,8 +107,17 @@ void DeadTimeLog::log_skips(Instant now) {
     if (open_run_ && !spells_.contains({DeadCause::link, module})) {
       log_.append({*open_run_, clock_.at(now), dead});
     }
-    log_in_ended_run(dead);
+    if (lost.ranges.front().size() >= least_late_gap) {
+      log_in_ended_run({DeadCause::link, lost.ranges.front(), module});
+    }
   }
+}
+
+void DeadTimeLog::flush_skips(Instant now) {
+  for (auto& [module, skips] : skips_) {
+    skips.quiet_until = now;
+  }
+  log_skips(now);
 }
 
 void DeadTimeLog::log_in_ended_run(const DeadTime& dead) {

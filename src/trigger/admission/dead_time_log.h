@@ -25,6 +25,8 @@ class DeadTimeLog {
   void update(const Inhibits& inhibits, Instant now);
   /// A link of the module has left out these samples, by the run clock.
   void note_skip(ModuleId module, TimeRange during) { skips_[module].unlogged.add(during); }
+  /// Logs the skips that are being gathered. Call it before a run ends, so that its figures are final.
+  void flush_skips(Instant now);
 
  private:
   struct Skips {
