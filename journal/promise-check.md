@@ -449,3 +449,8 @@ What the credit and the lanes did, and the product no longer does:
 - With replies that take 3 to 43 ms, a builder pulls about 180 MB/s, where it filled 300.
 - The cap does not follow a short path that becomes long.
 - The busiest modules of Zipf traffic were never set apart. Now any module over its share is bulk.
+
+## The soak on the new data path
+
+`soak --power --seconds 240` ran once on 895e324, beside other tests: 4.46 million records, 30 episodes of faults, and every promise held. One
+change to the source followed, in when a run's gaps are logged as dead time.
