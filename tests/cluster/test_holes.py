@@ -14,18 +14,33 @@ from harness.web import Site
 from test_python import pluck  # noqa: F401
 
 
-def take_run(cluster, count, prefix="key"):
-    """Each trigger has pages and a pack of its own. Returns the decisions, once the run has stopped."""
-    client, lines = cluster.client(), []
-    for number in range(1, count + 1):
-        lines.append(decision(f"{prefix}-{number:03}", modules=[number % 2]))
-        client.feed(lines[-1])
-        while len(client.heard("saved")) < number:
-            assert client.process.poll() is None and not client.heard("refused")
-            time.sleep(0.002)
+def feed(client, number, prefix="key"):
+    """Its window is frames away from those of all decisions that were saved before the call."""
+    time.sleep(0.005)
+    line = decision(f"{prefix}-{number:03}", modules=[number % 2])
+    client.feed(line)
+    return line
+
+
+def save(client, number, prefix="key"):
+    """No other trigger shares its pages or its pack. Its decision and its record may share a page."""
+    line = feed(client, number, prefix)
+    client.wait_for("saved", number, every=0.002)
+    return line
+
+
+def end_run(cluster, client):
     client.finish()
     cluster.stop_run()
     cluster.wait_for_two_copies()
+    blobs.wait_for_third_copies(cluster)
+
+
+def take_run(cluster, count, prefix="key"):
+    """Returns the decisions, once the run has stopped."""
+    client = cluster.client()
+    lines = [save(client, number, prefix) for number in range(1, count + 1)]
+    end_run(cluster, client)
     return lines
 
 
@@ -98,9 +113,19 @@ def test_a_lost_page_costs_only_its_own_record(cluster, pluck):  # noqa: F811
 
 
 def test_a_trigger_whose_record_was_in_a_lost_page_is_never_recorded_again(cluster):
-    lines = take_run(cluster, 3)
+    client = cluster.client()
+    lines = [save(client, 1)]
+    resume = cluster.pause(*cluster.names("builder"))  # So the decision's page commits without the record.
+    lines.append(feed(client, 2))
+    client.wait_for("accepted", 2)
+    assert len(client.heard("saved")) == 1
+    resume()
+    client.wait_for("saved", 2)
+    lines.append(save(client, 3))
+    end_run(cluster, client)
     pages = blobs.pages(cluster)
     accepted, next_accepted = (blobs.page_with(cluster, key).page for key in ("key-002", "key-003"))
+    assert next_accepted > accepted + 1
     cold_start_without(cluster, *(pages[number] for number in range(accepted + 1, next_accepted)))
     cluster.start_run()
     listed, named = partly(cluster, "list", "--run", 1)
@@ -118,20 +143,20 @@ def test_a_trigger_whose_record_was_in_a_lost_page_is_never_recorded_again(clust
 
 def test_the_pages_that_only_a_lost_one_named_are_found(cluster):
     """Page 64 has the catalog of all before it, page 56 a part of that, and page 3 the run's settings."""
-    take_run(cluster, 60)
+    take_run(cluster, 70)  # Each trigger has at least one page, so page 64 is not the last.
     whole = cluster.read_run(1)
     pages = blobs.pages(cluster)
     lost = [pages[number] for number in (3, 56, 63, 64)]
     cold_start_without(cluster, *lost)
-    done = cluster.pluck("get", "--run", 1, "1-60", "--json", expect=None)
+    done = cluster.pluck("get", "--run", 1, "1-70", "--json", expect=None)
     given = json_lines(done)
-    assert len(given) >= 56 and all(record in whole.records for record in given)
-    assert (done.returncode == 0) == (len(given) == 60)
+    assert len(given) >= 66 and all(record in whole.records for record in given)
+    assert (done.returncode == 0) == (len(given) == 70)
     assert "log pages 3, " in partly(cluster, "livetime", "--run", 1)[1]
     report = partly(cluster, "verify", "--run", 1)[0][0]
     assert report["lost"]["log_pages"] == [[3, 3], [56, 56], [63, 64]] and not report["lost"]["settings"]
     named = [number for first, last in report["lost"]["records"] for number in range(first, last + 1)]
-    assert sorted(named + [record["trigger"] for record in given]) == list(range(1, 61))
+    assert sorted(named + [record["trigger"] for record in given]) == list(range(1, 71))
 
 
 def test_a_run_whose_end_and_whose_head_are_lost_can_be_exported(cluster):
@@ -147,16 +172,22 @@ def test_a_run_whose_end_and_whose_head_are_lost_can_be_exported(cluster):
 
 @pytest.mark.parametrize("found_by", ["scrub", "export"])
 def test_a_lost_pack_costs_only_its_own_samples(cluster, pluck, found_by):  # noqa: F811
-    take_run(cluster, 5)
+    client, names = cluster.client(), {}
+    for each in range(1, 6):
+        save(client, each)
+        names[each] = {pack.name for pack in blobs.packs(cluster, 1)}
+    end_run(cluster, client)
     whole = cluster.read_run(1)
     cluster.pluck("export", "--run", 1, "early")
-    lost = blobs.packs(cluster, 1)[2]
-    lost.destroy()
+    number = 3
+    for pack in blobs.packs(cluster, 1):  # A job that was done twice leaves a pack that no record names.
+        if pack.name in names[number] - names[number - 1]:
+            pack.destroy()
     if found_by == "scrub":
         assert "1 pack of run 1" in eventually(lambda: loss_alarm(cluster), "the alarm")
 
     ((summary,), named) = partly(cluster, "export", "--run", 1, "a")
-    ((number, _),) = summary["lost"]["samples_of_records"]
+    assert summary["lost"]["samples_of_records"] == [[number, number]]
     assert f"samples of record {number}" in named and manifest(cluster.root / "a")["lost"] == summary["lost"]
     intact = [record for record in whole.records if record["trigger"] != number]
     assert partly(cluster, "get", "--run", 1, "1-5")[0] == intact

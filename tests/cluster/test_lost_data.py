@@ -6,6 +6,7 @@ import time
 import pytest
 
 from checker.detector import SECOND
+from harness import blobs
 from harness.client import decision
 from harness.disks import segment_files, stored_bytes
 from harness.waiting import eventually, now
@@ -217,15 +218,14 @@ def test_verify_fails_while_a_copy_is_missing(running):
 def test_a_record_whose_copies_are_all_bad_is_an_error_and_never_wrong_samples(running):
     cluster = running(storage=2)
     (outcome,) = cluster.submit(decision("k", now() + SECOND, before=SECOND // 2, modules="all"))
-    record = cluster.record(outcome)
+    cluster.record(outcome)
     cluster.check()
-    # A piece's first values are the only ones that it stores uncompressed.
-    samples = cluster.detector.values(0, record["fragments"][0]["spans"][0]["first"], 8)[:16]
     resume = cluster.pause("storage-0", "storage-1")
-    for name in ("storage-0", "storage-1"):
-        damage_files(
-            cluster, name, lambda file: overwrite(file, 0, file.read_bytes().replace(samples, samples[::-1]))
-        )
+    # Nearly all of a large pack is samples, however they are encoded.
+    packs = blobs.packs(cluster, 1)
+    for pack in packs:
+        if len(pack.data) > max(len(other.data) for other in packs) // 2:
+            pack.destroy()
     resume()
     assert cluster.pluck("get", "--run", 1, "--json", 1, expect=1).stdout == ""
     cluster.pluck("verify", "--run", 1, expect=1)

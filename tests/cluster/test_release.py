@@ -246,7 +246,11 @@ def test_damaged_copies_are_refused(cluster):
 @pytest.mark.smoke
 def test_space_comes_back_also_on_a_node_that_was_down(running):
     cluster = running(detector=HEAVY)
-    assert set(play(cluster, 160)) == {"saved"}
+    results = play(cluster, 160)
+    while set(results) == {"saved"} and used(cluster) <= 60_000_000:  # However well they compress.
+        results += play(cluster, 20)
+    assert set(results) == {"saved"}
+    count = len(results)
     cluster.pluck("run", "roll")
     cluster.runs = [2]
     kept = cluster.submit(decision("kept", modules="all"))[0]
@@ -256,14 +260,14 @@ def test_space_comes_back_also_on_a_node_that_was_down(running):
     down = max(cluster.names("storage"), key=lambda name: used(cluster, name))
     cluster.kill(down)
     release(cluster, "a", "b", "--dry-run")
-    assert len(cluster.objects("get", "--run", 1, 160)) == 1 and before > 60_000_000
+    assert len(cluster.objects("get", "--run", 1, count)) == 1 and before > 60_000_000
     release(cluster, "a", "b")
     eventually(lambda: used(cluster) - used(cluster, down) < before / 10, "space to come back")
     cluster.start(down)
     eventually(lambda: used(cluster) < before / 10, "space to come back on the node that was down")
     cluster.wait_for_two_copies()
     assert cluster.verifies(2) and cluster.record(kept)["complete"]
-    assert len(cluster.objects("list", "--run", 1)) == len(exported(cluster.root / "a")) == 160
+    assert len(cluster.objects("list", "--run", 1)) == len(exported(cluster.root / "a")) == count
     for command in (["get", 1], ["export", "a"], ["export", "c"]):
         assert "released" in cluster.pluck(*command, "--run", 1, expect=1).stderr
     assert "before" in release(cluster, "a", "b").stdout

@@ -4,11 +4,11 @@ import re
 import shutil
 import struct
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 
+from harness import blobs
 from harness.client import decision
 from harness.disks import preloading
 from harness.folders import back_up, put_in_place
@@ -49,7 +49,7 @@ def lose_the_tail(cluster):
     """Run 1 goes on and run 2 begins while the third node is away. Returns what that node knows of."""
     fill(cluster)
     known = listed(cluster, 1)
-    time.sleep(0.3)  # For the third copies.
+    blobs.wait_for_third_copies(cluster)
     cluster.kill("storage-2")
     fill(cluster)
     cluster.stop_run()
@@ -140,7 +140,7 @@ def page_ends(cluster):
 def test_damage_to_every_copy_of_the_last_pages_is_not_taken_for_a_torn_write(cluster, pages):
     fill(cluster)
     cluster.stop_run()
-    time.sleep(0.3)  # For the third copies.
+    blobs.wait_for_third_copies(cluster)
     cluster.kill_everything()
     copies = list(page_ends(cluster))
     for number, file, place in copies:

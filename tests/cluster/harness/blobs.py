@@ -5,6 +5,7 @@ import struct
 from dataclasses import dataclass, field
 
 from .disks import segment_files
+from .waiting import eventually
 
 HEADER = struct.Struct("<4sHHIIIIQQQQ")
 HEADER_BYTES = 72
@@ -14,6 +15,7 @@ HEADER_BYTES = 72
 class Blob:
     run: int  # Of a pack.
     page: int  # 0 for a pack.
+    name: tuple
     data: bytes
     places: list = field(default_factory=list)  # (file, offset of the data)
 
@@ -29,18 +31,31 @@ def stored_blobs(cluster):
     blobs = {}
     for file in (file for name in cluster.names("storage") for file in segment_files(cluster.folder(name))):
         data = file.read_bytes()
-        for found in re.finditer(b"PLKE", data):
+        for found in re.finditer(b"PLKE(?=.{68})", data, re.DOTALL):  # The file may end in a write.
             _, _, kind, offset, size, _, run, _, page, *name = HEADER.unpack_from(data, found.start())
             if offset == found.start():  # A footer repeats the headers elsewhere.
                 start = offset + HEADER_BYTES
-                blob = Blob(run, page if kind else 0, data[start : start + size])
-                blobs.setdefault(tuple(name), blob).places.append((file, start))
+                blob = Blob(run, page if kind else 0, tuple(name), data[start : start + size])
+                blobs.setdefault(blob.name, blob).places.append((file, start))
     return [blobs[name] for name in sorted(blobs)]
 
 
 def pages(cluster):
     """By number. The log must have had no takeover that left pages behind."""
     return {blob.page: blob for blob in stored_blobs(cluster) if blob.page}
+
+
+def wait_for_third_copies(cluster):
+    """Of every page so far. A page commits on two copies, and the third follows in its own time."""
+    newest = max(pages(cluster))
+
+    def are_stored():
+        on_three = {
+            blob.page for blob in stored_blobs(cluster) if len({file.parent for file, _ in blob.places}) == 3
+        }
+        return on_three >= set(range(1, newest + 1))
+
+    eventually(are_stored, "every page to have three copies")
 
 
 def packs(cluster, run):

@@ -81,9 +81,11 @@ class Client:
         self.wait_for("start")
         return self.heard("start")[0]["origin"]
 
-    def wait_for(self, kind, count=1):
+    def wait_for(self, kind, count=1, every=0.1):
         eventually(
-            lambda: len(self.heard(kind)) >= count or self.process.poll() is not None, f"{count} {kind}"
+            lambda: len(self.heard(kind)) >= count or self.process.poll() is not None,
+            f"{count} {kind}",
+            every=every,
         )
         self._listener.join(0 if self.process.poll() is None else None)
         assert len(self.heard(kind)) >= count, f"submit ended after {self._transcript.output[-5:]}"

@@ -2,10 +2,10 @@
 
 from checker.detector import MS, Detector
 from harness.client import window
+from harness.disks import stored_bytes
 from harness.waiting import eventually, now
 
 HEAVY = Detector(channels=16, buffer_s=2)
-STORED_RECORD_BYTES = 200_000
 QUOTA = 18 << 20
 
 
@@ -20,12 +20,11 @@ def play(cluster, count):
 
 def use_up_quota(cluster):
     """An unsaved record reserves more than it will take, so only an idle cluster's refusal is final."""
-    results = play(cluster, 250)
-    assert "saved" in results[:20]
+    assert "saved" in play(cluster, 250)[:20]
 
     def refuses_everything():
-        results.extend(play(cluster, 20))
-        assert 2 * results.count("saved") * STORED_RECORD_BYTES <= len(cluster.names("storage")) * QUOTA
-        return set(results[-20:]) == {"busy"}
+        latest = play(cluster, 20)
+        assert all(stored_bytes(cluster.folder(name)) <= QUOTA for name in cluster.names("storage"))
+        return set(latest) == {"busy"}
 
     eventually(refuses_everything, "the quota to be used up")
