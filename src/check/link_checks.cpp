@@ -14,28 +14,19 @@
 namespace pluck {
 namespace {
 
-/// A busy host holds a thread up for this long now and then.
-constexpr Duration shortest_queue = 50ms;
-/// A longer one helps only on a host that has far more work than cores.
-constexpr int ample_queue_bytes = 64 << 20;
-
-Finding check_queue(const Config& config, size_t links, const UdpSocket& socket) {
-  const int asked = wanted_queue_bytes(config.detector, links);
-  const int granted = socket.ask_for_queue(asked);
-  const int wanted = std::min(asked, ample_queue_bytes);
-  const Duration length = queue_length(config.detector, links, granted);
+Finding queue_finding(const Config& config, uint32_t readout, size_t links) {
+  const Result<int> granted = check_queue(config, readout);
+  if (!granted) {
+    return {"links", Verdict::fault, granted.error().message};
+  }
   int64_t limit = 0;
   std::ifstream("/proc/sys/net/core/rmem_max") >> limit;
-  const std::string text =
-      fmt::format("the kernel queues {:.0f} ms of a link's samples", seconds(length) * 1e3);
-  const std::string cure = fmt::format("`sysctl -w net.core.rmem_max={}`", wanted);
-  if (granted < wanted) {
-    return {"links", length < shortest_queue ? Verdict::fault : Verdict::note,
-            fmt::format("{}, and a longer delay of the link process loses packets; run {}", text, cure)};
-  }
-  if (limit < wanted) {
+  const std::string text = fmt::format("the kernel queues {:.0f} ms of a link's samples",
+                                       seconds(queue_length(config.detector, links, *granted)) * 1e3);
+  if (limit < needed_queue_bytes(config.detector, links)) {
     return {"links", Verdict::note,
-            fmt::format("{} for this user; nodes that run without CAP_NET_ADMIN need {}", text, cure)};
+            fmt::format("{} for this user; nodes that run without CAP_NET_ADMIN need {}", text,
+                        queue_remedy(config.detector, links))};
   }
   return {"links", Verdict::ok, text + ", and net.core.rmem_max is high enough"};
 }
@@ -100,7 +91,7 @@ Findings check_links(const Host& host) {
   if (!socket) {
     return {{"links", Verdict::fault, socket.error().message}};
   }
-  Findings findings{check_queue(config, links, *socket)};
+  Findings findings{queue_finding(config, fullest, links)};
   // An address that cannot be used is a fault of the ports.
   if (const Result<UdpAddress> bound = link_port_to_bind(config, fullest)) {
     findings.push_back(check_mtu(config.detector, narrowest_interface(*bound, *socket)));

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "core/bytes.h"
+#include "core/units.h"
 #include "format/link_report.h"
 
 namespace pluck {
@@ -11,6 +14,7 @@ struct Datagrams {
   PacketSource source;
   size_t each = SIZE_MAX;  ///< The length of each but the last.
   bool was_fragmented = false;
+  std::optional<DetectorTime> arrived_at = std::nullopt;  ///< By the host's clock, as the kernel noted it.
 };
 
 }  // namespace pluck

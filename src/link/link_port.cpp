@@ -19,6 +19,12 @@ constexpr size_t max_sockets = 128;
 constexpr double least_socket_bytes_per_second = 1e6;
 constexpr double least_queue_bytes = 4 << 20;
 constexpr double most_queue_bytes = 256 << 20;
+/// As in packaging/30-pluck.conf.
+constexpr int packaged_queue_bytes = 64 << 20;
+/// What the kernel charges a queue for a packet, however short it is.
+constexpr uint64_t least_packet_charge = 512;
+/// A busy host holds a thread up for this long now and then. See journal/real-links.md.
+constexpr Duration shortest_queue = 250ms;
 /// This leaves a thread time to catch up even if packets are small and come one by one. See
 /// journal/real-links.md.
 constexpr double thread_bytes_per_second = 200e6;
@@ -27,9 +33,12 @@ double bytes_per_second(const Geometry& geometry, size_t links) {
   return static_cast<double>(links * geometry.sample_bytes()) / seconds(geometry.sample_period);
 }
 
+/// How fast a socket's queue fills if each packet has a frame.
 double socket_bytes_per_second(const Geometry& geometry, size_t links) {
   const size_t sockets = sockets_for(geometry, links);
-  return bytes_per_second(geometry, (links + sockets - 1) / sockets);
+  const uint64_t charge = std::max<uint64_t>(geometry.frame_bytes(), least_packet_charge);
+  const size_t sharing = (links + sockets - 1) / sockets;
+  return static_cast<double>(sharing * charge) / seconds(frame_samples * geometry.sample_period);
 }
 
 /// Has the kernel compute a link's place in the layout, modulo the sockets. Both layouts deal a node evenly
@@ -83,7 +92,7 @@ size_t sockets_for(const Geometry& geometry, size_t links) {
   return std::clamp<size_t>(std::min(wanted, links), 1, max_sockets);
 }
 
-// A second's samples, and more for slow links, whose short packets cost the kernel many times their length.
+// A second's samples, and more for slow links, whose packets may be far shorter than a frame.
 int wanted_queue_bytes(const Geometry& geometry, size_t links) {
   return static_cast<int>(
       std::min(least_queue_bytes + socket_bytes_per_second(geometry, links), most_queue_bytes));
@@ -91,6 +100,31 @@ int wanted_queue_bytes(const Geometry& geometry, size_t links) {
 
 Duration queue_length(const Geometry& geometry, size_t links, int queue_bytes) {
   return from_seconds(queue_bytes / socket_bytes_per_second(geometry, std::max<size_t>(links, 1)));
+}
+
+Result<int> check_queue(const Config& config, uint32_t readout) {
+  const Result<UdpSocket> socket = UdpSocket::open();
+  PLUCK_TRY(socket);
+  const size_t links = config.links_of_readout(readout).size();
+  const int granted = socket->ask_for_queue(wanted_queue_bytes(config.detector, links));
+  if (granted >= needed_queue_bytes(config.detector, links)) {
+    return granted;
+  }
+  return failure(
+      "the kernel queues only {:.0f} ms of link-{}'s packets, and a longer delay of that process would lose "
+      "samples; as root, run {}, and put that setting in /etc/sysctl.d",
+      seconds(queue_length(config.detector, links, granted)) * 1e3, readout,
+      queue_remedy(config.detector, links));
+}
+
+int needed_queue_bytes(const Geometry& geometry, size_t links) {
+  return static_cast<int>(
+      std::min(socket_bytes_per_second(geometry, links) * seconds(shortest_queue) + 1, most_queue_bytes));
+}
+
+std::string queue_remedy(const Geometry& geometry, size_t links) {
+  return fmt::format("`sysctl -w net.core.rmem_max={}`",
+                     std::max(needed_queue_bytes(geometry, links), packaged_queue_bytes));
 }
 
 size_t threads_for(const Geometry& geometry, size_t links) {
@@ -101,6 +135,7 @@ size_t threads_for(const Geometry& geometry, size_t links) {
 Result<LinkPort> LinkPort::listen(const Config& config, uint32_t readout) {
   const Result<UdpAddress> address = link_port_to_bind(config, readout);
   PLUCK_TRY(address);
+  PLUCK_TRY(check_queue(config, readout));
   const auto refusal = [&] {
     return failure("cannot listen on the UDP port {}: {}", address->name, std::strerror(errno));
   };
@@ -112,6 +147,7 @@ Result<LinkPort> LinkPort::listen(const Config& config, uint32_t readout) {
     PLUCK_TRY(socket);
     port.queue_bytes = socket->ask_for_queue(wanted_queue_bytes(config.detector, links.size()));
     socket->set(IPPROTO_IP, IP_RECVFRAGSIZE, 1);
+    socket->set(SOL_SOCKET, SO_TIMESTAMPNS, 1);
     // The first socket shares the port only once it has it, or it would join another process's group.
     socket->set(SOL_SOCKET, SO_REUSEPORT, port.sockets.empty() ? 0 : 1);
     if (::bind(socket->descriptor(), address->raw(), sizeof address->address) != 0) {

@@ -20,9 +20,14 @@ size_t sockets_for(const Geometry& geometry, size_t links);
 int wanted_queue_bytes(const Geometry& geometry, size_t links);
 /// How long a receiver may be held up before a queue of this size overflows.
 Duration queue_length(const Geometry& geometry, size_t links, int queue_bytes);
+/// The least with which a busy host loses no packets, and the command that grants it to every user.
+int needed_queue_bytes(const Geometry& geometry, size_t links);
+std::string queue_remedy(const Geometry& geometry, size_t links);
+/// Returns the bytes that this process would be granted for each of that node's queues, if they are enough.
+Result<int> check_queue(const Config& config, uint32_t readout);
 
 struct LinkPort {
-  /// Fails if any other socket has the port, also one of another link node.
+  /// Fails if any other socket has the port, also one of another link node, or if the queues are too short.
   static Result<LinkPort> listen(const Config& config, uint32_t readout);
 
   /// Whether the kernel may join one sender's packets (GRO). The filter then sees only the first.

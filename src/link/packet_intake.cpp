@@ -10,6 +10,7 @@ PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration pat
 }
 
 bool PacketIntake::take(const Datagrams& datagrams, Moment moment) {
+  moment.queued = std::max(Duration{}, moment.clock - datagrams.arrived_at.value_or(moment.clock));
   // It is kept from packet to packet, since unlocking waits for all stores into the ring's cold memory.
   std::unique_lock<std::mutex> lock;
   std::optional<size_t> last;

@@ -9,10 +9,6 @@ namespace {
 constexpr uint64_t bookkeeping_bytes = 128;
 /// A few of the largest packets, for links that send less than that in their patience.
 constexpr uint64_t spare_bytes = 256U << 10;
-/// In packets: how far one may be out of place and tell nothing by it.
-constexpr int64_t ordinary_disorder = 3;
-/// A sender that is quiet for less than this may only have been held up.
-constexpr Duration ordinary_pause = 250ms;
 
 uint64_t bytes_in(const Geometry& geometry, Duration length) {
   return geometry.frames_in(length) * (geometry.frame_bytes() + bookkeeping_bytes);
@@ -46,9 +42,20 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
     held_bytes_ = 0;
     next_ = {};
     latest_ = {};
+    leaps_ = {};
+  }
+  const auto is_in_sequence = [&] { return std::ranges::count(latest_, range.begin, &SampleRange::end) > 0; };
+  const Duration lead = max_link_clock_lead - (limit - range.end) * geometry_.sample_period + moment.queued;
+  const LeapWatch::Verdict verdict =
+      leaps_.judge({range, range.size() * geometry_.sample_period, lead, moment.now, is_in_sequence()});
+  if (verdict == LeapWatch::Verdict::misstamped) {
+    health()[LinkCount::samples_misstamped].add(range.size());
+    return;
   }
   if (const SampleRange passed{range.begin, std::min(range.end, next_)}; !passed.empty()) {
-    drop_passed(passed, part_of(samples, range, passed), moment.clock);
+    if (!drop_passed(passed, part_of(samples, range, passed), moment.clock)) {
+      leaps_.contradicted(range);
+    }
     samples = samples.subspan(passed.size() * geometry_.sample_bytes());
     range.begin = passed.end;
     if (range.empty()) {
@@ -58,12 +65,13 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
   const Arrival arrival{.range = range,
                         .at = moment.now,
                         .samples_before = samples_brought_,
-                        .in_sequence = std::ranges::count(latest_, range.begin, &SampleRange::end) > 0,
-                        .ahead_of_clock = limit - range.end < max_link_clock_lead / geometry_.sample_period,
+                        .in_sequence = is_in_sequence(),
+                        .is_early = lead > geometry_.sample_period || verdict == LeapWatch::Verdict::early,
                         .distance = std::abs(range.begin - front())};
   const bool is_wanted = settle_conflicts(arrival, samples);
   // A repeat must not give one timestamp a second vote on where the link is.
   if (std::ranges::count(latest_, range) == 0) {
+    note_stand_in(range);
     latest_ = {range, latest_[0], latest_[1]};
     latest_at_ = moment.now;
     samples_brought_ += range.size();
@@ -86,8 +94,8 @@ void PacketSorter::expire(Moment moment) {
     if (!is_confirmed && moment.now - latest_at_ < lone_wait(first)) {
       return;
     }
-    // The link has fallen silent, so nothing will confirm this timestamp. One from the past is believed.
-    if (!is_confirmed && first.ahead_of_clock && !first.in_sequence) {
+    // The link has fallen silent, so nothing will confirm this timestamp. One that came on time is believed.
+    if (!is_confirmed && first.is_early && !first.in_sequence) {
       discard(held_.begin());
     } else {
       release_first(moment.clock);
@@ -101,6 +109,7 @@ void PacketSorter::break_stream(Moment moment) {
   next_ = std::max(next_, ring_.written());
   next_ = next_ == SampleIndex{0} ? next_ : samples_of(frame_of(next_)).end;
   latest_ = {};
+  leaps_ = {};
 }
 
 ByteView PacketSorter::part_of(ByteView samples, SampleRange range, SampleRange part) const {
@@ -131,13 +140,25 @@ Duration PacketSorter::lone_wait(const Arrival& arrival) const {
   return std::max(patience_, ordinary_pause) + 2 * arrival.range.size() * geometry_.sample_period;
 }
 
-/// A repeat with other values shows a wrong timestamp, or two boards behind one address.
-void PacketSorter::drop_passed(SampleRange range, ByteView samples, DetectorTime clock) {
+/// Returns whether the ring agrees with them. A repeat with other values shows a wrong timestamp, or two
+/// boards behind one address.
+bool PacketSorter::drop_passed(SampleRange range, ByteView samples, DetectorTime clock) {
   const SampleRange part = first_frame_part(range);
   const ByteView known{scratch_.data(), ring_.copy(part, scratch_.data()) * geometry_.sample_bytes()};
   writer_.count_passed(range, clock);
-  if (!std::ranges::equal(known, samples.first(known.size()))) {
-    health()[LinkCount::samples_misstamped].add(range.size());
+  const bool agrees = std::ranges::equal(known, samples.first(known.size()));
+  health()[LinkCount::samples_misstamped].add(agrees ? 0 : range.size());
+  return agrees;
+}
+
+/// Marks the latest packet if it lies far ahead, and came just where the one before `next` is missing.
+void PacketSorter::note_stand_in(SampleRange next) {
+  const SampleIndex due = latest_[1].end;
+  const int64_t size = latest_[0].size();
+  if (next.begin == due + size && latest_[0].begin - due > ordinary_disorder * size) {
+    if (const auto held = held_.find(latest_[0].end); held != held_.end()) {
+      held->second.arrival.came_instead_of = due;
+    }
   }
 }
 
@@ -206,7 +227,9 @@ void PacketSorter::release_ready(DetectorTime clock) {
 
 void PacketSorter::release_first(DetectorTime clock) {
   const auto first = held_.begin();
-  if (was_overtaken(first->second.arrival)) {
+  const std::optional<SampleIndex> absent = first->second.arrival.came_instead_of;
+  // If the packet whose turn it took has never come, it is that packet.
+  if (was_overtaken(first->second.arrival) || (absent && !ring_.has(*absent))) {
     discard(first);
     return;
   }

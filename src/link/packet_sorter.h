@@ -4,7 +4,7 @@
 // A packet that is next goes straight to the ring. Any other is held, and the ring moves on to it only once
 // the link itself has: when most of the link's latest packets lie beyond it. So one timestamp cannot drag the
 // link ahead. A packet that is stamped too late is still held when the true one for its place comes, and
-// loses to it.
+// loses to it. A LeapWatch keeps out whole runs of packets with a wrong clock.
 //
 // A hole is waited for until the packet after it has been held for `patience`, or no more can be held. It is
 // then a gap for good, since records may already list it.
@@ -13,9 +13,11 @@
 #include <array>
 #include <map>
 #include <memory_resource>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "link/leap_watch.h"
 #include "ring/ring_writer.h"
 
 namespace pluck {
@@ -24,6 +26,7 @@ namespace pluck {
 struct Moment {
   Instant now;
   DetectorTime clock;
+  Duration queued{};  ///< How long the packet at hand had waited in the kernel by then.
 };
 
 class PacketSorter {
@@ -45,8 +48,10 @@ class PacketSorter {
     int64_t samples_before =
         0;  ///< That the link had brought. It is a clock that no pause of this process moves.
     bool in_sequence = false;  ///< It began where one of the last few packets had ended.
-    bool ahead_of_clock = false;
-    int64_t distance = 0;  ///< From where the link was, in samples.
+    bool is_early = false;     ///< For the host's clock, or for the pace of its link.
+    int64_t distance = 0;      ///< From where the link was, in samples.
+    /// The packet whose turn it took in a stream that was otherwise in order.
+    std::optional<SampleIndex> came_instead_of = std::nullopt;
 
     /// Whether its timestamp is clearly the more credible.
     bool beats(const Arrival& rival) const;
@@ -65,7 +70,8 @@ class PacketSorter {
   bool was_overtaken(const Arrival& arrival) const;
   Duration lone_wait(const Arrival& arrival) const;
 
-  void drop_passed(SampleRange range, ByteView samples, DetectorTime clock);
+  bool drop_passed(SampleRange range, ByteView samples, DetectorTime clock);
+  void note_stand_in(SampleRange next);
   bool settle_conflicts(const Arrival& arrival, ByteView samples);
   void hold(const Arrival& arrival, ByteView samples, DetectorTime clock);
   void release_ready(DetectorTime clock);
@@ -81,6 +87,7 @@ class PacketSorter {
   uint64_t max_held_bytes_;
 
   SampleIndex next_;  ///< The samples before this one are written or given up.
+  LeapWatch leaps_;
   Arrival last_written_;
   int64_t samples_brought_ = 0;
   /// After a loss every packet is held for a while, and the links' threads would queue for the process's

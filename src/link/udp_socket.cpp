@@ -125,6 +125,10 @@ std::span<const Datagrams> ReceiveBatch::receive(const UdpSocket& socket) {
         entry.each = value;
       } else if (note->cmsg_level == IPPROTO_IP && note->cmsg_type == IP_RECVFRAGSIZE) {
         entry.was_fragmented = true;
+      } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
+        timespec time{};
+        std::memcpy(&time, CMSG_DATA(note), sizeof time);
+        entry.arrived_at = DetectorTime{time.tv_sec * 1s + time.tv_nsec * 1ns};
       }
     }
     prepare(index);

@@ -79,7 +79,7 @@ class ReceiveBatch {
   struct Slot {
     iovec room{};
     sockaddr_in source{};
-    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int))> control{};
+    alignas(cmsghdr) std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control{};
   };
   void prepare(size_t index);
 

@@ -147,26 +147,31 @@ struct Misstamping {
   bool place_is_lost = false;  ///< Whether the true packets for the stamped place never come.
   bool sender_pauses = false;
 
-  static constexpr int64_t wrong = 150;
-  static constexpr int64_t packets = 400;
+  int64_t wrong = 150;
+  int64_t packets = 400;
+  Duration lag{};  ///< Of the link behind its host.
 
   /// Reading them also checks every value.
   int64_t frames_missing() const {
     Config config = small_detector();
     config.detector.sample_period = Duration{1ms} / frame_samples;
+    config.buffer = 4s;
     HeapRings rings(config);
     PacketSorter sorter(rings.layout, rings.memory, 0, 20ms);
     const FrameIndex first = start + 1'000'000'000'000;
     const Range<int64_t> wrong_ones{wrong, wrong + burst};
     for (int64_t packet = 0; packet < packets; ++packet) {
       const int64_t tick = packet + (sender_pauses && packet >= wrong_ones.end ? 150 : 0);
-      const Moment moment{Instant{tick * 1ms}, config.detector.time_of(samples_of(first + tick).end)};
+      const Moment moment{Instant{tick * 1ms}, config.detector.time_of(samples_of(first + tick).end) + lag};
       sorter.expire(moment);
       if (!place_is_lost || !wrong_ones.contains(packet - shift)) {
         sorter.add(samples_of(first + packet + (wrong_ones.contains(packet) ? shift : 0)),
                    true_samples(config, LinkId{0}, samples_of(first + packet)), moment);
       }
     }
+    sorter.expire({never, config.detector.time_of(samples_of(first + packets).end) + lag + long_silence});
+    EXPECT_TRUE(rings.readable(0, {samples_of(first + packets).begin, samples_of(first + packets + 200).end})
+                    .empty());
     int64_t missing = 0;
     for (int64_t packet = 0; packet < packets; ++packet) {
       missing += rings.readable(0, samples_of(first + packet)).empty() ? 1 : 0;
@@ -194,6 +199,78 @@ TEST(Misstamping, ItDoesNotStandInForAPacketThatIsLost) {
   for (int64_t shift = 30; shift <= 95; ++shift) {
     EXPECT_EQ((Misstamping{.shift = shift, .place_is_lost = true}).frames_missing(), 2) << shift;
   }
+}
+
+TEST(Misstamping, ItDoesNotStandInForALostPacketThatItCouldHaveOvertaken) {
+  for (int64_t shift = 4; shift < 30; ++shift) {
+    EXPECT_EQ((Misstamping{.shift = shift, .place_is_lost = true}).frames_missing(), 2) << shift;
+  }
+}
+
+TEST(Misstamping, AClockThatIsWrongForLongCostsOnlyTheSamplesOfThatTime) {
+  for (const int64_t shift : {-300, -90, -20, -4, 4, 10, 50, 95}) {
+    for (const int64_t burst : {30, 120, 900}) {
+      const Misstamping link{.shift = shift, .burst = burst, .wrong = 400, .packets = 1500};
+      EXPECT_EQ(link.frames_missing(), burst) << shift << " for " << burst;
+    }
+  }
+}
+
+TEST(Misstamping, ALaggingLinksLastPacketIsNotBelievedIfItLeaps) {
+  for (const int64_t shift : {4, 20, 150}) {
+    EXPECT_EQ((Misstamping{.shift = shift, .wrong = 399, .lag = 500ms}).frames_missing(), 1) << shift;
+  }
+}
+
+/// A link with true values and a packet each millisecond, whose packets arrive as a test says.
+struct PacedLinkTest : testing::Test {
+  static Config detector() {
+    Config config = small_detector();
+    config.detector.sample_period = Duration{1ms} / frame_samples;
+    config.buffer = 4s;
+    return config;
+  }
+  void send(Range<int64_t> packets, Duration lead, Duration queued = {}) {
+    for (int64_t packet = packets.begin; packet < packets.end; ++packet) {
+      const SampleRange range = samples_of(first + packet);
+      now = std::max(now, Instant{packet * 1ms - lead + queued + 10s});
+      const DetectorTime clock = rings.config.detector.time_of(samples_of(first).end) + (now - Instant{10s});
+      sorter.expire({now, clock});
+      sorter.add(range, true_samples(rings.config, LinkId{0}, range), {now, clock, queued});
+    }
+  }
+  uint64_t frames_written() { return sorter.health()[LinkCount::samples_written].value() / frame_samples; }
+
+  const FrameIndex first = start + 1'000'000'000'000;
+  HeapRings rings{detector()};
+  PacketSorter sorter{rings.layout, rings.memory, 0, 20ms};
+  Instant now;
+};
+
+TEST_F(PacedLinkTest, ALeadingLinkLosesNoMoreThanTheNetworkDoes) {
+  send({0, 400}, 60ms);
+  send({400, 500}, 60ms, 200ms);
+  send({750, 900}, 60ms);
+  send({950, 1000}, 60ms);
+  EXPECT_EQ(frames_written(), 700);
+}
+
+TEST_F(PacedLinkTest, ALaggingLinkMayDropItsBacklog) {
+  send({0, 400}, -500ms);
+  send({900, 1000}, 0ms);
+  EXPECT_EQ(frames_written(), 500);
+}
+
+TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
+  send({0, 400}, 0ms);
+  send({450, 2000}, 50ms);
+  EXPECT_NEAR(frames_written(), 400 + 550, 5);
+}
+
+TEST_F(PacedLinkTest, TheTimeInTheKernelsQueueHidesNoLeap) {
+  send({0, 400}, 0ms);
+  send({450, 500}, 50ms, 200ms);
+  EXPECT_EQ(frames_written(), 400);
 }
 
 }  // namespace
