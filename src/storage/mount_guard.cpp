@@ -1,8 +1,12 @@
 #include "storage/mount_guard.h"
 
+#include <mntent.h>
 #include <sys/stat.h>
 
+#include <array>
+#include <climits>
 #include <fstream>
+#include <memory>
 
 #include "core/files.h"
 #include "core/mounts.h"
@@ -26,6 +30,28 @@ std::optional<fs::path> noted_mount(const Config& config, const Node& node) {
   return is_noted ? std::optional<fs::path>(point) : std::nullopt;
 }
 
+/// The mount point that /etc/fstab puts between a folder and the filesystem on `point`, where it lies now.
+std::optional<fs::path> missing_mount(const fs::path& folder, const fs::path& point) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(_PATH_MNTTAB, "re"), ::endmntent);
+  std::error_code ignored;
+  const fs::path real_folder = fs::weakly_canonical(folder, ignored);
+  std::array<char, 4 * PATH_MAX> line{};
+  for (mntent entry{}; table && ::getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
+    // By the names first, since a look at another mount point could hang.
+    const fs::path listed = (fs::path(entry.mnt_dir) / "").lexically_normal().parent_path();
+    if (!listed.is_absolute() || (!lies_in(folder, listed) && !lies_in(real_folder, listed))) {
+      continue;
+    }
+    const fs::path real = fs::weakly_canonical(listed, ignored);
+    // A folder that is bound onto its own filesystem shows only in the kernel's list.
+    const bool is_bound = ::hasmntopt(&entry, "bind") != nullptr || ::hasmntopt(&entry, "rbind") != nullptr;
+    if (lies_in(real_folder, real) && !lies_in(point, real) && !(is_bound && MountTable().is_mounted(real))) {
+      return listed;
+    }
+  }
+  return std::nullopt;
+}
+
 /// A disk that is mounted deeper than the noted one is welcome: that is how a folder gets a disk of its own.
 Result<fs::path> mount_within(const std::optional<fs::path>& noted, const Config& config, const Node& node) {
   Result<fs::path> point = mount_point_of(blob_folder(node));
@@ -35,6 +61,12 @@ Result<fs::path> mount_within(const std::optional<fs::path>& noted, const Config
         "{} "
         "if the folder has really moved",
         node.dir.native(), noted->native(), point->native(), note_file(config, node).native());
+  }
+  if (const auto missing = point && !noted ? missing_mount(blob_folder(node), *point) : std::nullopt) {
+    return failure(
+        "its disk is not mounted: {} lies under the mount point {} of {}, where nothing is mounted; mount the "
+        "disk, or take it out of that file",
+        node.dir.native(), missing->native(), _PATH_MNTTAB);
   }
   return point;
 }

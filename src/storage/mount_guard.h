@@ -2,7 +2,7 @@
 //
 // A folder whose disk is not mounted looks just like one that was wiped, and a node would refill it. So each
 // host notes, outside the folder, the mount point that held it. Deleting the note is an operator's word that
-// the folder has really moved.
+// the folder has really moved. Until there is a note, /etc/fstab says which mount point to expect.
 #pragma once
 
 #include <sys/types.h>
@@ -21,7 +21,7 @@ namespace pluck {
 std::filesystem::path blob_folder(const Node& node);
 
 /// The mount point of a storage node's folder. Fails, with the cause and the remedy, unless it is the one
-/// that was noted.
+/// that is expected.
 Result<std::filesystem::path> checked_mount_point(const Config& config, const Node& node);
 /// The same check, which nodes of other roles always pass.
 Result<> check_mount(const Config& config, const Node& node);
