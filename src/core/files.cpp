@@ -1,7 +1,7 @@
 #include "core/files.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -13,11 +13,15 @@ namespace fs = std::filesystem;
 
 Result<> with_file(const fs::path& path, std::string_view verb, absl::FunctionRef<bool(int)> use) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  const absl::Cleanup closer = [file] { close(file); };
-  if (file < 0 || !use(file)) {
-    return failure("cannot {} {}: {}", verb, path.native(), std::strerror(errno));
+  const bool is_done = file >= 0 && use(file);
+  const int cause = errno;
+  close(file);
+  Result<> result;
+  if (!is_done) {
+    result = failure("cannot {} {}: {}", verb, path.native(), std::strerror(cause));
   }
-  return {};
+  errno = cause;
+  return result;
 }
 
 Result<> sync_path(const fs::path& path) {
@@ -28,7 +32,7 @@ Result<> sync_path(const fs::path& path) {
 Result<> sync_folder_and_parents(const fs::path& folder) {
   PLUCK_TRY(sync_path(folder));
   // A folder that this user cannot read was not made by this user.
-  for (fs::path above = fs::canonical(folder); above.has_relative_path();) {
+  for (fs::path above = fs::weakly_canonical(folder); above.has_relative_path();) {
     above = above.parent_path();
     if (access(above.c_str(), R_OK) == 0) {
       PLUCK_TRY(sync_path(above));
@@ -48,8 +52,11 @@ Result<> publish_draft(const fs::path& file) {
   return {};
 }
 
-Result<> replace_file(const fs::path& file, std::string_view text) {
+Result<> replace_file(const fs::path& file, std::string_view text, std::optional<fs::perms> permissions) {
   std::ofstream draft(draft_of(file));
+  if (draft && permissions && chmod(draft_of(file).c_str(), static_cast<mode_t>(*permissions)) != 0) {
+    draft.setstate(std::ios::failbit);
+  }
   draft << text;
   draft.close();
   if (!draft) {

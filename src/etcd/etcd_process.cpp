@@ -11,6 +11,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "core/files.h"
 #include "core/wording.h"
 #include "etcd/gateway_membership.h"
 #include "etcd/run.h"
@@ -42,18 +43,6 @@ pid_t launch(std::vector<std::string> arguments, int inherited) {
     ::_exit(cannot_execute);
   }
   return child;
-}
-
-Result<> replace_file(const fs::path& path, std::string_view text) {
-  const fs::path draft = path.native() + ".new";
-  std::error_code error;
-  fs::create_directories(path.parent_path(), error);
-  fs::remove(draft, error);
-  PLUCK_TRY(write_private_file(draft, text));
-  if (fs::rename(draft, path, error); error) {
-    return failure("cannot write {}: {}", path.native(), error.message());
-  }
-  return {};
 }
 
 tl::unexpected<Error> ending_of(int status, const EtcdProgram& program) {
@@ -127,7 +116,7 @@ Result<> EtcdProcess::write_certificates() const {
   PLUCK_TRY(identity);
   PLUCK_TRY(replace_file(folder_ / "ca.pem", credentials->authority.certificate));
   PLUCK_TRY(replace_file(folder_ / "member.pem", identity->certificate));
-  return replace_file(folder_ / "member.key", identity->key);
+  return replace_file(folder_ / "member.key", identity->key, fs::perms::owner_read | fs::perms::owner_write);
 }
 
 void EtcdProcess::found(const Founders& founders) {
@@ -234,6 +223,8 @@ std::optional<uint32_t> EtcdProcess::load_retired() {
 
 void EtcdProcess::store_retired(std::optional<uint32_t> index) {
   const std::string text = index ? config_.nodes_of(Role::etcd)[*index].name + "\n" : "";
+  std::error_code ignored;
+  fs::create_directories(node_.dir, ignored);
   if (const Result<> stored = replace_file(retired_file(node_), text); !stored) {
     spdlog::warn("a restart will forget which etcd node is retired: {}", stored.error().message);
   }

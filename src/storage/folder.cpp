@@ -7,6 +7,8 @@
 
 #include <cstring>
 
+#include "core/files.h"
+
 namespace pluck {
 namespace {
 
@@ -49,11 +51,6 @@ class OpenFile {
 size_t aligned_start(Buffer& buffer) {
   const auto address = reinterpret_cast<uintptr_t>(buffer.data());
   return round_up(address, block_bytes) - address;
-}
-
-int sync_path(const fs::path& path) {
-  const OpenFile file(path, O_RDONLY);
-  return file.ok() && ::fsync(file.fd()) == 0 ? 0 : errno;
 }
 
 int write_all(int fd, ByteView bytes, uint64_t offset) {
@@ -112,11 +109,8 @@ int Folder::create() {
     return error.value();
   }
   // Whoever made the folders above may not have synced their names. Those that refuse were not made for us.
-  for (fs::path folder = fs::absolute(path_, error); folder.has_relative_path();
-       folder = folder.parent_path()) {
-    if (const int failure = sync_path(folder.parent_path()); failure == EIO || failure == ENOSPC) {
-      return failure;
-    }
+  if (!sync_folder_and_parents(path_) && (errno == EIO || errno == ENOSPC)) {
+    return errno;
   }
   created_ = true;
   return 0;
@@ -146,7 +140,7 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
   if (!open.has_size(offset + round_up(total_size(parts), block_bytes))) {
     return changed_error;
   }
-  return offset == 0 ? sync_path(path_) : 0;
+  return offset > 0 || sync_path(path_) ? 0 : errno;
 }
 
 bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane) {
@@ -170,8 +164,8 @@ Result<> Folder::append(const std::string& file, uint64_t offset, std::span<cons
 
 Result<> Folder::sync(const std::string& file) const {
   for (const fs::path& path : {path_ / file, path_}) {
-    if (const int error = sync_path(path); error != 0 && error != ENOENT && error != EROFS) {
-      return failed("sync", file, error);
+    if (!sync_path(path) && errno != ENOENT && errno != EROFS) {
+      return failed("sync", file, errno);
     }
   }
   return {};

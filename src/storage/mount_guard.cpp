@@ -64,7 +64,8 @@ Result<fs::path> mount_within(const std::optional<fs::path>& noted, const Config
   }
   if (const auto missing = point && !noted ? missing_mount(blob_folder(node), *point) : std::nullopt) {
     return failure(
-        "its disk is not mounted: {} lies under the mount point {} of {}, where nothing is mounted; mount the "
+        "its disk is not mounted: {} lies under the mount point {} of {}, where nothing is mounted; mount "
+        "the "
         "disk, or take it out of that file",
         node.dir.native(), missing->native(), _PATH_MNTTAB);
   }
