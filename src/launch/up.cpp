@@ -16,6 +16,7 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "link/link_port.h"
 #include "net/credentials.h"
 #include "ring/ring_files.h"
 #include "storage/mount_guard.h"
@@ -48,6 +49,9 @@ Result<> check_node(const Config& config, const Node& node) {
   }
   if (node.role == Role::etcd) {
     PLUCK_TRY(usable_etcd());
+  }
+  if (node.role == Role::link && config.links.source == LinkSettings::Source::udp) {
+    PLUCK_TRY(check_queue(config, node.index));
   }
   // A supervisor may have restarted the node meanwhile.
   const Result<> ports = check_ports(config, node);
