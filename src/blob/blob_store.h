@@ -21,6 +21,7 @@ struct PageSurvey {
   PageCustody custody;
   FolderIdentity folder;
   Lineage lineage;  ///< As far as the folder knows it.
+  std::optional<Bookmark> bookmark;
 };
 
 struct ReadSettings {

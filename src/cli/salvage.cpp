@@ -8,7 +8,6 @@
 #include "client/client.h"
 #include "core/wording.h"
 #include "launch/errand.h"
-#include "log/reserve.h"
 
 namespace pluck {
 namespace {
@@ -49,9 +48,8 @@ Result<std::optional<UnknownEnd>> find_unknown_end(const Config& config) {
   return one_leads(*answers) ? std::nullopt : find_status(*answers, doubts)->unknown_end;
 }
 
-void explain(const UnknownEnd& end, const LastPage& last) {
+void describe_what_is_left(const LastPage& last) {
   const LogState& state = last.state;
-  fmt::print("The end of the log is unknown: {}.\n\n", end.cause);
   fmt::print("The newest page that is left is page {}, written at {:%F %T} UTC.\n", last.number,
              fmt::gmtime(static_cast<std::time_t>(nanoseconds(last.written_at) / 1'000'000'000)));
   if (state.run != RunNumber{0}) {
@@ -60,17 +58,29 @@ void explain(const UnknownEnd& end, const LastPage& last) {
   }
   fmt::print(
       "Whatever was logged later is gone: records, runs, and changes of exclusions and retired nodes.\n"
-      "`pluck list`, `get`, `verify` and `export` read the rest now, and name the samples that are lost.\n\n"
-      "If the disks can be brought back with their data, do that instead. The cluster then starts by "
-      "itself.\n"
-      "A salvage gives that up. It ends the open run at that page, and its unsaved triggers get no record.\n"
-      "The next run is run {}, since the lost part may have used the numbers before it.\n",
-      reserve_of(state) + 1);
+      "`pluck list`, `get`, `verify` and `export` read the rest now, and name the samples that are "
+      "lost.\n\n");
 }
 
-Result<> go_on_from(const Config& config, const LastPage& last) {
-  const Result<Answers> answers = Errand<Salvage, TriggerStatus>::run(config, Role::trigger, {last.ref.id},
-                                                                      Client::default_patience, one_leads);
+void explain(const UnknownEnd& end) {
+  fmt::print("The end of the log is unknown: {}.\n\n", end.cause);
+  if (end.last) {
+    describe_what_is_left(*end.last);
+  } else {
+    fmt::print("No page is left, so every record is gone, and so are the exclusions and retirements.\n\n");
+  }
+  fmt::print(
+      "If the disks can be brought back with their data, do that instead. The cluster then starts by "
+      "itself.\n"
+      "A salvage gives that up. It ends the open run where the log now ends, and its unsaved triggers get no "
+      "record.\n"
+      "The next run is run {}, since the lost part may have used the numbers before it.\n",
+      end.next_run);
+}
+
+Result<> go_on_from(const Config& config, const UnknownEnd& end) {
+  const Result<Answers> answers = Errand<Salvage, TriggerStatus>::run(
+      config, Role::trigger, {end.last_page()}, Client::default_patience, one_leads);
   PLUCK_TRY(answers);
   if (!one_leads(*answers)) {
     return failure("no trigger node leads yet ({}); repeat the command once that is mended",
@@ -90,16 +100,11 @@ Result<> salvage(const Config& config, bool confirmed) {
     return {};
   }
   const UnknownEnd& end = **found;
-  if (!end.last) {
-    return failure(
-        "nothing is left of the log, so no record can be found. Bring a disk back with its data, or run "
-        "`pluck down` on every host and begin with empty storage folders");
-  }
-  explain(end, *end.last);
+  explain(end);
   if (!confirmed) {
-    return failure("nothing was changed; give --yes to go on from that page");
+    return failure("nothing was changed; give --yes to go on from there");
   }
-  return go_on_from(config, *end.last);
+  return go_on_from(config, end);
 }
 
 void describe(CommandLine& line) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/range.h"
+#include "format/bookmark.h"
 #include "format/lineage.h"
 #include "format/message.h"
 
@@ -21,13 +22,14 @@ struct StorageOrders {
   std::vector<StorageId> retired;
   RunNumber latest_run;
   bool run_is_open = false;
+  bool is_ending = false;  ///< By `pluck down`.
 
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
   bool say_the_same_as(const StorageOrders& other) const {
-    return std::tie(as_of.epoch, latest_run, run_is_open, lineage, released, retired) ==
-           std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.lineage, other.released,
-                    other.retired);
+    return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired) ==
+           std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.is_ending, other.lineage,
+                    other.released, other.retired);
   }
   LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }
@@ -150,6 +152,7 @@ struct Surveyed {
   PageCustody custody;
   FolderIdentity folder;
   Lineage lineage;  ///< As far as the folder knows it.
+  std::optional<Bookmark> bookmark;
 };
 
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other

@@ -46,7 +46,11 @@ struct LastPage {
 /// The log may have gone on beyond what is left of it, so no trigger node leads until an operator says so.
 struct UnknownEnd {
   std::string cause;
-  std::optional<LastPage> last;
+  std::optional<LastPage> last;  ///< Nothing if no page is left.
+  RunNumber next_run;            ///< After a salvage.
+
+  /// The word that goes into a Salvage.
+  BlobId last_page() const { return last ? last->ref.id : BlobId{}; }
 };
 
 /// The answer to Hello from a node that does not lead, or not yet.

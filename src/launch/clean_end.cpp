@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "launch/errand.h"
 
 namespace pluck {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 /// A refill after a lost disk can take days, and goes on after the next start.
 constexpr Duration longest_wait = 10s;
 constexpr Duration leader_limit = 5s;
+constexpr Duration bookmark_limit = 2s;
 constexpr Duration poll_interval = 50ms;
 
 bool is_repairing(const Config& config, const ClusterStatus& status) {
@@ -21,6 +23,16 @@ bool is_repairing(const Config& config, const ClusterStatus& status) {
     const std::optional<Report>& report = status.reports.at(node.id.value);
     return report && report->ready && !status.is_retired(node.id) && find_metric(*report, "repairing") == 1;
   });
+}
+
+/// Without such a bookmark, folders that are then emptied or restored would pass for lost ones.
+Result<> await_bookmark(const Config& config) {
+  const auto one_has_it = [](const std::map<uint32_t, Report>& reports) {
+    return std::ranges::any_of(
+        reports, [](const auto& entry) { return find_metric(entry.second, "end_bookmarked") == 1; });
+  };
+  PLUCK_TRY((Errand<AskReport, Report>::run(config, Role::storage, {}, bookmark_limit, one_has_it)));
+  return {};
 }
 
 }  // namespace
@@ -44,7 +56,8 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
     }
   }
   PLUCK_TRY((*client)->command(MarkCleanEnd{}));
-  return (*client)->command(MarkCleanEnd{});
+  PLUCK_TRY((*client)->command(MarkCleanEnd{}));
+  return await_bookmark(config);
 }
 
 }  // namespace pluck

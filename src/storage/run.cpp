@@ -1,6 +1,7 @@
 #include "storage/run.h"
 
 #include "net/socket_world.h"
+#include "storage/bookmark_file.h"
 #include "storage/folder_disk.h"
 #include "storage/storage_node.h"
 
@@ -10,7 +11,8 @@ Result<> run_storage(const Config& config, const Node& self) {
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, self.id);
   PLUCK_TRY(world);
   const std::unique_ptr<Disk> disk = open_folder_disk(**world, config, self);
-  const std::unique_ptr<Machine> node = make_storage_node(**world, *disk, config, self);
+  const std::unique_ptr<BookmarkStore> bookmarks = open_bookmark_file(**world, config, self);
+  const std::unique_ptr<Machine> node = make_storage_node(**world, *disk, *bookmarks, config, self);
   (*world)->run(*node);
   return {};
 }

@@ -1,28 +1,13 @@
 #include "storage/stamp_file.h"
 
+#include "format/envelope.h"
+
 namespace pluck {
 namespace {
 
 constexpr std::string_view stamp_prefix = "stamp-";
 /// Version 1 kept there whatever any client or peer had told it. They are never read.
 constexpr std::string_view old_orders_prefix = "orders-";
-
-struct StoredStamp {
-  FormatVersion version = oldest_spoken_version;
-  Checksum checksum{};
-  Bytes encoded;
-};
-
-std::optional<FolderStamp> parse(ByteView bytes) {
-  Decoder decoder(bytes);
-  StoredStamp stored;
-  decoder.get(stored);
-  if (!decoder.ok() || stored.version > newest_version ||
-      stored.checksum != checksum(stored.encoded.view())) {
-    return std::nullopt;
-  }
-  return decode<FolderStamp>(stored.encoded.view(), stored.version);
-}
 
 }  // namespace
 
@@ -52,7 +37,7 @@ void StampFile::read(const Disk::File& file) {
              [this, name = file.name](const Result<Bytes>& bytes) {
                --reading_;
                if (bytes) {
-                 read_[name] = parse(bytes->view());
+                 read_[name] = open_envelope<FolderStamp>(bytes->view());
                }
              });
 }
@@ -87,12 +72,9 @@ void StampFile::keep(const FolderStamp& stamp) {
 }
 
 void StampFile::write() {
-  StoredStamp stored;
-  stored.encoded = encode(wanted_, stored.version);
-  stored.checksum = checksum(stored.encoded.view());
   const std::string name = fmt::format("{}{:016x}", stamp_prefix, world_.random());
   writing_ = name;
-  disk_.append(name, 0, {encode(stored)}, Disk::Lane::log,
+  disk_.append(name, 0, {in_envelope(wanted_)}, Disk::Lane::log,
                [this, name, stamp = wanted_](const Result<>& written) {
                  writing_.reset();
                  if (!written) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "storage/bookmark_keeper.h"
 #include "storage/copy_reader.h"
 #include "storage/inspector.h"
 #include "storage/intake.h"
@@ -26,11 +27,16 @@ constexpr Duration sharing_review_interval = 250ms;
 
 class StorageNode final : public Machine {
  public:
-  StorageNode(World& world, Disk& disk, const Config& config, const Node& self)
+  StorageNode(World& world, Disk& disk, BookmarkStore& bookmarks, const Config& config, const Node& self)
       : world_(world),
         config_(config),
         inventory_(StorageId{self.index}, config.nodes_of(Role::storage).size()),
-        orders_(world, disk, StorageId{self.index}, [this] { obey_orders(); }),
+        orders_(world, disk, StorageId{self.index},
+                [this] {
+                  bookmark_.on_obeyed(orders_.current());
+                  obey_orders();
+                }),
+        bookmark_(world, bookmarks),
         intake_(world),
         writer_(world, disk, inventory_),
         locator_(world, disk, inventory_),
@@ -72,8 +78,8 @@ class StorageNode final : public Machine {
     }
     locator_.step();
     const bool disk_is_busy = writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes;
-    const Instant next =
-        std::min({writer_.step(), inspector_.step(disk_is_busy), space_.step(), next_release_});
+    const Instant next = std::min(
+        {writer_.step(), inspector_.step(disk_is_busy), space_.step(), bookmark_.step(), next_release_});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -161,6 +167,9 @@ class StorageNode final : public Machine {
       if (put.restores) {
         restoring_.erase(put.id);
       }
+      if (stored) {
+        bookmark_.on_synced(put.label);
+      }
       const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
       world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise});
     };
@@ -231,7 +240,7 @@ class StorageNode final : public Machine {
     }
     describe(*newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page) {
       world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch(), custody, orders_.identity(),
-                                 orders_.current().lineage});
+                                 orders_.current().lineage, bookmark_.current()});
     });
   }
 
@@ -294,6 +303,7 @@ class StorageNode final : public Machine {
     }
     add("covered_partners", repairs() ? repair_->covered_partners() : 0);
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
+    add("end_bookmarked", bookmark_.has_stored_down() ? 1 : 0);
     add("writable", takes(BlobKind::page, 0) && !orders_.refusal() ? 1 : 0);
     all.push_back({"start_time_seconds", seconds(started_at_.time_since_epoch())});
     add("stored_blobs", inventory_.size());
@@ -339,6 +349,7 @@ class StorageNode final : public Machine {
   const Config& config_;
   Inventory inventory_;
   OrdersKeeper orders_;
+  BookmarkKeeper bookmark_;
   Intake intake_;
   SegmentWriter writer_;
   Locator locator_;
@@ -359,9 +370,10 @@ class StorageNode final : public Machine {
 
 }  // namespace
 
-std::unique_ptr<Machine> make_storage_node(World& world, Disk& disk, const Config& config, const Node& self) {
+std::unique_ptr<Machine> make_storage_node(World& world, Disk& disk, BookmarkStore& bookmarks,
+                                           const Config& config, const Node& self) {
   return make_outage_gate(world, disk, [&](Disk& watched) {
-    return std::make_unique<StorageNode>(world, watched, config, self);
+    return std::make_unique<StorageNode>(world, watched, bookmarks, config, self);
   });
 }
 

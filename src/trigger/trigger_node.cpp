@@ -97,6 +97,7 @@ class TriggerNode : public Machine {
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_;
+      emptied_after_ = mandate->emptied_after;
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }
   }
@@ -175,6 +176,14 @@ class TriggerNode : public Machine {
     if (!report.ready && !now.unknown_end) {
       report.alarms.push_back(now.activity);
     }
+    if (emptied_after_ > RunNumber{0} && now.leading && now.state->run == RunNumber{0} &&
+        now.state->skipped.empty()) {
+      report.alarms.push_back(
+          fmt::format("the storage folders had reached run {} and are all empty since `pluck down`, so the "
+                      "next run is run 1; "
+                      "if that is not meant, put them back first",
+                      *emptied_after_));
+    }
     if (const auto names =
             leader_ ? leader_->readouts().reached_by_detour() : std::vector<std::string_view>();
         !names.empty()) {
@@ -191,6 +200,7 @@ class TriggerNode : public Machine {
   Checksum shape_ = shape_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
   bool proposes_ = context_.config.standing != Standing::in_force;
+  std::optional<RunNumber> emptied_after_;
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Leader> leader_;

@@ -91,7 +91,8 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
     default:
       PLUCK_CHECK(node.role == Role::storage);
       disks_[node.index].mount(world);
-      return make_storage_node(world, disks_[node.index], config_, node);
+      bookmarks_[node.index].mount(world);
+      return make_storage_node(world, disks_[node.index], bookmarks_[node.index], config_, node);
   }
 }
 

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "support/sim_bookmark_store.h"
 #include "support/sim_disk.h"
 #include "support/sim_register.h"
 
@@ -29,6 +31,7 @@ class Cluster {
   /// Only for a node that has been started.
   SimWorld& world(const Node& node) const { return network.world(node.id); }
   SimDisk& disk(StorageId node) { return disks_[node.value]; }
+  std::optional<Bookmark>& bookmark(StorageId node) { return bookmarks_[node.value].stored; }
 
   SimNetwork network;
   SimEtcd etcd;
@@ -53,6 +56,7 @@ class Cluster {
   SimLoop& loop_;
   const Config& config_;
   std::deque<SimDisk> disks_;
+  std::map<uint32_t, SimBookmarkStore> bookmarks_;
   std::vector<SharedMemory> memories_;  ///< By readout node.
   std::vector<Process> processes_;      ///< By NodeId.
 };

@@ -41,8 +41,8 @@ Instant Salvager::step() {
   next_round_ = world_.now() + 100ms;
   for (const Node& node : trial_.config.nodes_of(Role::trigger)) {
     world_.dial(node.id);
-    if (consents_ && doubt_ && doubt_->last) {
-      world_.send(peer_of(node), Salvage{doubt_->last->ref.id});
+    if (consents_ && doubt_) {
+      world_.send(peer_of(node), Salvage{doubt_->last_page()});
     } else {
       world_.send(peer_of(node), AskStatus{});
     }
@@ -50,10 +50,13 @@ Instant Salvager::step() {
   return next_round_;
 }
 
-void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes) {
+void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes, Bookmarks bookmarks) {
   for (const StorageId node : nodes) {
     trial.faults.note_repaired();
     trial.faults.lose_disk(node, Faults::DiskLoss::wiped, 100ms);
+    if (bookmarks == Bookmarks::lost) {
+      trial.cluster.bookmark(node).reset();
+    }
   }
   for (Sender& sender : trial.senders) {
     sender.restart();
@@ -87,7 +90,7 @@ void run_two_lost_disks(Trial& trial) {
     }
     trial.run_for(length);
   }
-  wipe_disks(trial, {node_at(0), node_at(1)});
+  wipe_disks(trial, {node_at(0), node_at(1)}, first % 2 == 0 ? Bookmarks::kept : Bookmarks::lost);
   trial.run_for(random.one_of<Duration>({0s, 0s, 110ms, 500ms}));
   if (random.chance(0.6)) {
     start_cold(trial);

@@ -30,8 +30,10 @@ class Salvager final : public Machine {
   std::optional<UnknownEnd> doubt_;
 };
 
+enum class Bookmarks : uint8_t { lost, kept };
+
 /// Their nodes are down for a moment. The clients die too, and so forget what they have heard.
-void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes);
+void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes, Bookmarks bookmarks = Bookmarks::lost);
 /// Kills every trigger and storage node for a moment, and replaces etcd.
 void start_cold(Trial& trial);
 

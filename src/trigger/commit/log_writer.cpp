@@ -57,8 +57,13 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
 /// deposed while it waited for etcd's reply.
 void LogWriter::announce() {
   const LogState& state = committed_state_;
-  StorageOrders orders{state.lineage, committed_place(), state.released,
-                       state.retired, state.run,         state.phase != RunPhase::stopped};
+  StorageOrders orders{state.lineage,
+                       committed_place(),
+                       state.released,
+                       state.retired,
+                       state.run,
+                       state.phase != RunPhase::stopped,
+                       state.ending != LogEnding::none};
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
   } else {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/wording.h"
+#include "trigger/standby/bookmarks.h"
 
 namespace pluck {
 namespace {
@@ -35,6 +36,10 @@ Summary summarise(const Surveys& surveys) {
     }
   }
   return all;
+}
+
+bool has_acknowledged_more(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
+  return survey && survey->bookmark && survey->bookmark->acknowledged > LogPlace{newest.epoch, newest.number};
 }
 
 /// Whether the newest page names the node as a holder of a later page than any that it knows of.
@@ -74,7 +79,8 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
   if (!survey->newest && !reached_by(*survey) && all.reached) {
     return "is empty";
   }
-  return is_behind(node, *survey, newest) ? std::optional("has lost its newest pages") : std::nullopt;
+  const bool has_lost_pages = is_behind(node, *survey, newest) || has_acknowledged_more(survey, newest);
+  return has_lost_pages ? std::optional("has lost its newest pages") : std::nullopt;
 }
 
 /// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
@@ -94,11 +100,14 @@ std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHea
 
 std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys) {
   const Summary all = summarise(surveys);
+  const std::optional<Bookmark> bookmark = furthest_bookmark(surveys);
   if (newest == nullptr) {
-    return all.reached ? std::optional("no storage node has a page of it") : std::nullopt;
+    return all.reached || bookmark ? std::optional("no storage node has a page of it") : std::nullopt;
   }
-  if (all.reached > LogPlace{newest->epoch, newest->number}) {
-    return fmt::format("it had reached page {}, which no storage node has", all.reached->page);
+  const LogPlace reached =
+      std::max(all.reached.value_or(LogPlace{}), bookmark.value_or(Bookmark{}).committed);
+  if (reached > LogPlace{newest->epoch, newest->number}) {
+    return fmt::format("it had reached page {}, which no storage node has", reached.page);
   }
 
   if (has_damaged_tail(*newest, surveys)) {
@@ -125,7 +134,10 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   if (const std::optional<std::string> flaw = flaw_of_retired(surveys, *newest, all)) {
     flaws.push_back(*flaw);
   }
-  const bool has_ended_cleanly = newest->state.ending == LogEnding::clean && !has_successor && witnesses > 0;
+  const bool went_on = std::ranges::any_of(
+      surveys, [&](const auto& entry) { return has_acknowledged_more(entry.second, *newest); });
+  const bool has_ended_cleanly =
+      newest->state.ending == LogEnding::clean && !has_successor && !went_on && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
     return std::nullopt;
   }

@@ -4,7 +4,8 @@
 // two nodes, so if at most one node is no witness, nothing that was answered lies beyond the newest page. The
 // page after a clean end is on three nodes before it counts, so a clean end allows for two.
 //
-// The signs outlast restarts, since no folder is stamped or repaired until a leader has opened the log.
+// The signs outlast restarts, since no folder is stamped or repaired, and no bookmark is moved, until a
+// leader has opened the log.
 #pragma once
 
 #include <map>

@@ -1,14 +1,19 @@
 #include "trigger/standby/head_search.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include "log/reserve.h"
+#include "trigger/standby/bookmarks.h"
 
 namespace pluck {
 namespace {
 
 constexpr Duration doubt_lifetime = 1s;
+/// For the runs that started too late to be in any bookmark.
+constexpr uint32_t unbookmarked_runs = reserved_runs / 2;
 constexpr size_t max_named_nodes = 1U << 16;
 
 }  // namespace
@@ -74,18 +79,28 @@ std::optional<HeadSearch::Found> HeadSearch::advance(const Consent& consent) {
   if (!concluded_at_ && adoption_) {
     adopt();
   }
-  // The page gets no second copy here, which would make an empty folder look like a witness.
-  if (doubt_ && page_ && consent.salvage == page_->ref.id && !found_) {
-    found_ = go_on(page_->ref, highest_epoch() + reserved_epochs + 1, page_->header.state.reserved_through);
+  if (doubt_ && consent.salvage == doubt_->last_page() && !found_) {
+    found_ = salvage(*doubt_);
   }
   return found_;
+}
+
+/// The last page gets no second copy here, which would make an empty folder look like a witness.
+HeadSearch::Found HeadSearch::salvage(const UnknownEnd& end) {
+  const Bookmark bookmark = furthest_bookmark(surveys_).value_or(Bookmark{});
+  // The cluster keeps its identity, so that lost disks which turn up again cannot outvote the salvage.
+  if (!end.last && lineage_.eras.empty()) {
+    lineage_ = bookmark.lineage;
+  }
+  const Epoch epoch = std::max(highest_epoch(), bookmark.committed.epoch) + reserved_epochs + 1;
+  return go_on(end.last ? std::optional(end.last->ref) : std::nullopt, epoch, end.next_run - 1);
 }
 
 void HeadSearch::count_folders(const std::set<StorageId>& gone) {
   census_ = take_census(heard_, gone);
   surveys_ = heard_;
   for (const StorageId stranger : census_.strangers | std::views::keys) {
-    surveys_[stranger] = PageSurvey{};
+    surveys_[stranger] = PageSurvey{.bookmark = heard_.at(stranger)->bookmark};
   }
 }
 
@@ -104,7 +119,7 @@ void HeadSearch::adopt() {
 /// After a salvage, the surviving folders may have heard of pages beyond the head.
 HeadSearch::Found HeadSearch::go_on(const std::optional<BlobRef>& head, Epoch epoch, RunNumber last_run) {
   const PageHeader header = page_ ? page_->header : PageHeader{};
-  Found found{head, epoch, lineage_};
+  Found found{head, epoch, lineage_, emptied_after_};
   found.lineage.begin({.id = EraId{world_.random()},
                        .after = std::max(census_.reached, {header.epoch, header.number}),
                        .first_run = std::max(last_run, header.state.run) + 1});
@@ -126,15 +141,34 @@ void HeadSearch::read(const BlobRef& ref) {
   }));
 }
 
+void HeadSearch::review_bookmarks(const PageHeader* newest) {
+  drop_foreign_bookmarks(newest, surveys_);
+  if (lost_head_ || !is_replaced_on_purpose(newest, surveys_)) {
+    return;
+  }
+  const Bookmark bookmark = furthest_bookmark(surveys_).value();
+  if (newest == nullptr) {
+    emptied_after_ = bookmark.run;
+  } else if (bookmark.committed > LogPlace{newest->epoch, newest->number}) {
+    spdlog::warn(
+        "every folder was restored after `pluck down`: the log had reached run {}, and is now at run {}",
+        bookmark.run, newest->state.run);
+  }
+  drop_bookmarks(surveys_);
+}
+
 void HeadSearch::conclude() {
   concluded_at_ = world_.now();
   blobs_.follow(
       {.lineage = lineage_, .retired = page_ ? page_->header.firmly_retired : std::vector<StorageId>{}});
-  const std::optional<std::string> cause = lost_head_
-                                               ? "no storage node has the newest page"
-                                               : doubt_about_end(page_ ? &page_->header : nullptr, surveys_);
+  const PageHeader* const header = page_ ? &page_->header : nullptr;
+  review_bookmarks(header);
+  const std::optional<std::string> cause =
+      lost_head_ ? "no storage node has the newest page" : doubt_about_end(header, surveys_);
   if (cause) {
-    doubt_ = {*cause};
+    const RunNumber bookmarked = furthest_bookmark(surveys_).value_or(Bookmark{}).run;
+    const RunNumber reserved = reserve_of(page_ ? page_->header.state : LogState{});
+    doubt_ = {.cause = *cause, .next_run = std::max(reserved, bookmarked + unbookmarked_runs) + 1};
     if (page_) {
       doubt_->last = {page_->ref, page_->header.number, page_->header.written_at, page_->header.state};
     }

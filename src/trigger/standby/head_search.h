@@ -31,6 +31,8 @@ class HeadSearch {
     std::optional<BlobRef> head;  ///< On two disks, unless it is salvaged.
     Epoch epoch;                  ///< For the next leader.
     Lineage lineage;              ///< With a new era.
+    /// The latest run of the log that the folders had, if they have all been emptied on purpose.
+    std::optional<RunNumber> emptied_after;
   };
 
   /// `lost_head` is the epoch of a living etcd cluster whose head no storage node has. That ends in doubt.
@@ -57,6 +59,8 @@ class HeadSearch {
   void count_folders(const std::set<StorageId>& gone);
   void adopt();
   void conclude();
+  void review_bookmarks(const PageHeader* newest);
+  Found salvage(const UnknownEnd& end);
   Found go_on(const std::optional<BlobRef>& head, Epoch epoch, RunNumber last_run);
 
   World& world_;
@@ -73,6 +77,7 @@ class HeadSearch {
   std::optional<Page> page_;  ///< The newest that has been read.
   Bytes page_bytes_;
   std::optional<Instant> concluded_at_;
+  std::optional<RunNumber> emptied_after_;
   std::optional<UnknownEnd> doubt_;
   std::optional<Found> found_;
   Lifetime lifetime_;

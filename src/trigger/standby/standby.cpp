@@ -68,6 +68,7 @@ void Standby::end_search() {
   search_.reset();
   unknown_end_.reset();
   refusal_.reset();
+  emptied_after_.reset();
   consent_.salvage.reset();
 }
 
@@ -127,6 +128,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   if (!found || !follower_.advance_to(found->head)) {
     return std::nullopt;
   }
+  emptied_after_ = found->emptied_after;
   desired.epoch = found->epoch;
   desired.head = found->head;
   desired.served_at.reset();
@@ -155,6 +157,7 @@ void Standby::claim(const Office& desired) {
           if (desired.epoch != Epoch{0}) {
             spdlog::info("taking over in epoch {}", desired.epoch);
             mandate_ = {desired, follower_.take_ledger()};
+            mandate_->emptied_after = emptied_after_;
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);
             if (is_salvage(desired.epoch, mandate_->ledger.header)) {
               mandate_->ledger.give_up({{}, trigger_id(mandate_->ledger.header.state.run + 1, 0)});

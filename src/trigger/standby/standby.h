@@ -24,6 +24,7 @@ class Standby {
     Office office;  ///< As it now stands in etcd.
     Ledger ledger;
     RunClock::Handover run_clock;
+    std::optional<RunNumber> emptied_after;  ///< As in HeadSearch::Found.
     bool proposes = false;  ///< Whether the node's own configuration is to replace the log's.
   };
 
@@ -61,6 +62,7 @@ class Standby {
   Follower follower_;
   std::unique_ptr<HeadSearch> search_;
   HeadSearch::Consent consent_;
+  std::optional<RunNumber> emptied_after_;
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
   std::optional<std::string> refusal_;     ///< From the last search that ended.
   Relay relay_;

@@ -128,6 +128,7 @@ TEST_P(TwoDisks, ThatAreRolledBackAreNoticedByWhatTheThirdHas) {
   for (const StorageId node : {first, second}) {
     trial->faults.note_repaired();
     trial->faults.lose_disk(node, Faults::DiskLoss::rolled_back, 100ms);
+    trial->cluster.bookmark(node).reset();
   }
   start_cold(*trial);
   trial->run_for(200ms);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "blob/blob_store.h"
+#include "storage/bookmark_file.h"
 #include "storage/folder.h"
 #include "storage/folder_disk.h"
 #include "storage/storage_node.h"
@@ -97,7 +98,8 @@ class RunningNode {
   RunningNode(const Config& config, const Node& node)
       : world_(SocketWorld::create(config, node.id).value()),
         disk_(open_folder_disk(*world_, config, node)),
-        machine_(make_storage_node(*world_, *disk_, config, node)),
+        bookmarks_(open_bookmark_file(*world_, config, node)),
+        machine_(make_storage_node(*world_, *disk_, *bookmarks_, config, node)),
         thread_([this] { world_->run(*machine_); }) {}
   ~RunningNode() {
     world_->post([this] { world_->stop(); });
@@ -106,6 +108,7 @@ class RunningNode {
  private:
   std::unique_ptr<SocketWorld> world_;
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<BookmarkStore> bookmarks_;
   std::unique_ptr<Machine> machine_;
   std::jthread thread_;
 };

@@ -7,6 +7,7 @@
 #include "format/page.h"
 #include "format/storage_messages.h"
 #include "storage/storage_node.h"
+#include "support/sim_bookmark_store.h"
 #include "support/sim_config.h"
 #include "support/sim_disk.h"
 #include "support/sim_world.h"
@@ -99,7 +100,8 @@ class SimulatedStorage {
   void start(uint32_t node) {
     SimWorld& life = network.start(id(node));
     disks[node].mount(life);
-    machines_[node] = make_storage_node(life, disks[node], config, config.node(id(node)));
+    bookmarks[node].mount(life);
+    machines_[node] = make_storage_node(life, disks[node], bookmarks[node], config, config.node(id(node)));
     life.run(*machines_[node]);
   }
   /// Calls `change` while the node is down.
@@ -236,6 +238,7 @@ class SimulatedStorage {
   Config config;
   SimNetwork network;
   std::deque<SimDisk> disks;
+  std::map<uint32_t, SimBookmarkStore> bookmarks;
   std::deque<Blob> blobs;
   std::unique_ptr<StorageClient> leader;
   std::unique_ptr<StorageClient> client;
