@@ -42,7 +42,7 @@ Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacin
   for (SimulatedLinks& share : shares) {
     threads.emplace_back(write_in_step, std::ref(share), pacing.interval);
   }
-  while (file.keep_current()) {
+  while (file.keep_with_holds()) {
     std::this_thread::sleep_for(ring_check_interval);
   }
   return {};
@@ -53,7 +53,7 @@ Result<> receive_links(const Config& config, uint32_t readout, const RingLayout&
   PLUCK_TRY(port);
   UdpReceiver receiver(config, layout, file.memory(), std::move(*port));
   PLUCK_TRY(file.announce_writing());
-  while (file.keep_current()) {
+  while (file.keep_with_holds()) {
     receiver.count_losses();
     std::this_thread::sleep_for(ring_check_interval);
   }

@@ -47,6 +47,7 @@ Result<> serve(const Config& config, const Node& node, const RingLayout& layout,
     Result<> warmed = warm_up(**rings, holds, outruns_cold_memory(config, node));
     warm = warmed.has_value();
     while (warmed && (*rings)->keep_current()) {
+      holds.keep_current();
       std::this_thread::sleep_for(ring_check_interval);
     }
     (*world)->stop();

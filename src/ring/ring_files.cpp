@@ -246,6 +246,33 @@ bool SharedFile::keep_current() const {
   return leads_to(path_, descriptor_).value_or(true);
 }
 
+bool SharedFile::keep_with_holds() {
+  if (!holds_ || !is_locked_by_another(holds_->descriptor_, Lock::writer)) {
+    follow_holds();
+  }
+  if (holds_) {
+    holds_->keep_current();
+  }
+  return keep_current();
+}
+
+/// The file's name depends on credentials that a source may lack, so it is known by its readout node's lock.
+void SharedFile::follow_holds() {
+  std::error_code ignored;
+  for (const fs::path& entry : sorted_entries(path_.parent_path())) {
+    const fs::path path = fs::is_symlink(entry, ignored) ? entry.parent_path() / entry.stem() : entry;
+    if (path.extension() != ".holds") {
+      continue;
+    }
+    std::unique_ptr<SharedFile> file(new SharedFile(path));
+    file->descriptor_ = ::open(locate(path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    if (is_locked_by_another(file->descriptor_, Lock::writer)) {
+      holds_ = std::move(file);
+      return;
+    }
+  }
+}
+
 bool SharedFile::is_shared() const {
   return is_locked_by_another(descriptor_, Lock::in_use);
 }
@@ -254,6 +281,7 @@ void SharedFile::release() {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
   PLUCK_CHECK(::mmap(memory_.data(), memory_.size(), PROT_READ | PROT_WRITE, flags, -1, 0) == memory_.data());
   ::close(std::exchange(descriptor_, -1));
+  holds_.reset();
 }
 
 Result<> SharedFile::announce_reading(const Node& readout) {

@@ -6,7 +6,8 @@
 //
 // A file may lose its name while it is in use, as when systemd-logind clears /dev/shm at a logout. Its users
 // then leave signposts beside where it was: links to their own descriptors in /proc. A restarted process
-// follows one, and finds all the samples.
+// follows one, and finds all the samples. Only the readout node uses its hold areas, so the rings' writer
+// keeps that file open too, to be its second user.
 #pragma once
 
 #include <memory>
@@ -50,6 +51,8 @@ class SharedFile {
   bool is_current() const;
   /// Leaves a signpost if the file has lost its name, and returns false if another file has taken its place.
   bool keep_current() const;
+  /// For the rings' writer: the same, and also for the hold areas of the readout node that ran last.
+  bool keep_with_holds();
   /// Whether another process has it open.
   bool is_shared() const;
   /// Lets go of the file. Its addresses stay valid, but are then this process's own.
@@ -72,10 +75,12 @@ class SharedFile {
                                                   uint64_t reserved);
   Result<> open_and_mark();
   Result<> reserve_first(uint64_t bytes) const;
+  void follow_holds();
 
   std::filesystem::path path_;
   int descriptor_ = -1;
   Memory memory_;
+  std::unique_ptr<SharedFile> holds_;  ///< Open, but neither mapped nor marked as in use.
 };
 
 }  // namespace pluck

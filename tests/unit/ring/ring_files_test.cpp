@@ -52,6 +52,23 @@ TEST_F(RingFiles, ANewClusterInTheSameFolderInheritsNoClaims) {
   EXPECT_EQ(SharedFile::open(config, 0, holds, "new").value()->memory().back(), std::byte{0});
 }
 
+TEST_F(RingFiles, TheRingsWriterKeepsDeletedHoldAreasUntilAnotherClusterHasItsOwn) {
+  const HoldLayout layout(config, RingLayout(config, 0));
+  const auto rings = open();
+  const auto run_readout = [&](std::string_view cluster) {
+    const auto holds = SharedFile::open(config, 0, layout, cluster).value();
+    EXPECT_TRUE(holds->become_writer());
+    EXPECT_TRUE(rings->keep_with_holds());
+    return std::exchange(holds->memory().back(), std::byte{42});
+  };
+  run_readout("old");
+  std::filesystem::remove_all(shared_memory_dir(config));
+  EXPECT_TRUE(rings->keep_with_holds());
+  EXPECT_EQ(run_readout("old"), std::byte{42});
+  EXPECT_EQ(run_readout("new"), std::byte{0});
+  EXPECT_EQ(run_readout("old"), std::byte{0});
+}
+
 TEST_F(RingFiles, HaveNoHoleThatAFullFilesystemCouldRefuse) {
   const RingLayout rings(config, 0);
   ASSERT_TRUE(SharedFile::open(config, 0, rings));
