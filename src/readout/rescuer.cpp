@@ -70,7 +70,7 @@ void Rescuer::expect(SampleIndex sample, Duration due_age) {
   next_due_ = std::min(next_due_.value_or(due), due);
 }
 
-/// Links that go back with the clock overwrite slots out of turn.
+/// Links that go back with the clock overwrite frames that the clock makes look young.
 void Rescuer::watch_clock(DetectorTime clock) {
   const Geometry& detector = config_.detector;
   if (const DetectorTime before = std::exchange(last_clock_, clock); clock < before - max_link_clock_lead) {

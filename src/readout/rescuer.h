@@ -7,7 +7,7 @@
 // whole Keep whatever its age (A1), so an early copy takes none that a later one needs.
 //
 // Ages go by the node's clock, not by the link's progress, which also covers a link that resumes after a
-// stall and overwrites slots out of turn. If that clock goes back, the frames that it has left behind are due
+// short stall and passes over some slots. If that clock goes back, the frames that it has left behind are due
 // at once. Nearly all claims end before they are due, and cost no plan.
 #pragma once
 

@@ -53,6 +53,7 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(pace, 1);
   carver.carve(written, links.size());
   carver.carve(started, links.size());
+  carver.carve(slot_offsets, slot_offsets_kept * links.size());
   carver.carve(history, links.size());
   carver.carve(health, links.size());
   carver.carve(port, 1);

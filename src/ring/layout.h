@@ -42,6 +42,9 @@ struct WriterHistory {
   std::array<Version, 2> versions;
 };
 
+/// How many of a ring's offsets (see ring.h) are remembered. A clock that leaps and returns needs three.
+inline constexpr size_t slot_offsets_kept = 4;
+
 /// The rings of one readout node. They are interleaved frame by frame, so that one window of a module's links
 /// lies in few pages and its stamps in few cache lines.
 struct RingLayout {
@@ -56,6 +59,7 @@ struct RingLayout {
   Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
   Region<SharedWord> written;     ///< By link.
   Region<SharedWord> started;     ///< By link.
+  Region<SharedWord> slot_offsets;     ///< By age, the newest first, then link.
   Region<WriterHistory> history;  ///< By link.
   Region<LinkHealth> health;      ///< By link.
   Region<PortHealth> port;        ///< One.

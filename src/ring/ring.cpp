@@ -9,9 +9,21 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       end_(layout.geometry.sample_from(end_of_time)),
       written_(&layout.written.in(memory)[index]),
       started_(&layout.started.in(memory)[index]),
+      slot_offsets_(&layout.slot_offsets.in(memory)[index]),
       health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),
       samples_(&layout.samples.in(memory)[index * layout.frame_bytes]) {}
+
+std::optional<Ring::Slot> Ring::earlier_slot_of(FrameIndex frame) const {
+  for (size_t age = 1; age < slot_offsets_kept; ++age) {
+    if (const uint64_t offset = slot_offset(age); offset != slot_offset(age - 1)) {
+      if (const Slot slot = slot_at(frame, offset); slot.load_stamp().frame == frame) {
+        return slot;
+      }
+    }
+  }
+  return std::nullopt;
+}
 
 GapReason Ring::why_missing(SampleIndex sample) const {
   if (sample < started()) {

@@ -6,9 +6,14 @@
 // frame's stamp, and the copy is thrown away unread. No frame comes back to a slot, since no timestamp is
 // written twice, so this holds however long either side is paused. The samples are plain bytes, as C++20 has
 // no atomic memcpy; a copy that is kept never raced with a write.
+//
+// A frame's slot is its number plus the ring's offset. When timestamps leap, the writer changes the offset so
+// that it still goes on to the next slot, and overwrites the oldest frame and not one that the readout node
+// has yet to hold. Readers also look under the last few offsets. A wrong one finds a wrong stamp, and no more.
 #pragma once
 
 #include <cstring>
+#include <optional>
 
 #include "format/pack.h"
 #include "ring/frame.h"
@@ -55,7 +60,7 @@ class Ring {
 
   /// Starts loading the beginning of what copy() will need.
   void prefetch(SampleIndex sample) const {
-    const Slot slot = slot_of(frame_of(sample));
+    const Slot slot = slot_at(frame_of(sample), slot_offset(0));
     __builtin_prefetch(slot.stamp);
     __builtin_prefetch(slot.samples + offset_in_frame(sample));
     asm volatile("");  // Or GCC finds that the function has no effect, and drops the calls.
@@ -74,9 +79,18 @@ class Ring {
   /// Another process writes the memory, so no word of it may make this one's arithmetic overflow.
   SampleIndex bounded(int64_t word) const { return std::clamp(SampleIndex{word}, SampleIndex{0}, end_); }
 
+  /// The slot that has the frame, or else the one that it would be written to.
   Slot slot_of(FrameIndex frame) const {
-    const uint64_t place = static_cast<uint64_t>(frame.value) % slots_ * links_;
+    const Slot slot = slot_at(frame, slot_offset(0));
+    return slot.load_stamp().frame == frame ? slot : earlier_slot_of(frame).value_or(slot);
+  }
+  std::optional<Slot> earlier_slot_of(FrameIndex frame) const;
+  Slot slot_at(FrameIndex frame, uint64_t offset) const {
+    const uint64_t place = (static_cast<uint64_t>(frame.value) + offset) % slots_ * links_;
     return {stamps_ + place, samples_ + place * frame_samples * sample_bytes_};
+  }
+  uint64_t slot_offset(size_t age) const {
+    return static_cast<uint64_t>(slot_offsets_[age * links_].load(std::memory_order_acquire));
   }
   uint64_t offset_in_frame(SampleIndex sample) const {
     return (sample - start_of_frame(sample)) * sample_bytes_;
@@ -88,6 +102,7 @@ class Ring {
   SampleIndex end_;  ///< Of time.
   SharedWord* written_;
   SharedWord* started_;
+  SharedWord* slot_offsets_;
   LinkHealth* health_;
   SharedWord* stamps_;
   std::byte* samples_;

@@ -122,6 +122,7 @@ SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   const bool leaps = frame_of(range.begin) - frame_of(written) > ring_.slots() / 2;
   if (host_clock_returned || leaps) {
     begin_stretch(range.begin);
+    give_next_slot_to(frame_of(range.begin));
   }
   if (written == SampleIndex{0} || range.begin < ring_.started()) {
     ring_.started_->store(range.begin.value, std::memory_order_release);
@@ -143,6 +144,21 @@ void RingWriter::begin_stretch(SampleIndex begin) {
   next = {.stretch_begin = begin};
   std::ranges::copy(earlier_.ranges, next.earlier.begin());
   history_->version.store(version);
+}
+
+/// The oldest offset is replaced first, so a reader that goes from the newest to the oldest misses no other.
+void RingWriter::give_next_slot_to(FrameIndex frame) {
+  const SampleIndex written = ring_.written();
+  if (written == SampleIndex{0}) {
+    return;
+  }
+  const int64_t slots = ring_.slots();
+  const auto leap = static_cast<uint64_t>((frame_of(written - 1) + 1 - frame) % slots + slots);
+  const uint64_t offset = (ring_.slot_offset(0) + leap) % slots;
+  for (size_t age = slot_offsets_kept; age-- > 0;) {
+    const auto newer = static_cast<int64_t>(age == 0 ? offset : ring_.slot_offset(age - 1));
+    ring_.slot_offsets_[age * ring_.links_].store(newer, std::memory_order_release);
+  }
 }
 
 void RingWriter::write_in_frame(SampleRange part, Fill fill) {

@@ -55,6 +55,7 @@ class RingWriter {
   SampleRange admit(SampleRange range, DetectorTime now);
   void count_lost(SampleRange range);
   void begin_stretch(SampleIndex begin);
+  void give_next_slot_to(FrameIndex frame);
   void write_in_frame(SampleRange part, Fill fill);
   void set_written(SampleIndex end);
 

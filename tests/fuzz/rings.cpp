@@ -7,7 +7,7 @@ namespace pluck::fuzz {
 namespace {
 
 constexpr size_t max_patches = 8;
-constexpr size_t areas = 12;
+constexpr size_t areas = 13;
 
 struct Patch {
   uint8_t area = 0;
@@ -25,7 +25,8 @@ Memory area_of(ReadoutRig& rig, size_t area) {
       ring(rig.layout.stamps),        hold(holds.counters),
       hold(holds.slots_used),         hold(holds.fetch_claims).first(2 * sizeof(FetchClaim)),
       hold(holds.keeps[1]).first(32), hold(holds.stamps),
-      ring(rig.layout.health),        ring(rig.layout.port)};
+      ring(rig.layout.health),        ring(rig.layout.port),
+      ring(rig.layout.slot_offsets)};
   return all[area % areas];
 }
 

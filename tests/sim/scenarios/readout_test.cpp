@@ -48,6 +48,20 @@ TEST_P(Scenario, AcceptanceIsAnnouncedOnlyOnceTheClaimIsInPlace) {
   EXPECT_THAT(gaps_of(early), IsEmpty());
 }
 
+TEST_P(Scenario, AClockThatLeapsAndReturnsInAStallCostsNoClaimedSample) {
+  Trial& trial = begin();
+  for (int leap = 0; leap < 6; ++leap) {
+    knock_out_all(Role::builder, 2s);
+    const Attempt& stalled = accepted(trial.submit(decision(AllModules{}, 0s, trial.config.buffer / 4)));
+    trial.run_for(20ms);
+    // Each leap leads to another part of the ring.
+    const Duration offset = (1h + leap * trial.config.ring_length() / 6) * (GetParam() % 2 == 0 ? 1 : -1);
+    trial.faults.jump_clock(trial.node(Role::readout, 0).host, offset, 500ms);
+    EXPECT_THAT(gaps_of(stalled), IsEmpty()) << seconds(offset);
+    trial.run_for(2 * trial.config.ring_length());
+  }
+}
+
 TEST_P(Scenario, ClaimsAndHeldSamplesOutliveTheReadoutProcess) {
   Trial& trial = begin();
   const Attempt& early = accepted(trial.submit(decision(AllModules{}, 2s, 1s)));

@@ -80,6 +80,19 @@ TEST_F(HoldTest, ClaimedFramesAreCopiedWhenTheClockAndTheLinksGoBack) {
   EXPECT_EQ(fetch(on_link(0, 64, 192)), complete);
 }
 
+TEST(Hold, AStepOfTheClockAndTheLinksCostsNoClaimedFrameWhereverItLands) {
+  for (int64_t frames = 20; frames < 46; ++frames) {
+    for (const int64_t direction : {1, -1}) {
+      ReadoutRig rig;
+      rig.run_until(200);
+      rig.keep({at(64, 192)});
+      rig.set_back = direction * frames * frame_samples;
+      rig.run_until(6000);
+      EXPECT_EQ(rig.fetch(on_link(0, 64, 192)), complete) << "set back by " << rig.set_back;
+    }
+  }
+}
+
 TEST_F(HoldTest, AnOutageLosesNothingThoughTheOldestClaimKeepsChanging) {
   run_until(1024);
   for (int64_t begin = 128; begin < 1024; begin += 64) {

@@ -78,6 +78,17 @@ TEST_F(RingWriterTest, TheWriterReturnsWithAHostClockThatLeaptAhead) {
   EXPECT_EQ(filled, (SampleSet{{at(hour - 64, hour), at(hour + 128, hour + 192)}}));
 }
 
+TEST_F(RingWriterTest, LeapsOfTheClockOverwriteOnlyTheOldestFrames) {
+  const int64_t lap = layout.slots * frame_samples;
+  write(0, at(0, lap));
+  write(0, at(hour, hour + 128));
+  write(0, at(-hour, 64 - hour));
+  write(0, at(lap + 192, lap + 256));
+  EXPECT_EQ(readable(0, at(0, 2 * lap)), (SampleSet{{at(256, lap), at(lap + 192, lap + 256)}}));
+  EXPECT_EQ(readable(0, at(hour, hour + lap)), SampleSet{{at(hour, hour + 128)}});
+  EXPECT_EQ(readable(0, at(-hour, lap - hour)), SampleSet{{at(-hour, 64 - hour)}});
+}
+
 TEST_F(RingWriterTest, AWriterKilledJustAfterStampingIsNotRepeated) {
   write(0, at(0, 30));
   layout.written.in(memory)[0] = (t0 + 10).value;
