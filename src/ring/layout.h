@@ -56,15 +56,15 @@ struct RingLayout {
   int64_t slots = 0;          ///< The frames in each ring.
   uint64_t frame_bytes = 0;
 
-  Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
-  Region<SharedWord> written;     ///< By link.
-  Region<SharedWord> started;     ///< By link.
-  Region<SharedWord> slot_offsets;     ///< By age, the newest first, then link.
-  Region<WriterHistory> history;  ///< By link.
-  Region<LinkHealth> health;      ///< By link.
-  Region<PortHealth> port;        ///< One.
-  Region<SharedWord> stamps;      ///< By slot, then link.
-  Region<std::byte> samples;      ///< By slot, then link.
+  Region<SharedWord> pace;          ///< One: the nanoseconds between the link process's writes, as a hint.
+  Region<SharedWord> written;       ///< By link.
+  Region<SharedWord> started;       ///< By link.
+  Region<SharedWord> slot_offsets;  ///< By age, the newest first, then link.
+  Region<WriterHistory> history;    ///< By link.
+  Region<LinkHealth> health;        ///< By link.
+  Region<PortHealth> port;          ///< One.
+  Region<SharedWord> stamps;        ///< By slot, then link.
+  Region<std::byte> samples;        ///< By slot, then link.
 
   uint64_t size = 0;
   Checksum identity{};  ///< Covers all that the layout and the samples depend on.

@@ -9,7 +9,8 @@
 //
 // A frame's slot is its number plus the ring's offset. When timestamps leap, the writer changes the offset so
 // that it still goes on to the next slot, and overwrites the oldest frame and not one that the readout node
-// has yet to hold. Readers also look under the last few offsets. A wrong one finds a wrong stamp, and no more.
+// has yet to hold. Readers also look under the last few offsets. A wrong one finds a wrong stamp, and no
+// more.
 #pragma once
 
 #include <cstring>
