@@ -25,7 +25,10 @@ constexpr bool is_wrong_clock(LinkTrouble trouble) {
   return trouble >= LinkTrouble::clock_behind;
 }
 
-/// A link that is in trouble, or further behind than links usually are.
+/// A link that is further behind is named to the leader, which may have excluded it.
+inline constexpr Duration usual_link_lag = 40ms;
+
+/// A link that is in trouble, has lately lost samples, or is further behind than links usually are.
 struct LinkProgress {
   LinkId link;
   SampleIndex answerable;  ///< A fetch that ends here or earlier will not be answered "not yet".
@@ -33,7 +36,10 @@ struct LinkProgress {
   Duration lasted{};  ///< The trouble so far, by the steady clock.
   /// The link's clock less its host's. For clock_set_back, the host's clock less the last timestamp used.
   Duration offset{};
-  /// The link's count of lost samples, before and after those that it has lately left out.
+  /// For how long, by the steady clock, samples have been due that it has neither written nor left out.
+  Duration unreported{};
+  /// The link's count of lost samples: the last that an earlier leader was told, and the present one. Empty
+  /// unless it has lately left some out.
   Range<uint64_t> losses;
   SampleIndex lost_until;  ///< Where the last of them ended.
 };

@@ -5,8 +5,6 @@
 namespace pluck {
 namespace {
 
-/// A link that is further behind is named to the leader, which may have excluded it.
-constexpr Duration usual_lag = 40ms;
 /// A link that stays further behind is late. Triggers on it cannot be saved in the promised time.
 constexpr Duration notable_lag = 500ms;
 /// A link counts as skipping for this long after a loss. The leader has a node look more often.
@@ -15,10 +13,9 @@ constexpr Duration after_a_loss = 300ms;
 }  // namespace
 
 void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
-  if (const uint64_t before = std::exchange(count_, count).value_or(count); before != count) {
+  if (std::exchange(count_, count).value_or(count) != count) {
     if (!is_rising(last_look)) {
       began_ = last_look;
-      first_count_ = before;
     }
     rose_at_ = now;
   }
@@ -43,7 +40,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   const Duration overdue = clock - geometry_.time_of(written);
   const Duration lag_by_steady_clock = std::max(overdue_, 0ns) + (now - last_look_);
   const Duration all_along = std::min(overdue, std::exchange(overdue_, overdue));
-  silent_for_ = std::exchange(written_, written) == written ? silent_for_ + watched : 0ns;
+  const bool has_moved = std::exchange(written_, written) != written;
+  silent_for_ = has_moved ? 0ns : silent_for_ + watched;
   behind_for_ = all_along > notable_lag && !is_stalled() ? behind_for_ + watched : 0ns;
   far_behind_for_ = all_along > longest_lag_ ? far_behind_for_ + watched : 0ns;
 
@@ -51,8 +49,15 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   early_.observe(health[LinkCount::samples_early].value(), last_look_, now);
   passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
                   last_look_, now);
-  lost_.observe(without_leaps(health[LinkCount::samples_lost].value(), now - last_look_), last_look_, now);
+  losses_.end = without_leaps(health[LinkCount::samples_lost].value(), now - last_look_);
+  if (!told_losses_ || losses_.end < *told_losses_) {
+    told_losses_ = losses_.begin = losses_.end;
+  }
+  lost_.observe(losses_.end, last_look_, now);
   real_lag_ = std::clamp(std::min(overdue, lag_by_steady_clock), 0ns, longest_lag_);
+  if (has_moved) {
+    reported_until_ = std::max(reported_until_, now - real_lag_);
+  }
   lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
                            std::max(written, SampleIndex{0}));
   dropped_offset_ = health.dropped_offset();
@@ -81,15 +86,26 @@ uint64_t LinkWatch::without_leaps(uint64_t lost, Duration since_last_look) {
   return lost - leapt_;
 }
 
+/// A new leader must not count again what its predecessor has, nor miss what was lost while nobody led.
+void LinkWatch::note_telling(Epoch leader) {
+  const uint64_t told = std::exchange(told_losses_, losses_.end).value_or(losses_.end);
+  if (std::exchange(told_leader_, leader) != leader) {
+    losses_.begin = told;
+  }
+  has_new_losses_ = told != losses_.end;
+}
+
 std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
   LinkProgress progress = is_stalled() ? diagnose_stall() : diagnose_flow();
   progress.link = link;
-  if (lost_.is_rising(last_look_)) {
-    progress.losses = lost_.counts();
+  progress.unreported = last_look_ - reported_until_;
+  if (has_new_losses_ || lost_.is_rising(last_look_)) {
+    progress.losses = losses_;
     progress.lost_until = lost_until_;
   }
   progress.answerable = std::max(written_, given_up_);
-  return progress.trouble || overdue_ > usual_lag ? std::optional(progress) : std::nullopt;
+  const bool is_behind = std::max(overdue_, progress.unreported) > usual_link_lag;
+  return progress.trouble || has_new_losses_ || is_behind ? std::optional(progress) : std::nullopt;
 }
 
 /// It sends the samples of the host's time, and they are dropped.

@@ -24,6 +24,8 @@ class LinkWatch {
   /// Earlier samples that the link has not written are not waited for. This stays when the link resumes,
   /// since the leader has been told.
   SampleIndex given_up() const { return given_up_; }
+  /// Call it when a leader is about to be told the progress.
+  void note_telling(Epoch leader);
   /// As of the last look. Nothing for a link that is well and on time.
   std::optional<LinkProgress> progress(LinkId link) const;
 
@@ -40,12 +42,10 @@ class LinkWatch {
     void observe(uint64_t count, Instant last_look, Instant now);
     bool is_rising(Instant now) const;
     Duration lasted(Instant now) const { return now - began_; }
-    Range<uint64_t> counts() const { return {first_count_, count_.value_or(0)}; }
 
    private:
     Duration longest_rest_;
     std::optional<uint64_t> count_;
-    uint64_t first_count_ = 0;
     Instant began_;
     std::optional<Instant> rose_at_;
   };
@@ -73,6 +73,11 @@ class LinkWatch {
   std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
   uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
   Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.
+  Instant reported_until_;  ///< When the sample before `written_` was due.
+  Range<uint64_t> losses_;             ///< As in LinkProgress.
+  std::optional<uint64_t> told_losses_;
+  bool has_new_losses_ = false;  ///< Whether the leader that was told last had not heard of all before.
+  Epoch told_leader_;
   SampleIndex lost_until_;
   Duration dropped_offset_{};
 };

@@ -83,7 +83,8 @@ class ReadoutNode final : public Machine {
     kept.clock = clock();
     for (const ServedModule& module : links_.modules()) {
       SampleIndex answerable = config_.detector.sample_from(end_of_time);
-      for (const ServedLink& link : module.links) {
+      for (ServedLink& link : module.links) {
+        link.watch.note_telling(kept.epoch);
         if (const std::optional<LinkProgress> progress = link.watch.progress(link.id)) {
           kept.links.push_back(*progress);
         } else {

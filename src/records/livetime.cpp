@@ -77,7 +77,7 @@ void RunHistory::end_spell(const Inhibit& inhibit, DetectorTime at) {
 
 Livetime RunHistory::livetime(DetectorTime now) const {
   Livetime result{
-      .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !ended_at_};
+      .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !stopped_};
   std::set<std::string> types{""};
   for (const auto& [type, during] : shared_) {
     types.insert(type);

@@ -34,7 +34,7 @@ struct TypeLivetime {
 struct Livetime {
   RunNumber run;
   TimeRange span;     ///< In which the run took triggers.
-  bool open = false;  ///< Whether it still does, so that the figures are provisional.
+  bool open = false;  ///< Whether it has not stopped yet, so that the figures are provisional.
   std::vector<TypeLivetime> types;
   std::map<LinkId, Duration> excluded_links;
 };

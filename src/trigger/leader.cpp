@@ -32,7 +32,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); }}),
       sessions_(context.world, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),
-      runs_(context, log_, mandate.ledger, run_clock_, configuration_),
+      dead_time_(log_, run_clock_, context.config),
+      runs_(context, log_, mandate.ledger, run_clock_, configuration_, dead_time_),
       departures_(context, log_, unsaved_),
       inbox_(context.world, context.config, budget_,
              {.settings = [this] { return runs_.settings(); },
@@ -56,7 +57,6 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       judge_(context, keys_, log_, sessions_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
-      dead_time_(log_, run_clock_, context.config),
       inheritance_(
           unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
           {.track = std::bind_front(&Leader::track, this),
@@ -102,7 +102,6 @@ void Leader::on_command(Peer peer, const Command& command) {
     departures_.begin(peer, command.tag, *depart);
     return;
   }
-  dead_time_.flush_skips(now_);
   runs_.on_command(peer, command);
   if (std::holds_alternative<SetExcluded>(command.action)) {
     planner_.forget_all();
@@ -288,6 +287,7 @@ void Leader::set_run_clock() {
     const DetectorTime leaderless_since = log_.state().accounted_until.value();
     run_clock_.set();
     dead_time_.take_over(leaderless_since);
+    readouts_.take_over(now_ - (run_clock_.at(now_) - leaderless_since));
   }
 }
 
@@ -331,11 +331,7 @@ void Leader::review() {
   const bool is_running = busy.phase == RunPhase::running;
   counts_.count_dead_time(is_running && busy.everywhere ? elapsed : 0ns);
   if (run_clock_.is_set()) {
-    const Duration lead = run_clock_.lead();
-    for (const auto& [module, during] : readouts_.take_skips()) {
-      dead_time_.note_skip(module, {during.begin + lead, during.end + lead});
-    }
-    dead_time_.update(inhibits(reviewed_before), now_);
+    dead_time_.update(inhibits(reviewed_before), readouts_.modules(), now_);
   }
   sessions_.publish(std::move(busy));
 }

@@ -85,6 +85,7 @@ class Leader {
   LogWriter log_;
   Sessions sessions_;
   ConfigurationLog configuration_;
+  DeadTimeLog dead_time_;
   RunControl runs_;
   Departures departures_;
   Inbox inbox_;
@@ -94,7 +95,6 @@ class Leader {
   WaitingRoom waiting_room_;
   Admission admission_;
   Judge judge_;
-  DeadTimeLog dead_time_;
   Inheritance inheritance_;
   WrongClockLog wrong_clock_log_{log_};
 

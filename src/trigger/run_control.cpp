@@ -9,6 +9,8 @@ namespace pluck {
 namespace {
 
 constexpr size_t max_waiting_replies = 65536;
+/// Links that are well report sooner. For those that are not, a client's time limit may be too short.
+constexpr Duration longest_roll = 1s;
 
 std::shared_ptr<const RunSettings> next_settings(const Config& config,
                                                  const ConfigurationLog& configuration) {
@@ -20,10 +22,11 @@ std::shared_ptr<const RunSettings> next_settings(const Config& config,
 }  // namespace
 
 RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock,
-                       ConfigurationLog& configuration)
+                       ConfigurationLog& configuration, DeadTimeLog& dead_time)
     : context_(context),
       log_(log),
       configuration_(configuration),
+      dead_time_(dead_time),
       open_settings_(std::make_shared<RunSettings>(ledger.settings)),
       next_settings_(next_settings(context.config, configuration)),
       clock_(clock),
@@ -59,13 +62,15 @@ Result<> RunControl::check_reserved(RunNumber run) {
 }
 
 void RunControl::settle_inheritance() {
-  for (const Range<RunNumber> runs : std::vector(log_.state().draining.ranges)) {
-    for (RunNumber run = runs.begin; run < runs.end; ++run) {
-      if (!unsaved_.contains(run)) {
-        change_phase(run, RunPhase::stopped, clock_.now());
+  // Today's links have nothing to report on a run of another detector, or from before a salvage.
+  if (!detector_has_changed()) {
+    for (const Range<RunNumber> runs : (log_.state().draining - log_.state().cut_short).ranges) {
+      for (RunNumber run = runs.begin; run < runs.end; ++run) {
+        dead_time_.inherit(run);
       }
     }
   }
+  finish_runs();
   if (!restatement_) {
     stop();
   } else if (is_open()) {
@@ -93,6 +98,8 @@ void RunControl::on_command(Peer peer, const Command& command) {
   const auto* set = std::get_if<SetPhase>(&command.action);
   if (result && set != nullptr && set->phase == RunPhase::stopped) {
     stops_.push_back({peer, command.tag, set->run});
+  } else if (const auto* roll = std::get_if<RollRun>(&command.action); result && roll != nullptr) {
+    rolls_.push_back({peer, command.tag, roll->run - 1, context_.world.now() + longest_roll});
   } else {
     answer(peer, command.tag, result);
   }
@@ -118,6 +125,14 @@ void RunControl::step() {
   if (restate_after_ && log_.has_reached({.page = *restate_after_})) {
     restate_start();
   }
+  finish_runs();
+  std::erase_if(rolls_, [&](const Roll& roll) {
+    const bool done = dead_time_.is_final(roll.ended) || context_.world.now() >= roll.answer_by;
+    if (done) {
+      answer(roll.peer, roll.tag, {});
+    }
+    return done;
+  });
   std::erase_if(stops_, [&](const Stop& stop) {
     // Only after the commit, so that every client has been sent its last `saved` before this answer. A run
     // that was rolled over may outlast its successors.
@@ -178,6 +193,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at) {
   const PageNumber page = log_.append(started);
   restatement_ = as_restatement(started, page);
   restate_after_ = page;
+  dead_time_.begin_run(run, at);
   LogState& state = log_.change_state();
   state.run = run;
   state.phase = RunPhase::running;
@@ -223,7 +239,8 @@ void RunControl::stop(DetectorTime at) {
     if (restatement_) {
       restate_start();
     }
-    if (!unsaved_.contains(run)) {
+    dead_time_.end_run(run, at);
+    if (!unsaved_.contains(run) && dead_time_.is_final(run)) {
       change_phase(run, RunPhase::stopped, at);
     }
   }
@@ -233,8 +250,16 @@ void RunControl::on_saved(RunNumber run) {
   const auto found = unsaved_.find(run);
   if (--found->second == 0) {
     unsaved_.erase(found);
-    if (run != log_.state().run || log_.state().phase == RunPhase::stopping) {
-      change_phase(run, RunPhase::stopped, clock_.now());
+    finish_runs();
+  }
+}
+
+void RunControl::finish_runs() {
+  for (const Range<RunNumber> runs : std::vector(log_.state().draining.ranges)) {
+    for (RunNumber run = runs.begin; run < runs.end; ++run) {
+      if (!unsaved_.contains(run) && dead_time_.is_final(run)) {
+        change_phase(run, RunPhase::stopped, clock_.now());
+      }
     }
   }
 }

@@ -6,18 +6,19 @@
 #include <vector>
 
 #include "format/trigger_messages.h"
+#include "trigger/admission/dead_time_log.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/configuration_log.h"
 #include "trigger/standby/follower.h"
 
 namespace pluck {
 
-/// Carries out operators' commands, and ends a stopping run once its last record is in the log. Every answer,
+/// Carries out operators' commands, and ends a stopping run once its last record and all its dead time are in the log. Every answer,
 /// an error too, waits until what it rests on is committed and etcd has confirmed the leader.
 class RunControl {
  public:
   RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock,
-             ConfigurationLog& configuration);
+             ConfigurationLog& configuration, DeadTimeLog& dead_time);
 
   /// Of the open run, or else of the next one.
   const std::shared_ptr<const RunSettings>& settings() const {
@@ -37,7 +38,7 @@ class RunControl {
   void settle_inheritance();
 
   void on_accepted(RunNumber run) { ++unsaved_[run]; }
-  /// Call it straight after appending the record, so that a run's end is in the same page as its last record.
+  /// Call it straight after appending the record.
   void on_saved(RunNumber run);
 
   void step();
@@ -52,6 +53,14 @@ class RunControl {
     Peer peer;
     uint64_t tag = 0;
     RunNumber run;
+  };
+  /// A roll is answered once the run before it has its final live time, so that a script can go on to export
+  /// that. The new run takes triggers meanwhile.
+  struct Roll {
+    Peer peer;
+    uint64_t tag = 0;
+    RunNumber ended;
+    Instant answer_by;
   };
 
   Result<> carry_out(StartRun start, bool repeated);
@@ -68,6 +77,7 @@ class RunControl {
   Result<> check_reserved(RunNumber run);
   Result<> start(RunNumber run, DetectorTime at);
   void stop(DetectorTime at);
+  void finish_runs();
   void change_phase(RunNumber run, RunPhase phase, DetectorTime at);
   bool is_open() const;
   void restate_start();
@@ -77,6 +87,7 @@ class RunControl {
   TriggerContext context_;
   LogWriter& log_;
   ConfigurationLog& configuration_;
+  DeadTimeLog& dead_time_;
   std::shared_ptr<const RunSettings> open_settings_;
   std::shared_ptr<const RunSettings> next_settings_;
   RunClock& clock_;
@@ -85,6 +96,7 @@ class RunControl {
   std::map<RunNumber, uint64_t> unsaved_;
   std::vector<Reply> replies_;
   std::vector<Stop> stops_;
+  std::vector<Roll> rolls_;
 };
 
 }  // namespace pluck

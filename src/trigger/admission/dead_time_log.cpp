@@ -1,128 +1,159 @@
 #include "trigger/admission/dead_time_log.h"
 
+#include <algorithm>
+
 namespace pluck {
 namespace {
 
 /// The skips of a module that keeps losing samples are logged this often, as one stretch of their length.
 constexpr Duration skip_interval = 1s;
-/// A shorter gap that is learnt of after its run's end does not change figures that may have been exported.
-constexpr Duration least_late_gap = 250ms;
-
-std::optional<RunNumber> open_run_of(const LogState& state) {
-  return is_open(state.phase) ? std::optional(state.run) : std::nullopt;
-}
-
-DeadTime dead_time(const Inhibit& inhibit, TimeRange during) {
-  return {inhibit.cause, during, inhibit.module, inhibit.type};
-}
+/// They are logged sooner once they add up to this, which bounds what a dying leader takes with it.
+constexpr Duration most_unlogged = 100ms;
 
 }  // namespace
 
 DeadTimeLog::DeadTimeLog(LogWriter& log, const RunClock& clock, const Config& config)
-    : log_(log), clock_(clock) {
+    : log_(log),
+      clock_(clock),
+      modules_(config.detector.modules),
+      longest_wait_(config.longest_lag() + config.link_wait) {
   for (const TypeShare& share : config.shares) {
     shared_types_.push_back(share.type);
   }
 }
 
+void DeadTimeLog::begin_run(RunNumber run, DetectorTime at) {
+  Account& account = accounts_[run];
+  account.origin = clock_.at(Instant{});
+  account.span.begin = account.instant_of(at);
+  if (!shared_types_.empty()) {
+    log_.append({run, at, AccountingBegan{shared_types_}});
+  }
+}
+
+void DeadTimeLog::end_run(RunNumber run, DetectorTime at) {
+  if (const auto found = accounts_.find(run); found != accounts_.end()) {
+    Account& account = found->second;
+    account.span.end = account.instant_of(at);
+    account.closes_by = account.span.end + longest_wait_;
+  }
+}
+
 void DeadTimeLog::take_over(DetectorTime leaderless_since) {
-  open_run_ = open_run_of(log_.state());
-  if (open_run_) {
-    const DetectorTime time = clock_.now();
-    log_.append({*open_run_, time, DeadTime{DeadCause::leaderless, {leaderless_since, time}}});
-    restate(time);
+  const DetectorTime time = clock_.now();
+  // An inherited run ended before its leader did. Readers leave out what is logged beyond its true end.
+  for (auto& [run, account] : accounts_) {
+    account.origin = clock_.at(Instant{});
+    account.span.end = account.instant_of(leaderless_since);
+    account.closes_by = account.instant_of(time) + longest_wait_;
+  }
+  if (const RunNumber run = log_.state().run; is_open(log_.state().phase)) {
+    accounts_[run].origin = clock_.at(Instant{});
+    log_.append({run, time, DeadTime{DeadCause::leaderless, {leaderless_since, time}}});
+    log_.append({run, time, AccountingBegan{shared_types_}});
   }
 }
 
-void DeadTimeLog::restate(DetectorTime at) {
-  log_.append({*open_run_, at, AccountingBegan{shared_types_}});
-}
-
-void DeadTimeLog::update(const Inhibits& inhibits, Instant now) {
-  follow_run(clock_.at(now));
-  // On full disks each page takes from the room that stop and release need, and no later cause would count.
-  const auto disks_stay_full = [&](const auto& spell) {
-    return spell.first.cause == DeadCause::storage && inhibits.contains(spell.first);
-  };
-  if (std::ranges::any_of(spells_, disks_stay_full)) {
-    skips_.clear();
-    return;
-  }
-  update_spells(inhibits, clock_.at(now));
-  log_skips(now);
-}
-
-/// The end of a run ends its spells.
-void DeadTimeLog::follow_run(DetectorTime time) {
-  const std::optional<RunNumber> before = std::exchange(open_run_, open_run_of(log_.state()));
-  if (before == open_run_) {
-    return;
-  }
-  spells_.clear();
-  if (before) {
-    ended_run_ = *before;
-    ended_at_ = time;
-  }
-  if (open_run_ && !shared_types_.empty()) {
-    restate(DetectorTime{});  // From before the run's start.
-  }
-}
-
-void DeadTimeLog::update_spells(const Inhibits& inhibits, DetectorTime time) {
-  std::erase_if(spells_, [&](const auto& spell) {
-    const auto& [inhibit, began] = spell;
-    const bool has_ended = !inhibits.contains(inhibit);
-    if (has_ended && open_run_) {
-      log_.append({*open_run_, time, dead_time(inhibit, {began, time})});
+void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant now) {
+  const std::vector<Skip> skips = modules.take_skips();
+  for (auto entry = accounts_.begin(); entry != accounts_.end();) {
+    auto& [run, account] = *entry;
+    // On full disks each page takes from the room that stop and release need, and no later cause would count.
+    const auto disks_full = std::ranges::find_if(account.spells, [&](const auto& spell) {
+      return spell.first.cause == DeadCause::storage && inhibits.contains(spell.first);
+    });
+    const bool disks_stay_full = disks_full != account.spells.end();
+    const Range<Instant> counted =
+        account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
+    for (const Skip& skip : skips) {
+      account.skips[skip.module].unlogged.add(skip.during & counted);
     }
-    return has_ended;
-  });
-  for (const auto& [inhibit, since] : inhibits) {
-    const DetectorTime began = clock_.at(since);
-    if (!spells_.try_emplace(inhibit, began).second) {
+    if (!disks_stay_full) {
+      update_spells(run, account, inhibits, now);
+      log_skips(run, account, now, false);
+    }
+    if (has_heard_enough(account, modules, now)) {
+      close(run, account, modules, now);
+      entry = accounts_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+void DeadTimeLog::update_spells(RunNumber run, Account& account, const Inhibits& inhibits, Instant now) {
+  for (auto spell = account.spells.begin(); spell != account.spells.end();) {
+    if (inhibits.contains(spell->first)) {
+      ++spell;
       continue;
     }
-    if (open_run_) {
-      log_.append({*open_run_, began, DeadTimeBegan{inhibit}});
+    const auto ended = account.spells.extract(spell++);
+    // The end of a run ends its spells.
+    if (now <= account.span.end) {
+      log_stretch(run, account, ended.key(), {ended.mapped(), now});
     }
-    if (inhibit.cause == DeadCause::readout || inhibit.cause == DeadCause::link) {
-      log_in_ended_run(dead_time(inhibit, {began, time}));
+  }
+  for (const auto& [inhibit, since] : inhibits) {
+    if (since < account.span.end && account.spells.try_emplace(inhibit, since).second) {
+      log_spell(run, account, inhibit, since);
     }
   }
 }
 
-void DeadTimeLog::log_skips(Instant now) {
-  std::erase_if(skips_, [now](const auto& entry) {
+void DeadTimeLog::log_skips(RunNumber run, Account& account, Instant now, bool is_closing) {
+  for (auto& [module, skips] : account.skips) {
+    const Inhibit inhibit{DeadCause::link, module};
+    if (const auto spell = account.spells.find(inhibit); spell != account.spells.end()) {
+      skips.unlogged.remove({spell->second, never});
+    }
+    const Duration length = length_of(skips.unlogged);
+    if (length > 0ns && (is_closing || now >= skips.quiet_until || length >= most_unlogged)) {
+      const Instant end = skips.unlogged.ranges.back().end;
+      log_stretch(run, account, inhibit, {end - length, end});
+      skips = {.quiet_until = now + skip_interval};
+    }
+  }
+  std::erase_if(account.skips, [now](const auto& entry) {
     return entry.second.unlogged.empty() && now >= entry.second.quiet_until;
   });
-  for (auto& [module, skips] : skips_) {
-    if (now < skips.quiet_until) {
-      continue;
+}
+
+bool DeadTimeLog::has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const {
+  if (now < account.span.end) {
+    return false;
+  }
+  for (ModuleId module; module.value < modules_ && now < account.closes_by; ++module) {
+    if (modules.reports_of(module).awaited_from < account.span.end) {
+      return false;
     }
-    skips.quiet_until = now + skip_interval;
-    const RangeSet<DetectorTime> lost = std::exchange(skips.unlogged, {});
-    const DetectorTime end = lost.ranges.back().end;
-    const DeadTime dead{DeadCause::link, {end - length_of(lost), end}, module};
-    // While the module has a spell of this cause, a DeadTime would end that.
-    if (open_run_ && !spells_.contains({DeadCause::link, module})) {
-      log_.append({*open_run_, clock_.at(now), dead});
-    }
-    if (lost.ranges.front().size() >= least_late_gap) {
-      log_in_ended_run({DeadCause::link, lost.ranges.front(), module});
-    }
+  }
+  return true;
+}
+
+/// What a module has not reported by now counts as dead.
+void DeadTimeLog::close(RunNumber run, Account& account, const ModuleWatch& modules, Instant now) {
+  log_skips(run, account, now, true);
+  for (ModuleId module; module.value < modules_; ++module) {
+    const ModuleWatch::Reports reports = modules.reports_of(module);
+    log_stretch(run, account, {DeadCause::readout, module}, {reports.nodes_until, account.span.end});
+    log_stretch(run, account, {DeadCause::link, module}, {reports.links_until, account.span.end});
   }
 }
 
-void DeadTimeLog::flush_skips(Instant now) {
-  for (auto& [module, skips] : skips_) {
-    skips.quiet_until = now;
-  }
-  log_skips(now);
+void DeadTimeLog::log_spell(RunNumber run, const Account& account, const Inhibit& inhibit, Instant began) {
+  log_.append({run, account.time_at(began), DeadTimeBegan{inhibit}});
 }
 
-void DeadTimeLog::log_in_ended_run(const DeadTime& dead) {
-  if (dead.during.begin < ended_at_) {
-    log_.append({ended_run_, ended_at_, dead});
+/// For readers a stretch ends the spell of the same inhibit, so a spell that goes on is logged again.
+void DeadTimeLog::log_stretch(RunNumber run, const Account& account, const Inhibit& inhibit,
+                              Range<Instant> during) {
+  if (during.empty()) {
+    return;
+  }
+  const TimeRange times{account.time_at(during.begin), account.time_at(during.end)};
+  log_.append({run, times.end, DeadTime{inhibit.cause, times, inhibit.module, inhibit.type}});
+  if (const auto spell = account.spells.find(inhibit); spell != account.spells.end()) {
+    log_spell(run, account, inhibit, spell->second);
   }
 }
 

@@ -1,17 +1,22 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "trigger/admission/run_clock.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/peers/module_watch.h"
 
 namespace pluck {
 
 /// Writes runs' dead time into the log. A spell is logged when it begins and when it ends, so a long
 /// one takes no more room than a short one, and one whose leader dies lasts until the next leader's first
 /// word.
+///
+/// What a link has lost is known only afterwards. So a run's account stays open after its end, beside the
+/// next run's, until every link has reported up to that end or is known to be out.
 class DeadTimeLog {
  public:
   /// Each with the moment from which it has held, as far as that is known.
@@ -19,36 +24,48 @@ class DeadTimeLog {
 
   DeadTimeLog(LogWriter& log, const RunClock& clock, const Config& config);
 
+  void begin_run(RunNumber run, DetectorTime at);
+  void end_run(RunNumber run, DetectorTime at);
+  /// An earlier leader ended this run, and may not have closed its account. Call it before take_over().
+  void inherit(RunNumber run) { accounts_.try_emplace(run); }
   /// A new leader's first word: nobody has led since then.
   void take_over(DetectorTime leaderless_since);
-  /// These, and no others, hold now. Call it every few milliseconds.
-  void update(const Inhibits& inhibits, Instant now);
-  /// A link of the module has left out these samples, by the run clock.
-  void note_skip(ModuleId module, TimeRange during) { skips_[module].unlogged.add(during); }
-  /// Logs the skips that are being gathered. Call it before a run ends, so that its figures are final.
-  void flush_skips(Instant now);
+  /// Whether all of the run's dead time has been appended to the log.
+  bool is_final(RunNumber run) const { return !accounts_.contains(run); }
+
+  /// These inhibits, and no others, hold now. Call it every few milliseconds, after take_over().
+  void update(const Inhibits& inhibits, ModuleWatch& modules, Instant now);
 
  private:
   struct Skips {
-    RangeSet<DetectorTime> unlogged;
+    RangeSet<Instant> unlogged;
     Instant quiet_until;
   };
+  struct Account {
+    Range<Instant> span{Instant::min(), never};
+    Instant closes_by = never;
+    DetectorTime origin;                ///< Its run clock less the steady clock. The next run's may differ.
+    std::map<Inhibit, Instant> spells;  ///< With their beginnings.
+    std::map<ModuleId, Skips> skips;
 
-  void restate(DetectorTime at);
-  void follow_run(DetectorTime time);
-  void update_spells(const Inhibits& inhibits, DetectorTime time);
-  void log_skips(Instant now);
-  void log_in_ended_run(const DeadTime& dead);
+    DetectorTime time_at(Instant instant) const { return origin + instant.time_since_epoch(); }
+    Instant instant_of(DetectorTime time) const { return Instant{time - origin}; }
+  };
+
+  void update_spells(RunNumber run, Account& account, const Inhibits& inhibits, Instant now);
+  void log_skips(RunNumber run, Account& account, Instant now, bool is_closing);
+  bool has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const;
+  void close(RunNumber run, Account& account, const ModuleWatch& modules, Instant now);
+  void log_spell(RunNumber run, const Account& account, const Inhibit& inhibit, Instant began);
+  void log_stretch(RunNumber run, const Account& account, const Inhibit& inhibit, Range<Instant> during);
 
   LogWriter& log_;
   const RunClock& clock_;
+  uint32_t modules_;
+  /// After this long, a link has delivered a sample or has been given up.
+  Duration longest_wait_;
   std::vector<std::string> shared_types_;
-  std::optional<RunNumber> open_run_;
-  /// A silent link or node is known for what it is only after a while, when its run may be over.
-  RunNumber ended_run_;
-  DetectorTime ended_at_ = DetectorTime::min();
-  std::map<ModuleId, Skips> skips_;
-  std::map<Inhibit, DetectorTime> spells_;  ///< With their beginnings.
+  std::map<RunNumber, Account> accounts_;
 };
 
 }  // namespace pluck

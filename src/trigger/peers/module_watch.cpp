@@ -4,6 +4,7 @@
 #include <limits>
 #include <ranges>
 
+#include "ring/ring_writer.h"
 #include "trigger/peers/detector_clock.h"
 
 namespace pluck {
@@ -37,7 +38,8 @@ ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> rea
     : config_(config),
       longest_lag_(config.longest_lag()),
       readouts_(readouts),
-      known_losses_(config.detector.links()) {
+      known_losses_(config.detector.links()),
+      counted_from_(config.detector.links()) {
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     std::vector<Part>& parts = modules_.emplace_back().parts;
     for (const LinkRun& run : runs) {
@@ -48,6 +50,10 @@ ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> rea
 }
 
 void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
+  if (excluded != excluded_) {
+    const RangeSet<LinkId> included = std::exchange(excluded_, excluded) - excluded;
+    std::ranges::for_each(included.ranges, [&](LinkRange links) { count_from(links, now); });
+  }
   const bool has_trouble = std::ranges::any_of(readouts_, [](const ReadoutState& readout) {
     return readout.silent_since || readout.lead != 0ns || !readout.last.links.empty();
   });
@@ -99,7 +105,8 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
   for (Part* part : parts) {
     const ReadoutState& readout = readouts_[part->readout];
     if (readout.silent_since) {
-      note(Outage::Cause::readout_silent, *readout.silent_since);
+      const Instant since = readout.answers > 0 ? *readout.silent_since : readout.read_at;
+      note(Outage::Cause::readout_silent, std::max(since, counted_from(*part)));
       continue;
     }
     // A host that is ahead by the buffer has overwritten each sample by the time that it is taken.
@@ -113,10 +120,10 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
     }
     part->clock_wrong_since.reset();
     for (const LinkProgress& link : listed_links(readout, part->links, excluded)) {
-      note_losses(link, readout);
       const std::optional<Outage::Cause> cause = cause_of(link.trouble);
       if (cause) {
-        note(*cause, readout.answered_at - link.lasted);
+        const Instant since = std::min(readout.answered_at - link.lasted, readout.read_at - link.unreported);
+        note(*cause, std::max(since, counted_from_[link.link.value]));
       }
       if (cause == Outage::Cause::wrong_clock) {
         const bool was_set_back = link.trouble == LinkTrouble::clock_set_back;
@@ -128,21 +135,61 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
   }
 }
 
-void ModuleWatch::note_losses(const LinkProgress& link, const ReadoutState& readout) {
-  const Geometry& detector = config_.detector;
-  if (link.losses.empty() || link.link.value >= detector.links() ||
-      !SampleRange{{}, detector.sample_from(end_of_time)}.contains(link.lost_until)) {
-    return;
+void ModuleWatch::count_from(LinkRange links, Instant from) {
+  for (LinkId link = links.begin; link < links.end && link.value < counted_from_.size(); ++link) {
+    counted_from_[link.value] = std::max(counted_from_[link.value], from);
   }
-  // A count that is not in the range is of an earlier spell, or of rings that are gone.
-  const uint64_t known = std::exchange(known_losses_[link.link.value], link.losses.end);
-  const uint64_t from = link.losses.begin <= known && known <= link.losses.end ? known : link.losses.begin;
-  if (const auto samples =
-          static_cast<int64_t>(std::min<uint64_t>(link.losses.end - from, link.lost_until.value));
-      samples > 0) {
-    skips_.push_back({detector.module_of(link.link),
-                      {detector.time_of(link.lost_until - samples) - readout.lead,
-                       detector.time_of(link.lost_until) - readout.lead}});
+}
+
+/// The earliest for its links that are not excluded.
+Instant ModuleWatch::counted_from(const Part& part) const {
+  Instant from = never;
+  for (const LinkRange links : part.links.ranges) {
+    for (LinkId link = links.begin; link < links.end; ++link) {
+      from = excluded_.contains(link) ? from : std::min(from, counted_from_[link.value]);
+    }
+  }
+  return from;
+}
+
+ModuleWatch::Reports ModuleWatch::reports_of(ModuleId id) const {
+  Reports reports;
+  for (const Part& part : modules_[id.value].parts) {
+    const ReadoutState& readout = readouts_[part.readout];
+    const bool is_silent = readout.silent_since && readout.answered_at <= *readout.silent_since;
+    const auto note = [&](Instant until, bool is_out) {
+      Instant& earliest = is_silent ? reports.nodes_until : reports.links_until;
+      earliest = std::min(earliest, until);
+      reports.awaited_from = std::min(reports.awaited_from, is_silent || is_out ? never : until);
+    };
+    note(std::max(readout.read_at - usual_link_lag, counted_from(part)), false);
+    for (const LinkProgress& link : listed_links(readout, part.links, excluded_)) {
+      note(std::max(readout.read_at - link.unreported, counted_from_[link.link.value]),
+           cause_of(link.trouble).has_value());
+    }
+  }
+  return reports;
+}
+
+void ModuleWatch::note_losses(const ReadoutState& readout) {
+  const Geometry& detector = config_.detector;
+  for (const LinkProgress& link : readout.last.links) {
+    if (link.losses.empty() || link.link.value >= detector.links() ||
+        !SampleRange{{}, detector.sample_from(end_of_time)}.contains(link.lost_until)) {
+      continue;
+    }
+    // A count that is not in the range is of an earlier process, or of rings that are gone.
+    const uint64_t known = std::exchange(known_losses_[link.link.value], link.losses.end);
+    const uint64_t from = link.losses.begin <= known && known <= link.losses.end ? known : link.losses.begin;
+    const auto samples = static_cast<int64_t>(std::min<uint64_t>(link.losses.end - from, link.lost_until.value));
+    // The host's clock may have gone back since the loss.
+    const Instant end =
+        readout.read_at + std::min(detector.time_of(link.lost_until) - readout.last.clock, max_link_clock_lead);
+    const Instant counted = std::min(end, counted_from_[link.link.value]);
+    const Duration length = std::min<Duration>(samples * detector.sample_period, end - counted);
+    if (length > 0ns && !excluded_.contains(link.link)) {
+      skips_.push_back({detector.module_of(link.link), {end - length, end}});
+    }
   }
 }
 

@@ -15,6 +15,9 @@ struct ReadoutState {
   Kept last;  ///< Its latest answer.
   uint64_t answers = 0;
   Instant answered_at;
+  /// When the samples were taken that were due as it answered. For a node that has not answered this leader,
+  /// since when the one before may not have heard from it.
+  Instant read_at;
   /// Since when it has not answered on any route, once that is longer than a node that works ever takes.
   std::optional<Instant> silent_since;
   bool is_out = false;  ///< Whether it has been silent for so long that records no longer wait for it.
@@ -29,17 +32,24 @@ struct Outage {
   Instant since;
 };
 
-/// Samples that a link of the module left out, by detector time. If it left out several stretches between two
+/// Samples that a link of the module left out. If it left out several stretches between two
 /// answers of its node, this has their total length and the end of the last.
 struct Skip {
   ModuleId module;
-  TimeRange during;
+  Range<Instant> during;
 };
 
 /// Puts together, for each module, what its readout nodes say: what time it is there, how far it has got, and
 /// whether it can deliver. A module is judged by its own nodes alone, so a sick one costs only its own links.
 class ModuleWatch {
  public:
+  /// Until when it is known what a module's links have written and left out. Excluded links do not count.
+  struct Reports {
+    Instant nodes_until = never;   ///< For the links of silent nodes.
+    Instant links_until = never;   ///< For the others.
+    Instant awaited_from = never;  ///< For those of the others that are not known to be out.
+  };
+
   /// `readouts` must outlive the watch.
   ModuleWatch(const Config& config, std::span<const ReadoutState> readouts);
 
@@ -65,6 +75,11 @@ class ModuleWatch {
   std::span<const uint32_t> awaited() const { return awaited_; }
 
   const std::optional<Outage>& outage_of(ModuleId id) const { return modules_[id.value].outage; }
+  Reports reports_of(ModuleId id) const;
+  /// Call it for each answer of a node.
+  void note_losses(const ReadoutState& readout);
+  /// The links' troubles until then are in the log, or were in a time in which the links were excluded.
+  void count_from(LinkRange links, Instant from);
   /// Those that were learnt of since the last call. Excluded links do not count.
   std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
   bool is_reachable(ModuleId id) const;
@@ -93,7 +108,7 @@ class ModuleWatch {
   void review_outage(Module& module, std::span<Part* const> parts, Instant now,
                      const RangeSet<LinkId>& excluded);
   void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
-  void note_losses(const LinkProgress& link, const ReadoutState& readout);
+  Instant counted_from(const Part& part) const;
   void note_wrong_clock(WrongClock wrong);
 
   const Config& config_;
@@ -103,6 +118,8 @@ class ModuleWatch {
   std::vector<uint32_t> awaited_;
   std::vector<WrongClock> wrong_clocks_;
   std::vector<uint64_t> known_losses_;  ///< By link.
+  std::vector<Instant> counted_from_;   ///< By link.
+  RangeSet<LinkId> excluded_;           ///< At the last review.
   std::vector<Skip> skips_;
   bool had_trouble_ = false;
   bool clocks_differ_ = false;

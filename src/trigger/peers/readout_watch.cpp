@@ -23,7 +23,8 @@ bool is_sensible(const Kept& kept) {
          std::ranges::is_sorted(kept.modules, {}, &ModuleProgress::module) &&
          std::ranges::is_sorted(kept.links, {}, &LinkProgress::link) &&
          std::ranges::all_of(kept.links, [&](const LinkProgress& link) {
-           return link.lasted >= 0ns && lengths.contains(link.lasted) && lengths.contains(link.offset);
+           return link.lasted >= 0ns && lengths.contains(link.lasted) && lengths.contains(link.offset) &&
+                  lengths.contains(link.unreported);
          });
 }
 
@@ -42,6 +43,17 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook
       modules_(context.config, readouts_),
       last_review_(context.world.now() - review_interval) {}
 
+/// That leader may not yet have known of a node's silence, or of a link's stall.
+void ReadoutWatch::take_over(Instant led_until) {
+  for (ReadoutState& readout : readouts_) {
+    if (readout.answers == 0) {
+      readout.read_at = led_until - patience;
+    }
+  }
+  const Config& config = context_.config;
+  modules_.count_from({{}, LinkId{config.detector.links()}}, led_until - config.link_wait - patience);
+}
+
 void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
   if (index >= nodes_.size() || kept.epoch != epoch_) {
     return;
@@ -58,7 +70,11 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
   ReadoutState& readout = readouts_[index];
   readout.last = std::move(kept);
   readout.answered_at = context_.world.now();
+  // A node's clock may have stepped since it was last measured.
+  const Duration age = detector_now() - (readout.last.clock - clock_.lead_of(index));
+  readout.read_at = readout.answered_at - std::clamp(age, -patience, patience);
   ++readout.answers;
+  modules_.note_losses(readout);
 }
 
 Instant ReadoutWatch::step(const RangeSet<LinkId>& excluded) {

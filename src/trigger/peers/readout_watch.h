@@ -22,11 +22,12 @@ class ReadoutWatch {
   bool knows_time() const { return clock_.is_measured(); }
   const ModuleWatch& modules() const { return modules_; }
   ModuleWatch& modules() { return modules_; }
-  std::vector<Skip> take_skips() { return modules_.take_skips(); }
   /// The links of nodes that have been silent for so long that records no longer wait for them.
   const RangeSet<LinkId>& unreachable() const { return unreachable_; }
   std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }
 
+  /// The leader before this one had logged what it knew until then.
+  void take_over(Instant led_until);
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder = false);
   void on_open(uint32_t readout) { polls_[readout].is_due = true; }
   void on_close(uint32_t readout) { routes_.on_close(readout); }
