@@ -73,7 +73,7 @@ class LinkWatch {
   std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
   uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
   Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.
-  Instant reported_until_;  ///< When the sample before `written_` was due.
+  Instant reported_until_;             ///< When the sample before `written_` was due.
   Range<uint64_t> losses_;             ///< As in LinkProgress.
   std::optional<uint64_t> told_losses_;
   bool has_new_losses_ = false;  ///< Whether the leader that was told last had not heard of all before.

@@ -13,8 +13,9 @@
 
 namespace pluck {
 
-/// Carries out operators' commands, and ends a stopping run once its last record and all its dead time are in the log. Every answer,
-/// an error too, waits until what it rests on is committed and etcd has confirmed the leader.
+/// Carries out operators' commands, and ends a stopping run once its last record and all its dead time are in
+/// the log. Every answer, an error too, waits until what it rests on is committed and etcd has confirmed the
+/// leader.
 class RunControl {
  public:
   RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock,

@@ -181,10 +181,11 @@ void ModuleWatch::note_losses(const ReadoutState& readout) {
     // A count that is not in the range is of an earlier process, or of rings that are gone.
     const uint64_t known = std::exchange(known_losses_[link.link.value], link.losses.end);
     const uint64_t from = link.losses.begin <= known && known <= link.losses.end ? known : link.losses.begin;
-    const auto samples = static_cast<int64_t>(std::min<uint64_t>(link.losses.end - from, link.lost_until.value));
+    const auto samples =
+        static_cast<int64_t>(std::min<uint64_t>(link.losses.end - from, link.lost_until.value));
     // The host's clock may have gone back since the loss.
-    const Instant end =
-        readout.read_at + std::min(detector.time_of(link.lost_until) - readout.last.clock, max_link_clock_lead);
+    const Instant end = readout.read_at +
+                        std::min(detector.time_of(link.lost_until) - readout.last.clock, max_link_clock_lead);
     const Instant counted = std::min(end, counted_from_[link.link.value]);
     const Duration length = std::min<Duration>(samples * detector.sample_period, end - counted);
     if (length > 0ns && !excluded_.contains(link.link)) {
