@@ -59,6 +59,14 @@ std::string urls_option(std::string_view name, std::span<const std::string> host
   return fmt::format("--{}={}", name, fmt::join(etcd_urls(hosts, port), ","));
 }
 
+std::vector<std::string> as_texts(const AddressBook::Addresses& addresses) {
+  std::vector<std::string> texts;
+  for (const asio::ip::address& address : addresses) {
+    texts.push_back(address.to_string());
+  }
+  return texts;
+}
+
 fs::path retired_file(const Node& node) {
   return node.dir / "retired";
 }
@@ -87,17 +95,15 @@ EtcdProcess::~EtcdProcess() {
 
 Result<> EtcdProcess::prepare() {
   PLUCK_TRY(installed_etcd().map([&](EtcdProgram program) { program_ = std::move(program); }));
-  const Result<AddressBook::Addresses> addresses = listening_addresses(config_, node_);
-  PLUCK_TRY(addresses);
-  for (const asio::ip::address& address : *addresses) {
-    listening_addresses_.push_back(address.to_string());
-  }
+  const Result<AddressBook::Addresses> listening = listening_addresses(config_, node_);
+  PLUCK_TRY(listening);
+  listening_addresses_ = as_texts(*listening);
+  const Result<AddressBook::Addresses> advertised = advertised_addresses(config_, node_);
+  PLUCK_TRY(advertised);
   for (const Node& node : config_.nodes_of(Role::etcd)) {
     peer_hosts_.push_back({node.address});
   }
-  if (!addresses->front().is_unspecified()) {
-    note_peer_hosts(node_.index, listening_addresses_);
-  }
+  note_peer_hosts(node_.index, as_texts(*advertised));
   ::mkdir(folder_.parent_path().c_str(), 0700);
   ::mkdir(folder_.c_str(), 0700);
   lock_ = ::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);

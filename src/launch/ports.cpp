@@ -1,7 +1,7 @@
 #include "launch/ports.h"
 
 #include "launch/process.h"
-#include "net/tcp.h"
+#include "net/address_book.h"
 
 namespace pluck {
 

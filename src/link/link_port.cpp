@@ -7,7 +7,7 @@
 #include <cstring>
 
 #include "format/link_packet.h"
-#include "net/tcp.h"
+#include "net/address_book.h"
 
 namespace pluck {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "monitor/access.h"
 #include "monitor/site.h"
+#include "net/address_book.h"
 #include "net/socket_world.h"
 
 namespace pluck {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/asio/ip/udp.hpp>
 #include <fstream>
 #include <thread>
 
@@ -70,6 +71,33 @@ Result<Addresses> ask_resolver(const std::string& host) {
 
 Async<> find_into(AddressBook& book, std::string host, Result<Addresses>& found) {
   found = co_await book.find(std::move(host));
+}
+
+Result<Addresses> addresses_of(const Config& config, const Node& node) {
+  asio::io_context io;
+  AddressBook book(config);
+  Result<Addresses> found;
+  spawn(io, find_into(book, node.address, found));
+  io.run();
+  if (!found) {
+    return failure("cannot look up {}, the address of {}: {}", node.address, node.name,
+                   found.error().message);
+  }
+  return found;
+}
+
+/// The address that this machine would send to a node from. Connecting a UDP socket sends nothing.
+Result<asio::ip::address> source_towards(const Config& config, const Node& node) {
+  const Result<Addresses> found = addresses_of(config, node);
+  PLUCK_TRY(found);
+  asio::io_context io;
+  for (const asio::ip::address& address : *found) {
+    asio::ip::udp::socket socket(io);
+    if (ErrorCode error; address.is_v4() && !socket.connect({address, node.port}, error)) {
+      return socket.local_endpoint().address();
+    }
+  }
+  return failure("this machine has no route to {}, the address of {}", node.address, node.name);
 }
 
 }  // namespace
@@ -149,15 +177,8 @@ void wait_for_look_ups() {
 }
 
 Result<Addresses> listening_addresses(const Config& config, const Node& node) {
-  asio::io_context io;
-  AddressBook book(config);
-  Result<Addresses> found;
-  spawn(io, find_into(book, node.address, found));
-  io.run();
-  if (!found) {
-    return failure("cannot look up {}, the address of {}: {}", node.address, node.name,
-                   found.error().message);
-  }
+  Result<Addresses> found = addresses_of(config, node);
+  PLUCK_TRY(found);
   const asio::ip::address first = found->front();
   // Debian maps a machine's own name to 127.0.1.1, where no other machine could reach it.
   const bool elsewhere =
@@ -165,6 +186,7 @@ Result<Addresses> listening_addresses(const Config& config, const Node& node) {
   if (first.is_loopback() && node.address != first.to_string() && node.address != "localhost" && elsewhere) {
     return Addresses(1, asio::ip::address_v4::any());
   }
+  asio::io_context io;
   std::erase_if(*found, [&](const asio::ip::address& address) { return !listen_at(io, {address, 0}); });
   // With none left, the attempt to listen will name the cause.
   return found->empty() ? Addresses(1, first) : *found;
@@ -172,6 +194,21 @@ Result<Addresses> listening_addresses(const Config& config, const Node& node) {
 
 Result<asio::ip::address> listening_address(const Config& config, const Node& node) {
   return listening_addresses(config, node).map([](const Addresses& all) { return all.front(); });
+}
+
+Result<Addresses> advertised_addresses(const Config& config, const Node& node) {
+  Result<Addresses> listening = listening_addresses(config, node);
+  if (!listening || !listening->front().is_unspecified()) {
+    return listening;
+  }
+  // The name means loopback here, so the routes to the others tell which address they can reach.
+  Result<asio::ip::address> source = asio::ip::address_v4::loopback();
+  for (const Node& other : config.nodes_of(node.role)) {
+    if (other.address != node.address && (source = source_towards(config, other))) {
+      break;
+    }
+  }
+  return source.map([](const asio::ip::address& address) { return Addresses(1, address); });
 }
 
 }  // namespace pluck

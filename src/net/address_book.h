@@ -46,5 +46,9 @@ void wait_for_look_ups();
 
 /// The IP addresses for a node to bind to: those of its host's name that this machine has. Never empty.
 Result<AddressBook::Addresses> listening_addresses(const Config& config, const Node& node);
+/// The first of them, for a service that has one socket.
+Result<asio::ip::address> listening_address(const Config& config, const Node& node);
+/// The IP addresses at which the other nodes of its role reach a node. Never empty, and never a wildcard.
+Result<AddressBook::Addresses> advertised_addresses(const Config& config, const Node& node);
 
 }  // namespace pluck

@@ -14,8 +14,10 @@ namespace {
 constexpr Duration handshake_limit = 10s;
 
 /// In the order of Greeting::settings.
-constexpr std::array setting_names{"the detector's shape", "the layout of links", "the numbers of nodes",
-                                   "the length of the buffer or hold area", "links.clock_offset_s"};
+constexpr std::array setting_names{
+    "the detector's shape", "the layout of links",
+    "the numbers of nodes", "the length of the buffer or hold area",
+    "links.clock_offset_s", "where the samples come from (links.source or [simulation])"};
 
 template <class T>
 uint32_t digest(const T& value) {
@@ -29,8 +31,15 @@ decltype(Greeting::settings) settings_of(const Config& config) {
   }
   std::vector<Role> roles;
   std::ranges::transform(config.nodes, std::back_inserter(roles), &Node::role);
-  return {digest(config.detector), digest(config.layout), digest(roles),
-          digest(std::vector{config.buffer, config.hold}), digest(config.links.clock_offset)};
+  const Simulation& simulation = config.simulation;
+  const std::vector sources{digest(config.links.are_simulated()), digest(simulation.seed),
+                            digest(simulation.tracks_hz), digest(simulation.waveform_checksum())};
+  return {digest(config.detector),
+          digest(config.layout),
+          digest(roles),
+          digest(std::vector{config.buffer, config.hold}),
+          digest(config.links.clock_offset),
+          digest(sources)};
 }
 
 template <class T>

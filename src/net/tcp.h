@@ -47,8 +47,6 @@ class Deadline {
 
 /// One attempt, of half a second at most, with a socket that is not open.
 Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint);
-/// The first of listening_addresses(), for a service that has one socket.
-Result<asio::ip::address> listening_address(const Config& config, const Node& node);
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint);
 /// Waits out errors, such as a lack of file descriptors.
 Async<Tcp::socket> accept_next(Tcp::acceptor& acceptor);

@@ -60,7 +60,10 @@ def test_each_decision_reads_one_whole_track_and_verify_knows_its_samples(runnin
     assert max(len(record["modules"]) for record in records) in (3, 4)
 
     # The run's own settings count.
-    (report,) = cluster.objects("verify", "--run", 1, "-c", cluster.other_file(settings={}))
+    cluster.down()
+    cluster.reconfigure(settings={})
+    cluster.up()
+    (report,) = cluster.objects("verify", "--run", 1)
     assert report["ok"] and report["values_checked"]
 
 

@@ -342,6 +342,7 @@ TEST_F(SocketWorldTest, AnotherConfigurationIsRefusedAndNamed) {
               HasSubstr("layout"));
   EXPECT_THAT(refusal_with([](Config& changed) { changed.nodes.pop_back(); }), HasSubstr("numbers of nodes"));
   EXPECT_THAT(refusal_with([](Config& changed) { changed.hold += 1s; }), HasSubstr("hold"));
+  EXPECT_THAT(refusal_with([](Config& changed) { ++changed.simulation.seed; }), HasSubstr("samples"));
   EXPECT_EQ(server.opens, 0);
 }
 
