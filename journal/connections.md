@@ -66,7 +66,8 @@ when it starts, which keeps host names out of the folder that is copied around.
 Bodies had no checksum, so a `Job` or `JobDone` that TCP's 16 bits let through could be committed as `saved`. A checksum over
 the whole frame would read every sample twice more, and payloads are checked from end to end already. So the body has a CRC-64,
 and the header a checksum of its own: with one for both, a damaged length makes the reader wait for bytes that never come.
-A unit test flips every bit of a frame.
+A unit test flips every bit of a frame, and `test_damaged_messages.py` flips one between real nodes. In 88ce916 both its triggers were
+`saved`. After a damaged `Job` the record could not be read, and after a damaged `JobDone` the run failed `verify`.
 
 ## Names
 

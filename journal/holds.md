@@ -110,3 +110,33 @@ modules. The node was never told of them, and all 5,000 records were incomplete.
 first: it would give up on samples that are about to be written. So the node counts only the time that it has watched,
 at most a quarter of `link_wait` between two looks. The first version stopped looking at a link that was only a little
 late, and so missed a stall that nobody asked about again. A unit test caught it.
+
+## Hold areas that have lost their name
+
+Deleted rings are [found through `/proc`](real-links.md#deleted-rings), but only the readout node had the hold areas open. In
+`test_held_samples.py`, a window that was held in a stall came back wholly `overwritten` after a deletion and a restart.
+
+| Option | Why |
+|---|---|
+| One file for rings and holds | Not built. Sources and builders map and touch all of the rings' file, and the holds' name must depend on credentials that a source may lack. |
+| The supervisor keeps the file open | Not built. Nodes that are started by hand have none. |
+| **The rings' writer keeps open whichever hold file a readout node has locked** | Chosen. It needs no mapping, and uses the same signposts. |
+
+If both processes end at once after a deletion, the kernel frees both files, and the samples exist nowhere. An outside source also lets go if
+the deletion comes while its readout node is dead, since that is just what `pluck down` looks like.
+
+## An outage of over half the buffer in a stall
+
+This limit stands. It takes two faults, and the brief's promise is for a readout node that runs. A link cannot wait, so when
+nothing copies, some outage is always too long: a window may be accepted before its samples exist. The options were compared on paper.
+
+| Option | Why not |
+|---|---|
+| Copy at an age of 1 s, not half the buffer | At most it doubles the outage that is survived, as a longer `buffer_s` does. With no fault at all it copies most of every long window, and every backlog of over 1 s, when the host is busiest. |
+| The link leaves claimed slots alone | A slot has room for one frame, so new samples are dropped instead. A dead node's claims never end, so a single fault would leave gaps that it does not leave today. |
+| The link copies a claimed frame before it overwrites it | It would close the case. But the thread that must never fall behind its socket would do up to twice the copying, and every outside source would share the hold areas' index with a process that may be frozen at any instruction. |
+| A process of its own for the rescuer | It can die or freeze just as well. |
+
+The same holds for a link that lags by half the buffer, whose samples do not exist yet when they fall due, and for a second outage
+that leaves no time to copy. Fetches' claims that are pushed out or dropped cost no accepted trigger anything: those rest on the
+`Keep`, for which admission has set the room aside.

@@ -59,7 +59,7 @@ lost packet a second would have made a module 30% dead. That errs towards dead, 
 keeps where its last gap ended, and the leader logs the length that was lost. In the test, 10 ms of every 200 come out as 5%.
 One event for each gap could be 15,000 a second on the full detector, so a module's gaps are joined for a second.
 
-The test of a window with no sample uses `down --force`, which 88ce916 lacks, so that fault was only read there.
+The test of a window with no sample fails on 88ce916 too: the record is complete, and `saved` says that it is not.
 
 At first every gap that was learnt of after a run's end was added to that run. With a link that kept dropping frames, an export made
 straight after `run stop` then disagreed with `pluck livetime`, which a test of export caught. Gathered gaps are now logged before any command,

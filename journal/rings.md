@@ -44,6 +44,25 @@ old end was `link_gap` or `overwritten` depending on where the window began.
 a year. So the writer drops samples more than 100 ms ahead of the host's clock. For a host clock that itself leaps and
 returns, it keeps the stretches of time that it has used, at most eight, and may go back to unused time.
 
+### A step overwrote young frames
+
+A frame's slot was its number modulo the ring's length, so links that followed a step of their host's clock went on anywhere in the ring. One
+claimed frame was lost after a step of 10 s back, and the rescuer's sleep of up to 250 ms got the blame. But the first write after
+a step can hit a claimed frame, and a step ahead does the same. `test_held_samples.py` aims a step at a stalled window and pauses the
+readout node for 0.5 s. Half of the window's second was lost, in either direction.
+
+| Option | Why |
+|---|---|
+| Wake the rescuer sooner, or when the clock is set | Not built. It still races the link. |
+| The writer drops what would replace a young frame, for 0.5 s | Not built. It trades new samples for old, and the writer cannot tell a step ahead from a stall. |
+| **An offset for each ring, changed at a leap so that the next slot is the oldest** | Chosen. Nothing is dropped, and a read costs one more load. |
+
+Readers try the last four offsets when a stamp does not match, so a leap and a return leave everything readable. A leap ahead of under half the ring
+changes no offset: the frames that it reaches were due already.
+
+Left: simulated links take a step ahead of up to `buffer_s` for a pause, and write all of it at once. If the step is over half the ring and saving is
+stalled too, they can outrun the rescuer. That is read, not measured. Real links have no such samples to send.
+
 ## The generator
 
 One function of fixed-length loops is compiled three times. These are single runs, in GB/s into the L1 cache:
