@@ -170,7 +170,7 @@ def test_a_window_with_no_sample_is_complete_though_the_detector_changed(cluster
     client = cluster.client([line], timeout=1)
     client.wait_for("accepted")
     cluster.kill(*cluster.names("trigger"))
-    cluster.pluck("down", "--force", "--timeout", 1)
+    cluster.down()
     cluster.reconfigure(
         detector=dataclasses.replace(cluster.detector, channels=cluster.detector.channels + 1)
     )

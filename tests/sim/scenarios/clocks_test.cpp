@@ -63,12 +63,9 @@ TEST_P(Scenario, AWindowThatIsOpenWhenAllClocksGoBackEndsOnTimeAndKeepsWhatWasTa
   jump_all_clocks(trial, -1h);
   const std::vector<Gap> gaps = gaps_of(answered(open, 2s));
   EXPECT_THAT(gaps, Not(IsEmpty()));
-  // The links overwrite slots anywhere in the ring, and the node needs a moment to notice.
-  int64_t lost = 0;
   for (const Gap& gap : gaps) {
-    lost += gap.link == LinkId{0} ? (gap.range & SampleRange{{}, taken}).size() : 0;
+    EXPECT_GE(gap.range.begin, taken);
   }
-  EXPECT_LT(trial.config.detector.sample_period * lost, 150ms);
 
   EXPECT_EQ(answered(trial.submit(decision(AllModules{}, -1h)), 300ms).complete, true);
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
