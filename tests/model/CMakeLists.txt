@@ -30,6 +30,9 @@ rule_tests(takeover SIZE ${long_terms}
 
 set(runs TERMS=2 PAGES=6 WIPES=3 RUNS)
 set(ends TERMS=2 PAGES=7 WIPES=2 ENDS)
+set(old TERMS=2 PAGES=4 WIPES=2 OLD)
+model_test(old holds lost_tail ${old})
+rule_tests(lost_tail SIZE ${old} RULES bookmarking_synced_pages bookmarking_commits bookmarking_only_commits)
 model_test(runs holds lost_tail ${runs})
 model_test(ends holds lost_tail ${ends})
 rule_tests(lost_tail SIZE ${runs}

@@ -1,4 +1,4 @@
-/* The end of the log through the loss of two disks out of three (rules T9 and T10).
+/* The end of the log through the loss of two disks out of three (rules T9 to T11).
  *
  * takeover.pml shows that leaders act as if they came one after another, so here one process is all of them.
  * Each term begins with a search, as after a power cut, or from etcd's head. It may end
@@ -11,6 +11,8 @@
  * Scenarios:
  *   RUNS   a leader may start runs.
  *   ENDS   a leader may announce and mark a clean end.
+ *   OLD    a lost disk may also come back as an old copy, which shows no sign of it. The nodes write bookmarks,
+ *          at any delay. What those have heard of is not left out without a word.
  * Defining WITHOUT_<RULE> leaves that rule out.
  */
 
@@ -40,6 +42,10 @@ byte pages = 1;
 byte newest[DISKS], top_epoch[DISKS] = 1;
 byte stamped = 7;
 byte wipes;
+
+/* The bookmarks: each node's newest synced page, and the furthest that any has as committed. */
+byte bookmarked[DISKS], bookmarked_commit;
+bit has_old_disk;
 
 /* What clients and operators have been told. */
 byte told_chain = 1, told_run, told_epoch = 1;
@@ -76,14 +82,32 @@ inline put(what, on) {
 #define TOLERATED (page[last].clean_end && highest == page[last].epoch -> 2 : 1)
 #endif
 
+#if defined(OLD) && !defined(WITHOUT_BOOKMARKING_SYNCED_PAGES)
+#define HAS_LOST_PAGES(disk) NEWER(bookmarked[disk], last)
+#else
+#define HAS_LOST_PAGES(disk) false
+#endif
+
+#if defined(OLD) && !defined(WITHOUT_BOOKMARKING_COMMITS)
+#define HAD_GONE_FURTHER NEWER(bookmarked_commit, last)
+#else
+#define HAD_GONE_FURTHER false
+#endif
+
+#define TOLD_AND_BOOKMARKED \
+  (told_chain & (page[bookmarked_commit].chain | (bookmarked[0] == bookmarked[1] -> BIT(bookmarked[0]) : 0)))
+#define PROMISED (has_old_disk -> TOLD_AND_BOOKMARKED : told_chain)
+
 inline search() {
   last = 0;
   highest = 0;
   flaws = 0;
   for (d : 0 .. DISKS - 1) {
     highest = (top_epoch[d] > highest -> top_epoch[d] : highest);
-    last = (newest[d] != NO_PAGE && NEWER(newest[d], last) -> newest[d] : last);
-    flaws = flaws + (newest[d] != NO_PAGE || stamped & BIT(d) -> 0 : 1)
+    last = (newest[d] != NO_PAGE && NEWER(newest[d], last) -> newest[d] : last)
+  }
+  for (d : 0 .. DISKS - 1) {
+    flaws = flaws + ((newest[d] != NO_PAGE || stamped & BIT(d)) && !HAS_LOST_PAGES(d) -> 0 : 1)
   }
 }
 
@@ -174,9 +198,9 @@ inline take_over() {
 inline start_cold() {
   search();
   if
-  :: flaws <= TOLERATED ->
+  :: flaws <= TOLERATED && !HAD_GONE_FURTHER ->
      /* Nothing that was answered is left out without a word. */
-     assert((page[last].chain & told_chain) == told_chain);
+     assert((page[last].chain & PROMISED) == PROMISED);
      copy_head()
   :: else ->
      /* One lost disk needs no operator, and neither do two after a clean end. */
@@ -200,8 +224,8 @@ inline store(on) {
 inline commit() {
   if
   :: !page[last].opening ->
-     /* No epoch and no run number is used twice. */
-     assert(IS_OPEN || page[last].epoch > told_epoch);
+     /* No epoch and no run number is used twice, unless an old disk has gone unseen. */
+     assert(IS_OPEN || has_old_disk || page[last].epoch > told_epoch);
      assert(!starts_run || page[last].last_run > told_run);
      told_epoch = page[last].epoch;
      told_run = (starts_run -> page[last].last_run : told_run);
@@ -222,6 +246,21 @@ inline wipe(which) {
   may_stamp = may_stamp & ~BIT(which);
   wipes++
 }
+
+inline roll_back(which) {
+  newest[which] = 0;
+  top_epoch[which] = 1;
+  stamped = stamped | BIT(which);
+  has_old_disk = true;
+  wipes++
+}
+
+#ifdef WITHOUT_BOOKMARKING_ONLY_COMMITS
+#define ORDERS last
+#else
+#define ORDERS committed
+#endif
+#define HAS_NEWS(disk) (leading && newest[disk] != NO_PAGE && NEWER(newest[disk], bookmarked[disk]))
 
 inline lose_power() {
   leading = false;
@@ -259,6 +298,13 @@ active proctype cluster() {
 #endif
   :: d_step { wipes < WIPES && (top_epoch[0] || stamped & BIT(0)) -> wipe(0) }
   :: d_step { wipes < WIPES && (top_epoch[1] || stamped & BIT(1)) -> wipe(1) }
+#ifdef OLD
+  :: d_step { wipes < WIPES && newest[0] != 0 -> roll_back(0) }
+  :: d_step { wipes < WIPES && newest[1] != 0 -> roll_back(1) }
+  :: d_step { HAS_NEWS(0) -> bookmarked[0] = newest[0] }
+  :: d_step { HAS_NEWS(1) -> bookmarked[1] = newest[1] }
+  :: d_step { leading && IS_OPEN && bookmarked_commit != ORDERS -> bookmarked_commit = ORDERS }
+#endif
   :: d_step { leading -> lose_power() }
   od
 }

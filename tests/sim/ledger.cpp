@@ -29,8 +29,9 @@ void Ledger::commit(const BlobRef& head) {
   if (allows_salvage_ && fresh.empty()) {
     return;  // The tail goes with the salvage's first page.
   }
-  if (page && !fresh.empty() && is_salvage(fresh.back().header.epoch, page->header)) {
-    drop_tail(page->header.number.value);
+  if (const PageHeader last = page ? page->header : PageHeader{};
+      !fresh.empty() && is_salvage(fresh.back().header.epoch, last)) {
+    drop_tail(last.number.value);
   }
   for (const uint64_t kept = page ? page->header.number.value : 0; pages_.size() > kept; pages_.pop_back()) {
     findings_.require(pages_.back().is_opening, "log only grows", "committed page {} of epoch {} is dropped",
@@ -44,7 +45,7 @@ void Ledger::drop_tail(size_t kept) {
     return;
   }
   pages_.resize(kept);
-  const PageHeader& last = pages_.back().header;
+  const PageHeader last = pages_.empty() ? PageHeader{} : pages_.back().header;
   std::tie(run_, counts_, cursor_) = std::tie(last.state.run, last.state.counts, last.state.cursor);
   for (auto& [id, trigger] : triggers_) {
     if (trigger.saved_in > last.number) {
@@ -61,7 +62,7 @@ void Ledger::give_up_unsaved() {
 
 void Ledger::apply(const Page& page) {
   const PageHeader& header = page.header;
-  if (!pages_.empty() && is_salvage(header.epoch, pages_.back().header)) {
+  if (is_salvage(header.epoch, pages_.empty() ? PageHeader{} : pages_.back().header)) {
     findings_.require(allows_salvage_, "log only grows", "epoch {} salvages unasked", header.epoch);
     give_up_unsaved();
     has_salvaged_ = true;
