@@ -63,11 +63,36 @@ Of 3,000 fresh seeds, three failed after two lost disks, and in each the checker
   like a witness if the salvage were then interrupted. The checker now allows such a page in a salvage alone, and requires that repair gives it a second copy.
 - In one, the checker took the remains of a write that a node had answered with an error for a copy of a pack. It now leaves those out.
 
+## Bookmarks
+
+All the signs above lie in the folders, so folders that were lost together could leave none. Five cases resumed from an earlier end with
+no alarm: the last two folders in service wiped, old copies with no newer one, a clean end on a node that stayed away, folders emptied
+under running nodes, and a damaged last page on two nodes. With no page left, `salvage` refused.
+
+| Option | Why or why not |
+|---|---|
+| A file on each trigger node | Not built. A search does not hear the other trigger nodes, so the one that had stayed away would go on alone. |
+| Tell storage nodes of every commit | Not built. It is a message to each of 150 nodes, and it adds to idle traffic. |
+| **Each storage node notes, outside its folder, its orders and the newest page that it has synced** | Chosen. A search hears every storage node anyway, and no commit waits for the file. |
+
+A synced page may never have been committed, so it only makes its node no witness. The orders are committed, so they raise the doubt alone.
+
+A fresh start and a restore look like the worst loss. Asking for `salvage` there would break both documented procedures, so the bookmark records
+that `down` ended the log, and is passed over if all folders were then treated alike. `down` waits for that write, since nodes exit at once on a signal.
+A `down` with no leader records nothing, so it hides no doubt.
+
+Six of the seven tests in `tests/cluster/test_bookmarks.py` failed before. In four `up` succeeded, in one `salvage` refused, and in one there was no alarm.
+The seventh damages the new file. The cases with running nodes and with two nodes are in `tests/sim/scenarios/bookmark_test.cpp`. The older scenarios
+now lose the bookmarks with the disks, so that they still test the folders' own signs.
+
+The model's scenario OLD has 1.1 million states. With a fifth page it has 8.6 million, and held too. Its first run found an epoch that is used again after two old disks
+and no bookmark, which is the first limit below. The cost of the writes, at most four a second for pages, has not been measured apart.
+
 ## What is left
 
-- With two storage nodes, damage to both copies of only the very last page cannot be told from a torn write.
-- An old copy of a folder shows only if a newer page survives that names it.
+- A loss that no surviving folder or bookmark has heard of: two hosts that are lost with their system disks while the third was away, or whole
+  machines rolled back. Those disks are then byte for byte what they were at the earlier end.
+- Pages of the last quarter of a second before a power cut, if both copies are then damaged or rolled back and there is no third. They are what a torn write leaves.
+  Only a further sync in every commit could tell, and that is a third copy.
+- If every folder in service is replaced by an empty one after a successful `down`, that is the documented fresh start. It gets an alarm, but goes on.
 - A page that must wait for its third copy gives up on a node that is out, or after 1 s. One failed node must not stop the log.
-- Two folders that are emptied under running nodes are stamped again at once. If the third node also lacks the newest page, and
-  the power fails before another is written, the loss goes unseen.
-- If no page at all is left there is nothing to salvage from, and the cluster must begin on empty folders.
