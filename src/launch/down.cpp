@@ -132,7 +132,7 @@ Result<> finish_work(const Host& host, WindDown& wind_down, const DownOptions& o
     spdlog::warn("{}; their records will list samples as missing", is_led.error().message);
   } else if (*is_led) {
     const auto warn = [](const Error& error) {
-      spdlog::warn("the end is not marked as clean: {}", error.message);
+      spdlog::warn("this host could not mark the end as clean: {}", error.message);
     };
     // The supervisor may not have heard from the leader yet.
     mark_in_force(host.config(), options.config_file).map_error(warn);

@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <cstdlib>
+#include <fstream>
 #include <string>
 
 namespace pluck {
@@ -25,6 +26,12 @@ void notify_systemd() {
   } catch (const boost::system::system_error& error) {
     spdlog::warn("cannot notify systemd: {}", error.what());
   }
+}
+
+bool is_in_node_unit(pid_t pid) {
+  std::string groups;
+  std::getline(std::ifstream(fmt::format("/proc/{}/cgroup", pid)), groups, '\0');
+  return groups.find("/pluck-node@") != std::string::npos;
 }
 
 }  // namespace pluck

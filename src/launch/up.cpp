@@ -16,6 +16,7 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "launch/systemd.h"
 #include "link/link_port.h"
 #include "net/credentials.h"
 #include "ring/ring_files.h"
@@ -44,7 +45,11 @@ Result<> check_node(const Config& config, const Node& node) {
   }
   const auto is_running = [&] { return lock_holder(lock_file(config, node.name)).has_value(); };
   wait_until([&] { return !is_running() || pid_of(config, node); }, exit_grace);
-  if (is_running()) {
+  if (const std::optional<pid_t> holder = lock_holder(lock_file(config, node.name))) {
+    // A supervisor would race with systemd to restart it, and take it out of its unit.
+    if (is_in_node_unit(*holder)) {
+      return bad_input("systemd runs this host's nodes one by one; start a dead one with `systemctl start pluck-node@NAME`");
+    }
     return {};
   }
   if (node.role == Role::etcd) {
