@@ -48,7 +48,9 @@ Result<> check_node(const Config& config, const Node& node) {
   if (const std::optional<pid_t> holder = lock_holder(lock_file(config, node.name))) {
     // A supervisor would race with systemd to restart it, and take it out of its unit.
     if (is_in_node_unit(*holder)) {
-      return bad_input("systemd runs this host's nodes one by one; start a dead one with `systemctl start pluck-node@NAME`");
+      return bad_input(
+          "systemd runs this host's nodes one by one; start a dead one with `systemctl start "
+          "pluck-node@NAME`");
     }
     return {};
   }

@@ -325,13 +325,7 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
 }
 
 Result<> RunControl::carry_out(MarkCleanEnd /*mark*/, bool /*repeated*/) {
-  // Hosts may go down together. A page behind one that is not committed could only announce the end again.
-  if (log_.is_ending_pending()) {
-    return {};
-  }
-  const bool is_announced = log_.committed_state().ending != LogEnding::none &&
-                            log_.has_reached({.page = log_.after_commit().page});
-  log_.change_state().ending = is_announced ? LogEnding::clean : LogEnding::announced;
+  log_.mark_end();
   return {};
 }
 

@@ -1,5 +1,7 @@
 #include "trigger/commit/log_writer.h"
 
+#include <algorithm>
+
 #include "log/catalog.h"
 #include "log/reserve.h"
 #include "log/selection.h"
@@ -46,7 +48,10 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   state_.version = std::max(state_.version, oldest_spoken_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
-  state_.ending = LogEnding::none;
+  const bool is_cold_start = office.lineage.has_value();
+  if (state_.ending != LogEnding::none) {
+    clean_end_lapses_at_ = context_.world.now() + (is_cold_start ? 0s : clean_end_lifetime);
+  }
   if (state_.reserved_through == RunNumber{0}) {
     state_.reserved_through = reserve_of(state_);
   }
@@ -168,9 +173,13 @@ bool LogWriter::is_out_of_touch() const {
   return context_.world.now() > confirmed_at_ + out_of_touch_after;
 }
 
-bool LogWriter::is_ending_pending() const {
-  const bool is_sealed = draft_since_ == never && !uncommitted_.empty();
-  return (is_sealed ? uncommitted_.back().commit.state : state_).ending != LogEnding::none;
+void LogWriter::mark_end() {
+  const auto is_ending = [](const Sealed& page) { return page.commit.state.ending != LogEnding::none; };
+  const bool is_announced =
+      committed_state_.ending != LogEnding::none && std::ranges::all_of(uncommitted_, is_ending);
+  change_state().ending = is_announced ? LogEnding::clean : LogEnding::announced;
+  marked_page_ = draft_page_;
+  clean_end_lapses_at_ = context_.world.now() + clean_end_lifetime;
 }
 
 bool LogWriter::is_full() const {
@@ -178,6 +187,11 @@ bool LogWriter::is_full() const {
 }
 
 void LogWriter::seal() {
+  const bool goes_on = state_.phase == RunPhase::running || context_.world.now() >= clean_end_lapses_at_;
+  if (goes_on && draft_page_ != marked_page_) {
+    state_.ending = LogEnding::none;
+    clean_end_lapses_at_ = never;
+  }
   if (run_clock_.is_set()) {
     state_.accounted_until = run_clock_.now();
     state_.run_clock_lead = run_clock_.lead();
@@ -189,7 +203,6 @@ void LogWriter::seal() {
                           page.events,
                           page.entries,
                           {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_}});
-  state_.ending = LogEnding::none;
   draft_bytes_ = 0;
   draft_since_ = never;
   ++draft_page_;
@@ -238,7 +251,6 @@ Instant LogWriter::write_next_page(Instant now) {
                           .contents = sealed.contents,
                           .catalog = std::move(catalog_)};
   last_write_ = now;
-  clean_end_lapses_at_ = header.state.ending != LogEnding::none ? now + clean_end_lifetime : never;
   store(header, sealed);
   return never;
 }

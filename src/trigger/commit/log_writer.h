@@ -69,6 +69,11 @@ class LogWriter {
   PageNumber append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   PageNumber append(RunEvent event);
 
+  /// Announces the log's end, or marks it as clean if every page that a takeover could start from announces
+  /// it. Hosts go down at their own pace, so later pages and leaders repeat that for a while, unless a run is
+  /// running.
+  void mark_end();
+
   /// Reached once etcd has confirmed this leader after now.
   Mark after_confirmation();
   /// Reached once, as well, all that has been appended is committed.
@@ -79,8 +84,6 @@ class LogWriter {
   Duration delay() const;
   /// Whether as much awaits its commit as may be kept in memory.
   bool is_full() const;
-  /// Whether the newest page is not committed yet, and announces or marks a clean end.
-  bool is_ending_pending() const;
 
   Instant step();
 
@@ -126,6 +129,7 @@ class LogWriter {
   bool writing_ = false;
   Instant last_write_;
   Instant clean_end_lapses_at_ = never;
+  PageNumber marked_page_;  ///< By the last mark_end().
 
   Office office_;  ///< As last known to stand in etcd.
   PageNumber committed_page_;
