@@ -44,7 +44,9 @@ void RunControl::skip_lost_tail(const PageHeader& last) {
   if (last.state.phase != RunPhase::stopped) {
     state.cut_short.add({state.run, state.run + 1});
   }
-  state.skipped.add({state.run + 1, reserve_of(state) + 1});
+  // A bookmark may have told the search of runs beyond the page's reserve.
+  const RunNumber next = std::max(reserve_of(state) + 1, state.lineage.eras.back().first_run);
+  state.skipped.add({state.run + 1, next});
   spdlog::warn("salvaged: going on from log page {}, and the next run is run {}", last.number,
                next_run(state));
 }

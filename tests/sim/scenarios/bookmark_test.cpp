@@ -1,0 +1,180 @@
+// Losses of the log's end that the folders do not show, and folders that are replaced on purpose.
+#include "log/reserve.h"
+#include "sim/lost_disks.h"
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr StorageId first{0};
+constexpr StorageId second{1};
+constexpr StorageId third{2};
+/// Longer than a bookmark lags behind the pages, and shorter than an open run goes without one.
+constexpr Duration bookmark_lag = 300ms;
+
+class Bookmarked : public Scenario {
+ protected:
+  void start(Config config = small_config()) {
+    trial = &begin(std::move(config));
+    loss.emplace(*trial).allow_lost_disks();
+    salvager.emplace(*trial);
+    answered(trial->submit(decision()));
+    trial->run_for(100ms);
+  }
+  void TearDown() override {
+    if (loss) {
+      loss->settle();
+      EXPECT_THAT(trial->findings.all(), testing::IsEmpty());
+    }
+  }
+
+  void go_down() {
+    carry_out(MarkCleanEnd{});
+    carry_out(MarkCleanEnd{});
+    trial->run_for(50ms);
+  }
+  void back_up() {
+    for (const StorageId node : {first, second, third}) {
+      trial->faults.snapshot_disk(node);
+    }
+  }
+  void restore(std::initializer_list<StorageId> nodes) {
+    for (const StorageId node : nodes) {
+      trial->faults.note_repaired();
+      trial->faults.lose_disk(node, Faults::DiskLoss::rolled_back, 100ms);
+    }
+    for (Sender& sender : trial->senders) {
+      sender.restart();
+    }
+  }
+  void roll_run() {
+    carry_out(RollRun{trial->ledger.state().run + 1});
+    trial->run_for(50ms);
+  }
+  /// Empty if a trigger node leads.
+  std::string doubt_at_cold_start() {
+    start_cold(*trial);
+    trial->run_for(200ms);
+    return salvager->await_verdict().value_or(UnknownEnd{}).cause;
+  }
+  /// The checkers know only one history, so the trial ends here.
+  void expect_another_history() {
+    loss.reset();
+    EXPECT_EQ(doubt_at_cold_start(), "");
+  }
+
+  Trial* trial = nullptr;
+  std::optional<Loss> loss;
+  std::optional<Salvager> salvager;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Bookmarked, testing::Range<uint64_t>(1, 4),
+                         testing::PrintToStringParamName());
+
+TEST_P(Bookmarked, OldFoldersAfterACrashWaitForAnOperator) {
+  start();
+  back_up();
+  go_down();
+  roll_run();
+  restore({first, second, third});
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
+  trial->run_for(10s);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, OldFoldersBesideAnEmptyOneAreNoRestore) {
+  start();
+  back_up();
+  roll_run();
+  go_down();
+  restore({first, second});
+  wipe_disks(*trial, {third}, Bookmarks::kept);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, FoldersThatAreAllRestoredAfterADownGoOn) {
+  start();
+  back_up();
+  roll_run();
+  go_down();
+  restore({first, second, third});
+  expect_another_history();
+}
+
+TEST_P(Bookmarked, FoldersThatAreAllEmptiedAfterADownBeginAnew) {
+  start();
+  go_down();
+  wipe_disks(*trial, {first, second, third}, Bookmarks::kept);
+  expect_another_history();
+}
+
+TEST_P(Bookmarked, ABookmarkOfAnotherClusterRaisesNoDoubt) {
+  start();
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  trial->cluster.bookmark(third) = {.lineage = {ClusterId{1}, {{EraId{1}}}},
+                                    .committed = {Epoch{9}, PageNumber{9}}};
+  EXPECT_EQ(doubt_at_cold_start(), "");
+}
+
+TEST_P(Bookmarked, ACleanEndOnANodeThatStayedAwayHidesNoLaterRecord) {
+  start();
+  go_down();
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  answered(trial->submit(decision()));
+  trial->run_for(bookmark_lag);
+  wipe_disks(*trial, {first, second}, Bookmarks::kept);
+  EXPECT_NE(doubt_at_cold_start(), "");
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, FoldersThatAreEmptiedUnderRunningNodesAreNoWitnesses) {
+  start();
+  carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
+  trial->run_for(100ms);
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  carry_out(SetExcluded{{LinkId{0}, LinkId{1}}, true});
+  for (const Node& node : trial->config.nodes_of(Role::trigger)) {
+    trial->cluster.crash(node);
+  }
+  for (const StorageId node : {first, second}) {
+    trial->faults.note_repaired();
+    trial->faults.lose_disk(node, Faults::DiskLoss::wiped, std::nullopt);
+  }
+  trial->run_for(3s);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("has lost its newest pages"));
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, ADamagedLastPageOnTwoNodesIsNotTakenForATornWrite) {
+  start(small_config({.storage = 2}));
+  answered(trial->submit(decision()));
+  trial->run_for(bookmark_lag);
+  loss->lose_page(trial->ledger.pages().back().header.number);
+  loss.emplace(*trial).allow_lost_disks();  // The page's number will be used again.
+  for (Sender& sender : trial->senders) {
+    sender.restart();
+  }
+  EXPECT_NE(doubt_at_cold_start(), "");
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, ASalvageWithNoPageSkipsTheNumbersThatWereUsed) {
+  start();
+  for (uint32_t run = 2; run <= reserved_runs + 5; ++run) {
+    carry_out(RollRun{RunNumber{run}});
+  }
+  trial->run_for(50ms);
+  const ClusterId cluster = trial->ledger.state().lineage.cluster;
+  wipe_disks(*trial, {first, second, third}, Bookmarks::kept);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("no storage node has a page"));
+  salvager->salvage();
+  EXPECT_EQ(trial->ledger.state().lineage.cluster, cluster);
+  EXPECT_GT(next_run(trial->ledger.state()), RunNumber{reserved_runs + 5});
+}
+
+}  // namespace
+}  // namespace pluck::sim
