@@ -79,6 +79,14 @@ bool is_in_memory(const fs::path& path) {
   return statfs(path.c_str(), &facts) == 0 && (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
 }
 
+bool is_overlay_on_other(const fs::path& first, const fs::path& second) {
+  struct statfs one{};
+  struct statfs other{};
+  return statfs(first.c_str(), &one) == 0 && statfs(second.c_str(), &other) == 0 &&
+         (one.f_type == OVERLAYFS_SUPER_MAGIC || other.f_type == OVERLAYFS_SUPER_MAGIC) &&
+         one.f_blocks == other.f_blocks && one.f_bsize == other.f_bsize;
+}
+
 bool are_one_folder(const fs::path& first, const fs::path& second) {
   return fs::equivalent(first, second) || shows_through(first, second) || shows_through(second, first);
 }

@@ -2,18 +2,21 @@
 // are due. Playing then merges the chunks, and parses each line again as it is taken. So a line costs 16
 // bytes while it waits, and nothing at all in the later chunks of a huge file, whose schedules are made again
 // when needed.
-#include <sys/mman.h>
+//
+// A chunk is played only if it still has its checksum, so a file that is rewritten meanwhile sends no decision
+// that the first pass has not seen. The file is not mapped, since its truncation would then kill the process.
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
-#include <cstring>
 #include <future>
 #include <queue>
+#include <string>
 #include <thread>
 #include <vector>
 
+#include "core/bytes.h"
 #include "core/cores.h"
 #include "play/line_source.h"
 
@@ -21,6 +24,7 @@ namespace pluck {
 namespace {
 
 constexpr size_t chunk_bytes = 256U << 10;
+constexpr size_t probe_bytes = 4096;
 constexpr size_t max_kept_lines = 8U << 20;
 constexpr unsigned max_threads = 8;
 
@@ -33,23 +37,26 @@ struct Scheduled {
 };
 
 struct Chunk {
-  std::string_view text;
+  uint64_t offset = 0;
+  size_t size = 0;
+  Checksum checksum{};
+  bool is_open = false;
+  std::string text{};  ///< Only while it is surveyed or played.
   uint64_t lines = 0;
   uint64_t first_line = 0;
-  std::optional<Duration> first_send;
-  std::vector<Scheduled> schedule;  ///< The next to be due comes last.
+  std::optional<Duration> first_send{};
+  std::vector<Scheduled> schedule{};  ///< The next to be due comes last.
 };
 
 class FileSource final : public LineSource {
  public:
-  FileSource(std::string_view mapped, DetectorTime origin, Duration clock_offset)
-      : mapped_(mapped), clock_offset_(clock_offset), survey_origin_(origin) {
-    cut_into_chunks();
-    survey();
+  FileSource(int descriptor, DetectorTime origin, Duration clock_offset)
+      : descriptor_(descriptor), clock_offset_(clock_offset), survey_origin_(origin) {}
+
+  Result<> prepare(uint64_t size) {
+    cut_into_chunks(size);
+    return survey();
   }
-  FileSource(const FileSource&) = delete;
-  FileSource& operator=(const FileSource&) = delete;
-  ~FileSource() override { munmap(const_cast<char*>(mapped_.data()), mapped_.size()); }
 
   void start(DetectorTime origin) override {
     origin_ = origin;
@@ -67,14 +74,14 @@ class FileSource final : public LineSource {
     const size_t place = heads_.top().second;
     heads_.pop();
     Chunk& chunk = chunks_[place];
-    if (chunk.schedule.empty()) {
-      make_schedule(chunk, parser_);
+    if (!chunk.is_open) {
+      open(chunk);
     }
     const Scheduled next = chunk.schedule.at(chunk.schedule.size() - 1);
     chunk.schedule.pop_back();
     const uint64_t number = chunk.first_line + next.line;
     std::optional<DecisionLine> line =
-        parser_.parse(line_at(chunk, next.offset), number, origin_, started_at_);
+        chunk.text.empty() ? std::nullopt : parser_.parse(line_at(chunk, next.offset), number, origin_, started_at_);
     if (chunk.schedule.empty()) {
       drop(chunk);
     } else {
@@ -93,28 +100,51 @@ class FileSource final : public LineSource {
 
  private:
   static std::string_view line_at(const Chunk& chunk, size_t offset) {
-    const std::string_view rest = chunk.text.substr(offset);
+    const std::string_view rest = std::string_view(chunk.text).substr(offset);
     return rest.substr(0, rest.find('\n'));
   }
 
-  void cut_into_chunks() {
-    for (std::string_view rest = mapped_; !rest.empty();) {
-      const size_t size = std::min(rest.find('\n', chunk_bytes), rest.size() - 1) + 1;
-      chunks_.push_back({rest.substr(0, size)});
-      rest.remove_prefix(size);
-      forget_text(chunks_.back());
+  /// It is shorter if the file has shrunk or cannot be read.
+  std::string read(uint64_t offset, size_t size) const {
+    std::string text(size, '\0');
+    text.resize(std::max<ssize_t>(0, pread(descriptor_, text.data(), size, static_cast<off_t>(offset))));
+    return text;
+  }
+
+  /// Where the line that holds this offset ends, newline included.
+  uint64_t end_of_line(uint64_t offset, uint64_t file_size) const {
+    for (; offset < file_size; offset += probe_bytes) {
+      if (const size_t newline = read(offset, probe_bytes).find('\n'); newline != std::string::npos) {
+        return std::min(offset + newline + 1, file_size);
+      }
+    }
+    return file_size;
+  }
+
+  void cut_into_chunks(uint64_t file_size) {
+    for (uint64_t offset = 0; offset < file_size;) {
+      const uint64_t end = end_of_line(offset + chunk_bytes, file_size);
+      // What is left out belongs to a last line that is too long even without it.
+      chunks_.push_back({.offset = offset, .size = std::min(end - offset, chunk_bytes + max_line_bytes + 1)});
+      offset = end;
     }
   }
 
-  void survey() {
+  Result<> survey() {
+    std::atomic<bool> is_whole = true;
     std::atomic<size_t> next_chunk = 0;
     std::atomic<size_t> lines_seen = 0;
     const auto work = [&] {
       DecisionParser parser;
       for (size_t place = next_chunk++; place < chunks_.size(); place = next_chunk++) {
         Chunk& chunk = chunks_[place];
+        chunk.text = read(chunk.offset, chunk.size);
+        if (chunk.text.size() < chunk.size) {
+          is_whole = false;
+        }
+        chunk.checksum = checksum_of(chunk);
         make_schedule(chunk, parser);
-        forget_text(chunk);
+        std::string().swap(chunk.text);
         if (lines_seen.fetch_add(chunk.schedule.size()) > max_kept_lines) {
           drop(chunk);
         }
@@ -126,6 +156,9 @@ class FileSource final : public LineSource {
     }
     work();
     std::ranges::for_each(helpers, &std::future<void>::get);
+    if (!is_whole) {
+      return failure("the file cannot be read to its end, or is being rewritten");
+    }
 
     uint64_t line = 1;
     for (size_t place = 0; place < chunks_.size(); ++place) {
@@ -134,6 +167,7 @@ class FileSource final : public LineSource {
         heads_.emplace(*send, place);
       }
     }
+    return {};
   }
 
   void make_schedule(Chunk& chunk, DecisionParser& parser) const {
@@ -154,20 +188,32 @@ class FileSource final : public LineSource {
     }
   }
 
-  /// Lets the kernel have the pages back. They come from its cache again if they are touched.
-  void forget_text(const Chunk& chunk) const {
-    const size_t into_page = (chunk.text.data() - mapped_.data()) % sysconf(_SC_PAGESIZE);
-    madvise(const_cast<char*>(chunk.text.data()) - into_page, chunk.text.size() + into_page, MADV_DONTNEED);
+  static Checksum checksum_of(const Chunk& chunk) { return checksum(std::as_bytes(std::span(chunk.text))); }
+
+  /// Reads a chunk for playing. One that has changed gets no text, which makes each of its lines invalid.
+  void open(Chunk& chunk) {
+    chunk.is_open = true;
+    chunk.text = read(chunk.offset, chunk.size);
+    if (chunk.text.size() < chunk.size || checksum_of(chunk) != chunk.checksum) {
+      chunk.text.clear();
+    }
+    if (chunk.schedule.empty() && chunk.text.empty()) {
+      for (uint32_t line = chunk.lines; line-- > 0;) {
+        chunk.schedule.push_back({Duration::min(), line});
+      }
+    } else if (chunk.schedule.empty()) {
+      make_schedule(chunk, parser_);
+    }
   }
 
-  void drop(Chunk& chunk) const {
+  static void drop(Chunk& chunk) {
     chunk.schedule = std::vector<Scheduled>();
-    forget_text(chunk);
+    std::string().swap(chunk.text);
   }
 
   using Head = std::pair<Duration, size_t>;
 
-  std::string_view mapped_;
+  int descriptor_;
   Duration clock_offset_;
   DetectorTime survey_origin_;
   DetectorTime surveyed_at_ = detector_now(clock_offset_);
@@ -187,14 +233,9 @@ Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTim
   if (fstat(descriptor, &facts) != 0 || facts.st_size == 0) {
     return open_stream_source(descriptor, clock_offset);
   }
-  const auto size = static_cast<size_t>(facts.st_size);
-  const void* const mapped = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, descriptor, 0);
-  if (mapped == MAP_FAILED) {
-    return failure("cannot map the file into memory: {}; `submit -` streams it instead",
-                   std::strerror(errno));
-  }
-  return std::make_unique<FileSource>(std::string_view(static_cast<const char*>(mapped), size), origin,
-                                      clock_offset);
+  auto source = std::make_unique<FileSource>(descriptor, origin, clock_offset);
+  PLUCK_TRY(source->prepare(facts.st_size));
+  return source;
 }
 
 }  // namespace pluck

@@ -68,6 +68,11 @@ class Board:
     def send(self, datagram):
         self._socket.sendto(datagram, self._to)
 
+    def send_together(self, *datagrams):
+        """They are of one length, and nothing can delay one of them alone."""
+        segment = socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", len(datagrams[0]))
+        self._socket.sendmsg(datagrams, [segment], 0, self._to)
+
     def _run(self, first):
         while not self._ended.is_set():
             sleep_until((first + FRAME) * SLOW.sample_period_ns)

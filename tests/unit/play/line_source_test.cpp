@@ -58,6 +58,26 @@ TEST_P(LineSourceTest, SortsAShuffledFileOfManyChunks) {
                                  &std::pair<Duration, uint64_t>::second));
 }
 
+TEST(FileSource, PlaysNoLineOfAPartThatWasRewritten) {
+  for (const std::string& later : {std::string(), line_due(3h) + line_due(4h)}) {
+    std::FILE* const file = std::tmpfile();
+    const auto rewrite = [&](const std::string& text) {
+      return ftruncate(fileno(file), 0) == 0 && pwrite(fileno(file), text.data(), text.size(), 0) >= 0;
+    };
+    ASSERT_TRUE(rewrite(line_due(1h) + line_due(2h)));
+    const auto source = open_file_source(fileno(file), detector_now(0s), 0s).value();
+    source->start(detector_now(0s));
+    ASSERT_TRUE(rewrite(later));
+    for (const uint64_t number : {1, 2}) {
+      const DecisionLine line = source->take();
+      EXPECT_EQ(line.number, number);
+      EXPECT_EQ(line.problem, "the file changed while it was played");
+    }
+    EXPECT_TRUE(source->finished());
+    std::fclose(file);
+  }
+}
+
 TEST(StreamSource, GivesALineAsSoonAsItEnds) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe(ends.data()), 0);

@@ -1,0 +1,33 @@
+"""A file of decisions that is rewritten while `pluck submit` plays it."""
+
+import json
+import subprocess
+
+import pytest
+
+from checker.detector import MS, SECOND
+from harness.client import decision, encode
+from harness.waiting import now
+
+
+def lines(name):
+    """Two decisions that lie far apart in the file. The second is due long after the test has rewritten it."""
+    first, second = decision(f"{name}-1", t=0), decision(f"{name}-2", t=3 * SECOND + MS)
+    return encode(first) + b"\n" * (1 << 20) + encode(second) + b"\n"
+
+
+@pytest.mark.parametrize("later", [b"", lines("new")], ids=["emptied", "rewritten"])
+def test_only_the_decisions_that_were_first_read_are_sent(cluster, later):
+    file = cluster.root / "decisions.jsonl"
+    file.write_bytes(lines("old"))
+    player = cluster.spawn("submit", file, stdout=subprocess.PIPE)
+    origin = json.loads(player.stdout.readline())["origin"]
+    file.write_bytes(later)
+    if now() > origin + 3 * SECOND:
+        pytest.skip("this machine was held up until the file had been played")
+    events = [json.loads(line) for line in player.stdout]
+    assert player.wait() == 2
+    assert [event["detail"] for event in events if event["line"] > 1] == [
+        "the file changed while it was played"
+    ]
+    assert {record["key"] for record in cluster.objects("list", "--run", 1)} <= {"old-1"}
