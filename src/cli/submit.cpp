@@ -1,8 +1,6 @@
 // pluck submit
 #include <unistd.h>
 
-#include <csignal>
-
 #include "cli/terminal.h"
 #include "play/player.h"
 
@@ -52,16 +50,7 @@ class PlayWatcher {
   bool said_long_wait_ = false;
 };
 
-/// The file is mapped into memory, so that is how the kernel says that it has shrunk or cannot be read.
-void explain_bus_error(int /*signal*/) {
-  constexpr std::string_view message =
-      "pluck: the file of decisions was cut short, or became unreadable, while it was played\n";
-  std::ignore = write(STDERR_FILENO, message.data(), message.size());
-  _exit(1);
-}
-
 Result<> submit(const Config& config, PlayOptions options) {
-  std::signal(SIGBUS, explain_bus_error);
   PlayWatcher watcher;
   options.on_progress = std::ref(watcher);
   const Result<EventCounts> counts = play(config, options);

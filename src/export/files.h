@@ -19,7 +19,8 @@ void drop_from_cache(const std::filesystem::path& file);
 /// Whether it exists on a file system that a reboot empties, such as /dev/shm.
 bool is_in_memory(const std::filesystem::path& path);
 /// Whether one lies on an overlay, as a container's own files do, whose layer seems to be on the other's file
-/// system. The layer's path may be out of sight, but an overlay reports the size of the file system beneath it.
+/// system. The layer's path may be out of sight, but an overlay reports the size of the file system beneath
+/// it.
 bool is_overlay_on_other(const std::filesystem::path& first, const std::filesystem::path& second);
 /// Also through two mounts, as of NFS, whose device numbers differ. Finding that out takes a file for a
 /// moment in one of them, so this cannot tell it of two read-only mounts.

@@ -180,8 +180,9 @@ std::set<std::string> disks_of(const Copy& copy, const MountTable& mounts) {
 Result<> check_disks_differ(const Copy& first, const Copy& second) {
   const MountTable mounts;
   if (const std::optional<std::string> disk =
-          is_overlay_on_other(first.folder, second.folder) ? "beneath an overlay, to judge by its size"
-          : common_disk(disks_of(first, mounts), disks_of(second, mounts))) {
+          is_overlay_on_other(first.folder, second.folder)
+              ? "beneath an overlay, to judge by its size"
+              : common_disk(disks_of(first, mounts), disks_of(second, mounts))) {
     return failure(
         "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to "
         "another "

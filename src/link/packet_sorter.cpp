@@ -46,8 +46,8 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
   }
   const auto is_in_sequence = [&] { return std::ranges::count(latest_, range.begin, &SampleRange::end) > 0; };
   const Duration lead = max_link_clock_lead - (limit - range.end) * geometry_.sample_period + moment.queued;
-  const LeapWatch::Verdict verdict =
-      leaps_.judge({range, range.size() * geometry_.sample_period, lead, moment.now - moment.queued, is_in_sequence()});
+  const LeapWatch::Verdict verdict = leaps_.judge(
+      {range, range.size() * geometry_.sample_period, lead, moment.now - moment.queued, is_in_sequence()});
   if (verdict == LeapWatch::Verdict::misstamped) {
     health()[LinkCount::samples_misstamped].add(range.size());
     return;

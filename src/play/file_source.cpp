@@ -3,8 +3,9 @@
 // bytes while it waits, and nothing at all in the later chunks of a huge file, whose schedules are made again
 // when needed.
 //
-// A chunk is played only if it still has its checksum, so a file that is rewritten meanwhile sends no decision
-// that the first pass has not seen. The file is not mapped, since its truncation would then kill the process.
+// A chunk is played only if it still has its checksum, so a file that is rewritten meanwhile sends no
+// decision that the first pass has not seen. The file is not mapped, since its truncation would then kill the
+// process.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -81,7 +82,8 @@ class FileSource final : public LineSource {
     chunk.schedule.pop_back();
     const uint64_t number = chunk.first_line + next.line;
     std::optional<DecisionLine> line =
-        chunk.text.empty() ? std::nullopt : parser_.parse(line_at(chunk, next.offset), number, origin_, started_at_);
+        chunk.text.empty() ? std::nullopt
+                           : parser_.parse(line_at(chunk, next.offset), number, origin_, started_at_);
     if (chunk.schedule.empty()) {
       drop(chunk);
     } else {

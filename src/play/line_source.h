@@ -28,7 +28,8 @@ class LineSource {
 };
 
 /// A regular file. It is surveyed before this returns, so that playing can begin at full speed wherever its
-/// first line is. `origin` is the one that start() will get, or a moment shortly before. The descriptor must stay open.
+/// first line is. `origin` is the one that start() will get, or a moment shortly before. The descriptor must
+/// stay open.
 Result<std::unique_ptr<LineSource>> open_file_source(int descriptor, DetectorTime origin,
                                                      Duration clock_offset);
 

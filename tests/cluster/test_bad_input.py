@@ -209,4 +209,4 @@ def test_a_file_that_shrinks_while_it_is_played_is_named_as_the_cause(cluster):
     submit = cluster.spawn("submit", file, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
     assert b"start" in submit.stdout.readline()
     file.write_text("")
-    assert b"cut short" in submit.communicate()[1] and submit.returncode == 1
+    assert b"line 1: the file changed" in submit.communicate()[1] and submit.returncode == 2
