@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <vector>
 
 namespace pluck {
 namespace {
@@ -34,6 +35,22 @@ uint64_t assured_room(std::span<const NodeRoom> nodes) {
   // Two nodes that could each take everything are enough. And writers are stuck only when all domains but one
   // are full, at two copies for each pack.
   return std::max(second, (usable - most_usable) / 2);
+}
+
+uint64_t room_to_keep(std::span<const NodeRoom> nodes, uint64_t bytes) {
+  const uint64_t goal = std::min(bytes, assured_room(nodes));
+  std::vector<NodeRoom> kept(nodes.size());
+  // Two nodes that keep all the bytes are always enough.
+  for (uint64_t each = stranded_bytes + 2 * goal / std::max<size_t>(nodes.size(), 1); each < bytes;
+       each += each / 4) {
+    std::ranges::transform(nodes, kept.begin(), [each](NodeRoom node) {
+      return NodeRoom{node.domain, std::min(node.bytes, each)};
+    });
+    if (assured_room(kept) >= goal) {
+      return each;
+    }
+  }
+  return bytes;
 }
 
 }  // namespace pluck

@@ -18,4 +18,8 @@ struct NodeRoom {
 /// that fill each other leave a large one with no partner.
 uint64_t assured_room(std::span<const NodeRoom> nodes);
 
+/// How many bytes each node has to keep for itself, or all of its room if that is less, so that `bytes` of
+/// packs stay assured when all other room is gone.
+uint64_t room_to_keep(std::span<const NodeRoom> nodes, uint64_t bytes);
+
 }  // namespace pluck

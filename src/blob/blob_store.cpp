@@ -88,6 +88,8 @@ class RemoteBlobStore final : public BlobStore {
     return view_.free_bytes();
   }
 
+  void keep_room(uint64_t bytes) override { view_.keep_room(bytes); }
+
   void on_open(Peer peer) override {
     if (const StorageId node = view_.node_of(peer).value(); peer == view_.peer(node)) {
       view_.on_open(node);

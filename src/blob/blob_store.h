@@ -106,6 +106,8 @@ class BlobStore : public Machine {
   virtual bool can_store(BlobKind kind) const = 0;
   /// How many more bytes of packs fit, twice, on the nodes that answer. Room for the log is set aside.
   virtual uint64_t free_bytes() const = 0;
+  /// Has the nodes allocate that room for so many bytes, for as long as they are given orders.
+  virtual void keep_room(uint64_t /*bytes*/) {}
 };
 
 }  // namespace pluck

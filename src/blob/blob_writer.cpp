@@ -26,6 +26,8 @@ constexpr int64_t most_hedge_bytes = 4 << 20;
 /// A node that answers late rests for this many times its delay, so a slow one holds up few puts.
 constexpr int rest_factor = 16;
 constexpr Duration longest_rest = 8s;
+/// A much emptier node is chosen until it owes this many times as much as another.
+constexpr uint64_t emptier_node_weight = 4;
 
 }  // namespace
 
@@ -117,9 +119,11 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const LogDuty duty = is_page ? view_.duties()[node.value] : LogDuty::none;
     const bool is_late = is_page && targets_[node.value].windows[pages].late > 0;
     const bool fuller = !is_page && view_.is_much_fuller(node);
+    // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
+    const uint64_t owed = (owed_by(node, urgency) + put.ref.size) /
+                          (!is_page && view_.is_much_emptier(node) ? emptier_node_weight : 1);
     return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, spared, fuller,
-                      duty != LogDuty::control, slow, duty, !view_.is_local(node), owed_by(node, urgency),
-                      world_.random());
+                      duty != LogDuty::control, slow, duty, !view_.is_local(node), owed, world_.random());
   };
   const bool spares_control = urgency != pages && !packs_need_control_nodes(urgency, put);
   std::optional<StorageId> best;

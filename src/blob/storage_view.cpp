@@ -1,8 +1,7 @@
 #include "blob/storage_view.h"
 
+#include <iterator>
 #include <map>
-
-#include "blob/assured_room.h"
 
 namespace pluck {
 namespace {
@@ -17,7 +16,7 @@ constexpr size_t most_rounds_per_heartbeat = 9;
 constexpr Duration time_to_answer = 300ms;
 /// For the copies that are still on their way to a node that is no longer in use.
 constexpr Duration linger = 5s;
-/// A node is much fuller than the others if the median one has this many times its room.
+/// A node is much fuller or emptier than the others if its room and the median one's differ by this factor.
 constexpr uint64_t room_ratio = 4;
 /// A node that is silent for this long is left out of can_store() and free_bytes().
 constexpr Duration unusable_silence = 1s;
@@ -29,6 +28,7 @@ constexpr Duration take_back_lease = 2min;
 constexpr Duration orders_lease = 500ms;
 /// While the log grows, the folders' stamps are at most this far behind it.
 constexpr Duration stamp_interval = 5s;
+constexpr Duration keeping_review_interval = 500ms;
 
 }  // namespace
 
@@ -55,6 +55,7 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
       partners_(std::move(partners)),
       duties_(log_duties(config)),
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
+      to_keep_(nodes_.size()),
       domains_(failure_domains(config, orders())),
       last_round_(world.now()) {
   for (const Node& node : nodes_) {
@@ -103,6 +104,14 @@ bool StorageView::is_awaited(StorageId node) const {
   return !links_[node.value].first_new_page && silence(node) < time_to_answer;
 }
 
+bool StorageView::is_much_fuller(StorageId node) const {
+  return room(node) < median_room_ / room_ratio;
+}
+
+bool StorageView::is_much_emptier(StorageId node) const {
+  return room(node) / room_ratio > median_room_;
+}
+
 bool StorageView::is_well(StorageId node) const {
   return is_awaited(node) ||
          (is_usable(node, BlobKind::pack) && room(node) >= max_blob_bytes && !is_much_fuller(node));
@@ -118,7 +127,7 @@ void StorageView::review_room() {
   if (!rooms.empty()) {
     const auto median = rooms.begin() + (std::ssize(rooms) - 1) / 2;
     std::ranges::nth_element(rooms, median);
-    little_room_ = *median / room_ratio;
+    median_room_ = *median;
   }
 }
 
@@ -149,30 +158,79 @@ bool StorageView::can_store(BlobKind kind) const {
   return find_two_apart(all() | std::views::filter(takes_kind)).has_value();
 }
 
+std::vector<StorageId> StorageView::nodes_for_packs() const {
+  const auto is_live_data_node = [this](StorageId node) {
+    return !is_control(node) && (is_usable(node, BlobKind::page) || is_awaited(node));
+  };
+  const bool needs_control = !find_two_apart(all() | std::views::filter(is_live_data_node));
+  std::vector<StorageId> nodes;
+  std::ranges::copy_if(all(), std::back_inserter(nodes), [&](StorageId node) {
+    return is_usable(node, BlobKind::pack) && (needs_control || !is_control(node));
+  });
+  return nodes;
+}
+
+StorageView::FilesystemName StorageView::filesystem_of(StorageId node) const {
+  return {nodes_[node.value].host, links_[node.value].state.room.filesystem};
+}
+
+std::vector<NodeRoom> StorageView::rooms_of(std::span<const StorageId> nodes) const {
+  std::map<FilesystemName, uint64_t> users;
+  for (const StorageId node : nodes) {
+    ++users[filesystem_of(node)];
+  }
+  std::vector<NodeRoom> rooms;
+  for (const StorageId node : nodes) {
+    const StorageRoom& room = links_[node.value].state.room;
+    rooms.push_back(
+        {domains_[node.value], std::min(room.own, room.kept + room.shared / users[filesystem_of(node)])});
+  }
+  return rooms;
+}
+
 uint64_t StorageView::free_bytes() const {
   if (!free_bytes_) {
-    const auto is_live_data_node = [this](StorageId node) {
-      return !is_control(node) && (is_usable(node, BlobKind::page) || is_awaited(node));
-    };
-    const bool needs_control = !find_two_apart(all() | std::views::filter(is_live_data_node));
-    const auto takes_packs = [&](StorageId node) {
-      return is_usable(node, BlobKind::pack) && (needs_control || !is_control(node));
-    };
-    const auto filesystem = [this](StorageId node) {
-      return std::pair(std::string_view(nodes_[node.value].host), links_[node.value].state.room.filesystem);
-    };
-    std::map<std::pair<std::string_view, uint64_t>, uint64_t> users;
-    for (const StorageId node : all() | std::views::filter(takes_packs)) {
-      ++users[filesystem(node)];
-    }
-    std::vector<NodeRoom> rooms;
-    for (const StorageId node : all() | std::views::filter(takes_packs)) {
-      const StorageRoom& room = links_[node.value].state.room;
-      rooms.push_back({domains_[node.value], std::min(room.own, room.shared / users[filesystem(node)])});
-    }
-    free_bytes_ = assured_room(rooms);
+    free_bytes_ = assured_room(rooms_of(nodes_for_packs()));
   }
   return *free_bytes_;
+}
+
+void StorageView::keep_room(uint64_t bytes) {
+  const bool has_changed = std::exchange(bytes_to_keep_, bytes) != bytes;
+  if (has_changed || (bytes > 0 && world_.now() >= next_keeping_review_)) {
+    review_keeping();
+  }
+  if (!has_changed) {
+    return;
+  }
+  for (const StorageId node : all_) {
+    if (is_open(node)) {
+      ask(node);
+    }
+  }
+}
+
+void StorageView::review_keeping() {
+  next_keeping_review_ = world_.now() + keeping_review_interval;
+  const std::vector<StorageId> nodes = nodes_for_packs();
+  const uint64_t wanted = room_to_keep(rooms_of(nodes), bytes_to_keep_);
+  struct Pool {
+    uint64_t users = 0;
+    uint64_t kept = 0;
+    uint64_t shared =
+        UINT64_MAX;  ///< The least, since a report may be older than what another node has kept.
+  };
+  std::map<FilesystemName, Pool> pools;
+  for (const StorageId node : nodes) {
+    const StorageRoom& room = links_[node.value].state.room;
+    Pool& pool = pools[filesystem_of(node)];
+    pool = {pool.users + 1, pool.kept + room.kept, std::min(pool.shared, room.shared)};
+  }
+  // Control nodes keep room too, for the pages with those triggers' records.
+  for (const StorageId node : all_) {
+    const Pool& pool = pools[filesystem_of(node)];
+    to_keep_[node.value] = {wanted, pool.users > 1 ? (pool.kept + pool.shared) / pool.users : UINT64_MAX};
+  }
 }
 
 void StorageView::expect_answer(StorageId node) {
@@ -300,7 +358,9 @@ void StorageView::on_state(StorageId node, StorageState state) {
 }
 
 void StorageView::ask(StorageId node) {
-  world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt});
+  const bool leads = world_.now() < gives_orders_until_;
+  world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt,
+                                     leads ? std::optional(to_keep_[node.value]) : std::nullopt});
   links_[node.value].asked = true;
   links_[node.value].asked_at = listened();
   expect_answer(node);

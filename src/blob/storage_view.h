@@ -5,6 +5,7 @@
 #include <ranges>
 #include <vector>
 
+#include "blob/assured_room.h"
 #include "blob/known_history.h"
 #include "blob/storage_layout.h"
 #include "net/world.h"
@@ -53,7 +54,8 @@ class StorageView {
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
-  bool is_much_fuller(StorageId node) const { return room(node) < little_room_; }
+  bool is_much_fuller(StorageId node) const;
+  bool is_much_emptier(StorageId node) const;
   /// Whether it has had too little time to answer for the first time, or again after its connection closed.
   bool is_awaited(StorageId node) const;
   std::span<const uint32_t> domains() const { return domains_; }
@@ -69,6 +71,8 @@ class StorageView {
   bool can_store(BlobKind kind) const;
   /// Control nodes count only while packs have no two other hosts to go to, full or not.
   uint64_t free_bytes() const;
+  /// As BlobStore::keep_room. Call it many times a second.
+  void keep_room(uint64_t bytes);
 
   /// Sends heartbeats to the nodes in use from now on, as a writer needs.
   void watch_closely() const { closely_ = true; }
@@ -106,6 +110,13 @@ class StorageView {
     std::optional<LogPlace> first_new_page;
   };
 
+  /// A host, and StorageRoom::filesystem.
+  using FilesystemName = std::pair<std::string_view, uint64_t>;
+
+  std::vector<StorageId> nodes_for_packs() const;
+  FilesystemName filesystem_of(StorageId node) const;
+  std::vector<NodeRoom> rooms_of(std::span<const StorageId> nodes) const;
+  void review_keeping();
   void review_domains();
   void review_room();
   bool is_well(StorageId node) const;
@@ -124,8 +135,11 @@ class StorageView {
   std::vector<StorageId> in_use_;
   std::vector<LogDuty> duties_;
   bool has_several_hosts_ = false;
-  uint64_t little_room_ = 0;
+  uint64_t median_room_ = 0;
   std::vector<Link> links_;
+  uint64_t bytes_to_keep_ = 0;
+  std::vector<RoomToKeep> to_keep_;  ///< By node.
+  Instant next_keeping_review_{};
   KnownHistory history_;
   std::optional<StorageOrders> announced_;  ///< As they were when they last changed.
   Instant announced_at_{};

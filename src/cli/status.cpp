@@ -1,6 +1,7 @@
 // pluck status
 #include <fmt/ranges.h>
 
+#include <cmath>
 #include <set>
 
 #include "cli/command_line.h"
@@ -24,6 +25,30 @@ std::vector<std::string> names_of(const std::vector<NodeId>& nodes, const Config
   return names;
 }
 
+/// The longest of the storage nodes' forecasts, in seconds. Nothing if one that works has none.
+std::optional<double> time_left(const ClusterStatus& status, const Config& config, std::string_view metric) {
+  std::optional<double> longest;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    const std::optional<Report>& report = status.reports.at(node.id.value);
+    if (report && report->ready && !status.is_retired(node.id)) {
+      const std::optional<double> left = find_metric(*report, metric);
+      if (!left) {
+        return std::nullopt;
+      }
+      longest = std::max(longest, left);
+    }
+  }
+  return longest;
+}
+
+std::string roughly(double time_s) {
+  if (time_s < 120) {
+    return fmt::format("about {:.0f} s", std::ceil(time_s));
+  }
+  return time_s < 7200 ? fmt::format("about {:.0f} min", time_s / 60)
+                       : fmt::format("about {:.0f} h", time_s / 3600);
+}
+
 /// What is not known is null.
 void print_json(const ClusterStatus& status, const Config& config, const Edits& edits) {
   Json json;
@@ -38,6 +63,8 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
     json[name] = state != nullptr ? Json(state->counts.*count) : Json();
   }
   json["single_copy_blobs"] = status.single_copy_blobs;
+  json["repair_left_s"] = time_left(status, config, "repair_left_seconds");
+  json["scrub_left_s"] = time_left(status, config, "scrub_left_seconds");
   json["leader"] = status.leader ? Json(config.node(*status.leader).name) : Json();
   json["epoch"] = status.trigger ? Json(status.trigger->epoch.value) : Json();
   json["activity"] = status.trigger ? Json(status.trigger->activity) : Json();
@@ -131,6 +158,13 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
   }
   print_row("Single copies",
             status.single_copy_blobs ? fmt::to_string(*status.single_copy_blobs) : "not known");
+  if (status.single_copy_blobs.value_or(0) > 0) {
+    const std::optional<double> left = time_left(status, config, "repair_left_seconds");
+    print_row("Repair", left ? "ends in " + roughly(*left) : "waits for a node that can take the copies");
+  }
+  if (const std::optional<double> left = time_left(status, config, "scrub_left_seconds")) {
+    print_row("Scrub", "this round ends in " + roughly(*left));
+  }
   print_nodes(status, config);
   if (!status.retired.empty()) {
     print_row("Retired", fmt::to_string(fmt::join(names_of(status.retired, config), ", ")));

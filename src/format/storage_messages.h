@@ -48,10 +48,18 @@ struct FolderIdentity {
   std::optional<std::string> fault;
 };
 
+/// How many bytes a node is to allocate for the packs of unsaved triggers, so that nothing else can take
+/// them.
+struct RoomToKeep {
+  uint64_t wanted = 0;
+  uint64_t most = 0;  ///< Its share of a filesystem that other nodes use too. It limits only the growth.
+};
+
 /// A heartbeat, which is answered at once.
 struct AskStorage {
   static constexpr MessageKind kind = 40;
   std::optional<StorageOrders> orders;  ///< From a leader, to a node that does not have them yet.
+  std::optional<RoomToKeep> keep;       ///< From a leader.
 };
 
 /// How many more bytes of packs a node would take.
@@ -59,6 +67,7 @@ struct StorageRoom {
   uint64_t own = 0;
   uint64_t shared = 0;  ///< For all the nodes of its host that have the same `filesystem`, together.
   uint64_t filesystem = 0;
+  uint64_t kept = 0;  ///< Allocated to this node alone, beside `shared`.
 };
 
 /// Also sent unasked, to all who have ever asked, when the room shrinks quickly.
@@ -95,11 +104,22 @@ constexpr StorageOutcome last_of(StorageOutcome /*type*/) {
   return StorageOutcome::released;
 }
 
+/// What a disk has to do for new packs, to which repair and the scrub give way.
+enum class DiskLoad : uint8_t {
+  none,  ///< No new pack has come for some seconds.
+  some,
+  queued  ///< Packs wait for the disk.
+};
+constexpr DiskLoad last_of(DiskLoad /*type*/) {
+  return DiskLoad::queued;
+}
+
 /// `yes` once the blob is synced.
 struct PutDone {
   static constexpr MessageKind kind = 43;
   uint64_t request = 0;
   StorageOutcome stored = StorageOutcome::no;
+  DiskLoad load = DiskLoad::some;
 };
 
 struct GetBlob {

@@ -25,6 +25,19 @@ uint64_t size_of(const fs::path& file) {
   return error ? 0 : size;
 }
 
+/// Says whether the file had anything to give.
+bool shrink(const fs::path& file, uint64_t bytes) {
+  const uint64_t size = size_of(file);
+  if (size == 0) {
+    return false;
+  }
+  std::error_code error;
+  fs::resize_file(file, size - std::min(size, bytes), error);
+  // A journalling filesystem hands the blocks out again only once this is committed.
+  std::ignore = sync_path(file);
+  return !error;
+}
+
 }  // namespace
 
 fs::path Ballast::file(uint32_t number) const {
@@ -62,6 +75,25 @@ uint64_t Ballast::replenish(const Disk::Space& space) {
   return bytes;
 }
 
+void Ballast::keep(uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  const int fd = ::open(kept_file().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (fd < 0) {
+    return;
+  }
+  // Whatever comes of these, kept_bytes() tells it.
+  if (const uint64_t size = kept_bytes(); bytes > size) {
+    ::fallocate(fd, 0, static_cast<off_t>(size), static_cast<off_t>(bytes - size));
+  } else {
+    std::ignore = ::ftruncate(fd, static_cast<off_t>(bytes));
+  }
+  ::close(fd);
+}
+
+uint64_t Ballast::kept_bytes() const {
+  return size_of(kept_file());
+}
+
 void Ballast::distrust() {
   const std::lock_guard lock(mutex_);
   whole_files_ = 0;
@@ -70,14 +102,13 @@ void Ballast::distrust() {
 bool Ballast::free_bytes(uint64_t bytes, Disk::Lane lane) {
   const std::lock_guard lock(mutex_);
   whole_files_ = 0;
+  if (shrink(kept_file(), bytes)) {
+    return true;
+  }
   for (uint32_t number = lane == Disk::Lane::log ? 0 : first_heavy_for_packs; number < first_spare;
        ++number) {
-    if (const uint64_t size = size_of(file(number)); size > 0) {
-      std::error_code error;
-      fs::resize_file(file(number), size - std::min(size, bytes), error);
-      // A journalling filesystem hands the blocks out again only once this is committed.
-      std::ignore = sync_path(file(number));
-      return !error;
+    if (shrink(file(number), bytes)) {
+      return true;
     }
   }
   return false;

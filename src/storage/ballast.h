@@ -10,6 +10,8 @@ namespace pluck {
 /// Files that hold bytes and inodes, so that even if something else fills the filesystem, the last accepted
 /// triggers can be saved and the run stopped and released. Packs get a part only. Any thread may call.
 ///
+/// Beside those of a fixed size, one file holds the room that the leader has promised to unsaved triggers.
+///
 /// Whatever filled the filesystem may take all that comes free, so heavy files shrink by no more than one
 /// write needs. Freeing gains nothing once root has used the blocks that are kept for it. So there are spare
 /// files too, which are empty but own a few blocks, and become new files by a change of name.
@@ -21,6 +23,9 @@ class Ballast {
 
   /// Makes up for what is missing, if there is room. Returns the bytes that packs could get.
   uint64_t replenish(const Disk::Space& space);
+  /// Resizes the file for promised room, as far as the filesystem allows.
+  void keep(uint64_t bytes);
+  uint64_t kept_bytes() const;
   /// The files may be gone, as with their folder.
   void distrust();
 
@@ -30,6 +35,7 @@ class Ballast {
 
  private:
   std::filesystem::path file(uint32_t number) const;
+  std::filesystem::path kept_file() const { return folder_ / "ballast-promised"; }
   bool make_file(uint32_t number) const;
 
   const std::filesystem::path folder_;

@@ -49,6 +49,7 @@ class Disk {
     uint64_t free_inodes = UINT64_MAX;
     std::vector<Neighbour> neighbours;
     uint64_t spare_bytes = 0;  ///< What packs can still get once there are no free bytes.
+    uint64_t kept_bytes = 0;   ///< Allocated by keep(). They are neither free nor spare.
   };
 
   virtual ~Disk() = default;
@@ -67,6 +68,9 @@ class Disk {
   /// In any order. A folder that is gone is empty.
   virtual void list(std::function<void(Result<std::vector<File>>)> done) = 0;
   virtual void measure(std::function<void(Result<Space>)> done) = 0;
+  /// The next measure() first allocates or frees space, so that this much is kept, if that is possible.
+  /// Appends that find no free bytes draw on it.
+  virtual void keep(uint64_t bytes) = 0;
 };
 
 }  // namespace pluck

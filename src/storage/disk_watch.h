@@ -23,6 +23,7 @@ class DiskWatch final : public Disk {
   void sync(const std::string& file, Done done) override { disk_.sync(file, std::move(done)); }
   void remove(const std::string& file, Done done) override { disk_.remove(file, std::move(done)); }
   void list(std::function<void(Result<std::vector<File>>)> done) override { disk_.list(std::move(done)); }
+  void keep(uint64_t bytes) override { disk_.keep(bytes); }
   void read(const std::string& file, ByteRange range, std::function<void(Result<Bytes>)> done) override;
   void measure(std::function<void(Result<Space>)> done) override;
 

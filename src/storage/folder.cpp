@@ -116,7 +116,8 @@ int Folder::create() {
   return 0;
 }
 
-int Folder::try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts) {
+int Folder::try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
+                       bool is_contested) {
   if (const int error = offset == 0 ? create() : 0) {
     return error;
   }
@@ -126,6 +127,10 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
   }
   if (!open.has_size(offset)) {
     return changed_error;
+  }
+  const uint64_t bytes = round_up(total_size(parts), block_bytes);
+  if (is_contested) {
+    ::fallocate(open.fd(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset), static_cast<off_t>(bytes));
   }
   open.bypass_cache();
   int error = write_in_blocks(open.fd(), parts, offset);
@@ -137,7 +142,7 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
     std::ignore = ::ftruncate(open.fd(), static_cast<off_t>(offset));
     return error;
   }
-  if (!open.has_size(offset + round_up(total_size(parts), block_bytes))) {
+  if (!open.has_size(offset + bytes)) {
     return changed_error;
   }
   return offset > 0 || sync_path(path_) ? 0 : errno;
@@ -155,9 +160,9 @@ bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes,
 Result<> Folder::append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
                         Disk::Lane lane) {
   const uint64_t bytes = round_up(total_size(parts), block_bytes);
-  int error = try_append(file, offset, parts);
+  int error = try_append(file, offset, parts, false);
   while ((error == ENOSPC || error == EDQUOT) && make_room(file, offset, bytes, lane)) {
-    error = try_append(file, offset, parts);
+    error = try_append(file, offset, parts, true);
   }
   return error == 0 ? Result<>() : failed("write", file, error);
 }
@@ -236,6 +241,7 @@ Result<Disk::Space> Folder::measure() {
                     status.st_dev, filesystem.f_files == 0 ? UINT64_MAX : filesystem.f_favail};
   if (nearest == path_) {
     space.spare_bytes = ballast_.replenish(space);
+    space.kept_bytes = ballast_.kept_bytes();
   }
   return space;
 }

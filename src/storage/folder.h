@@ -23,11 +23,12 @@ class Folder {
   Result<std::vector<Disk::File>> list() const;
   /// Also replaces the ballast, once there is room.
   Result<Disk::Space> measure();
+  void keep(uint64_t bytes) { ballast_.keep(bytes); }
 
  private:
-  /// These return an errno, or 0.
+  /// These return an errno, or 0. `is_contested`: something else may take the room at any moment.
   int create();
-  int try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts);
+  int try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, bool is_contested);
 
   /// Whether the ballast had something to give for an append that found no room.
   bool make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane);

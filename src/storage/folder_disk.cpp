@@ -48,8 +48,14 @@ class FolderDisk final : public Disk {
       }
       done(std::move(space));
     };
-    run(keepers_, add_neighbours, [this, reviews] { return reviews ? review() : folder_.measure(); });
+    run(keepers_, add_neighbours, [this, reviews, to_keep = std::exchange(to_keep_, std::nullopt)] {
+      if (to_keep) {
+        folder_.keep(*to_keep);
+      }
+      return reviews ? review() : folder_.measure();
+    });
   }
+  void keep(uint64_t bytes) override { to_keep_ = bytes; }
 
  private:
   Result<Space> review() {
@@ -87,6 +93,7 @@ class FolderDisk final : public Disk {
   const Node& node_;
   MountGuard guard_;
   Folder folder_;
+  std::optional<uint64_t> to_keep_;
   Instant next_review_{};
   std::vector<Neighbour> neighbours_;  ///< As of the last review.
   Workers log_writers_{2};

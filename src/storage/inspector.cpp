@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include "storage/scrub_rate.h"
+
 namespace pluck {
 namespace {
 
@@ -12,13 +14,11 @@ constexpr size_t parallel_checks = 8;
 constexpr Duration longest_passing_trouble = 20s;
 
 /// The burst lets a node check a small store at once when it starts.
-constexpr uint64_t scrub_bytes_per_second = 32U << 20;
 constexpr Duration scrub_burst = 8s;
-constexpr uint64_t busy_scrub_slowdown = 4;
 constexpr Duration scrub_pause = 5s;
 /// Whatever damaged one file may have gone on to others that the round had passed.
 constexpr Duration pause_after_damage = 1s;
-constexpr uint64_t scrub_overhead_bytes = 64U << 10;
+constexpr Duration forecast_period = 1min;
 
 }  // namespace
 
@@ -27,7 +27,8 @@ Inspector::Inspector(World& world, Disk& disk, Inventory& inventory, OrdersKeepe
       disk_(disk),
       inventory_(inventory),
       orders_(orders),
-      scrub_pace_(scrub_bytes_per_second, scrub_burst) {}
+      scrub_pace_(scrub_burst),
+      scrub_forecast_(forecast_period) {}
 
 bool Inspector::knows_all_pages() const {
   return loaded_ && !listing_error_ && std::ranges::none_of(inventory_.segments(), [](const auto& entry) {
@@ -195,23 +196,38 @@ void Inspector::run_checks() {
   }
 }
 
+std::optional<double> Inspector::scrub_time_left() const {
+  if (!round_end_) {
+    return rounds_ > 0 ? std::optional(0.0) : std::nullopt;
+  }
+  uint64_t left = 0;
+  for (auto next = inventory_.segments().lower_bound(last_scrubbed_);
+       next != inventory_.segments().end() && next->first <= *round_end_; ++next) {
+    left += next->second.size;
+  }
+  return scrub_forecast_.time_left(left - std::min(left, scrubbed_bytes_ - scrubbed_before_segment_),
+                                   scrub_clock_);
+}
+
 Instant Inspector::scrub(bool disk_is_busy) {
   const Instant now = world_.now();
   while (!scrubbing_ || !scrubbing_->is_waiting()) {
+    if (const auto read = std::exchange(scrub_read_, std::nullopt)) {
+      const auto [bytes, began] = *read;
+      const Duration interval = scrub_interval({bytes, now - began, inventory_.stored_bytes(), disk_is_busy});
+      scrub_pace_.spend(interval, began);
+      scrub_clock_ += std::max(interval, now - began);
+      scrub_forecast_.note(scrubbed_bytes_, scrub_clock_);
+    }
     if (const Instant due = std::max(scrub_pace_.ready_at(), next_scrub_round_); now < due) {
       return due;
     }
     if (scrubbing_ && !scrubbing_->is_finished()) {
       const uint64_t bytes = scrubbing_->advance();
       scrubbed_bytes_ += bytes;
-      scrub_pace_.spend((bytes + scrub_overhead_bytes) * (disk_is_busy ? busy_scrub_slowdown : 1), now);
+      scrub_read_ = {bytes, now};
       read_error_ = scrubbing_->error() ? scrubbing_->error()->message : read_error_;
-    } else if (const auto next = inventory_.segments().upper_bound(last_scrubbed_);
-               next != inventory_.segments().end()) {
-      last_scrubbed_ = next->first;
-      scrubbing_.emplace(disk_, inventory_, last_scrubbed_, SegmentCheck::Mode::scan, true);
-    } else {
-      last_scrubbed_ = {};
+    } else if (!scrub_next_segment()) {
       const size_t damaged = std::ranges::count_if(inventory_.segments(),
                                                    [](const auto& entry) { return entry.second.damaged; });
       next_scrub_round_ =
@@ -219,6 +235,26 @@ Instant Inspector::scrub(bool disk_is_busy) {
     }
   }
   return never;
+}
+
+/// A round leaves the segments that are begun during it to the next one, or it might never get back to the
+/// old.
+bool Inspector::scrub_next_segment() {
+  const auto& segments = inventory_.segments();
+  if (!round_end_) {
+    round_end_ = segments.empty() ? SegmentId{} : segments.rbegin()->first;
+  }
+  const auto next = segments.upper_bound(last_scrubbed_);
+  if (next == segments.end() || next->first > *round_end_) {
+    last_scrubbed_ = {};
+    round_end_.reset();
+    ++rounds_;
+    return false;
+  }
+  last_scrubbed_ = next->first;
+  scrubbed_before_segment_ = scrubbed_bytes_;
+  scrubbing_.emplace(disk_, inventory_, last_scrubbed_, SegmentCheck::Mode::scan, true);
+  return true;
 }
 
 }  // namespace pluck

@@ -30,6 +30,9 @@ class Inspector {
   /// Why some of the disk cannot be read.
   std::optional<std::string> trouble() const;
   uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }
+  uint64_t scrub_rounds() const { return rounds_; }
+  /// Seconds until the scrub's round is over, if that can be told.
+  std::optional<double> scrub_time_left() const;
 
   void list_soon() { next_listing_ = {}; }
   /// The scrub slows down while the disk is busy with new data.
@@ -48,6 +51,8 @@ class Inspector {
   bool keep_going(SegmentCheck& check);
   void run_checks();
   Instant scrub(bool disk_is_busy);
+  /// False at the end of a round.
+  bool scrub_next_segment();
 
   World& world_;
   Disk& disk_;
@@ -69,11 +74,17 @@ class Inspector {
   std::vector<SegmentCheck::DueFooter> due_footers_;  ///< They wait until the folder is confirmed.
 
   std::optional<SegmentCheck> scrubbing_;
+  std::optional<std::pair<uint64_t, Instant>> scrub_read_;  ///< The size and start of the one under way.
   SegmentId last_scrubbed_;
+  std::optional<SegmentId> round_end_;  ///< The last segment of the round that is under way.
+  uint64_t rounds_ = 0;
   Instant next_scrub_round_{};
   size_t damaged_segments_ = 0;  ///< At the end of the last round.
   Pace scrub_pace_;
+  Forecast scrub_forecast_;
+  Instant scrub_clock_{};  ///< For the forecast. It leaves out the pauses, and the bursts that follow them.
   uint64_t scrubbed_bytes_ = 0;
+  uint64_t scrubbed_before_segment_ = 0;
 };
 
 }  // namespace pluck

@@ -42,6 +42,7 @@ class PartnerWatch {
   /// Blobs that it has twice said that it lacks. More are asked about once these are gone.
   std::deque<BlobId> to_restore;
   size_t restoring = 0;
+  DiskLoad load = DiskLoad::some;  ///< As of the last blob that it was sent.
   /// Compare::has_shown_all, from its latest question.
   std::optional<uint64_t> vouches_for;
 

@@ -13,10 +13,14 @@ constexpr Duration settling_time = 2s;
 constexpr Duration move_interval = 100ms;
 constexpr size_t blobs_per_move = 1024;
 
+/// Repair has this rate whatever else goes on. Beyond it, spare_window() is the limit.
 constexpr uint64_t restore_bytes_per_second = 128U << 20;
 constexpr Duration restore_burst = 100ms;
 constexpr uint64_t max_transfer_bytes = 8U << 20;
 constexpr size_t max_transfers = 128;
+/// So little under way makes no queue to speak of, and moves only as fast as the disks and the network allow.
+constexpr uint64_t spare_bytes_beside_packs = 512U << 10;
+constexpr Duration forecast_period = 5s;
 
 }  // namespace
 
@@ -33,7 +37,8 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
       first_incarnation_(world.random()),
       domains_(failure_domains(config, orders.current())),
       duties_(log_duties(config)),
-      pace_(restore_bytes_per_second, restore_burst) {
+      pace_(restore_burst),
+      forecast_(forecast_period) {
   for (const Node& node : nodes_) {
     if (const StorageId id{node.index}; id != inventory.self()) {
       partners_.try_emplace(id, world, peer_of(node), inventory.pairing(id));
@@ -70,21 +75,18 @@ bool Repair::is_lost(StorageId node) const {
          std::ranges::count(discounted_, node) > 0;
 }
 
+bool Repair::is_out(StorageId node) const {
+  return is_lost(node) || partners_.at(node).silence() > Duration::zero();
+}
+
 bool Repair::can_be_partner(StorageId node) const {
   return !is_lost(node) && domains_[node.value] != domains_[inventory_.self().value];
 }
 
 std::optional<uint64_t> Repair::single_copy_blobs() {
-  uint64_t count = 0;
-  bool complete = true;
-  for (StorageId node; node.value < nodes_.size(); ++node) {
-    if (is_lost(node) || partners_.at(node).silence() > Duration::zero()) {
-      count += inventory_.pairing(node).blobs.size();
-    } else {
-      count += inventory_.pairing(node).lacking.size();
-      complete = complete && partners_.at(node).is_verified();
-    }
-  }
+  const uint64_t count = copies_to_make();
+  const bool complete = std::ranges::all_of(
+      partners_, [this](const auto& entry) { return is_out(entry.first) || entry.second.is_verified(); });
   return count > 0 || complete ? std::optional(count) : std::nullopt;
 }
 
@@ -140,6 +142,7 @@ bool Repair::on_message(Peer peer, const Message& message) {
   bool sensible = true;
   const auto handle = [&]<class Body>(const Body& body) {
     if constexpr (std::same_as<Body, PutDone>) {
+      partner.load = body.load;
       end_transfer(body.request, body.stored);
     } else {
       sensible = partner.on_compared(body);
@@ -159,11 +162,13 @@ void Repair::on_close(Peer peer) {
   }
 }
 
-Instant Repair::step() {
+Instant Repair::step(DiskLoad load) {
+  load_ = load;
   if (world_.now() >= next_move_) {
     next_move_ = world_.now() + move_interval;
     find_new_partners();
     tend_partners();
+    review_forecast();
   }
   Instant next = std::min(next_move_, restore());
   for (PartnerWatch* partner : awake_) {
@@ -271,6 +276,35 @@ bool Repair::has_work() {
          });
 }
 
+void Repair::review_forecast() {
+  if (copies_to_make() == 0) {
+    forecast_.restart(restored_blobs_, world_.now());
+  } else {
+    forecast_.note(restored_blobs_, world_.now());
+  }
+}
+
+uint64_t Repair::copies_to_make() {
+  uint64_t count = 0;
+  for (StorageId node; node.value < nodes_.size(); ++node) {
+    const Pairing& pairing = inventory_.pairing(node);
+    count += is_out(node) ? pairing.blobs.size() : pairing.lacking.size();
+  }
+  return count;
+}
+
+std::optional<double> Repair::time_left() {
+  return forecast_.time_left(copies_to_make(), world_.now());
+}
+
+uint64_t Repair::spare_window(const PartnerWatch& partner) const {
+  const DiskLoad load = std::max(load_, partner.load);
+  if (load == DiskLoad::none) {
+    return max_transfer_bytes;
+  }
+  return load == DiskLoad::some ? spare_bytes_beside_packs : 0;
+}
+
 Instant Repair::restore() {
   const auto wants = [](const auto& partner) {
     return !partner.second.to_restore.empty() && partner.second.takes_blobs();
@@ -282,7 +316,7 @@ Instant Repair::restore() {
   };
   for (auto& partner : partners_) {
     while (!locating_ && wants(partner) && is_open(partner)) {
-      if (world_.now() < pace_.ready_at()) {
+      if (world_.now() < pace_.ready_at() && transfer_bytes_ >= spare_window(partner.second)) {
         return pace_.ready_at();
       }
       const BlobId id = partner.second.to_restore.front();
@@ -313,7 +347,9 @@ void Repair::start_transfer(StorageId node, const BlobId& id, uint64_t bytes) {
   const uint64_t request = next_request_++;
   transfers_.emplace(request, Transfer{node, id, bytes});
   transfer_bytes_ += bytes;
-  pace_.spend(bytes, world_.now());
+  if (world_.now() >= pace_.ready_at()) {
+    pace_.spend(time_for(bytes, restore_bytes_per_second), world_.now());
+  }
   reader_.read_checked(id, [this, request, node](const auto& copy) {
     const Peer peer = partners_.at(node).peer();
     if (copy && *copy && transfers_.contains(request) && world_.is_open(peer)) {

@@ -40,6 +40,8 @@ class Repair {
   /// Whether it has, or may have, copies to make that the nodes which answer could take.
   bool has_work();
   uint64_t restored_blobs() const { return restored_blobs_; }
+  /// Seconds until the copies that are known to be missing are made. Nothing while none is being made.
+  std::optional<double> time_left();
 
   /// Copies on these nodes, and on no others, are no second copies, since they would be lost with this one.
   void discount(const std::vector<StorageId>& nodes) { discounted_ = nodes; }
@@ -49,7 +51,7 @@ class Repair {
   /// For the connections that this node dialled.
   bool on_message(Peer peer, const Message& message);
   void on_close(Peer peer);
-  Instant step();
+  Instant step(DiskLoad load);
 
  private:
   struct Transfer {
@@ -60,6 +62,7 @@ class Repair {
 
   StoragePeer self();
   bool is_lost(StorageId node) const;
+  bool is_out(StorageId node) const;
   bool can_be_partner(StorageId node) const;
   void wake_all();
   void tend_partners();
@@ -70,6 +73,10 @@ class Repair {
   bool could_make_third_copies() const;
   void find_third_nodes();
   void expect_copy(const BlobId& id, StorageId node);
+  uint64_t copies_to_make();
+  void review_forecast();
+  /// How many bytes may be under way for a transfer to start ahead of the pace.
+  uint64_t spare_window(const PartnerWatch& partner) const;
   Instant restore();
   void locate_and_transfer(StorageId node, const BlobId& id);
   void start_transfer(StorageId node, const BlobId& id, uint64_t bytes);
@@ -98,6 +105,8 @@ class Repair {
   uint64_t transfer_bytes_ = 0;
   uint64_t next_request_ = 0;
   Pace pace_;
+  Forecast forecast_;
+  DiskLoad load_ = DiskLoad::none;
   uint64_t restored_blobs_ = 0;
 };
 

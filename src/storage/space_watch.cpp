@@ -14,6 +14,14 @@ uint64_t reserve_for(uint64_t capacity) {
   return std::min(capacity / 8, largest_reserve_bytes);
 }
 
+uint64_t less(uint64_t bytes, uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
+uint64_t left_of(const Disk::Space& space) {
+  return space.free_bytes + space.kept_bytes;
+}
+
 }  // namespace
 
 uint64_t SpaceWatch::unmeasured_bytes() const {
@@ -21,8 +29,7 @@ uint64_t SpaceWatch::unmeasured_bytes() const {
 }
 
 SpaceWatch::Budget SpaceWatch::filesystem_budget() const {
-  return {space_.free_bytes - std::min(space_.free_bytes, unmeasured_bytes()),
-          reserve_for(space_.total_bytes)};
+  return {less(left_of(space_), unmeasured_bytes()), reserve_for(space_.total_bytes)};
 }
 
 SpaceWatch::Budget SpaceWatch::quota_budget() const {
@@ -30,33 +37,37 @@ SpaceWatch::Budget SpaceWatch::quota_budget() const {
     return filesystem_budget();
   }
   const uint64_t used = inventory_.stored_bytes() + writer_.unwritten_bytes(Disk::Lane::bulk);
-  return {quota_ - std::min(quota_, used), reserve_for(quota_)};
+  return {less(quota_, used), reserve_for(quota_)};
 }
 
 uint64_t SpaceWatch::inode_room() const {
-  const uint64_t inodes = space_.free_inodes - std::min(space_.free_inodes, reserved_inodes);
+  const uint64_t inodes = less(space_.free_inodes, reserved_inodes);
   return std::min(inodes, UINT64_MAX / bytes_per_inode) * bytes_per_inode;
 }
 
 StorageRoom SpaceWatch::room() const {
   const Budget filesystem = filesystem_budget();
   const Budget quota = quota_budget();
-  const uint64_t shared = std::min(filesystem.beyond(filesystem.reserve), inode_room());
-  return {std::min(shared, quota.beyond(quota.reserve)), shared, space_.filesystem};
+  const uint64_t all = std::min(filesystem.beyond(filesystem.reserve), inode_room());
+  const uint64_t kept = std::min(all, space_.kept_bytes);
+  return {std::min(all, quota.beyond(quota.reserve)), all - kept, space_.filesystem, kept};
 }
 
 bool SpaceWatch::has_room_for_pack(uint64_t size) const {
   const Budget quota = quota_budget();
-  const uint64_t left = space_.free_bytes - kept_for_log_ + space_.spare_bytes;
+  const uint64_t left = left_of(space_) - kept_for_log_ + space_.spare_bytes;
   return size + block_bytes + unmeasured_bytes() <= left &&
          (quota_ == 0 || size + block_bytes <= quota.beyond(quota.reserve / 2));
 }
 
 void SpaceWatch::on_measured(Disk::Space space) {
   const uint64_t reserve = reserve_for(space.total_bytes);
-  const bool has_leapt = space.free_bytes < space_.free_bytes / 2 || space.free_bytes / 2 > space_.free_bytes;
-  if (has_leapt || space.free_bytes >= reserve || space.free_bytes < kept_for_log_) {
-    kept_for_log_ = std::min(space.free_bytes, reserve) / 2;
+  const uint64_t left = left_of(space);
+  const bool has_leapt = left < left_of(space_) / 2 || left / 2 > left_of(space_);
+  if (left >= reserve) {
+    kept_for_log_ = reserve / 2;
+  } else if (has_leapt || left < kept_for_log_ || space.free_bytes == 0) {
+    kept_for_log_ = space.free_bytes / 2;
   }
   space_ = std::move(space);
   is_known_ = true;
@@ -75,15 +86,44 @@ std::optional<std::string> SpaceWatch::shortage() const {
   return std::nullopt;
 }
 
+void SpaceWatch::keep(RoomToKeep room) {
+  if (!to_keep_ || to_keep_->wanted != room.wanted) {
+    next_measure_ = {};
+  }
+  to_keep_ = room;
+}
+
+uint64_t SpaceWatch::choose_kept_bytes() const {
+  const uint64_t kept = space_.kept_bytes;
+  const uint64_t reserve = reserve_for(space_.total_bytes);
+  const uint64_t written = writer_.written_bytes() - written_before_;
+  if (space_.free_bytes < reserve / 2) {
+    return kept;  // Something else has filled the filesystem, and might take all that came free.
+  }
+  // Near the end the node's own writes come out of what it keeps, and so leave the reserve free.
+  const uint64_t free = less(space_.free_bytes, written);
+  const uint64_t possible =
+      free >= reserve ? kept + free - reserve : less(kept, std::min(written, reserve - free));
+  const RoomToKeep room = to_keep_.value_or(RoomToKeep{kept, kept});
+  const uint64_t within_quota = quota_ == 0 ? UINT64_MAX : less(quota_, inventory_.stored_bytes());
+  return std::min({room.wanted, std::max(room.most, kept), possible, within_quota});
+}
+
 Instant SpaceWatch::step() {
   // Others may be filling the same filesystem as fast as this node does.
-  const bool outdated = writer_.written_bytes() - written_before_ > space_.free_bytes / 32;
+  // And the leader must hear of a full one before it has promised more than is kept.
+  const uint64_t written = writer_.written_bytes() - written_before_;
+  const bool outdated =
+      written > space_.free_bytes / 32 || (space_.kept_bytes > 0 && written > space_.kept_bytes / 4);
   if (!measuring_ && (outdated || world_.now() >= next_measure_)) {
     measuring_ = true;
     next_measure_ = world_.now() + measure_interval;
-    disk_.measure([this, written = writer_.written_bytes()](const Result<Disk::Space>& space) {
+    if (const uint64_t kept = choose_kept_bytes(); kept != space_.kept_bytes) {
+      disk_.keep(kept);
+    }
+    disk_.measure([this, before = writer_.written_bytes()](const Result<Disk::Space>& space) {
       measuring_ = false;
-      written_before_ = written;
+      written_before_ = before;
       on_measured(space.value_or(Disk::Space{}));
     });
   }

@@ -13,7 +13,8 @@ namespace pluck {
 /// is for the log, without which a run could be neither stopped nor released; for the same reason pages are
 /// never refused for the quota's sake.
 ///
-/// If something else takes the reserve, packs and the log share what is left in the same way.
+/// If something else takes the reserve, packs and the log share what is left in the same way. It cannot take
+/// the room of unsaved triggers, which the node allocates when the leader asks.
 class SpaceWatch {
  public:
   SpaceWatch(World& world, Disk& disk, const Inventory& inventory, const SegmentWriter& writer,
@@ -22,11 +23,13 @@ class SpaceWatch {
 
   bool is_known() const { return is_known_; }
   StorageRoom room() const;
+  uint64_t kept_bytes() const { return space_.kept_bytes; }
   bool has_room_for_pack(uint64_t size) const;
   /// What is short, once less than one more reserve is left.
   std::optional<std::string> shortage() const;
   std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }
 
+  void keep(RoomToKeep room);
   Instant step();
 
  private:
@@ -42,6 +45,8 @@ class SpaceWatch {
   Budget quota_budget() const;
   /// How many bytes of packs the free inodes are sure to do for.
   uint64_t inode_room() const;
+  /// How much to keep from the next measurement on.
+  uint64_t choose_kept_bytes() const;
   void on_measured(Disk::Space space);
 
   World& world_;
@@ -51,6 +56,7 @@ class SpaceWatch {
   uint64_t quota_;
   Disk::Space space_;
   bool is_known_ = false;
+  std::optional<RoomToKeep> to_keep_;
   uint64_t kept_for_log_ = 0;    ///< On the filesystem.
   uint64_t written_before_ = 0;  ///< SegmentWriter::written_bytes when the space was measured.
   bool measuring_ = false;

@@ -21,6 +21,7 @@ constexpr uint64_t max_unwritten_bytes = 256U << 20;
 /// Likewise for a reader that has not taken this much of its answers.
 constexpr uint64_t max_unsent_bytes = 64U << 20;
 constexpr uint64_t busy_disk_bytes = 1U << 20;
+constexpr Duration pack_memory = 2s;
 constexpr Duration release_pause = 5ms;
 constexpr Duration loss_memory = 10s;
 constexpr Duration sharing_review_interval = 250ms;
@@ -77,9 +78,8 @@ class StorageNode final : public Machine {
       obey_orders();
     }
     locator_.step();
-    const bool disk_is_busy = writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes;
     const Instant next = std::min(
-        {writer_.step(), inspector_.step(disk_is_busy), space_.step(), bookmark_.step(), next_release_});
+        {writer_.step(), inspector_.step(is_disk_busy()), space_.step(), bookmark_.step(), next_release_});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -91,12 +91,19 @@ class StorageNode final : public Machine {
     }
     review_sharing();
     tell_if_room_shrank();
-    return repairs() ? std::min(next, repair_->step()) : next;
+    return repairs() ? std::min(next, repair_->step(load())) : next;
   }
 
  private:
   bool is_ready() const { return orders_.is_identified() && space_.is_known(); }
   bool repairs() const { return repair_ && orders_.is_confirmed(); }
+  bool is_disk_busy() const { return writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes; }
+  DiskLoad load() const {
+    if (world_.now() >= gets_packs_until_) {
+      return DiskLoad::none;
+    }
+    return is_disk_busy() ? DiskLoad::queued : DiskLoad::some;
+  }
   bool is_released(const BlobLabel& label) const {
     return label.kind == BlobKind::pack && orders_.frees(label.run, label.run_id);
   }
@@ -138,6 +145,9 @@ class StorageNode final : public Machine {
     if (ask.orders) {
       orders_.hear(*ask.orders);
     }
+    if (ask.keep && !orders_.refusal()) {
+      space_.keep(*ask.keep);
+    }
     listeners_.insert(peer);
     world_.send(peer, state());
   }
@@ -171,8 +181,11 @@ class StorageNode final : public Machine {
         bookmark_.on_synced(put.label);
       }
       const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
-      world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise});
+      world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise, load()});
     };
+    if (!put.restores && put.label.kind == BlobKind::pack) {
+      gets_packs_until_ = world_.now() + pack_memory;
+    }
     if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes ||
         is_second_offer(put) ||
         (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
@@ -309,12 +322,20 @@ class StorageNode final : public Machine {
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
+    add("kept_bytes", space_.kept_bytes());
     add("unwritten_bytes",
         writer_.unwritten_bytes(Disk::Lane::log) + writer_.unwritten_bytes(Disk::Lane::bulk));
     add("written_bytes_total", writer_.written_bytes());
     add("syncs_total", writer_.syncs());
     add("write_failures_total", writer_.failures());
     add("scrubbed_bytes_total", inspector_.scrubbed_bytes());
+    add("scrub_rounds_total", inspector_.scrub_rounds());
+    if (const std::optional<double> left = inspector_.scrub_time_left()) {
+      all.push_back({"scrub_left_seconds", *left});
+    }
+    if (const std::optional<double> left = repair_ ? repair_->time_left() : std::nullopt) {
+      all.push_back({"repair_left_seconds", *left});
+    }
     add("damaged_blobs_total", inventory_.losses());
     add("restored_blobs_total", repair_ ? repair_->restored_blobs() : 0);
     return all;
@@ -357,6 +378,7 @@ class StorageNode final : public Machine {
   Inspector inspector_;
   SpaceWatch space_;
   SharedDisk sharing_;
+  Instant gets_packs_until_{};
   Instant next_sharing_review_{};
   Instant next_release_ = never;  ///< While a large release is under way.
   std::optional<Repair> repair_;  ///< Once its folder has been confirmed.

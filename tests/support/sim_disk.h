@@ -65,6 +65,7 @@ class SimDisk final : public Disk {
   void roll_back(Files earlier) {
     files = std::move(earlier);
     removed_.clear();
+    kept_ = 0;
   }
   /// Flips a byte of some file, or zeroes, cuts off or deletes its tail.
   void damage() {
@@ -154,11 +155,15 @@ class SimDisk final : public Disk {
 
   void measure(std::function<void(Result<Space>)> done) override {
     serve(done, [=, this] {
+      if (const auto bytes = std::exchange(to_keep_, std::nullopt); bytes && !conditions.read_only) {
+        kept_ = std::min(*bytes, kept_ + free_bytes());
+      }
       done(Space{conditions.capacity, free_bytes(),
                  conditions.filesystem != 0 ? conditions.filesystem : own_filesystem_, UINT64_MAX,
-                 conditions.neighbours});
+                 conditions.neighbours, 0, kept_});
     });
   }
+  void keep(uint64_t bytes) override { to_keep_ = bytes; }
 
   SimDiskConditions conditions;
   /// Tests may read, copy and change them at any time.
@@ -188,18 +193,23 @@ class SimDisk final : public Disk {
     });
   }
 
-  uint64_t free_bytes() const { return conditions.capacity - std::min(conditions.capacity, used_bytes()); }
+  uint64_t free_bytes() const {
+    return conditions.capacity - std::min(conditions.capacity, used_bytes() + kept_);
+  }
 
   Result<> write(const std::string& file, uint64_t offset, std::span<const Bytes> parts) {
     const uint64_t length = round_up(total_size(parts), block_bytes);
     if (conditions.read_only) {
       return failure("cannot write {}: Read-only file system", file);
     }
-    if (length > free_bytes()) {
+    if (length > free_bytes() + kept_) {
       return failure("cannot write {}: No space left on device", file);
     }
     if ((files.contains(file) ? files[file].bytes.size() : 0) != offset) {
       return failure("cannot write {}: something else has changed it", file);
+    }
+    if (const uint64_t free = free_bytes(); length > free) {
+      kept_ -= length - free;
     }
     std::vector<std::byte>& bytes = files[file].bytes;
     for (const Bytes& part : parts) {
@@ -241,7 +251,9 @@ class SimDisk final : public Disk {
   SimLoop& loop_;
   uint64_t own_filesystem_;
   SimProcess* process_ = nullptr;
-  Files removed_;  ///< Since the folder was last synced.
+  std::optional<uint64_t> to_keep_;
+  uint64_t kept_ = 0;  ///< A `capacity` that falls, as when something else fills the disk, does not take it.
+  Files removed_;      ///< Since the folder was last synced.
 };
 
 }  // namespace pluck

@@ -27,6 +27,8 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
       departures_(departures),
       size_limit_(context.config.detector, dispatcher.groups()),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
+      sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
+      room_claim_(sample_bytes_),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
       groups_(dispatcher.groups().size()) {
   const Config& config = context.config;
@@ -142,9 +144,8 @@ double Admission::hold_used(ModuleId module) const {
 
 /// Beside what the unsaved triggers need.
 bool Admission::disks_have_room(uint64_t bytes) const {
-  const uint64_t sample_bytes = context_.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}});
   return bytes <= free_bytes_ &&
-         claims_.demand().total_fits(static_cast<int64_t>((free_bytes_ - bytes) / sample_bytes));
+         claims_.demand().total_fits(static_cast<int64_t>((free_bytes_ - bytes) / sample_bytes_));
 }
 
 void Admission::count(const Trigger& trigger, int64_t sign) {
@@ -170,6 +171,8 @@ void Admission::review(const Inbox& inbox) {
   if (context_.blobs.can_store(BlobKind::page)) {
     free_bytes_ = context_.blobs.free_bytes();
   }
+  const bool run_is_open = log_.state().phase != RunPhase::stopped;
+  context_.blobs.keep_room(room_claim_.review(claims_.demand(), run_is_open, context_.world.now()));
   const Duration max_wait = context_.config.max_wait;
   gauge_.review(inbox.delay());
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its

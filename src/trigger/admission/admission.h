@@ -6,6 +6,7 @@
 
 #include "trigger/admission/backlog_gauge.h"
 #include "trigger/admission/departures.h"
+#include "trigger/admission/room_claim.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/sessions.h"
@@ -93,6 +94,8 @@ class Admission {
   const Departures& departures_;
   SizeLimit size_limit_;
   BacklogGauge gauge_;
+  uint64_t sample_bytes_;  ///< For one module.
+  RoomClaim room_claim_;
   int64_t hold_samples_;
   std::vector<Share> shares_;
 

@@ -1,0 +1,39 @@
+#include "trigger/admission/room_claim.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pluck {
+namespace {
+
+constexpr uint64_t least_claim = 8U << 20;
+/// The exact need costs a microsecond for each module, so a need that fits the claim is only sampled.
+constexpr Duration look_interval = 100ms;
+constexpr Duration peak_memory = 5s;
+
+uint64_t claim_for(uint64_t need) {
+  return std::max(3 * need, least_claim);
+}
+
+}  // namespace
+
+uint64_t RoomClaim::review(const Demand& demand, bool run_is_open, Instant now) {
+  if (!demand.total_fits(static_cast<int64_t>(claim_ / 2 / sample_bytes_))) {
+    peak_ = need_of(demand);
+    peak_since_ = now;
+    claim_ = claim_for(peak_);
+  } else if (!run_is_open && demand.total_fits(0)) {
+    claim_ = 0;
+  } else if (now >= next_look_) {
+    next_look_ = now + look_interval;
+    peak_ = std::max(peak_, need_of(demand));
+    if (now >= peak_since_ + peak_memory) {
+      const uint64_t enough = claim_for(std::exchange(peak_, 0));
+      claim_ = enough < claim_ / 2 ? enough : claim_;
+      peak_since_ = now;
+    }
+  }
+  return claim_;
+}
+
+}  // namespace pluck
