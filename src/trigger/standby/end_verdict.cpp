@@ -66,6 +66,13 @@ bool has_damaged_tail(const PageHeader& newest, const Surveys& surveys) {
   return false;
 }
 
+std::optional<std::string> doubt_from(std::optional<LogPlace> committed, const PageHeader& newest) {
+  if (committed > LogPlace{newest.epoch, newest.number}) {
+    return fmt::format("it had reached page {}, which no storage node has", committed->page);
+  }
+  return std::nullopt;
+}
+
 /// Why the node is no witness.
 std::optional<std::string_view> flaw_of(StorageId node, const std::optional<PageSurvey>& survey,
                                         const PageHeader& newest, const Summary& all) {
@@ -104,12 +111,9 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   if (newest == nullptr) {
     return all.reached || bookmark ? std::optional("no storage node has a page of it") : std::nullopt;
   }
-  const LogPlace reached =
-      std::max(all.reached.value_or(LogPlace{}), bookmark.value_or(Bookmark{}).committed);
-  if (reached > LogPlace{newest->epoch, newest->number}) {
-    return fmt::format("it had reached page {}, which no storage node has", reached.page);
+  if (std::optional<std::string> cause = doubt_from(all.reached, *newest)) {
+    return cause;
   }
-
   if (has_damaged_tail(*newest, surveys)) {
     return "every copy of its newest pages is damaged";
   }
@@ -139,7 +143,7 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   const bool has_ended_cleanly =
       newest->state.ending == LogEnding::clean && !has_successor && !went_on && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
-    return std::nullopt;
+    return doubt_from(bookmark.value_or(Bookmark{}).committed, *newest);
   }
   return some_of(flaws, max_named);
 }

@@ -79,6 +79,8 @@ TEST_P(Bookmarked, OldFoldersAfterACrashWaitForAnOperator) {
   go_down();
   roll_run();
   restore({first, second, third});
+  trial->cluster.bookmark(first).reset();
+  trial->cluster.bookmark(second).reset();
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
   trial->run_for(10s);
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
@@ -92,7 +94,16 @@ TEST_P(Bookmarked, OldFoldersBesideAnEmptyOneAreNoRestore) {
   go_down();
   restore({first, second});
   wipe_disks(*trial, {third}, Bookmarks::kept);
-  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("storage-0 has lost its newest pages"));
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, OldFoldersAreNoRestoreWithoutADown) {
+  start();
+  back_up();
+  roll_run();
+  restore({first, second, third});
+  EXPECT_NE(doubt_at_cold_start(), "");
   salvager->salvage();
 }
 
