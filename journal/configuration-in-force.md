@@ -30,8 +30,27 @@ had tried different edits could disagree for good, with no leader to settle it.
 
 **No revision numbers.** A counter fails when a host misses an `apply` or loses its copy, and a timestamp would let a clock decide.
 A copy is marked as a proposal until a leader is seen, and a trigger node logs its own only while etcd shows that no leader has served.
-One hole is known. A trigger host that never saw a leader after its `up` keeps its mark, and if it leads first after a power cut it logs its
-file's selection over an applied one. `status` then says that the files differ on hosts that have the applied file.
+
+**The storage nodes say whether there was a `down`.** A trigger host's own mark is not enough. One that was down for repair through an `apply`
+and a power cut came back with a proposal, led first, and logged its file's selection over the applied one.
+
+| Option | Why or why not |
+|---|---|
+| Let a reboot clear the mark | That host's mark is made after the reboot |
+| Take a file only after a clean end | A cluster that is taken down without a leader could not be given a new selection |
+| Let a proposal name the configuration that it replaces | The last hosts go down without a leader, and may not know it |
+| Ask the other trigger nodes | A cold start does not wait for them |
+| **Ask the storage nodes** | Built. The search hears them all anyway, and each knows whether its host has seen a leader since `down`. The verdict goes into etcd, for a takeover before the first commit. |
+
+One storage host that missed the `down` thus keeps the log's selection. `status` then says that the file differs, and `apply` takes it up.
+
+**The handshake also compares where the samples come from.** A machine with no copy reads its file while no trigger node answers. With an
+edited `tracks_hz`, `pluck tracks` there made decisions for tracks that the links did not have, and the cluster saved them once it was back.
+Remembering the last answer on that machine was rejected, since it is as wrong after a proper edit. Now all that a client's answers depend on is compared
+on each connection. The exception is a run whose logged settings are lost: readers put the file's in their place, and say so.
+A command that asks no node, such as `tracks`, has only the file to go by.
+
+Both cases are in `tests/cluster/test_separate_machines.py`, and failed at ab9da13: the next run had the old `min_charge`, and the decisions were not refused.
 
 **Each run logs it again,** so that a takeover needs no page from before the run, and old pages can be freed later.
 

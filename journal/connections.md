@@ -87,3 +87,7 @@ now tells the others the IP addresses that its member listens on. Resolving on e
 must be the same everywhere, and two hosts may see a name differently. The tests of `test_host_names.py` fail on 88ce916
 already at the start, as their names are unknown to etcd and one address is not the host's, so they do not show how long
 its redials took. None of these options but the last was built.
+
+A host whose name means loopback on its own machine listens on every address, and at first still gave etcd its name. With names that etcd
+cannot look up, such a cluster never became ready at ab9da13 (`test_separate_machines.py`). It now advertises the address that the kernel would send
+from to another etcd host. Listing all interfaces was rejected: etcd would also dial addresses such as a container bridge's, which lead nowhere.

@@ -408,8 +408,8 @@ Seeds 1 to 4 ran on f80d01d, and seed 5 on 1430827 with the first fix below. The
 
 ### Left as it is
 
-- Hosts that go down together may each warn, after 5 s, that the end is not marked as clean, if another has ended the leader first. A late
-  host's own page can still undo the mark. That costs a `salvage` after two lost disks, and no data.
+- Hosts that go down together may each warn, after 5 s, that they could not mark the end as clean, if another has ended the leader first.
+  [That host's mark stays](starting-and-stopping.md#hosts-that-go-down-together).
 - While a readout host was an hour behind, retries that were 30 s old were accepted on its modules instead of `too_late`. Their records list true gaps.
 - After a storage machine was replaced, 91 to 98% of the next three runs' packs went to the other two nodes. So wiping those two left the samples
   of only 144 records of 4,396 whole. On fresh folders the three shared evenly. The cause was not found.

@@ -54,3 +54,36 @@ A node therefore stayed at its peak size, until it [learned to trim](memory.md).
 - A key with 400,000 dots overflowed the stack inside toml++. A limit of 20,000 dots in the file still
   overflowed under the address sanitizer, so the limit is 1,000 in a line, with values nested at most 6 deep.
 - `CLI::Range` lets NaN through, and `up --timeout nan` became a negative time. Options use `within`.
+
+## Hosts that go down together
+
+Each host's `down` marks a clean end and then stops its nodes, at its own pace. The mark was on one page, so any later page undid it: a paused run's
+idle page, or the two of a takeover once the leader's host had gone. At ab9da13 the takeover in `test_separate_machines.py`, followed by two
+wiped disks, left a cluster that did not start by itself.
+
+| Option | Why or why not |
+|---|---|
+| Let the hosts wait for one another | A `down` cannot know whether others will follow |
+| No takeover after a clean end | Taking down the leader's host alone would stop the service for that long |
+| **Later pages and leaders repeat the mark for 10 s** | Built. Such pages wait for their third copies, so a run that is running ends it at once. |
+
+`lost_tail.pml` has the repeated mark, and holds in 13.0 million states. A gap is left between a takeover's two opening pages, where a newer
+epoch has begun and shows no mark. To matter, the last hosts must stop in that moment and two disks must then be lost. It costs a `salvage`, and no record.
+
+## Under systemd
+
+The units ran under systemd 252 as PID 1, in a Debian 12 root from `debootstrap`, booted by `systemd-nspawn --boot --private-network`. The program,
+the units and the configuration were copied in, and the package's `postinst` was run. Each line was tried by hand; CI has no systemd.
+
+| Done | Result |
+|---|---|
+| `systemctl enable --now pluck` | Ready in 1.8 s, and `check` passes |
+| `pluck up --detach` beside it; again after killing a builder; again after killing the supervisor | The same main process, no restart of the unit, and every process in its cgroup. Triggers are saved whole. |
+| `systemctl restart` with a window of 3 s open | It waits, and the record is complete |
+| `systemctl stop` with an accepted trigger and two storage nodes unable to start | The unit fails after 30 s, and the rings stay. After the next start the record is complete. |
+| The main process killed | systemd starts everything again, and the run goes on |
+| `pluck down`, or SIGTERM to a second `up` in the foreground | The unit ends with success, and is not restarted |
+| `pluck up --detach`, then `systemctl start` and `stop` | The unit takes the nodes over, and ends them |
+| A mistake in the file | The unit fails, and is not restarted |
+| A `pluck-node@` unit for each node, the file edited, two nodes killed | They restart from the configuration in force, and `pluck down` ends all |
+| `pluck up --detach` beside those units, and a builder killed | **A fault:** the new supervisor restarted the builder outside its unit, while systemd kept trying to. `up` now refuses there. |

@@ -128,7 +128,8 @@ inline copy_head() {
 #ifdef WITHOUT_ANNOUNCING_THE_END
 #define IS_ANNOUNCED true
 #else
-#define IS_ANNOUNCED (page[committed].ending && committed == pages - 2)
+/* Every page from the committed one to the one before `last` has an ending. */
+#define IS_ANNOUNCED (page[committed].ending && (committed == last - 1 || (committed == last - 2 && page[last - 1].ending)))
 #endif
 
 #ifdef WITHOUT_RESERVING
@@ -192,7 +193,9 @@ inline open_epoch() {
 inline take_over() {
   highest = page[last].epoch;
   last = committed;
-  open_epoch()
+  open_epoch();
+  page[last].ending = page[committed].ending;
+  page[last].clean_end = page[committed].clean_end
 }
 
 inline start_cold() {
