@@ -45,8 +45,8 @@ std::string describe(const Group& group, Duration clock_offset) {
       fmt::format("{} {}", group.links.size() == 1 ? "link" : "links", some_of(group.links, max_links_named));
   if (group.trouble == LinkTrouble::clock_set_back) {
     return fmt::format(
-        "the host's clock was set back, so {} would repeat timestamps, and records lack them for another "
-        "{:.1f} s",
+        "the host's clock was set back, so {} would repeat timestamps of the last {:.1f} s, and wait "
+        "until those have passed or no trigger needs them",
         links, -seconds(group.offset));
   }
   const std::string fact =
@@ -72,9 +72,8 @@ std::vector<std::string> describe_clocks(const LinkTroubles& troubles, Duration 
     sentences.push_back(describe(group, clock_offset));
   }
   if (troubles.host_lag > 0ns) {
-    sentences.push_back(fmt::format(
-        "the host's clock was set back, and is {} its links; nothing is lost unless their source restarts",
-        offset_in_words(-troubles.host_lag)));
+    sentences.push_back(fmt::format("the host's clock was set back, and is {} its links, which go on",
+                                    offset_in_words(-troubles.host_lag)));
   }
   return sentences;
 }

@@ -77,6 +77,7 @@ void Claims::drop_superseded() {
 
 void Claims::summarise() {
   oldest_.reset();
+  end_ = {};
   for (const ModuleRanges& claim : keep_.claims) {
     for (const SampleRange range : claim.ranges) {
       note(range);
@@ -87,6 +88,7 @@ void Claims::summarise() {
 
 void Claims::note(SampleRange range) {
   oldest_ = std::min(oldest_.value_or(range.begin), range.begin);
+  end_ = std::max(end_, range.end);
 }
 
 }  // namespace pluck

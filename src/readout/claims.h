@@ -37,6 +37,8 @@ class Claims {
 
   /// The first sample of any claim.
   std::optional<SampleIndex> oldest() const { return oldest_; }
+  /// The sample after the last of any claim, or 0.
+  SampleIndex end() const { return end_; }
   int64_t fetch_claims() const { return counters_->end_claim - counters_->first_claim; }
   uint64_t dropped() const { return dropped_; }
 
@@ -53,6 +55,7 @@ class Claims {
   std::span<FetchClaim> queue_;
   Keep keep_;
   std::optional<SampleIndex> oldest_;
+  SampleIndex end_;
   uint64_t dropped_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "readout/keep_assembler.h"
 #include "readout/link_losses.h"
 #include "readout/rescuer.h"
+#include "readout/reuse_mark.h"
 
 namespace pluck {
 namespace {
@@ -25,6 +26,7 @@ class ReadoutNode final : public Machine {
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
+        reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(), world.now()),
         server_(world, config, links_, rings.pace.in(ring_memory).front()) {}
 
   bool on_message(Peer peer, const Message& message) override {
@@ -74,6 +76,7 @@ class ReadoutNode final : public Machine {
     }
     kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
     add_progress(kept);
+    reuse_mark_.update(claims_, world_.now(), kept.clock);
     world_.send(peer, kept);
     return true;
   }
@@ -229,6 +232,7 @@ class ReadoutNode final : public Machine {
   Claims claims_;
   KeepAssembler assembler_;
   Rescuer rescuer_;
+  ReuseMark reuse_mark_;
   FetchServer server_;
   Instant next_look_;
 };

@@ -51,6 +51,7 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
       frame_bytes(geometry.sample_bytes() * frame_samples) {
   Carver carver;
   carver.carve(pace, 1);
+  carver.carve(reuse_mark, 1);
   carver.carve(written, links.size());
   carver.carve(started, links.size());
   carver.carve(slot_offsets, slot_offsets_kept * links.size());

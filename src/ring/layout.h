@@ -40,6 +40,7 @@ struct WriterHistory {
   };
   SharedWord version;  ///< Its lowest bit says which of the two counts.
   std::array<Version, 2> versions;
+  SharedWord set_back_ns;  ///< How far the host's clock has gone back since the link last agreed with it.
 };
 
 /// How many of a ring's offsets (see ring.h) are remembered. A clock that leaps and returns needs three.
@@ -56,9 +57,10 @@ struct RingLayout {
   int64_t slots = 0;          ///< The frames in each ring.
   uint64_t frame_bytes = 0;
 
-  Region<SharedWord> pace;          ///< One: the nanoseconds between the link process's writes, as a hint.
-  Region<SharedWord> written;       ///< By link.
-  Region<SharedWord> started;       ///< By link.
+  Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
+  Region<SharedWord> reuse_mark;  ///< One: no trigger needs this sample or later ones. 0 if that is unknown.
+  Region<SharedWord> written;     ///< By link.
+  Region<SharedWord> started;     ///< By link.
   Region<SharedWord> slot_offsets;  ///< By age, the newest first, then link.
   Region<WriterHistory> history;    ///< By link.
   Region<LinkHealth> health;        ///< By link.

@@ -3,9 +3,9 @@
 // Each slot is a sequence lock whose sequence number is its frame. The writer stamps the slot with the new
 // frame and no samples, fences, writes samples, and only then raises the stamp's count. A reader loads the
 // stamp, copies, fences and loads it again. If it copied a byte of a newer frame, the second load sees that
-// frame's stamp, and the copy is thrown away unread. No frame comes back to a slot, since no timestamp is
-// written twice, so this holds however long either side is paused. The samples are plain bytes, as C++20 has
-// no atomic memcpy; a copy that is kept never raced with a write.
+// frame's stamp, and the copy is thrown away unread. No frame that a trigger needs comes back to a slot,
+// since its timestamps are not written twice, so this holds however long either side is paused. The samples
+// are plain bytes, as C++20 has no atomic memcpy; a copy that is kept never raced with a write.
 //
 // A frame's slot is its number plus the ring's offset. When timestamps leap, the writer changes the offset so
 // that it still goes on to the next slot, and overwrites the oldest frame and not one that the readout node

@@ -5,6 +5,8 @@ namespace {
 
 /// Long enough that a few misstamped packets do not count against a link.
 constexpr Duration recently = 100ms;
+/// A link that is no further behind its host's clock agrees with it.
+constexpr Duration usual_lag = 1s;
 
 }  // namespace
 
@@ -12,6 +14,7 @@ RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
     : ring_(layout, memory, index),
       geometry_(layout.geometry),
       clock_offset_(layout.clock_offset),
+      reuse_mark_(layout.reuse_mark.in(memory).data()),
       history_(&layout.history.in(memory)[index]) {
   const WriterHistory::Version& current = history_->versions[history_->version.load() & 1];
   stretch_begin_ = ring_.bounded(current.stretch_begin.value);
@@ -85,15 +88,19 @@ SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now) {
   };
   // Only a link that was on time until the step can be said to go on. One that was ahead is still wrong.
   const DetectorTime before = std::exchange(last_now_, now);
+  Duration set_back = std::clamp(Duration{history_->set_back_ns.load(std::memory_order_relaxed)}, 0ns,
+                                 end_of_time.time_since_epoch() / 4);
   if (before - now > max_link_clock_lead / 2 && std::chrono::abs(before - on_time_at_) < recently) {
-    set_back_ += before - now;
+    set_back += before - now;
   }
   SampleIndex end = limit_at(now);
-  if (offered <= end) {
-    set_back_ = {};
-  } else {
-    end = limit_at(now + set_back_);
+  if (offered > end) {
+    end = limit_at(now + set_back);
+  } else if (set_back > 0ns && (ring_.written() <= end || offered > limit_at(now - usual_lag))) {
+    // A stray timestamp from long ago does not show that the two clocks agree again.
+    set_back = {};
   }
+  history_->set_back_ns.store(set_back.count(), std::memory_order_relaxed);
   on_time_at_ = offered <= end ? now : on_time_at_;
   return end;
 }
@@ -109,6 +116,9 @@ SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   const SampleIndex limit = this->limit(range.end, now);
   count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now);
   range = range & SampleRange{SampleIndex{0}, limit};
+  if (!range.empty()) {
+    forget_unneeded(range.begin, limit);
+  }
   const SampleIndex written = ring_.written();
   const bool host_clock_returned =
       written > limit && range.begin < stretch_begin_ && !earlier_.contains(range.begin);
@@ -133,15 +143,45 @@ SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   return range;
 }
 
+/// Makes the timestamps that lie ahead of a clock that has gone back count as unused, from the readout node's
+/// mark on. After a step that is shorter than the ring they stay used, since the ring has a sample for each.
+void RingWriter::forget_unneeded(SampleIndex offered, SampleIndex limit) {
+  const SampleIndex written = ring_.written();
+  if (written <= limit && (earlier_.empty() || earlier_.ranges.back().end <= written)) {
+    return;
+  }
+  const SampleIndex mark = ring_.bounded(reuse_mark_->load());
+  const SampleIndex unneeded = std::max(mark, offered);
+  const bool goes_back = written > limit && written - unneeded > ring_.slots() * frame_samples;
+  const SampleRange forgotten{
+      whole_frames({SampleIndex{0}, goes_back ? unneeded : std::max(unneeded, written)}).end,
+      ring_.bounded(INT64_MAX)};
+  if (mark == SampleIndex{0} || !(goes_back || earlier_.overlaps(forgotten))) {
+    return;
+  }
+  for (FrameIndex place; place.value < ring_.slots(); ++place) {
+    if (const Ring::Slot slot = ring_.slot_of(place); slot.load_stamp().frame >= frame_of(forgotten.begin)) {
+      slot.stamp->store(Stamp{}.word(), std::memory_order_release);
+    }
+  }
+  earlier_.remove(forgotten);
+  stretch_begin_ = std::min(stretch_begin_, forgotten.begin);
+  store_history();
+  set_written(std::min(written, forgotten.begin));
+}
+
 /// Records the timestamps used so far, before `written` stops being a bound on them.
 void RingWriter::begin_stretch(SampleIndex begin) {
   earlier_.add({stretch_begin_, ring_.written()});
   earlier_.coarsen(WriterHistory::max_stretches);
   stretch_begin_ = begin;
+  store_history();
+}
 
+void RingWriter::store_history() {
   const int64_t version = history_->version.load() ^ 1;
   WriterHistory::Version& next = history_->versions[version & 1];
-  next = {.stretch_begin = begin};
+  next = {.stretch_begin = stretch_begin_};
   std::ranges::copy(earlier_.ranges, next.earlier.begin());
   history_->version.store(version);
 }

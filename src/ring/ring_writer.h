@@ -14,14 +14,14 @@ inline constexpr Duration max_link_clock_lead = 100ms;
 /// The one writer of one ring, for one thread. It may be killed at any point, and another may then carry on.
 ///
 /// Give it samples in the order of their time; whatever is left out becomes a gap. It drops, without harm,
-///  - samples that it has already passed, so repeats and a clock that jumps back write no timestamp twice;
+///  - samples that it has already passed, such as repeats and those of a link whose own clock jumps back;
 ///  - samples more than max_link_clock_lead ahead of `now`, so a link's wild clock cannot wipe the buffer;
 ///  - the rest of a frame whose earlier samples are missing.
 ///
 /// Every `now` is the host's own clock, to which the writer adds `clock_offset_s`. If that clock is set back
-/// under a link that keeps its own time, the writer goes on with the link. If the link leaps ahead with the
-/// host's clock and later returns, the writer returns too, and leaves out the times of the excursion when
-/// they really come.
+/// under a link that keeps its own time, the writer goes on with the link. If the link follows the clock
+/// back, so does the writer. It uses a timestamp a second time only once the readout node has said that no
+/// trigger needs the first sample of that name.
 class RingWriter {
  public:
   /// Puts a range of samples, all in one frame, into exactly as much room.
@@ -54,7 +54,9 @@ class RingWriter {
 
   SampleRange admit(SampleRange range, DetectorTime now);
   void count_lost(SampleRange range);
+  void forget_unneeded(SampleIndex offered, SampleIndex limit);
   void begin_stretch(SampleIndex begin);
+  void store_history();
   void give_next_slot_to(FrameIndex frame);
   void write_in_frame(SampleRange part, Fill fill);
   void set_written(SampleIndex end);
@@ -64,7 +66,7 @@ class RingWriter {
   Duration clock_offset_;
   DetectorTime last_now_;
   DetectorTime on_time_at_;  ///< The last `now` at which the link was within the limit.
-  Duration set_back_{};      ///< How far the host's clock has gone back since the link last agreed with it.
+  const SharedWord* reuse_mark_;
   WriterHistory* history_;
   SampleIndex stretch_begin_;
   SampleSet earlier_;  ///< Covers every timestamp that was written before the current stretch.

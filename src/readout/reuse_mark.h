@@ -1,0 +1,28 @@
+#pragma once
+
+#include "core/config.h"
+#include "readout/claims.h"
+
+namespace pluck {
+
+/// Tells a node's ring writers from which timestamp on no trigger needs what they have written. Links that
+/// follow their host's clock back may use those timestamps again, and need not be silent until they have
+/// passed.
+///
+/// The mark is beyond every claim and the node's clock. It rises at once, but falls only after a delay. That
+/// lets the claims of triggers from just before a step arrive, and the leader log the step.
+class ReuseMark {
+ public:
+  ReuseMark(const Config& config, SharedWord& word, Instant now);
+
+  /// Call it after each Keep, before that is answered.
+  void update(const Claims& claims, Instant now, DetectorTime clock);
+
+ private:
+  Geometry geometry_;
+  Duration delay_;
+  SharedWord& word_;
+  Instant needed_at_;  ///< When the mark was last no higher than it had to be.
+};
+
+}  // namespace pluck
