@@ -42,6 +42,7 @@ struct LinkProgress {
   /// unless it has lately left some out.
   Range<uint64_t> losses;
   SampleIndex lost_until;  ///< Where the last of them ended.
+  bool is_scattered = false;  ///< Whether those since the last answer are in several gaps.
 };
 
 struct AskLinkTroubles {

@@ -10,6 +10,17 @@ constexpr Duration notable_lag = 500ms;
 /// A link counts as skipping for this long after a loss. The leader has a node look more often.
 constexpr Duration after_a_loss = 300ms;
 
+/// A few probes are enough: where nearly all samples are missing, one gap is a good description.
+bool has_some(const Ring& ring, SampleRange range) {
+  constexpr int64_t probes = 16;
+  for (int64_t probe = 0; probe < probes && !range.empty(); ++probe) {
+    if (ring.has(range.begin + range.size() / probes * probe)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
@@ -60,6 +71,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   }
   lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
                            std::max(written, SampleIndex{0}));
+  const auto untold = static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
+  is_scattered_ = has_some(ring, {lost_until_ - untold, lost_until_});
   dropped_offset_ = health.dropped_offset();
   last_look_ = now;
 
@@ -102,6 +115,7 @@ std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
   if (has_new_losses_ || lost_.is_rising(last_look_)) {
     progress.losses = losses_;
     progress.lost_until = lost_until_;
+    progress.is_scattered = is_scattered_;
   }
   progress.answerable = std::max(written_, given_up_);
   const bool is_behind = std::max(overdue_, progress.unreported) > usual_link_lag;

@@ -77,6 +77,7 @@ class LinkWatch {
   Range<uint64_t> losses_;             ///< As in LinkProgress.
   std::optional<uint64_t> told_losses_;
   bool has_new_losses_ = false;  ///< Whether the leader that was told last had not heard of all before.
+  bool is_scattered_ = false;
   Epoch told_leader_;
   SampleIndex lost_until_;
   Duration dropped_offset_{};

@@ -1,5 +1,6 @@
 #include "sim/ledger.h"
 
+#include "log/hole.h"
 #include "log/reserve.h"
 #include "log/selection.h"
 
@@ -95,6 +96,10 @@ void Ledger::apply(const Page& page) {
     }
   };
   for (const RunEvent& event : body.events) {
+    check_is_in_time(event);
+    if (!std::holds_alternative<GapPart>(event.what)) {
+      pages_.back().events.push_back(event);
+    }
     if (const auto* started = std::get_if<RunStarted>(&event.what)) {
       apply_accepted_before(event.run);
       findings_.require(
@@ -151,6 +156,16 @@ void Ledger::apply(const Saved& saved, const PageBody& body) {
   if (run_of(saved.trigger) == run_) {
     ++counts_.saved;
     counts_.incomplete += saved.missing.empty() ? 0 : 1;
+  }
+}
+
+/// A run's live time is final once it has stopped (D1).
+void Ledger::check_is_in_time(const RunEvent& event) {
+  const bool is_dead_time =
+      std::holds_alternative<DeadTime>(event.what) || std::holds_alternative<DeadTimeBegan>(event.what);
+  if (is_dead_time && pages_.size() > 1) {
+    findings_.require(!has_stopped(pages_[pages_.size() - 2].header.state, event.run), "never changes",
+                      "dead time is added to run {} after it has stopped", event.run);
   }
 }
 

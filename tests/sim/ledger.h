@@ -33,6 +33,7 @@ struct LoggedPage {
   Duration committed_at{};
   bool is_opening = false;
   RangeSet<LinkId> excluded;  ///< At any moment of the page.
+  std::vector<RunEvent> events;  ///< But for GapParts.
 };
 
 class Ledger {
@@ -73,6 +74,7 @@ class Ledger {
   void apply(const Page& page);
   void apply(const Accepted& accepted);
   void apply(const Saved& saved, const PageBody& body);
+  void check_is_in_time(const RunEvent& event);
   void check_state(const LogState& state);
 
   SimLoop& loop_;

@@ -66,7 +66,12 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     const Range<Instant> counted =
         account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
     for (const Skip& skip : skips) {
-      account.skips[skip.module].unlogged.add(skip.during & counted);
+      Skips& gathered = account.skips[skip.module];
+      const Range<Instant> during = skip.during & counted;
+      if (skip.is_scattered && !during.empty()) {
+        gathered.overlap += length_of(gathered.unlogged & RangeSet<Instant>{{during}});
+      }
+      gathered.unlogged.add(during);
     }
     if (!disks_stay_full) {
       update_spells(run, account, inhibits, now);
@@ -106,8 +111,10 @@ void DeadTimeLog::log_skips(RunNumber run, Account& account, Instant now, bool i
     if (const auto spell = account.spells.find(inhibit); spell != account.spells.end()) {
       skips.unlogged.remove({spell->second, never});
     }
-    const Duration length = length_of(skips.unlogged);
-    if (length > 0ns && (is_closing || now >= skips.quiet_until || length >= most_unlogged)) {
+    const Duration length = length_of(skips.unlogged) + skips.overlap;
+    if (skips.unlogged.empty()) {
+      skips.overlap = {};
+    } else if (is_closing || now >= skips.quiet_until || length >= most_unlogged) {
       const Instant end = skips.unlogged.ranges.back().end;
       log_stretch(run, account, inhibit, {end - length, end});
       skips = {.quiet_until = now + skip_interval};

@@ -39,6 +39,8 @@ class DeadTimeLog {
  private:
   struct Skips {
     RangeSet<Instant> unlogged;
+    /// Scattered gaps of two links are unlikely to coincide, however their stretches overlap.
+    Duration overlap{};
     Instant quiet_until;
   };
   struct Account {

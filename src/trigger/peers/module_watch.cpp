@@ -188,8 +188,10 @@ void ModuleWatch::note_losses(const ReadoutState& readout) {
                         std::min(detector.time_of(link.lost_until) - readout.last.clock, max_link_clock_lead);
     const Instant counted = std::min(end, counted_from_[link.link.value]);
     const Duration length = std::min<Duration>(samples * detector.sample_period, end - counted);
-    if (length > 0ns && !excluded_.contains(link.link)) {
-      skips_.push_back({detector.module_of(link.link), {end - length, end}});
+    const Skip skip{detector.module_of(link.link), {end - length, end}, link.is_scattered};
+    // Links whose losses agree to the sample have the same gaps.
+    if (length > 0ns && !excluded_.contains(link.link) && (skips_.empty() || skips_.back() != skip)) {
+      skips_.push_back(skip);
     }
   }
 }

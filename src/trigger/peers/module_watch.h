@@ -37,6 +37,9 @@ struct Outage {
 struct Skip {
   ModuleId module;
   Range<Instant> during;
+  bool is_scattered = false;  ///< Whether there were several.
+
+  friend bool operator==(const Skip&, const Skip&) = default;
 };
 
 /// Puts together, for each module, what its readout nodes say: what time it is there, how far it has got, and
