@@ -41,7 +41,7 @@ struct LinkProgress {
   /// The link's count of lost samples: the last that an earlier leader was told, and the present one. Empty
   /// unless it has lately left some out.
   Range<uint64_t> losses;
-  SampleIndex lost_until;  ///< Where the last of them ended.
+  SampleIndex lost_until;     ///< Where the last of them ended.
   bool is_scattered = false;  ///< Whether those since the last answer are in several gaps.
 };
 

@@ -71,7 +71,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   }
   lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
                            std::max(written, SampleIndex{0}));
-  const auto untold = static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
+  const auto untold =
+      static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
   is_scattered_ = has_some(ring, {lost_until_ - untold, lost_until_});
   dropped_offset_ = health.dropped_offset();
   last_look_ = now;

@@ -32,7 +32,7 @@ struct LoggedPage {
   PageHeader header;
   Duration committed_at{};
   bool is_opening = false;
-  RangeSet<LinkId> excluded;  ///< At any moment of the page.
+  RangeSet<LinkId> excluded;     ///< At any moment of the page.
   std::vector<RunEvent> events;  ///< But for GapParts.
 };
 
