@@ -68,3 +68,8 @@ takeover. With that backlog it used 0.04 cores, polled or not.
 
 A few single steps remain that are bounded by a constant, and not by the budget: one record's lists and gaps, and the sorting of
 65,536 old decisions.
+
+## With all ten links of each module
+
+The tests have one link a module, to fit two cores. With `PLUCK_FULL_SIZE=1`, the three tests of long windows passed in two runs of two on
+ab9da13, on a shared 32-core machine at a load of 35 to 90. The second run printed the epochs: there was no takeover but the one that a test causes.

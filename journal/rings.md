@@ -58,7 +58,8 @@ readout node for 0.5 s. Half of the window's second was lost, in either directio
 | **An offset for each ring, changed at a leap so that the next slot is the oldest** | Chosen. Nothing is dropped, and a read costs one more load. |
 
 Readers try the last four offsets when a stamp does not match, so a leap and a return leave everything readable. A leap ahead of under half the ring
-changes no offset: the frames that it reaches were due already.
+changes no offset: the frames that it reaches were due already. Copying 44-byte fragments at random from 150 rings took a median of 39 ns before
+and 42 ns after, in nine alternating runs at a load of 70. The runs ranged over 34 to 49 and 37 to 46 ns.
 
 Left: simulated links take a step ahead of up to `buffer_s` for a pause, and write all of it at once. If the step is over half the ring and saving is
 stalled too, they can outrun the rescuer. That is read, not measured. Real links have no such samples to send.
