@@ -201,7 +201,11 @@ ByteRange FooterIndex::slice_for(const BlobId& id) const {
 }
 
 ByteRange SegmentScanner::wanted() const {
-  const uint64_t end = std::max(position_ + window_, entry_end_ + entry_header_bytes);
+  // An entry that a read cuts off is read again. So one for a large entry ends just after the next header,
+  // which may follow up to a block of padding.
+  const bool is_large = entry_end_ > position_ + most_window_bytes / 4 && window_ > block_bytes;
+  const uint64_t end = is_large ? entry_end_ + block_bytes + entry_header_bytes
+                                : std::max(position_ + window_, entry_end_ + entry_header_bytes);
   return {position_, std::min(end, size_)};
 }
 
