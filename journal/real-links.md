@@ -56,8 +56,37 @@ would have condemned a good one. The sorter now follows the median of the last t
 was overtaken in samples received.
 
 One wrong packet costs its own samples for every shift from -120 to 120 packets, except +1, where the two rivals cannot be told apart
-and both go. What still gets through is a clock that is wrong for longer than `reorder_s`, a packet under `reorder_s` ahead whose
-place's true packet is also lost, and a link's very last packet if it is stamped in the past.
+and both go.
+
+Order alone let three cases through, and a fourth that the first list had missed. In `test_link_leaps.py` the build before gave records with
+wrong values for the first three, and no alarm for the last.
+
+| Case | What shows it |
+|---|---|
+| A clock that is ahead for longer than `reorder_s` | The link skips, and its samples then arrive earlier than they ever have, and before they can have been taken. A delay only makes a packet later, so unlike the test that was dropped, no pause feigns this. The kernel's arrival time keeps a pause from hiding it. |
+| A clock that goes back, and runs on past what it had sent | Four packets in sequence contradict the ring |
+| A packet under `reorder_s` ahead, whose place's true packet is lost | It came just in the turn of a packet that never comes, and overtook more than three |
+| A lagging link's last packet, stamped in the host's past | It skips more than the silence before it explains, and nothing follows |
+
+Holding a leap's packets until the link returns would need a second of memory for each link, 200 MB, and would stall its triggers. They are dropped
+instead. A clock that is really stepped away from its host's so loses one second, as a listed gap. Dropping for good would silence a link that was
+corrected while its host was wrong. The cost of the kernel's timestamps was not measured.
+
+What stands leaves no evidence: a true link gives the same packets at the same times.
+
+| Wrong | Looks exactly like |
+|---|---|
+| Up to three packets or 2 ms off, and no true packet contradicts it | A loss beside a swap, or jitter |
+| Stamped as an earlier packet that was lost | That packet, delayed, and a loss of this one |
+| A link that lags leaps towards its host's time | A dropped backlog, or a correction |
+| A clock that stays off by under 100 ms | A link with that offset. Only timestamps say when a sample was taken. |
+
+## Short queues
+
+`pluck check` faulted a queue under 50 ms and only noted one under 64 MiB, and `pluck up` started with any. So a user without CAP_NET_ADMIN lost packets by
+default. Linux's usual `rmem_max` of 208 kB would take 240 sockets for each link to make up for, so all three of `check`, `up` and the link node now refuse a queue under
+250 ms. That is a little below the 335 ms with which the runs above lost nothing at a load of 30. A short packet counts as 512 bytes, an estimate of what the kernel charges.
+The machine's `rmem_max` was left as it was, so the full rate under a raised limit was not run as an ordinary user.
 
 ## Two senders
 
