@@ -25,15 +25,16 @@ LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
     return Verdict::misstamped;
   }
   has_leapt_ = false;
-  doubted_packets_ = packet.range.begin == doubted_end_ ? doubted_packets_ : 0;
+  run_before_ = packet.range.begin == doubted_end_ ? run_ : 0;
+  run_ = 0;
   trust(packet);
   return is_early && silence < ordinary_pause ? Verdict::early : Verdict::plausible;
 }
 
 void LeapWatch::contradicted(SampleRange range) {
-  doubted_packets_ = range.begin == doubted_end_ ? doubted_packets_ + 1 : 1;
+  run_ = run_before_ + 1;
   doubted_end_ = range.end;
-  has_leapt_ = doubted_packets_ == ordinary_disorder + 1;  // A longer run has had its probation.
+  has_leapt_ = run_ == ordinary_disorder + 1;  // A longer run has had its probation.
 }
 
 /// It allows for a packet or two that are lost or swapped. The return from a leap is further than that.

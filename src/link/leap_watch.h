@@ -40,7 +40,7 @@ class LeapWatch {
   };
 
   Verdict judge(const Packet& packet);
-  /// Notes a packet that has other values than the ring for the same samples.
+  /// Notes that the latest packet has other values than the ring for the same samples.
   void contradicted(SampleRange range);
 
  private:
@@ -53,7 +53,8 @@ class LeapWatch {
   Instant trusted_at_;
 
   SampleIndex doubted_end_;
-  int64_t doubted_packets_ = 0;  ///< In sequence up to `doubted_end_`, with no other between them.
+  int64_t run_ = 0;  ///< Contradicted packets in sequence up to `doubted_end_`, with no other between them.
+  int64_t run_before_ = 0;  ///< The run that the latest packet would continue.
   bool has_leapt_ = false;
 };
 

@@ -7,6 +7,8 @@ namespace pluck::sim {
 namespace {
 
 constexpr int64_t packet_samples = 16;
+/// Every second link lags, so that its wrong timestamps lie in the past and only their order shows them.
+constexpr int64_t lag_samples = 128 * packet_samples;
 constexpr Duration pace = 5ms;
 constexpr PacketSource right_board{0x0a000001, 4000, 1};
 constexpr PacketSource second_board{0x0a000002, 4000, 2};
@@ -44,12 +46,13 @@ class Boards final : public Machine {
   Moment moment() const { return {world_.now(), world_.clock() - config_.links.clock_offset}; }
 
   void send_two_packets(LinkId link) {
+    const SampleIndex next = next_ - (link.value % 2 == 0 ? 0 : lag_samples);
     if (rounds_ > 0) {
-      send(datagram(second_board, link, next_, other_values), second_board);
+      send(datagram(second_board, link, next, other_values), second_board);
     }
     const bool is_swapped = random_.chance(0.05);
     for (const SampleIndex first :
-         {next_ + (is_swapped ? packet_samples : 0), next_ + (is_swapped ? 0 : packet_samples)}) {
+         {next + (is_swapped ? packet_samples : 0), next + (is_swapped ? 0 : packet_samples)}) {
       std::vector<std::byte> packet = datagram(right_board, link, first, link);
       send(packet, right_board);
       if (random_.chance(0.05)) {
@@ -59,7 +62,7 @@ class Boards final : public Machine {
     }
     if (rounds_ % 8 == 7 && random_.chance(0.2)) {
       const auto lead = static_cast<int64_t>(8 + random_.below(100)) * packet_samples;
-      send(datagram(right_board, link, next_ + lead, other_values), right_board);
+      send(datagram(right_board, link, next + lead, other_values), right_board);
     }
   }
 

@@ -267,6 +267,17 @@ TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
   EXPECT_NEAR(frames_written(), 400 + 550, 5);
 }
 
+TEST_F(PacedLinkTest, FalseRepeatsBetweenTruePacketsAreNoLeap) {
+  send({0, 400}, 0ms);
+  for (int64_t packet = 400; packet < 420; ++packet) {
+    send({packet, packet + 1}, 0ms);
+    const SampleRange range = samples_of(first + packet);
+    sorter.add(range, true_samples(rings.config, LinkId{1}, range),
+               {now, rings.config.detector.time_of(range.end)});
+  }
+  EXPECT_EQ(frames_written(), 420);
+}
+
 TEST_F(PacedLinkTest, TheTimeInTheKernelsQueueHidesNoLeap) {
   send({0, 400}, 0ms);
   send({450, 500}, 50ms, 200ms);
