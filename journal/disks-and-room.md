@@ -12,8 +12,10 @@ outside it, on the host.
 | Note the mount point from the kernel's list | systemd binds a service's folders onto themselves, so `check` outside the service would disagree |
 | **Note the topmost folder with the same device** | Chosen. It costs two `stat` calls for each request to the disk. |
 
-The note cannot help at the very first start, nor if `DIR` is on the missing disk too. Identities keep the cluster that
-then begins from deleting the real one's runs.
+The note cannot help at the very first start, nor if `DIR` is on the missing disk too. Then `/etc/fstab` is asked. It is not asked
+once there is a note, or a line that is added ahead of a move would take a working node out. A disk that is in neither leaves no
+trace on the host, and identities keep the cluster that then begins from deleting the real one's runs. Before this,
+`pluck check` found no fault in `test_first_mount.py`.
 
 ## A hung or missing disk
 
@@ -43,9 +45,28 @@ disks now admit two thirds as many unsaved bytes at once, and still fill to the 
 | Also rename empty files that own 32 KiB | Both pass, and the files hold inodes too |
 
 Packs were refused once half of the reserve was gone, whoever had taken it. Twenty small accepted triggers stayed unsaved
-with 4 MiB free. They now get half of what is left, and 1 MiB of ballast. Beyond that they wait. Giving up their samples
-would let the run stop, but breaks a promise for a fault that deleting one file cures. A ballast of the whole reserve
-would cover more, at 512 MiB in every demo's folder.
+with 4 MiB free. They now get half of what is left, and 1 MiB of ballast.
+
+## Promised room
+
+Beyond that 1 MiB they still waited: of twelve accepted triggers of 1 MB, the first or second was already unsaved after 40 s
+(`test_promised_room.py`, without its wait for the allocation). Giving up their samples would let the run stop, but breaks a promise.
+
+| Option | Verdict, on paper |
+|---|---|
+| A fixed ballast for all that the hold areas can keep | It needs no message, but an idle demo would hold three times its hold areas on disk |
+| Accept only what is allocated already | The first large trigger would be `busy` on empty disks |
+| Preallocated files that become segments by a change of name | It survives root's reserve too. But the writer would have to move appends between files of a fixed size, and count what is left in each. |
+| **One ballast file that follows the need** | Chosen. It reuses the shrinking by one write. |
+
+The leader claims three times the need whenever that passes half of the claim, and lowers it after 5 s, so changes are few.
+A node measures its disk at each change, and after writing a quarter of what it keeps. Under a steady load the leader thus hears
+of a full disk before it has promised more than is allocated. With 150 hosts each keeps about a 70th of the claim.
+
+Three cases are left, and in each the triggers wait with their samples. A burst can outrun the allocation only if every disk that
+could take it is filled at a stroke in the same quarter second, since a program that merely writes must first get through the reserve. Root's reserve
+needs a data disk with reserved blocks, a filler that runs as root, and one so fast, or a cluster so stalled, that triggers are still unsaved
+when the node's own reserve is gone. That did not seem worth the third option. And ZFS offers no way to own blocks before writing them.
 
 ## Retiring
 

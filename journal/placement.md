@@ -22,6 +22,22 @@ on the leader's machine.
 
 The leader does not tell builders which nodes are down. A builder's nine heartbeats tell it that, and also find a broken path.
 
+## An empty node among full ones
+
+A replaced node once got under 10% of new packs. With partners it got an even share, which is still too little: the others were full,
+and the cluster busy, while it was nearly empty. So a node with over four times the median room may owe four times as much.
+In the simulator, with 42 MiB of room on each other node, and packs of 200 kB until under 4 MiB is assured:
+
+| Nodes, packs at once | Packs with a copy on the empty node | Stored, MB |
+|---|---|---|
+| 3, 1 | 67%, now 100% | 60, now 80 |
+| 3, 16 | 66%, now 100% | 60, now 83 |
+| 6, 1 | 34%, now 100% | 128, now 204 |
+| 6, 16 | 33%, now 92% | 121, now 188 |
+
+Once all nodes but one are full, no placing can make two copies. A late node still rests, so the preference cannot hold writers to a slow one.
+First copies stay local, so among 150 hosts an empty one draws only the second copies of its eight partners. That was not measured.
+
 ## Two limits for a copy
 
 One short limit cannot serve. A node with an overdue copy gets no more, which with two nodes and 30 ms would stop all writing
@@ -83,5 +99,4 @@ holders disagree about partners, so such a pass sends most names, at 16 bytes ea
 **The index** took 6.0 bytes a blob, which is 210 MB for each stored day. Dropping a blob took 0.66 µs, in an -O1 build. A day's release would
 have stopped every storage node for 23 s at the same moment, so it now goes in steps of about 8,192 blobs.
 
-**The scrub** reads 32 MiB/s, less than the 40 MB/s that such a host gains. A round therefore takes about 30 hours for each stored day, and
-does not reach the newest files while the run goes on. Disks of some tens of TB are checked in about a week or two. A day is also 27,000 files, which are listed every 6 s.
+**The scrub** is in [storage-repair.md](storage-repair.md). A day is also 27,000 files, which are listed every 6 s.

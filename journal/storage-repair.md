@@ -34,3 +34,24 @@ random crashes, power cuts, pauses, cuts, I/O errors and damage passed 600 seeds
   good. A scan also puts back what it finds, and a node with unreadable pages answers no survey.
 - **Known gap.** A node without room for packs is not sent pages either, so while every disk is full a lost page stays
   at one copy.
+
+## How fast
+
+The scrub read 32 MiB/s, less than the 40 MB/s that a host of `full` gains. Its round ran on into new segments, so it would never have come
+back to the old ones. A round now ends at the segment that was newest at its start.
+
+A scrub that always took what is spare would spend a core on checksums wherever the disk is fast and the store small. So it aims at a
+round in six hours, and takes at most half of the disk's time, by the length of its own reads. It has one read of about 1 MiB under
+way, as before, so the longest that a write can wait for it is unchanged. More writes meet such a read than before.
+The longest round in a month, by `scrub_interval`, for a host that gains 40 MB/s up to 20 TB:
+
+| A read of 1 MiB takes | 0.4 ms | 4 ms | At the old fixed rate |
+|---|---|---|---|
+| Hours | 6 | 42 | 175 |
+
+A test of the forecast showed that a scan read large packs twice: each read ended inside the next entry, because an append is padded to a
+block. The first forecast used the clock, and said 1.9 s for 6 s of work just after a pause's burst. It now counts paced time.
+
+Repair keeps its 128 MiB/s as a floor. Beyond it a window limits it, which adapts to the slowest of both disks and the network with no
+estimate of any: 8 MiB if neither node gets new packs, 512 KiB if one does, and nothing if packs queue. In the simulator 400 MiB went to a
+wiped node in 0.4 s, where the fixed rate needs 3.1. Simulated disks have no bandwidth, so the effect on the wait of real writes has not been measured.
