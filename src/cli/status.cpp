@@ -160,7 +160,7 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
             status.single_copy_blobs ? fmt::to_string(*status.single_copy_blobs) : "not known");
   if (status.single_copy_blobs.value_or(0) > 0) {
     const std::optional<double> left = time_left(status, config, "repair_left_seconds");
-    print_row("Repair", left ? "ends in " + roughly(*left) : "waits for a node that can take the copies");
+    print_row("Repair", left ? "ends in " + roughly(*left) : "no copy is being made at present");
   }
   if (const std::optional<double> left = time_left(status, config, "scrub_left_seconds")) {
     print_row("Scrub", "this round ends in " + roughly(*left));
