@@ -61,7 +61,38 @@ One event for each gap could be 15,000 a second on the full detector, so a modul
 
 The test of a window with no sample fails on 88ce916 too: the record is complete, and `saved` says that it is not.
 
-At first every gap that was learnt of after a run's end was added to that run. With a link that kept dropping frames, an export made
-straight after `run stop` then disagreed with `pluck livetime`, which a test of export caught. Gathered gaps are now logged before any command,
-and only stalls and gaps of 0.25 s or more are added later. Holding the run in `stopping` until every link has reported would make all figures
-final, and was not built.
+## A run's end
+
+A link's gap is known when the link goes on, and a stall after `link_wait_s`. Three ways were built:
+
+| Way | Result |
+|---|---|
+| Add whatever is learnt later to the ended run | An export straight after `run stop` disagreed with `pluck livetime` |
+| Add only stalls and gaps of 0.25 s or more | Short gaps in the last 0.1 s counted as live. An export had 0 s dead for a link that had been frozen for 0.2 s at the stop. |
+| Hold the run in `stopping` until every link has reported (chosen) | The figures never change after `stopped`. A stop takes a round of the readout nodes longer. |
+
+The leader keeps an account for each run that is not final, and gives every report to all of them, so a roll needs no special case and
+holds up no trigger. The command's answer waits up to 1 s, so that `pluck run roll` followed by `pluck export` still finds a finished run.
+A new leader does not know whether an inherited `stopping` run was complete, or when it ended. It accounts again up to its predecessor's
+last word. Readers clip and unite the stretches, so that needs no new field in the log.
+
+Reading the other limits turned up more:
+
+| Fault | Fix |
+|---|---|
+| A new leader counted all gaps of a steadily lossy link again: 2.46 s dead for about 1.5 s, after a run of 6 s | The readout node remembers the count that it last told an earlier leader |
+| A gap that ended while nobody led was forgotten after 0.3 s | A loss is reported until a leader has been told |
+| A dying leader took up to 1 s of gathered gaps with it, and a stall or full disks discarded them | They are logged at 0.1 s, and kept |
+| A link that was included while stalled was dead for its excluded time too | Its troubles count from the inclusion |
+| Scattered gaps of two links were placed on top of each other | The node says whether they are scattered, and then they are added |
+
+The first row and the end of a run have tests in `tests/cluster/test_livetime_at_the_end.py`, which fail on ab9da13. The others were found
+by reading. Scenarios in `tests/sim/scenarios/livetime_test.cpp` cover all but the third row.
+
+## What stands
+
+- **Scattered gaps err towards dead.** Their exact union needs every gap's place: at 1% loss on the full detector, hundreds of thousands
+  a second through the leader's one thread. The records have the places.
+- **The length of an outage of all etcd members** comes from the hosts' clocks, since no steady clock outlasts a power cut.
+- **A short stall whose only report dies** with the readout process or the leader loses up to `link_wait_s` on one module. It takes two
+  faults within the same moment. Closing it needs an acknowledgement of each loss after its commit, and counts in shared memory.
