@@ -82,17 +82,18 @@ Reading the other limits turned up more:
 |---|---|
 | A new leader counted all gaps of a steadily lossy link again: 2.46 s dead for about 1.5 s, after a run of 6 s | The readout node remembers the count that it last told an earlier leader |
 | A gap that ended while nobody led was forgotten after 0.3 s | A loss is reported until a leader has been told |
+| A gap that ended while its readout process restarted was never told | A new process reads the latest gap from the ring |
 | A dying leader took up to 1 s of gathered gaps with it, and a stall or full disks discarded them | They are logged at 0.1 s, and kept |
 | A link that was included while stalled was dead for its excluded time too | Its troubles count from the inclusion |
 | Scattered gaps of two links were placed on top of each other | The node says whether they are scattered, and then they are added |
 
 The first row and the end of a run have tests in `tests/cluster/test_livetime_at_the_end.py`, which fail on ab9da13. The others were found
-by reading. Scenarios in `tests/sim/scenarios/livetime_test.cpp` cover all but the third row.
+by reading. Scenarios in `tests/sim/scenarios/livetime_test.cpp` cover all but the fourth row.
 
 ## What stands
 
 - **Scattered gaps err towards dead.** Their exact union needs every gap's place: at 1% loss on the full detector, hundreds of thousands
   a second through the leader's one thread. The records have the places.
 - **The length of an outage of all etcd members** comes from the hosts' clocks, since no steady clock outlasts a power cut.
-- **A short stall whose only report dies** with the readout process or the leader loses up to `link_wait_s` on one module. It takes two
-  faults within the same moment. Closing it needs an acknowledgement of each loss after its commit, and counts in shared memory.
+- **A short stall whose only report dies** with the leader loses up to `link_wait_s` on one module. It takes two
+  faults within the same moment. Closing it needs an acknowledgement of each loss after its commit.

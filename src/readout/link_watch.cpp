@@ -21,6 +21,15 @@ bool has_some(const Ring& ring, SampleRange range) {
   return false;
 }
 
+/// How many samples are missing at the end of the range, in whole frames.
+uint64_t last_gap(const Ring& ring, SampleRange range) {
+  SampleIndex begin = range.end;
+  while (begin > std::max(range.begin, SampleIndex{0}) && !ring.has(begin - 1)) {
+    begin = begin - frame_samples;
+  }
+  return range.end - begin;
+}
+
 }  // namespace
 
 void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
@@ -39,6 +48,7 @@ bool LinkWatch::Rise::is_rising(Instant now) const {
 // A link that is not stalled sends at least twice in `link_wait`.
 LinkWatch::LinkWatch(const Config& config)
     : geometry_(config.detector),
+      buffer_(config.buffer),
       link_wait_(config.link_wait),
       longest_lag_(config.longest_lag()),
       early_(link_wait_ / 2),
@@ -61,16 +71,19 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
                   last_look_, now);
   losses_.end = without_leaps(health[LinkCount::samples_lost].value(), now - last_look_);
+  lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
+                           std::max(written, SampleIndex{0}));
   if (!told_losses_ || losses_.end < *told_losses_) {
-    told_losses_ = losses_.begin = losses_.end;
+    // An earlier process may have died before it could tell of the latest gap. A longer one was a stall.
+    const SampleIndex earliest = written - std::min(2 * link_wait_, buffer_) / geometry_.sample_period;
+    told_losses_ = losses_.begin =
+        losses_.end - std::min(losses_.end, last_gap(ring, {earliest, lost_until_}));
   }
   lost_.observe(losses_.end, last_look_, now);
   real_lag_ = std::clamp(std::min(overdue, lag_by_steady_clock), 0ns, longest_lag_);
   if (has_moved) {
     reported_until_ = std::max(reported_until_, now - real_lag_);
   }
-  lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
-                           std::max(written, SampleIndex{0}));
   const auto untold =
       static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
   is_scattered_ = has_some(ring, {lost_until_ - untold, lost_until_});

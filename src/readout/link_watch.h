@@ -58,6 +58,7 @@ class LinkWatch {
   LinkProgress diagnose_flow() const;
 
   Geometry geometry_;
+  Duration buffer_;
   Duration link_wait_;
   Duration longest_lag_;
   SampleIndex written_{-1};

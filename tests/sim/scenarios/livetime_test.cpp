@@ -134,6 +134,15 @@ TEST_P(LiveTime, HasAGapThatEndedWhileNobodyLed) {
   EXPECT_THAT(dead(DeadCause::link), is_about(950ms, 80ms));
 }
 
+TEST_P(LiveTime, HasAGapThatEndedWhileItsReadoutProcessRestarted) {
+  Trial& trial = begin_with({{.kind = stall, .start = onset, .length = 1s}});
+  run_until(onset + 900ms);
+  trial.faults.crash(trial.node(Role::readout, 0), 300ms);
+  run_until(onset + 3s);
+  stop();
+  EXPECT_THAT(dead(DeadCause::link) + dead(DeadCause::readout), is_about(1s));
+}
+
 TEST_P(LiveTime, HasTheGapsOfALossyLinkOnceDespiteATakeover) {
   std::vector<LinkFault> faults;
   add_gaps(faults, 0, {0s, 24s}, 4 * frame, 20 * frame);
