@@ -22,6 +22,7 @@ struct PageSurvey {
   FolderIdentity folder;
   Lineage lineage;  ///< As far as the folder knows it.
   std::optional<Bookmark> bookmark;
+  bool follows_down = false;  ///< As in Surveyed.
 };
 
 struct ReadSettings {

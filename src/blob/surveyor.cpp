@@ -17,7 +17,8 @@ void Surveyor::on_answer(StorageId node, const Surveyed& answer) {
   const auto survey = surveys_.find(answer.request);
   if (survey != surveys_.end() && survey->second.node == node) {
     surveys_.extract(survey).mapped().done({answer.newest, answer.highest_epoch, answer.custody,
-                                            answer.folder, answer.lineage, answer.bookmark});
+                                            answer.folder, answer.lineage, answer.bookmark,
+                                            answer.follows_down});
   }
 }
 

@@ -173,6 +173,7 @@ struct Surveyed {
   FolderIdentity folder;
   Lineage lineage;  ///< As far as the folder knows it.
   std::optional<Bookmark> bookmark;
+  bool follows_down = false;  ///< Its host was started after `pluck down`, and has seen no leader since.
 };
 
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other

@@ -252,8 +252,9 @@ class StorageNode final : public Machine {
       return;
     }
     describe(*newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page) {
+      const bool follows_down = config_.standing != Standing::in_force && !orders_.is_confirmed();
       world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch(), custody, orders_.identity(),
-                                 orders_.current().lineage, bookmark_.current()});
+                                 orders_.current().lineage, bookmark_.current(), follows_down});
     });
   }
 

@@ -32,6 +32,9 @@ struct Office {
   Since<2> version_2;
   /// With this etcd cluster's own era, until a page that has it is committed.
   std::optional<Lineage> lineage;
+  /// Every storage host had been through `pluck down` when the head was found, so a file may be taken up
+  /// (C1).
+  bool follows_down = false;
 
   std::string text() const { return std::string(encode(*this).text()); }
 

@@ -96,7 +96,7 @@ class TriggerNode : public Machine {
       standby_ = std::make_unique<Standby>(context_);
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
-      mandate->proposes = proposes_;
+      mandate->proposes = proposes_ && mandate->office.follows_down;
       emptied_after_ = mandate->emptied_after;
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }

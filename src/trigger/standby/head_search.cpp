@@ -61,6 +61,12 @@ std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) cons
   return nodes;
 }
 
+bool HeadSearch::follows_down() const {
+  return std::ranges::all_of(heard_ | std::views::values, [](const std::optional<PageSurvey>& survey) {
+    return !survey || survey->follows_down;
+  });
+}
+
 bool HeadSearch::is_spent() const {
   return has_failed_ || ((doubt_ || refusal_) && !found_ && world_.now() > *concluded_at_ + doubt_lifetime);
 }

@@ -39,6 +39,8 @@ class HeadSearch {
   HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_head);
 
   std::optional<Found> advance(const Consent& consent);
+  /// Whether all nodes that have answered were started after `pluck down`, and none after a power cut.
+  bool follows_down() const;
   bool has_found() const { return found_.has_value(); }
   /// Set if it has heard all and cannot tell.
   const std::optional<UnknownEnd>& doubt() const { return doubt_; }

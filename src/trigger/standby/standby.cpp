@@ -133,6 +133,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   desired.head = found->head;
   desired.served_at.reset();
   desired.lineage = found->lineage;
+  desired.follows_down = search_->follows_down();
   return desired;
 }
 

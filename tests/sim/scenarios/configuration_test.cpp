@@ -1,4 +1,5 @@
 // Trigger nodes that start from different files, and hosts that go down in a run.
+#include "sim/lost_disks.h"
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -32,15 +33,27 @@ TEST_P(Scenario, AnAppliedSelectionHoldsFromTheNextRunWhoeverLeads) {
 TEST_P(Scenario, OnlyTheFirstLeaderAfterDownLogsItsFile) {
   Trial& trial = begin();
   trial.cluster.trigger_config = with_seed(trial.config, 88, Standing::proposal);
-  lose_trigger_nodes_and_etcd();
+  start_cold(trial);
   carry_out(RollRun{RunNumber{2}});
   EXPECT_EQ(trial.ledger.settings().selection.seed, 88);
 
   carry_out(applying_seed(trial.config, 77));
   knock_out_all(Role::trigger, 1s);
   trial.run_for(5s);
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.faults.crash(node, 100ms);
+  }
   trial.faults.replace_etcd(10ms);
   carry_out(RollRun{RunNumber{3}});
+  EXPECT_EQ(trial.ledger.settings().selection.seed, 77);
+}
+
+TEST_P(Scenario, AFileIsNotLoggedIfOnlyTheTriggerHostsWereDown) {
+  Trial& trial = begin();
+  carry_out(applying_seed(trial.config, 77));
+  trial.cluster.trigger_config = with_seed(trial.config, 88, Standing::proposal);
+  lose_trigger_nodes_and_etcd();
+  carry_out(RollRun{RunNumber{2}});
   EXPECT_EQ(trial.ledger.settings().selection.seed, 77);
 }
 

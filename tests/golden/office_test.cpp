@@ -1,0 +1,32 @@
+// Trigger nodes of different versions read one another's value in etcd.
+#include "trigger/office.h"
+
+#include "golden/golden.h"
+
+namespace pluck {
+namespace {
+
+Office example_office() {
+  Office office{.token = 0x0123456789abcdef,
+                .epoch = Epoch{7},
+                .holder = 2,
+                .beat = 123456,
+                .head = BlobRef{{11, 300}, 70'000, Checksum{0xfedcba9876543210}, StorageId{1}, StorageId{4}},
+                .served_at = DetectorTime{1'700'000'000s},
+                .run_clock = DetectorTime{1'700'000'001s},
+                .stalled = true};
+  office.lineage.emplace().begin(
+      {.id = EraId{99}, .after = {Epoch{6}, PageNumber{500}}, .first_run = RunNumber{12}});
+  office.follows_down = true;
+  return office;
+}
+
+TEST(Golden, TheValueInEtcd) {
+  expect_golden("office.2", Bytes::copy_of(example_office().text()));
+  const std::optional<Office> read = Office::parse(std::string(read_golden("office.2").text()));
+  ASSERT_TRUE(read);
+  EXPECT_EQ(read->text(), example_office().text());
+}
+
+}  // namespace
+}  // namespace pluck
