@@ -25,3 +25,17 @@ would get the retries too. Builders therefore list the nodes that they cannot re
 length of each outage, which a new leader believes for a node that it has never heard itself, if every builder agrees.
 
 A node ignores a Keep that another has overtaken, so a connection on which one was outstanding would wait for ever. The leader closes it.
+
+## A node that only the leader reaches
+
+Its triggers waited, with only a warning that named the builders, and their jobs went to a builder and back after each of the node's answers (read, not measured).
+
+| Option, on paper | Why not |
+|---|---|
+| Give up after the buffer, as for a silent node | The node is known to run and to hold the samples. They cannot be taken again, and the brief has them kept however long the rest stalls. |
+| Fetch through the leader | Puts samples on the one thread that must never look dead, for a fault that also needs any builder on the node's own host to be down |
+| **Wait, say why, and let the operator choose** | |
+
+This is a stall of the builders, like the loss of them all, and no sick source. Time is bounded for sources, because waiting brings back nothing that they did not deliver.
+The cost is bounded too: the node's modules become `busy`, and others go on. After 3 s, the time that builders may need to reconnect,
+the critical alarm `readout_cut_off` names the node, and its jobs rest until a builder reaches it. `pluck exclude` frees the triggers at once.

@@ -49,12 +49,36 @@ The same trace showed that the wait was limited to the longest lag from now, and
 before its node had told the time was given up when the node did. The limit now counts from when the window was due. And a window 9.5 s ahead became overdue too soon when the
 clocks went back 5 s and another leader took over. A leader that inherits a window beyond every clock's reach now takes it to be due in 10 s.
 
-## What was not done
+## Links that follow their host back
 
-Links that follow their host back to timestamps that they have used stay silent until those have passed. Writing them again was
-considered on paper. But the ring's sequence lock, the hold areas and the sharing of packs all take a timestamp to name one sample,
-and a trigger that was unsaved across the repeat could be saved as complete with samples from the wrong hour. The loss is
-bounded by the step, and an alarm gives its length. Links with a clock of their own, which is how hardware works, now go on through such a step.
+At first they stayed silent until the used timestamps had passed, so a step of an hour cost an hour. The ring's sequence lock, the hold areas and
+the sharing of packs all take a timestamp to name one sample. With a step of 14 s and a ring of 1.5 s, the first complete record in `test_clock_steps.py` ended 1.4 s before the step.
+
+| Option, on paper | Why not |
+|---|---|
+| Simulated links go on by the steady clock | Clients on the corrected clock would ask for times that have left the ring, and real sources gain nothing |
+| The writer reuses whatever has left the ring | A trigger that is stalled across the step could be saved complete with samples from the wrong hour |
+| A count of steps in every stamp, claim and job | A decision has only a time, so nothing could say which pass it means |
+| **The readout node marks where its claims end, and the writer reuses only what lies beyond** | |
+
+One name needs one sample only while a trigger needs it, and the node knows that. The mark falls 0.5 s after `link_wait_s`, so that late claims
+have arrived and the log and live time have the step. Those samples are lost: until then nobody knows that the first ones are not wanted.
+After a step within the ring nothing is reused, since late decisions may still mean the first samples, and every window has samples.
+
+The allowance for a link that keeps its own time now lies in the rings' memory, so a restarted link process has it. A link that was silent during the step
+gets none, and neither does one that was always ahead. Its host has two clocks that disagree, and no evidence of which is right.
+
+## Windows that no clock fits
+
+A window was accepted if it lay anywhere from its slowest clock to its fastest. With a host an hour off, decisions half an hour off were
+saved with gaps. One clock must now fit both ends. A window at the wrong host's own time is still accepted, since with two hosts that one may be right.
+
+A new leader takes a node that has not answered to have its own clock, which breaks the tie between two hosts. With its clock a minute ahead and one
+of three nodes frozen, it accepted a window a minute ahead and saved it with gaps. Presuming the others' time would instead refuse good windows when the one node that has answered is wrong.
+So decisions now wait while that guess is over 10 s from the measured time, or nothing is measured, until the node answers or has been silent for 1 s. A smaller error is waited out.
+If every readout node is silent for that second, the leader has only its own clock, and no trigger is `accepted` meanwhile.
+
+All six cases of `test_clock_steps.py` and `test_cut_off_readout.py` failed before these changes, each for its own reason.
 
 ## Modules that stayed suspect
 

@@ -208,6 +208,7 @@ struct TriggerStatus {
   std::vector<uint64_t> waits;
   std::vector<ModuleStatus> modules;
   SlowestHosts slowest;
+  std::vector<uint32_t> cut_off_readouts;  ///< They answer the leader, but no builder reaches them.
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

@@ -33,6 +33,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"cannot_save", critical, "Restart or replace a storage node that it names. Accepted triggers are kept."},
     {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
     {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
+    {"readout_cut_off", critical, "Repair the path from the builders, or `pluck exclude` the node's links."},
     {"readout_trouble", critical, "Check the link and its process, or lower the rate on its module."},
     {"storage_trouble", critical,
      "Free space or check the disk. Others take the copies, unless cannot_save shows."},
@@ -182,6 +183,13 @@ class AlarmFinder {
 
   /// No builder reaches a readout node that is down, and that node has its own alarm.
   void check_paths() {
+    raise_for(nodes_where([this](const Node& node, const std::optional<Report>& /*report*/) {
+                return node.role == Role::readout && status_.leader &&
+                       std::ranges::binary_search(status_.trigger->cut_off_readouts, node.index);
+              }),
+              "readout_cut_off",
+              "no builder reaches {}, though the leader does, so triggers on those links wait and keep their "
+              "samples");
     const auto silent = std::ranges::count_if(config_.nodes_of(Role::readout), [this](const Node& node) {
       return !status_.reports.at(node.id.value);
     });

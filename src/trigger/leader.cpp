@@ -270,7 +270,8 @@ void Leader::take_decisions() {
     return;
   }
   judge_.step(detector_now_);
-  if (run_clock_.is_set() && to_release_.empty() && !planner_.is_full() && inbox_.step()) {
+  if (run_clock_.is_set() && !readouts_.awaits_clocks() && to_release_.empty() && !planner_.is_full() &&
+      inbox_.step()) {
     has_more_to_do_ = true;
   }
 }
@@ -355,6 +356,7 @@ TriggerStatus Leader::status() const {
   }
   status.busy = serving_ ? admission_.busy_everywhere() : std::nullopt;
   status.slowest = stages_.slowest(now_);
+  status.cut_off_readouts = readouts_.cut_off();
   status.backlog_bytes = dispatcher_.backlog_bytes();
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];

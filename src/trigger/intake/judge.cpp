@@ -97,9 +97,11 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   if (candidate.validity != Candidate::Validity::valid) {
     return Refusal{RefusalReason::invalid, candidate.problem};
   }
-  // A window is too early or too late only if it is so by every clock that it could be meant for.
-  const TimeRange clocks = modules_.clocks_of(candidate.modules, now_);
-  if (candidate.window.end > clocks.end + max_lead + lead_tolerance) {
+  // A window needs one clock, of those that it could be meant for, by which it is neither too early nor too
+  // late. If it falls between two of them, detector time says which it is.
+  const DetectorTime earliest = candidate.window.end - max_lead - lead_tolerance;
+  const DetectorTime clock = modules_.slowest_at(earliest, candidate.modules, now_);
+  if (clock < earliest || (now_ < earliest && candidate.window.end <= clock - config_.buffer)) {
     return Refusal{RefusalReason::invalid,
                    fmt::format("t, after: the window ends more than {:g} s from now", seconds(max_lead))};
   }
@@ -113,7 +115,7 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   if (state.phase != RunPhase::running || state.counts.accepted == max_trigger_number) {
     return Refusal{RefusalReason::no_run, "no run is taking triggers"};
   }
-  return admission_.check(candidate, clocks.begin);
+  return admission_.check(candidate, clock);
 }
 
 /// Under overload most decisions get the same refusal, and passing those on together leaves the thread to the

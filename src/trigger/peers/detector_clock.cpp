@@ -1,10 +1,21 @@
 #include "trigger/peers/detector_clock.h"
 
+#include <algorithm>
+
+#include "format/decision.h"
+
 namespace pluck {
 
 Duration DetectorClock::lead_of(uint32_t readout) const {
   const Duration offset = readouts_[readout].offset.value_or(offset_);
   return clocks_differ(offset, offset_) ? offset - offset_ : 0ns;
+}
+
+bool DetectorClock::rests_on_guess() const {
+  return std::ranges::any_of(readouts_, [this](const Readout& readout) {
+    return !readout.has_answered && readout.offset &&
+           (!is_measured() || std::chrono::abs(*readout.offset - offset_) > max_lead);
+  });
 }
 
 /// What was known of the node's clock stands if it fits any moment since the question. So a slow answer does

@@ -24,6 +24,9 @@ class DetectorClock {
   /// A node's clock less now(), or zero if they agree. Until it has answered, it is taken to have this
   /// host's.
   Duration lead_of(uint32_t readout) const;
+  /// Whether a node that may still answer is taken to have this host's clock, although nothing bears that out
+  /// to within the time by which a window may be announced.
+  bool rests_on_guess() const;
 
   /// The node read its clock at some moment since `asked_at`.
   void note(uint32_t readout, DetectorTime reading, Instant asked_at);

@@ -220,7 +220,8 @@ void ModuleWatch::review_behind(ModuleId id, std::span<Part* const> parts, const
     SampleIndex answerable;
     const auto& modules = readout.last.modules;
     const auto progress = std::ranges::lower_bound(modules, id, {}, &ModuleProgress::module);
-    if (readout.answers > part->stale_answers && progress != modules.end() && progress->module == id) {
+    if (readout.answers > part->stale_answers && !readout.is_cut_off && progress != modules.end() &&
+        progress->module == id) {
       answerable = progress->answerable;
       for (const LinkProgress& link : listed_links(readout, part->links, excluded)) {
         answerable = std::min(answerable, link.answerable);
@@ -271,6 +272,18 @@ TimeRange ModuleWatch::clocks_of(const ModuleList& modules, DetectorTime now) co
     clocks.end = std::max(clocks.end, now + modules_[modules[i].value].most_lead);
   }
   return clocks;
+}
+
+DetectorTime ModuleWatch::slowest_at(DetectorTime time, const ModuleList& modules, DetectorTime now) const {
+  const auto rank = [time](DetectorTime clock) {
+    return std::pair(clock < time, std::chrono::abs(clock - time));
+  };
+  DetectorTime best = now;
+  for (size_t i = 0; clocks_differ_ && i < modules.size(); ++i) {
+    const Module& module = modules_[modules[i].value];
+    best = std::ranges::min({best, now + module.least_lead, now + module.most_lead}, {}, rank);
+  }
+  return best;
 }
 
 Duration ModuleWatch::time_until(DetectorTime time, const ModuleList& modules, DetectorTime now,

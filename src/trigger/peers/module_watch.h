@@ -21,7 +21,10 @@ struct ReadoutState {
   /// Since when it has not answered on any route, once that is longer than a node that works ever takes.
   std::optional<Instant> silent_since;
   bool is_out = false;  ///< Whether it has been silent for so long that records no longer wait for it.
-  Duration lead{};      ///< Its clock less detector time. Zero if they agree.
+  /// It has long been answering the leader, but no builder reaches it. Records wait, since it keeps their
+  /// samples.
+  bool is_cut_off = false;
+  Duration lead{};  ///< Its clock less detector time. Zero if they agree.
 };
 
 /// Why a module cannot deliver all the samples of a window that ends now. Excluded links do not count.
@@ -61,6 +64,8 @@ class ModuleWatch {
 
   /// From the slowest to the fastest of detector time, which is `now`, and these modules' own clocks.
   TimeRange clocks_of(const ModuleList& modules, DetectorTime now) const;
+  /// The slowest of those clocks that has reached `time`, or else the fastest.
+  DetectorTime slowest_at(DetectorTime time, const ModuleList& modules, DetectorTime now) const;
   /// How long it is until these modules have reached `time`. Clocks that are too wrong to deliver it are left
   /// out, so this is never more than Config::longest_lag beyond the `expected` wait.
   Duration time_until(DetectorTime time, const ModuleList& modules, DetectorTime now,

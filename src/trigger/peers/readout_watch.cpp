@@ -95,7 +95,9 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
     ReadoutState& readout = readouts_[node.index];
     claims_.pass_over(node.index, readout.silent_since.has_value());
     readout.lead = clock_.lead_of(node.index);
+    review_cut_off(node.index, now);
   }
+  awaits_clocks_ = clock_.rests_on_guess();
   const Config& config = context_.config;
   claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + round_));
   claims_.review();
@@ -171,6 +173,25 @@ void ReadoutWatch::review_silences(Instant now) {
       }
     }
   }
+}
+
+void ReadoutWatch::review_cut_off(uint32_t readout, Instant now) {
+  const BuilderWatch& builders = context_.builders;
+  const bool seems_cut_off =
+      !readouts_[readout].silent_since && !builders.next_that_reaches(readout, 0) && builders.any_answers();
+  Instant& since = polls_[readout].cut_off_since;
+  since = seems_cut_off ? std::min(since, now) : never;
+  readouts_[readout].is_cut_off = since <= now - time_to_reconnect;
+}
+
+std::vector<uint32_t> ReadoutWatch::cut_off() const {
+  std::vector<uint32_t> readouts;
+  for (const Node& node : nodes_) {
+    if (readouts_[node.index].is_cut_off) {
+      readouts.push_back(node.index);
+    }
+  }
+  return readouts;
 }
 
 /// The builders outlast a takeover, so a new leader need not wait a whole buffer again.

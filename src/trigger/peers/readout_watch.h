@@ -20,11 +20,16 @@ class ReadoutWatch {
   DetectorTime detector_now() const { return clock_.now(); }
   /// Whether that comes from the readout nodes yet, and not from this host's clock.
   bool knows_time() const { return clock_.is_measured(); }
+  /// Whether decisions should wait for a node's first answer, since this host's clock may be far from that
+  /// node's.
+  bool awaits_clocks() const { return awaits_clocks_; }
   const ModuleWatch& modules() const { return modules_; }
   ModuleWatch& modules() { return modules_; }
   /// The links of nodes that have been silent for so long that records no longer wait for them.
   const RangeSet<LinkId>& unreachable() const { return unreachable_; }
   std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }
+  /// The nodes that answer the leader, but that no builder reaches.
+  std::vector<uint32_t> cut_off() const;
 
   /// The leader before this one had logged what it knew until then.
   void take_over(Instant led_until);
@@ -37,12 +42,14 @@ class ReadoutWatch {
   struct Poll {
     Silence silence;
     bool is_due = true;
+    Instant cut_off_since = never;
   };
 
   void review(const RangeSet<LinkId>& excluded);
   void take_turns(Duration elapsed);
   void restart_silences(Instant now);
   void review_silences(Instant now);
+  void review_cut_off(uint32_t readout, Instant now);
   bool was_out_before(uint32_t readout, Instant now) const;
 
   TriggerContext context_;
@@ -56,6 +63,7 @@ class ReadoutWatch {
   DetectorClock clock_;
   ModuleWatch modules_;
   RangeSet<LinkId> unreachable_;
+  bool awaits_clocks_ = true;
   Instant last_review_;
   Instant alone_at_;  ///< When it last heard from no builder.
   Duration round_progress_{};
