@@ -120,6 +120,8 @@ void Inspector::on_listed(std::vector<Disk::File> files,
     }
   }
   listed_ = listed_ || !listing_error_;
+  // The folder is identified by all that is in it.
+  loaded_ = loaded_ && (orders_.is_identified() || to_check_.empty());
 }
 
 void Inspector::discover(const Disk::File& file) {

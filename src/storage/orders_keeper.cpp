@@ -28,6 +28,12 @@ void OrdersKeeper::hear(const StorageOrders& orders) {
 
 bool OrdersKeeper::on_listed(std::span<const Disk::File> files, bool has_new_segments) {
   file_.on_listed(files);
+  // Until a leader has confirmed it, the folder is judged as at a start. Two nodes that share one thus get as
+  // far as stamping it, which settles whose it is.
+  if (is_identified() && !has_obeyed_ && has_new_segments && !file_.is_reading() && file_.found().empty()) {
+    stage_ = Stage::listed;
+    fault_.reset();
+  }
   if (!is_identified()) {
     stage_ = std::max(stage_, Stage::listed);
     return true;

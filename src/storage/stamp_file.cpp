@@ -14,7 +14,8 @@ constexpr std::string_view old_orders_prefix = "orders-";
 void StampFile::on_listed(std::span<const Disk::File> files) {
   listed_.clear();
   for (const Disk::File& file : files) {
-    if (file.name == writing_) {
+    // An empty stamp may be on its way: another node, or whoever copies files here, is about to write it.
+    if (file.name == writing_ || (file.size == 0 && file.name.starts_with(stamp_prefix))) {
       continue;
     }
     if (file.name.starts_with(stamp_prefix) || file.name.starts_with(old_orders_prefix)) {

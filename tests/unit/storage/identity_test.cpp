@@ -108,6 +108,34 @@ TEST(Identity, AFolderThatIsExchangedUnderARunningNodeIsRefused) {
   }
 }
 
+TEST(Identity, AStampThatIsFirstListedWhileEmptyCountsOnceItIsWritten) {
+  SimulatedStorage storage;
+  const auto is_stamp = [](const auto& file) { return file.first.starts_with("stamp"); };
+  const auto [name, stamp] = *std::ranges::find_if(storage.disks[0].files, is_stamp);
+  storage.disks[1].files[name] = {};
+  storage.loop.run_for(2s);
+  EXPECT_TRUE(storage.disks[1].files.contains(name)) << "its writer may be at work";
+  storage.disks[1].files[name] = stamp;
+  storage.loop.run_for(2s);
+  EXPECT_THAT(storage.report(1).alarms, Contains(HasSubstr("belongs to storage-0")));
+}
+
+TEST(Identity, PagesThatTurnUpBeforeAnyLeaderAreJudgedAsAtAStart) {
+  for (const uint64_t era : {1, 2}) {
+    SimDisk::Files pages = folder_of(lineage_of(era));
+    std::erase_if(pages, [](const auto& file) { return !file.first.starts_with("pages"); });
+    SimulatedStorage storage;
+    storage.network.cut(storage.leader->world.self(), storage.id(0));
+    storage.restart(0, [](SimDisk& disk) { disk.wipe(); });
+    storage.loop.run_for(2s);
+    storage.disks[0].roll_back(pages);
+    storage.loop.run_for(2s);
+    storage.network.heal();
+    storage.loop.run_for(10s);
+    EXPECT_EQ(storage.report(0).alarms.empty(), era == 1);
+  }
+}
+
 TEST(Identity, AFolderThatHasLostItsStampIsKnownByItsNewestPage) {
   for (const uint64_t era : {1, 2}) {
     SimulatedStorage storage("ab");
