@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from checker.detector import Detector
 from harness import blobs
 from harness.client import decision
 from harness.cluster import json_lines
@@ -237,10 +238,13 @@ def test_packs_that_vanish_while_the_cluster_is_down_raise_an_alarm_until_they_a
     cluster.check()
 
 
-def test_a_page_that_is_out_of_reach_is_no_hole_and_holds_up_only_its_own_retry(cluster):
+def test_a_page_that_is_out_of_reach_is_no_hole_and_holds_up_only_its_own_retry(running):
     """The one node that still has the page is frozen."""
+    cluster = running(detector=Detector(buffer_s=3))
     lines = take_run(cluster, 4)
-    page = blobs.page_with(cluster, "key-002")
+    # Every eighth page has the catalog of those before it, so their retries need it too.
+    candidates = (blobs.page_with(cluster, line["key"]) for line in lines[1:])
+    page = next(each for each in candidates if each.page % 8 != 0)
     holder = next(
         name for name in cluster.names("storage") if cluster.folder(name) in page.places[0][0].parents
     )

@@ -119,6 +119,7 @@ def test_the_folder_of_a_cluster_that_has_released_a_run_deletes_nothing(small):
     restart = cluster.kill("storage-2")
     cluster.wipe("storage-2")
     restart()
+    cluster.wait_until_healthy()
     cluster.wait_for_two_copies()
     assert_whole(cluster, 1, records)
     assert cluster.alarms_of("storage-2") == []

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import errno
 import os
 import shutil
 import socket
@@ -290,8 +291,13 @@ def is_complete(cluster, begin, end):
 
 
 def delete_rings(cluster):
-    for folder in cluster.shared_memory:
-        shutil.rmtree(folder / "rings")
+    """Nodes that notice it make new files there at once, and those stay."""
+    roots = [folder / "rings" for folder in cluster.shared_memory]
+    for path in sorted([*roots, *(path for root in roots for path in root.rglob("*"))], reverse=True):
+        try:
+            path.rmdir() if path.is_dir() and not path.is_symlink() else path.unlink()
+        except OSError as error:
+            assert error.errno == errno.ENOTEMPTY
 
 
 def test_a_ring_writer_goes_on_after_down_and_up(running):

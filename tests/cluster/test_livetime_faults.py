@@ -50,6 +50,7 @@ def test_a_leader_that_dies_while_busy_leaves_none_of_that_time_live(running):
         load.clients[0].wait_for("refused")
         refused = now()
         time.sleep(0.25)
+        assert cluster.results(decision("still busy")) == ["busy"]  # So the leader has served until now.
         restart = cluster.fail("kill", *triggers, pids=pids)
         resume()
         time.sleep(0.5)
