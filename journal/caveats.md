@@ -35,6 +35,7 @@ settings. A caveat may stand only if the samples or the evidence no longer exist
 | storage | A version 1 run that lost its start is read with the configured settings | Its own are gone |
 | storage | A hole may claim more than it held | The answer is then `unknown`, which is never wrong |
 | storage | `storage_dirs` that all lie on one disk go on under an alarm | There is no second disk |
+| livetime | Up to 1 s before a leader's death counts as dead, and a short stall's only report may die with it | The leader's last moments are in no log; see [live time](livetime.md) |
 | clocks | A link far behind, or over 100 ms ahead, is listed as missing | Its samples' true times are unknown, and every wait must end |
 | links | A wrong timestamp that looks just like a loss or a delay | See [real links](real-links.md#wrong-timestamps) |
 | links | Packets that are lost, or come while the link process restarts | UDP does not send them again |
@@ -56,6 +57,7 @@ settings. A caveat may stand only if the samples or the evidence no longer exist
 | commands, clients | `submit` and `run stop` wait without a limit | They wait for accepted triggers, which are safe meanwhile. `--timeout` ends a `submit`. |
 | clients | In C++ the busy state stops coming without a leader | A source that saw `leaderless` would pass over decisions that a retry saves |
 | clients | A forked process cannot use its parent's submitter | It gets an error that says so |
+| operating | An exclusion applies to what is fetched after it, whatever the window's time | That is how it frees waiting triggers, and records list it |
 | operating | At most 1,000 runs start while under three storage nodes take pages | It is a refusal with a remedy |
 | operating | In a restore, one folder that is left newer wins over the restored ones | That looks like two rolled-back disks, and going on from the newer loses nothing |
 | configuration | A start after `down` on every host takes the file as it is | That is how a file is changed |
