@@ -4,6 +4,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_future.hpp>
 #include <map>
+#include <random>
 #include <thread>
 
 #include "blob/blob_store.h"
@@ -16,7 +17,18 @@ namespace pluck {
 /// network that only notes what is sent.
 class InstantCluster final : public World, public BlobStore, public Register {
  public:
-  static constexpr Duration delay = 3ms;
+  /// The means. Each call takes between half and one and a half times as long.
+  struct Delays {
+    double store_ms = 3;
+    double swap_ms = 3;
+  };
+  struct Counts {
+    uint64_t pages = 0;
+    uint64_t page_bytes = 0;
+    uint64_t swaps = 0;
+  };
+
+  explicit InstantCluster(Delays delays) : delays_(delays) {}
 
   Instant now() const override { return now_; }
   DetectorTime clock() const override { return DetectorTime{now_.time_since_epoch()}; }
@@ -35,9 +47,10 @@ class InstantCluster final : public World, public BlobStore, public Register {
   Instant step() override { return never; }
   void put(const BlobLabel& /*label*/, std::vector<Bytes> parts, std::function<void(BlobRef)> done) override {
     for (const Bytes& part : parts) {
-      bytes_put_ += part.size();
+      counts_.page_bytes += part.size();
     }
-    after(delay, std::bind_front(std::move(done), new_blob()));
+    ++counts_.pages;
+    after(about(delays_.store_ms), std::bind_front(std::move(done), new_blob()));
   }
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                 std::function<void(bool)> on_third) override {
@@ -59,10 +72,11 @@ class InstantCluster final : public World, public BlobStore, public Register {
 
   void read(Callback /*done*/) override {}
   void swap(std::string /*expected*/, std::string /*desired*/, Callback done) override {
-    after(delay, std::bind_front(std::move(done), Reply{Reply::Outcome::swapped}));
+    ++counts_.swaps;
+    after(about(delays_.swap_ms), std::bind_front(std::move(done), Reply{Reply::Outcome::swapped}));
   }
 
-  uint64_t bytes_put() const { return bytes_put_; }
+  Counts take_counts() { return std::exchange(counts_, {}); }
   BlobRef new_blob() { return {.id = {1, ++serial_}, .size = 1}; }
   void after(Duration wait, std::function<void()> event) { events_.emplace(now_ + wait, std::move(event)); }
   std::vector<std::pair<Peer, Message>> take_sent() { return std::exchange(sent_, {}); }
@@ -85,9 +99,15 @@ class InstantCluster final : public World, public BlobStore, public Register {
   }
 
  private:
+  Duration about(double ms) {
+    return from_seconds(ms / 1e3 * std::uniform_real_distribution(0.5, 1.5)(jitter_));
+  }
+
+  Delays delays_;
+  std::mt19937_64 jitter_{std::mt19937_64::default_seed};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Instant now_{std::chrono::days{20'000}};
   uint64_t serial_ = 0;
-  uint64_t bytes_put_ = 0;
+  Counts counts_;
   std::multimap<Instant, std::function<void()>> events_;
   std::vector<std::pair<Peer, Message>> sent_;
   std::vector<std::function<void()>> offloaded_;

@@ -55,8 +55,9 @@ struct HotRegion {
 
 class Rig {
  public:
-  Rig(const Config& config, double host_bytes_per_second)
-      : builders_(cluster_, config),
+  Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays)
+      : cluster_(delays),
+        builders_(cluster_, config),
         leader_({cluster_, cluster_, cluster_, builders_, config, config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config) {
@@ -87,15 +88,20 @@ class Rig {
                                         : std::bind_front(&Traffic::next, traffic));
     }
     busy_ = longest_ = {};
+    keep_bytes_ = 0;
+    cluster_.take_counts();
     for (int64_t turn = 0; turn < spec.length / tick; ++turn) {
       deliver(turn % clients, batch_of(shards[turn % clients]));
       run_tick();
     }
+    const InstantCluster::Counts log = cluster_.take_counts();
+    const uint64_t records = std::max<uint64_t>(saved_, 1);
     fmt::print("{} offered, {} saved, {} ns of the thread and {} bytes of log for each; longest step {} us\n",
-               offered_, saved_, busy_.count() / std::max<uint64_t>(saved_, 1),
-               cluster_.bytes_put() / std::max<uint64_t>(saved_, 1), longest_ / 1us);
+               offered_, saved_, busy_.count() / records, log.page_bytes / records, longest_ / 1us);
     fmt::print("{} jobs; {} refused, the last at {:.2f} s; longest wait {:.3f} s\n", jobs_, refused_,
                seconds(last_refusal_), seconds(longest_wait_));
+    fmt::print("{} pages, {} swaps and {} bytes of Keeps; mean wait {:.1f} ms\n", log.pages, log.swaps,
+               keep_bytes_, 1e3 * seconds(total_wait_) / static_cast<double>(records));
   }
 
  private:
@@ -145,6 +151,7 @@ class Rig {
     }
     cluster_.do_offloaded_work();
     for (const auto& [peer, message] : cluster_.take_sent()) {
+      keep_bytes_ += message.kind == Keep::kind ? message.body.size() : 0;
       dispatch<AskBuilder, Job, Keep, Answers>(message, [&](const auto& body) {
         if (!is_lost(peer)) {
           answer(peer, body);
@@ -182,6 +189,7 @@ class Rig {
     saved_ += answers.saved.size();
     for (const SavedAnswer& saved : answers.saved) {
       longest_wait_ = std::max(longest_wait_, cluster_.now() - sent_at_[saved.tag]);
+      total_wait_ += cluster_.now() - sent_at_[saved.tag];
     }
     for (const RefusedAnswer& refused : answers.refused) {
       refused_ += refused.tags.size();
@@ -197,7 +205,9 @@ class Rig {
   Instant start_;
   std::vector<Instant> sent_at_;  ///< By tag.
   Duration longest_wait_{};
+  Duration total_wait_{};
   Duration last_refusal_{};
+  uint64_t keep_bytes_ = 0;
   uint64_t jobs_ = 0;
   uint64_t refused_ = 0;
   Duration busy_{};
@@ -253,6 +263,9 @@ int main(int count, char** arguments) {
   app.add_option("--hosts", host_count)->check(CLI::Range(10, 150))->needs(hosts);
   bool loses_a_host = false;
   app.add_flag("--lose-host", loses_a_host, "One host dies after a second")->needs(hosts);
+  pluck::InstantCluster::Delays delays;
+  app.add_option("--store-ms", delays.store_ms, "The mean time to store a page")->check(CLI::PositiveNumber);
+  app.add_option("--swap-ms", delays.swap_ms, "The mean time of a swap in etcd")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, count, arguments);
   spec.mix = static_cast<pluck::Mix>(std::ranges::find(pluck::mix_names, mix) - pluck::mix_names.begin());
   spec.length = pluck::from_seconds(seconds);
@@ -264,5 +277,5 @@ int main(int count, char** arguments) {
   const pluck::Config config = host_mb_s > 0
                                    ? pluck::full_config(host_count)
                                    : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
-  pluck::Rig(config, 1e6 * host_mb_s).play(spec, hot, loses_a_host);
+  pluck::Rig(config, 1e6 * host_mb_s, delays).play(spec, hot, loses_a_host);
 }
