@@ -30,12 +30,14 @@ def test_links_that_follow_their_host_back_need_not_wait_for_the_used_times_to_p
     time.sleep(14)
     stepped_at = now()
     clock.set(-14)
-    # The rings kept the last 1.5 s before the step, so an earlier window is complete only if it was taken again.
+    # The rings kept the last 1.5 s, so an earlier window is complete only if it was taken again.
     assert first_complete(cluster, 14 * SECOND)["end"] < stepped_at - 2 * SECOND
     cluster.stop_run()
 
 
-def test_a_link_process_that_restarts_while_its_hosts_clock_is_back_goes_on(configured, hardware):
+def test_a_link_process_that_restarts_while_its_hosts_clock_is_back_goes_on(
+    configured, hardware
+):  # noqa: F811
     cluster = configured(detector=DETECTOR, settings={"links.source": "udp"})
     clock = start_on_one_clock(cluster, ["link", "readout", "trigger"])
     hardware(cluster)

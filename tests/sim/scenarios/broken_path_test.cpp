@@ -44,6 +44,23 @@ TEST_P(Scenario, ABuilderThatHasLostAReadoutNodeGetsOnlyJobsThatItCanDo) {
   EXPECT_GT(jobs_for(module(0)), 0);
 }
 
+TEST_P(Scenario, AReadoutNodeThatOnlyTheLeaderReachesKeepsItsSamplesAndCostsNoJobs) {
+  Trial& trial = begin(small_config({.readouts = 2}));
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    trial.faults.cut(builder.id, trial.node(Role::readout, 1).id, 1h);
+  }
+  const Attempt& waiting = accepted(trial.submit(decision()));
+  trial.run_for(15s);
+  EXPECT_EQ(answered(trial.submit(decision(module(0))), 200ms).complete, true);
+  const auto jobs = std::make_shared<int>();
+  trial.faults.ambush(Job::kind, [=](NodeId /*from*/, NodeId /*to*/) { ++*jobs; });
+  trial.run_for(5s);
+  EXPECT_EQ(*jobs, 0);
+  EXPECT_TRUE(waiting.is_open());
+  trial.faults.heal();
+  EXPECT_EQ(answered(waiting, 5s).complete, true);
+}
+
 TEST_P(Scenario, ClaimsGetRoundACutBetweenTheLeaderAndAReadoutNode) {
   Config config = small_config({.readouts = 2, .builders = 3});
   config.buffer = 500ms;
