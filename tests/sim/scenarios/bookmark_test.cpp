@@ -142,6 +142,19 @@ TEST_P(Bookmarked, ACleanEndOnANodeThatStayedAwayHidesNoLaterRecord) {
   salvager->salvage();
 }
 
+/// The end lasts through that page, so no orders tell of it.
+TEST_P(Bookmarked, ACleanEndOnANodeThatStayedAwayHidesNoLaterCommand) {
+  start();
+  carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
+  go_down();
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  carry_out(SetExcluded{{LinkId{0}, LinkId{1}}, true});
+  trial->run_for(bookmark_lag);
+  wipe_disks(*trial, {first, second}, Bookmarks::kept);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("storage-0 is empty"));
+  salvager->salvage();
+}
+
 TEST_P(Bookmarked, FoldersThatAreEmptiedUnderRunningNodesAreNoWitnesses) {
   start();
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
