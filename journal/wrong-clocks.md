@@ -65,8 +65,8 @@ One name needs one sample only while a trigger needs it, and the node knows that
 have arrived and the log and live time have the step. Those samples are lost: until then nobody knows that the first ones are not wanted.
 After a step within the ring nothing is reused, since late decisions may still mean the first samples, and every window has samples.
 
-The allowance for a link that keeps its own time now lies in the rings' memory, so a restarted link process has it. A link that was silent during the step
-gets none, and neither does one that was always ahead. Its host has two clocks that disagree, and no evidence of which is right.
+The allowance for a link that keeps its own time now lies in the rings' memory, so a restarted link process has it. A pause of a UDP link at the step
+is added by the steady clock. A link whose process was down at the step gets none, and neither does one that was always ahead. Its host has two clocks that disagree, and no evidence of which is right.
 
 ## Windows that no clock fits
 

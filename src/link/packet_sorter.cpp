@@ -1,6 +1,7 @@
 #include "link/packet_sorter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pluck {
 namespace {
@@ -32,7 +33,8 @@ PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index
       scratch_(geometry_.frame_bytes()) {}
 
 void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
-  const SampleIndex limit = writer_.limit(range.end, moment.clock);
+  const SampleIndex limit =
+      writer_.limit(range.end, moment.clock, moment.now - std::exchange(added_at_, moment.now));
   if (range.end > limit) {
     writer_.count_dropped(LinkCount::samples_early, range, moment.clock);
     return;

@@ -97,6 +97,7 @@ class PacketSorter {
   uint64_t held_bytes_ = 0;
   std::array<SampleRange, 3> latest_{};  ///< The last packets to come, the newest first.
   Instant latest_at_;
+  Instant added_at_;                ///< Of the last packet, whatever became of it.
   std::vector<std::byte> scratch_;  ///< One frame.
 };
 

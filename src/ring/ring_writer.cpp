@@ -82,7 +82,7 @@ void RingWriter::count_passed(SampleRange range, DetectorTime now) {
   }
 }
 
-SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now) {
+SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now, Duration pause) {
   const auto limit_at = [&](DetectorTime host_time) {
     return geometry_.sample_from(std::min(host_time + clock_offset_ + max_link_clock_lead, end_of_time));
   };
@@ -91,7 +91,7 @@ SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now) {
   Duration set_back = std::clamp(Duration{history_->set_back_ns.load(std::memory_order_relaxed)}, 0ns,
                                  end_of_time.time_since_epoch() / 4);
   if (before - now > max_link_clock_lead / 2 && std::chrono::abs(before - on_time_at_) < recently) {
-    set_back += before - now;
+    set_back += before - now + pause;
   }
   SampleIndex end = limit_at(now);
   if (offered > end) {

@@ -40,7 +40,8 @@ class RingWriter {
   void skip(SampleRange range, DetectorTime now);
 
   /// The first sample that is too far ahead to be written. `offered` is the end of what the link has sent.
-  SampleIndex limit(SampleIndex offered, DetectorTime now);
+  /// `pause` is the time since the last call by the steady clock, which hides that much of a step of `now`.
+  SampleIndex limit(SampleIndex offered, DetectorTime now, Duration pause = {});
 
   /// The writer keeps the counts of samples. A source adds what only it can see, such as damaged packets.
   LinkHealth& health() { return *ring_.health_; }

@@ -35,9 +35,7 @@ def test_links_that_follow_their_host_back_need_not_wait_for_the_used_times_to_p
     cluster.stop_run()
 
 
-def test_a_link_process_that_restarts_while_its_hosts_clock_is_back_goes_on(
-    configured, hardware
-):  # noqa: F811
+def test_a_link_process_may_restart_while_its_hosts_clock_is_back(configured, hardware):  # noqa: F811
     cluster = configured(detector=DETECTOR, settings={"links.source": "udp"})
     clock = start_on_one_clock(cluster, ["link", "readout", "trigger"])
     hardware(cluster)

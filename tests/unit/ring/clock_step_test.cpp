@@ -35,6 +35,12 @@ TEST_F(ClockStep, ANewWriterGoesOnWithALinkThatKeepsItsOwnTime) {
   EXPECT_EQ(ring(0).written(), t0 + 704);
 }
 
+TEST_F(ClockStep, ALinkThatPausedDuringTheStepGoesOn) {
+  RingWriter writer(layout, memory, 0);
+  writer.write(t0, true_samples(config, LinkId{0}, at(0, 64)), time_at(64));
+  EXPECT_EQ(writer.limit(t0 + 5064, time_at(5064 - hour), 5s), t0 + 5164);
+}
+
 TEST_F(ClockStep, AStrayTimestampFromLongAgoDoesNotEndTheAllowance) {
   set_host_back_under_link();
   RingWriter(layout, memory, 0).limit(t0 - 2 * hour, time_at(128 - hour));
