@@ -63,6 +63,9 @@ The leader claims three times the need whenever that passes half of the claim, a
 A node measures its disk at each change, and after writing a quarter of what it keeps. Under a steady load the leader thus hears
 of a full disk before it has promised more than is allocated. With 150 hosts each keeps about a 70th of the claim.
 
+At first each change of the claim went to every node, and a burst on the simulated full detector cost the leader 3.3 messages a trigger, against 1.9.
+A node's amount is now rounded up to a power of two, and only a change of that is sent at once: 2.3.
+
 Three cases are left, and in each the triggers wait with their samples. A burst can outrun the allocation only if every disk that
 could take it is filled at a stroke in the same quarter second, since a program that merely writes must first get through the reserve. Root's reserve
 needs a data disk with reserved blocks, a filler that runs as root, and one so fast, or a cluster so stalled, that triggers are still unsaved

@@ -1,6 +1,7 @@
 #include "blob/assured_room.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <vector>
 
@@ -47,7 +48,7 @@ uint64_t room_to_keep(std::span<const NodeRoom> nodes, uint64_t bytes) {
       return NodeRoom{node.domain, std::min(node.bytes, each)};
     });
     if (assured_room(kept) >= goal) {
-      return each;
+      return std::min(std::bit_ceil(each), bytes);
     }
   }
   return bytes;

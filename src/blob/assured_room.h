@@ -19,7 +19,8 @@ struct NodeRoom {
 uint64_t assured_room(std::span<const NodeRoom> nodes);
 
 /// How many bytes each node has to keep for itself, or all of its room if that is less, so that `bytes` of
-/// packs stay assured when all other room is gone.
+/// packs stay assured when all other room is gone. It is rounded up, so that it changes far less often than
+/// `bytes`.
 uint64_t room_to_keep(std::span<const NodeRoom> nodes, uint64_t bytes);
 
 }  // namespace pluck

@@ -197,10 +197,11 @@ uint64_t StorageView::free_bytes() const {
 
 void StorageView::keep_room(uint64_t bytes) {
   const bool has_changed = std::exchange(bytes_to_keep_, bytes) != bytes;
+  const uint64_t wanted_before = to_keep_.front().wanted;
   if (has_changed || (bytes > 0 && world_.now() >= next_keeping_review_)) {
     review_keeping();
   }
-  if (!has_changed) {
+  if (!has_changed || to_keep_.front().wanted == wanted_before) {
     return;
   }
   for (const StorageId node : all_) {
