@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Measures the path from the rings to two synced copies, in GB of the union for each CPU-second.
 
-The seconds are those of the readout nodes, builders and storage nodes. Each trial plays `bulk` into a new `deep`
-cluster on this machine, and verifies every record. The builds take turns. It needs 28 GB of /dev/shm.
+The seconds are those of the readout nodes, builders and storage nodes. Each trial plays `bulk` into a new
+`deep` cluster on this machine, and verifies every record. The builds take turns. It needs 28 GB of /dev/shm.
 """
 
 import argparse
