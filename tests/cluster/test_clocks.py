@@ -6,7 +6,7 @@ import time
 import pytest
 
 from checker.detector import SECOND
-from harness.disks import preloading
+from harness.disks import compiled, preloading
 
 
 def skewed(seconds):
@@ -14,7 +14,7 @@ def skewed(seconds):
     if not libraries:
         pytest.skip("shifting a clock needs libfaketime")
     return {
-        **preloading(libraries[0]),
+        **preloading(compiled("true_timers"), libraries[0]),
         "FAKETIME": f"{seconds:+}",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",

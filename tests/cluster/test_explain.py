@@ -44,7 +44,9 @@ def test_a_late_trigger_and_a_slow_readout_node_are_told_apart(running):
     cluster.submit(window("late", now() - 3200 * MS, now() - SECOND))
     late = explain(cluster, "late")
     assert "late_trigger" in causes(late["delays"])
-    assert [(loss["reason"], loss["cause"]) for loss in late["missing"]] == [("overwritten", "late_trigger")]
+    # The ring may move on between one link and the next, and each then has a loss of its own.
+    lost = sorted((link, loss["reason"], loss["cause"]) for loss in late["missing"] for link in loss["links"])
+    assert lost == [(0, "overwritten", "late_trigger"), (1, "overwritten", "late_trigger")]
 
     resume = cluster.pause("readout-1")
     cluster.submit(decision("slow", now() + 500 * MS, send=now(), modules=[0, 7]))

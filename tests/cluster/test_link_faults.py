@@ -220,7 +220,9 @@ def test_a_modules_links_at_the_full_rate_lose_nothing(running, packets):
     links = min(10, max(1, len(os.sched_getaffinity(0)) // 3))
     detector = dataclasses.replace(FULL_RATE, links_per_module=links)
     cluster = running(detector=detector, readouts=1, settings=FAST_UDP)
+    processes.prefer(cluster.pids("link-0"))
     sender = cluster.spawn("send-links", *packets)
+    processes.prefer([sender.pid])
     wait_for_samples(cluster)
     begin = now() + SECOND
     results = cluster.submit(

@@ -1,10 +1,13 @@
 """Disks that fill up, fail, or lose their power."""
 
+import atexit
 import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import os
+import shutil
 import struct
 import subprocess
 import tempfile
@@ -145,10 +148,20 @@ def stored_bytes(folder):
     return sum(eventually(measure, f"{folder} to hold still"))
 
 
-def preloading(library):
-    """The environment that loads a library into a node, also where that has a sanitizer."""
+@functools.cache
+def compiled(name):
+    """The library that is made from this source file of the harness. It lasts as long as this process."""
+    folder = Path(tempfile.mkdtemp(prefix="pluck-library-"))
+    atexit.register(shutil.rmtree, folder)
+    library, source = folder / f"{name}.so", Path(__file__).with_name(f"{name}.cpp")
+    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
+    return library
+
+
+def preloading(*libraries):
+    """The environment that loads libraries into a node, also where that has a sanitizer."""
     return {
-        "LD_PRELOAD": str(library),
+        "LD_PRELOAD": ":".join(map(str, libraries)),
         "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0",
     }
 
@@ -157,10 +170,8 @@ class FailingDisk:
     """Start a node with `env`, and its disk fails on demand: see failing_disk.cpp."""
 
     def __init__(self, folder):
-        library, self._switches = folder / "failing_disk.so", folder
-        source = Path(__file__).with_name("failing_disk.cpp")
-        subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
-        self.env = {**preloading(library), "FAILING_DISK_SWITCHES": str(folder)}
+        self._switches = folder
+        self.env = {**preloading(compiled("failing_disk")), "FAILING_DISK_SWITCHES": str(folder)}
 
     @contextlib.contextmanager
     def fault(self, name):

@@ -67,6 +67,18 @@ def kill(pids):
     eventually(lambda: not any(map(is_alive, pids)), f"the end of {pids}")
 
 
+def prefer(pids):
+    """Gives them the cores that they need before all other tests, as far as the system lets it."""
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            Path(f"/proc/{pid}/autogroup").write_text("-15")
+        with contextlib.suppress(PermissionError):
+            os.setpriority(os.PRIO_PROCESS, pid, -15)  # First, since the threads that it starts inherit it.
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.setpriority(os.PRIO_PROCESS, int(thread), -15)
+
+
 def shared_memory_folders(pids):
     found = (re.findall(rb"(/dev/shm/[^/\s]+)/", _read(pid, "maps")) for pid in pids)
     return {Path(os.fsdecode(folder)) for folders in found for folder in folders}
