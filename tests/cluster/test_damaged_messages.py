@@ -1,13 +1,10 @@
 """A message that is damaged between two nodes, in a way that TCP does not notice, changes no record."""
 
-import subprocess
-from pathlib import Path
-
 import pytest
 
 from checker.records import check_record
 from harness.client import decision
-from harness.disks import preloading
+from harness.disks import compiled, preloading
 from harness.waiting import now
 
 JOB, JOB_DONE = 30, 31
@@ -15,10 +12,8 @@ JOB, JOB_DONE = 30, 31
 
 @pytest.mark.parametrize("sender, kind", [("trigger", JOB), ("builder", JOB_DONE)])
 def test_a_damaged_job_or_report_is_never_saved(configured, tmp_path, sender, kind):
-    library, switch = tmp_path / "damaged_message.so", tmp_path / "damage"
-    source = Path(__file__).parent / "harness" / "damaged_message.cpp"
-    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
-    env = {**preloading(library), "DAMAGED_KIND": str(kind), "DAMAGE_SWITCH": str(switch)}
+    switch = tmp_path / "damage"
+    env = {**preloading(compiled("damaged_message")), "DAMAGED_KIND": str(kind), "DAMAGE_SWITCH": str(switch)}
     cluster = configured()
     for name in cluster.nodes():
         cluster.start(name, env=env if name.startswith(sender) else None)

@@ -1,12 +1,10 @@
 """Hosts that have names, and a name server that is slow, away or ambiguous."""
 
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
-from harness.disks import preloading
+from harness.disks import compiled, preloading
 from harness.layout import THREE_SERVERS
 
 
@@ -16,15 +14,13 @@ def named(configured, tmp_path, monkeypatch):
 
     def make(*other_addresses):
         cluster = configured(hosts=THREE_SERVERS, isolated=True)
-        library, source = tmp_path / "slow_names.so", Path(__file__).parent / "harness" / "slow_names.cpp"
-        subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
         text = cluster.config.read_text()
         for host in THREE_SERVERS:
             address = cluster.layout.addresses()[host]
             (tmp_path / f"{host}.test").write_text("\n".join([*other_addresses, address]))
             text = text.replace(f'"{address}"', f'"{host}.test"')
         cluster.config.write_text(text)
-        for name, value in {**preloading(library), "TEST_NAMES": str(tmp_path)}.items():
+        for name, value in {**preloading(compiled("slow_names")), "TEST_NAMES": str(tmp_path)}.items():
             monkeypatch.setenv(name, value)
         cluster.up()
         cluster.start_run()

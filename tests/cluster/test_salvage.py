@@ -3,14 +3,12 @@
 import re
 import shutil
 import struct
-import subprocess
-from pathlib import Path
 
 import pytest
 
 from harness import blobs
 from harness.client import decision
-from harness.disks import preloading
+from harness.disks import compiled, preloading
 from harness.folders import back_up, put_in_place
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
@@ -225,12 +223,9 @@ def test_folders_that_were_copied_one_after_another_in_a_run_start(cluster):
 
 @pytest.mark.parametrize("repaired", [True, False], ids=["repaired", "found at the start"])
 def test_a_bad_block_in_a_log_file_does_not_stop_a_cold_start(cluster, repaired):
-    library = cluster.root / "bad_block.so"
-    source = Path(__file__).parent / "harness" / "bad_block.cpp"
-    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
     fill(cluster)
     file = max(cluster.folder("storage-0").rglob("pages-*"), key=lambda each: each.stat().st_size)
-    env = {**preloading(library), "BAD_BLOCK_FILE": str(file)}
+    env = {**preloading(compiled("bad_block")), "BAD_BLOCK_FILE": str(file)}
     if repaired:
         cluster.kill("storage-0")
         cluster.start("storage-0", env=env)

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness.disks import preloading
+from harness.disks import compiled, preloading
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 from test_configuration import assert_all_modules_are_saved, min_charge_is_nine
@@ -82,11 +82,9 @@ def test_a_takeover_while_the_hosts_go_down_keeps_the_clean_end(running):
     assert cluster.objects("list", "--run", 1) == records
 
 
-def test_etcd_needs_no_name_server_where_a_host_s_name_means_loopback(configured, tmp_path):
+def test_etcd_needs_no_name_server_where_a_host_s_name_means_loopback(configured):
     """The etcd program cannot look these names up at all."""
     cluster = configured(hosts=THREE_SERVERS, isolated=True)
-    library, source = tmp_path / "slow_names.so", Path(__file__).parent / "harness" / "slow_names.cpp"
-    subprocess.run(["g++", "-std=c++20", "-shared", "-fPIC", "-o", library, source], check=True)
     addresses = cluster.layout.addresses()
     options = {}
     for host in THREE_SERVERS:
@@ -94,7 +92,11 @@ def test_etcd_needs_no_name_server_where_a_host_s_name_means_loopback(configured
         for named in "abc":
             file.write_text(file.read_text().replace(f'"{addresses[named]}"', f'"{named}.test"'))
             (file.parent / f"{named}.test").write_text("127.0.1.1" if named == host else addresses[named])
-        names = {**preloading(library), "TEST_NAMES": str(file.parent), "PLUCK_CONFIG": str(file)}
+        names = {
+            **preloading(compiled("slow_names")),
+            "TEST_NAMES": str(file.parent),
+            "PLUCK_CONFIG": str(file),
+        }
         options[host] = {"host": host, "env": names}
         cluster.pluck("up", "--detach", "--host", host, **options[host])
     cluster.wait_until_healthy()

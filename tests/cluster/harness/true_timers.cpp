@@ -1,5 +1,6 @@
-// Preloaded before libfaketime, which shifts every absolute time that is given to timerfd_settime, even on the
-// monotonic clock. Asio says "at once" by such a time, so a node would now and then sleep through its timer.
+// Preloaded before libfaketime, which shifts every absolute time that is given to timerfd_settime, even on
+// the monotonic clock. Asio says "at once" by such a time, so a node would now and then sleep through its
+// timer.
 #include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
