@@ -76,6 +76,7 @@ class InstantCluster final : public World, public BlobStore, public Register {
     after(about(delays_.swap_ms), std::bind_front(std::move(done), Reply{Reply::Outcome::swapped}));
   }
 
+  const Counts& counts() const { return counts_; }
   Counts take_counts() { return std::exchange(counts_, {}); }
   BlobRef new_blob() { return {.id = {1, ++serial_}, .size = 1}; }
   void after(Duration wait, std::function<void()> event) { events_.emplace(now_ + wait, std::move(event)); }

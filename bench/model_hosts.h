@@ -21,8 +21,8 @@ class ModelHosts {
         bytes_per_second_(bytes_per_second),
         free_at_(config.nodes_of(Role::readout).size()) {}
 
-  /// From now on the first host answers nothing.
-  void lose_first_host() { is_first_lost_ = true; }
+  /// While it is lost, the first host answers nothing.
+  void lose_first_host(bool is_lost) { is_first_lost_ = is_lost; }
   bool is_lost(uint32_t host) const { return is_first_lost_ && host == 0; }
 
   /// The packs have a size if they are to be stored, and no names.

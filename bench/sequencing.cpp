@@ -53,6 +53,14 @@ struct HotRegion {
   }
 };
 
+/// The most by which a count has grown in a tenth of a second.
+struct Peak {
+  uint64_t before = 0;
+  uint64_t most = 0;
+
+  void end_tenth(uint64_t count) { most = std::max(most, count - std::exchange(before, count)); }
+};
+
 class Rig {
  public:
   Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays)
@@ -76,9 +84,10 @@ class Rig {
     }
   }
 
-  void play(const TrafficSpec& spec, const HotRegion& hot, bool loses_a_host) {
-    if (loses_a_host) {
-      cluster_.after(1s, [this] { hosts_.value().lose_first_host(); });
+  void play(const TrafficSpec& spec, const HotRegion& hot, std::optional<Duration> outage) {
+    if (outage) {
+      cluster_.after(1s, [this] { hosts_.value().lose_first_host(true); });
+      cluster_.after(1s + *outage, [this] { hosts_.value().lose_first_host(false); });
     }
     start_ = cluster_.now();
     std::vector<Source> shards;
@@ -90,9 +99,19 @@ class Rig {
     busy_ = longest_ = {};
     keep_bytes_ = 0;
     cluster_.take_counts();
+    Peak records_peak;
+    Peak jobs_peak;
+    Peak log_peak;
+    Peak keeps_peak;
     for (int64_t turn = 0; turn < spec.length / tick; ++turn) {
       deliver(turn % clients, batch_of(shards[turn % clients]));
       run_tick();
+      if ((turn + 1) % (100ms / tick) == 0) {
+        records_peak.end_tenth(saved_);
+        jobs_peak.end_tenth(jobs_);
+        log_peak.end_tenth(cluster_.counts().page_bytes);
+        keeps_peak.end_tenth(keep_bytes_);
+      }
     }
     const InstantCluster::Counts log = cluster_.take_counts();
     const uint64_t records = std::max<uint64_t>(saved_, 1);
@@ -102,6 +121,8 @@ class Rig {
                seconds(last_refusal_), seconds(longest_wait_));
     fmt::print("{} pages, {} swaps and {} bytes of Keeps; mean wait {:.1f} ms\n", log.pages, log.swaps,
                keep_bytes_, 1e3 * seconds(total_wait_) / static_cast<double>(records));
+    fmt::print("the most in 0.1 s: {} records, {} jobs, {} bytes of log and {} of Keeps\n", records_peak.most,
+               jobs_peak.most, log_peak.most, keeps_peak.most);
   }
 
  private:
@@ -262,7 +283,9 @@ int main(int count, char** arguments) {
   uint32_t host_count = 150;
   app.add_option("--hosts", host_count)->check(CLI::Range(10, 150))->needs(hosts);
   bool loses_a_host = false;
-  app.add_flag("--lose-host", loses_a_host, "One host dies after a second")->needs(hosts);
+  CLI::Option* loss = app.add_flag("--lose-host", loses_a_host, "One host dies after a second")->needs(hosts);
+  double outage_s = 3600;
+  app.add_option("--outage", outage_s, "Seconds until it is back")->check(CLI::PositiveNumber)->needs(loss);
   pluck::InstantCluster::Delays delays;
   app.add_option("--store-ms", delays.store_ms, "The mean time to store a page")->check(CLI::PositiveNumber);
   app.add_option("--swap-ms", delays.swap_ms, "The mean time of a swap in etcd")->check(CLI::PositiveNumber);
@@ -277,5 +300,6 @@ int main(int count, char** arguments) {
   const pluck::Config config = host_mb_s > 0
                                    ? pluck::full_config(host_count)
                                    : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
-  pluck::Rig(config, 1e6 * host_mb_s, delays).play(spec, hot, loses_a_host);
+  pluck::Rig(config, 1e6 * host_mb_s, delays)
+      .play(spec, hot, loses_a_host ? std::optional(pluck::from_seconds(outage_s)) : std::nullopt);
 }
