@@ -3,6 +3,7 @@
 #include "blob/blob_store.h"
 #include "builder/batches.h"
 #include "builder/keep_relay.h"
+#include "builder/pack_draft.h"
 
 namespace pluck {
 namespace {
@@ -26,6 +27,14 @@ bool is_sensible(const Job& job, const Geometry& detector) {
     }
   }
   return true;
+}
+
+/// A larger pack might not fit a blob.
+bool has_small_parts(Job job, const Sites& sites, const Geometry& detector) {
+  return std::ranges::all_of(sites.cut(job), [&](const auto& site) {
+    job.only = site.second;
+    return bytes_of(job, detector) <= max_part_bytes;
+  });
 }
 
 class Builder : public Machine {
@@ -84,7 +93,7 @@ class Builder : public Machine {
 
  private:
   void handle(Peer leader, Job job) {
-    if (batches_.size() >= max_jobs || !is_sensible(job, detector_)) {
+    if (batches_.size() >= max_jobs || !is_sensible(job, detector_) || !has_small_parts(job, sites_, detector_)) {
       world_.close(leader);
     } else {
       batches_.start(leader, std::move(job));
@@ -95,7 +104,7 @@ class Builder : public Machine {
     const auto answer = [this, builder, request = order.request](PartOutcome outcome) {
       world_.send(builder, PartDone{request, std::move(outcome), take_bytes_fetched()});
     };
-    if (!is_sensible(order.job, detector_)) {
+    if (!is_sensible(order.job, detector_) || bytes_of(order.job, detector_) > max_part_bytes) {
       world_.close(builder);
     } else if (maker_.is_able()) {
       maker_.make({std::move(order.job), [this, builder] { return world_.is_open(builder); }, answer});

@@ -12,8 +12,9 @@ namespace pluck {
 
 using JobNumber = Ordinal<struct JobTag, uint64_t>;
 
-/// The most samples that a job may ask for, in bytes.
-inline constexpr uint64_t max_job_bytes = 8U << 20;
+/// The most samples that a job may ask for, and that any one of its parts may have, in bytes.
+inline constexpr uint64_t max_job_bytes = 32U << 20;
+inline constexpr uint64_t max_part_bytes = 8U << 20;
 
 /// Each class has its own jobs and its own room at a builder. Earlier classes overtake later ones.
 enum class JobClass : uint8_t {

@@ -1,6 +1,8 @@
 // How large and how frequent the leader's jobs are. A benchmark that stands in for the leader needs them too.
 #pragma once
 
+#include <vector>
+
 #include "core/groups.h"
 #include "format/builder_messages.h"
 
@@ -12,11 +14,16 @@ inline constexpr Duration shortest_job_interval = 2ms;
 /// In each class.
 inline constexpr size_t jobs_per_builder = 12;
 
-/// The most bytes of one of the group's jobs. Each host that has a builder makes a part of it.
+/// A full job of the group, which is the most that a large trigger opens and the unit of a builder's room. Each
+/// host that has a builder makes a part of it.
 inline uint64_t most_job_bytes(const ReadoutGroup& group, uint64_t part_bytes = job_bytes) {
   const size_t parts = std::clamp<size_t>(group.builders.size(), 1, group.hosts.size());
-  return std::min(max_job_bytes, parts * part_bytes);
+  return std::min(max_part_bytes, parts * part_bytes);
 }
+
+/// By group, the most bytes of a job that a small trigger opens. Each job costs the leader two messages and
+/// each part a pack, so where hosts share the modules a job has room for a whole tick of heavy load.
+std::vector<uint64_t> most_gathered_bytes(const Config& config, const ReadoutGroups& groups);
 
 /// Tells the large triggers, whose work is bulk. One on many modules is in the jobs of all groups, so it is
 /// large as soon as it would be a good part of each.

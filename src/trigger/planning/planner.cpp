@@ -11,7 +11,7 @@ constexpr uint64_t stripes_per_builder = 4;
 constexpr uint64_t least_stripe_bytes = 256U << 10;
 constexpr uint64_t job_fragments = 1U << 17;
 /// Between hosts each job costs the leader packets, and each of its parts a pack and two syncs.
-constexpr Duration job_interval_between_hosts = 5ms;
+constexpr Duration job_interval_between_hosts = 10ms;
 /// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
 constexpr Duration job_interval_per_node = 30us;
 
@@ -104,6 +104,7 @@ Planner::Planner(const Config& config, Instant now)
       groups_(config),
       size_limit_(detector_, groups_),
       job_interval_(job_interval(config, groups_)),
+      gathered_bytes_(most_gathered_bytes(config, groups_)),
       job_samples_(static_cast<int64_t>(job_bytes / (detector_.sample_bytes() * detector_.links_per_module))),
       stripes_(stripes_per_builder * config.nodes_of(Role::builder).size()),
       most_shared_jobs_(most_shared_jobs(groups_)),
@@ -172,12 +173,12 @@ void Planner::plan(Wish wish) {
   budget_.spend_on_trigger(trigger.modules.size());
   if (size_limit_.is_large(trigger.samples, trigger.modules.size())) {
     trigger.job_class = JobClass::bulk;
-    part_bytes_ = std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes);
+    stripe_bytes_ = std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes);
   } else {
     // Triggers that were held back would cut the normal jobs short.
     const JobClass usual = trigger.held > deadline_slack ? JobClass::bulk : JobClass::normal;
     trigger.job_class = trigger.has_share ? JobClass::reserved : usual;
-    part_bytes_ = job_bytes;
+    stripe_bytes_.reset();
   }
   if (open_windows_.is_long(trigger.samples)) {
     join_windows(trigger);
@@ -276,7 +277,7 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
   if (!open.task) {
     open.task = std::make_shared<Task>(
         Task{.run = run_of(trigger.id), .job_class = job_class, .created = now_, .held = trigger.held});
-    open.most_bytes = most_job_bytes(groups_[group], part_bytes_);
+    open.most_bytes = stripe_bytes_ ? most_job_bytes(groups_[group], *stripe_bytes_) : gathered_bytes_[group];
     coverage_.add_task(open.task);
     open.task->dependants.reserve(open.last_dependants);
   }
@@ -324,7 +325,8 @@ void Planner::seal(uint32_t group, JobClass job_class) {
   open = {.last_sealed = now_, .last_dependants = open.task->dependants.size()};
 }
 
-/// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
+/// All groups have the same ticks, so a trigger on several waits no longer than a trigger on one, and the
+/// leader wakes once for them all. While the builders have no room an open job grows, so a loaded cluster works in larger batches.
 void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
   for (uint32_t group = 0; group < groups_.size(); ++group) {
     for (const JobClass job_class : all_classes) {
@@ -332,8 +334,9 @@ void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
       if (!open.task) {
         continue;
       }
-      const Instant seal_at =
-          has_room[group][job_class] ? open.last_sealed + job_interval_ : open.task->created + longest_open;
+      const Instant next_tick =
+          open.last_sealed - open.last_sealed.time_since_epoch() % job_interval_ + job_interval_;
+      const Instant seal_at = has_room[group][job_class] ? next_tick : open.task->created + longest_open;
       if (now_ >= seal_at) {
         seal(group, job_class);
       } else {

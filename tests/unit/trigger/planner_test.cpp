@@ -54,7 +54,7 @@ class PlannerTest : public testing::Test {
     return bytes;
   }
 
-  Instant now_{1h};
+  Instant now_{1h + 5ms};  ///< Half-way between two ticks.
   TriggerId last_ = trigger_id(RunNumber{1}, 0);
   uint64_t packs_ = 0;
   Planner planner_{config(), now_};
@@ -74,6 +74,35 @@ TEST_F(PlannerTest, EachGroupGetsAJobAndARecordNamesEachAsOneList) {
   ASSERT_EQ(output_.records.size(), 1);
   EXPECT_TRUE(output_.records[0].packs.empty());
   EXPECT_EQ(output_.records[0].lists.size(), 2);
+}
+
+TEST_F(PlannerTest, AnIdleGroupSendsAtOnceAndBusyGroupsSendTogether) {
+  now_ += 5ms;
+  wish(100us, {ModuleId{0}});
+  ASSERT_EQ(run(4ms).size(), 1);
+  wish(100us, {ModuleId{0}, ModuleId{1}});
+  ASSERT_EQ(run(5ms).size(), 1);
+  EXPECT_EQ(output_.orders[0].group, 1);
+  wish(100us, {ModuleId{0}, ModuleId{1}});
+  EXPECT_TRUE(run(1ms).empty());
+  EXPECT_EQ(output_.due, now_);
+  EXPECT_EQ(run().size(), 2);
+}
+
+TEST_F(PlannerTest, AJobOfSmallTriggersGrowsOnlyAsFarAsHostsShareItsModules) {
+  const auto limit = [](LinkLayout layout, uint32_t builders) {
+    Config wide{.detector = {40, 10, 50, 1us}, .layout = layout};
+    for (const auto& [role, count] : {std::pair(Role::readout, 40U), {Role::builder, builders}}) {
+      for (uint32_t index = 0; index < count; ++index) {
+        wide.nodes.push_back({.role = role, .index = index, .host = std::to_string(index)});
+      }
+    }
+    return most_gathered_bytes(wide, ReadoutGroups(wide)).front();
+  };
+  EXPECT_EQ(limit(LinkLayout::striped, 40), 30U << 20);
+  EXPECT_EQ(limit(LinkLayout::striped, 4), max_part_bytes) << "six hosts make one part";
+  EXPECT_EQ(limit(LinkLayout::striped, 0), job_bytes);
+  EXPECT_LE(limit(Config().layout, 40), max_part_bytes) << "one host has all of a module";
 }
 
 TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
