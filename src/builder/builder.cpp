@@ -93,7 +93,8 @@ class Builder : public Machine {
 
  private:
   void handle(Peer leader, Job job) {
-    if (batches_.size() >= max_jobs || !is_sensible(job, detector_) || !has_small_parts(job, sites_, detector_)) {
+    if (batches_.size() >= max_jobs || !is_sensible(job, detector_) ||
+        !has_small_parts(job, sites_, detector_)) {
       world_.close(leader);
     } else {
       batches_.start(leader, std::move(job));

@@ -37,7 +37,8 @@ std::vector<uint64_t> most_gathered_bytes(const Config& config, const ReadoutGro
     }
     // A job may be all of one module, and then no part has more than this share of it.
     const uint64_t parts = config.detector.links_per_module / most_links;
-    limits.push_back(std::max(most_job_bytes(group), parts > 1 ? std::min(max_job_bytes, parts * gathered_part_bytes) : 0));
+    limits.push_back(std::max(most_job_bytes(group),
+                              parts > 1 ? std::min(max_job_bytes, parts * gathered_part_bytes) : 0));
   }
   return limits;
 }

@@ -14,8 +14,8 @@ inline constexpr Duration shortest_job_interval = 2ms;
 /// In each class.
 inline constexpr size_t jobs_per_builder = 12;
 
-/// A full job of the group, which is the most that a large trigger opens and the unit of a builder's room. Each
-/// host that has a builder makes a part of it.
+/// A full job of the group, which is the most that a large trigger opens and the unit of a builder's room.
+/// Each host that has a builder makes a part of it.
 inline uint64_t most_job_bytes(const ReadoutGroup& group, uint64_t part_bytes = job_bytes) {
   const size_t parts = std::clamp<size_t>(group.builders.size(), 1, group.hosts.size());
   return std::min(max_part_bytes, parts * part_bytes);

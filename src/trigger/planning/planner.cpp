@@ -326,7 +326,8 @@ void Planner::seal(uint32_t group, JobClass job_class) {
 }
 
 /// All groups have the same ticks, so a trigger on several waits no longer than a trigger on one, and the
-/// leader wakes once for them all. While the builders have no room an open job grows, so a loaded cluster works in larger batches.
+/// leader wakes once for them all. While the builders have no room an open job grows, so a loaded cluster
+/// works in larger batches.
 void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
   for (uint32_t group = 0; group < groups_.size(); ++group) {
     for (const JobClass job_class : all_classes) {

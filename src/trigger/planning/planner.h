@@ -79,7 +79,7 @@ class Planner {
   SizeLimit size_limit_;
   Duration job_interval_;
   std::vector<uint64_t> gathered_bytes_;  ///< By group.
-  int64_t job_samples_;  ///< Of one module.
+  int64_t job_samples_;                   ///< Of one module.
   uint64_t stripes_;
   size_t most_shared_jobs_;
 
@@ -88,7 +88,8 @@ class Planner {
   FairShares shares_;
   std::vector<ByClass<OpenJob>> open_;                     ///< By group.
   ByClass<std::vector<std::vector<SampleRange>>> ranges_;  ///< Those of the open jobs, by module.
-  std::optional<uint64_t> stripe_bytes_;  ///< The parts of the jobs that the trigger in hand opens, if it is large.
+  std::optional<uint64_t>
+      stripe_bytes_;  ///< The parts of the jobs that the trigger in hand opens, if it is large.
   uint64_t plans_ = 0;
   absl::flat_hash_map<TaskNumber, std::shared_ptr<Task>> sealed_;  ///< Until they are finished.
   TaskNumber last_number_;

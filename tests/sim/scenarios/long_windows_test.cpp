@@ -47,12 +47,14 @@ uint64_t log_bytes(const Trial& trial) {
 TEST_P(LongWindows, AreFetchedOnceAndShareTheirListsOfPacks) {
   Config config = slow_config();
   config.detector.sample_period = 2ms;
-  config.hold = 4s;
+  config.buffer = 4s;
+  config.hold = 8s;
   Trial& trial = begin(config);
+  trial.run_for(2s);
   Attempts attempts;
-  for (int turn = 0; turn < 1000; ++turn) {
+  for (int turn = 0; turn < 2000; ++turn) {
     for (int twice = 0; twice < 2; ++twice) {
-      attempts.push_back(&trial.submit(decision(module(0), 0s, 1500ms)));
+      attempts.push_back(&trial.submit(decision(module(0), 0s, 3s)));
     }
     trial.run_for(2ms);
   }
