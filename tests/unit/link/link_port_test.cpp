@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include "support/temporary_folder.h"
 #include "unit/link/link_datagrams.h"
 
 namespace pluck {
@@ -11,6 +12,8 @@ namespace {
 /// The kernel chooses the port.
 Result<LinkPort> listen_on_host(const std::string& address, const std::string& other) {
   Config config{.detector = small_detector().detector, .nodes = sim_nodes({{Role::readout, 2}})};
+  const TemporaryFolder folder;
+  config.dir = folder.path();  // A look-up leaves its answer there.
   config.detector.modules = config.detector.links_per_module = 1;
   config.links.listen = LinkSettings::Listen::host;
   config.nodes[0].address = address;
