@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Times every interface that users call, on a run of a given size, and prints a table.
 
-The cluster has the `wide` profile, and is deleted afterwards. A million records need about 10 GB.
+The cluster has the `wide` profile with a shorter buffer, and is deleted afterwards.
+A million records need about 10 GB.
 """
 
 import argparse
@@ -22,7 +23,6 @@ from typing import Any
 from own_cluster import OwnCluster, print_heading, print_row
 
 MODULES = 150
-RATE = 200_000
 MAX_RECORDS_IN_PYTHON = 200_000
 FOLLOWER_PATIENCE_S = 60
 
@@ -41,10 +41,10 @@ def selector(t: int) -> dict[str, Any]:
     return random.choices(choices, [500, 300, 100, 99, 1])[0]
 
 
-def decision_lines(count: int) -> Iterator[str]:
+def decision_lines(count: int, rate: float) -> Iterator[str]:
     t = 0
     for number in range(count):
-        t += int(random.expovariate(RATE / 1e9))
+        t += int(random.expovariate(rate / 1e9))
         before = int(random.lognormvariate(0, 0.5) * 50_000)
         kind = "beam" if number % 100 == 0 else "cosmic"
         decision = {"key": f"k-{number}", "t": t, "before": before, "after": 0, "type": kind}
@@ -126,12 +126,12 @@ def time_python(cluster: OwnCluster, records: int) -> None:
     client.stop_run()
 
 
-def time_all(cluster: OwnCluster, folder: Path, count: int) -> None:
+def time_all(cluster: OwnCluster, folder: Path, count: int, rate: float) -> None:
     decisions = folder / "decisions.jsonl"
     with decisions.open("w") as file:
-        file.writelines(decision_lines(count))
+        file.writelines(decision_lines(count, rate))
     print_heading("Interface", "Wall s", "Processor s", "Records/s")
-    time_command(cluster, "up --detach")
+    timed("`up --detach`", lambda: cluster.on_each_host("up", "--detach"))
     time_command(cluster, "run start")
     time_command(cluster, "submit", decisions, records=count)
     time_command(cluster, "run stop")
@@ -143,10 +143,10 @@ def time_all(cluster: OwnCluster, folder: Path, count: int) -> None:
     time_page(cluster, records, moment)
     time_command(cluster, "export", "--run", 1, folder / "a", records=records)
     subprocess.run(["cp", "-r", folder / "a", folder / "b"], check=True)
-    time_command(
-        cluster, "release", "--same-filesystem", "--run", 1, folder / "a", folder / "b", records=records
-    )
-    time_command(cluster, "down")
+    # Releases before this option took any two folders.
+    allow = ["--same-filesystem"] if "--same-filesystem" in cluster.text("release", "--help") else []
+    time_command(cluster, "release", *allow, "--run", 1, folder / "a", folder / "b", records=records)
+    timed("`down`", lambda: cluster.on_each_host("down"))
     print(f"\n{records} of {count} decisions were saved.")
 
 
@@ -155,16 +155,18 @@ def main() -> None:
     add = parser.add_argument
     add("pluck", type=Path, help="the program, with the Python package beside it")
     add("--records", type=int, default=1_000_000, help="(%(default)s)")
+    add("--hosts", type=int, default=0, help="stripe the links over this many loopback addresses")
+    add("--rate", type=float, default=200_000, help="decisions a second (%(default)s)")
     add("--dir", type=Path, default=Path("/var/tmp"), help="where the records go meanwhile (%(default)s)")
     add("--base-port", type=int, default=15000, help="(%(default)s)")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="pluck-interfaces-", dir=options.dir) as folder:
         cluster = OwnCluster(options.pluck, Path(folder))
-        cluster.text("init", "--profile", "wide", "--base-port", options.base_port, cluster.config)
+        cluster.init("wide", options.base_port, options.hosts)
         try:
-            time_all(cluster, Path(folder), options.records)
+            time_all(cluster, Path(folder), options.records, options.rate)
         finally:
-            cluster.text("down")
+            cluster.on_each_host("down")
 
 
 if __name__ == "__main__":
