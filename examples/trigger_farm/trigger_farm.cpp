@@ -71,7 +71,9 @@ Result<> work(const Config& config, const std::string& name, BusyBoard& board, T
                             .selector = ListedModules{{module}}};
     (*client)->submit({{n, decision}});
   }
-  (*client)->drain();
+  if (!(*client)->drain()) {
+    return tl::unexpected((*client)->lockout().value_or(Error{.message = "the nodes refused this client"}));
+  }
   return {};
 }
 

@@ -20,8 +20,7 @@ class PlayWatcher {
       led_at_ = now;
     }
     say_once(said_no_leader_, now - led_at_ > long_silence,
-             (progress.lockout ? progress.lockout->message : "no leader answers (is the cluster up?)") +
-                 "; still trying");
+             "no leader answers (is the cluster up?); still trying");
     if (!progress.output) {
       say_once(said_no_output_, true, progress.output.error().message + "; still sending");
     }

@@ -11,12 +11,6 @@ constexpr size_t max_queued_bytes = 4U << 20;
 /// A refused connection is no event, so it has to be looked for.
 constexpr Duration look_for_lockout_every = 50ms;
 
-template <class Condition>
-bool wait(std::condition_variable& changed, std::mutex& mutex, Instant deadline, Condition condition) {
-  std::unique_lock lock(mutex);
-  return changed.wait_until(lock, deadline, condition);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<SubmitClient>> SubmitClient::start(const Config& config, SessionListeners listeners,
@@ -49,10 +43,14 @@ SubmitClient::~SubmitClient() {
   thread_.join();
 }
 
-bool SubmitClient::wait_for_leader(Instant deadline) {
+bool SubmitClient::wait(Instant deadline, const std::function<bool()>& condition) {
   std::unique_lock lock(mutex_);
-  changed_.wait_until(lock, deadline, [&] { return has_leader_ || lockout_; });
-  return has_leader_;
+  changed_.wait_until(lock, deadline, [&] { return condition() || lockout_; });
+  return condition();
+}
+
+bool SubmitClient::wait_for_leader(Instant deadline) {
+  return wait(deadline, [&] { return has_leader_; });
 }
 
 std::optional<Error> SubmitClient::lockout() {
@@ -71,11 +69,11 @@ bool SubmitClient::submit(std::vector<Submission> batch, Instant deadline) {
   }
   world_->post(
       [this, batch = std::move(batch)]() mutable { std::ranges::move(batch, std::back_inserter(waiting_)); });
-  return wait(changed_, mutex_, deadline, [&] { return queued_bytes_ < max_queued_bytes; });
+  return wait(deadline, [&] { return queued_bytes_ < max_queued_bytes; });
 }
 
 bool SubmitClient::drain(Instant deadline) {
-  return wait(changed_, mutex_, deadline, [&] { return queued_bytes_ == 0 && open_ == 0; });
+  return wait(deadline, [&] { return queued_bytes_ == 0 && open_ == 0; });
 }
 
 /// Returns the bytes that the session took.

@@ -24,13 +24,14 @@ class SubmitClient final : private Machine {
 
   /// False if the deadline came first, or there is a lockout().
   bool wait_for_leader(Instant deadline);
-  /// Why the cluster refuses this client's credentials, configuration or version, if it does. The client
-  /// keeps trying all the same.
+  /// Why the cluster refuses this client's credentials, configuration or version, if it does. No call
+  /// waits while it does, though the client keeps trying until it is destroyed.
   std::optional<Error> lockout();
   /// Queues the batch, and then waits while too many decisions, or too many bytes of them, are open. False if
-  /// the deadline came first; the batch is queued all the same.
+  /// the deadline came first, or there is a lockout(); the batch is queued all the same.
   bool submit(std::vector<Submission> batch, Instant deadline = never);
-  /// Waits until every decision so far has had its final event. False if the deadline came first.
+  /// Waits until every decision so far has had its final event. False if the deadline came first, or there is
+  /// a lockout().
   bool drain(Instant deadline = never);
 
  private:
@@ -41,6 +42,7 @@ class SubmitClient final : private Machine {
   bool on_message(Peer peer, const Message& message) override { return session_.on_message(peer, message); }
   Instant step() override;
   size_t hand_over();
+  bool wait(Instant deadline, const std::function<bool()>& condition);
 
   const Config& config_;
   std::unique_ptr<SocketWorld> world_;

@@ -38,22 +38,29 @@ class Player {
     client_ = std::move(client);
     PLUCK_TRY(start());
     Result<> input;
-    while (!source_.finished() && now() < deadline_) {
+    while (!source_.finished() && goes_on()) {
       send_due();
       if (Result<> waited = source_.wait(time_to_wait()); !waited) {
         input = std::move(waited);
       }
       show_progress();
     }
-    while (!client_->drain(next_look()) && now() < deadline_) {
+    while (!client_->drain(next_look()) && goes_on()) {
       show_progress();
     }
     client_.reset();
     give_up_unsent();
-    return input;
+    return lockout_ ? tl::unexpected(*lockout_) : input;
   }
 
  private:
+  bool goes_on() {
+    if (!lockout_) {
+      lockout_ = client_->lockout();
+    }
+    return !lockout_ && now() < deadline_;
+  }
+
   Result<> start() {
     client_->wait_for_leader(now() + std::min(wait_for_leader, options_.timeout.value_or(wait_for_leader)));
     if (const std::optional<Error> lockout = client_->lockout()) {
@@ -85,7 +92,7 @@ class Player {
     printer_.print(events_);
     sent_ += batch.size();
     bool has_room = batch.empty() || client_->submit(std::move(batch), next_look());
-    while (!has_room && now() < deadline_) {
+    while (!has_room && goes_on()) {
       show_progress();
       has_room = client_->submit({}, next_look());
     }
@@ -134,8 +141,8 @@ class Player {
     }
     show_at_ = now() + progress_every;
     if (options_.on_progress) {
-      options_.on_progress({sent_, printer_.counts(), client_->wait_for_leader(now()), next_due_in(),
-                            client_->lockout(), printer_.status()});
+      options_.on_progress(
+          {sent_, printer_.counts(), client_->wait_for_leader(now()), next_due_in(), printer_.status()});
     }
   }
 
@@ -148,6 +155,7 @@ class Player {
   uint64_t sent_ = 0;
   Instant deadline_ = never;
   Instant show_at_;
+  std::optional<Error> lockout_;
 };
 
 Result<EventCounts> play_source(const Config& config, const PlayOptions& options, int descriptor,

@@ -15,7 +15,6 @@ struct PlayProgress {
   EventCounts events;
   bool has_leader = false;
   std::optional<Duration> next_due_in;
-  std::optional<Error> lockout;
   Result<> output;  ///< Playing goes on without it, and fails at the end.
 };
 
@@ -28,7 +27,8 @@ struct PlayOptions {
   std::function<void(const PlayProgress&)> on_progress;
 };
 
-/// Returns once each line has had its final event. Events go to standard output.
+/// Returns once each line has had its final event. Events go to standard output. If the nodes refuse this
+/// client, it ends as at the timeout, and returns their reason.
 Result<EventCounts> play(const Config& config, const PlayOptions& options);
 
 }  // namespace pluck

@@ -2,10 +2,12 @@
 
 import hmac
 import http.client
+import json
 import os
 import socket
 import ssl
 import struct
+import subprocess
 
 import pytest
 
@@ -120,3 +122,20 @@ def test_commands_without_the_credentials_neither_read_submit_nor_control(cluste
             assert "credentials" in done.stderr and not done.stdout
     assert cluster.results(decision("still running")) == ["saved"]
     assert len(cluster.check().records()) == 2
+
+
+@pytest.mark.parametrize("source", ["d.jsonl", "-"])
+def test_a_submit_that_is_refused_after_its_start_ends_with_the_cause(cluster, foreign, source):
+    """The file has been played when the nodes first answer, and the stream stays open."""
+    line = b'{"key":"k","t":0,"before":1,"after":1,"modules":"all"}\n'
+    (cluster.root / "d.jsonl").write_bytes(line)
+    config = cluster.root / "stranger.toml"
+    config.write_text(cluster.layout.toml().replace('"state"', f'"{foreign.parent}"'))
+    resume = cluster.pause(*cluster.names("trigger"))
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    player = cluster.spawn("submit", source, "-c", config, **pipes)
+    assert json.loads(player.stdout.readline())["event"] == "start"
+    resume()
+    assert player.wait(PATIENCE_S) == 1
+    assert b"credentials" in player.stderr.read()
+    assert [json.loads(event)["event"] for event in player.stdout] == (["unknown"] if source != "-" else [])

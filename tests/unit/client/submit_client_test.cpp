@@ -1,6 +1,8 @@
 #include "client/submit_client.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include <future>
 
 #include "support/loopback_cluster.h"
 
@@ -16,6 +18,25 @@ TEST(SubmitClient, FewLargeDecisionsMakeTheCallerWaitToo) {
   };
   EXPECT_TRUE(client->submit(mebibytes(240)));
   EXPECT_FALSE(client->submit(mebibytes(24), std::chrono::steady_clock::now() + 100ms));
+}
+
+TEST(SubmitClient, NoCallWaitsForNodesThatRefuseIt) {
+  struct Idle : Machine {
+    bool on_message(Peer /*peer*/, const Message& /*message*/) override { return true; }
+    Instant step() override { return never; }
+  };
+  const LoopbackCluster cluster(Role::trigger, 1);
+  Config edited = cluster.config;
+  ++edited.detector.modules;
+  const std::unique_ptr<SubmitClient> client = SubmitClient::start(edited, {}).value();
+  ASSERT_TRUE(client->submit({{0, {.after = 1us, .selector = AllModules{}}}}));
+  std::future<bool> drained = std::async(std::launch::async, [&] { return client->drain(); });
+
+  Idle node;
+  const std::unique_ptr<SocketWorld> world = SocketWorld::create(cluster.config, NodeId{0}).value();
+  run_until(*world, node, [&] { return drained.wait_for(0s) == std::future_status::ready; });
+  EXPECT_FALSE(drained.get());
+  EXPECT_THAT(client->lockout().value().message, testing::HasSubstr("its configuration differs"));
 }
 
 }  // namespace
