@@ -35,7 +35,7 @@ struct Options {
   int64_t window_us = 100;
   int64_t spacing_us = 101;
   bool over_tcp = false;
-  bool uncompressed = false;
+  std::filesystem::path waveform;
 };
 
 struct Child {
@@ -56,14 +56,16 @@ Result<> run_node(const Config& config, const Node& node, const Options& options
   }
   const auto world = SocketWorld::create(config, node.id);
   PLUCK_TRY(world);
-  const BuildingLoad load{options.window_us * 1us, options.spacing_us * 1us, !options.uncompressed};
+  const BuildingLoad load{options.window_us * 1us, options.spacing_us * 1us};
   std::optional<RingMapper> mapper;
   const FindRings find_rings = options.over_tcp ? FindRings{} : mapper.emplace(config, node).finder();
   for (const Node& readout : config.nodes_of(Role::readout)) {
     wait_until([&] { return !find_rings || find_rings(readout.index); }, start_limit);
   }
   ++counts.started_builders;
-  (*world)->run(*make_dropping_builder(**world, config, node, load, counts, find_rings));
+  Node self = node;
+  self.host = options.over_tcp ? "another" : node.host;
+  (*world)->run(*make_dropping_builder(**world, config, self, load, counts, find_rings));
   return {};
 }
 
@@ -103,9 +105,10 @@ void print(const Reading& first, const Reading& last) {
   for (const auto& [role, so_far] : last.cpu_s) {
     const double cpu_s = so_far - first.cpu_s.at(role);
     fmt::print("{} {:.2f} cores, ", name_of(role), cpu_s / length);
-    all_cpu_s += cpu_s;
+    all_cpu_s += role == Role::link ? 0 : cpu_s;
   }
-  fmt::print("{:.2f} GB/s, {:.2f} GB per CPU-second\n", gigabytes / length, gigabytes / all_cpu_s);
+  fmt::print("{:.2f} GB/s, {:.2f} GB per CPU-second without the links\n", gigabytes / length,
+             gigabytes / all_cpu_s);
 }
 
 /// A readout node has a second thread until it has faulted its memory in.
@@ -155,7 +158,9 @@ Result<> run(const Options& options) {
   }
   const auto folder = std::filesystem::temp_directory_path() / fmt::format("pluck-building-{}", ::getpid());
   const absl::Cleanup remover = [&] { std::filesystem::remove_all(folder); };
-  const Result<Config> config = parse_config(config_text(options.profile), folder / "pluck.toml");
+  const Result<std::string> text = config_text_replaying(options.profile, options.waveform);
+  PLUCK_TRY(text);
+  const Result<Config> config = parse_config(*text, folder / "pluck.toml");
   PLUCK_TRY(config);
   PLUCK_TRY(ensure_credentials(*config));
   void* const shared =
@@ -176,8 +181,8 @@ int main(int count, char** arguments) {
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
   app.add_option("--window-us", options.window_us, "100 gives fragments of 20 kB")->check(CLI::Range(1, 800));
   app.add_option("--spacing-us", options.spacing_us, "From one window's start to the next one's");
-  app.add_flag("--over-tcp", options.over_tcp, "As if the builders could not read the rings themselves");
-  app.add_flag("--uncompressed", options.uncompressed, "Leave out compression, which flesnet does not do");
+  app.add_flag("--over-tcp", options.over_tcp, "As if the builders were on other hosts");
+  app.add_option("--waveform", options.waveform, "Samples for the links to replay, instead of noise");
   app.add_option("--builders", options.profile.builders);
   app.add_option("--base-port", options.profile.base_port);
   CLI11_PARSE(app, count, arguments);

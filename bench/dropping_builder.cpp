@@ -26,7 +26,6 @@ class DroppingBuilder final : public Machine {
         config_(config),
         self_(self),
         counts_(counts),
-        compresses_(load.compress),
         window_samples_(load.window / config.detector.sample_period),
         spacing_samples_(load.spacing / config.detector.sample_period),
         windows_per_job_(std::max<int64_t>(1, static_cast<int64_t>(job_bytes / bytes_per_window()))),
@@ -104,9 +103,7 @@ class DroppingBuilder final : public Machine {
       ++counts_.faulty_packs;
       return;
     }
-    if (compresses_) {
-      draft.finish();
-    }
+    draft.finish();
     counts_.bytes += windows_per_job_ * bytes_per_window();
   }
 
@@ -114,7 +111,6 @@ class DroppingBuilder final : public Machine {
   const Config& config_;
   const Node& self_;
   BuildingCounts& counts_;
-  bool compresses_;
   int64_t window_samples_;
   int64_t spacing_samples_;
   int64_t windows_per_job_;

@@ -17,8 +17,7 @@ struct BuildingCounts {
 
 struct BuildingLoad {
   Duration window{};
-  Duration spacing{};    ///< From the start of one window to that of the next, on each module.
-  bool compress = true;  ///< If not, a job is dropped as soon as all of its pieces are there and checked.
+  Duration spacing{};  ///< From the start of one window to that of the next, on each module.
 };
 
 /// Fetches, checks and packs samples with a builder's own code, and then drops the pack.

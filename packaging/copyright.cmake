@@ -1,7 +1,7 @@
 # The package's copyright file. The program contains code from static and header-only libraries, whose licences ask
 # that their notices go with it (Boost's does not). They are taken from the Debian packages that it is built from.
 set(compiled_in
-    libabsl-dev libaec-dev libcli11-dev libexpected-dev libfmt-dev libhdf5-dev librandom123-dev
+    libabsl-dev libaec-dev libcli11-dev libexpected-dev libfmt-dev libhdf5-dev libhwy-dev librandom123-dev
     libsimdjson-dev libspdlog-dev libtomlplusplus-dev libxxhash-dev nlohmann-json3-dev pybind11-dev zlib1g-dev)
 
 set(copyright ${CMAKE_CURRENT_BINARY_DIR}/copyright)

@@ -24,6 +24,7 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
     : world_(world),
       readouts_(readouts),
       find_rings_(std::move(find_rings)),
+      writer_(config.detector),
       request_list_(config),
       cap_(config.credit_bytes),
       open_(readouts.size()) {
@@ -71,7 +72,8 @@ void Fetcher::pull_from_own_host(Pending pending) {
 
 bool Fetcher::copy_from_rings(Pending& pending, Fetched reply) {
   const std::shared_ptr<const LocalRings> rings = find_rings_(pending.request.readout);
-  const std::optional<Bytes> payload = rings ? rings->complete(pending.request.pieces, reply) : std::nullopt;
+  const std::optional<Bytes> payload =
+      rings ? rings->complete(pending.request.pieces, reply, writer_) : std::nullopt;
   if (payload) {
     deliver(pending, std::move(reply), *payload);
   }

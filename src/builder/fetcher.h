@@ -54,6 +54,7 @@ class Fetcher {
   Dialler& readouts_;
   FindRings find_rings_;
   std::vector<Source> sources_;  ///< By readout node.
+  PieceWriter writer_;
   RequestList request_list_;
   Cap cap_;  ///< It outlives the requests below, which hold loans of it.
   ByClass<std::list<Pending>> waiting_;

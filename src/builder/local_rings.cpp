@@ -9,25 +9,26 @@ LocalRings::LocalRings(const RingLayout& layout, Memory memory, std::shared_ptr<
   }
 }
 
-std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched& reply) const {
+std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched& reply,
+                                          PieceWriter& writer) const {
   uint64_t size = 0;
   for (size_t i = 0; i < pieces.size(); ++i) {
     size += reply.pieces[i] ? pieces[i].full_bytes(geometry_) : 0;
   }
-  Buffer payload(size);
-  std::byte* out = payload.data();
+  writer.start(size);
+  reply.stored_sizes.assign(pieces.size(), 0);
   for (size_t i = 0; i < pieces.size(); ++i) {
     if (!reply.pieces[i]) {
       continue;
     }
-    if (!copy(pieces[i], out)) {
+    const std::span<std::byte> samples = writer.room_for(pieces[i].full_bytes(geometry_));
+    if (!copy(pieces[i], samples.data())) {
       return std::nullopt;
     }
-    const ByteView bytes{out, pieces[i].full_bytes(geometry_)};
-    reply.pieces[i] = {.size = bytes.size(), .checksum = piece_checksum(pieces[i], {}, bytes)};
-    out += bytes.size();
+    reply.pieces[i] = {.size = samples.size(), .checksum = piece_checksum(pieces[i], {}, samples)};
+    reply.stored_sizes[i] = writer.add(pieces[i], samples);
   }
-  return payload.share();
+  return writer.finish();
 }
 
 bool LocalRings::copy(const Piece& piece, std::byte* out) const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "format/piece_store.h"
 #include "format/readout_messages.h"
 #include "ring/ring.h"
 
@@ -17,9 +18,9 @@ class LocalRings {
   /// attach_block() has accepted the memory, and `owner` keeps it alive.
   LocalRings(const RingLayout& layout, Memory memory, std::shared_ptr<const void> owner = {});
 
-  /// Fills in the pieces that `reply` has as ready, and returns their bytes.
+  /// Fills in the pieces that `reply` has as ready, and returns their bytes as a pack holds them.
   /// Nothing if any sample is not in the rings.
-  std::optional<Bytes> complete(std::span<const Piece> pieces, Fetched& reply) const;
+  std::optional<Bytes> complete(std::span<const Piece> pieces, Fetched& reply, PieceWriter& writer) const;
 
  private:
   bool copy(const Piece& piece, std::byte* out) const;

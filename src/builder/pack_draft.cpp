@@ -3,6 +3,12 @@
 #include "format/piece_store.h"
 
 namespace pluck {
+namespace {
+
+/// Smaller parts of a pack cost more to queue and sum one by one than to copy.
+constexpr size_t least_mean_part_bytes = 2048;
+
+}  // namespace
 
 uint64_t bytes_of(const Job& job, const Geometry& detector) {
   uint64_t samples = 0;
@@ -82,7 +88,7 @@ PackDraft::Finished PackDraft::finish() {
   }
   // In order of link, so that a record's samples lie close together.
   std::ranges::stable_sort(received_, {}, [](const Received& got) { return got.stored.piece.links.begin; });
-  PackIndex index;
+  PackIndex index{.format = PieceCoding::of(detector_).pack_format};
   index.pieces.reserve(received_.size());
   for (auto next = received_.begin(); next != received_.end();) {
     if (next->stored.stored_size > 0) {
@@ -94,7 +100,7 @@ PackDraft::Finished PackDraft::finish() {
       append_compressed({std::exchange(next, end), end}, index, finished.pack);
     }
   }
-  if (finished.pack.size() > 1) {
+  if (total_size(finished.pack) < finished.pack.size() * least_mean_part_bytes) {
     finished.pack = {Bytes::join(finished.pack)};
   }
   const Bytes& encoded = finished.pack.emplace_back(encode(index));

@@ -11,7 +11,7 @@ namespace pluck {
 uint64_t bytes_of(const Job& job, const Geometry& detector);
 
 /// A part whose pieces are coming in. It holds them as they arrived, and at the end compresses those that
-/// their readout node has not.
+/// came raw.
 class PackDraft {
  public:
   using Complete = std::function<void(PackDraft&)>;

@@ -33,7 +33,7 @@ uint64_t Pending::deliver(Fetched reply, const Bytes& payload) {
   uint64_t sample_bytes = 0;
   for (size_t i = 0; i < reply.pieces.size(); ++i) {
     if (std::optional<PieceContents>& contents = reply.pieces[i]) {
-      const uint64_t stored_size = delivery == Delivery::compressed ? reply.stored_sizes[i] : 0;
+      const uint64_t stored_size = reply.stored_sizes.empty() ? 0 : reply.stored_sizes[i];
       Bytes bytes = payload.slice(offset, stored_size > 0 ? stored_size : contents->size);
       offset += bytes.size();
       sample_bytes += contents->size;

@@ -11,7 +11,8 @@
 
 namespace pluck {
 
-inline constexpr uint32_t pack_format = 1;
+/// The formats differ only in how a piece is compressed (piece_store.h).
+inline constexpr uint32_t newest_pack_format = 2;
 
 enum class GapReason : uint8_t {
   link_gap,
@@ -101,7 +102,7 @@ struct StoredPiece {
 
 /// The pieces in the order of their bytes.
 struct PackIndex {
-  uint32_t format = pack_format;
+  uint32_t format = 1;
   std::vector<StoredPiece> pieces;
 };
 

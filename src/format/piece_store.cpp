@@ -4,33 +4,58 @@
 
 #include <algorithm>
 #include <cstring>
+#include <memory>
 
+#include "format/rice_codec.h"
 #include "format/sample_codec.h"
 
 namespace pluck {
 namespace {
 
-/// Returns how much of `out` it filled. `trial` has the size of the samples.
-size_t store_piece(ByteView samples, uint32_t channels, std::span<std::byte> out,
-                   std::span<std::byte> trial) {
-  const size_t size = compress_samples(samples, channels, out);
-  if (size < samples.size()) {
-    if (expand_samples(out.first(size), channels, trial) &&
-        std::memcmp(trial.data(), samples.data(), samples.size()) == 0) {
-      return size;
-    }
-    spdlog::error("a piece of {} bytes did not survive compression, and is stored as it came",
-                  samples.size());
-  }
-  std::copy_n(samples.data(), samples.size(), out.data());
-  return samples.size();
+/// With fewer channels most lanes of the Rice codec would idle, and their pieces are too small for a header.
+constexpr uint32_t least_rice_channels = 16;
+/// In a shorter run most bytes are those of its first sample.
+constexpr size_t least_run_samples = 8;
+constexpr size_t cache_line = 64;
+
+/// Starts a compressed piece of pack format 2. It is RiceShape::run_samples, or 0 for format 1's codec.
+using RunSamples = uint16_t;
+
+size_t compress_across_channels(ByteView samples, uint32_t channels, std::span<std::byte> out) {
+  std::fill_n(out.data(), sizeof(RunSamples), std::byte{0});
+  return sizeof(RunSamples) + compress_samples(samples, channels, out.subspan(sizeof(RunSamples)));
 }
 
-bool restore_piece(const StoredPiece& piece, ByteView stored, uint32_t channels,
+/// Returns how much of `out` it filled.
+size_t compress_piece(ByteView samples, size_t links, PieceCoding coding, std::span<std::byte> out,
+                      Scratch& spare) {
+  if (coding.pack_format == 1) {
+    return compress_samples(samples, coding.channels, out);
+  }
+  const auto run = static_cast<RunSamples>(
+      std::min<size_t>(samples.size() / sizeof(uint16_t) / coding.channels / links, UINT16_MAX));
+  if (run < least_run_samples) {
+    return compress_across_channels(samples, coding.channels, out);
+  }
+  std::memcpy(out.data(), &run, sizeof run);
+  const RiceResult rice =
+      rice_codecs().front().compress(samples, {coding.channels, run}, out.subspan(sizeof run));
+  // A pulse on all channels at once widens 16 samples of each along time, and only its own across them.
+  if (rice.leaps * 8 > rice.groups) {
+    const std::span<std::byte> other = spare.take(sizeof run + compression_room(samples.size()));
+    if (const size_t size = compress_across_channels(samples, coding.channels, other); size < rice.size) {
+      std::copy_n(other.data(), size, out.data());
+      return size;
+    }
+  }
+  return sizeof run + rice.size;
+}
+
+bool restore_piece(const StoredPiece& piece, ByteView stored, PieceCoding coding,
                    std::span<std::byte> samples) {
   if (stored.size() == samples.size()) {
     std::copy_n(stored.data(), stored.size(), samples.data());
-  } else if (!expand_samples(stored, channels, samples)) {
+  } else if (!expand_piece(stored, coding, samples)) {
     return false;
   }
   return piece_checksum(piece.piece, piece.contents.gaps, samples) == piece.contents.checksum;
@@ -38,30 +63,78 @@ bool restore_piece(const StoredPiece& piece, ByteView stored, uint32_t channels,
 
 }  // namespace
 
-Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples, const Geometry& detector) {
-  PLUCK_CHECK(pieces.size() == samples.size() && !pieces.empty());
-  Buffer stored(compression_room(total_size(samples)));
-  Buffer trial(std::ranges::max_element(samples, {}, &Bytes::size)->size());
-  size_t filled = 0;
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    pieces[i].stored_size = store_piece(samples[i].view(), detector.channels, stored.span().subspan(filled),
-                                        trial.span().first(samples[i].size()));
-    filled += pieces[i].stored_size;
+PieceCoding PieceCoding::of(const Geometry& detector) {
+  return {detector.channels >= least_rice_channels ? newest_pack_format : 1, detector.channels};
+}
+
+std::span<std::byte> Scratch::take(size_t size) {
+  if (buffer_.size() < size + cache_line) {
+    buffer_ = Buffer(std::max(size + cache_line, 2 * buffer_.size()));
   }
-  return stored.share(0, filled);
+  void* start = buffer_.data();
+  size_t room = buffer_.size();
+  return {static_cast<std::byte*>(std::align(cache_line, size, start, room)), size};
+}
+
+void PieceWriter::start(uint64_t sample_bytes) {
+  room_ = stored_.take(sizeof(RunSamples) + rice_room(sample_bytes));
+  filled_ = 0;
+}
+
+uint64_t PieceWriter::add(const Piece& piece, ByteView samples) {
+  const std::span<std::byte> out = room_.subspan(filled_);
+  size_t size = compress_piece(samples, piece.links.size(), coding_, out, trial_);
+  if (size < samples.size()) {
+    const std::span<std::byte> trial = trial_.take(samples.size());
+    if (!expand_piece(out.first(size), coding_, trial) ||
+        std::memcmp(trial.data(), samples.data(), samples.size()) != 0) {
+      spdlog::error("a piece of {} bytes did not survive compression, and is stored as it came",
+                    samples.size());
+      size = samples.size();
+    }
+  }
+  if (size >= samples.size()) {
+    size = std::copy_n(samples.data(), samples.size(), out.data()) - out.data();
+  }
+  filled_ += size;
+  return size;
+}
+
+Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples, const Geometry& detector) {
+  PLUCK_CHECK(pieces.size() == samples.size());
+  PieceWriter writer(detector);
+  writer.start(total_size(samples));
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    pieces[i].stored_size = writer.add(pieces[i].piece, samples[i].view());
+  }
+  return writer.finish();
+}
+
+bool expand_piece(ByteView compressed, PieceCoding coding, std::span<std::byte> samples) {
+  RunSamples run = 0;
+  if (coding.pack_format != 1) {
+    if (compressed.size() < sizeof run) {
+      return false;
+    }
+    std::memcpy(&run, compressed.data(), sizeof run);
+    compressed = compressed.subspan(sizeof run);
+  }
+  return run == 0 ? expand_samples(compressed, coding.channels, samples)
+                  : rice_codecs().front().expand(compressed, {coding.channels, run}, samples);
 }
 
 bool is_intact(const Piece& piece, const PieceContents& contents, ByteView stored, const Geometry& detector) {
   if (stored.size() == contents.size) {
     return piece_checksum(piece, contents.gaps, stored) == contents.checksum;
   }
-  Buffer samples(contents.size);
-  return expand_samples(stored, detector.channels, samples.span()) &&
-         is_intact(piece, contents, samples.span(), detector);
+  thread_local Scratch scratch;
+  const std::span<std::byte> samples = scratch.take(contents.size);
+  return expand_piece(stored, PieceCoding::of(detector), samples) &&
+         is_intact(piece, contents, samples, detector);
 }
 
 std::optional<Bytes> restore_pieces(std::span<const StoredPiece> pieces, ByteView stored,
-                                    const Geometry& detector) {
+                                    PieceCoding coding) {
   size_t size = 0;
   for (const StoredPiece& piece : pieces) {
     size += piece.contents.size;
@@ -70,8 +143,7 @@ std::optional<Bytes> restore_pieces(std::span<const StoredPiece> pieces, ByteVie
   std::span<std::byte> unfilled = samples.span();
   for (const StoredPiece& piece : pieces) {
     if (piece.stored_size > stored.size() ||
-        !restore_piece(piece, stored.first(piece.stored_size), detector.channels,
-                       unfilled.first(piece.contents.size))) {
+        !restore_piece(piece, stored.first(piece.stored_size), coding, unfilled.first(piece.contents.size))) {
       return std::nullopt;
     }
     stored = stored.subspan(piece.stored_size);

@@ -12,8 +12,52 @@
 
 namespace pluck {
 
+/// What decides the meaning of a compressed piece's bytes.
+struct PieceCoding {
+  /// How this detector's packs are written.
+  static PieceCoding of(const Geometry& detector);
+
+  uint32_t pack_format = 0;
+  uint32_t channels = 0;
+};
+
+/// Memory that is used again and again, so that it stays in the cache and is never faulted in.
+class Scratch {
+ public:
+  /// Starts at a cache line. What an earlier call returned is no longer valid.
+  std::span<std::byte> take(size_t size);
+
+ private:
+  Buffer buffer_;
+};
+
+/// Compresses and checks pieces one by one. A caller that reads each into room_for() and sums it there makes
+/// all passes over it in the cache. Only the compressed bytes go out to memory.
+class PieceWriter {
+ public:
+  explicit PieceWriter(const Geometry& detector) : coding_(PieceCoding::of(detector)) {}
+
+  /// For pieces of at most this many bytes in all. It drops any that were added since finish().
+  void start(uint64_t sample_bytes);
+  std::span<std::byte> room_for(uint64_t piece_bytes) { return samples_.take(piece_bytes); }
+  /// Returns the piece's stored size.
+  uint64_t add(const Piece& piece, ByteView samples);
+  Bytes finish() const { return Bytes::copy_of(room_.first(filled_)); }
+
+ private:
+  PieceCoding coding_;
+  Scratch samples_;
+  Scratch trial_;
+  Scratch stored_;
+  std::span<std::byte> room_;
+  size_t filled_ = 0;
+};
+
 /// `samples` has the bytes of each piece. Sets the pieces' stored sizes.
 Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples, const Geometry& detector);
+
+/// Fills `samples`, which has the original size. False if `compressed` cannot stand for that many.
+[[nodiscard]] bool expand_piece(ByteView compressed, PieceCoding coding, std::span<std::byte> samples);
 
 /// Whether the bytes, compressed or not, are the piece's samples. The caller must have put a bound on their
 /// size.
@@ -21,7 +65,6 @@ bool is_intact(const Piece& piece, const PieceContents& contents, ByteView store
 
 /// The samples of neighbouring pieces, one after another, or nothing if any is damaged. The caller must have
 /// put a bound on the pieces' sizes.
-std::optional<Bytes> restore_pieces(std::span<const StoredPiece> pieces, ByteView stored,
-                                    const Geometry& detector);
+std::optional<Bytes> restore_pieces(std::span<const StoredPiece> pieces, ByteView stored, PieceCoding coding);
 
 }  // namespace pluck

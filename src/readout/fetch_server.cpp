@@ -1,7 +1,5 @@
 #include "readout/fetch_server.h"
 
-#include "format/piece_store.h"
-
 namespace pluck {
 namespace {
 
@@ -26,7 +24,8 @@ FetchServer::FetchServer(World& world, const Config& config, ServedLinks& links,
       longest_lag_(config.longest_lag()),
       end_of_samples_(start_of_frame(geometry_.sample_from(end_of_time) - frame_samples)),
       links_(links),
-      pace_(pace) {}
+      pace_(pace),
+      writer_(geometry_) {}
 
 bool FetchServer::is_valid(SampleRange range) const {
   return range.begin >= SampleIndex{0} && !range.empty() && range.end <= end_of_samples_;
@@ -155,37 +154,46 @@ void FetchServer::answer(const Request& request) {
   for (size_t i = 0; i < pieces.size(); ++i) {
     room += reply_.pieces[i] ? pieces[i].full_bytes(geometry_) : 0;
   }
+  const Bytes payload =
+      request.fetch.delivery == Delivery::compressed ? read_compressed(pieces, room) : read_raw(pieces, room);
+  world_.send(request.peer, reply_, {&payload, 1});
+}
+
+/// Calls `visit` with the number of each piece that is ready, while the next one is being loaded.
+template <class Visit>
+void FetchServer::for_each_ready(std::span<const Piece> pieces, Visit visit) {
   if (!pieces.empty()) {
     prefetch(pieces.front());
   }
-  Buffer buffer(room);
-  uint64_t size = 0;
   for (size_t i = 0; i < pieces.size(); ++i) {
     if (i + 1 < pieces.size()) {
       prefetch(pieces[i + 1]);
     }
     if (reply_.pieces[i]) {
-      reply_.pieces[i] = read(pieces[i], buffer.data() + size);
-      size += reply_.pieces[i]->size;
+      visit(i);
     }
   }
-  counts_.bytes += size;
-  const Bytes samples = buffer.share(0, size);
-  const Bytes payload = request.fetch.delivery == Delivery::compressed ? compress(samples) : samples;
-  world_.send(request.peer, reply_, {&payload, 1});
 }
 
-/// Takes the bytes of the pieces in `reply_`, and notes there what each has shrunk to.
-Bytes FetchServer::compress(const Bytes& samples) {
-  std::vector<Bytes> pieces;
-  size_t offset = 0;
-  for (const std::optional<PieceContents>& contents : reply_.pieces) {
-    offset += pieces.emplace_back(samples.slice(offset, contents ? contents->size : 0)).size();
-  }
-  std::vector<StoredPiece> stored(pieces.size());
-  Bytes payload = samples.empty() ? samples : store_pieces(stored, pieces, geometry_);
-  std::ranges::transform(stored, std::back_inserter(reply_.stored_sizes), &StoredPiece::stored_size);
-  return payload;
+Bytes FetchServer::read_raw(std::span<const Piece> pieces, uint64_t most_bytes) {
+  Buffer buffer(most_bytes);
+  uint64_t size = 0;
+  for_each_ready(pieces, [&](size_t i) {
+    reply_.pieces[i] = read(pieces[i], buffer.data() + size);
+    size += reply_.pieces[i]->size;
+  });
+  return buffer.share(0, size);
+}
+
+Bytes FetchServer::read_compressed(std::span<const Piece> pieces, uint64_t most_bytes) {
+  writer_.start(most_bytes);
+  reply_.stored_sizes.resize(pieces.size());
+  for_each_ready(pieces, [&](size_t i) {
+    const std::span<std::byte> room = writer_.room_for(pieces[i].full_bytes(geometry_));
+    reply_.pieces[i] = read(pieces[i], room.data());
+    reply_.stored_sizes[i] = writer_.add(pieces[i], room.first(reply_.pieces[i]->size));
+  });
+  return writer_.finish();
 }
 
 void FetchServer::prefetch(const Piece& piece) {
@@ -208,6 +216,7 @@ PieceContents FetchServer::read(const Piece& piece, std::byte* out) {
   }
   contents.size = end - out;
   contents.checksum = piece_checksum(piece, contents.gaps, {out, end});
+  counts_.bytes += contents.size;
   counts_.fragments += piece.ranges.size() * piece.links.size();
   for (const Gap& gap : contents.gaps) {
     counts_.missing_samples[static_cast<size_t>(gap.reason)] += gap.range.size();

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "format/piece_store.h"
 #include "format/readout_messages.h"
 #include "net/world.h"
 #include "readout/served_links.h"
@@ -56,7 +57,10 @@ class FetchServer {
   std::optional<Duration> time_to_wait(const Piece& piece, SampleRange overdue, Instant now);
   SampleIndex awaited_end(const Piece& piece, SampleRange overdue, DetectorTime reached) const;
   void answer(const Request& request);
-  Bytes compress(const Bytes& samples);
+  Bytes read_raw(std::span<const Piece> pieces, uint64_t most_bytes);
+  Bytes read_compressed(std::span<const Piece> pieces, uint64_t most_bytes);
+  template <class Visit>
+  void for_each_ready(std::span<const Piece> pieces, Visit visit);
   void prefetch(const Piece& piece);
   PieceContents read(const Piece& piece, std::byte* out);
 
@@ -69,6 +73,7 @@ class FetchServer {
   absl::btree_multimap<Instant, Request> parked_;  ///< By when to try again.
   size_t parked_ranges_ = 0;
   Fetched reply_;  ///< Kept for its memory.
+  PieceWriter writer_;
   FetchCounts counts_;
   bool saw_delay_ = false;
 };

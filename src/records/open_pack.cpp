@@ -32,8 +32,9 @@ bool has_plausible_sizes(const StoredPiece& stored, uint64_t rest_of_pack) {
 void OpenPack::load(ByteView index, const Geometry& detector) {
   uint32_t format = 0;
   Decoder(index).get(format);
-  if (format != pack_format) {
-    fail(failure("a pack has format {}, and this version reads format {}", format, pack_format).value());
+  if (format < 1 || format > newest_pack_format) {
+    fail(failure("a pack has format {}, and this version reads formats 1 to {}", format, newest_pack_format)
+             .value());
     return;
   }
   detector_ = detector;
@@ -120,7 +121,7 @@ std::vector<Bytes> OpenPack::unpack(Range<uint32_t> blocks, ByteView stored) con
   for (const Block& block : std::span(blocks_).subspan(blocks.begin, blocks.size())) {
     std::optional<Bytes> restored =
         restore_pieces(std::span(index_.pieces).subspan(block.pieces.begin, block.pieces.size()),
-                       stored.first(block.range.size()), detector_);
+                       stored.first(block.range.size()), {index_.format, detector_.channels});
     if (!restored) {
       return {};
     }

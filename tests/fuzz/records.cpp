@@ -1,4 +1,5 @@
 // Pages and pack indexes, under good checksums, read the way `list`, `get`, `replay` and `verify` read them.
+#include "format/piece_store.h"
 #include "format/sample_codec.h"
 #include "fuzz/target.h"
 #include "output/record_json.h"
@@ -113,7 +114,8 @@ Bytes with_good_checksums(ByteView encoded, ByteView stored, uint32_t channels) 
   for (auto& [piece, contents, stored_size] : index->pieces) {
     const ByteView own = stored.first(std::min(stored_size, stored.size()));
     std::vector<std::byte> samples(std::min(contents.size, own.size() * max_compression));
-    const bool expanded = own.size() < samples.size() && expand_samples(own, channels, samples);
+    const bool expanded =
+        own.size() < samples.size() && expand_piece(own, {index->format, channels}, samples);
     contents.checksum = piece_checksum(piece, contents.gaps, expanded ? samples : own);
     stored = stored.subspan(own.size());
   }

@@ -1,6 +1,7 @@
 // The bytes of each stored format. Every field is named and differs from its neighbours, and every enumerator
 // and alternative appears, so none can be moved or retyped unnoticed.
 #include "format/page.h"
+#include "format/piece_store.h"
 #include "format/sample_codec.h"
 #include "format/storage_messages.h"
 #include "golden/golden.h"
@@ -110,7 +111,7 @@ TEST(Golden, PackIndex) {
   const Bytes bytes = Bytes::copy_of("seventeen samples of 2 bytes each.");
   const PieceContents contents{
       .gaps = gaps(), .size = bytes.size(), .checksum = piece_checksum(piece, gaps(), bytes.view())};
-  expect_golden(fmt::format("pack-index.{}", pack_format),
+  expect_golden("pack-index.1",
                 encode(PackIndex{.pieces = {{.piece = piece, .contents = contents, .stored_size = 21}}}));
 }
 
@@ -121,12 +122,30 @@ TEST(Golden, CompressedSamples) {
     values[i] = static_cast<uint16_t>(i % 3 * 1000 + (i * i * 2654435761U >> 16) % (1U << (i / 34)));
   }
   const ByteView raw = std::as_bytes(std::span(values));
-  const std::string file = fmt::format("pack-samples.{}", pack_format);
+  const std::string file = "pack-samples.1";
   Buffer compressed(compression_room(raw.size()));
   expect_golden(file, compressed.share(0, compress_samples(raw, 3, compressed.span())));
 
   std::vector<uint16_t> expanded(values.size());
   EXPECT_TRUE(expand_samples(read_golden(file).view(), 3, std::as_writable_bytes(std::span(expanded))));
+  EXPECT_EQ(expanded, values);
+}
+
+/// Two links of 35 channels and 41 samples. The noise grows with the channel, from nothing to all 16 bits.
+TEST(Golden, RiceCodedPiece) {
+  constexpr Geometry detector{1, 2, 35, 1us};
+  std::vector<uint16_t> values(size_t{2} * 41 * 35);
+  for (uint32_t i = 0; i < values.size(); ++i) {
+    values[i] = static_cast<uint16_t>(i % 35 * 1000 + (i * i * 2654435761U >> 16) % (1U << (i % 35 % 17)));
+  }
+  const Bytes raw = Bytes::copy_of(std::as_bytes(std::span(values)));
+  std::array pieces{StoredPiece{{{LinkId{0}, LinkId{2}}, {samples(0, 41)}}}};
+  expect_golden("pack-samples.2", store_pieces(pieces, {&raw, 1}, detector));
+
+  const Bytes stored = read_golden("pack-samples.2");
+  EXPECT_EQ(stored.view()[0], std::byte{41});
+  std::vector<uint16_t> expanded(values.size());
+  EXPECT_TRUE(expand_piece(stored.view(), {2, 35}, std::as_writable_bytes(std::span(expanded))));
   EXPECT_EQ(expanded, values);
 }
 

@@ -147,7 +147,7 @@ class FakeLog {
       parts.push_back(Bytes::copy_of(own));
     }
     const Bytes stored = store_pieces(pieces, parts, settings.detector);
-    const Bytes index = encode(PackIndex{.pieces = std::move(pieces)});
+    const Bytes index = encode(PackIndex{PieceCoding::of(settings.detector).pack_format, std::move(pieces)});
     return {blobs.add(Bytes::join(std::array{stored, index})), index.size(), checksum(index.view())};
   }
 
