@@ -12,6 +12,8 @@ constexpr uint64_t full_bulk_jobs_per_builder = 3;
 constexpr Duration usual_job_time = 100ms;
 /// In the units of a Budget.
 constexpr uint64_t work_per_job = 128;
+/// What a retry costs in a CatchUpQueue.
+constexpr Duration retry_interval = 2ms;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ Dispatcher::Dispatcher(const TriggerContext& context, ModuleWatch& modules, Stag
       complete_job_(std::move(complete_job)),
       groups_(context.config),
       retries_(context.config, modules),
+      due_retries_(context.config.detector, groups_.size()),
       queues_(groups_.size()),
       builders_(context.builders.nodes().size()),
       last_chosen_(groups_.size()) {
@@ -136,13 +139,24 @@ void Dispatcher::review(Budget& budget) {
       break;
     }
     budget.spend(work_per_job + order->job.wanted.size());
-    // A node that comes back has seconds of retries, which the group's other modules must not wait for.
-    order->job.job_class = order->job.job_class == JobClass::reserved ? JobClass::reserved : JobClass::bulk;
-    // The wait for a node is no backlog. The rest counts, or an overload would send a job to the back again
-    // and again.
-    const Instant since = now - order->delay;
-    enqueue(std::move(*order), since);
+    const auto [group, end] = std::pair(order->group, order->end);
+    due_retries_.add(group, end, std::move(*order));
   }
+  const auto retry = [this](Order order) {
+    enqueue_retry(std::move(order));
+    return retry_interval;
+  };
+  while (due_retries_.take_due(now, retry)) {
+  }
+}
+
+void Dispatcher::enqueue_retry(Order order) {
+  // A node that comes back has seconds of retries, which the group's other modules must not wait for.
+  order.job.job_class = order.job.job_class == JobClass::reserved ? JobClass::reserved : JobClass::bulk;
+  // The wait for a node is no backlog. The rest counts, or an overload would send a job to the back again and
+  // again.
+  const Instant since = context_.world.now() - order.delay;
+  enqueue(std::move(order), since);
 }
 
 /// The groups take turns, since they may have builders in common.

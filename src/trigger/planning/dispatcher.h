@@ -9,6 +9,7 @@
 
 #include "core/groups.h"
 #include "trigger/context.h"
+#include "trigger/planning/catch_up_queue.h"
 #include "trigger/planning/retries.h"
 #include "trigger/stage_meter.h"
 
@@ -73,6 +74,7 @@ class Dispatcher {
   };
 
   void enqueue(Order order, Instant since);
+  void enqueue_retry(Order order);
   Order remove(JobNumber number);
   std::span<const uint32_t> builders_for(uint32_t group) const;
   bool has_room_at(uint32_t builder, uint32_t group, JobClass job_class) const;
@@ -88,6 +90,7 @@ class Dispatcher {
   std::function<void(Job&)> complete_job_;
   ReadoutGroups groups_;
   Retries retries_;
+  CatchUpQueue<Order> due_retries_;
   absl::node_hash_map<JobNumber, Open> open_;
   std::vector<ByClass<Queue>> queues_;  ///< By group.
   std::vector<Builder> builders_;

@@ -22,7 +22,10 @@ constexpr size_t long_trigger_factor = 6;
 
 /// What a job's pack costs the leader's thread to put into a page, in the units of a Budget.
 constexpr uint64_t work_per_pack = 8;
-/// While records take whole rounds, as when a dead node is given up, wishes get this part of a round on top.
+/// What a unit of a Budget costs in a CatchUpQueue. It leaves nearly all of the leader's time to new
+/// triggers.
+constexpr Duration catch_up_time = 2us;
+/// While records take whole rounds, as after a stall of the builders, wishes get this part of a round on top.
 constexpr int64_t rounds_per_allowance = 4;
 
 /// Admission sees a job's age only once it is sealed.
@@ -112,7 +115,8 @@ Planner::Planner(const Config& config, Instant now)
       sharing_time_(Coverage::length(config)),
       shares_(detector_, now),
       open_(groups_.size()),
-      open_windows_(detector_, long_trigger_factor * most_shared_jobs_) {
+      open_windows_(detector_, long_trigger_factor * most_shared_jobs_),
+      late_notices_(detector_, groups_.size()) {
   for (const JobClass job_class : all_classes) {
     ranges_[job_class].resize(detector_.modules);
   }
@@ -143,10 +147,12 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   shares_.review(now_);
   plan_wishes(input.wishes);
   seal_due_jobs(input.has_room);
+  catch_up();
   output.module_classes = shares_.classes();
   output.is_behind = !unplanned_.empty() || !extensions_.empty();
-  output.due =
-      budget_.is_spent() || !to_notify_.empty() ? now_ : std::min(output.due, open_windows_.next_close());
+  output.due = budget_.is_spent() || !to_notify_.empty()
+                   ? now_
+                   : std::min({output.due, open_windows_.next_close(), late_notices_.next_due()});
   output.work = (input.budget.left() - left_by_records) + (left_for_wishes - budget_.left());
 }
 
@@ -275,8 +281,11 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
     seal(group, job_class);
   }
   if (!open.task) {
-    open.task = std::make_shared<Task>(
-        Task{.run = run_of(trigger.id), .job_class = job_class, .created = now_, .held = trigger.held});
+    open.task = std::make_shared<Task>(Task{.run = run_of(trigger.id),
+                                            .job_class = job_class,
+                                            .group = group,
+                                            .created = now_,
+                                            .held = trigger.held});
     open.most_bytes = stripe_bytes_ ? most_job_bytes(groups_[group], *stripe_bytes_) : gathered_bytes_[group];
     coverage_.add_task(open.task);
     open.task->dependants.reserve(open.last_dependants);
@@ -319,8 +328,15 @@ void Planner::seal(uint32_t group, JobClass job_class) {
       ranges.clear();
     }
   }
-  output_->orders.push_back({std::move(job), ++last_number_, group, open.bytes, open.task->created,
-                             open.task->created - open.task->held});
+  output_->orders.push_back({std::move(job),
+                             ++last_number_,
+                             group,
+                             open.bytes,
+                             open.task->created,
+                             open.task->created - open.task->held,
+                             {},
+                             {},
+                             open.task->end});
   sealed_[last_number_] = open.task;
   open = {.last_sealed = now_, .last_dependants = open.task->dependants.size()};
 }
@@ -349,6 +365,7 @@ void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
 
 void Planner::on_progress(Progress& progress) {
   const std::shared_ptr<Task> task = sealed_.at(progress.task);
+  const bool is_retry = task->packs != nullptr;
   if (task->packs != nullptr) {
     progress.packs.insert(progress.packs.end(), task->packs->begin(), task->packs->end());
   }
@@ -360,7 +377,12 @@ void Planner::on_progress(Progress& progress) {
   }
   task->awaited = std::move(progress.awaited);
   const bool is_finished = task->awaited.empty();
-  to_notify_.push_back({std::exchange(task->dependants, {}), is_finished ? nullptr : task});
+  Notice notice{std::exchange(task->dependants, {}), is_finished ? nullptr : task};
+  if (is_retry) {
+    late_notices_.add(task->group, task->end, std::move(notice));
+  } else {
+    to_notify_.push_back(std::move(notice));
+  }
   if (is_finished) {
     sealed_.erase(progress.task);
   }
@@ -389,6 +411,17 @@ void Planner::notify_dependants() {
     } else {
       return;
     }
+  }
+}
+
+void Planner::catch_up() {
+  const auto notify = [this](Notice notice) {
+    const int64_t before = budget_.left();
+    to_notify_.push_back(std::move(notice));
+    notify_dependants();
+    return catch_up_time * (before - budget_.left());
+  };
+  while (!budget_.is_spent() && late_notices_.take_due(now_, notify)) {
   }
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "trigger/planning/catch_up_queue.h"
 #include "trigger/planning/coverage.h"
 #include "trigger/planning/fair_shares.h"
 #include "trigger/planning/job_limits.h"
@@ -70,6 +71,7 @@ class Planner {
   void seal_due_jobs(std::span<const ByClass<bool>> has_room);
   void on_progress(Progress& progress);
   void notify_dependants();
+  void catch_up();
   void count_down(Plan& plan);
   void finish(SharedWindow& window);
   void conclude(Plan& trigger);
@@ -100,7 +102,8 @@ class Planner {
   std::deque<Wish> unplanned_;
   std::deque<Extension> extensions_;  ///< Of one trigger.
   std::deque<Notice> to_notify_;
-  size_t notified_ = 0;  ///< Of the first of those.
+  size_t notified_ = 0;                ///< Of the first of those.
+  CatchUpQueue<Notice> late_notices_;  ///< Of retries.
 
   // The round in hand.
   uint64_t round_ = 0;

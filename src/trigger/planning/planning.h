@@ -34,6 +34,7 @@ struct Order {
   Instant ripe_at;           ///< That of its triggers. The wait for links that lag counts from then.
   Duration delay{};          ///< For how long its task had been with the Dispatcher when it last left it.
   RangeSet<LinkId> missing;  ///< Links that it was not asked for, or has deferred.
+  SampleIndex end;           ///< That of its task.
 };
 
 /// What one job has added to its task.

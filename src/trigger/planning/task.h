@@ -42,6 +42,7 @@ struct Task {
   RunNumber run;
   TriggerId last_trigger;
   JobClass job_class = JobClass::normal;
+  uint32_t group = 0;
   SampleIndex end;  ///< Of its latest range.
   Instant created;
   decltype(Wish::held) held{};    ///< That of its triggers, more or less.

@@ -140,6 +140,29 @@ TEST_F(PlannerTest, NewTriggersArePlannedWhileThoseThatWereHeldUpGetTheirRecords
   EXPECT_EQ(records, held);
 }
 
+TEST_F(PlannerTest, SecondsOfTriggersThatWaitedForANodeGetTheirRecordsAtAPace) {
+  constexpr size_t jobs = 300;
+  constexpr size_t triggers_per_job = 1000;
+  std::vector<Order> orders;
+  while (orders.size() < jobs) {
+    for (size_t i = 0; i < triggers_per_job; ++i) {
+      wish(100us, {ModuleId{0}});
+    }
+    report(orders.emplace_back(run().at(0)), 1, {ModuleId{0}});
+  }
+  run();
+  for (const Order& order : orders) {
+    report(order, 1);
+  }
+  size_t records = 0;
+  for (size_t round = 0; round < jobs * 2 / 3; ++round) {
+    run();
+    EXPECT_LE(output_.records.size(), (round == 0 ? 5 : 2) * triggers_per_job);
+    records += output_.records.size();
+  }
+  EXPECT_EQ(records, jobs * triggers_per_job);
+}
+
 TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {
   wish(200ms, {ModuleId{0}});
   std::vector<Order> orders = run();
