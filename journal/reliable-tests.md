@@ -55,3 +55,67 @@ precompiled header would have to suit ccache, clang-tidy and the mutations, and 
 So the remedy was to remove idle time. The stages that only compute run in two lanes. The slowest test programs are
 sharded: `unit.storage` alone had taken 176 s under TSan, mostly in one loop over seeds. The cluster tests have 12 workers
 instead of 8, and start after a sync, so that the builds' write-back cannot hold up their first writes.
+
+## The second round: tests that hoped for their premise
+
+One test of 660 failed in CI, after about 300 had been added. It destroyed the pages between two decisions, in the hope that
+the first one's record was among them. But a decision and its record can share a page, and then it destroyed nothing. With pages
+spaced by 40 ms instead of 7 the old test failed 3 times of 3, and the new one passes.
+
+Changing the product's timing found more than repeating the suite did. The machine was shared, at load averages of 40 to 220.
+
+| What | Failures |
+|---|---|
+| All cluster tests, 8 workers | 1 of 653: a slow disk, see below |
+| The same with pages spaced by 40 ms | 2 of 658: a shared folder, and the deletion of rings |
+| The same with no spacing | 0 of 658 |
+| All, on a later commit | 2 of 701: libfaketime, and `explain` |
+| All, on a still later one | The two tests at the full UDP rate. Then another program used up the machine's memory, and 36 more failed, which say nothing. |
+| Four tests of holes, with the log shifted by 0 to 7 pages | 1 of 32: a page with a catalog |
+| ctest, once | 2 of 101, both from changes that the next commits completed |
+
+### Faults of the product
+
+Two storage nodes that start on one folder failed to settle whose it is in 17 starts of 90, with pages spaced by 40 ms.
+
+| Cause | Remedy |
+|---|---|
+| A stamp that was listed between its creation and its write counted as damaged for good, so the alarm named the wrong cause | An empty stamp is passed over |
+| Each node saw the other's first pages before there was a stamp. Both refused the folder, and no leader started. | Until a leader has confirmed it, a folder without a stamp is judged as at a start |
+
+Afterwards none of 90 failed with that spacing, and none of 90 with 7 ms.
+
+### A fault of the harness
+
+A leader with a shifted clock now and then lost the lead, which looked like starvation. But `/proc` showed it asleep in `epoll_wait`, for
+about a second, two or three times in 40 s, and never without libfaketime. Asio says "at once" by an absolute time of 1 ns on the monotonic
+clock, which libfaketime 0.9.10 appears to shift. With `timerfd_settime` passed straight to the kernel (`true_timers.cpp`), three
+leaders had no such sleep in 40 s each.
+
+### Tests that were replaced
+
+No time limit was changed, and no retry was added.
+
+| Test | It hoped that | Now it |
+|---|---|---|
+| `test_holes`: a record in a lost page | The record is in a later page than the decision | Freezes the builders until `accepted`, and asserts that there is a page in between |
+| `test_holes`: pages that only a lost one named | 60 triggers take the log past page 64 | Takes 70, each with a page of its own, and asks as much of them |
+| `test_holes`: a lost pack | The third pack by name belongs to a record, though a job may be done twice | Destroys the packs that came with trigger 3, and requires that very record to be named |
+| `test_holes`: a page out of reach | The page holds no catalog, which earlier retries need too | Picks one that holds none. Its buffer is 3 s, which saves 7 s. |
+| `test_holes`: all | Third copies are written before every copy is damaged, and neighbouring triggers share no frame | Waits for the copies, and spaces the decisions |
+| `test_salvage`: a lost tail, and damage to the last pages | Third copies take under 0.3 s | Waits for them |
+| `test_lost_data`: all copies bad | The codec stores a piece's first values as they are | Flips a bit in the middle of the large packs |
+| `test_release`: space comes back | 160 records take over 60 MB | Plays on until they do |
+| `use_up_quota` | A record takes 200 kB | Measures each node's files against its quota |
+| `test_link_faults`: `delete_rings` | No node makes a file while the folder is removed | Deletes what was there when it began |
+| `test_link_faults`: the full rate | The sender and the receiver get their cores. Both cases failed in one run at a load above 100. | Raises their priority. Then 6 of 6 passed at a load near 200. |
+| `test_explain`: a late trigger | The ring stands still between two links, so that they have one loss | Requires just that loss on each of the two links |
+| `test_identity`: a foreign folder | A restarted node is up within five commands | Waits until it is |
+| `test_livetime_faults`: a leader dies while busy | The leader ran during a sleep of 0.25 s | Has it refuse a decision after that |
+
+### What is still left to chance
+
+- A wait of 2.5 s failed a limit of 2.3 s while seven pages in a row took 0.2 to 0.45 s each to be stored. The probe adds only its longest
+  single sync, and a wait has several. What slowed the disk was not found.
+- `test_congestion` sizes its ports for a ratio of 2.5. The simulated noise has 5 bits, so no codec can pass 3.2.
+- `test_idle` has 48 hosts in one kernel, and may need more neighbour entries than Linux's default of 1,024. It has run only with a raised limit.
