@@ -214,16 +214,17 @@ void LogWriter::seal() {
 
 Instant LogWriter::step() {
   const Instant now = context_.world.now();
-  const std::optional<Instant> held_until =
-      stored_page_ > written_page_ ? third_copy_.held_until(now) : std::nullopt;
-  if (!held_until) {
-    written_page_ = stored_page_;
-  }
-  const Instant swap_due = swap_if_due(now);
-  return std::min(swap_due, held_until ? *held_until : write_next_page(now));
+  const Instant page_due = write_next_page(now);
+  return std::min(page_due, swap_if_due(now));
 }
 
 Instant LogWriter::write_next_page(Instant now) {
+  if (stored_page_ > written_page_) {
+    if (const std::optional<Instant> until = third_copy_.held_until(now)) {
+      return *until;
+    }
+    written_page_ = stored_page_;
+  }
   const PageNumber number = written_page_ + 1;
   if (writing_ || (number > opening_page_ && committed_page_ < opening_page_)) {
     return never;
@@ -236,7 +237,7 @@ Instant LogWriter::write_next_page(Instant now) {
     if (!has_news && (state_.phase == RunPhase::stopped || context_.blobs.free_bytes() < least_free_bytes)) {
       return never;
     }
-    const Instant due = has_news ? next_page_due() : last_write_ + idle_page_interval;
+    const Instant due = last_write_ + (has_news ? page_interval : idle_page_interval);
     if (now < due) {
       return due;
     }
@@ -258,20 +259,10 @@ Instant LogWriter::write_next_page(Instant now) {
   return never;
 }
 
-Instant LogWriter::next_page_due() const {
-  const Instant earliest = last_write_ + page_interval;
-  if (!swapping_) {
-    return earliest;
-  }
-  const int swaps = written_page_ > swapped_page_ ? 2 : 1;
-  return std::max(earliest, pace_.page_due(last_swap_, swaps));
-}
-
 void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
   const BlobKind kind = header.number == opening_page_ ? BlobKind::opening_page : BlobKind::page;
   const auto on_two = [this, header](const BlobRef& ref) {
     writing_ = false;
-    pace_.note_store(context_.world.now() - last_write_);
     stored_page_ = header.number;
     third_copy_.on_stored(context_.world.now());
     catalog_ = catalog_after(ref, header);
@@ -319,7 +310,6 @@ Instant LogWriter::swap_if_due(Instant now) {
   date(desired);
   swapping_ = true;
   last_swap_ = now;
-  swapped_page_ = written_page_;
   context_.etcd.swap(
       office_.text(), desired.text(),
       lifetime_.guard([this, desired](const Register::Reply& reply) { on_swap(desired, reply); }));
@@ -348,7 +338,6 @@ void LogWriter::date(Office& desired) const {
 void LogWriter::on_swap(const Office& desired, const Register::Reply& reply) {
   swapping_ = false;
   if (reply.outcome == Register::Reply::Outcome::swapped) {
-    pace_.note_swap(context_.world.now() - last_swap_);
     adopt(desired);
   } else if (reply.outcome == Register::Reply::Outcome::seen) {
     const std::optional<Office> office = Office::parse(reply.value);

@@ -8,7 +8,6 @@
 #include "core/lifetime.h"
 #include "format/page.h"
 #include "trigger/admission/run_clock.h"
-#include "trigger/commit/commit_pace.h"
 #include "trigger/commit/page_draft.h"
 #include "trigger/commit/third_copy_wait.h"
 #include "trigger/context.h"
@@ -101,7 +100,6 @@ class LogWriter {
   void append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps);
   void seal();
   Instant write_next_page(Instant now);
-  Instant next_page_due() const;
   void store(const PageHeader& header, const Sealed& sealed);
   Duration swap_interval() const;
   Instant swap_if_due(Instant now);
@@ -131,7 +129,6 @@ class LogWriter {
   ThirdCopyWait third_copy_;
   bool writing_ = false;
   Instant last_write_;
-  CommitPace pace_;
   Instant clean_end_lapses_at_ = never;
   PageNumber marked_page_;  ///< By the last mark_end().
 
@@ -145,7 +142,6 @@ class LogWriter {
   uint64_t wanted_beat_ = 0;
   bool swapping_ = false;
   Instant last_swap_;
-  PageNumber swapped_page_;  ///< The head in the last swap that was begun.
   bool deposed_ = false;
   Lifetime lifetime_;
 };
