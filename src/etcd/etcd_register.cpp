@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "etcd/gateway.h"
+#include "etcd/nearest_member.h"
 #include "net/tcp.h"
 
 namespace pluck {
@@ -63,14 +64,20 @@ Register::Reply parse_swap(const Json& reply) {
 
 class EtcdRegister final : public Register {
  public:
-  EtcdRegister(SocketWorld& world, std::unique_ptr<Gateway> gateway, uint32_t members)
-      : world_(world), gateway_(std::move(gateway)), members_(members), member_(world.random() % members) {}
+  EtcdRegister(SocketWorld& world, std::unique_ptr<Gateway> gateway, const Config& config, std::string host)
+      : world_(world),
+        gateway_(std::move(gateway)),
+        members_(config.nodes_of(Role::etcd).size()),
+        member_(world.random() % members_),
+        nearest_(*gateway_, config, std::move(host), [this](uint32_t member) { member_ = member; }) {}
 
   void read(Callback done) override { call("/v3/kv/range", {{"key", key()}}, parse_read, std::move(done)); }
 
   void swap(std::string expected, std::string desired, Callback done) override {
     PLUCK_CHECK(!desired.empty());
-    call("/v3/kv/txn", swap_request(expected, desired), parse_swap, std::move(done));
+    nearest_.before_write([this, request = swap_request(expected, desired), done = std::move(done)] {
+      call("/v3/kv/txn", request, parse_swap, done);
+    });
   }
 
  private:
@@ -83,6 +90,9 @@ class EtcdRegister final : public Register {
         return;
       }
       failures_ = 0;
+      if (reply.outcome == Outcome::swapped) {
+        nearest_.note_write();
+      }
       limit_ = std::clamp<Duration>(3 * (world_.now() - start), least_limit, most_limit);
       done(std::move(reply));
     };
@@ -109,18 +119,19 @@ class EtcdRegister final : public Register {
   SocketWorld& world_;
   std::unique_ptr<Gateway> gateway_;
   uint32_t members_;
-  uint32_t member_;        ///< It is kept for as long as it answers.
+  uint32_t member_;        ///< It is kept for as long as it answers, and no nearer one is found.
   uint64_t failures_ = 0;  ///< In a row.
   Duration limit_ = least_limit;
+  NearestMember nearest_;
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Register>> connect_etcd(SocketWorld& world, const Config& config) {
+Result<std::unique_ptr<Register>> connect_etcd(SocketWorld& world, const Config& config, std::string host) {
   Result<std::unique_ptr<Gateway>> gateway = Gateway::create(world, config);
   PLUCK_TRY(gateway);
-  return std::make_unique<EtcdRegister>(world, std::move(*gateway), config.nodes_of(Role::etcd).size());
+  return std::make_unique<EtcdRegister>(world, std::move(*gateway), config, std::move(host));
 }
 
 }  // namespace pluck

@@ -290,7 +290,8 @@ Duration LogWriter::swap_interval() const {
   if (wanted_beat_ <= confirmed_beat_) {
     return idle_swap_interval;
   }
-  return writing_ || draft_since_ != never ? confirming_swap_interval_between_pages : confirming_swap_interval;
+  return writing_ || draft_since_ != never ? confirming_swap_interval_between_pages
+                                           : confirming_swap_interval;
 }
 
 Instant LogWriter::swap_if_due(Instant now) {

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "etcd/etcd_register.h"
+#include "etcd/gateway.h"
 #include "etcd/run.h"
 #include "format/etcd_messages.h"
 #include "support/loopback_cluster.h"
@@ -108,7 +109,7 @@ class RealEtcdTest : public testing::Test, Machine {
   LoopbackCluster cluster{Role::etcd, 3};
   const Config& config = with_different_addresses(cluster.config);
   std::unique_ptr<SocketWorld> world = SocketWorld::create(config, std::nullopt).value();
-  std::unique_ptr<Register> etcd = connect_etcd(*world, config).value();
+  std::unique_ptr<Register> etcd = connect_etcd(*world, config, "here").value();
   std::array<pid_t, 3> nodes{};
   std::array<bool, 3> is_ready{};
   std::vector<std::string> alarms;
@@ -152,6 +153,33 @@ TEST_F(RealEtcdTest, SwapsOnlyFromTheExpectedValue) {
   EXPECT_EQ(read.value, "next");
 }
 
+TEST_F(RealEtcdTest, TheMemberOnTheWritersHostComesToLead) {
+  ASSERT_TRUE(ready());
+  const auto gateway = Gateway::create(*world, config).value();
+  const auto leads = [&](uint32_t index) {
+    std::optional<bool> answer;
+    gateway->call(index, "/v3/maintenance/status", Gateway::Json::object(), 5s, [&](const auto& reply) {
+      answer = reply && text_at(*reply, "/leader") == text_at(*reply, "/header/member_id");
+    });
+    return wait_for([&] { return answer.has_value(); }) && *answer;
+  };
+  Config apart = config;
+  for (Node& node : apart.nodes) {
+    node.host = node.name;
+  }
+  for (const Node& node : apart.nodes) {
+    // A look at the members comes to nothing if one of them is slow, so a new writer makes another.
+    for (int writer = 0; writer < 20 && !leads(node.index); ++writer) {
+      etcd = connect_etcd(*world, apart, node.host).value();
+      for (int write = 0; write < 60; ++write) {
+        EXPECT_TRUE(advances());
+      }
+    }
+    EXPECT_TRUE(leads(node.index)) << node.name;
+  }
+  etcd.reset();
+}
+
 TEST_F(RealEtcdTest, OtherCredentialsGetNoAnswer) {
   ASSERT_TRUE(ready());
   LoopbackCluster other(Role::etcd, 3);
@@ -159,7 +187,7 @@ TEST_F(RealEtcdTest, OtherCredentialsGetNoAnswer) {
   // It trusts the members, so it is they who refuse.
   std::filesystem::copy_file(credentials_dir(config) / "ca.pem", credentials_dir(other.config) / "ca.pem",
                              std::filesystem::copy_options::overwrite_existing);
-  const auto stranger = connect_etcd(*world, other.config).value();
+  const auto stranger = connect_etcd(*world, other.config, "here").value();
   for (int member = 0; member < 3; ++member) {
     EXPECT_EQ(reply_to([&](auto done) { stranger->swap("", "stranger", done); }).outcome, Outcome::unknown);
   }

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "etcd/gateway.h"
+
+namespace pluck {
+
+/// Finds the member through which a write is quickest. A write through etcd's leader on the writer's own host
+/// takes one round trip between hosts, and one through a follower on another host takes three. So the writer
+/// uses etcd's leader, and asks that to hand over to a member on the writer's host.
+///
+/// Every member answers rightly or not at all, so a wrong or stale choice costs only time.
+class NearestMember {
+ public:
+  using Found = std::function<void(uint32_t index)>;
+
+  NearestMember(Gateway& gateway, const Config& config, std::string host, Found on_found);
+
+  /// Call it after each write. Now and then it asks the members who leads.
+  void note_write();
+  /// Calls `write`, after a handover if one is due: etcd drops the writes that come during one.
+  void before_write(std::function<void()> write);
+
+ private:
+  struct Status {
+    std::string id;
+    std::string leader;
+    bool is_learner = false;
+  };
+  struct Handover {
+    uint32_t from = 0;
+    uint32_t to = 0;
+    std::string id;  ///< That of `to`.
+  };
+
+  void choose();
+
+  Gateway& gateway_;
+  std::span<const Node> nodes_;
+  std::string host_;
+  Found on_found_;
+  uint64_t writes_ = 0;
+  std::vector<std::optional<Status>> statuses_;
+  size_t awaited_ = 0;
+  std::optional<Handover> handover_;
+};
+
+}  // namespace pluck
