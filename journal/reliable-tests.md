@@ -62,7 +62,7 @@ One test of 660 failed in CI, after about 300 had been added. It destroyed the p
 the first one's record was among them. But a decision and its record can share a page, and then it destroyed nothing. With pages
 spaced by 40 ms instead of 7 the old test failed 3 times of 3, and the new one passes.
 
-Changing the product's timing found more than repeating the suite did. The machine was shared, at load averages of 40 to 220.
+The two tests of the package were not run. Changing the product's timing found more than repeating the suite did. The machine was shared, at load averages of 40 to 220.
 
 | What | Failures |
 |---|---|
@@ -71,6 +71,7 @@ Changing the product's timing found more than repeating the suite did. The machi
 | The same with no spacing | 0 of 658 |
 | All, on a later commit | 2 of 701: libfaketime, and `explain` |
 | All, on a still later one | The two tests at the full UDP rate. Then another program used up the machine's memory, and 36 more failed, which say nothing. |
+| All, with every remedy below and the Rice codec, at a load of 120 to 160 | 0 of 703 |
 | Four tests of holes, with the log shifted by 0 to 7 pages | 1 of 32: a page with a catalog |
 | ctest, once | 2 of 101, both from changes that the next commits completed |
 
