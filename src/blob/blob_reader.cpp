@@ -14,8 +14,21 @@ constexpr Duration hopeless_silence = 5s;
 constexpr Duration hopeless_silence_of_retired = 1s;
 /// For a node that shows life, but whose disk hangs or whose index does not load.
 constexpr Duration hopeless_wait = 30s;
+/// All nodes are asked once the named ones are overdue by this factor.
+constexpr int ample_patience = 6;
 
 }  // namespace
+
+BlobReader::Attempt& BlobReader::Search::attempt(StorageId node) {
+  return is_named(node) ? named[node == ref.first_copy ? 0 : 1] : others.at(node.value);
+}
+
+BlobReader::Attempt::State BlobReader::Search::state(StorageId node) const {
+  if (is_named(node)) {
+    return named[node == ref.first_copy ? 0 : 1].state;
+  }
+  return others.empty() ? Attempt::State::unasked : others[node.value].state;
+}
 
 BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings)
     : world_(world),
@@ -48,7 +61,7 @@ void BlobReader::get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCal
 
 void BlobReader::find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
   queued_.push_back(
-      {ref, std::nullopt, [done = std::move(done)](const Search& search) { done(search.good); }});
+      {ref, std::nullopt, [done = std::move(done)](const Search& search) { done({search.good.begin(), search.good.end()}); }});
   start_queued();
 }
 
@@ -59,7 +72,6 @@ void BlobReader::start_queued() {
     Search& search = active_.emplace(request, std::move(queued_.front())).first->second;
     queued_.pop_front();
     search.started = view_.listened();
-    search.attempts.resize(view_.size());
     active_bytes_ += search.cost();
     advance(request, search);
   }
@@ -77,7 +89,7 @@ absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) 
     }
   }
   const auto cost = [&](StorageId node) {
-    const bool unasked = search.attempts[node.value].state != Attempt::State::asked;
+    const bool unasked = search.state(node) != Attempt::State::asked;
     return std::tuple(unasked, is_slow(node), world_.now() < slow_until_[node.value]);
   };
   if (nodes.size() == 2 && cost(nodes[1]) < cost(nodes[0])) {
@@ -89,7 +101,10 @@ absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) 
 bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
   using enum Attempt::State;
   const Instant now = world_.now();
-  Attempt& attempt = search.attempts[node.value];
+  Attempt& attempt = search.attempt(node);
+  if (attempt.state != lacking && attempt.state != damaged && attempt.state != good) {
+    view_.need(node);
+  }
   const bool due =
       attempt.state == unasked || (attempt.state == put_off && now - attempt.at >= retry_interval);
   // A node that is already silent gets no more requests, so nothing piles up in front of it.
@@ -107,17 +122,31 @@ bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
     view_.expect_answer(node);
     return false;
   }
-  return attempt.state == asked || attempt.state == good;
+  const bool is_being_dialled = attempt.state == unasked && view_.is_on_demand(node) && view_.silence(node) < delay_.patience();
+  return attempt.state == asked || attempt.state == good || is_being_dialled;
+}
+
+bool BlobReader::has_failed(const Search& search, StorageId node) const {
+  using enum Attempt::State;
+  const Attempt::State state = search.state(node);
+  const Duration waited = std::max(view_.silence(node), view_.listened() - search.started);
+  return state == lacking || state == damaged || (state != good && waited > ample_patience * delay_.patience());
 }
 
 void BlobReader::advance(uint64_t request, Search& search) {
   size_t expected = 0;
+  size_t possible = 0;
   for (const StorageId node : named_nodes(search)) {
     expected += try_node(request, search, node) ? 1 : 0;
     if (expected == search.wanted()) {
       return;
     }
+    possible += has_failed(search, node) ? 0 : 1;
   }
+  if (possible >= search.wanted() && search.others.empty()) {
+    return;
+  }
+  search.others.resize(view_.size());
   for (const StorageId node : view_.all()) {
     try_node(request, search, node);
   }
@@ -125,10 +154,9 @@ void BlobReader::advance(uint64_t request, Search& search) {
 
 bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   using enum Attempt::State;
-  const Attempt::State state = search.attempts[node.value].state;
-  const bool is_named = node == search.ref.first_copy || node == search.ref.second_copy;
+  const Attempt::State state = search.state(node);
   const Duration longest_silence = view_.is_retired(node)    ? hopeless_silence_of_retired
-                                   : search.read && is_named ? patience_
+                                   : search.read && search.is_named(node) ? patience_
                                                              : hopeless_silence;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
          view_.listened() - search.started > hopeless_wait;
@@ -146,10 +174,10 @@ void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& p
     return;
   }
   Search& search = entry->second;
-  Attempt& attempt = search.attempts[node.value];
-  if (attempt.state != asked && attempt.state != checking) {
+  if (search.state(node) != asked && search.state(node) != checking) {
     return;
   }
+  Attempt& attempt = search.attempt(node);
   if (attempt.state == checking) {
     attempt.state = found.found == StorageOutcome::no ? lacking : damaged;
   } else if (found.found == StorageOutcome::later) {
@@ -182,9 +210,9 @@ void BlobReader::on_open() {
 
 void BlobReader::on_close(StorageId node) {
   for (auto& [request, search] : active_) {
-    if (const Attempt::State state = search.attempts[node.value].state;
+    if (const Attempt::State state = search.state(node);
         state == Attempt::State::asked || state == Attempt::State::checking) {
-      search.attempts[node.value] = {};
+      search.attempt(node) = {};
     }
   }
   next_check_ = {};
@@ -201,7 +229,7 @@ void BlobReader::finish(uint64_t request) {
 Error BlobReader::explain(const Search& search) const {
   std::vector<std::string> causes;
   for (const StorageId node : view_.all()) {
-    const Attempt::State state = search.attempts[node.value].state;
+    const Attempt::State state = search.state(node);
     if (state != Attempt::State::lacking && !view_.is_retired(node)) {
       const char* cause = state == Attempt::State::damaged ? "has a damaged one" : "does not answer";
       causes.push_back(fmt::format("; {} {}", view_.name(node), cause));

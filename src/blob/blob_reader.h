@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -14,6 +15,7 @@
 namespace pluck {
 
 /// Searches the storage nodes for good copies: first the two that a blob's name gives, then all.
+/// A named node that is merely late is waited for a little longer, since the others seldom have the blob.
 ///
 /// One node's "I don't have it" proves nothing, so a search ends empty only when every node has said so or
 /// has been silent for long, and only the former makes the blob lost. Bytes are returned only if they pass
@@ -50,10 +52,15 @@ class BlobReader {
     std::optional<BlobStore::Read> read;
     std::function<void(const Search&)> done;
     Duration started{};             ///< By StorageView::listened.
-    std::vector<Attempt> attempts;  ///< By node.
-    std::vector<StorageId> good;
+    std::array<Attempt, 2> named;   ///< At its first and second copy.
+    std::vector<Attempt> others;    ///< By node, or empty until all are asked.
+    absl::InlinedVector<StorageId, 2> good;
     Bytes bytes;
 
+    bool is_named(StorageId node) const { return node == ref.first_copy || node == ref.second_copy; }
+    /// The node must be named, unless all are asked.
+    Attempt& attempt(StorageId node);
+    Attempt::State state(StorageId node) const;
     size_t wanted() const { return read ? 1 : 2; }
     uint64_t cost() const { return read ? read->range.size() : ref.size; }
   };
@@ -64,6 +71,8 @@ class BlobReader {
   absl::InlinedVector<StorageId, 2> named_nodes(const Search& search) const;
   /// Asks the node if it is time to, and says whether a good copy can be expected from it soon.
   bool try_node(uint64_t request, Search& search, StorageId node);
+  /// Whether a named node has shown that it will not give a good copy, or has had ample time to.
+  bool has_failed(const Search& search, StorageId node) const;
   void advance(uint64_t request, Search& search);
   bool is_hopeless(const Search& search, StorageId node) const;
   bool is_over(const Search& search) const;

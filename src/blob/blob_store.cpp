@@ -2,24 +2,22 @@
 
 #include "blob/blob_reader.h"
 #include "blob/blob_writer.h"
-#include "blob/page_finder.h"
+#include "blob/page_inquiries.h"
 #include "blob/storage_view.h"
-#include "blob/surveyor.h"
 
 namespace pluck {
 namespace {
 
-/// Routes calls and events to the writer, the reader, the surveyor and their shared view of the nodes.
+/// Routes calls and events to the writer, the reader, the inquiries and their shared view of the nodes.
 class RemoteBlobStore final : public BlobStore {
  public:
   RemoteBlobStore(World& world, const Config& config, ReadSettings reading,
                   std::optional<PartnerOrder> partners)
       : world_(world),
-        view_(world, config, std::move(partners)),
+        view_(world, config, std::move(partners), reading.dials_on_demand),
         writer_(world, view_),
         reader_(world, view_, reading),
-        finder_(world, view_),
-        surveyor_(world, view_) {}
+        inquiries_(world, view_) {}
 
   bool owns(Peer peer) const override { return view_.node_of(peer).has_value(); }
 
@@ -57,11 +55,11 @@ class RemoteBlobStore final : public BlobStore {
   }
 
   void find_page(const PageSearch& search, FindCallback done) override {
-    finder_.find(search, std::move(done));
+    inquiries_.find(search, std::move(done));
   }
 
   void survey(StorageId node, std::function<void(PageSurvey)> done) override {
-    surveyor_.survey(node, std::move(done));
+    inquiries_.survey(node, std::move(done));
   }
 
   void follow(const StorageOrders& orders) override {
@@ -94,7 +92,7 @@ class RemoteBlobStore final : public BlobStore {
     if (const StorageId node = view_.node_of(peer).value(); peer == view_.peer(node)) {
       view_.on_open(node);
       reader_.on_open();
-      surveyor_.on_open();
+      inquiries_.on_open();
     }
   }
 
@@ -119,7 +117,7 @@ class RemoteBlobStore final : public BlobStore {
 
   Instant step() override {
     // These two go first, because their callbacks may give the others more to do.
-    return std::min({finder_.step(), reader_.step(), writer_.step(), surveyor_.step(), view_.step()});
+    return std::min({inquiries_.step(), reader_.step(), writer_.step(), view_.step()});
   }
 
  private:
@@ -144,18 +142,17 @@ class RemoteBlobStore final : public BlobStore {
     reader_.on_found(node, found, payload);
   }
   void handle(StorageId node, const PageFound& answer, const Bytes& /*payload*/) {
-    finder_.on_answer(node, answer);
+    inquiries_.on_answer(node, answer);
   }
   void handle(StorageId node, const Surveyed& answer, const Bytes& /*payload*/) {
-    surveyor_.on_answer(node, answer);
+    inquiries_.on_answer(node, answer);
   }
 
   World& world_;
   StorageView view_;
   BlobWriter writer_;
   BlobReader reader_;
-  PageFinder finder_;
-  Surveyor surveyor_;
+  PageInquiries inquiries_;
 };
 
 }  // namespace

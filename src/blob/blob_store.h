@@ -30,6 +30,10 @@ struct ReadSettings {
   Duration patience{};
   /// Room for blobs that were read whole, which a get() then returns without asking any node.
   uint64_t remembered_bytes = 0;
+  /// For a client that never writes. It stays connected only to the nodes that keep the log.
+  bool dials_on_demand = false;
+  /// For a client that data taking does not wait for. The nodes serve its reads after their writes.
+  bool yields_to_writes = false;
 };
 
 /// The storage nodes, as builders, trigger nodes and readers use them.

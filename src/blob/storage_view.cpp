@@ -14,7 +14,7 @@ constexpr size_t heartbeats_per_round = 4;
 constexpr size_t most_rounds_per_heartbeat = 9;
 /// For a dial, a handshake and a heartbeat.
 constexpr Duration time_to_answer = 300ms;
-/// For the copies that are still on their way to a node that is no longer in use.
+/// For the copies that are still on their way to a node that is no longer in use, or for a reader's next read.
 constexpr Duration linger = 5s;
 /// A node is much fuller or emptier than the others if its room and the median one's differ by this factor.
 constexpr uint64_t room_ratio = 4;
@@ -48,12 +48,13 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
   return domains;
 }
 
-StorageView::StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners)
+StorageView::StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners, bool dials_on_demand)
     : world_(world),
       config_(config),
       nodes_(config.nodes_of(Role::storage)),
       partners_(std::move(partners)),
       duties_(log_duties(config)),
+      always_dialled_(dials_on_demand && !duties_.empty() ? std::ranges::min(duties_) : LogDuty::none),
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
       to_keep_(nodes_.size()),
       domains_(failure_domains(config, orders())),
@@ -65,7 +66,7 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
   if (partners_) {
     review_partners();
   } else {
-    in_use_ = all_;
+    std::ranges::remove_copy_if(all_, std::back_inserter(in_use_), std::bind_front(&StorageView::is_on_demand, this));
   }
   for (const StorageId node : in_use_) {
     world_.dial(id(node));
@@ -87,7 +88,7 @@ Duration StorageView::listened() const {
 
 Duration StorageView::silence(StorageId node) const {
   const std::optional<Duration>& since = links_[node.value].silent_since;
-  return since ? listened() - *since : Duration::zero();
+  return since && (!is_on_demand(node) || is_needed(node)) ? listened() - *since : Duration::zero();
 }
 
 bool StorageView::takes(StorageId node, BlobKind kind) const {
@@ -131,23 +132,44 @@ void StorageView::review_room() {
   }
 }
 
+void StorageView::need(StorageId node) {
+  if (!is_on_demand(node)) {
+    return;
+  }
+  const bool is_new = !is_needed(node);
+  extend_need(node);
+  if (is_new) {
+    follow_need(node);
+  }
+}
+
+void StorageView::extend_need(StorageId node) {
+  Link& link = links_[node.value];
+  if (!link.open && !is_needed(node)) {
+    link.silent_since = listened();
+  }
+  link.needed_until = listened() + linger;
+}
+
+void StorageView::follow_need(StorageId node) {
+  if (is_needed(node)) {
+    world_.dial_once(peer(node));
+  } else if (is_open(node)) {
+    world_.close(peer(node));
+  }
+}
+
 void StorageView::review_partners() {
   const PartnerOrder& order = partners_.value();
   in_use_.clear();
   size_t well = 0;
   for (const StorageHost& host : order.hosts) {
     for (const StorageId node : host) {
-      Link& link = links_[node.value];
       if (well < order.wanted) {
-        if (!link.open && listened() >= link.needed_until) {
-          link.silent_since = listened();
-        }
-        link.needed_until = listened() + linger;
+        extend_need(node);
         in_use_.push_back(node);
-        world_.dial_once(peer(node));
-      } else if (link.open && listened() >= link.needed_until) {
-        world_.close(peer(node));
       }
+      follow_need(node);
     }
     well += std::ranges::any_of(host, std::bind_front(&StorageView::is_well, this)) ? 1 : 0;
   }
@@ -400,6 +422,9 @@ Instant StorageView::step() {
       review_partners();
     }
     for (const StorageId node : all_) {
+      if (is_on_demand(node)) {
+        follow_need(node);
+      }
       if (is_open(node)) {
         tend(node);
       }

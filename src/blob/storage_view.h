@@ -25,10 +25,13 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
 /// A builder dials and watches only the hosts that it needs: the first ones of its PartnerOrder, and one more
 /// for each of those that is down, silent, drained or much fuller than the others. So it is stuck only when
 /// all hosts but one are, as assured_room() assumes.
+///
+/// A client that only reads stays connected to the nodes that keep the log, and to others while it need()s them.
 class StorageView {
  public:
   /// Without `partners` it uses all nodes.
-  StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners = std::nullopt);
+  StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners = std::nullopt,
+ bool dials_on_demand = false);
 
   uint32_t size() const { return nodes_.size(); }
   std::span<const StorageId> all() const { return all_; }
@@ -44,6 +47,7 @@ class StorageView {
   /// For any connection to a node.
   std::optional<StorageId> node_of(Peer peer) const;
 
+  bool is_on_demand(StorageId node) const { return duties_[node.value] > always_dialled_; }
   bool is_open(StorageId node) const { return links_[node.value].open; }
   /// A clock that stands still while this client is frozen or does other things, and so could hear no answer.
   Duration listened() const;
@@ -76,6 +80,8 @@ class StorageView {
 
   /// Sends heartbeats to the nodes in use from now on, as a writer needs.
   void watch_closely() const { closely_ = true; }
+  /// Has the node dialled if that is done on demand, and keeps the connection for some seconds.
+  void need(StorageId node);
   /// A request has gone to the node, so its silence counts from now.
   void expect_answer(StorageId node);
   // As in BlobStore.
@@ -100,7 +106,7 @@ class StorageView {
  private:
   struct Link {
     bool open = false;
-    Duration needed_until{};  ///< By listened(). A node that stood in for another is then hung up on.
+    Duration needed_until{};  ///< By listened(). A node that is not always dialled is then hung up on.
     bool asked = false;       ///< A heartbeat is unanswered.
     Duration asked_at{};      ///< By listened(), as is the next.
     std::optional<Duration> silent_since;
@@ -121,6 +127,11 @@ class StorageView {
   void review_room();
   bool is_well(StorageId node) const;
   void review_partners();
+  bool is_needed(StorageId node) const { return listened() < links_[node.value].needed_until; }
+  /// Its silence counts only from when it is first needed.
+  void extend_need(StorageId node);
+  /// Dials a node that is needed, and hangs up on one that is not.
+  void follow_need(StorageId node);
   bool is_heartbeat_due(StorageId node) const;
   bool needs_orders(StorageId node) const;
   void ask(StorageId node);
@@ -134,6 +145,7 @@ class StorageView {
   std::optional<PartnerOrder> partners_;
   std::vector<StorageId> in_use_;
   std::vector<LogDuty> duties_;
+  LogDuty always_dialled_;  ///< The last such duty.
   bool has_several_hosts_ = false;
   uint64_t median_room_ = 0;
   std::vector<Link> links_;
