@@ -60,8 +60,9 @@ void BlobReader::get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCal
 }
 
 void BlobReader::find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
-  queued_.push_back(
-      {ref, std::nullopt, [done = std::move(done)](const Search& search) { done({search.good.begin(), search.good.end()}); }});
+  queued_.push_back({ref, std::nullopt, [done = std::move(done)](const Search& search) {
+                       done({search.good.begin(), search.good.end()});
+                     }});
   start_queued();
 }
 
@@ -122,7 +123,8 @@ bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
     view_.expect_answer(node);
     return false;
   }
-  const bool is_being_dialled = attempt.state == unasked && view_.is_on_demand(node) && view_.silence(node) < delay_.patience();
+  const bool is_being_dialled =
+      attempt.state == unasked && view_.is_on_demand(node) && view_.silence(node) < delay_.patience();
   return attempt.state == asked || attempt.state == good || is_being_dialled;
 }
 
@@ -130,7 +132,8 @@ bool BlobReader::has_failed(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.state(node);
   const Duration waited = std::max(view_.silence(node), view_.listened() - search.started);
-  return state == lacking || state == damaged || (state != good && waited > ample_patience * delay_.patience());
+  return state == lacking || state == damaged ||
+         (state != good && waited > ample_patience * delay_.patience());
 }
 
 void BlobReader::advance(uint64_t request, Search& search) {
@@ -155,9 +158,9 @@ void BlobReader::advance(uint64_t request, Search& search) {
 bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.state(node);
-  const Duration longest_silence = view_.is_retired(node)    ? hopeless_silence_of_retired
+  const Duration longest_silence = view_.is_retired(node)                 ? hopeless_silence_of_retired
                                    : search.read && search.is_named(node) ? patience_
-                                                             : hopeless_silence;
+                                                                          : hopeless_silence;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
          view_.listened() - search.started > hopeless_wait;
 }

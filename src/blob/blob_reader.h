@@ -51,9 +51,9 @@ class BlobReader {
     /// Nothing: the nodes check their copies, and two good ones are wanted.
     std::optional<BlobStore::Read> read;
     std::function<void(const Search&)> done;
-    Duration started{};             ///< By StorageView::listened.
-    std::array<Attempt, 2> named;   ///< At its first and second copy.
-    std::vector<Attempt> others;    ///< By node, or empty until all are asked.
+    Duration started{};            ///< By StorageView::listened.
+    std::array<Attempt, 2> named;  ///< At its first and second copy.
+    std::vector<Attempt> others;   ///< By node, or empty until all are asked.
     absl::InlinedVector<StorageId, 2> good;
     Bytes bytes;
 

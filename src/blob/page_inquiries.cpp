@@ -56,7 +56,8 @@ void PageInquiries::on_answer(StorageId node, const PageFound& answer) {
     return;
   }
   const auto rank = [](const LabelledBlob& page) { return std::pair(page.label.epoch, page.label.page); };
-  if (answer.page && !view_.is_stranger(node) && (!search->best || rank(*answer.page) > rank(*search->best))) {
+  if (answer.page && !view_.is_stranger(node) &&
+      (!search->best || rank(*answer.page) > rank(*search->best))) {
     search->best = answer.page;
   }
   end_search_if_over(answer.request);

@@ -14,7 +14,8 @@ constexpr size_t heartbeats_per_round = 4;
 constexpr size_t most_rounds_per_heartbeat = 9;
 /// For a dial, a handshake and a heartbeat.
 constexpr Duration time_to_answer = 300ms;
-/// For the copies that are still on their way to a node that is no longer in use, or for a reader's next read.
+/// For the copies that are still on their way to a node that is no longer in use, or for a reader's next
+/// read.
 constexpr Duration linger = 5s;
 /// A node is much fuller or emptier than the others if its room and the median one's differ by this factor.
 constexpr uint64_t room_ratio = 4;
@@ -48,7 +49,8 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
   return domains;
 }
 
-StorageView::StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners, bool dials_on_demand)
+StorageView::StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners,
+                         bool dials_on_demand)
     : world_(world),
       config_(config),
       nodes_(config.nodes_of(Role::storage)),
@@ -66,7 +68,8 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
   if (partners_) {
     review_partners();
   } else {
-    std::ranges::remove_copy_if(all_, std::back_inserter(in_use_), std::bind_front(&StorageView::is_on_demand, this));
+    std::ranges::remove_copy_if(all_, std::back_inserter(in_use_),
+                                std::bind_front(&StorageView::is_on_demand, this));
   }
   for (const StorageId node : in_use_) {
     world_.dial(id(node));

@@ -26,12 +26,13 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
 /// for each of those that is down, silent, drained or much fuller than the others. So it is stuck only when
 /// all hosts but one are, as assured_room() assumes.
 ///
-/// A client that only reads stays connected to the nodes that keep the log, and to others while it need()s them.
+/// A client that only reads stays connected to the nodes that keep the log, and to others while it need()s
+/// them.
 class StorageView {
  public:
   /// Without `partners` it uses all nodes.
   StorageView(World& world, const Config& config, std::optional<PartnerOrder> partners = std::nullopt,
- bool dials_on_demand = false);
+              bool dials_on_demand = false);
 
   uint32_t size() const { return nodes_.size(); }
   std::span<const StorageId> all() const { return all_; }

@@ -34,7 +34,7 @@ Result<> replay(const Config& config, const RunOptions& options) {
   Replay selections(run->settings);
   Losses losses;
   PLUCK_TRY((*client)->read_records(
-      *run, {.unsaved = RecordQuery::Unsaved::include},
+      *run, {.unsaved = RecordQuery::Unsaved::include, .with_packs = false},
       [&](const Record& record) {
         if (losses.records.contains(record.number() - 1)) {
           selections.resume_at(record.accepted);

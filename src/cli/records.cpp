@@ -33,8 +33,9 @@ std::string describe_fragments(const Record& record, const Geometry& detector) {
 }
 
 Result<> list(const Config& config, const ReadOptions& options) {
-  const Result<RecordQuery> query = options.query();
+  Result<RecordQuery> query = options.query();
   PLUCK_TRY(query);
+  query->with_packs = false;
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
   const Result<RunInfo> run = (*client)->find_run(options.run);

@@ -101,7 +101,11 @@ Session& Client::session() {
 
 BlobStore& Client::blobs() {
   if (!blobs_) {
-    blobs_ = BlobStore::create(*world_, config_, {.patience = patience_, .remembered_bytes = remembered_page_bytes, .dials_on_demand = true, .yields_to_writes = true});
+    blobs_ = BlobStore::create(*world_, config_,
+                               {.patience = patience_,
+                                .remembered_bytes = remembered_page_bytes,
+                                .dials_on_demand = true,
+                                .yields_to_writes = true});
   }
   return *blobs_;
 }

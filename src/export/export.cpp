@@ -20,6 +20,7 @@ constexpr size_t records_at_once = 4096;
 RecordQuery from_trigger(uint64_t first, const RecordQuery& selection) {
   RecordQuery query = selection.from(first);
   query.unsaved = RecordQuery::Unsaved::stop;
+  query.with_packs = false;
   return query;
 }
 

@@ -42,6 +42,7 @@ Result<> search_block(Client& client, const RunInfo& run, const Search& search, 
   std::vector<Record>& found = result.records;
   RecordQuery query = search.query;
   query.numbers = {{numbers}};
+  query.with_packs = false;
   std::deque<Record> newest;
   PLUCK_TRY(client.read_records(
       run, std::move(query),

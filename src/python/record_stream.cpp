@@ -10,8 +10,9 @@ constexpr size_t batch_records = 4096;
 constexpr uint64_t batch_bytes = 64U << 20;
 constexpr Duration ask_for_head_every = 50ms;
 
-RecordQuery for_following(RecordQuery query, bool follow) {
-  query.unsaved = follow ? RecordQuery::Unsaved::stop : RecordQuery::Unsaved::skip;
+RecordQuery for_stream(RecordQuery query, RecordStream::Options options) {
+  query.unsaved = options.follow ? RecordQuery::Unsaved::stop : RecordQuery::Unsaved::skip;
+  query.with_packs = options.with_samples;
   return query;
 }
 
@@ -23,7 +24,7 @@ RecordStream::RecordStream(SharedTarget target, RunNumber run, RecordQuery query
       client_(interruptible_client(*target_)),
       watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, run))) : std::nullopt),
       run_(watch_ ? watch_->run() : or_raise(client_->find_run(run))),
-      scan_(client_->blobs(), run_, for_following(std::move(query), options.follow)) {
+      scan_(client_->blobs(), run_, for_stream(std::move(query), options)) {
   if (options.with_samples) {
     or_raise(check_not_released(run_));
     reader_ = SampleReader::create(client_->blobs(), detector());

@@ -101,6 +101,7 @@ void OpenPack::sort_extents() {
     const bool continues = previous != nullptr && previous->module == extent.module;
     extent.reach = continues ? std::max(previous->reach, extent.range.end) : extent.range.end;
     previous = &extent;
+    modules_.set(extent.module.value % modules_.size());
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -42,6 +43,8 @@ class OpenPack {
   void load(ByteView index, const Geometry& detector);
   void fail(Error error) { outcome_ = tl::unexpected(std::move(error)); }
 
+  /// False for most modules that it lacks, and quicker than a search.
+  bool may_have(ModuleId module) const { return modules_[module.value % modules_.size()]; }
   /// By their beginning, then by link. They include all that overlap the window, and may include others.
   std::span<const Extent> extents_near(ModuleId module, SampleRange window) const;
   Block& block(uint32_t number) { return blocks_[number]; }
@@ -57,6 +60,7 @@ class OpenPack {
 
   PackRef ref_;
   std::optional<Result<>> outcome_;
+  std::bitset<256> modules_;
   Geometry detector_;
   PackIndex index_;
   std::vector<Block> blocks_;

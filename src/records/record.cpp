@@ -86,9 +86,8 @@ size_t footprint(const Decision& decision) {
 }
 
 size_t footprint(const Record& record) {
-  const size_t packs = record.packs.size() + (record.lists_in ? record.lists_in->packs.size() : 0);
   return sizeof record + footprint(record.accepted.decision) +
-         record.accepted.modules.size() * sizeof(ModuleId) + packs * sizeof(PackRef) +
+         record.accepted.modules.size() * sizeof(ModuleId) + record.packs.size() * sizeof(PackRef) +
          record.missing.size() * sizeof(Gap);
 }
 

@@ -78,6 +78,8 @@ struct RecordQuery {
   std::optional<std::string> type;
   std::optional<std::string> key;
   Unsaved unsaved = Unsaved::skip;
+  /// Whether the records name their packs, which only their samples need. On many hosts each has dozens.
+  bool with_packs = true;
 
   bool matches(const Accepted& accepted) const;
   /// The same without the triggers before this one.
@@ -86,7 +88,7 @@ struct RecordQuery {
 
 /// Roughly the memory that a decision takes. It is more than its size in a message.
 size_t footprint(const Decision& decision);
-/// Likewise, without its samples.
+/// Likewise, without its samples and what it shares through `lists_in`.
 size_t footprint(const Record& record);
 
 }  // namespace pluck

@@ -33,6 +33,7 @@ void RecordQueue::add(Record record) {
 void RecordQueue::open_packs() {
   for (; opened_ < entries_.size(); ++opened_) {
     Entry& entry = entries_[opened_];
+    entry.packs.reserve(entry.record.packs.size());
     while (entry.packs.size() < entry.record.packs.size()) {
       const PackRef& pack = entry.record.packs[entry.packs.size()];
       if (!cache_.can_open(pack)) {
@@ -43,10 +44,17 @@ void RecordQueue::open_packs() {
   }
 }
 
-bool RecordQueue::has_indexes(size_t place) const {
-  return place < opened_ &&
-         std::ranges::all_of(
-             entries_[place].packs, [](const auto& pack) { return pack->outcome().has_value(); });
+bool RecordQueue::has_indexes(size_t place) {
+  if (place >= opened_) {
+    return false;
+  }
+  Entry& entry = entries_[place];
+  for (; entry.arrived < entry.packs.size(); ++entry.arrived) {
+    if (!entry.packs[entry.arrived]->outcome()) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Record RecordQueue::take() {

@@ -15,6 +15,7 @@ class RecordQueue {
     Record record;
     absl::InlinedVector<std::shared_ptr<OpenPack>, 2> packs;
     uint64_t weight = 0;
+    size_t arrived = 0;  ///< So many of the first packs are known to have an outcome.
   };
 
   explicit RecordQueue(PackCache& cache) : cache_(cache) {}
@@ -25,7 +26,7 @@ class RecordQueue {
   /// Asks for as many indexes as the cache allows.
   void open_packs();
   /// Whether there is a record at this place, and the reading of each of its indexes has an outcome.
-  bool has_indexes(size_t place) const;
+  bool has_indexes(size_t place);
 
   /// An entry stays where it is until it is taken.
   Entry& operator[](size_t place) { return entries_[place]; }

@@ -33,12 +33,12 @@ bool may_match(const Page& page, const RecordQuery& query) {
   return may_have(query.key) && may_have(query.type);
 }
 
-void write_out_lists(Record& record) {
-  if (const std::shared_ptr<const PageBody> body = std::exchange(record.lists_in, nullptr)) {
-    for (const uint32_t pack : body->packs_in(std::exchange(record.lists, {}))) {
-      record.packs.push_back(body->packs[pack]);
-    }
+size_t footprint_of_lists(const PageBody& body) {
+  size_t bytes = body.packs.size() * sizeof(PackRef);
+  for (const std::vector<uint32_t>& list : body.pack_lists) {
+    bytes += sizeof(std::vector<uint32_t>) + list.size() * sizeof(uint32_t);
   }
+  return bytes;
 }
 
 }  // namespace
@@ -216,6 +216,21 @@ std::optional<Record> RecordScan::next() {
   return std::nullopt;
 }
 
+void RecordScan::write_out_lists(Record& record) {
+  const std::shared_ptr<const PageBody> body = std::exchange(record.lists_in, nullptr);
+  if (!body) {
+    return;
+  }
+  const std::vector<uint32_t> places = body->packs_in(std::exchange(record.lists, {}));
+  record.packs.reserve(record.packs.size() + places.size());
+  for (const uint32_t place : places) {
+    record.packs.push_back(body->packs[place]);
+  }
+  if (body.use_count() == 1) {
+    held_bytes_ -= footprint_of_lists(*body);
+  }
+}
+
 bool RecordScan::finished() const {
   if (error_) {
     return true;
@@ -314,7 +329,7 @@ Record* RecordScan::find_held(TriggerId trigger) {
 }
 
 void RecordScan::join(PageBody& body) {
-  const auto lists = body.pack_lists.empty()
+  const auto lists = body.pack_lists.empty() || !query_.with_packs
                          ? nullptr
                          : std::make_shared<const PageBody>(
                                PageBody{.packs = body.packs, .pack_lists = std::move(body.pack_lists)});
@@ -327,13 +342,19 @@ void RecordScan::join(PageBody& body) {
       error_ = failure("the log gives record {} a gap outside its window", record->number()).value();
     }
     held_bytes_ -= footprint(*record);
-    for (const uint32_t pack : saved.packs) {
-      record->packs.push_back(body.packs[pack]);
+    if (query_.with_packs) {
+      for (const uint32_t pack : saved.packs) {
+        record->packs.push_back(body.packs[pack]);
+      }
+      record->lists_in = saved.lists.empty() ? nullptr : lists;
+      record->lists.assign(saved.lists.begin(), saved.lists.end());
     }
-    record->lists_in = saved.lists.empty() ? nullptr : lists;
-    record->lists.assign(saved.lists.begin(), saved.lists.end());
     record->missing = std::move(saved.missing);
     held_bytes_ += footprint(*record);
+  }
+  // The lists count once, for as long as a held record shares them.
+  if (lists.use_count() > 1) {
+    held_bytes_ += footprint_of_lists(*lists);
   }
 }
 

@@ -91,6 +91,7 @@ class RecordScan {
   void hold(std::span<Accepted> entries, PageNumber page);
   Record* find_held(TriggerId trigger);
   void join(PageBody& body);
+  void write_out_lists(Record& record);
 
   BlobStore& blobs_;
   RunNumber run_;

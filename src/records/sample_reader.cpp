@@ -1,6 +1,7 @@
 #include "records/sample_reader.h"
 
 #include <algorithm>
+#include <boost/container/deque.hpp>
 
 #include "records/lost_packs.h"
 #include "records/record_queue.h"
@@ -83,6 +84,9 @@ class PipelinedReader final : public SampleReader {
     sources_.clear();
     for (const std::shared_ptr<OpenPack>& pack : queued.packs) {
       PLUCK_TRY(*pack->outcome());
+      if (!pack->may_have(module)) {
+        continue;
+      }
       for (const OpenPack::Extent& extent : pack->extents_near(module, window)) {
         if (extent.range.overlaps(window)) {
           sources_.push_back({&extent, &pack});
@@ -98,6 +102,7 @@ class PipelinedReader final : public SampleReader {
 
   /// The usual case: each link's whole window is in one extent. False, with nothing planned, if it is not.
   bool plan_whole_fragments(LinkRange links, SampleRange window) {
+    std::ranges::sort(sources_, {}, [](Source source) { return source.extent->links.begin; });
     const size_t steps_before = steps_.size();
     for (const Source source : sources_) {
       const OpenPack::Extent& extent = *source.extent;
@@ -228,7 +233,9 @@ class PipelinedReader final : public SampleReader {
   size_t planned_ = 0;                  ///< How many of queue_ have all their steps.
   std::deque<Result<>> plan_outcomes_;  ///< Of those.
   size_t planned_modules_ = 0;          ///< Of the next one.
-  std::deque<Step> steps_;
+  /// With std::deque's small blocks, every few steps would cost an allocation.
+  boost::container::deque<Step, void, boost::container::deque_options_t<boost::container::block_size<1024>>>
+      steps_;
   size_t read_ = 0;  ///< How many of steps_ have asked for their block.
   std::vector<Source> sources_;
   std::optional<Error> unreadable_;  ///< Why the record that is being played has failed.

@@ -100,9 +100,8 @@ TEST_F(ReadingAmongManyNodes, ABlobIsLostOnlyOnceUndialledNodesHaveSaidNoToo) {
 }
 
 TEST_F(ReadingAmongManyNodes, ASearchForAPageDialsAllNodes) {
-  const auto found = storage.await<Result<std::optional<LabelledBlob>>>([&](BlobStore& store, auto done) {
-    store.find_page({.pages = {PageNumber{1}, PageNumber{2}}}, done);
-  });
+  const auto found = storage.await<Result<std::optional<LabelledBlob>>>(
+      [&](BlobStore& store, auto done) { store.find_page({.pages = {PageNumber{1}, PageNumber{2}}}, done); });
   ASSERT_TRUE(found);
   EXPECT_FALSE(*found);
 }
