@@ -168,7 +168,8 @@ Json overload(const Figures& figures) {
     return nullptr;
   }
   const std::optional<Duration> recovery = figures.recovery_time();
-  return {{"peak_saved_hz", figures.peak_saved_rate()},
+  return {{"peak_offered_hz", figures.traffic.peak_rate()},
+          {"peak_saved_hz", figures.peak_saved_rate()},
           {"drain_s", seconds(figures.drain_time())},
           {"recovery_s", recovery ? Json(seconds(*recovery)) : Json()}};
 }

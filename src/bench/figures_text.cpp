@@ -161,6 +161,17 @@ std::string overload(const Figures& figures) {
       recovery ? fmt::format("normal within {:g} s", seconds(*recovery)) : "did not recover");
 }
 
+std::string modest(const Figures& figures) {
+  constexpr auto kind = static_cast<size_t>(TriggerKind::modest);
+  const Histogram& lengths = figures.tally.waits[kind];
+  if (figures.traffic.modest_hz == 0) {
+    return {};
+  }
+  return fmt::format("Modest     at {:.0f} Hz: {} saved, {} refused; p50 {:.1f} ms, p99 {:.1f} ms\n",
+                     figures.traffic.modest_hz, lengths.count(), figures.tally.refused_by_kind[kind],
+                     in_ms(lengths.quantile(0.5)), in_ms(lengths.quantile(0.99)));
+}
+
 std::string generator(const Figures& figures) {
   const Tally& tally = figures.tally;
   return fmt::format(
@@ -196,10 +207,10 @@ std::string headline(const Figures& figures) {
 }
 
 std::string to_text(const Figures& figures) {
-  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}{}{}{}{}\n{}", setup(figures), series(figures),
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}{}{}{}{}{}\n{}", setup(figures), series(figures),
                      roles(figures.usage), network(figures.breakdown), stages(figures.breakdown),
                      waits(figures), decisions(figures.tally), volume(figures), overload(figures),
-                     generator(figures), verification(figures), headline(figures));
+                     modest(figures), generator(figures), verification(figures), headline(figures));
 }
 
 }  // namespace pluck

@@ -18,10 +18,10 @@ double overload_factor(const TrafficSpec& spec, Duration elapsed) {
   const Range<Duration> peak = spec.overload_peak();
   const Range<Duration> rise{peak.begin - spec.length / overload_parts, peak.begin};
   if (rise.contains(elapsed)) {
-    return std::lerp(overload_calm_factor, overload_peak_factor,
+    return std::lerp(overload_calm_factor, spec.peak_factor(),
                      seconds(elapsed - rise.begin) / seconds(rise.size()));
   }
-  return peak.contains(elapsed) ? overload_peak_factor : overload_calm_factor;
+  return peak.contains(elapsed) ? spec.peak_factor() : overload_calm_factor;
 }
 
 }  // namespace
@@ -66,9 +66,22 @@ double TrafficSpec::rate_at(Duration elapsed) const {
   return rate_hz / spills.duty * (mix == Mix::overload ? overload_factor(*this, elapsed) : 1);
 }
 
+double TrafficSpec::peak_factor() const {
+  return has_peak() ? peak.value_or(mix == Mix::flood ? flood_factor : overload_peak_factor) : 1;
+}
+
 double TrafficSpec::peak_rate() const {
-  const double factor = mix == Mix::flood ? flood_factor : overload_peak_factor;
-  return rate_hz / spills.duty * (has_peak() ? factor : 1);
+  return rate_hz / spills.duty * peak_factor();
+}
+
+TrafficSpec TrafficSpec::modest() const {
+  return {.seed = seed,
+          .rate_hz = modest_hz,
+          .length = length,
+          .skew = skew,
+          .full_detector_share = full_detector_share,
+          .max_late = history(),
+          .min_charge = min_charge};
 }
 
 }  // namespace pluck

@@ -47,6 +47,8 @@ struct TrafficSpec {
   double skew = 1;                 ///< The exponent of Zipf's law. 0 is even.
   std::optional<Duration> window;  ///< Replaces the mix's median window.
   Spills spills;
+  std::optional<double> peak;  ///< Replaces the factor by which the mix's rate rises at its peak.
+  double modest_hz = 0;        ///< The steady rate of `mixed` from one more client.
   double full_detector_share = 0.001;
   Duration max_late = 2s;
   int64_t min_charge = 0;  ///< No hit has less.
@@ -60,7 +62,10 @@ struct TrafficSpec {
   Duration history() const;
   /// The rate of the Poisson arrivals, this long after the origin.
   double rate_at(Duration elapsed) const;
+  double peak_factor() const;
   double peak_rate() const;
+  /// The traffic of the modest client.
+  TrafficSpec modest() const;
   /// When the peak is: half of the length, so 15 s of 30, and for `flood` at most 5 s.
   Range<Duration> overload_peak() const;
 };

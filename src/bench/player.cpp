@@ -20,12 +20,13 @@ constexpr size_t max_sends_per_step = 2048;
 class Player final : public Machine {
  public:
   Player(std::unique_ptr<SocketWorld> world, const Config& config, const TrafficSpec& spec,
-         DetectorTime origin, Shard shard, bool keeps_each_wait)
+         DetectorTime origin, Shard shard, bool is_modest, bool keeps_each_wait)
       : world_(std::move(world)),
         session_(*world_, config, {.on_event = [this](const DecisionEvent& event) { count(event); }}),
-        traffic_(spec, config.detector, origin, shard),
+        traffic_(is_modest ? spec.modest() : spec, config.detector, origin, shard),
         next_(traffic_.next()),
         tally_{.origin = origin, .peak_end = origin + spec.overload_peak().end},
+        is_modest_(is_modest),
         keeps_each_wait_(keeps_each_wait) {}
 
   Tally run() {
@@ -64,7 +65,7 @@ class Player final : public Machine {
 
   uint64_t tag_of(const Arrival& arrival) const {
     const auto offset = static_cast<uint64_t>((arrival.send - tally_.origin).count());
-    return offset * kinds + static_cast<uint64_t>(arrival.kind);
+    return offset * kinds + static_cast<uint64_t>(is_modest_ ? TriggerKind::modest : arrival.kind);
   }
   static TriggerKind kind_in(uint64_t tag) { return static_cast<TriggerKind>(tag % kinds); }
   DetectorTime send_in(uint64_t tag) const { return tally_.origin + Duration{tag / kinds}; }
@@ -109,6 +110,7 @@ class Player final : public Machine {
   Traffic traffic_;
   std::optional<Arrival> next_;
   Tally tally_;
+  bool is_modest_;
   bool keeps_each_wait_;
   DetectorTime send_at_;
   DetectorTime received_at_;
@@ -127,14 +129,16 @@ uint32_t clients_for(const TrafficSpec& spec) {
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,
                    bool keeps_each_wait, const std::function<void()>& on_second) {
   std::vector<std::unique_ptr<Player>> players;
-  for (uint32_t index = 0; index < clients; ++index) {
+  for (uint32_t index = 0; index < clients + (spec.modest_hz > 0 ? 1 : 0); ++index) {
+    const bool is_modest = index == clients;
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
     PLUCK_TRY(world);
-    players.push_back(std::make_unique<Player>(std::move(*world), config, spec, origin, Shard{index, clients},
+    players.push_back(std::make_unique<Player>(std::move(*world), config, spec, origin,
+                                               Shard{index, is_modest ? 1 : clients}, is_modest,
                                                keeps_each_wait));
   }
   std::vector<std::future<Tally>> tallies;
-  tallies.reserve(clients);
+  tallies.reserve(players.size());
   for (const std::unique_ptr<Player>& player : players) {
     tallies.push_back(std::async(std::launch::async, &Player::run, player.get()));
   }

@@ -19,11 +19,12 @@ enum class TriggerKind : uint8_t {
   full_detector,
   bystander,
   long_window,  ///< Milliseconds of a few modules.
-  giant         ///< Milliseconds of all modules.
+  giant,        ///< Milliseconds of all modules.
+  modest        ///< Any of the modest client's.
 };
 /// In the order of TriggerKind.
-inline constexpr std::array<std::string_view, 5> trigger_kind_names{"small", "full_detector", "bystander",
-                                                                    "long_window", "giant"};
+inline constexpr std::array<std::string_view, 6> trigger_kind_names{
+    "small", "full_detector", "bystander", "long_window", "giant", "modest"};
 
 struct Arrival {
   DetectorTime send;

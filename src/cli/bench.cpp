@@ -94,6 +94,9 @@ Result<> search(const CommandLine& line, const BenchOptions& options) {
 }
 
 Result<> bench(const CommandLine& line, const BenchOptions& options) {
+  if (options.trial.traffic.peak && !options.trial.traffic.has_peak()) {
+    return bad_input("--peak needs the mix overload or flood");
+  }
   if (options.find_sustained) {
     const Mix mix = options.trial.traffic.mix;
     return options.trial.traffic.has_peak() || mix == Mix::bystanders
@@ -122,6 +125,12 @@ void describe_traffic(CLI::App& group, TrafficSpec& spec) {
   group.add_option("--rate", spec.rate_hz, "Triggers a second; for overload, the sustained rate")
       ->check(within(least_searched_rate_hz, most_searched_rate_hz))
       ->capture_default_str();
+  group.add_option("--peak", spec.peak, "For overload and flood: the peak over --rate (default 5 and 10)")
+      ->check(within(1, 100));
+  group
+      .add_option("--modest", spec.modest_hz,
+                  "Triggers a second of mixed from one more client, reported apart")
+      ->check(within(least_searched_rate_hz, most_searched_rate_hz));
   add_length(group, "--seconds", spec.length, 1s, "How long the load lasts (default 30)")
       ->check(within(0.1, 86'400));
   bind_integer<uint64_t>(group, "--seed", spec.seed, "Repeats an earlier load (default: a new one)")

@@ -10,6 +10,8 @@ constexpr Duration look_for_room_every = 1ms;
 /// dozens of decisions.
 constexpr size_t many_open = 512;
 constexpr Duration batch_interval = 1ms;
+/// Its decisions queue at the leader for much longer anyway.
+constexpr Duration throttled_batch_interval = 5ms;
 /// A standby may be a moment behind the one that has just taken over.
 constexpr Duration believe_standbys_after = 250ms;
 constexpr Duration forget_standbys_after = 500ms;
@@ -48,7 +50,7 @@ bool Session::on_message(Peer peer, const Message& message) {
     return dispatch<Welcome, NotLeader>(message, pass_on);
   }
   link_.on_heard(peer);
-  return dispatch<Answers, BusyState, CommandDone, Head>(message, pass_on);
+  return dispatch<Answers, Credit, Resubmit, BusyState, CommandDone, Head>(message, pass_on);
 }
 
 Instant Session::step() {
@@ -117,8 +119,9 @@ bool Session::send_waiting(Peer leader) {
     const auto next = requests_.lower_bound(first_unsent_tag_);
     const uint64_t limit = next != requests_.end() ? next->second.decisions_before : submitter_.added();
     if (submitter_.has_unsent(limit)) {
-      world_.transmit(leader, Submit::kind, submitter_.take_batch(limit), {});
-      next_batch_ = world_.now() + batch_interval;
+      Message batch = submitter_.take_batch(limit);
+      world_.transmit(leader, batch.kind, std::move(batch.body), {});
+      next_batch_ = world_.now() + (submitter_.is_throttled() ? throttled_batch_interval : batch_interval);
     } else if (next != requests_.end()) {
       std::visit([&](const auto& body) { world_.send(leader, body); }, next->second.message);
       if (auto* command = std::get_if<Command>(&next->second.message)) {

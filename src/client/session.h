@@ -61,6 +61,8 @@ class Session final : public Machine {
   void handle(Peer peer, const Welcome& welcome);
   void handle(Peer peer, const NotLeader& not_leader);
   void handle(Peer peer, const Answers& answers);
+  void handle(Peer /*peer*/, const Credit& credit) { submitter_.on_credit(credit); }
+  void handle(Peer /*peer*/, const Resubmit& resubmit) { submitter_.on_resubmit(resubmit); }
   void handle(Peer peer, const BusyState& state) const;
   void handle(Peer peer, const CommandDone& done);
   void handle(Peer peer, const Head& head);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/decision_id.h"
 #include "log/selection.h"
 #include "records/record.h"
 
@@ -12,12 +13,19 @@ constexpr uint64_t max_open_bytes = 256U << 20;
 constexpr size_t batch_bytes = 512U << 10;
 /// With this, the last decision of a batch cannot push it past max_body_bytes.
 constexpr size_t max_decision_bytes = max_body_bytes / 2;
+/// It is set in the tag of an Excess, and in no ticket.
+constexpr uint64_t excess_bit = uint64_t{1} << 63;
+constexpr uint64_t no_ticket = UINT64_MAX;
 
 constexpr uint64_t serial_of(uint64_t ticket) {
   return ticket / max_open_decisions;
 }
 constexpr uint32_t slot_of(uint64_t ticket) {
   return ticket % max_open_decisions;
+}
+
+bool starts_below(const std::deque<uint64_t>& tickets, uint64_t serial) {
+  return !tickets.empty() && serial_of(tickets.front()) < serial;
 }
 
 Result<> check_sendable(const Decision& decision) {
@@ -54,20 +62,33 @@ void Submitter::add(uint64_t tag, Decision&& decision) {
 }
 
 bool Submitter::has_unsent(uint64_t limit) const {
-  return !unsent_.empty() && serial_of(unsent_.front()) < limit;
+  return !due_in_full_.empty() || starts_below(unsent_, limit);
+}
+
+Message Submitter::take_batch(uint64_t limit) {
+  if (due_in_full_.empty() && submitted_ < credit_.decisions) {
+    return {Submit::kind, take_submit(unsent_, limit, credit_.decisions - submitted_)};
+  }
+  if (due_in_full_.empty()) {
+    if (const Excess excess = take_excess(limit); !excess.traces.empty()) {
+      return {Excess::kind, encode(excess)};
+    }
+  }
+  return {Submit::kind, take_submit(due_in_full_, added_, max_submit_decisions)};
 }
 
 /// Writes the fields of Submit one by one, so that no decision is copied.
-Bytes Submitter::take_batch(uint64_t limit) {
+Bytes Submitter::take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most) {
   absl::InlinedVector<const Slot*, 64> batch;
+  most = std::min<uint64_t>(most, max_submit_decisions);
   size_t bytes = 0;
-  for (; has_unsent(limit) && batch.size() < max_submit_decisions && bytes < batch_bytes;
-       unsent_.pop_front()) {
-    if (const Slot* slot = find(unsent_.front())) {
+  for (; starts_below(tickets, limit) && batch.size() < most && bytes < batch_bytes; tickets.pop_front()) {
+    if (const Slot* slot = find(tickets.front())) {
       batch.push_back(slot);
       bytes += footprint(slot->decision);
     }
   }
+  submitted_ += batch.size();
   Encoder encoder;
   encoder.put(batch.size());
   for (const Slot* slot : batch) {
@@ -77,8 +98,62 @@ Bytes Submitter::take_batch(uint64_t limit) {
   return encoder.bytes();
 }
 
-void Submitter::rewind() {
+Excess Submitter::take_excess(uint64_t limit) {
+  Excess excess;
+  std::vector<uint64_t> tickets;
+  for (; starts_below(unsent_, limit) && tickets.size() < max_submit_decisions; unsent_.pop_front()) {
+    const Slot* slot = find(unsent_.front());
+    if (slot == nullptr || std::ranges::count(credit_.exempt_types, slot->decision.type) > 0) {
+      due_in_full_.push_back(unsent_.front());
+    } else {
+      tickets.push_back(slot->ticket);
+      excess.traces.push_back({slot->decision.t, trace_of(DecisionId::of(slot->decision).hash)});
+    }
+  }
+  if (!tickets.empty()) {
+    excess.tag = excess_bit | tickets.front();
+    excess_.emplace(excess.tag, std::move(tickets));
+  }
+  return excess;
+}
+
+void Submitter::on_resubmit(const Resubmit& resubmit) {
+  const auto found = excess_.find(resubmit.tag);
+  if (found == excess_.end()) {
+    return;
+  }
+  std::vector<uint64_t>& tickets = found->second;
+  for (const uint32_t place : resubmit.places) {
+    if (place < tickets.size() && tickets[place] != no_ticket) {
+      due_in_full_.push_back(std::exchange(tickets[place], no_ticket));
+    }
+  }
+  std::erase(tickets, no_ticket);
+  if (tickets.empty()) {
+    excess_.erase(found);
+  }
+}
+
+void Submitter::forget_session() {
   unsent_.clear();
+  due_in_full_.clear();
+  excess_.clear();
+  credit_ = {};
+  submitted_ = 0;
+}
+
+void Submitter::refuse(std::span<const uint64_t> tickets, const RefusedAnswer& answer) {
+  for (const uint64_t ticket : tickets) {
+    if (Slot* slot = find(ticket)) {
+      finish(
+          *slot,
+          {DecisionEvent::Kind::refused, slot->tag, slot->decision, {}, false, answer.reason, answer.detail});
+    }
+  }
+}
+
+void Submitter::rewind() {
+  forget_session();
   for (const uint64_t ticket : open_tickets()) {
     if (find(ticket)->valid) {
       unsent_.push_back(ticket);
@@ -100,9 +175,11 @@ void Submitter::on_answers(const Answers& answers) {
     }
   }
   for (const RefusedAnswer& answer : answers.refused) {
-    for (const uint64_t ticket : answer.tags) {
-      if (Slot* slot = find(ticket)) {
-        finish(*slot, {refused, slot->tag, slot->decision, {}, false, answer.reason, answer.detail});
+    for (const uint64_t tag : answer.tags) {
+      if ((tag & excess_bit) == 0) {
+        refuse(std::span(&tag, 1), answer);
+      } else if (const auto excess = excess_.extract(tag)) {
+        refuse(excess.mapped(), answer);
       }
     }
   }
@@ -124,7 +201,7 @@ void Submitter::refuse_invalid() {
 
 void Submitter::give_up() {
   refuse_invalid();
-  unsent_.clear();
+  forget_session();
   for (const uint64_t ticket : open_tickets()) {
     Slot& slot = *find(ticket);
     finish(slot, {DecisionEvent::Kind::unknown, slot.tag, slot.decision});

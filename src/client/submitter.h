@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <functional>
 #include <string_view>
@@ -31,6 +33,8 @@ using EventCallback = std::function<void(const DecisionEvent&)>;
 /// Each lies in a slot, and goes out under a ticket made of a serial number and the slot. So an answer finds
 /// its decision without a search, a stray answer finds none, and sorting the tickets restores the original
 /// order.
+///
+/// Decisions beyond the session's Credit go out as traces, in an Excess.
 class Submitter {
  public:
   explicit Submitter(EventCallback on_event) : on_event_(std::move(on_event)) {}
@@ -43,12 +47,16 @@ class Submitter {
 
   /// Whether a decision with a serial number below `limit` waits to be sent.
   bool has_unsent(uint64_t limit) const;
-  /// The body of a Submit with the first of them.
-  Bytes take_batch(uint64_t limit);
+  /// A Submit or an Excess with the first of them.
+  Message take_batch(uint64_t limit);
   /// Makes every open decision unsent again, for a new session.
   void rewind();
 
+  bool is_throttled() const { return credit_.is_limited(); }
+
   void on_answers(const Answers& answers);
+  void on_credit(Credit credit) { credit_ = std::move(credit); }
+  void on_resubmit(const Resubmit& resubmit);
   /// Refuses the decisions that are invalid whatever the leader's state. They are never sent.
   void refuse_invalid();
   void give_up();
@@ -63,6 +71,10 @@ class Submitter {
     bool accepted = false;
   };
 
+  Bytes take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most);
+  Excess take_excess(uint64_t limit);
+  void forget_session();
+  void refuse(std::span<const uint64_t> tickets, const RefusedAnswer& answer);
   Slot* find(uint64_t ticket);
   std::vector<uint64_t> open_tickets() const;
   void accept(Slot& slot, TriggerId trigger);
@@ -72,6 +84,11 @@ class Submitter {
   std::deque<Slot> slots_;
   std::vector<uint32_t> free_slots_;
   std::deque<uint64_t> unsent_;
+  std::deque<uint64_t> due_in_full_;  ///< They go first, whatever the credit.
+  /// The tickets of each Excess that awaits its answer, by its tag.
+  absl::flat_hash_map<uint64_t, std::vector<uint64_t>> excess_;
+  Credit credit_;
+  uint64_t submitted_ = 0;  ///< In full, in this session.
   std::vector<RefusedAnswer> invalid_;
   uint64_t added_ = 0;
   uint64_t open_bytes_ = 0;

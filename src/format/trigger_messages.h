@@ -1,8 +1,9 @@
 // What clients and trigger nodes say to each other.
 //
-// A client opens a session with Hello, and sends Submit, Command and AskHead only after Welcome. A session is
-// bound to its connection and to the leader's epoch: when either ends the connection closes, and the client
-// repeats in a new session whatever has not had its final answer. AskStatus and AskReport need no session.
+// A client opens a session with Hello, and sends Submit, Excess, Command and AskHead only after Welcome. A
+// session is bound to its connection and to the leader's epoch: when either ends the connection closes, and
+// the client repeats in a new session whatever has not had its final answer. AskStatus and AskReport need no
+// session.
 #pragma once
 
 #include <optional>
@@ -67,6 +68,37 @@ struct Submission {
 struct Submit {
   static constexpr MessageKind kind = 73;
   std::vector<Submission> submissions;
+};
+
+/// To a session that offers more than the leader can take. It replaces the one before.
+struct Credit {
+  static constexpr MessageKind kind = 84;
+  /// Once the session's Submits have had this many decisions in all, further ones go in an Excess.
+  uint64_t decisions = UINT64_MAX;
+  std::vector<std::string> exempt_types;  ///< Decisions of these types always go in a Submit.
+
+  bool is_limited() const { return decisions != UINT64_MAX; }
+};
+
+struct DecisionTrace {
+  DetectorTime t;
+  uint32_t trace = 0;  ///< See log/decision_id.h.
+};
+
+/// Decisions beyond the credit, which the client expects to be refused. It cannot refuse them itself, since
+/// any may be a retry (T3). The leader names those that may be in a Resubmit, and then refuses all the
+/// others, if there are any, by this one tag. Until then they count as one decision that awaits its answer.
+struct Excess {
+  static constexpr MessageKind kind = 85;
+  uint64_t tag = 0;
+  std::vector<DecisionTrace> traces;  ///< At most max_submit_decisions.
+};
+
+/// Asks for these decisions of an Excess in a Submit, whatever the credit.
+struct Resubmit {
+  static constexpr MessageKind kind = 86;
+  uint64_t tag = 0;
+  std::vector<uint32_t> places;
 };
 
 struct AcceptedAnswer {

@@ -37,8 +37,11 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       departures_(context, log_, unsaved_),
       inbox_(context.world, context.config, budget_,
              {.settings = [this] { return runs_.settings(); },
+              .holds = std::bind_front(&Judge::holds, &judge_),
               .on_batch = std::bind_front(&Judge::on_batch, &judge_),
-              .on_command = std::bind_front(&Leader::on_command, this)}),
+              .on_excess = std::bind_front(&Judge::on_excess, &judge_),
+              .on_command = std::bind_front(&Leader::on_command, this),
+              .on_malformed = std::bind_front(&Sessions::close, &sessions_)}),
       stages_(context.config, mandate.office.epoch),
       dispatcher_(context, readouts_.modules(), stages_,
                   [this](Job& job) {
@@ -54,7 +57,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                       planner_.plan(trigger, now_);
                     }),
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
-      judge_(context, keys_, log_, sessions_, runs_, admission_, readouts_.modules(), budget_,
+      judge_(context, keys_, log_, sessions_, throttle_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this)}),
       inheritance_(
@@ -82,16 +85,23 @@ void Leader::begin_serving() {
   spdlog::info("leading in epoch {}", log_.epoch());
   serving_ = true;
   serving_since_ = last_review_ = now_;
-  admission_.review(inbox_);
+  admission_.review(false);
 }
 
 bool Leader::on_client_message(Peer peer, const Message& message) {
   if (message.kind == Hello::kind) {
-    return dispatch<Hello>(message, [&](const Hello& hello) { sessions_.open(peer, hello); });
+    return dispatch<Hello>(message,
+                           [&](const Hello& hello) { sessions_.open(peer, hello, busy_state(false)); });
   }
   return sessions_.is_open(peer) &&
          (dispatch<AskHead>(message, [&](AskHead ask) { runs_.on_ask_head(peer, ask); }) ||
           inbox_.add(peer, message));
+}
+
+void Leader::on_client_lost(Peer peer) {
+  sessions_.on_close(peer);
+  inbox_.on_close(peer);
+  throttle_.on_close(peer);
 }
 
 void Leader::on_command(Peer peer, const Command& command) {
@@ -133,6 +143,7 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
   trigger.page = page;
   trigger.window = candidate.window;
   trigger.samples = candidate.samples;
+  trigger.overtakes = admission_.overtakes(candidate);
   trigger.modules = std::move(candidate.modules);
   trigger.share = candidate.share;
   trigger.waiters.push_back(waiter);
@@ -190,6 +201,7 @@ void Leader::release_saved() {
       keys_.mark_saved(trigger.decision, trigger.complete);
       claims_.release(trigger);
       admission_.remove(trigger);
+      throttle_.count_saved(trigger);
       counts_.count_saved(trigger, now_);
       budget_.spend_on_trigger(trigger.modules.size());
       unsaved_.erase(trigger.id);
@@ -269,7 +281,7 @@ void Leader::take_decisions() {
   if (!inheritance_.is_resumed()) {
     return;
   }
-  judge_.step(detector_now_);
+  has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;
   if (run_clock_.is_set() && !readouts_.awaits_clocks() && to_release_.empty() && !planner_.is_full() &&
       inbox_.step()) {
     has_more_to_do_ = true;
@@ -320,21 +332,28 @@ void Leader::review() {
   const Instant reviewed_before = std::exchange(last_review_, now_);
   const Duration elapsed = now_ - reviewed_before;
   run_loop([this] { announce_accepted(); });
-  admission_.review(inbox_);
+  throttle_.review(admission_.least_wait());
+  admission_.review(throttle_.is_dead_time());
   wrong_clock_log_.update(readouts_.modules().wrong_clocks(), now_, detector_now_);
 
-  BusyState busy{detector_now_, log_.state().phase, admission_.busy_everywhere()};
-  for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
-    if (admission_.is_busy(module)) {
-      busy.modules.push_back(module);
-    }
-  }
+  const BusyState busy = busy_state(false);
   const bool is_running = busy.phase == RunPhase::running;
   counts_.count_dead_time(is_running && busy.everywhere ? elapsed : 0ns);
   if (run_clock_.is_set()) {
     dead_time_.update(inhibits(reviewed_before), readouts_.modules(), now_);
   }
-  sessions_.publish(std::move(busy));
+  const BusyState for_modest = busy.everywhere || !busy.modules.empty() ? busy_state(true) : busy;
+  sessions_.publish([&](Peer peer) { return std::cref(throttle_.is_modest(peer) ? for_modest : busy); });
+}
+
+BusyState Leader::busy_state(bool is_modest) const {
+  BusyState busy{detector_now_, log_.state().phase, admission_.busy_everywhere({0, is_modest})};
+  for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
+    if (admission_.is_busy(module, {0, is_modest})) {
+      busy.modules.push_back(module);
+    }
+  }
+  return busy;
 }
 
 StageTimes Leader::stage_times() const {

@@ -47,7 +47,7 @@ class Leader {
   bool on_client_message(Peer peer, const Message& message);
   void on_job_done(JobDone report);
   void on_builder_lost(uint32_t builder) { dispatcher_.on_close(builder); }
-  void on_client_lost(Peer peer) { sessions_.on_close(peer); }
+  void on_client_lost(Peer peer);
   ReadoutWatch& readouts() { return readouts_; }
   Instant step();
 
@@ -73,6 +73,7 @@ class Leader {
   Instant plan();
   void set_run_clock();
   void review();
+  BusyState busy_state(bool is_modest) const;
   DeadTimeLog::Inhibits inhibits(Instant reviewed_before) const;
 
   TriggerContext context_;
@@ -89,6 +90,7 @@ class Leader {
   RunControl runs_;
   Departures departures_;
   Inbox inbox_;
+  Throttle throttle_{context_.world, context_.config, inbox_};
   StageMeter stages_;
   Dispatcher dispatcher_;
   PlanningDesk planner_;

@@ -27,6 +27,7 @@ struct Trigger {
   uint32_t share = 0;         ///< 0, or 1 + the place of its type in Config::shares.
   bool complete = true;       ///< Until its record says otherwise.
   bool is_announced = false;  ///< Whether its clients have been told `accepted`.
+  bool overtakes = false;     ///< Whether it goes in the reserved class, past other clients' backlog.
   absl::InlinedVector<Waiter, 1> waiters;
 };
 

@@ -4,6 +4,7 @@ namespace pluck {
 namespace {
 
 constexpr int64_t max_unsaved = 1 << 20;
+constexpr int64_t more_for_the_modest = max_unsaved / 16;
 /// A record's list of packs has to fit a page.
 constexpr uint64_t max_record_bytes = uint64_t{256} << 30;
 
@@ -51,6 +52,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   const Config& config = context_.config;
   const ModuleList& modules = candidate.modules;
   const uint32_t share = candidate.share;
+  const Asker asker{share, candidate.is_modest};
   const SampleRange samples = candidate.samples;
   const SampleRange frames = whole_frames(samples);
   const int64_t longest = std::max(shares_[0].hold_samples, shares_[share].hold_samples);
@@ -67,7 +69,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (candidate.window.end <= now - config.buffer) {
     return Refusal{RefusalReason::too_late, "the whole window is older than the buffer"};
   }
-  if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
+  if (const std::optional<DeadCause> cause = lack_of_room(asker)) {
     return *cause == DeadCause::storage ? busy("storage is full") : busy("backlog is full");
   }
   if (size_limit_.is_large(samples, modules.size()) && !has_own_room(share) &&
@@ -84,7 +86,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
       return busy(fmt::format("module {}: its readout host is going down", module));
     }
     if (!all_have_room &&
-        (class_is_full(module, share) || node_is_full(module, share) || !fits(module, frames, share))) {
+        (class_is_full(module, asker) || node_is_full(module, share) || !fits(module, frames, share))) {
       shares_[share].turned_away[module] = frames;
       planner_.note_refused(modules, samples);
       return busy(fmt::format("module {}: readout backlog", module));
@@ -93,12 +95,26 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   return std::nullopt;
 }
 
-std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
+bool Admission::overtakes(const Candidate& candidate) const {
+  return candidate.is_modest && std::ranges::any_of(candidate.modules, [this](ModuleId module) {
+           return group_of(module).is_behind;
+         });
+}
+
+std::optional<DeadCause> Admission::busy_everywhere(Asker asker) const {
+  const std::optional<DeadCause> cause = lack_of_room(asker);
+  return !cause && is_throttling_ && !asker.is_modest && !has_own_room(asker.share) ? DeadCause::backlog
+                                                                                    : cause;
+}
+
+std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {
   if (!disks_have_room(least_free_bytes)) {
     return DeadCause::storage;
   }
-  const bool common_is_full = all_are_full_ || shares_[0].triggers >= shares_[0].max_triggers;
-  if (is_stalled_ || log_.is_full() || (common_is_full && !has_own_room(share))) {
+  const bool is_spared = asker.is_modest && any_takes_modest_;
+  const int64_t most = shares_[0].max_triggers + (is_spared ? more_for_the_modest : 0);
+  const bool common_is_full = (all_are_full_ && !is_spared) || shares_[0].triggers >= most;
+  if (is_stalled_ || log_.is_full() || (common_is_full && !has_own_room(asker.share))) {
     return DeadCause::backlog;
   }
   return std::nullopt;
@@ -106,16 +122,21 @@ std::optional<DeadCause> Admission::busy_everywhere(uint32_t share) const {
 
 /// A hold area that is all but spoken for counts as full, though it still takes the windows that fit, such as
 /// those that lie within unsaved ones.
-bool Admission::is_busy(ModuleId module, uint32_t share) const {
+bool Admission::is_busy(ModuleId module, Asker asker) const {
+  const uint32_t share = asker.share;
   const int64_t margin = shares_[0].hold_samples / 20;
   const bool is_full = !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin);
-  return departures_.is_closed(module) || class_is_full(module, share) || node_is_full(module, share) ||
+  return departures_.is_closed(module) || class_is_full(module, asker) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
-bool Admission::class_is_full(ModuleId module, uint32_t share) const {
+bool Admission::class_is_full(ModuleId module, Asker asker) const {
+  const uint32_t share = asker.share;
   const Group& group = group_of(module);
-  return (group.normal.is_full && !all_are_full_ && !has_own_room(share)) ||
+  if (asker.is_modest && group.takes_modest) {
+    return false;
+  }
+  return (group.normal.is_full && (!all_are_full_ || asker.is_modest) && !has_own_room(share)) ||
          (group.bulk.is_full && planner_.is_over_share(module) &&
           !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
@@ -161,12 +182,13 @@ void Admission::count(const Trigger& trigger, int64_t sign) {
   }
 }
 
-void Admission::Backlog::review(Duration wait, Duration longest, bool is_crowded) {
-  is_overloaded = is_crowded || wait > longest / (is_overloaded ? 16 : 1);
-  is_full = is_overloaded && (is_crowded || wait > longest / 4);
+void Admission::Backlog::review(Duration wait, Duration longest) {
+  is_overloaded = wait > longest / (is_overloaded ? 16 : 1);
+  is_full = is_overloaded && wait > longest / 4;
 }
 
-void Admission::review(const Inbox& inbox) {
+void Admission::review(bool is_throttling) {
+  is_throttling_ = is_throttling;
   // While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
   if (context_.blobs.can_store(BlobKind::page)) {
     free_bytes_ = context_.blobs.free_bytes();
@@ -174,26 +196,32 @@ void Admission::review(const Inbox& inbox) {
   const bool run_is_open = log_.state().phase != RunPhase::stopped;
   context_.blobs.keep_room(room_claim_.review(claims_.demand(), run_is_open, context_.world.now()));
   const Duration max_wait = context_.config.max_wait;
-  gauge_.review(inbox.delay());
+  gauge_.review();
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
-  review_groups(inbox.is_crowded());
+  review_groups();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
   }
 }
 
-void Admission::review_groups(bool is_crowded) {
+void Admission::review_groups() {
   const Duration longest = shares_[0].wait;
   all_are_full_ = true;
-  any_class_is_full_ = false;
+  any_class_is_full_ = any_takes_modest_ = false;
+  least_wait_ = Duration::max();
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
-    group.normal.review(gauge_.wait(index, JobClass::normal), longest, is_crowded);
-    group.bulk.review(gauge_.wait(index, JobClass::bulk), longest, false);
+    const Duration wait = gauge_.wait(index, JobClass::normal);
+    least_wait_ = std::min(least_wait_, wait);
+    group.normal.review(wait, longest);
+    group.bulk.review(gauge_.wait(index, JobClass::bulk), longest);
     group.takes_large = gauge_.wait(index, JobClass::bulk) <= longest;
+    group.takes_modest = gauge_.wait(index, JobClass::reserved) <= longest / 4;
+    group.is_behind = wait > longest / 16 || group.bulk.is_full;
+    any_takes_modest_ = any_takes_modest_ || group.takes_modest;
     all_are_full_ = all_are_full_ && group.normal.is_full;
     any_class_is_full_ = any_class_is_full_ || group.normal.is_full || group.bulk.is_full;
   }
@@ -205,13 +233,13 @@ std::vector<Inhibit> Admission::inhibits() const {
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     const std::optional<std::string> type =
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
-    if (const std::optional<DeadCause> cause = busy_everywhere(share)) {
+    if (const std::optional<DeadCause> cause = busy_everywhere({share, false})) {
       inhibits.push_back({*cause, std::nullopt, type});
     } else if (!any_takes_large && !has_own_room(share)) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }
     for (ModuleId module; module.value < context_.config.detector.modules; ++module) {
-      if (is_busy(module, share)) {
+      if (is_busy(module, {share, false})) {
         inhibits.push_back({DeadCause::module, module, type});
       } else if (shares_[share].turned_away.contains(module) ||
                  (any_takes_large && !group_of(module).takes_large && !has_own_room(share))) {

@@ -8,7 +8,7 @@
 #include "trigger/admission/departures.h"
 #include "trigger/admission/room_claim.h"
 #include "trigger/commit/log_writer.h"
-#include "trigger/intake/inbox.h"
+#include "trigger/intake/candidate.h"
 #include "trigger/intake/sessions.h"
 #include "trigger/peers/claim_book.h"
 #include "trigger/planning/planning_desk.h"
@@ -26,6 +26,9 @@ namespace pluck {
 ///
 /// A type with a reserved share has that part of the wait and of each hold area to itself, and competes for
 /// the common part with all others.
+///
+/// The small triggers of a modest client (see Throttle) go past a backlog of others', in the reserved class,
+/// and are refused only if that class is behind too.
 class Admission {
  public:
   Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
@@ -34,15 +37,28 @@ class Admission {
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
 
+  /// For a candidate that has passed check(): whether it should go in the reserved class, though its type
+  /// has no share.
+  bool overtakes(const Candidate& candidate) const;
+  /// Whether the share is a reserved one that is not used up.
+  bool has_own_room(uint32_t share) const;
+
   /// A trigger counts from add() until its record is committed.
   void add(const Trigger& trigger) { count(trigger, 1); }
   void remove(const Trigger& trigger) { count(trigger, -1); }
 
-  /// Call it every few milliseconds.
-  void review(const Inbox& inbox);
+  /// Call it every few milliseconds. `is_throttling` says that the Throttle is turning decisions away.
+  void review(bool is_throttling);
 
-  std::optional<DeadCause> busy_everywhere(uint32_t share = 0) const;
-  bool is_busy(ModuleId module, uint32_t share = 0) const;
+  /// Whom an answer is for.
+  struct Asker {
+    uint32_t share;
+    bool is_modest;
+  };
+  std::optional<DeadCause> busy_everywhere(Asker asker = {}) const;
+  bool is_busy(ModuleId module, Asker asker = {}) const;
+  /// Of the normal class, in the group where it is shortest.
+  Duration least_wait() const { return least_wait_; }
   double hold_used(ModuleId module) const;
   /// All that is turning triggers away now.
   std::vector<Inhibit> inhibits() const;
@@ -67,21 +83,23 @@ class Admission {
     bool is_overloaded = false;
     bool is_full = false;
 
-    void review(Duration wait, Duration longest, bool is_crowded);
+    void review(Duration wait, Duration longest);
   };
 
   struct Group {
     Backlog normal;
     Backlog bulk;
     bool takes_large = true;
+    bool takes_modest = true;
+    bool is_behind = false;  ///< Whether a small trigger may have a backlog ahead of it.
   };
 
   void count(const Trigger& trigger, int64_t sign);
-  bool has_own_room(uint32_t share) const;
   bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
   const Group& group_of(ModuleId module) const { return groups_[dispatcher_.groups().of(module)]; }
-  bool class_is_full(ModuleId module, uint32_t share) const;
-  void review_groups(bool is_crowded);
+  std::optional<DeadCause> lack_of_room(Asker asker) const;
+  bool class_is_full(ModuleId module, Asker asker) const;
+  void review_groups();
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
   bool disks_have_room(uint64_t bytes) const;
@@ -101,9 +119,12 @@ class Admission {
 
   uint64_t free_bytes_ = 0;
   bool is_stalled_ = false;
+  bool is_throttling_ = false;
+  Duration least_wait_{};
   std::vector<Group> groups_;
   bool all_are_full_ = false;  ///< Whether the normal class is full in every group.
   bool any_class_is_full_ = false;
+  bool any_takes_modest_ = true;
 };
 
 }  // namespace pluck

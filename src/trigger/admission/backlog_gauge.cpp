@@ -41,7 +41,7 @@ void BacklogGauge::Drain::measure(const Dispatcher::Backlog& backlog, Instant no
   finished_before = backlog.bytes_finished;
 }
 
-void BacklogGauge::review(Duration inbox_delay) {
+void BacklogGauge::review() {
   const Instant now = world_.now();
   uint64_t finished = 0;
   Duration reserved_delay{};
@@ -53,7 +53,7 @@ void BacklogGauge::review(Duration inbox_delay) {
       drain.measure(backlog, now);
       // Without a queue the speed is out of date, and a new job would not wait for the others anyway.
       const Duration queued = backlog.is_saturated ? time_at(drain.bytes_per_second, backlog.bytes) : 0ns;
-      drain.wait = inbox_delay + std::max(queued, backlog.delay);
+      drain.wait = std::max(queued, backlog.delay);
       finished += backlog.bytes_finished;
     }
     reserved_delay = std::max(reserved_delay, dispatcher_.backlog(group, JobClass::reserved).delay);

@@ -14,7 +14,7 @@ class BacklogGauge {
   BacklogGauge(World& world, const Dispatcher& dispatcher, size_t builders);
 
   /// Measures. Call it every few milliseconds.
-  void review(Duration inbox_delay);
+  void review();
 
   Duration wait(uint32_t group, JobClass job_class) const { return drains_[group][job_class].wait; }
   /// How long all groups together take for this much.

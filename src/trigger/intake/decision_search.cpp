@@ -1,6 +1,11 @@
 #include "trigger/intake/decision_search.h"
 
 namespace pluck {
+namespace {
+
+constexpr uint64_t work_per_entry = 2;
+
+}  // namespace
 
 DecisionSearch::DecisionSearch(BlobStore& blobs, const BlobRef& head, std::vector<OldDecision> sought,
                                Instant now)
@@ -23,10 +28,10 @@ void DecisionSearch::scan(LogScan::Wanted wanted) {
   scan_->pass_over_unreachable();
 }
 
-bool DecisionSearch::advance(Instant now, Duration patience) {
-  while (true) {
+bool DecisionSearch::advance(Instant now, Duration patience, Budget& budget) {
+  while (!budget.is_spent()) {
     if (const std::optional<Page> page = scan_->next()) {
-      take(*page);
+      take(*page, budget);
     } else if (!scan_->finished() && now - progressed_at_ <= patience) {
       return false;
     } else if (!scan_->finished()) {
@@ -38,18 +43,21 @@ bool DecisionSearch::advance(Instant now, Duration patience) {
     }
     progressed_at_ = now;
   }
+  return false;
 }
 
-void DecisionSearch::take(const Page& page) {
+void DecisionSearch::take(const Page& page, Budget& budget) {
   const bool is_sound = page.for_each_entry(
-      [this](const Accepted& accepted) {
+      [&](const Accepted& accepted) {
+        budget.spend(work_per_entry);
         if (!seeks_records_ && times_.contains(accepted.decision.t)) {
           const DecisionId id = DecisionId::of(accepted.decision);
           matches_[accepted.trigger] = {id, fingerprint_of(accepted.decision)};
           unsaved_[id.hash] = accepted.trigger;
         }
       },
-      [this](const Saved& saved) {
+      [&](const Saved& saved) {
+        budget.spend(work_per_entry);
         if (const auto match = matches_.find(saved.trigger); seeks_records_ && match != matches_.end()) {
           match->second.complete = saved.missing.empty();
           unsaved_.erase(match->second.id.hash);
@@ -79,13 +87,17 @@ void DecisionSearch::search_for_records() {
   });
 }
 
-void DecisionSearch::put_back(KeyIndex& keys) const {
-  for (const auto& [trigger, match] : matches_) {
+bool DecisionSearch::put_back(KeyIndex& keys, Budget& budget) {
+  for (auto next = matches_.begin(); next != matches_.end() && !budget.is_spent();
+       next = matches_.erase(next)) {
+    const auto& [trigger, match] = *next;
+    budget.spend(work_per_entry);
     if (match.complete && keys.find(match.id) == nullptr) {
       keys.add(match.id, trigger, match.fingerprint);
       keys.mark_saved(match.id, *match.complete);
     }
   }
+  return matches_.empty();
 }
 
 DecisionSearch::Absence DecisionSearch::absence_of(const DecisionId& id) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/log_scan.h"
+#include "trigger/budget.h"
 #include "trigger/intake/key_index.h"
 #include "trigger/trigger.h"
 
@@ -30,14 +31,14 @@ class DecisionSearch {
 
   DecisionSearch(BlobStore& blobs, const BlobRef& head, std::vector<OldDecision> sought, Instant now);
 
-  /// Takes the pages that have arrived, and passes over those that keep it waiting for longer than
-  /// `patience`. True once the search is over.
-  bool advance(Instant now, Duration patience);
+  /// Takes the pages that have arrived, while the budget lasts, and passes over those that keep it waiting
+  /// for longer than `patience`. True once the search is over.
+  bool advance(Instant now, Duration patience, Budget& budget);
 
   // These are for a search that is over.
   bool head_was_unreadable() const { return scan_->error().has_value(); }
-  /// Adds the saved decisions that it has found.
-  void put_back(KeyIndex& keys) const;
+  /// Adds the saved decisions that it has found, while the budget lasts. True once all are added.
+  bool put_back(KeyIndex& keys, Budget& budget);
   Absence absence_of(const DecisionId& id) const;
   std::vector<OldDecision> take_sought() { return std::move(sought_); }
 
@@ -49,7 +50,7 @@ class DecisionSearch {
   };
 
   void scan(LogScan::Wanted wanted);
-  void take(const Page& page);
+  void take(const Page& page, Budget& budget);
   void note_hole(const Hole& hole);
   void search_for_records();
 

@@ -4,100 +4,174 @@ namespace pluck {
 namespace {
 
 constexpr size_t crowded_bytes = 48U << 20;
-/// Beyond this, clients keep their decisions. Reading must not take the time that would clear the backlog.
+/// Beyond this, clients with large queues keep their decisions. The others can add a third as much.
 constexpr size_t full_bytes = 64U << 20;
 constexpr size_t item_overhead = 256;
 constexpr size_t bytes_decoded_ahead = 2U << 20;
 constexpr size_t group_bytes = 128U << 10;
 constexpr size_t least_offloaded_bytes = 8U << 10;
-constexpr size_t bytes_per_step = 64U << 10;
+constexpr int64_t work_per_step = Budget::for_a_loop / 8;
+/// What an item costs apart from its decisions.
+constexpr uint64_t work_per_item = 16;
+constexpr uint64_t bytes_per_work = 256;
 
 }  // namespace
 
-Inbox::Inbox(World& world, const Config& config, const Budget& budget, Hooks hooks)
+Inbox::Inbox(World& world, const Config& config, Budget& budget, Hooks hooks)
     : world_(world), config_(config), budget_(budget), hooks_(std::move(hooks)) {}
 
-bool Inbox::is_crowded() const {
-  return bytes_ > crowded_bytes;
+/// A quarter of the mean, or more.
+bool Inbox::is_large(const Queue& queue) const {
+  return 4 * queue.bytes * turns_.size() >= bytes_;
+}
+
+Inbox::Backlog Inbox::backlog_of(const Queue& queue) const {
+  if (queue.items.empty()) {
+    return {};
+  }
+  return {world_.now() - queue.items.front()->arrived, bytes_ > crowded_bytes && is_large(queue)};
+}
+
+Inbox::Backlog Inbox::backlog_of(Peer peer) const {
+  const auto found = queues_.find(peer);
+  return found == queues_.end() ? Backlog{} : backlog_of(found->second);
 }
 
 bool Inbox::add(Peer peer, const Message& message) {
-  const auto item = std::make_shared<Item>();
-  const auto keep = [&](Command command) { item->command = command; };
-  if (message.kind != Submit::kind && !dispatch<Command>(message, keep)) {
+  if (message.kind != Submit::kind && message.kind != Excess::kind && message.kind != Command::kind) {
     return false;
   }
-  item->peer = peer;
-  item->arrived = world_.now();
-  item->body = message.body;
-  bytes_ += item->body.size() + item_overhead;
-  items_.push_back(item);
-  if (bytes_ > full_bytes) {
+  Queue& queue = queues_[peer];
+  if (queue.items.empty()) {
+    queue.turn = std::max(queue.turn, turn_);
+    turns_.emplace(queue.turn, peer);
+  }
+  Item& item = *queue.items.emplace_back(std::make_shared<Item>());
+  item.arrived = world_.now();
+  item.message = {.kind = message.kind, .body = message.body, .version = message.version};
+  queue.bytes += message.body.size() + item_overhead;
+  bytes_ += message.body.size() + item_overhead;
+  if (bytes_ > full_bytes && is_large(queue)) {
     world_.pause_reading(peer);
   }
   return true;
 }
 
+void Inbox::on_close(Peer peer) {
+  if (const auto closed = queues_.extract(peer)) {
+    turns_.erase({closed.mapped().turn, peer});
+    bytes_ -= closed.mapped().bytes;
+  }
+}
+
+void Inbox::Item::decode(const Config& config) {
+  content = std::monostate{};
+  if (message.kind != Submit::kind) {
+    dispatch<Excess, Command>(message, [this](auto body) { content = std::move(body); });
+  } else if (auto candidates = read_candidates(message.body.view(), *settings, config)) {
+    content = std::move(*candidates);
+  }
+  is_decoded.store(true, std::memory_order_release);
+}
+
 /// Waking a thread costs as much as decoding dozens of decisions, so items go to one in large groups.
 void Inbox::decode_ahead() {
-  while (started_ < items_.size() && started_bytes_ + group_bytes <= bytes_decoded_ahead) {
-    std::vector<std::shared_ptr<Item>> group;
-    size_t bytes = 0;
-    while (started_ < items_.size() && bytes < group_bytes) {
-      Item& item = *group.emplace_back(items_[started_++]);
-      item.settings = hooks_.settings();
-      bytes += item.body.size();
-    }
-    started_bytes_ += bytes;
-    const auto decode = [group = std::move(group), &config = config_] {
-      for (const std::shared_ptr<Item>& item : group) {
-        if (!item->command) {
-          item->candidates = read_candidates(item->body.view(), *item->settings, config);
-        }
-        item->is_decoded.store(true, std::memory_order_release);
+  std::vector<std::shared_ptr<Item>> group;
+  size_t bytes = 0;
+  const auto hand_over = [&] {
+    const Worker worker = std::exchange(bytes, 0) < least_offloaded_bytes ? Worker::none : Worker::any;
+    world_.offload(worker, [items = std::exchange(group, {}), &config = config_] {
+      for (const std::shared_ptr<Item>& item : items) {
+        item->decode(config);
       }
-    };
-    world_.offload(bytes < least_offloaded_bytes ? Worker::none : Worker::any, decode);
+    });
+  };
+  for (const auto& [turn, peer] : turns_) {
+    Queue& queue = queues_.at(peer);
+    const size_t most_started = bytes_decoded_ahead / turns_.size();
+    const bool has_room = queue.started_bytes <= most_started / 2;
+    while (has_room && queue.started < queue.items.size() && queue.started_bytes <= most_started) {
+      Item& item = *group.emplace_back(queue.items[queue.started++]);
+      item.settings = hooks_.settings();
+      queue.started_bytes += item.message.body.size();
+      bytes += item.message.body.size();
+      if (bytes >= group_bytes) {
+        hand_over();
+      }
+    }
+  }
+  if (!group.empty()) {
+    hand_over();
   }
 }
 
 bool Inbox::step() {
-  const bool more_is_ready = pass_on();
+  decode_ahead();
+  const bool more_is_ready = take_turns();
   if (bytes_ <= full_bytes) {
     world_.resume_reading();
   }
   return more_is_ready;
 }
 
-bool Inbox::pass_on(Item& item) {
-  if (item.command) {
-    hooks_.on_command(item.peer, *item.command);
-    return true;
+bool Inbox::take_turns() {
+  const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_step);
+  bool any_needs_decoding = false;
+  for (auto next = turns_.begin(); next != turns_.end();) {
+    const std::pair<int64_t, Peer> place = *next;
+    Queue& queue = queues_.at(place.second);
+    any_needs_decoding = any_needs_decoding || queue.started == 0;
+    if (!queue.items.front()->is_decoded.load(std::memory_order_acquire) || hooks_.holds(place.second)) {
+      ++next;
+    } else if (budget_.left() <= last_unit) {
+      return true;
+    } else {
+      take_turn(place.second, queue);
+      next = turns_.upper_bound(place);
+    }
   }
-  if (item.settings != hooks_.settings()) {
-    item.settings = hooks_.settings();
-    item.candidates = read_candidates(item.body.view(), *item.settings, config_);
-  }
-  const std::optional<size_t> next = hooks_.on_batch(item.peer, item.candidates, item.passed);
-  item.passed = next.value_or(0);
-  return !next;
+  return any_needs_decoding;
 }
 
-bool Inbox::pass_on() {
-  decode_ahead();
-  for (size_t passed = 0; !items_.empty() && items_.front()->is_decoded.load(std::memory_order_acquire);) {
-    if (passed >= bytes_per_step || budget_.is_spent() || !pass_on(*items_.front())) {
-      return true;
-    }
-    const std::shared_ptr<Item> item = std::move(items_.front());
-    items_.pop_front();
-    stays_.add(world_.now() - item->arrived);
-    --started_;
-    started_bytes_ -= item->body.size();
-    bytes_ -= item->body.size() + item_overhead;
-    passed += item->body.size() + item_overhead;
+void Inbox::take_turn(Peer peer, Queue& queue) {
+  const int64_t left_before = budget_.left();
+  budget_.spend(work_per_item);
+  if (pass_on(peer, queue)) {
+    const size_t size = queue.items.front()->message.body.size();
+    stays_.add(world_.now() - queue.items.front()->arrived);
+    queue.items.pop_front();
+    --queue.started;
+    queue.started_bytes -= size;
+    queue.bytes -= size + item_overhead;
+    bytes_ -= size + item_overhead;
+    budget_.spend(size / bytes_per_work);
   }
-  return started_ == 0 && !items_.empty();
+  turns_.erase({queue.turn, peer});
+  turn_ = std::max(turn_, queue.turn);
+  queue.turn = turn_ + (left_before - budget_.left());
+  if (!queue.items.empty()) {
+    turns_.emplace(queue.turn, peer);
+  }
+}
+
+bool Inbox::pass_on(Peer peer, Queue& queue) {
+  Item& item = *queue.items.front();
+  if (item.settings != hooks_.settings()) {
+    item.settings = hooks_.settings();
+    item.decode(config_);
+  }
+  if (auto* candidates = std::get_if<std::vector<Candidate>>(&item.content)) {
+    item.passed = hooks_.on_batch(peer, *candidates, item.passed, backlog_of(queue));
+    return item.passed == candidates->size();
+  }
+  if (const auto* excess = std::get_if<Excess>(&item.content)) {
+    hooks_.on_excess(peer, *excess);
+  } else if (const auto* command = std::get_if<Command>(&item.content)) {
+    hooks_.on_command(peer, *command);
+  } else {
+    hooks_.on_malformed(peer);
+  }
+  return true;
 }
 
 }  // namespace pluck

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "core/histogram.h"
@@ -13,59 +16,84 @@
 
 namespace pluck {
 
-/// Clients' batches and commands, in the order in which they came.
+/// Clients' batches and commands, with a queue for each session.
 ///
-/// Until this is full, the leader reads its sockets as fast as they fill, so a backlog forms here, where
-/// admission sees its age, and not unseen in the network. Large batches are decoded on other threads
+/// Until this is full, the leader reads its sockets as fast as they fill, so a backlog forms here, where the
+/// Throttle sees its age, and not unseen in the network. Large batches are decoded on other threads
 /// meanwhile, which leaves the sequencing thread only what depends on order.
+///
+/// The sessions that have something waiting get equal parts of the thread: the next turn goes to the one that
+/// has spent least of the budget, and an idle one saves nothing up. So one that asks little waits for no
+/// other's backlog.
 class Inbox {
  public:
-  struct Hooks {
-    std::function<std::shared_ptr<const RunSettings>()> settings;
-    /// Gets nothing for a malformed batch. It takes candidates from the given place on, and returns the place
-    /// to go on from, if it has left any.
-    std::function<std::optional<size_t>(Peer, std::optional<std::vector<Candidate>>&, size_t)> on_batch;
-    std::function<void(Peer, const Command&)> on_command;
+  /// How far behind the leader is with one session.
+  struct Backlog {
+    Duration delay{};  ///< For how long its oldest item has waited.
+    /// Whether the inbox is running out of room, and this session has a large part of it.
+    bool crowds = false;
   };
 
-  Inbox(World& world, const Config& config, const Budget& budget, Hooks hooks);
+  struct Hooks {
+    std::function<std::shared_ptr<const RunSettings>()> settings;
+    /// Whether the session's items must wait for now.
+    std::function<bool(Peer)> holds;
+    /// Takes candidates from the given place on, and returns the place to go on from.
+    std::function<size_t(Peer, std::span<Candidate>, size_t, Backlog)> on_batch;
+    std::function<void(Peer, const Excess&)> on_excess;
+    std::function<void(Peer, const Command&)> on_command;
+    std::function<void(Peer)> on_malformed;
+  };
 
-  /// Takes a Submit or a Command. False if it is malformed.
+  Inbox(World& world, const Config& config, Budget& budget, Hooks hooks);
+
+  /// Takes a Submit, an Excess or a Command. False if it is none of them.
   bool add(Peer peer, const Message& message);
+  /// Drops the session's items.
+  void on_close(Peer peer);
   /// Passes on a millisecond's worth or so, while the budget lasts. True if more is ready.
   bool step();
 
-  /// For how long the oldest item has waited.
-  Duration delay() const { return items_.empty() ? 0ns : world_.now() - items_.front()->arrived; }
-  /// Whether triggers should be refused, to empty it before it runs out of room.
-  bool is_crowded() const;
+  Backlog backlog_of(Peer peer) const;
   /// How long the items that have left spent here.
   const CoarseHistogram& stays() const { return stays_; }
 
  private:
   struct Item {
-    Peer peer;
     Instant arrived;
-    Bytes body;
-    std::optional<Command> command;
+    Message message;
     std::shared_ptr<const RunSettings> settings;  ///< Those that it is decoded for.
-    std::optional<std::vector<Candidate>> candidates;
-    size_t passed = 0;                     ///< How many of them have been passed on.
-    std::atomic<bool> is_decoded = false;  ///< Until then `candidates` belongs to the other thread.
+    /// The first alternative stands for a malformed message.
+    std::variant<std::monostate, std::vector<Candidate>, Excess, Command> content;
+    size_t passed = 0;                     ///< How many candidates have been passed on.
+    std::atomic<bool> is_decoded = false;  ///< Until then `content` belongs to the other thread.
+
+    void decode(const Config& config);
   };
 
+  struct Queue {
+    std::deque<std::shared_ptr<Item>> items;
+    size_t bytes = 0;
+    size_t started = 0;  ///< This many of the first items are decoded or being decoded.
+    size_t started_bytes = 0;
+    int64_t turn = 0;  ///< Grows by the units of budget that the session spends.
+  };
+
+  bool is_large(const Queue& queue) const;
+  Backlog backlog_of(const Queue& queue) const;
   void decode_ahead();
-  bool pass_on();
-  /// False if some of the item is left.
-  bool pass_on(Item& item);
+  bool take_turns();
+  void take_turn(Peer peer, Queue& queue);
+  /// False if some of the first item is left.
+  bool pass_on(Peer peer, Queue& queue);
 
   World& world_;
   const Config& config_;
-  const Budget& budget_;
+  Budget& budget_;
   Hooks hooks_;
-  std::deque<std::shared_ptr<Item>> items_;
-  size_t started_ = 0;  ///< This many of the first items are decoded or being decoded.
-  size_t started_bytes_ = 0;
+  std::map<Peer, Queue> queues_;
+  absl::btree_set<std::pair<int64_t, Peer>> turns_;  ///< Of the queues that have items.
+  int64_t turn_ = 0;                                 ///< The highest that has been taken.
   size_t bytes_ = 0;
   CoarseHistogram stays_;
 };

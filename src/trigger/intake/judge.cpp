@@ -9,17 +9,26 @@ namespace {
 /// Allows for a client whose clock is a little ahead.
 constexpr Duration lead_tolerance = 250ms;
 constexpr Duration forgetting_interval = 10ms;
+/// A few hundred decisions.
+constexpr int64_t work_per_turn = Budget::for_a_loop / 16;
+constexpr int64_t work_on_old_decisions = Budget::for_a_loop / 16;
+constexpr size_t traces_per_work = 4;
+
+Refusal over_its_share() {
+  return {RefusalReason::busy, "client backlog"};
+}
 
 }  // namespace
 
 Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-             const RunControl& runs, Admission& admission, const ModuleWatch& modules, Budget& budget,
-             Hooks hooks)
+             Throttle& throttle, const RunControl& runs, Admission& admission, const ModuleWatch& modules,
+             Budget& budget, Hooks hooks)
     : world_(context.world),
       config_(context.config),
       keys_(keys),
       log_(log),
       sessions_(sessions),
+      throttle_(throttle),
       runs_(runs),
       admission_(admission),
       modules_(modules),
@@ -29,30 +38,65 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
                      {.judge = std::bind_front(&Judge::on_old_decision, this),
                       .on_unreadable_head = [this] { log_.change_state(); }}) {}
 
-void Judge::step(DetectorTime now) {
+bool Judge::step(DetectorTime now) {
   now_ = now;
+  const Budget others = std::exchange(budget_, Budget(work_on_old_decisions));
   old_decisions_.finish_searches_if_ready(world_.now());
   if (!old_decisions_.is_searching() && std::chrono::abs(now - forgot_at_) >= forgetting_interval) {
     forgot_at_ = now;
     keys_.forget(now, key_retention(config_));
   }
   old_decisions_.start_searches_if_needed(log_.head().value(), world_.now());
+  return std::exchange(budget_, others).is_spent();
 }
 
-std::optional<size_t> Judge::on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates,
-                                      size_t first) {
-  if (!candidates || !sessions_.expect_answers(peer, first == 0 ? candidates->size() : 0)) {
+size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog) {
+  if (!sessions_.expect_answers(peer, first == 0 ? candidates.size() : 0)) {
     sessions_.close(peer);
-    return std::nullopt;
+    return candidates.size();
   }
+  Throttle::Account& account = throttle_.account_of(peer);
+  if (throttle_.is_late(account, backlog)) {
+    late_ = 0;
+  }
+  const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
   size_t i = first;
-  for (; i < candidates->size() && (i == first || !budget_.is_spent()); ++i) {
-    prefetch(&(*candidates)[std::min(i + 2 * prefetch_distance, candidates->size() - 1)]);
-    keys_.prefetch((*candidates)[std::min(i + prefetch_distance, candidates->size() - 1)].id);
-    judge({peer, (*candidates)[i].tag}, (*candidates)[i], false);
+  for (; i < candidates.size() && (i == first || budget_.left() > last_unit); ++i) {
+    prefetch(&candidates[std::min(i + 2 * prefetch_distance, candidates.size() - 1)]);
+    keys_.prefetch(candidates[std::min(i + prefetch_distance, candidates.size() - 1)].id);
+    candidates[i].is_modest = account.count(candidates[i]);
+    judge({peer, candidates[i].tag}, candidates[i], false);
   }
   pass_on_refusals();
-  return i < candidates->size() ? std::optional(i) : std::nullopt;
+  throttle_.count_late(account, std::exchange(late_, std::nullopt).value_or(0));
+  return i;
+}
+
+/// A decision whose time is far from the present may deserve another refusal than `busy`, so it is asked for
+/// too.
+void Judge::on_excess(Peer peer, const Excess& excess) {
+  const TimeRange present{now_ - config_.buffer, now_ + max_lead};
+  Resubmit resubmit{excess.tag};
+  for (uint32_t place = 0; const auto [t, trace] : excess.traces) {
+    if (!present.contains(t) || !keys_.is_surely_new(t, trace)) {
+      resubmit.places.push_back(place);
+    }
+    ++place;
+  }
+  budget_.spend(excess.traces.size() / traces_per_work);
+  const size_t refused = excess.traces.size() - resubmit.places.size();
+  if (excess.traces.size() > max_submit_decisions || !sessions_.expect_answers(peer, refused > 0 ? 1 : 0)) {
+    sessions_.close(peer);
+    return;
+  }
+  if (!resubmit.places.empty()) {
+    world_.send(peer, resubmit);
+  }
+  const std::optional<Refusal> by_phase = refusal_by_phase();
+  throttle_.count_excess(throttle_.account_of(peer), by_phase ? 0 : refused);
+  if (refused > 0) {
+    send_refusal(peer, std::span(&excess.tag, 1), by_phase.value_or(over_its_share()), refused);
+  }
 }
 
 void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) {
@@ -93,7 +137,6 @@ void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
 
 /// In their order of precedence.
 std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool conflicts) {
-  const LogState& state = log_.state();
   if (candidate.validity != Candidate::Validity::valid) {
     return Refusal{RefusalReason::invalid, candidate.problem};
   }
@@ -109,13 +152,26 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
     return Refusal{RefusalReason::conflict,
                    "this key and time were accepted with another window, type or selector"};
   }
+  if (std::optional<Refusal> refusal = refusal_by_phase()) {
+    return refusal;
+  }
+  std::optional<Refusal> refusal = admission_.check(candidate, clock);
+  if (!refusal && late_ && !admission_.has_own_room(candidate.share)) {
+    ++*late_;
+    return over_its_share();
+  }
+  return refusal;
+}
+
+std::optional<Refusal> Judge::refusal_by_phase() const {
+  const LogState& state = log_.state();
   if (state.phase == RunPhase::paused) {
     return Refusal{RefusalReason::paused, "the run is paused"};
   }
   if (state.phase != RunPhase::running || state.counts.accepted == max_trigger_number) {
     return Refusal{RefusalReason::no_run, "no run is taking triggers"};
   }
-  return admission_.check(candidate, clock);
+  return std::nullopt;
 }
 
 /// Under overload most decisions get the same refusal, and passing those on together leaves the thread to the
@@ -131,16 +187,20 @@ void Judge::refuse(Waiter waiter, const Refusal& refusal) {
 
 void Judge::pass_on_refusals() {
   auto& [peer, refusal, tags] = refused_;
-  if (tags.empty()) {
-    return;
+  if (!tags.empty()) {
+    send_refusal(peer, tags, refusal, tags.size());
+    tags.clear();
   }
+}
+
+void Judge::send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal,
+                         size_t decisions) {
   if (log_.state().phase != RunPhase::stopped) {
-    log_.count_refusals(tags.size());
+    log_.count_refusals(decisions);
   }
   // A conflict rests on another decision's acceptance, which must not be undone after the client has heard.
   const bool rests_on_log = refusal.reason == RefusalReason::conflict;
   sessions_.refuse(peer, tags, refusal, rests_on_log ? log_.after_commit() : log_.after_confirmation());
-  tags.clear();
 }
 
 }  // namespace pluck

@@ -7,6 +7,7 @@
 #include "trigger/admission/admission.h"
 #include "trigger/intake/old_decisions.h"
 #include "trigger/intake/sessions.h"
+#include "trigger/intake/throttle.h"
 #include "trigger/peers/module_watch.h"
 #include "trigger/run_control.h"
 
@@ -23,14 +24,18 @@ class Judge {
     std::function<void(Waiter, const KeyIndex::Entry&)> on_retry;
   };
 
-  Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
+  Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions, Throttle& throttle,
         const RunControl& runs, Admission& admission, const ModuleWatch& modules, Budget& budget,
         Hooks hooks);
 
-  /// Sets the time for the batches that follow, and attends to the decisions that wait for the log.
-  void step(DetectorTime now);
-  /// Judges them from `first` on. Returns where to go on, if the budget has run out before the end.
-  std::optional<size_t> on_batch(Peer peer, std::optional<std::vector<Candidate>>& candidates, size_t first);
+  /// Sets the time for the batches that follow, and attends to the decisions that wait for the log, with
+  /// a small budget of their own. True if they have used it up.
+  bool step(DetectorTime now);
+  /// Whether the session has so many decisions waiting for the log that its further ones must wait too.
+  bool holds(Peer peer) const { return old_decisions_.has_enough_of(peer); }
+  /// Judges one turn's worth, from `first` on. Returns where to go on.
+  size_t on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog);
+  void on_excess(Peer peer, const Excess& excess);
 
  private:
   /// Decisions of the batch in hand that have the same refusal.
@@ -43,14 +48,17 @@ class Judge {
   void on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost);
   void judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
   std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
+  std::optional<Refusal> refusal_by_phase() const;
   void refuse(Waiter waiter, const Refusal& refusal);
   void pass_on_refusals();
+  void send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, size_t decisions);
 
   World& world_;
   const Config& config_;
   KeyIndex& keys_;
   LogWriter& log_;
   Sessions& sessions_;
+  Throttle& throttle_;
   const RunControl& runs_;
   Admission& admission_;
   const ModuleWatch& modules_;
@@ -58,6 +66,8 @@ class Judge {
   Hooks hooks_;
   OldDecisions old_decisions_;
   Refused refused_;
+  /// While the batch in hand is late, how many of its decisions have been refused for that.
+  std::optional<size_t> late_;
   DetectorTime now_;
   DetectorTime forgot_at_;
 };

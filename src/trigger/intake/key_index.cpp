@@ -28,10 +28,6 @@ uint64_t hash_of(std::initializer_list<int64_t> numbers, uint64_t so_far) {
   return hash_of(numbers.begin(), numbers.size() * sizeof(int64_t), so_far);
 }
 
-uint32_t trace_of(std::pair<uint64_t, uint64_t> hash) {
-  return static_cast<uint32_t>(hash.first);
-}
-
 struct SelectorHash {
   uint64_t so_far;
 
@@ -52,13 +48,6 @@ struct SelectorHash {
 };
 
 }  // namespace
-
-DecisionId DecisionId::of(const Decision& decision) {
-  const XXH128_hash_t key = XXH3_128bits(decision.key.data(), decision.key.size());
-  const std::array<uint64_t, 3> both{key.low64, key.high64, static_cast<uint64_t>(nanoseconds(decision.t))};
-  const XXH128_hash_t hash = XXH3_128bits(both.data(), sizeof both);
-  return {decision.t, {hash.low64, hash.high64}};
-}
 
 uint64_t fingerprint_of(const Decision& decision) {
   const auto kind = static_cast<int64_t>(decision.selector.index());
@@ -84,10 +73,15 @@ const KeyIndex::Entry* KeyIndex::find(const DecisionId& id) {
   return found == slice->entries.end() ? nullptr : &found->second;
 }
 
-bool KeyIndex::rules_out(const DecisionId& id) {
-  const Slice* slice = find_slice(id.t);
-  return (doubted_.empty() || id.t >= doubted_.ranges.back().end || !doubted_.contains(id.t)) &&
-         (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace_of(id.hash)));
+bool KeyIndex::rules_out(DetectorTime t, uint32_t trace) {
+  const Slice* slice = find_slice(t);
+  return (doubted_.empty() || t >= doubted_.ranges.back().end || !doubted_.contains(t)) &&
+         (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace));
+}
+
+bool KeyIndex::is_surely_new(DetectorTime t, uint32_t trace) {
+  const Slice* slice = find_slice(t);
+  return (slice == nullptr || !slice->entries.contains(trace)) && rules_out(t, trace);
 }
 
 void KeyIndex::prefetch(const DecisionId& id) {

@@ -8,17 +8,9 @@
 
 #include "core/config.h"
 #include "core/result.h"
-#include "format/decision.h"
+#include "log/decision_id.h"
 
 namespace pluck {
-
-/// Stands for a decision's key and time. Two that differ share a hash with a chance of 2^-128.
-struct DecisionId {
-  DetectorTime t;
-  std::pair<uint64_t, uint64_t> hash;
-
-  static DecisionId of(const Decision& decision);
-};
 
 /// A hash of what must be equal for a decision to be a retry and not a conflict.
 uint64_t fingerprint_of(const Decision& decision);
@@ -50,7 +42,9 @@ class KeyIndex {
 
   const Entry* find(const DecisionId& id);
   /// Whether a decision that has no entry is surely new.
-  bool rules_out(const DecisionId& id);
+  bool rules_out(const DecisionId& id) { return rules_out(id.t, trace_of(id.hash)); }
+  /// Whether every decision with this time and trace is surely new.
+  bool is_surely_new(DetectorTime t, uint32_t trace);
   void prefetch(const DecisionId& id);
 
   /// The decision must not be there yet. It stays until mark_saved().
@@ -65,14 +59,27 @@ class KeyIndex {
   void forget(DetectorTime now, Duration retention);
 
  private:
+  /// With these two, entries can be found by their traces too.
+  struct HashOfTrace {
+    using is_transparent = void;
+    size_t operator()(uint32_t trace) const { return absl::Hash<uint32_t>{}(trace); }
+    size_t operator()(DecisionId::Hash hash) const { return (*this)(trace_of(hash)); }
+  };
+  struct SameHashOrTrace {
+    using is_transparent = void;
+    bool operator()(DecisionId::Hash one, DecisionId::Hash other) const { return one == other; }
+    bool operator()(DecisionId::Hash hash, uint32_t trace) const { return trace_of(hash) == trace; }
+  };
+
   struct Slice {
-    absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Entry> entries;
+    absl::flat_hash_map<DecisionId::Hash, Entry, HashOfTrace, SameHashOrTrace> entries;
     Duration born{};  ///< By `elapsed_`.
     size_t unsaved = 0;
     absl::flat_hash_set<uint32_t> traces;
   };
 
   Slice* find_slice(DetectorTime t);
+  bool rules_out(DetectorTime t, uint32_t trace);
 
   std::optional<DetectorTime> now_;
   Duration elapsed_{};  ///< The sum of the steps forward of `now_`, of which no leap counts in full.

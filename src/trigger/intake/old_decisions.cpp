@@ -3,12 +3,18 @@
 namespace pluck {
 namespace {
 
-constexpr size_t max_waiting = 1U << 20;
 constexpr size_t max_waiting_bytes = 256U << 20;
+/// About as much as one search takes.
+constexpr size_t enough_bytes = 8U << 20;
+constexpr size_t little_bytes = 64U << 10;
 /// A search begins by sorting them, in one step.
 constexpr size_t most_sought = 1U << 16;
 constexpr Duration first_patience = 250ms;
 constexpr Duration second_search_pause = 250ms;
+
+size_t bytes_of(const OldDecision& decision) {
+  return sizeof decision + decision.encoded.size();
+}
 
 }  // namespace
 
@@ -16,12 +22,33 @@ OldDecisions::OldDecisions(BlobStore& blobs, KeyIndex& keys, Budget& budget, Hoo
     : blobs_(blobs), keys_(keys), budget_(budget), hooks_(std::move(hooks)) {}
 
 bool OldDecisions::Queue::add(OldDecision decision) {
-  if (waiting.size() >= max_waiting || bytes >= max_waiting_bytes) {
+  if (bytes >= max_waiting_bytes) {
     return false;
   }
-  bytes += decision.encoded.size();
+  bytes += bytes_of(decision);
+  bytes_by_session[decision.waiter.session] += bytes_of(decision);
   waiting.push_back(std::move(decision));
   return true;
+}
+
+OldDecision OldDecisions::Queue::take() {
+  OldDecision decision = std::move(waiting.front());
+  waiting.pop_front();
+  bytes -= bytes_of(decision);
+  const auto session = bytes_by_session.find(decision.waiter.session);
+  session->second -= bytes_of(decision);
+  if (session->second == 0) {
+    bytes_by_session.erase(session);
+  }
+  return decision;
+}
+
+bool OldDecisions::has_enough_of(Peer session) const {
+  if (first_.bytes < enough_bytes) {
+    return false;
+  }
+  const auto found = first_.bytes_by_session.find(session);
+  return found != first_.bytes_by_session.end() && found->second > little_bytes;
 }
 
 bool OldDecisions::add(Waiter waiter, const DecisionId& id, ByteView decision) {
@@ -41,8 +68,8 @@ void OldDecisions::start(Queue& queue, const BlobRef& head, Instant now) {
     return;
   }
   std::vector<OldDecision> sought;
-  for (; !queue.waiting.empty() && sought.size() < most_sought; queue.waiting.pop_front()) {
-    queue.bytes -= sought.emplace_back(std::move(queue.waiting.front())).encoded.size();
+  while (!queue.waiting.empty() && sought.size() < most_sought) {
+    sought.push_back(queue.take());
   }
   queue.search.emplace(blobs_, head, std::move(sought), now);
 }
@@ -56,12 +83,14 @@ void OldDecisions::finish_searches_if_ready(Instant now) {
 
 bool OldDecisions::advance(Queue& queue, Instant now, Duration patience) {
   using enum DecisionSearch::Absence;
-  if (!queue.search || (queue.to_judge.empty() && !queue.search->advance(now, patience))) {
+  if (!queue.search || (queue.to_judge.empty() && !queue.search->advance(now, patience, budget_))) {
     return false;
   }
   DecisionSearch& search = *queue.search;
   if (queue.to_judge.empty()) {
-    search.put_back(keys_);
+    if (!search.put_back(keys_, budget_)) {
+      return false;
+    }
     queue.to_judge = search.take_sought();
     std::ranges::reverse(queue.to_judge);
   }

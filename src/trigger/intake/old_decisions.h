@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <functional>
 #include <optional>
@@ -31,6 +33,8 @@ class OldDecisions {
 
   /// False if too many are waiting.
   bool add(Waiter waiter, const DecisionId& id, ByteView decision);
+  /// Whether a whole search's worth is waiting, and more than a little of that is from this session.
+  bool has_enough_of(Peer session) const;
   bool is_searching() const { return first_.search || second_.search; }
 
   /// Goes on while the budget lasts.
@@ -42,10 +46,12 @@ class OldDecisions {
   struct Queue {
     std::deque<OldDecision> waiting;
     size_t bytes = 0;
+    absl::flat_hash_map<Peer, size_t> bytes_by_session;
     std::optional<DecisionSearch> search;
     std::vector<OldDecision> to_judge;  ///< Once the search is over, the first last.
 
     bool add(OldDecision decision);
+    OldDecision take();
   };
 
   void start(Queue& queue, const BlobRef& head, Instant now);

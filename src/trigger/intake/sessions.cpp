@@ -17,7 +17,7 @@ Sessions::~Sessions() {
   }
 }
 
-void Sessions::open(Peer peer, const Hello& hello) {
+void Sessions::open(Peer peer, const Hello& hello, const BusyState& busy) {
   const auto same_client =
       std::ranges::find(sessions_, hello.client, [](const auto& entry) { return entry.second.hello.client; });
   if (is_open(peer) ||
@@ -28,7 +28,7 @@ void Sessions::open(Peer peer, const Hello& hello) {
   if (same_client != sessions_.end()) {
     close(same_client->first);
   }
-  sessions_[peer].hello = hello;
+  sessions_[peer] = {.hello = hello, .busy = busy};
   world_.send(peer, Welcome{log_.epoch()});
 }
 
@@ -91,14 +91,17 @@ void Sessions::refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& 
   refused.insert(refused.end(), tags.begin(), tags.end());
 }
 
-void Sessions::publish(BusyState state) {
-  const bool changed = std::tie(state.phase, state.everywhere, state.modules) !=
-                       std::tie(busy_.phase, busy_.everywhere, busy_.modules);
-  busy_ = std::move(state);
+void Sessions::publish(absl::FunctionRef<const BusyState&(Peer)> state_of) {
   for (auto& [peer, session] : sessions_) {
-    if (changed && session.hello.wants_busy_state) {
+    if (!session.hello.wants_busy_state) {
+      continue;
+    }
+    const BusyState& state = state_of(peer);
+    if (std::tie(state.phase, state.everywhere, state.modules) !=
+        std::tie(session.busy.phase, session.busy.everywhere, session.busy.modules)) {
       session.heartbeat_due = {};
     }
+    session.busy = state;
   }
 }
 
@@ -119,7 +122,7 @@ Instant Sessions::step() {
     if (heartbeat) {
       session.heartbeat_due = now + session_heartbeat;
       if (session.hello.wants_busy_state) {
-        world_.send(peer, busy_);
+        world_.send(peer, session.busy);
       }
     }
     due = std::min(due, session.heartbeat_due);

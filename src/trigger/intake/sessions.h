@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
@@ -28,7 +29,7 @@ class Sessions {
   Sessions(const Sessions&) = delete;
   Sessions& operator=(const Sessions&) = delete;
 
-  void open(Peer peer, const Hello& hello);
+  void open(Peer peer, const Hello& hello, const BusyState& busy);
   void on_close(Peer peer) { sessions_.erase(peer); }
   void close(Peer peer);
   bool is_open(Peer peer) const { return sessions_.contains(peer); }
@@ -44,7 +45,7 @@ class Sessions {
   /// The refusal is sent once the log has reached the mark (T1).
   void refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, LogWriter::Mark mark);
 
-  void publish(BusyState state);
+  void publish(absl::FunctionRef<const BusyState&(Peer)> state_of);
   Instant step();
 
  private:
@@ -57,6 +58,7 @@ class Sessions {
     size_t unanswered = 0;
     Answers answers;
     std::vector<HeldRefusals> held;
+    BusyState busy;
     Instant heartbeat_due;
   };
 
@@ -67,7 +69,6 @@ class Sessions {
   World& world_;
   const LogWriter& log_;
   absl::btree_map<Peer, Session> sessions_;
-  BusyState busy_;
 };
 
 }  // namespace pluck

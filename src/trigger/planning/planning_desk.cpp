@@ -31,7 +31,8 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
 
 void PlanningDesk::plan(const Trigger& trigger, Instant now) {
   input_since_ = std::min(input_since_, now);
-  Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules, trigger.share > 0);
+  Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules,
+                                          trigger.share > 0 || trigger.overtakes);
   wish.held = std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
   input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
   if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent()) {
