@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <climits>
 
 namespace pluck {
@@ -11,6 +12,8 @@ namespace {
 /// cost the machine far more each, and by all bytes.
 constexpr size_t turn_scratch_bytes = 64U << 10;
 constexpr size_t turn_bytes = 2U << 20;
+/// Less than this comes in a packet or two, so waiting for it all saves nothing.
+constexpr size_t least_low_water = 64U << 10;
 
 size_t total_length(std::span<const iovec> vectors) {
   size_t total = 0;
@@ -26,7 +29,22 @@ bool should_wait() {
 
 }  // namespace
 
+void Connection::limit_window(uint64_t bytes) {
+  clamp_window(socket_, bytes);
+  most_low_water_ = std::min<uint64_t>(bytes, largest_low_water);
+}
+
 Connection::Outcome Connection::read(FrameReader::Room scratch, const FrameReader::Deliver& deliver) {
+  const Outcome outcome = read_turn(scratch, deliver);
+  const size_t awaited = std::min(reader_.lacking(), most_low_water_);
+  const size_t low_water = awaited >= least_low_water ? awaited : 1;
+  if (outcome == Outcome::done && std::exchange(low_water_, low_water) != low_water) {
+    set_low_water(socket_, low_water);
+  }
+  return outcome;
+}
+
+Connection::Outcome Connection::read_turn(FrameReader::Room scratch, const FrameReader::Deliver& deliver) {
   size_t scratch_bytes = 0;
   size_t all_bytes = 0;
   while (scratch_bytes < turn_scratch_bytes && all_bytes < turn_bytes) {

@@ -22,13 +22,23 @@ class Connection {
   Tcp::socket& socket() { return socket_; }
   SendQueue& unsent() { return unsent_; }
 
+  /// Afterwards the socket counts as readable only once the rest of a large message has come.
   Outcome read(FrameReader::Room scratch, const FrameReader::Deliver& deliver);
   Outcome write();
+  /// As clamp_window().
+  void limit_window(uint64_t bytes);
 
  private:
+  static constexpr size_t largest_low_water = 1U << 20;
+
+  Outcome read_turn(FrameReader::Room scratch, const FrameReader::Deliver& deliver);
+
   Tcp::socket socket_;
   FrameReader reader_;
   SendQueue unsent_;
+  size_t low_water_ = 1;
+  /// To suit a low-water mark the kernel may raise a window's limit.
+  size_t most_low_water_ = largest_low_water;
 };
 
 }  // namespace pluck

@@ -57,7 +57,7 @@ bool FrameReader::take(size_t count, Room scratch, const Deliver& deliver) {
 
 std::array<FrameReader::Room, 2> FrameReader::message_rooms() {
   const size_t in_body = std::min(filled_, body_.size());
-  return {body_.span().subspan(in_body), payload_.span().subspan(filled_ - in_body)};
+  return {body_.span().subspan(in_body), payload_.subspan(filled_ - in_body)};
 }
 
 bool FrameReader::start_message() {
@@ -65,7 +65,10 @@ bool FrameReader::start_message() {
     return false;
   }
   body_ = buffer_of(header_.body_bytes);
-  payload_ = buffer_of(header_.payload_bytes);
+  const size_t slack = header_.payload_bytes >= least_aligned_payload_bytes ? payload_page_bytes : 0;
+  payload_memory_ = buffer_of(header_.payload_bytes + slack);
+  const auto address = reinterpret_cast<uintptr_t>(payload_memory_.data());
+  payload_ = payload_memory_.span().subspan(slack > 0 ? (payload_lead_bytes - address) % slack : 0, header_.payload_bytes);
   expects_large_ = lacking() >= large_message_bytes;
   return true;
 }
@@ -73,7 +76,9 @@ bool FrameReader::start_message() {
 Message FrameReader::finish_message() {
   header_filled_ = 0;
   filled_ = 0;
-  return {header_.kind, std::exchange(body_, {}).share(), std::exchange(payload_, {}).share()};
+  const Room payload = std::exchange(payload_, {});
+  const size_t start = payload.data() - payload_memory_.data();
+  return {header_.kind, std::exchange(body_, {}).share(), std::exchange(payload_memory_, {}).share(start, payload.size())};
 }
 
 }  // namespace pluck

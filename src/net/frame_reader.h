@@ -8,6 +8,12 @@
 
 namespace pluck {
 
+/// A payload of this size or more starts `payload_lead_bytes` into a page of memory. A storage node can then
+/// write it, behind a header of that size, without copying it.
+inline constexpr size_t least_aligned_payload_bytes = 128U << 10;
+inline constexpr size_t payload_lead_bytes = 72;
+inline constexpr size_t payload_page_bytes = 4096;
+
 /// Cuts one connection's bytes into messages.
 ///
 /// It has no buffer of its own, since a process may have thousands of connections. Each read goes first into
@@ -25,10 +31,11 @@ class FrameReader {
   /// Takes the `count` bytes that were read into rooms(scratch). False if they are damaged or malformed, or
   /// if `deliver` said to stop. The reader must not be used after that.
   bool take(size_t count, Room scratch, const Deliver& deliver);
+  /// How many bytes must come before a message is whole, as far as its header has told.
+  size_t lacking() const { return body_.size() + payload_.size() - filled_; }
 
  private:
   bool has_header() const { return header_filled_ == sizeof header_; }
-  size_t lacking() const { return body_.size() + payload_.size() - filled_; }
   std::array<Room, 2> message_rooms();
   bool start_message();
   Message finish_message();
@@ -36,7 +43,8 @@ class FrameReader {
   FrameHeader header_;
   size_t header_filled_ = 0;
   Buffer body_;
-  Buffer payload_;
+  Buffer payload_memory_;
+  Room payload_;
   size_t filled_ = 0;  ///< Of the body and then the payload.
   bool expects_large_ = false;
 };

@@ -137,7 +137,7 @@ class AsioWorld final : public SocketWorld {
 
   void limit_window(Peer peer, uint64_t bytes) override {
     if (const auto found = channels_.find(peer); found != channels_.end()) {
-      clamp_window(found->second->connection.socket(), bytes);
+      found->second->connection.limit_window(bytes);
     }
   }
 

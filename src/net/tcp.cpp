@@ -88,6 +88,10 @@ void clamp_window(Tcp::socket& socket, uint64_t bytes) {
   set_option(socket.native_handle(), IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int64_t>(bytes));
 }
 
+void set_low_water(Tcp::socket& socket, uint64_t bytes) {
+  set_option(socket.native_handle(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int64_t>(bytes));
+}
+
 Deadline::Deadline(Tcp::socket& socket, Duration limit) : timer_(socket.get_executor(), limit) {
   timer_.async_wait(lifetime_.guard([&socket](ErrorCode) { hang_up(socket); }));
 }

@@ -34,6 +34,8 @@ void hang_up(Tcp::socket& socket);
 bool stays_on_host(const Tcp::socket& socket);
 /// Bounds the receive window. What has been offered already is not taken back.
 void clamp_window(Tcp::socket& socket, uint64_t bytes);
+/// The socket counts as readable only once it has this many bytes, can take no more, or has ended.
+void set_low_water(Tcp::socket& socket, uint64_t bytes);
 
 /// Closes a socket, which fails whatever waits on it, unless the Deadline is destroyed in time.
 class Deadline {

@@ -5,20 +5,14 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
-#include <cstring>
-
 #include "core/files.h"
+#include "storage/block_writes.h"
 
 namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
 
-/// A page waits for the writes that the device already has, so they are kept small. An append gets long only
-/// when packs queue for the disk, and then large writes clear the queue sooner.
-constexpr uint64_t small_write_bytes = 256U << 10;
-constexpr uint64_t large_write_bytes = 1U << 20;
-constexpr uint64_t long_append_bytes = 4U << 20;
 /// Stands for a file that something else has cut, grown or replaced.
 constexpr int changed_error = ESTALE;
 
@@ -51,43 +45,6 @@ class OpenFile {
 size_t aligned_start(Buffer& buffer) {
   const auto address = reinterpret_cast<uintptr_t>(buffer.data());
   return round_up(address, block_bytes) - address;
-}
-
-int write_all(int fd, ByteView bytes, uint64_t offset) {
-  while (!bytes.empty()) {
-    const ssize_t written = ::pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (written < 0 && errno != EINTR) {
-      return errno;
-    }
-    bytes = bytes.subspan(std::max<ssize_t>(written, 0));
-    offset += std::max<ssize_t>(written, 0);
-  }
-  return 0;
-}
-
-int write_in_blocks(int fd, std::span<const Bytes> parts, uint64_t offset) {
-  const uint64_t staging_bytes =
-      total_size(parts) < long_append_bytes ? small_write_bytes : large_write_bytes;
-  Buffer buffer(staging_bytes + block_bytes);
-  const std::span<std::byte> staging = buffer.span().subspan(aligned_start(buffer), staging_bytes);
-  size_t filled = 0;
-  for (const Bytes& part : parts) {
-    for (ByteView rest = part.view(); !rest.empty();) {
-      if (filled == staging.size()) {
-        if (const int error = write_all(fd, staging, offset)) {
-          return error;
-        }
-        offset += std::exchange(filled, 0);
-      }
-      const size_t length = std::min(rest.size(), staging.size() - filled);
-      std::memcpy(&staging[filled], rest.data(), length);
-      filled += length;
-      rest = rest.subspan(length);
-    }
-  }
-  const std::span<std::byte> last = staging.first(round_up(filled, block_bytes));
-  std::ranges::fill(last.subspan(filled), std::byte{0});
-  return write_all(fd, last, offset);
 }
 
 }  // namespace

@@ -307,22 +307,23 @@ uint64_t Repair::spare_window(const PartnerWatch& partner) const {
 
 Instant Repair::restore() {
   const auto wants = [](const auto& partner) {
-    return !partner.second.to_restore.empty() && partner.second.takes_blobs();
+    return !partner.to_restore.empty() && partner.takes_blobs();
   };
   // What is on its way to a silent partner must not hold up the others.
   const auto is_open = [this](const auto& partner) {
-    return partner.second.restoring == 0 ||
+    return partner.restoring == 0 ||
            (transfer_bytes_ < max_transfer_bytes && transfers_.size() < max_transfers);
   };
-  for (auto& partner : partners_) {
-    while (!locating_ && wants(partner) && is_open(partner)) {
-      if (world_.now() < pace_.ready_at() && transfer_bytes_ >= spare_window(partner.second)) {
+  for (PartnerWatch* partner : awake_) {
+    while (!locating_ && wants(*partner) && is_open(*partner)) {
+      if (world_.now() < pace_.ready_at() && transfer_bytes_ >= spare_window(*partner)) {
         return pace_.ready_at();
       }
-      const BlobId id = partner.second.to_restore.front();
-      partner.second.to_restore.pop_front();
-      if (inventory_.pairing(partner.first).lacking.contains(id)) {
-        locate_and_transfer(partner.first, id);
+      const BlobId id = partner->to_restore.front();
+      partner->to_restore.pop_front();
+      const StorageId node{index_of(partner->peer(), nodes_).value()};
+      if (inventory_.pairing(node).lacking.contains(id)) {
+        locate_and_transfer(node, id);
       }
     }
   }
@@ -376,8 +377,12 @@ void Repair::end_transfer(uint64_t request, StorageOutcome outcome) {
   --partners_.at(transfer.to).restoring;
   // The leader has yet to tell this node of a release. Only its word deletes the copy here.
   if (outcome == StorageOutcome::yes || outcome == StorageOutcome::released) {
-    const bool lacked = inventory_.pairing(transfer.to).lacking.erase(transfer.id);
-    restored_blobs_ += lacked && outcome == StorageOutcome::yes ? 1 : 0;
+    // The partner may have shown the blob already, on its own connection.
+    inventory_.pairing(transfer.to).lacking.erase(transfer.id);
+    const bool is_repeated = std::ranges::any_of(transfers_, [&](const auto& other) {
+      return other.second.to == transfer.to && other.second.id == transfer.id;
+    });
+    restored_blobs_ += outcome == StorageOutcome::yes && !is_repeated ? 1 : 0;
   }
 }
 

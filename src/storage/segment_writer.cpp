@@ -1,5 +1,6 @@
 #include "storage/segment_writer.h"
 
+#include "net/frame_reader.h"
 #include "storage/segment_check.h"
 
 namespace pluck {
@@ -9,6 +10,9 @@ constexpr size_t parallel_page_segments = 2;
 constexpr size_t parallel_pack_segments = 4;
 constexpr uint64_t full_group_bytes = 4U << 20;
 constexpr size_t full_group_entries = 1024;
+/// The least time from one append of packs to the next, unless a full group comes sooner.
+constexpr Duration gather_interval = 0ms;
+constexpr Duration review_interval = 100ms;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
 /// An open segment's entries are in memory, and a node that catches up writes to every run at once.
@@ -22,12 +26,25 @@ uint64_t cost_of(const SegmentEntry& entry) {
   return entry.size + block_bytes;
 }
 
+/// A large blob starts a block with its header, and so lies in the file as it does in memory.
+Bytes padding_before(const SegmentEntry& entry, uint64_t end) {
+  static_assert(payload_lead_bytes == entry_header_bytes && payload_page_bytes == block_bytes);
+  static constexpr std::array<std::byte, block_bytes> zeros{};
+  const bool is_large = entry.size >= least_aligned_payload_bytes;
+  return {nullptr, std::span(zeros).first(is_large ? round_up(end, block_bytes) - end : 0)};
+}
+
 }  // namespace
 
-void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done) {
+void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent) {
   const Holds holds =
       entry.label.kind == BlobKind::pack ? Holds{entry.label.run, entry.label.run_id} : Holds{};
-  streams_[holds].queue.push_back({entry, std::move(blob), std::move(done)});
+  Stream& stream = streams_[holds];
+  stream.queue.push_back({entry, std::move(blob), std::move(done)});
+  stream.queued_bytes += cost_of(entry);
+  if (is_urgent || !holds.first) {
+    stream.gathers_until = {};
+  }
   state(lane_of(entry.label.kind)).unwritten_bytes += cost_of(entry);
 }
 
@@ -40,19 +57,34 @@ void SegmentWriter::release(const StorageOrders& orders) {
 }
 
 Instant SegmentWriter::step() {
-  const std::optional<SegmentId> surplus = find_surplus();
+  const Instant now = world_.now();
+  const bool reviews = now >= next_review_;
+  if (reviews) {
+    next_review_ = now + review_interval;
+  }
+  Instant next = never;
   for (auto& [holds, stream] : streams_) {
     const Disk::Lane lane = holds.first ? Disk::Lane::bulk : Disk::Lane::log;
-    close_finished(stream, lane, surplus);
-    drain(holds, stream, lane);
+    if (reviews || is_due(stream, now)) {
+      close_finished(stream, lane, find_surplus());
+      drain(holds, stream, lane, now);
+    }
+    // A stream that is still due waits for a segment, and so for an append to finish.
+    if (!stream.queue.empty() && !is_due(stream, now)) {
+      next = std::min(next, stream.gathers_until);
+    }
   }
-  std::erase_if(streams_, [](const auto& entry) { return entry.second.open.empty(); });
+  std::erase_if(streams_, [](const auto& entry) { return entry.second.open.empty() && entry.second.queue.empty(); });
   for (const Disk::Lane lane : {Disk::Lane::log, Disk::Lane::bulk}) {
-    if (world_.now() >= state(lane).next_trial) {
+    if (now >= state(lane).next_trial) {
       try_again(lane);
     }
   }
-  return std::min(lanes_[0].next_trial, lanes_[1].next_trial);
+  return std::min({next, lanes_[0].next_trial, lanes_[1].next_trial});
+}
+
+bool SegmentWriter::is_due(const Stream& stream, Instant now) {
+  return !stream.queue.empty() && (now >= stream.gathers_until || stream.queued_bytes >= full_group_bytes);
 }
 
 /// To close the one with the most entries makes the fewest files.
@@ -87,12 +119,12 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
   });
 }
 
-void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane) {
+void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, Instant now) {
   const auto [run, run_id] = holds;
   if (is_failing(lane)) {
     refuse_queued(stream);
   }
-  while (!stream.queue.empty()) {
+  while (is_due(stream, now)) {
     auto open =
         std::ranges::find_if(stream.open, [](const OpenSegment& each) { return each.writing.empty(); });
     if (open == stream.open.end()) {
@@ -104,6 +136,7 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane) {
       open = stream.open.insert(open, {inventory_.add_segment(name, 0)});
     }
     append(stream, open, lane);
+    stream.gathers_until = run ? now + gather_interval : Instant{};
   }
 }
 
@@ -116,6 +149,9 @@ void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::La
          open->writing.size() < full_group_entries) {
     Write& write = open->writing.emplace_back(std::move(stream.queue.front()));
     stream.queue.pop_front();
+    stream.queued_bytes -= cost_of(write.entry);
+    parts.push_back(padding_before(write.entry, end));
+    end += parts.back().size();
     write.entry.offset = end;
     encode_entry(write.entry, std::move(write.blob), segment.name.salt, parts);
     end = write.entry.end();
@@ -152,6 +188,7 @@ void SegmentWriter::on_appended(Stream& stream, OpenSegments::iterator open, Dis
 }
 
 void SegmentWriter::refuse_queued(Stream& stream) {
+  stream.queued_bytes = 0;
   for (const Write& write : std::exchange(stream.queue, {})) {
     report(write, false);
   }

@@ -17,6 +17,9 @@ namespace pluck {
 /// only its last can be torn; speed comes from filling several segments at once. A segment whose append
 /// failed is never written again, since nobody can say what a failed sync left there. Its lane then takes
 /// nothing until a trial write has succeeded.
+///
+/// A sync costs more processor time than a megabyte does. So after an append of packs, the next waits a little
+/// for more to gather. A pack that comes alone does not wait, and a page never does.
 class SegmentWriter {
  public:
   using Done = std::function<void(bool stored)>;
@@ -28,8 +31,8 @@ class SegmentWriter {
     return kind == BlobKind::pack ? Disk::Lane::bulk : Disk::Lane::log;
   }
 
-  /// The entry's offset is filled in here.
-  void write(const SegmentEntry& entry, Bytes blob, Done done);
+  /// The entry's offset is filled in here. A pack that `is_urgent` does not wait for others.
+  void write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent = false);
   /// Drops the queued packs that the orders free, as not stored.
   void release(const StorageOrders& orders);
   Instant step();
@@ -60,6 +63,8 @@ class SegmentWriter {
   using Holds = std::pair<std::optional<RunNumber>, RunId>;
   struct Stream {
     std::deque<Write> queue;
+    uint64_t queued_bytes = 0;
+    Instant gathers_until{};
     OpenSegments open;
   };
   struct LaneState {
@@ -74,7 +79,8 @@ class SegmentWriter {
   /// The open segment that must be finished early to save memory, if any.
   std::optional<SegmentId> find_surplus() const;
   void close_finished(Stream& stream, Disk::Lane lane, std::optional<SegmentId> surplus);
-  void drain(const Holds& holds, Stream& stream, Disk::Lane lane);
+  static bool is_due(const Stream& stream, Instant now);
+  void drain(const Holds& holds, Stream& stream, Disk::Lane lane, Instant now);
   void append(Stream& stream, OpenSegments::iterator open, Disk::Lane lane);
   void on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane, const Result<>& result);
   void refuse_queued(Stream& stream);
@@ -87,6 +93,7 @@ class SegmentWriter {
   Inventory& inventory_;
   std::map<Holds, Stream> streams_;
   std::array<LaneState, 2> lanes_;
+  Instant next_review_{};  ///< Of the open segments, if there is nothing to append before.
   uint64_t written_bytes_ = 0;
   uint64_t syncs_ = 0;
   uint64_t failures_ = 0;

@@ -201,7 +201,7 @@ class StorageNode final : public Machine {
       }
       writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner,
                      is_page ? put.second_partner : std::nullopt},
-                    blob, reply);
+                    blob, reply, put.restores);
     }
   }
 

@@ -1,6 +1,7 @@
 // Preloaded into a node, this makes its reads, writes, syncs and reservations fail while a file named after
 // the fault exists in the folder $FAILING_DISK_SWITCHES.
 #include <dlfcn.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -47,8 +48,8 @@ int sync_with(const char* name, int fd) {
 
 }  // namespace
 
-extern "C" ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
-  return is_on("read-only") ? fail(EROFS) : real<decltype(pwrite)>("pwrite")(fd, bytes, size, offset);
+extern "C" ssize_t pwritev(int fd, const iovec* vectors, int count, off_t offset) {
+  return is_on("read-only") ? fail(EROFS) : real<decltype(pwritev)>("pwritev")(fd, vectors, count, offset);
 }
 
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {

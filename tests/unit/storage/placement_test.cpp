@@ -134,7 +134,7 @@ TEST_F(Placement, ASilentPartnerDelaysFewPacksAndNoneForLong) {
   storage.world(*partners.begin()).pause();
   write(400);
   EXPECT_EQ(slower_than(40ms), 0);
-  EXPECT_LE(slower_than(10ms), 2);
+  EXPECT_LE(slower_than(15ms), 2) << "a pack waits up to 10 ms for its sync, and 15 ms or more for a hedge";
 }
 
 TEST_F(Placement, HedgesStayWithinATenth) {

@@ -78,6 +78,7 @@ TEST_F(SpareTime, RepairKeepsToItsLeastRateWhilePacksQueueAndSaysWhenItWillEnd) 
   const double forecast = storage.metric(0, "repair_left_seconds").value();
   const Duration began = storage.loop.elapsed();
   while (restored() < packs) {
+    ASSERT_LT(storage.loop.elapsed() - began, 6s) << restored();
     storage.start_put(pack_of(1), mebibyte);
     storage.loop.run_for(10ms);
   }
