@@ -68,7 +68,8 @@ bool FrameReader::start_message() {
   const size_t slack = header_.payload_bytes >= least_aligned_payload_bytes ? payload_page_bytes : 0;
   payload_memory_ = buffer_of(header_.payload_bytes + slack);
   const auto address = reinterpret_cast<uintptr_t>(payload_memory_.data());
-  payload_ = payload_memory_.span().subspan(slack > 0 ? (payload_lead_bytes - address) % slack : 0, header_.payload_bytes);
+  payload_ = payload_memory_.span().subspan(slack > 0 ? (payload_lead_bytes - address) % slack : 0,
+                                            header_.payload_bytes);
   expects_large_ = lacking() >= large_message_bytes;
   return true;
 }
@@ -78,7 +79,8 @@ Message FrameReader::finish_message() {
   filled_ = 0;
   const Room payload = std::exchange(payload_, {});
   const size_t start = payload.data() - payload_memory_.data();
-  return {header_.kind, std::exchange(body_, {}).share(), std::exchange(payload_memory_, {}).share(start, payload.size())};
+  return {header_.kind, std::exchange(body_, {}).share(),
+          std::exchange(payload_memory_, {}).share(start, payload.size())};
 }
 
 }  // namespace pluck

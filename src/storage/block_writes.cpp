@@ -37,7 +37,8 @@ class GatheredWrite {
     std::fill_n(free_, padding, std::byte{0});
     add(free_, padding);
     for (std::span<iovec> rest = vectors_; !rest.empty();) {
-      const ssize_t written = ::pwritev(fd, rest.data(), static_cast<int>(rest.size()), static_cast<off_t>(offset));
+      const ssize_t written =
+          ::pwritev(fd, rest.data(), static_cast<int>(rest.size()), static_cast<off_t>(offset));
       if (written < 0 && errno != EINTR) {
         return errno;
       }
@@ -57,7 +58,8 @@ class GatheredWrite {
       bytes -= vectors.front().iov_len;
     }
     if (!vectors.empty()) {
-      vectors.front() = {static_cast<std::byte*>(vectors.front().iov_base) + bytes, vectors.front().iov_len - bytes};
+      vectors.front() = {static_cast<std::byte*>(vectors.front().iov_base) + bytes,
+                         vectors.front().iov_len - bytes};
     }
     return vectors;
   }

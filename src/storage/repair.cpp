@@ -306,9 +306,7 @@ uint64_t Repair::spare_window(const PartnerWatch& partner) const {
 }
 
 Instant Repair::restore() {
-  const auto wants = [](const auto& partner) {
-    return !partner.to_restore.empty() && partner.takes_blobs();
-  };
+  const auto wants = [](const auto& partner) { return !partner.to_restore.empty() && partner.takes_blobs(); };
   // What is on its way to a silent partner must not hold up the others.
   const auto is_open = [this](const auto& partner) {
     return partner.restoring == 0 ||

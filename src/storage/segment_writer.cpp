@@ -11,7 +11,7 @@ constexpr size_t parallel_pack_segments = 4;
 constexpr uint64_t full_group_bytes = 4U << 20;
 constexpr size_t full_group_entries = 1024;
 /// The least time from one append of packs to the next, unless a full group comes sooner.
-constexpr Duration gather_interval = 0ms;
+constexpr Duration gather_interval = 10ms;
 constexpr Duration review_interval = 100ms;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
@@ -74,7 +74,8 @@ Instant SegmentWriter::step() {
       next = std::min(next, stream.gathers_until);
     }
   }
-  std::erase_if(streams_, [](const auto& entry) { return entry.second.open.empty() && entry.second.queue.empty(); });
+  std::erase_if(streams_,
+                [](const auto& entry) { return entry.second.open.empty() && entry.second.queue.empty(); });
   for (const Disk::Lane lane : {Disk::Lane::log, Disk::Lane::bulk}) {
     if (now >= state(lane).next_trial) {
       try_again(lane);

@@ -18,8 +18,8 @@ namespace pluck {
 /// failed is never written again, since nobody can say what a failed sync left there. Its lane then takes
 /// nothing until a trial write has succeeded.
 ///
-/// A sync costs more processor time than a megabyte does. So after an append of packs, the next waits a little
-/// for more to gather. A pack that comes alone does not wait, and a page never does.
+/// A sync costs more processor time than a megabyte does. So after an append of packs, the next waits a
+/// little for more to gather. A pack that comes alone does not wait, and a page never does.
 class SegmentWriter {
  public:
   using Done = std::function<void(bool stored)>;

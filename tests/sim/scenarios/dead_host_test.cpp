@@ -41,7 +41,10 @@ class Stream {
 
   /// Nothing was refused, and records lack only the host's own links.
   void expect_all_saved() {
-    trial_.await("all records", [&] { return std::ranges::none_of(touching_, &Attempt::is_open); });
+    trial_.await("all records", [&] {
+      return std::ranges::none_of(touching_, &Attempt::is_open) &&
+             std::ranges::none_of(bystanders_, &Attempt::is_open);
+    });
     for (const Attempt* attempt : touching_) {
       ASSERT_TRUE(attempt->complete.has_value()) << attempt->decision.key;
       EXPECT_THAT(trial_.ledger.find(*attempt->trigger)->missing, Each(Field(&Gap::link, LinkId{0})));

@@ -53,6 +53,28 @@ class Gathering : public testing::Test {
   Instant next_step_{};
 };
 
+TEST_F(Gathering, AStreamOfPacksCostsAHundredSyncsASecond) {
+  for (int pack = 0; pack < 1000; ++pack) {
+    write(pack_of(1));
+    storage_.loop.run_for(1ms);
+  }
+  settle();
+  EXPECT_EQ(inventory_.size(), 1000);
+  EXPECT_LE(writer_.syncs(), 101);
+}
+
+TEST_F(Gathering, OnlyAPackThatFollowsAnotherWaits) {
+  EXPECT_TRUE(write(pack_of(1)));
+  EXPECT_FALSE(write(pack_of(1)));
+  EXPECT_LE(next_step_, storage_.client->world.now() + 10ms);
+  EXPECT_TRUE(write(page_at(1, 1)));
+  EXPECT_TRUE(write(page_at(1, 2)));
+  EXPECT_TRUE(write(pack_of(1), 100, true));
+  EXPECT_TRUE(write(pack_of(1), 4U << 20));
+  settle();
+  EXPECT_TRUE(write(pack_of(1)));
+}
+
 TEST_F(Gathering, ALargePackLiesInTheFileAsItCameIntoMemory) {
   for (const uint32_t size : {100U, 100U, 200'001U, 100U, 300'003U}) {
     write(pack_of(1), size);
