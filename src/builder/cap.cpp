@@ -14,8 +14,10 @@ constexpr Duration longest_prompt_reply = 40ms;
 /// After an overflow each reply adds one part in this many, so that probing costs a tiny share of the
 /// packets.
 constexpr uint64_t growth_parts = 8192;
-/// Losses that are rarer than one in this many replies are the path's own, and no sign of a full queue.
-constexpr uint64_t replies_between_lone_losses = 1000;
+/// Each reply forgives this part of the losses that are tolerated.
+constexpr double forgiven_per_reply = 0.001;
+constexpr double tolerance_factor = 16;
+constexpr double most_tolerated_losses = 256;
 
 /// Bulk requests leave most of the cap free, which bounds how much they delay others.
 constexpr uint64_t bulk_part_of(uint64_t cap) {
@@ -52,13 +54,14 @@ void Cap::GiveBack::operator()(Cap* cap) const {
 void Cap::on_reply(const Reply& reply) {
   round_trip_ = std::min(round_trip_, reply.least_round_trip);
   bytes_until_next_cut_ -= std::min(bytes_until_next_cut_, reply.bytes);
-  const bool is_overflow = reply.was_lost && replies_until_loss_is_lone_ > 0;
-  if (reply.was_lost) {
-    replies_until_loss_is_lone_ = replies_between_lone_losses;
-  } else if (replies_until_loss_is_lone_ > 0) {
-    --replies_until_loss_is_lone_;
-  }
-  if (is_overflow && bytes_until_next_cut_ == 0) {
+  losses_ = std::max(0.0, losses_ - forgiven_per_reply * tolerated_losses_);
+  const bool is_overflow = reply.was_lost && losses_ > tolerated_losses_ - 1 && bytes_until_next_cut_ == 0;
+  losses_ = std::min(losses_ + (reply.was_lost ? 1 : 0), tolerated_losses_);
+  if (is_overflow && on_long_path_ < least + least / 2 && has_overflowed_) {
+    // So small a cap fits any queue, so the path loses or reorders this much by itself.
+    tolerated_losses_ = std::min(tolerance_factor * tolerated_losses_, most_tolerated_losses);
+    has_overflowed_ = false;
+  } else if (is_overflow) {
     has_overflowed_ = true;
     bytes_until_next_cut_ = on_long_path_;
     on_long_path_ = std::max(least, on_long_path_ / 2);

@@ -13,7 +13,8 @@ namespace pluck {
 /// No one figure serves every network. On a short path it is half of a shallow switch queue, which then holds
 /// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap grows
 /// while it is used and replies are prompt. As in TCP, it grows quickly until the first overflow, and each
-/// overflow halves it. A lone loss is not taken for one, since the cap grows back only slowly.
+/// overflow halves it. A lone loss is not taken for one, since the cap grows back only slowly. Nor are
+/// losses at a rate that has been seen to go on under the least cap.
 class Cap {
  public:
   static constexpr uint64_t least = 128U << 10;
@@ -49,7 +50,8 @@ class Cap {
   Duration round_trip_ = Duration::max();  ///< The least of any connection.
   uint64_t on_long_path_ = least;
   bool has_overflowed_ = false;
-  uint64_t replies_until_loss_is_lone_ = 0;
+  double losses_ = 0;            ///< Recent ones. They leak away with each reply.
+  double tolerated_losses_ = 1;  ///< In a thousand replies.
   uint64_t bytes_until_next_cut_ = 0;  ///< One overflow hits many connections, and halves the cap once.
 };
 

@@ -49,6 +49,8 @@ class Path {
   Duration jitter{};
   /// A reply that finds the queue full is lost, and comes again a round trip later.
   uint64_t queue_capacity = UINT64_MAX;
+  /// The mean distance between losses that have nothing to do with the queue, unless it is 0.
+  uint32_t replies_per_stray_loss = 0;
   uint64_t longest_queue = 0;
   uint64_t replies = 0;
   uint64_t losses = 0;
@@ -84,7 +86,8 @@ class Path {
     }
     longest_queue = std::max(longest_queue, queue_.size() * request_bytes);
     for (; !queue_.empty() && queue_.front().due <= now_; queue_.pop_front()) {
-      cap.on_reply({request_bytes, now_ - queue_.front().asked, round_trip_, queue_.front().was_lost});
+      const bool strayed = replies_per_stray_loss > 0 && dice_() % replies_per_stray_loss == 0;
+      cap.on_reply({request_bytes, now_ - queue_.front().asked, round_trip_, queue_.front().was_lost || strayed});
       ++replies;
     }
   }
@@ -156,6 +159,15 @@ TEST(Cap, ARareLossCostsNothing) {
       path.cap.on_reply({0, 3ms, 3ms, true});
       EXPECT_GT(path.pull_for(500ms), 0.95) << rate << " B/s";
     }
+  }
+}
+
+TEST(Cap, LossesThatGoOnUnderTheLeastCapAreThePathsOwn) {
+  for (const uint32_t replies_per_loss : {500, 50}) {
+    Path path(300e6, 3ms);
+    path.replies_per_stray_loss = replies_per_loss;
+    path.pull_for(10s);
+    EXPECT_GT(path.pull_for(2s), 0.9) << "one loss in " << replies_per_loss;
   }
 }
 
