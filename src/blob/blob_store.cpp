@@ -31,6 +31,8 @@ class RemoteBlobStore final : public BlobStore {
     writer_.put(ref, label, std::move(parts), {.is_bulk = is_bulk}, std::move(done));
   }
 
+  void spare(const std::vector<StorageId>& nodes) override { writer_.spare(nodes); }
+
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                 std::function<void(bool)> on_third) override {
     view_.note_page(label);

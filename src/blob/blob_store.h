@@ -58,8 +58,10 @@ class BlobStore : public Machine {
                         std::function<void(std::optional<BlobRef>)> done) {
     put(label, std::move(parts), std::move(done));
   }
-  /// The same for a page. After `done`, `on_third` hears whether a third node has synced it. It hears nothing
-  /// while that node is silent.
+  /// From now on these nodes are the last choice for copies, since their hosts are slow.
+  virtual void spare(const std::vector<StorageId>& /*nodes*/) {}
+  /// The same as put() for a page. After `done`, `on_third` hears whether a third node has synced it. It
+  /// hears nothing while that node is silent.
   virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                         std::function<void(bool)> on_third) = 0;
   /// The same for a blob that already has a name, and may be down to one copy.

@@ -9,9 +9,9 @@ namespace {
 constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
-/// Enough to fill a port of 300 MB/s through a round trip and a sync, and so little more that no long queue
-/// forms.
+/// Enough to fill a port of 300 MB/s through a round trip, and so little more that no long queue forms.
 constexpr uint64_t held_bulk_bytes = 4U << 20;
+constexpr uint64_t most_syncing_bulk_bytes = 8U << 20;
 /// For how long after any other blob.
 constexpr Duration bulk_hold = 100ms;
 
@@ -37,7 +37,8 @@ BlobWriter::BlobWriter(World& world, StorageView& view)
       third_copier_(world, view),
       writer_(world.random()),
       targets_(view.size()),
-      delays_(urgencies, TypicalDelay(least_patience)) {}
+      delays_(urgencies, TypicalDelay(least_patience)),
+      local_delay_(least_patience) {}
 
 void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Bytes> parts, Options options,
                      Done done, ThirdCopier::Done on_third) {
@@ -91,21 +92,40 @@ uint64_t BlobWriter::owed_by(StorageId node, Urgency urgency) const {
              : windows[small_packs].bytes + windows[large_packs].bytes + windows[bulk_packs].bytes;
 }
 
-/// What a node in trouble owes is not in the network's queues, and must not stop the others' packs.
+/// What a node in trouble owes is not in the network's queues, and must not stop the others' packs. When the
+/// other packs fill the port by themselves, bulk ones get as much of it.
 bool BlobWriter::should_hold_bulk() const {
-  uint64_t bytes = 0;
+  uint64_t bulk = 0;
+  uint64_t all = 0;
   for (const StorageId node : view_.in_use()) {
-    const Window& window = targets_[node.value].windows[bulk_packs];
-    bytes += view_.is_local(node) || window.overdue > 0 ? 0 : window.bytes;
+    if (const Window& window = targets_[node.value].windows[bulk_packs];
+        !view_.is_local(node) && window.overdue == 0) {
+      bulk += window.bytes;
+      all += owed_by(node, bulk_packs);
+    }
   }
-  return world_.now() < hold_bulk_until_ && bytes >= held_bulk_bytes;
+  return world_.now() < hold_bulk_until_ &&
+         bulk >= std::max(held_bulk_bytes + syncing_bulk_bytes(), all - bulk);
+}
+
+/// The bulk copies that have passed the port and wait for a disk. They are as many as were acknowledged in
+/// the time that a disk takes, which the local node shows.
+uint64_t BlobWriter::syncing_bulk_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [at, size] : recent_bulk_) {
+    bytes += world_.now() - at < local_delay_.typical() ? size : 0;
+  }
+  return std::min(bytes, most_syncing_bulk_bytes);
 }
 
 /// Going round a local node costs the network a copy, as a hedge does.
 bool BlobWriter::is_slow(StorageId node, Urgency urgency) const {
   const Target& target = targets_[node.value];
   const bool is_late = target.windows[urgency].late > 0;
-  return view_.is_local(node) ? is_late && hedge_bytes_ > 0 : is_late || world_.now() < target.rests_until;
+  if (view_.is_local(node)) {
+    return is_late && hedge_bytes_ > 0;
+  }
+  return is_late || world_.now() < target.rests_until || std::ranges::count(spared_, node) > 0;
 }
 
 std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
@@ -289,10 +309,16 @@ Duration BlobWriter::late_after(Urgency urgency) const {
 }
 
 void BlobWriter::note_delay(StorageId node, const Flight& flight) {
+  const Duration delay = world_.now() - flight.sent_at;
   if (view_.is_local(node)) {
+    local_delay_.note(delay);
     return;
   }
-  const Duration delay = world_.now() - flight.sent_at;
+  if (flight.put.urgency == bulk_packs) {
+    std::erase_if(recent_bulk_,
+                  [&](const auto& copy) { return world_.now() - copy.first >= local_delay_.typical(); });
+    recent_bulk_.emplace_back(world_.now(), flight.bytes);
+  }
   const auto is_earlier = [this](Copy copy) {
     return copy.progress == Progress::stored && !view_.is_local(copy.node);
   };

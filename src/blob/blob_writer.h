@@ -52,6 +52,8 @@ class BlobWriter {
            ThirdCopier::Done on_third = nullptr);
   /// Their callbacks never come.
   void give_up_pages();
+  /// As in BlobStore.
+  void spare(const std::vector<StorageId>& nodes) { spared_ = nodes; }
 
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node, Peer peer);
@@ -118,6 +120,7 @@ class BlobWriter {
   bool packs_need_control_nodes(Urgency urgency, const Put& put) const;
   uint64_t owed_by(StorageId node, Urgency urgency) const;
   bool should_hold_bulk() const;
+  uint64_t syncing_bulk_bytes() const;
   bool is_slow(StorageId node, Urgency urgency) const;
   std::optional<StorageId> choose(Urgency urgency, const Put& put, std::optional<StorageId> partner);
   void send(Key key, Put& put, StorageId node, StorageId partner);
@@ -140,9 +143,13 @@ class BlobWriter {
   Puts puts_;
   std::set<Key> waiting_;  ///< Puts that need a copy sent.
   std::vector<Target> targets_;
+  std::vector<StorageId> spared_;
   /// By urgency: the time to a put's first acknowledgement from a node that is not local, which one slow node
   /// hardly affects.
   std::vector<TypicalDelay> delays_;
+  TypicalDelay local_delay_;
+  /// When the latest bulk copies on other hosts were acknowledged, and their sizes.
+  std::vector<std::pair<Instant, uint64_t>> recent_bulk_;
   int64_t hedge_bytes_ = 0;  ///< The budget for late copies. One more may be sent while it is positive.
   Instant hold_bulk_until_{};
   Instant next_check_{};

@@ -5,15 +5,12 @@
 namespace pluck {
 namespace {
 
-/// A helper that owes this much is behind, as when its host has all of a hot module.
-constexpr uint64_t most_owed_bytes = 8U << 20;
-/// A part is overdue after this many times the usual time, and no sooner than least_hedge_delay.
-constexpr int64_t usual_times_per_hedge = 3;
-constexpr Duration least_hedge_delay = 40ms;
-constexpr int64_t parts_in_average = 32;
-constexpr int64_t parts_per_hedge = 10;
-constexpr int64_t most_hedge_savings = 20 * parts_per_hedge;
-/// A helper that owes a part and has been quiet for this long is asked whether it lives.
+/// A part is late after this many times the time that half of its batch's parts took, and no sooner than
+/// least_late_time.
+constexpr int64_t usual_times_until_late = 3;
+constexpr Duration least_late_time = 40ms;
+/// A helper that owes a part and has been quiet for this long is asked whether it lives. A late part is
+/// made twice no sooner, since that doubles what a host has to send just when it is slow.
 constexpr Duration longest_quiet = 100ms;
 /// How long a batch's finished parts wait for the next one. It outlasts a silent node's time, so that the
 /// deadline is left for nodes that are slow.
@@ -42,8 +39,7 @@ Batches::Batches(World& world, const Config& config, const Node& self, const Sit
       maker_(maker),
       take_bytes_fetched_(std::move(take_bytes_fetched)),
       dialler_(world, config.nodes_of(Role::builder), sites.neighbour_builders()),
-      helpers_(dialler_.size()),
-      hedge_savings_(most_hedge_savings) {}
+      helpers_(dialler_.size()) {}
 
 void Batches::start(Peer leader, Job job) {
   const BatchName name{leader, job.epoch, job.number};
@@ -52,7 +48,10 @@ void Batches::start(Peer leader, Job job) {
     world_.send(leader, JobDone{job.epoch, job.number});
     return;
   }
-  if (!batches_.try_emplace(name, Batch{.open_parts = sites.size()}).second) {
+  if (!batches_
+           .try_emplace(name,
+                        Batch{.started = world_.now(), .all_parts = sites.size(), .open_parts = sites.size()})
+           .second) {
     return;
   }
   for (auto& [site, links] : sites) {
@@ -70,9 +69,15 @@ void Batches::start(Peer leader, Job job) {
 
 void Batches::hand_out(uint64_t request) {
   OpenPart& part = open_.at(request);
-  Helper& helper = helpers_[part.first_builder];
-  if (part.first_builder == self_ || dialler_.use(part.first_builder) != Dialler::State::open ||
-      (helper.owed_bytes >= most_owed_bytes && !maker_.is_busy())) {
+  part.bytes = bytes_of(part.job, detector_);
+  if (part.first_builder == self_ || dialler_.use(part.first_builder) != Dialler::State::open) {
+    make_here(request);
+    return;
+  }
+  // If the host's readout node is behind as well, its builder and it share the compressing.
+  uint64_t& pulled = helpers_[part.first_builder].pulled;
+  if (part.job.relieved.contains(part.first_builder) && can_take_over(part) && !is_open_and_late(pulled)) {
+    pulled = open_.contains(pulled) ? pulled : request;
     make_here(request);
     return;
   }
@@ -80,11 +85,17 @@ void Batches::hand_out(uint64_t request) {
   world_.send(dialler_.peer(part.first_builder), message);
   part.job = std::move(message.job);
   part.helper_owes = true;
-  part.bytes = bytes_of(part.job, detector_);
-  part.sent = world_.now();
-  helper.owed_bytes += part.bytes;
-  hedge_savings_ = std::min(most_hedge_savings, hedge_savings_ + 1);
-  timer_.start(part.sent);
+  timer_.start(world_.now());
+}
+
+bool Batches::is_open_and_late(uint64_t request) const {
+  const auto part = open_.find(request);
+  return part != open_.end() && batches_.at(part->second.batch).is_late(part->second, world_.now());
+}
+
+/// Taking it over could give up samples that the helper would deliver, if only this builder has lost them.
+bool Batches::can_take_over(const OpenPart& part) const {
+  return maker_.is_able() && !part.job.unreachable.overlaps(part.job.only);
 }
 
 void Batches::make_here(uint64_t request) {
@@ -130,17 +141,9 @@ bool Batches::receive(uint32_t helper, PartDone done) {
   if (part.first_builder != helper || done.outcome.part.links != part.job.only) {
     return false;
   }
-  Duration& usual = usual_time_[part.job.job_class];
-  usual += (world_.now() - part.sent - usual) / parts_in_average;
-  release_helper(part);
+  part.helper_owes = false;
   settle(done.request, std::move(done.outcome));
   return true;
-}
-
-void Batches::release_helper(OpenPart& part) {
-  if (std::exchange(part.helper_owes, false)) {
-    helpers_[part.first_builder].owed_bytes -= part.bytes;
-  }
 }
 
 void Batches::on_close(Peer peer) {
@@ -153,7 +156,7 @@ void Batches::on_close(Peer peer) {
 void Batches::take_back_from(uint32_t helper) {
   for (const uint64_t request : requests()) {
     if (OpenPart& part = open_.at(request); part.helper_owes && part.first_builder == helper) {
-      release_helper(part);
+      part.helper_owes = false;
       settle(request, not_made(part.job.only, helper));
     }
   }
@@ -182,27 +185,40 @@ void Batches::settle(uint64_t request, PartOutcome outcome) {
 }
 
 void Batches::finish(uint64_t request, Part part) {
-  OpenPart& open = open_.at(request);
-  release_helper(open);
+  const OpenPart open = std::move(open_.extract(request).mapped());
+  Batch& batch = batches_.at(open.batch);
+  const Instant now = world_.now();
   // The time that was lost is the first builder's, or taking parts over would hide the slow machines.
-  if (open.sent != never &&
-      (part.builder != open.first_builder || part.fetch_time + part.store_time == 0ns)) {
+  if (part.builder != open.first_builder || part.fetch_time + part.store_time == 0ns) {
     part.builder = open.first_builder;
-    part.fetch_time = world_.now() - open.sent - part.store_time;
+    part.fetch_time = now - batch.started - part.store_time;
   }
-  const BatchName name = open_.extract(request).mapped().batch;
-  Batch& batch = batches_.at(name);
+  part.was_late = batch.is_late(open, now);
   batch.parts.push_back(std::move(part));
-  if (--batch.open_parts > 0) {
-    batch.last_finished = world_.now();
-    timer_.start(batch.last_finished);
+  batch.most_finished_bytes = std::max(batch.most_finished_bytes, open.bytes);
+  if (--batch.open_parts == batch.all_parts / 2) {
+    batch.usual_time = now - batch.started;
+  }
+  if (batch.open_parts > 0) {
+    batch.last_finished = now;
+    timer_.start(now);
     return;
   }
-  const auto [leader, epoch, number] = name;
+  const auto [leader, epoch, number] = open.batch;
   const uint64_t bytes_fetched = take_bytes_fetched_() + std::exchange(helpers_bytes_fetched_, 0);
   world_.send(leader, JobDone{epoch, number, std::move(batch.parts), bytes_fetched});
-  batches_.erase(name);
+  batches_.erase(open.batch);
   ++finished_;
+}
+
+/// Parts of one batch meet the same load at the same time, so an overload of all hosts makes none late.
+bool Batches::Batch::is_late(const OpenPart& part, Instant now) const {
+  if (!usual_time || is_bulk(part.job.job_class)) {
+    return false;
+  }
+  const auto times_larger = static_cast<int64_t>(part.bytes / std::max<uint64_t>(most_finished_bytes, 1));
+  return now - started >=
+         std::max(least_late_time, usual_times_until_late * std::max<int64_t>(times_larger, 1) * *usual_time);
 }
 
 Instant Batches::step() {
@@ -227,18 +243,17 @@ void Batches::check(uint64_t request, Instant now) {
     finish(request, not_made(part.job.only, part.first_builder).part);
     return;
   }
-  if (!part.helper_owes) {
+  if (!part.helper_owes || now - batch.started < longest_quiet) {
     return;
   }
-  if (now - part.sent >= longest_quiet) {
-    check_helper(part.first_builder, now);
+  check_helper(part.first_builder, now);
+  if (part.was_tried_here) {
+    return;
   }
-  const Duration delay = std::max(least_hedge_delay, usual_times_per_hedge * usual_time_[part.job.job_class]);
-  // A hedge could give up samples that the helper is about to deliver, if only this builder has lost them.
-  const bool earns_hedge = is_urgent && now - part.sent >= delay && hedge_savings_ >= parts_per_hedge &&
-                           !part.job.unreachable.overlaps(part.job.only);
-  if (!part.was_tried_here && (earns_hedge || now - part.sent >= longest_wait) && maker_.is_able()) {
-    hedge_savings_ -= earns_hedge ? parts_per_hedge : 0;
+  if (batch.is_late(part, now) && !open_.contains(hedged_) && can_take_over(part)) {
+    hedged_ = request;
+    make_here(request);
+  } else if (now - batch.started >= longest_wait && maker_.is_able()) {
     make_here(request);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <tuple>
 #include <vector>
 
@@ -16,10 +17,10 @@ namespace pluck {
 /// The batches that this builder has from leaders. Each is cut into a part for each site, and each part is
 /// handed to a builder there, its helper, or made here. The leader hears once of them all.
 ///
-/// A part is made here instead if its helper is not connected or is far behind. It is made here as well if
-/// the helper fails at it, or is much slower than helpers have lately been, and the first good result counts.
-/// Slowness alone earns that for a tenth of the parts, and not while this builder is busy, so an overload
-/// does not feed itself. A part that still holds up the others is reported as deferred.
+/// A part is made here instead if its helper is not connected, or the leader has relieved it. It is made here
+/// as well if the helper fails at it or is late, and the first good result counts. Only one late part at a
+/// time is made twice, so an overload does not feed itself. A part that still holds up the others is reported
+/// as deferred.
 class Batches {
  public:
   Batches(World& world, const Config& config, const Node& self, const Sites& sites, PartMaker& maker,
@@ -41,12 +42,6 @@ class Batches {
 
  private:
   using BatchName = std::tuple<Peer, Epoch, JobNumber>;
-  struct Batch {
-    std::vector<Part> parts;  ///< Those that are finished.
-    size_t open_parts = 0;
-    Instant last_finished = never;
-    bool is_overdue = false;
-  };
   struct OpenPart {
     BatchName batch;
     Job job;  ///< Its `only` has the part's links. It has no ranges once it has been tried here.
@@ -55,18 +50,30 @@ class Batches {
     bool was_tried_here = false;
     bool is_being_made_here = false;
     uint64_t bytes = 0;
-    Instant sent = never;  ///< To its helper.
+  };
+  struct Batch {
+    Instant started;
+    size_t all_parts = 0;
+    size_t open_parts = 0;
+    std::vector<Part> parts;  ///< Those that are finished.
+    uint64_t most_finished_bytes = 0;
+    std::optional<Duration> usual_time;  ///< What the quicker half of the parts took.
+    Instant last_finished = never;
+    bool is_overdue = false;
+
+    bool is_late(const OpenPart& part, Instant now) const;
   };
   struct Helper {
-    uint64_t owed_bytes = 0;
+    uint64_t pulled = 0;  ///< While it is relieved: one of its parts that is being made here.
     Instant heard_at;
     Silence silence;  ///< Since it was asked whether it lives.
   };
 
   void hand_out(uint64_t request);
+  bool is_open_and_late(uint64_t request) const;
+  bool can_take_over(const OpenPart& part) const;
   void make_here(uint64_t request);
   bool receive(uint32_t helper, PartDone done);
-  void release_helper(OpenPart& part);
   void take_back_from(uint32_t helper);
   void settle(uint64_t request, PartOutcome outcome);
   void finish(uint64_t request, Part part);
@@ -84,10 +91,9 @@ class Batches {
   std::vector<Helper> helpers_;  ///< By builder.
   std::map<BatchName, Batch> batches_;
   std::map<uint64_t, OpenPart> open_;  ///< By MakePart::request.
-  uint64_t next_request_ = 0;
+  uint64_t next_request_ = 1;
+  uint64_t hedged_ = 0;  ///< The late part that was last made here too.
   CheckTimer timer_;
-  ByClass<Duration> usual_time_;  ///< A moving average of what helpers take.
-  int64_t hedge_savings_;         ///< In parts handed out.
   uint64_t helpers_bytes_fetched_ = 0;
   uint64_t finished_ = 0;
   uint64_t parts_taken_over_ = 0;

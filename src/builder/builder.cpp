@@ -88,7 +88,8 @@ class Builder : public Machine {
 
   /// Each stage may give work to those after it.
   Instant step() override {
-    return std::min({batches_.step(), relay_.step(), fetcher_.step(), readouts_.step(), blobs_->step()});
+    return std::min(
+        {batches_.step(), maker_.step(), relay_.step(), fetcher_.step(), readouts_.step(), blobs_->step()});
   }
 
  private:
@@ -97,6 +98,7 @@ class Builder : public Machine {
         !has_small_parts(job, sites_, detector_)) {
       world_.close(leader);
     } else {
+      blobs_->spare(sites_.storage_beside(job.relieved));
       batches_.start(leader, std::move(job));
     }
   }
@@ -108,6 +110,7 @@ class Builder : public Machine {
     if (!is_sensible(order.job, detector_) || bytes_of(order.job, detector_) > max_part_bytes) {
       world_.close(builder);
     } else if (maker_.is_able()) {
+      blobs_->spare(sites_.storage_beside(order.job.relieved));
       maker_.make({std::move(order.job), [this, builder] { return world_.is_open(builder); }, answer});
     } else {
       answer(not_made(order.job.only, self_));

@@ -50,8 +50,8 @@ class Cap {
   Duration round_trip_ = Duration::max();  ///< The least of any connection.
   uint64_t on_long_path_ = least;
   bool has_overflowed_ = false;
-  double losses_ = 0;            ///< Recent ones. They leak away with each reply.
-  double tolerated_losses_ = 1;  ///< In a thousand replies.
+  double losses_ = 0;                  ///< Recent ones. They leak away with each reply.
+  double tolerated_losses_ = 1;        ///< In a thousand replies.
   uint64_t bytes_until_next_cut_ = 0;  ///< One overflow hits many connections, and halves the cap once.
 };
 

@@ -29,14 +29,20 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
       cap_(config.credit_bytes),
       open_(readouts.size()) {
   for (const Node& node : config.nodes_of(Role::readout)) {
-    sources_.push_back({.is_on_own_host = node.host == self.host});
+    const bool has_builder = std::ranges::count(config.nodes_of(Role::builder), node.host, &Node::host) > 0;
+    sources_.push_back(
+        {.is_on_own_host = node.host == self.host, .is_uncapped = has_builder && config.credit_bytes == 0});
   }
 }
 
 void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
   const uint64_t remote_bytes = std::clamp(cap_.bytes() / 4, least_request_bytes, most_request_bytes);
+  const JobClass job_class = draft->job().job_class;
+  const auto skips_cap = [&](uint32_t readout) {
+    return sources_[readout].is_uncapped && !is_bulk(job_class);
+  };
   std::vector<Request> requests = request_list_.of(*draft, [&](uint32_t readout) {
-    return sources_[readout].is_on_own_host ? most_request_bytes : remote_bytes;
+    return sources_[readout].is_on_own_host || skips_cap(readout) ? most_request_bytes : remote_bytes;
   });
   // Not std::shuffle, whose order differs between standard libraries: a simulator's seed must replay.
   for (size_t left = requests.size(); left > 0; --left) {
@@ -50,8 +56,12 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
       pending.hand_back();
     } else {
       pending.delivery = Delivery::compressed;
-      waiting_[draft->job().job_class].push_back(std::move(pending));
-      timer_.start(world_.now());
+      if (state == Dialler::State::open && skips_cap(pending.request.readout)) {
+        ask(std::move(pending));
+      } else {
+        waiting_[job_class].push_back(std::move(pending));
+        timer_.start(world_.now());
+      }
     }
   }
   draft->pass_on_if_complete();

@@ -15,7 +15,9 @@ namespace pluck {
 ///
 /// Samples on the builder's own host are copied from the rings if they are there, and otherwise asked for at
 /// once. Other hosts send theirs compressed. Requests to them go out as the Cap allows, earlier classes first
-/// and sources in shuffled order, and no source gets more than half of the cap.
+/// and sources in shuffled order, and no source gets more than half of the cap. A host with a builder of its
+/// own is asked only for parts that are taken over. Those are urgent, rare and have one source each, so
+/// unless they are bulk they go out at once and are left to TCP.
 ///
 /// Each piece is asked for once. A reply counts only if it answers an open request and its checksums hold. A
 /// node that is silent, slow or wrong is disconnected, and its pieces are handed back, so it delays a part
@@ -37,6 +39,7 @@ class Fetcher {
  private:
   struct Source {
     bool is_on_own_host = false;
+    bool is_uncapped = false;
     uint32_t packets_out_of_order = 0;
   };
 

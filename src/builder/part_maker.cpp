@@ -16,14 +16,50 @@ bool PartMaker::is_able() const {
 void PartMaker::make(Order order) {
   const uint64_t bytes = std::max(least_part_bytes, bytes_of(order.job, detector_));
   open_bytes_ += bytes;
-  order.done = [this, bytes, done = std::move(order.done)](PartOutcome outcome) {
+  was_idle_ |= !next_class();
+  waiting_[order.job.job_class].push_back({std::move(order), bytes, world_.now()});
+}
+
+std::optional<JobClass> PartMaker::next_class() const {
+  const std::deque<Waiting>& bulk = waiting_[JobClass::bulk];
+  for (const JobClass job_class : all_classes) {
+    const bool yields = job_class == JobClass::normal && !bulk.empty() && bulk_credit_ >= bulk.front().bytes;
+    if (!waiting_[job_class].empty() && !yields) {
+      return job_class;
+    }
+  }
+  return std::nullopt;
+}
+
+Instant PartMaker::step() {
+  const std::optional<JobClass> job_class = next_class();
+  if (!job_class) {
+    return never;
+  }
+  // Messages leave after a step, and the other parts of a batch should not wait for this one.
+  if (!std::exchange(was_idle_, false)) {
+    Waiting part = std::move(waiting_[*job_class].front());
+    waiting_[*job_class].pop_front();
+    if (is_bulk(*job_class)) {
+      bulk_credit_ -= std::min(bulk_credit_, part.bytes);
+    } else if (!waiting_[JobClass::bulk].empty()) {
+      bulk_credit_ += part.bytes;
+    }
+    begin(std::move(part));
+  }
+  return next_class() ? world_.now() : never;
+}
+
+void PartMaker::begin(Waiting part) {
+  Order& order = part.order;
+  order.done = [this, bytes = part.bytes, done = std::move(order.done)](PartOutcome outcome) {
     open_bytes_ -= bytes;
     ++parts_made_;
     done(std::move(outcome));
   };
   Job job = std::exchange(order.job, {});
   fetcher_.fetch(std::make_shared<PackDraft>(
-      std::move(job), detector_, [this, order = std::move(order), began = world_.now()](PackDraft& draft) {
+      std::move(job), detector_, [this, order = std::move(order), began = part.since](PackDraft& draft) {
         store(draft, order, began);
       }));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "blob/blob_store.h"
@@ -8,6 +9,10 @@
 namespace pluck {
 
 /// Makes parts on this builder: fetches their samples, and stores each as a pack.
+///
+/// Compressing a part takes milliseconds, so it begins one in each step, and messages pass in between.
+/// Earlier classes go first, but waiting bulk parts get as many bytes as normal ones, so that they do not
+/// starve.
 class PartMaker {
  public:
   PartMaker(World& world, const Config& config, const Node& self, Fetcher& fetcher, BlobStore& blobs)
@@ -17,10 +22,10 @@ class PartMaker {
     Job job;
     /// Asked before the pack is stored. If it says no, all of the part is deferred.
     std::function<bool()> is_wanted;
-    /// It may be called before make() returns.
     std::function<void(PartOutcome)> done;
   };
   void make(Order order);
+  Instant step();
 
   /// Whether it can store packs, and has room for more parts.
   bool is_able() const;
@@ -32,6 +37,14 @@ class PartMaker {
   /// 80 ms of a host's work at 80 kHz on the full detector.
   static constexpr uint64_t busy_bytes = 16U << 20;
 
+  struct Waiting {
+    Order order;
+    uint64_t bytes = 0;
+    Instant since;
+  };
+
+  std::optional<JobClass> next_class() const;
+  void begin(Waiting part);
   void store(PackDraft& draft, const Order& order, Instant began);
 
   World& world_;
@@ -39,6 +52,9 @@ class PartMaker {
   uint32_t self_;
   Fetcher& fetcher_;
   BlobStore& blobs_;
+  ByClass<std::deque<Waiting>> waiting_;
+  bool was_idle_ = false;
+  uint64_t bulk_credit_ = 0;  ///< Bytes by which normal parts have overtaken bulk ones.
   uint64_t open_bytes_ = 0;
   uint64_t parts_made_ = 0;
 };

@@ -13,6 +13,12 @@ Sites::Sites(const Config& config, const Node& self)
     const uint32_t site = site_at.try_emplace(builder.host, builders_.size()).first->second;
     builders_.resize(std::max<size_t>(builders_.size(), site + 1));
     builders_[site].push_back(builder.index);
+    storage_.emplace_back();
+  }
+  for (const Node& storage : config.nodes_of(Role::storage)) {
+    for (const uint32_t builder : builders_[site_at[storage.host]]) {
+      storage_[builder].emplace_back(storage.index);
+    }
   }
   for (const Node& readout : config.nodes_of(Role::readout)) {
     site_of_.push_back(site_at[readout.host]);
@@ -52,6 +58,16 @@ std::map<uint32_t, RangeSet<LinkId>> Sites::cut(const Job& job) const {
     std::erase_if(sites, [](const auto& site) { return site.second.empty(); });
   }
   return sites;
+}
+
+std::vector<StorageId> Sites::storage_beside(const RangeSet<uint32_t>& builders) const {
+  std::vector<StorageId> nodes;
+  for (const Range<uint32_t> range : builders.ranges) {
+    for (uint32_t builder = range.begin; builder < std::min<size_t>(range.end, storage_.size()); ++builder) {
+      nodes.insert(nodes.end(), storage_[builder].begin(), storage_[builder].end());
+    }
+  }
+  return nodes;
 }
 
 uint32_t Sites::builder_for(uint32_t site, uint64_t turn) const {

@@ -21,6 +21,9 @@ class Sites {
   /// This builder if it is at the site or the site has none. Otherwise the site's builders take turns.
   uint32_t builder_for(uint32_t site, uint64_t turn) const;
 
+  /// The storage nodes on the hosts of these builders.
+  std::vector<StorageId> storage_beside(const RangeSet<uint32_t>& builders) const;
+
   /// The nodes on this builder's host and on the hosts that share a module with it.
   std::span<const uint32_t> neighbour_readouts() const { return neighbour_readouts_; }
   std::span<const uint32_t> neighbour_builders() const { return neighbour_builders_; }
@@ -32,6 +35,7 @@ class Sites {
   std::vector<std::vector<LinkRun>> link_runs_;
   std::vector<uint32_t> site_of_;                ///< By readout node.
   std::vector<std::vector<uint32_t>> builders_;  ///< By site. The first site is the one that has none.
+  std::vector<std::vector<StorageId>> storage_;  ///< By builder.
   std::vector<uint32_t> neighbour_readouts_;
   std::vector<uint32_t> neighbour_builders_;
 };

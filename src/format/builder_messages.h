@@ -56,6 +56,8 @@ struct Job {
   SampleRange overdue;               ///< As in Fetch.
   RunId run_id;
   RangeSet<LinkId> only;  ///< Unless it is empty, the modules' other links are not wanted.
+  /// Builders whose hosts are slow. Their parts are made elsewhere, and their hosts are spared copies.
+  RangeSet<uint32_t> relieved;
 };
 
 /// What became of some of a batch's links. Each wanted sample of them is in the pack or in a gap, unless its
@@ -70,6 +72,7 @@ struct Part {
   uint32_t builder = 0;   ///< The builder that was first asked to make it.
   Duration fetch_time{};  ///< From its arrival at that builder until the pack was compressed.
   Duration store_time{};  ///< From then until both copies were synced.
+  bool was_late = false;  ///< Whether it took far longer than the other parts of its batch.
 };
 
 struct JobDone {

@@ -23,10 +23,12 @@ Dispatcher::Dispatcher(const TriggerContext& context, ModuleWatch& modules, Stag
       stages_(stages),
       complete_job_(std::move(complete_job)),
       groups_(context.config),
+      gathered_bytes_(most_gathered_bytes(context.config, groups_)),
       retries_(context.config, modules),
       due_retries_(context.config.detector, groups_.size()),
       queues_(groups_.size()),
       builders_(context.builders.nodes().size()),
+      relief_(builders_.size()),
       last_chosen_(groups_.size()) {
   std::vector<uint32_t> spare;
   for (const Node& builder : context.builders.nodes()) {
@@ -77,8 +79,9 @@ std::span<const uint32_t> Dispatcher::builders_for(uint32_t group) const {
 bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, JobClass job_class) const {
   const Load& load = builders_[builder].loads[job_class];
   const bool yields = job_class == JobClass::bulk && queues_[group][JobClass::normal].waiting.empty();
-  const uint64_t full_jobs = yields ? full_bulk_jobs_per_builder : jobs_per_builder;
-  return load.jobs < jobs_per_builder && load.bytes < full_jobs * most_job_bytes(groups_[group]) &&
+  const uint64_t normal_room = jobs_per_builder * most_job_bytes(groups_[group]);
+  const uint64_t bulk_room = full_bulk_jobs_per_builder * gathered_bytes_[group];
+  return load.jobs < jobs_per_builder && load.bytes < (yields ? bulk_room : normal_room) &&
          context_.builders.is_usable(builder);
 }
 
@@ -109,6 +112,7 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
   }
   const auto cost = [&](uint32_t builder) {
     return std::tuple(context_.builders.count_unreached(builder, sources),
+                      relief_.relieved().contains(builder),
                       builders_[builder].loads[order.job.job_class].bytes, builders_[builder].jobs.size(),
                       builder <= last_chosen_[order.group]);
   };
@@ -123,6 +127,7 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
 
 void Dispatcher::review(Budget& budget) {
   const Instant now = context_.world.now();
+  relief_.review(now);
   for (const uint32_t builder : all_builders_) {
     if (builders_[builder].jobs.empty()) {
       continue;
@@ -196,6 +201,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
   for (const ModuleRanges& wanted : job.wanted) {
     prefetch(wanted.ranges.data(), wanted.ranges.size());
   }
+  job.relieved = relief_.relieved();
   complete_job_(job);
   context_.world.send(peer_of(context_.builders.nodes()[*builder]), job);
   return true;
@@ -240,6 +246,11 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
   stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
+  // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the
+  // load.
+  if (queues_[order.group][order.job.job_class].waiting.empty()) {
+    relief_.count_batch(groups_[order.group], report.parts, context_.world.now());
+  }
   Progress progress{order.task};
   for (Part& part : report.parts) {
     if (part.pack.blob.size > 0) {

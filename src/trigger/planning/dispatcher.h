@@ -10,6 +10,7 @@
 #include "core/groups.h"
 #include "trigger/context.h"
 #include "trigger/planning/catch_up_queue.h"
+#include "trigger/planning/relief.h"
 #include "trigger/planning/retries.h"
 #include "trigger/stage_meter.h"
 
@@ -89,11 +90,13 @@ class Dispatcher {
   StageMeter& stages_;
   std::function<void(Job&)> complete_job_;
   ReadoutGroups groups_;
+  std::vector<uint64_t> gathered_bytes_;  ///< By group.
   Retries retries_;
   CatchUpQueue<Order> due_retries_;
   absl::node_hash_map<JobNumber, Open> open_;
   std::vector<ByClass<Queue>> queues_;  ///< By group.
   std::vector<Builder> builders_;
+  Relief relief_;
   std::vector<uint32_t> all_builders_;
   std::vector<std::vector<uint32_t>> own_builders_;  ///< By group: those on its hosts, or on no readout host.
   std::vector<uint32_t> last_chosen_;                ///< By group.

@@ -1,5 +1,6 @@
 // A batch's parts are made where their samples are, and elsewhere when that fails.
 #include "format/builder_messages.h"
+#include "format/storage_messages.h"
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -8,8 +9,8 @@ namespace {
 constexpr uint32_t hosts = 4;
 
 /// Each module has a link on each readout host, and the first `builders` of those have a builder.
-Config striped_over_hosts(uint32_t builders = hosts) {
-  Config config = small_config({.readouts = hosts, .builders = builders});
+Config striped_over_hosts(uint32_t builders = hosts, uint32_t storage = 3) {
+  Config config = small_config({.readouts = hosts, .builders = builders, .storage = storage});
   config.detector = {.modules = 4, .links_per_module = hosts, .channels = 1, .sample_period = 250us};
   config.selection.weights.assign(config.detector.modules, 1);
   config.layout = LinkLayout::striped;
@@ -24,6 +25,7 @@ struct Traffic {
   std::vector<JobDone> reports;
   int remote_fetches = 0;
   int between_builders = 0;
+  std::map<NodeId, int> work;  ///< The jobs, parts and packs that each node was sent.
   /// The builder whose every PartDone is dropped.
   std::optional<NodeId> mute;
 };
@@ -39,6 +41,8 @@ std::shared_ptr<Traffic> watch(Trial& trial) {
     const Message message = messages.front();
     dispatch<JobDone>(message, [&](JobDone done) { traffic->reports.push_back(std::move(done)); });
     traffic->remote_fetches += message.kind == Fetch::kind && config.node(from).host != config.node(to).host;
+    traffic->work[to] += message.kind == Job::kind || message.kind == MakePart::kind ||
+                         (message.kind == PutBlob::kind && config.node(from).role == Role::builder);
     traffic->between_builders +=
         config.node(from).role == Role::builder && config.node(to).role == Role::builder;
     if (message.kind == PartDone::kind && from == traffic->mute) {
@@ -137,6 +141,66 @@ TEST_P(Scenario, AnOverduePartIsMadeElsewhereAndCountsAgainstItsFirstBuilder) {
     }
   }
   EXPECT_GE(longest, 40ms);
+}
+
+class SlowHosts : public Scenario {
+ protected:
+  /// Each host has a storage node too.
+  Trial& begin_with_storage() {
+    Config config = striped_over_hosts(hosts, hosts);
+    for (const Node& storage : config.nodes_of(Role::storage)) {
+      config.nodes[storage.id.value].host = config.nodes_of(Role::readout)[storage.index].host;
+    }
+    return begin(std::move(config));
+  }
+
+  /// Returns the longest wait.
+  Duration play(Trial& trial, Duration length) {
+    std::vector<const Attempt*> attempts;
+    for (int sent = 0; sent < length / 20ms; ++sent) {
+      attempts.push_back(&trial.submit(decision(module(sent % 4), -50ms)));
+      trial.run_for(20ms);
+    }
+    Duration longest{};
+    for (const Attempt* attempt : attempts) {
+      EXPECT_EQ(answered(*attempt).complete, true);
+      longest = std::max(longest, attempt->heard_at - attempt->sent_at);
+    }
+    return longest;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowHosts, testing::Values(1, 2, 3), testing::PrintToStringParamName());
+
+TEST_P(SlowHosts, OneOnlySendsItsSamplesUntilItHasRecovered) {
+  Trial& trial = begin_with_storage();
+  const std::shared_ptr<Traffic> traffic = watch(trial);
+  const NodeId builder = trial.node(Role::builder, 1).id;
+  const NodeId storage = trial.node(Role::storage, 1).id;
+  trial.cluster.network.set_delay(builder, 30ms);
+  EXPECT_GT(play(trial, 500ms), 60ms);
+
+  *traffic = {};
+  EXPECT_LT(play(trial, 1s), 30ms);
+  EXPECT_EQ(traffic->work[builder], 0);
+  EXPECT_EQ(traffic->work[storage], 0);
+  EXPECT_EQ(traffic->remote_fetches, traffic->reports.size()) << "its samples leave it once";
+
+  trial.cluster.network.set_delay(builder, 0ms);
+  play(trial, 1s);
+  *traffic = {};
+  play(trial, 500ms);
+  EXPECT_EQ(traffic->remote_fetches, 0);
+  EXPECT_GT(traffic->work[storage], 0);
+}
+
+TEST_P(SlowHosts, NoPartIsMovedOrMadeTwiceWhenAllAreSlow) {
+  Trial& trial = begin_with_storage();
+  const std::shared_ptr<Traffic> traffic = watch(trial);
+  for (StorageId node; node.value < hosts; ++node) {
+    trial.cluster.network.set_delay(trial.node(Role::storage, node.value).id, 120ms);
+  }
+  EXPECT_GT(play(trial, 2s), 120ms);
+  EXPECT_EQ(traffic->remote_fetches, 0);
 }
 
 TEST_P(Scenario, ABatchDoesNotWaitForEverForABuilderThatLivesAndNeverDelivers) {

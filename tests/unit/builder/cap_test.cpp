@@ -87,7 +87,8 @@ class Path {
     longest_queue = std::max(longest_queue, queue_.size() * request_bytes);
     for (; !queue_.empty() && queue_.front().due <= now_; queue_.pop_front()) {
       const bool strayed = replies_per_stray_loss > 0 && dice_() % replies_per_stray_loss == 0;
-      cap.on_reply({request_bytes, now_ - queue_.front().asked, round_trip_, queue_.front().was_lost || strayed});
+      cap.on_reply(
+          {request_bytes, now_ - queue_.front().asked, round_trip_, queue_.front().was_lost || strayed});
       ++replies;
     }
   }
