@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <fstream>
 #include <map>
 #include <thread>
 
@@ -111,13 +112,13 @@ void print(const Reading& first, const Reading& last) {
              gigabytes / all_cpu_s);
 }
 
-/// A readout node has a second thread until it has faulted its memory in.
+/// Whether the links write, and the readout nodes have faulted their rings in.
 bool is_settled(const Config& config, std::span<const Child> children) {
   const auto is_writing = [&](const Node& node) { return link_is_writing(config, node.index); };
-  const auto is_faulting_in = [](const Child& child) {
-    std::error_code gone;
-    const std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", child.pid), gone);
-    return child.role == Role::readout && std::distance(threads, {}) > 1;
+  const auto is_faulting_in = [&](const Child& child) {
+    uint64_t pages = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", child.pid)) >> pages >> pages;
+    return child.role == Role::readout && pages * ::sysconf(_SC_PAGESIZE) < RingLayout(config, 0).size;
   };
   return std::ranges::all_of(config.nodes_of(Role::link), is_writing) &&
          std::ranges::none_of(children, is_faulting_in);

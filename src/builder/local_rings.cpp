@@ -15,6 +15,7 @@ std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched
   for (size_t i = 0; i < pieces.size(); ++i) {
     size += reply.pieces[i] ? pieces[i].full_bytes(geometry_) : 0;
   }
+  plan_reading(pieces, writer.plan_reading());
   writer.start(size);
   reply.stored_sizes.assign(pieces.size(), 0);
   for (size_t i = 0; i < pieces.size(); ++i) {
@@ -31,10 +32,22 @@ std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched
   return writer.finish();
 }
 
-bool LocalRings::copy(const Piece& piece, std::byte* out) const {
+void LocalRings::plan_reading(std::span<const Piece> pieces, ReadAhead& ahead) const {
+  for (const Piece& piece : pieces) {
+    for (const Ring& ring : rings_of(piece)) {
+      ring.plan_reading(piece.ranges, ahead);
+    }
+  }
+}
+
+std::span<const Ring> LocalRings::rings_of(const Piece& piece) const {
   const size_t first = std::ranges::lower_bound(links_, piece.links.begin) - links_.begin();
   PLUCK_CHECK(first + piece.links.size() <= links_.size() && links_[first] == piece.links.begin);
-  for (const Ring& ring : std::span(rings_).subspan(first, piece.links.size())) {
+  return std::span(rings_).subspan(first, piece.links.size());
+}
+
+bool LocalRings::copy(const Piece& piece, std::byte* out) const {
+  for (const Ring& ring : rings_of(piece)) {
     for (SampleRange rest : piece.ranges) {
       while (!rest.empty()) {
         const SampleRange part = first_frame_part(rest);

@@ -21,8 +21,10 @@ class LocalRings {
   /// Fills in the pieces that `reply` has as ready, and returns their bytes as a pack holds them.
   /// Nothing if any sample is not in the rings.
   std::optional<Bytes> complete(std::span<const Piece> pieces, Fetched& reply, PieceWriter& writer) const;
+  void plan_reading(std::span<const Piece> pieces, ReadAhead& ahead) const;
 
  private:
+  std::span<const Ring> rings_of(const Piece& piece) const;
   bool copy(const Piece& piece, std::byte* out) const;
 
   std::shared_ptr<const void> owner_;

@@ -16,7 +16,7 @@ namespace {
 constexpr uint32_t least_rice_channels = 16;
 /// In a shorter run most bytes are those of its first sample.
 constexpr size_t least_run_samples = 8;
-constexpr size_t cache_line = 64;
+constexpr size_t cache_line = ReadAhead::cache_line;
 
 /// Starts a compressed piece of pack format 2. It is RiceShape::run_samples, or 0 for format 1's codec.
 using RunSamples = uint16_t;
@@ -24,31 +24,6 @@ using RunSamples = uint16_t;
 size_t compress_across_channels(ByteView samples, uint32_t channels, std::span<std::byte> out) {
   std::fill_n(out.data(), sizeof(RunSamples), std::byte{0});
   return sizeof(RunSamples) + compress_samples(samples, channels, out.subspan(sizeof(RunSamples)));
-}
-
-/// Returns how much of `out` it filled.
-size_t compress_piece(ByteView samples, size_t links, PieceCoding coding, std::span<std::byte> out,
-                      Scratch& spare) {
-  if (coding.pack_format == 1) {
-    return compress_samples(samples, coding.channels, out);
-  }
-  const auto run = static_cast<RunSamples>(
-      std::min<size_t>(samples.size() / sizeof(uint16_t) / coding.channels / links, UINT16_MAX));
-  if (run < least_run_samples) {
-    return compress_across_channels(samples, coding.channels, out);
-  }
-  std::memcpy(out.data(), &run, sizeof run);
-  const RiceResult rice =
-      rice_codecs().front().compress(samples, {coding.channels, run}, out.subspan(sizeof run));
-  // A pulse on all channels at once widens 16 samples of each along time, and only its own across them.
-  if (rice.leaps * 8 > rice.groups) {
-    const std::span<std::byte> other = spare.take(sizeof run + compression_room(samples.size()));
-    if (const size_t size = compress_across_channels(samples, coding.channels, other); size < rice.size) {
-      std::copy_n(other.data(), size, out.data());
-      return size;
-    }
-  }
-  return sizeof run + rice.size;
 }
 
 bool restore_piece(const StoredPiece& piece, ByteView stored, PieceCoding coding,
@@ -76,14 +51,48 @@ std::span<std::byte> Scratch::take(size_t size) {
   return {static_cast<std::byte*>(std::align(cache_line, size, start, room)), size};
 }
 
+ReadAhead& PieceWriter::plan_reading() {
+  ahead_.clear();
+  return ahead_;
+}
+
 void PieceWriter::start(uint64_t sample_bytes) {
   room_ = stored_.take(sizeof(RunSamples) + rice_room(sample_bytes));
   filled_ = 0;
 }
 
+std::span<std::byte> PieceWriter::room_for(uint64_t piece_bytes) {
+  ahead_.take(piece_bytes);
+  return samples_.take(piece_bytes);
+}
+
+/// Returns how much of `out` it filled.
+size_t PieceWriter::compress(ByteView samples, size_t links, std::span<std::byte> out) {
+  if (coding_.pack_format == 1) {
+    return compress_samples(samples, coding_.channels, out);
+  }
+  const auto run = static_cast<RunSamples>(
+      std::min<size_t>(samples.size() / sizeof(uint16_t) / coding_.channels / links, UINT16_MAX));
+  if (run < least_run_samples) {
+    return compress_across_channels(samples, coding_.channels, out);
+  }
+  std::memcpy(out.data(), &run, sizeof run);
+  const RiceResult rice =
+      rice_codecs().front().compress(samples, {coding_.channels, run}, out.subspan(sizeof run), ahead_);
+  // A pulse on all channels at once widens 16 samples of each along time, and only its own across them.
+  if (rice.leaps * 8 > rice.groups) {
+    const std::span<std::byte> other = trial_.take(sizeof run + compression_room(samples.size()));
+    if (const size_t size = compress_across_channels(samples, coding_.channels, other); size < rice.size) {
+      std::copy_n(other.data(), size, out.data());
+      return size;
+    }
+  }
+  return sizeof run + rice.size;
+}
+
 uint64_t PieceWriter::add(const Piece& piece, ByteView samples) {
   const std::span<std::byte> out = room_.subspan(filled_);
-  size_t size = compress_piece(samples, piece.links.size(), coding_, out, trial_);
+  size_t size = compress(samples, piece.links.size(), out);
   if (size < samples.size()) {
     const std::span<std::byte> trial = trial_.take(samples.size());
     if (!expand_piece(out.first(size), coding_, trial) ||

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "format/pack.h"
+#include "format/read_ahead.h"
 
 namespace pluck {
 
@@ -37,15 +38,21 @@ class PieceWriter {
  public:
   explicit PieceWriter(const Geometry& detector) : coding_(PieceCoding::of(detector)) {}
 
+  /// Empty, for the caller to list where the coming pieces are. That is optional.
+  ReadAhead& plan_reading();
+
   /// For pieces of at most this many bytes in all. It drops any that were added since finish().
   void start(uint64_t sample_bytes);
-  std::span<std::byte> room_for(uint64_t piece_bytes) { return samples_.take(piece_bytes); }
+  std::span<std::byte> room_for(uint64_t piece_bytes);
   /// Returns the piece's stored size.
   uint64_t add(const Piece& piece, ByteView samples);
   Bytes finish() const { return Bytes::copy_of(room_.first(filled_)); }
 
  private:
+  size_t compress(ByteView samples, size_t links, std::span<std::byte> out);
+
   PieceCoding coding_;
+  ReadAhead ahead_;
   Scratch samples_;
   Scratch trial_;
   Scratch stored_;

@@ -56,6 +56,11 @@ HWY_INLINE V16 unfold(V16 folded) {
   return hn::ShiftRight<1>(folded) ^ (hn::Zero(d16) - (folded & hn::Set(d16, 1)));
 }
 
+/// Widths change modulo 16.
+HWY_INLINE V16 fold_change(V16 width, V16 before) {
+  return fold(((width - before + hn::Set(d16, 8)) & hn::Set(d16, 15)) - hn::Set(d16, 8));
+}
+
 HWY_INLINE V16 bit_width(V16 values) {
   alignas(16) static constexpr std::array<uint8_t, 16> low{0, 1, 2, 2, 3, 3, 3, 3, 4, 4, 4, 4, 4, 4, 4, 4};
   alignas(16) static constexpr std::array<uint8_t, 16> high{0, 5, 6, 6, 7, 7, 7, 7, 8, 8, 8, 8, 8, 8, 8, 8};
@@ -113,8 +118,9 @@ HWY_INLINE void unpack_eight(const Quads& words, V16 width, V16* values) {
 }
 
 /// The least width at which the quotients average under 2, and those of each half sum to under 24. So the
-/// unary codes of a half fit 32 bits, and those of a group and its width 63.
-HWY_INLINE V16 choose_width(const Group& values, size_t count) {
+/// unary codes of a half fit 32 bits. After a great change of width, whose own code is long, it is one more, so
+/// that all codes of a group fit 56 bits.
+HWY_INLINE V16 choose_width(const Group& values, size_t count, V16 before) {
   std::array halves{hn::Zero(d16), hn::Zero(d16)};
 #pragma GCC unroll 16
   for (size_t row = 0; row < group_samples; ++row) {
@@ -124,7 +130,8 @@ HWY_INLINE V16 choose_width(const Group& values, size_t count) {
   const V16 sum = hn::SaturatedAdd(hn::SaturatedAdd(halves[0], halves[1]), hn::Set(d16, (rows - 1) / 2));
   const V16 width = bit_width(hn::MulHigh(sum, hn::Set(d16, 32768 / rows)) |
                               hn::MulHigh(hn::Max(halves[0], halves[1]), hn::Set(d16, 65536 / 24 + 1)));
-  return hn::IfThenElse(sum == hn::Set(d16, UINT16_MAX), hn::Set(d16, 15), width);
+  const V16 extra = hn::Min(hn::SaturatedSub(fold_change(width, before), hn::Set(d16, 8)), hn::Set(d16, 1));
+  return hn::Min(hn::IfThenElse(sum == hn::Set(d16, UINT16_MAX), sum, width + extra), hn::Set(d16, 15));
 }
 
 /// The unary codes of 8 values' quotients, whose zeros are added to `length`.
@@ -161,8 +168,10 @@ class Compressor {
     bool is_wide = false;
     for (size_t channel = 0; channel < rows.channels; channel += lanes) {
       const Group values = differences(rows, channel);
-      const V16 width = choose_width(values, rows.differences);
-      const V16 change = change_width(width, channel);
+      const V16 before = hn::Load(d16, &widths_[channel]);
+      const V16 width = choose_width(values, rows.differences, before);
+      const V16 change = fold_change(width, before);
+      hn::Store(width, d16, &widths_[channel]);
       result_.leaps += is_first ? 0 : hn::CountTrue(d16, hn::Max(change, hn::Set(d16, 2)) != hn::Set(d16, 2));
       prepare_unary(values, width, change, rows.differences, channel);
       prepare_bits(values, width_in_layer(width, 0), channel);
@@ -179,7 +188,7 @@ class Compressor {
   /// Moves the unary codes up to the end of the other bits.
   RiceResult finish(std::byte* start) {
     store(start, static_cast<uint32_t>(bits_ - start));
-    const ByteView unary = unary_.finish();
+    const ByteView unary = unary_.written();
     std::memmove(bits_, unary.data(), unary.size());
     result_.size = bits_ - start + unary.size();
     return result_;
@@ -199,13 +208,6 @@ class Compressor {
       previous = value;
     }
     return values;
-  }
-
-  /// Returns the change modulo 16, folded.
-  HWY_INLINE V16 change_width(V16 width, size_t channel) {
-    const V16 change = width - hn::Load(d16, &widths_[channel]);
-    hn::Store(width, d16, &widths_[channel]);
-    return fold(((change + hn::Set(d16, 8)) & hn::Set(d16, 15)) - hn::Set(d16, 8));
   }
 
   HWY_INLINE void prepare_unary(const Group& values, V16 width, V16 change, size_t count, size_t channel) {
@@ -425,12 +427,13 @@ HWY_INLINE bool walk(std::span<Byte> samples, RiceShape shape, FirstSample first
   return true;
 }
 
-RiceResult compress(ByteView samples, RiceShape shape, std::span<std::byte> out) {
+RiceResult compress(ByteView samples, RiceShape shape, std::span<std::byte> out, ReadAhead& ahead) {
   PLUCK_CHECK(out.size() >= rice_room(samples.size()) && samples.size() < INT32_MAX);
   Compressor compressor(&out[sizeof(uint32_t)], &out[samples.size() + 32]);
   walk(
       samples, shape,
       [&](const std::byte* sample, size_t size) {
+        ahead.load(size);
         compressor.add_first_sample(sample, size);
         return true;
       },
@@ -438,6 +441,7 @@ RiceResult compress(ByteView samples, RiceShape shape, std::span<std::byte> out)
         if (is_first) {
           compressor.begin_tile();
         }
+        ahead.load(rows.differences * rows.channels * sizeof(uint16_t));
         compressor.add_group(rows, is_first);
         return true;
       });

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "core/bytes.h"
+#include "format/read_ahead.h"
 
 namespace pluck {
 
@@ -33,8 +34,8 @@ constexpr size_t rice_room(size_t size) {
 /// The codec for one kind of processor. All write the same bytes.
 struct RiceCodec {
   std::string_view name;
-  /// The samples must be whole.
-  RiceResult (*compress)(ByteView samples, RiceShape shape, std::span<std::byte> out);
+  /// The samples must be whole. It loads as many bytes of `ahead` as they have.
+  RiceResult (*compress)(ByteView samples, RiceShape shape, std::span<std::byte> out, ReadAhead& ahead);
   /// False if `compressed` cannot stand for that many samples. It stays within both spans whatever they hold.
   bool (*expand)(ByteView compressed, RiceShape shape, std::span<std::byte> samples);
 };

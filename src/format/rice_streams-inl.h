@@ -134,14 +134,14 @@ struct BitLayer {
   static constexpr size_t reach = tile_channels * group_samples;
 
   /// May write to 16 bytes beyond the end that it returns.
-  HWY_INLINE std::byte* write(std::byte* out, size_t count, size_t channels) const {
+  HWY_NOINLINE std::byte* write(std::byte* out, size_t count, size_t channels) const {
     return out + for_each_place(count, channels, [&](size_t channel, size_t first, size_t second) {
              store(out + first, halves[0][channel]);
              store(out + second, halves[1][channel]);
            });
   }
 
-  HWY_INLINE bool read(ByteView& rest, size_t count, size_t channels) {
+  HWY_NOINLINE bool read(ByteView& rest, size_t count, size_t channels) {
     std::array<std::byte, reach> padded;
     const std::byte* in = rest.data();
     if (rest.size() < reach) {
@@ -187,35 +187,32 @@ struct BitLayer {
 /// A symbol is that many zero bits and then a one, lowest bit first.
 class UnaryWriter {
  public:
-  explicit UnaryWriter(std::byte* start) : start_(start) {}
+  explicit UnaryWriter(std::byte* start) : start_(start), next_(start) {}
 
-  /// Each length is under 64.
-  HWY_INLINE void append(const TileWords& codes, const TileValues& lengths, size_t channels) {
-    std::byte* const start = start_;
+  /// Each length is at most 56, so that a code fits one word with the bits that are left over.
+  HWY_NOINLINE void append(const TileWords& codes, const TileValues& lengths, size_t channels) {
+    std::byte* next = next_;
     uint64_t word = word_;
     size_t bits = bits_;
     for_each_channel(channels, [&](size_t channel) {
-      const uint64_t code = codes[channel];
-      const uint64_t fitting = code << (bits % 64);
-      store(start + bits / 64 * 8, word | fitting);
-      const uint64_t spilled = std::rotl(code, static_cast<int>(bits % 64)) ^ fitting;
-      const size_t end = bits + lengths[channel];
-      const uint64_t stays = (end / 64 - bits / 64) - 1;
-      word = ((word | fitting) & stays) | spilled;
-      bits = end;
+      word |= codes[channel] << bits;
+      store(next, word);
+      bits += lengths[channel];
+      next += bits / 8;
+      word >>= bits & 56;
+      bits %= 8;
     });
+    next_ = next;
     word_ = word;
     bits_ = bits;
   }
 
-  ByteView finish() const {
-    store(start_ + bits_ / 64 * 8, word_);
-    return {start_, (bits_ + 7) / 8};
-  }
+  ByteView written() const { return {start_, next_ + (bits_ > 0 ? 1 : 0)}; }
 
  private:
   std::byte* start_;
-  uint64_t word_ = 0;  ///< The one that is not yet full.
+  std::byte* next_;
+  uint64_t word_ = 0;  ///< The bits of the byte that is not yet full.
   size_t bits_ = 0;
 };
 

@@ -186,6 +186,12 @@ Bytes FetchServer::read_raw(std::span<const Piece> pieces, uint64_t most_bytes) 
 }
 
 Bytes FetchServer::read_compressed(std::span<const Piece> pieces, uint64_t most_bytes) {
+  ReadAhead& ahead = writer_.plan_reading();
+  for (const Piece& piece : pieces) {
+    for (const ServedLink& link : links_.find(piece.links)) {
+      link.ring.plan_reading(piece.ranges, ahead);
+    }
+  }
   writer_.start(most_bytes);
   reply_.stored_sizes.resize(pieces.size());
   for_each_ready(pieces, [&](size_t i) {

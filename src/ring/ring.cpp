@@ -25,6 +25,22 @@ std::optional<Ring::Slot> Ring::earlier_slot_of(FrameIndex frame) const {
   return std::nullopt;
 }
 
+void Ring::plan_reading(std::span<const SampleRange> ranges, ReadAhead& ahead) const {
+  constexpr uint64_t least_frame_bytes = 2048;
+  if (frame_samples * sample_bytes_ < least_frame_bytes) {
+    return;
+  }
+  for (SampleRange rest : ranges) {
+    while (!rest.empty()) {
+      const SampleRange part = first_frame_part(rest);
+      const Slot slot = slot_at(frame_of(part.begin), slot_offset(0));
+      __builtin_prefetch(slot.stamp);
+      ahead.add({slot.samples + offset_in_frame(part.begin), part.size() * sample_bytes_});
+      rest.begin = part.end;
+    }
+  }
+}
+
 GapReason Ring::why_missing(SampleIndex sample) const {
   if (sample < started()) {
     return GapReason::link_gap;

@@ -17,6 +17,7 @@
 #include <optional>
 
 #include "format/pack.h"
+#include "format/read_ahead.h"
 #include "ring/frame.h"
 #include "ring/layout.h"
 
@@ -66,6 +67,9 @@ class Ring {
     __builtin_prefetch(slot.samples + offset_in_frame(sample));
     asm volatile("");  // Or GCC finds that the function has no effect, and drops the calls.
   }
+
+  /// Lists where copy() is likely to find the ranges, unless frames are so small that it would not pay.
+  void plan_reading(std::span<const SampleRange> ranges, ReadAhead& ahead) const;
 
  private:
   friend class RingWriter;

@@ -39,7 +39,8 @@ void run(ByteView input) {
       PLUCK_CHECK(codec.expand(bytes, shape, samples) == expanded.has_value());
       PLUCK_CHECK(!expanded || (samples == *expanded && samples.size() <= bytes.size() * max_compression));
       std::vector<std::byte> room(rice_room(whole.size()));
-      const size_t size = codec.compress(whole, shape, room).size;
+      ReadAhead nothing;
+      const size_t size = codec.compress(whole, shape, room, nothing).size;
       PLUCK_CHECK(std::ranges::equal(ByteView(room).first(size), compressed));
       std::vector<std::byte> again(whole.size());
       PLUCK_CHECK(codec.expand(compressed, shape, again) && std::ranges::equal(again, whole));

@@ -59,14 +59,19 @@ inline int unfold(unsigned folded) {
   return folded % 2 == 0 ? static_cast<int>(folded / 2) : -static_cast<int>(folded / 2) - 1;
 }
 
-inline unsigned width_for(const Group& group, const std::vector<unsigned>& folded) {
+inline unsigned fold_change(unsigned width, unsigned before) {
+  return fold(static_cast<int>((width - before + 8) % 16) - 8);
+}
+
+inline unsigned width_for(const Group& group, const std::vector<unsigned>& folded, unsigned before) {
   std::array<size_t, 2> halves{};
   for (size_t i = 0; i < group.size(); ++i) {
     halves.at(i / 8) += folded[group[i]];
   }
   const size_t sum = halves[0] + halves[1] + (group.size() - 1) / 2;
   const size_t limit = std::max(sum * (32768 / group.size()), std::max(halves[0], halves[1]) * 2731);
-  return sum >= 65535 ? 15 : std::bit_width(limit >> 16);
+  const unsigned width = sum >= 65535 ? 15 : std::bit_width(limit >> 16);
+  return width < 15 && fold_change(width, before) > 8 ? width + 1 : width;
 }
 
 struct Bits {
@@ -120,8 +125,8 @@ inline std::vector<std::byte> compress(ByteView samples, RiceShape shape) {
   };
   walk(values.size(), shape, first, [&](const std::vector<Group>& groups, std::vector<unsigned>& widths) {
     for (size_t i = 0; i < groups.size(); ++i) {
-      const unsigned before = std::exchange(widths[i], width_for(groups[i], folded));
-      unary.put_unary(fold(static_cast<int>((widths[i] - before + 8) % 16) - 8));
+      const unsigned before = std::exchange(widths[i], width_for(groups[i], folded, widths[i]));
+      unary.put_unary(fold_change(widths[i], before));
       for (const size_t place : groups[i]) {
         unary.put_unary(folded[place] >> widths[i]);
       }

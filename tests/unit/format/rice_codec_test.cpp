@@ -35,7 +35,9 @@ class Rice : public testing::TestWithParam<size_t> {
   /// In memory of exactly its size, so that a sanitizer sees every step outside.
   ByteVector compress(const ByteVector& samples, RiceShape shape) const {
     ByteVector room(rice_room(samples.size()));
-    const auto size = static_cast<ptrdiff_t>(codec.compress(samples, shape, room).size);
+    ReadAhead ahead;
+    ahead.add(samples);
+    const auto size = static_cast<ptrdiff_t>(codec.compress(samples, shape, room, ahead).size);
     return {room.begin(), room.begin() + size};
   }
 
