@@ -4,3 +4,5 @@ target_link_libraries(bench-building PRIVATE pluck_builder pluck_config pluck_la
                       CLI11::CLI11)
 add_executable(bench-sequencing sequencing.cpp)
 target_link_libraries(bench-sequencing PRIVATE pluck_bench pluck_trigger CLI11::CLI11)
+add_executable(bench-codec codec.cpp)
+target_link_libraries(bench-codec PRIVATE pluck_format CLI11::CLI11)

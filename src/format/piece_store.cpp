@@ -12,8 +12,8 @@
 namespace pluck {
 namespace {
 
-/// With fewer channels most lanes of the Rice codec would idle, and their pieces are too small for a header.
-constexpr uint32_t least_rice_channels = 16;
+/// With fewer channels the Rice codec's lanes idle. At 16 it took twice as long to save 6% of the bytes.
+constexpr uint32_t least_rice_channels = 32;
 /// In a shorter run most bytes are those of its first sample.
 constexpr size_t least_run_samples = 8;
 constexpr size_t cache_line = ReadAhead::cache_line;

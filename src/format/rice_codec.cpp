@@ -47,6 +47,22 @@ using Group = std::array<V16, group_samples>;
 /// Stands in for the rows of a tile that has too few channels to be read or written in whole vectors.
 using PaddedRows = std::array<std::byte, (group_samples + 1) * tile_bytes>;
 
+/// For less than a tile. A copy of variable size would take longer than coding the row.
+HWY_INLINE void copy_row(std::byte* to, const std::byte* from, size_t channels) {
+  const size_t size = channels * sizeof(uint16_t);
+  const auto copy_ends = [&](size_t part) {
+    std::memcpy(to, from, part);
+    std::memcpy(to + size - part, from + size - part, part);
+  };
+  if (size >= 32) {
+    copy_ends(32);
+  } else if (size >= 16) {
+    copy_ends(16);
+  } else {
+    std::memcpy(to, from, size);
+  }
+}
+
 HWY_INLINE V16 fold(V16 difference) {
   return hn::Add(difference, difference) ^
          hn::BitCast(d16, hn::ShiftRight<15>(hn::BitCast(ds16, difference)));
@@ -118,8 +134,8 @@ HWY_INLINE void unpack_eight(const Quads& words, V16 width, V16* values) {
 }
 
 /// The least width at which the quotients average under 2, and those of each half sum to under 24. So the
-/// unary codes of a half fit 32 bits. After a great change of width, whose own code is long, it is one more, so
-/// that all codes of a group fit 56 bits.
+/// unary codes of a half fit 32 bits. After a great change of width, whose own code is long, it is one more,
+/// so that all codes of a group fit 56 bits.
 HWY_INLINE V16 choose_width(const Group& values, size_t count, V16 before) {
   std::array halves{hn::Zero(d16), hn::Zero(d16)};
 #pragma GCC unroll 16
@@ -156,13 +172,12 @@ class Compressor {
   void begin_tile() { widths_.fill(first_width); }
 
   HWY_INLINE void add_group(Rows<const std::byte> rows, bool is_first) {
-    PaddedRows padded;
     if (rows.channels < tile_channels) {
-      padded.fill(std::byte{0});
       for (size_t row = 0; row <= rows.differences; ++row) {
-        std::memcpy(&padded[row * tile_bytes], rows.at(row), rows.channels * sizeof(uint16_t));
+        store(&padded_[row * tile_bytes], TileValues{});
+        copy_row(&padded_[row * tile_bytes], rows.at(row), rows.channels);
       }
-      rows.first = padded.data();
+      rows.first = padded_.data();
       rows.stride = tile_bytes;
     }
     bool is_wide = false;
@@ -247,6 +262,7 @@ class Compressor {
     bits_ = layer_.write(bits_, rows.differences, rows.channels);
   }
 
+  alignas(tile_bytes) PaddedRows padded_;
   BitLayer layer_;
   TileWords codes_;
   alignas(tile_bytes) TileValues lengths_;
@@ -383,16 +399,16 @@ class Expander {
   }
 
   HWY_NOINLINE void restore_any(Rows<std::byte> rows, const uint8_t* symbols, bool is_wide) const {
-    PaddedRows padded;
+    alignas(tile_bytes) PaddedRows padded;
     const bool is_padded = rows.channels < tile_channels;
-    const size_t size = rows.channels * sizeof(uint16_t);
     if (is_padded) {
-      std::fill(std::copy_n(rows.first, size, padded.data()), &padded[tile_bytes], std::byte{0});
+      store(padded.data(), TileValues{});
+      copy_row(padded.data(), rows.first, rows.channels);
     }
     restore(is_padded ? Rows<std::byte>{padded.data(), tile_bytes, rows.differences, rows.channels} : rows,
             symbols, is_wide);
     for (size_t row = 1; is_padded && row <= rows.differences; ++row) {
-      std::memcpy(rows.at(row), &padded[row * tile_bytes], size);
+      copy_row(rows.at(row), &padded[row * tile_bytes], rows.channels);
     }
   }
 
