@@ -56,8 +56,15 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
     return;
   }
   for (const ModuleId id : modules) {
-    modules_[id.value].windows.remove(range);
-    modules_[id.value].note_change(range);
+    Module& module = modules_[id.value];
+    module.windows.remove(range);
+    module.note_change(range);
+    // Where few windows overlap, this keeps the bound so close that no question needs the exact size.
+    if (const int64_t excess = module.most_size - module.windows.total_length(); excess > 0) {
+      module.most_size -= excess;
+      most_total_size_ -= excess;
+      module.counted = {};
+    }
   }
 }
 

@@ -22,6 +22,8 @@ class WindowCount {
   /// It must have been added.
   void remove(SampleRange range) { change(range, -1); }
 
+  /// The lengths of all windows, added up.
+  int64_t total_length() const { return total_length_; }
   /// The number of samples in the range that some window covers.
   int64_t covered(SampleRange within) const;
   /// The first `most` stretches of the range that windows cover.
@@ -80,6 +82,7 @@ class WindowCount {
   }
 
   void change(SampleRange range, int32_t by) {
+    total_length_ += by * range.size();
     const Shortcut first = shortcut_to(leaf_number(range.begin));
     const Shortcut last = shortcut_to(leaf_number(range.end));
     if (first.number == leaf_number(range.begin) && last.number == leaf_number(range.end)) [[likely]] {
@@ -114,6 +117,7 @@ class WindowCount {
   /// Leaves without steps. With fast sampling a leaf serves only a few windows, so they come and go often.
   mutable std::vector<std::unique_ptr<Node>> spare_leaves_;
   int64_t newest_leaf_ = 0;
+  int64_t total_length_ = 0;
   std::unique_ptr<Branch> root_ = std::make_unique<Branch>();
 };
 
