@@ -104,6 +104,9 @@ Async<> Connector::keep_dialling(Peer peer, bool pause_first) {
     note_refusal(node, outcome.objection);
     if (outcome.passed && socket.is_open()) {
       --dialling_;
+      if (self_ && config_.node(*self_).role == Role::storage) {
+        probe_seldom(socket);  // It dials only its partners, and asks them in rounds.
+      }
       connected_(peer, std::move(socket), outcome.version);
       co_return;
     }

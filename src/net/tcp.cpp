@@ -84,6 +84,10 @@ bool stays_on_host(const Tcp::socket& socket) {
   return other.is_loopback() || other == socket.local_endpoint(ignored).address();
 }
 
+void probe_seldom(Tcp::socket& socket) {
+  set_option(socket.native_handle(), IPPROTO_TCP, TCP_KEEPIDLE, acceptor_patience.idle.count());
+}
+
 void clamp_window(Tcp::socket& socket, uint64_t bytes) {
   set_option(socket.native_handle(), IPPROTO_TCP, TCP_WINDOW_CLAMP, static_cast<int64_t>(bytes));
 }

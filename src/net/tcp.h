@@ -32,6 +32,8 @@ Async<> sleep_for(Duration length);
 
 void hang_up(Tcp::socket& socket);
 bool stays_on_host(const Tcp::socket& socket);
+/// For a dialled socket whose user finds out by itself whether the peer is there.
+void probe_seldom(Tcp::socket& socket);
 /// Bounds the receive window. What has been offered already is not taken back.
 void clamp_window(Tcp::socket& socket, uint64_t bytes);
 /// The socket counts as readable only once it has this many bytes, can take no more, or has ended.

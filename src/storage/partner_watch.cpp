@@ -4,8 +4,11 @@ namespace pluck {
 namespace {
 
 constexpr Duration round_interval = 250ms;
-/// With nothing to ask about, a round only shows that the partner is there.
-constexpr Duration idle_round_interval = 500ms;
+/// With nothing to ask about, a round only shows that the partner is there. Hedged copies make ever more
+/// nodes partners, so they share a rate. The longest interval is just under that of TCP's own probes.
+constexpr Duration shortest_idle_round = 500ms;
+constexpr Duration idle_round_per_partner = 100ms;
+constexpr Duration longest_idle_round = 4500ms;
 constexpr Duration least_pass_interval = 60s;
 /// So the passes that no new incarnation calls for cost the same however much is stored.
 constexpr Duration pass_interval_per_blob = 1ms;
@@ -54,7 +57,9 @@ void PartnerWatch::wake() {
   }
 }
 
-void PartnerWatch::tend() {
+void PartnerWatch::tend(size_t partners) {
+  idle_round_interval_ = std::clamp(idle_round_per_partner * static_cast<int64_t>(partners),
+                                    shortest_idle_round, longest_idle_round);
   if (!pairing_.blobs.empty() || (!has_vouched_ && silence() == Duration::zero())) {
     wake();
   }
@@ -169,7 +174,7 @@ void PartnerWatch::judge(const BlobId& id, bool lacks) {
 
 Instant PartnerWatch::next_round() const {
   const bool is_idle = has_vouched_ && !gone_ && pairing_.fresh.empty() && pairing_.lacking.empty();
-  return last_round_ + (is_idle ? idle_round_interval : round_interval);
+  return last_round_ + (is_idle ? idle_round_interval_ : round_interval);
 }
 
 bool PartnerWatch::has_urgent_work() const {

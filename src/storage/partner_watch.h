@@ -36,8 +36,9 @@ class PartnerWatch {
   bool is_awake() const { return awake_; }
   /// Keeps the watch awake for a few seconds.
   void wake();
-  /// Dials, hangs up, wakes or falls asleep, as is due. Call it several times a second.
-  void tend();
+  /// Dials, hangs up, wakes or falls asleep, as is due. Call it several times a second, with the number of
+  /// nodes that this one shares blobs with.
+  void tend(size_t partners);
 
   /// Blobs that it has twice said that it lacks. More are asked about once these are gone.
   std::deque<BlobId> to_restore;
@@ -73,6 +74,7 @@ class PartnerWatch {
   std::optional<Compare> asked_;
   Instant asked_at_{};
   Instant last_round_{};
+  Duration idle_round_interval_{};
   std::optional<Instant> owes_since_;
   bool gone_ = false;  ///< Its connection has closed, and it has not answered since.
   bool takes_blobs_ = false;

@@ -57,9 +57,11 @@ void Repair::tend_partners() {
   if (std::exchange(announced_losses_, inventory_.losses()) != inventory_.losses()) {
     wake_all();
   }
+  const size_t sharing = std::ranges::count_if(
+      partners_, [this](const auto& entry) { return !inventory_.pairing(entry.first).blobs.empty(); });
   awake_.clear();
   for (auto& [node, partner] : partners_) {
-    partner.tend();
+    partner.tend(sharing);
     if (partner.is_awake()) {
       awake_.push_back(&partner);
     }

@@ -5,7 +5,7 @@ import time
 from checker.detector import Detector
 from harness.layout import striped_hosts
 
-MOST_PACKETS_A_SECOND = 500
+MOST_PACKETS_A_SECOND = 300
 
 
 def striped_cluster(running, count):
