@@ -46,6 +46,17 @@ def test_triggers_that_need_a_dead_readout_node_are_reported_apart(configured):
     assert figures["network"]["uncounted"] == ["readout-1"]
 
 
+def test_a_modest_client_is_reported_beside_a_peak_of_any_height(configured):
+    cluster = configured()
+    cluster.up()
+    assert "--peak needs" in cluster.pluck("bench", "--peak", 10, expect=2).stderr
+    load = ["--mix", "overload", "--rate", 100, "--peak", 10, "--modest", 100, "--seconds", 2, "--seed", 1]
+    (figures,) = cluster.objects("bench", *load)
+    modest = figures["waits"]["modest"]["count"] + figures["refused_by_kind"]["modest"]
+    assert figures["overload"]["peak_offered_hz"] == 1000
+    assert 150 < modest < 250 and 950 < figures["offered"] - modest < 1250
+
+
 def test_the_metrics_have_each_stage(cluster):
     site = Site(cluster)
     cluster.submit(decision("one", modules=[3]))

@@ -82,16 +82,41 @@ def test_a_trigger_whose_samples_are_about_to_be_overwritten_is_claimed_at_once(
     assert len(cluster.check().records()) == 1
 
 
-def test_a_flood_gets_an_answer_for_every_line(running):
-    cluster = running(settings={"detector.hold_s": 0.1, "admission.max_wait_s": 0.05})
-    start = now() + SECOND
-    floods = [
-        [
-            decision(f"{name}{n}", start + n * 500_000, 0, 300_000, send=0, random={"count": 2})
-            for n in range(8000)
+def test_of_ten_times_what_can_be_kept_that_much_is_saved(running):
+    """Two clients flood while no builder runs, so the hold areas alone say how many triggers there is room for."""
+    room, window_ns = 50, 20 * MS
+    settings = {"detector.hold_s": room * window_ns / SECOND, "admission.max_wait_s": 600}
+    cluster = running(detector=Detector(sample_period_ns=window_ns // 64), settings=settings)
+    for wave in range(2):
+        resume = cluster.pause(*cluster.names("builder"))
+        first = now() // window_ns - 5
+        spans = [(n * window_ns, (n + 1) * window_ns) for n in range(first, first + 10 * room)]
+        floods = [
+            cluster.client(
+                [
+                    window(f"{wave}-{module}-{n}", *span, send=0, modules=[module])
+                    for n, span in enumerate(spans)
+                ]
+            )
+            for module in (0, 1)
         ]
-        for name in "ab"
-    ]
-    for flood in floods:
-        cluster.client(flood)
-    assert {outcome.result for outcome in cluster.check(refusals=["busy"]).outcomes()} <= {"saved", "busy"}
+        for flood in floods:
+            eventually(
+                lambda flood=flood: len(flood.heard("accepted", "refused")) == len(spans), "the answers"
+            )
+        modest = cluster.client([decision(f"modest-{wave}", modules=[2])])
+        modest.wait_for("accepted")
+        resume()
+        for flood in floods:
+            results = [outcome.result for outcome in flood.finish()]
+            assert 0.9 * room <= results.count("saved") == len(spans) - results.count("busy") <= room
+    cluster.check(refusals=["busy"])
+
+
+def test_one_long_trigger_on_all_modules_leaves_the_rest_of_the_hold_to_small_ones(running):
+    cluster = running(settings={"detector.hold_s": 6, "admission.max_wait_s": 600})
+    start = now() + 100 * MS
+    long = cluster.client([window("long", start, start + 5 * SECOND, send=0, modules="all")])
+    long.wait_for("accepted")
+    cluster.submit(*(decision(f"k{n}", start + n * 10 * MS, 0, 50_000, modules=[n % 8]) for n in range(600)))
+    assert len(cluster.check().records()) == 601

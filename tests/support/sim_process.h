@@ -42,9 +42,11 @@ class SimProcess {
   void wake() {
     if (!woken_) {
       woken_ = true;
-      loop_.after(loop_.random().between(1us, 50us), [this] { take_batch(); });
+      loop_.after(step_time_ + loop_.random().between(1us, 50us), [this] { take_batch(); });
     }
   }
+  /// Makes each batch of events and its step take this long, so that the process can run out of time.
+  void set_step_time(Duration length) { step_time_ = length; }
 
   void pause() { paused_ = true; }
   void resume() {
@@ -107,6 +109,7 @@ class SimProcess {
 
   SimLoop& loop_;
   Duration born_;
+  Duration step_time_{};
   Machine* machine_ = nullptr;
   std::deque<std::function<void()>> inbox_;
   Instant wanted_ = never;  ///< What step() last returned.

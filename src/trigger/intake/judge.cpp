@@ -12,7 +12,8 @@ constexpr Duration forgetting_interval = 10ms;
 /// A few hundred decisions.
 constexpr int64_t work_per_turn = Budget::for_a_loop / 16;
 constexpr int64_t work_on_old_decisions = Budget::for_a_loop / 16;
-constexpr size_t traces_per_work = 4;
+constexpr uint64_t judgments_per_acceptance = 4;
+constexpr size_t traces_per_work = 8;
 
 Refusal over_its_share() {
   return {RefusalReason::busy, "client backlog"};
@@ -120,7 +121,7 @@ void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
   if (candidate.sequential > 0) {
     candidate.modules = sequential_modules(candidate.sequential, config_.detector, log_.state().cursor);
   }
-  budget_.spend_on_trigger(candidate.modules.size());
+  budget_.spend((Budget::per_trigger + candidate.modules.size()) / judgments_per_acceptance);
   const KeyIndex::Entry* known = keys_.find(candidate.id);
   if (known != nullptr && known->matches(candidate.fingerprint)) {
     hooks_.on_retry(waiter, *known);
@@ -131,6 +132,7 @@ void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
   } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr)) {
     refuse(waiter, *refusal);
   } else {
+    budget_.spend_on_trigger(candidate.modules.size());
     hooks_.on_accept(waiter, candidate);
   }
 }

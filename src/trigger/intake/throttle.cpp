@@ -15,6 +15,8 @@ constexpr uint64_t least_window = 256;
 constexpr uint64_t raises_per_window = 8;
 /// An overload is over once the session has kept within its credit for this long.
 constexpr Duration calm_time = 250ms;
+/// A stretch of dead time is logged one review longer than it is, so stretches must be few.
+constexpr Duration dead_time_period = 250ms;
 /// A session that has lately asked for less than this many samples is idle.
 constexpr double least_asked = 1;
 
@@ -84,9 +86,9 @@ void Throttle::review(Duration wait_ahead) {
     }
   }
   const bool is_refusing = refused > 0 && refused_at_ > now - queue_time - from_seconds(elapsed);
-  owed_dead_reviews_ = is_refusing ? owed_dead_reviews_ + refused / (judged + refused_excess_) : 0;
-  is_dead_time_ = owed_dead_reviews_ > 0;
-  owed_dead_reviews_ -= is_dead_time_ ? 1 : 0;
+  refusing_since_ = is_refusing ? std::min(refusing_since_, now) : never;
+  is_dead_time_ = is_refusing && seconds((now - refusing_since_) % dead_time_period) <
+                                     seconds(dead_time_period) * refused / (judged + refused_excess_);
   fade(refused_excess_, queue_fading);
 
   saved_at_ = newly_saved_ > 0 ? now : saved_at_;

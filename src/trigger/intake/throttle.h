@@ -62,7 +62,7 @@ class Throttle {
 
   /// Call it every few milliseconds, with the wait that a trigger has ahead of it after the inbox.
   void review(Duration wait_ahead);
-  /// True after the same part of all reviews as that of all decisions which is being turned away.
+  /// True for the same part of the time as that of all decisions which is being turned away.
   bool is_dead_time() const { return is_dead_time_; }
 
  private:
@@ -84,7 +84,7 @@ class Throttle {
   double saved_ = 0;
   double modest_below_ = 0;
   double refused_excess_ = 0;
-  double owed_dead_reviews_ = 0;
+  Instant refusing_since_ = never;
   bool is_dead_time_ = false;
 };
 

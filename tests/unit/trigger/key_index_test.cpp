@@ -22,6 +22,23 @@ TEST(KeyIndex, KeepsAnUnsavedDecisionBehindTheHorizon) {
   EXPECT_FALSE(keys.rules_out(id));
 }
 
+TEST(KeyIndex, NeverTakesTheTraceOfAnAcceptedDecisionForNew) {
+  KeyIndex keys;
+  const DecisionId id = DecisionId::of(decision);
+  const uint32_t trace = trace_of(id.hash);
+  EXPECT_EQ(trace, 686948046U) << "clients of other builds send this number";
+  EXPECT_TRUE(keys.is_surely_new(id.t, trace));
+  keys.add(id, TriggerId{7}, fingerprint_of(decision));
+  keys.mark_saved(id, true);
+  for (const Duration age : {0s, 4s}) {
+    keys.forget(decision.t + age, 12s);
+    EXPECT_FALSE(keys.is_surely_new(id.t, trace));
+    EXPECT_TRUE(keys.is_surely_new(id.t, trace + 1));
+  }
+  keys.forget(decision.t + 20s, 12s);
+  EXPECT_FALSE(keys.is_surely_new(id.t, trace));
+}
+
 TEST(KeyIndex, TellsNewDecisionsFromThoseWhoseEntriesAreGone) {
   KeyIndex keys;
   const DecisionId id = DecisionId::of(decision);
