@@ -70,7 +70,11 @@ Result<PageBody> Page::body() const {
     return are_below(saved.packs, body->packs.size()) && std::ranges::all_of(saved.lists, is_own_list);
   };
   const auto lists_own_packs = [&](const auto& list) { return are_below(list, body->packs.size()); };
+  const auto is_sound = [&](const Interim& interim) {
+    return !interim.awaited.empty() && std::ranges::all_of(interim.records, names_own_packs);
+  };
   if (!body || !std::ranges::all_of(body->saved, names_own_packs) ||
+      !std::ranges::all_of(body->interim, is_sound) ||
       !std::ranges::all_of(body->pack_lists, lists_own_packs)) {
     return failure("log page {} is malformed", header.number);
   }
@@ -79,7 +83,7 @@ Result<PageBody> Page::body() const {
 
 bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
                           absl::FunctionRef<void(const Saved&)> on_saved) const {
-  static_assert(boost::pfr::tuple_size_v<PageBody> == 6);
+  static_assert(boost::pfr::tuple_size_v<PageBody> == 7);
   Decoder decoder(encoded_body.view(), header.format);
   decoder.get_each<RunEvent>([](const RunEvent& /*event*/) {});
   decoder.get_each<Accepted>(on_accepted);
@@ -87,6 +91,7 @@ bool Page::for_each_entry(absl::FunctionRef<void(const Accepted&)> on_accepted,
   decoder.get_each<Saved>(on_saved);
   if (header.format >= decltype(PageBody::version_2)::added_in) {
     decoder.get_each<std::vector<uint32_t>>([](const std::vector<uint32_t>& /*list*/) {});
+    decoder.get_each<Interim>([](const Interim& /*interim*/) {});
   }
   return decoder.ok() && decoder.rest().empty();
 }

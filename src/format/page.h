@@ -54,6 +54,13 @@ struct Saved {
   absl::InlinedVector<ListPrefix, 4> lists;  ///< More of its packs.
 };
 
+/// What some unsaved triggers have so far, which is all but the samples and gaps of the awaited links. It is
+/// only for the next leader, as trigger/interim_record.h explains.
+struct Interim {
+  RangeSet<LinkId> awaited;
+  std::vector<Saved> records;
+};
+
 /// Some of a record's gaps, in any order. The parts have a page each, and the Saved entry is in the last.
 /// Parts that no Saved entry of their epoch follows mean nothing.
 struct GapPart {
@@ -178,6 +185,7 @@ struct PageBody {
   /// Places in `packs`. Records with long windows that overlap share these lists, which may also name a few
   /// packs that a record does not need.
   std::vector<std::vector<uint32_t>> pack_lists;
+  std::vector<Interim> interim;
 
   /// The places in `packs` that these lists name, ascending and each once.
   std::vector<uint32_t> packs_in(std::span<const ListPrefix> lists) const;

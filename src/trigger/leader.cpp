@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "trigger/prefetch.h"
 
 namespace pluck {
@@ -19,6 +21,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
     : context_(context),
       keys_(std::move(mandate.ledger.keys)),
       unsaved_(std::move(mandate.ledger.unsaved)),
+      inherited_interim_(std::move(mandate.ledger.interim)),
       claims_(context.config, mandate.office.epoch),
       readouts_(context, mandate.office.epoch, claims_),
       run_clock_(context.world, mandate.run_clock, [this] { return readouts_.detector_now(); }),
@@ -50,11 +53,11 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                     job.unreachable = readouts_.unreachable();
                     job.excluded = log_.state().excluded;
                   }),
-      planner_(context, dispatcher_, budget_, std::bind_front(&Leader::record, this)),
+      planner_(context, dispatcher_, budget_, std::bind_front(&Leader::on_planned, this)),
       waiting_room_(context.config, readouts_.modules(),
                     [this](Trigger& trigger) {
                       stages_.count_ready(now_ - trigger.ripe_at);
-                      planner_.plan(trigger, now_);
+                      planner_.plan(trigger, inherited_wait(trigger.id), now_);
                     }),
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
       judge_(context, keys_, log_, sessions_, throttle_, runs_, admission_, readouts_.modules(), budget_,
@@ -68,7 +71,19 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
-      counts_(context.config.detector) {}
+      counts_(context.config.detector) {
+  if (runs_.detector_has_changed()) {
+    inherited_interim_.clear();
+  }
+  // The jobs for the awaited links then wait for their nodes' word, and take no room at the builders.
+  std::set<SharedLinks> awaited;
+  for (const auto& [id, record] : inherited_interim_) {
+    if (awaited.insert(record.awaited).second) {
+      readouts_.modules().note_behind(*record.awaited &
+                                      RangeSet<LinkId>{{{{}, LinkId{context.config.detector.links()}}}});
+    }
+  }
+}
 
 /// A run whose detector has changed under it is stopped.
 void Leader::track_inheritance() {
@@ -155,6 +170,9 @@ void Leader::track(Trigger& trigger) {
   trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
   const SampleIndex new_samples{claims_.claim(trigger)};
   trigger.new_bytes = context_.config.detector.module_bytes({SampleIndex{0}, new_samples});
+  if (const SharedLinks awaited = inherited_wait(trigger.id)) {
+    claims_.narrow(trigger, awaited);
+  }
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));
   counts_.count_accepted(trigger);
@@ -167,6 +185,25 @@ void Leader::on_job_done(JobDone report) {
   log_.change_state().counts.bytes_fetched += report.bytes_fetched;
   if (std::optional<Progress> progress = dispatcher_.on_done(std::move(report))) {
     planner_.on_progress(std::move(*progress));
+  }
+}
+
+SharedLinks Leader::inherited_wait(TriggerId id) const {
+  const auto found = inherited_interim_.empty() ? inherited_interim_.end() : inherited_interim_.find(id);
+  return found == inherited_interim_.end() ? nullptr : found->second.awaited;
+}
+
+void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
+                        const SharedLinks& awaited) {
+  if (awaited != nullptr) {
+    log_.append_interim(id, packs, std::move(missing), awaited);
+  } else if (inherited_wait(id) == nullptr) {
+    record(id, packs, std::move(missing));
+  } else {
+    InterimRecord interim = std::move(inherited_interim_.extract(id).mapped());
+    interim.lists.insert(interim.lists.end(), packs.lists.begin(), packs.lists.end());
+    missing.insert(missing.end(), interim.missing.begin(), interim.missing.end());
+    record(id, {packs.own, interim.lists}, std::move(missing));
   }
 }
 
@@ -185,6 +222,16 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
     stages_.count_commit(context_.world.now() - commit.since);
   }
   to_release_.insert(to_release_.end(), commit.saved.begin(), commit.saved.end());
+  to_narrow_.insert(to_narrow_.end(), commit.interim.begin(), commit.interim.end());
+}
+
+void Leader::narrow_claims() {
+  for (; !to_narrow_.empty() && !budget_.is_spent(); to_narrow_.pop_front()) {
+    if (const Trigger* trigger = unsaved_.find(to_narrow_.front().first)) {
+      claims_.narrow(*trigger, to_narrow_.front().second);
+      budget_.spend_on_trigger(trigger->modules.size());
+    }
+  }
 }
 
 void Leader::release_saved() {
@@ -247,6 +294,7 @@ Instant Leader::step() {
     begin_serving();
   }
   run_loop([this] { release_saved(); });
+  run_loop([this] { narrow_claims(); });
   Instant due = readouts_.step(log_.state().excluded);
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
 
@@ -291,7 +339,7 @@ void Leader::take_decisions() {
 /// Decisions that have waited for the planner are taken as soon as it has caught up.
 Instant Leader::plan() {
   const bool was_full = planner_.is_full();
-  const Instant due = planner_.step();
+  const Instant due = planner_.step(readouts_.silent_links());
   return was_full && !planner_.is_full() ? now_ : due;
 }
 
@@ -379,9 +427,8 @@ TriggerStatus Leader::status() const {
   status.backlog_bytes = dispatcher_.backlog_bytes();
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];
-    const std::vector<SampleRange> wanted = claims_.demand().ranges(id, all_time, 1);
-    const DetectorTime oldest =
-        wanted.empty() ? detector_now_ : config.detector.time_of(wanted.front().begin);
+    const std::optional<SampleIndex> first = claims_.first_claimed(id);
+    const DetectorTime oldest = first ? config.detector.time_of(*first) : detector_now_;
     module.margin = config.buffer - std::max(0ns, detector_now_ - oldest);
     module.hold_used = admission_.hold_used(id);
     module.busy = admission_.is_busy(id);

@@ -64,6 +64,10 @@ class Leader {
   void accept(Waiter waiter, Candidate& candidate);
   void track(Trigger& trigger);
   void record(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
+  void on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited);
+  /// Null unless an earlier leader has logged an interim record of the trigger.
+  SharedLinks inherited_wait(TriggerId id) const;
+  void narrow_claims();
   void on_commit(const LogWriter::Commit& commit);
   void release_saved();
   void announce_accepted();
@@ -80,6 +84,7 @@ class Leader {
   Budget budget_;  ///< Of the loop in hand.
   KeyIndex keys_;
   TriggerTable unsaved_;
+  InterimRecords inherited_interim_;  ///< Until their triggers have records.
   ClaimBook claims_;
   ReadoutWatch readouts_;
   RunClock run_clock_;
@@ -102,7 +107,8 @@ class Leader {
 
   bool serving_ = false;
   bool has_more_to_do_ = false;
-  std::deque<TriggerId> to_release_;  ///< Their records are committed.
+  std::deque<TriggerId> to_release_;                         ///< Their records are committed.
+  std::deque<std::pair<TriggerId, SharedLinks>> to_narrow_;  ///< Their interim records are.
   Instant serving_since_;
   /// The clocks, as read at the start of the event in hand.
   DetectorTime detector_now_;

@@ -66,6 +66,19 @@ Config whole_detector_config(LinkLayout layout) {
   return config;
 }
 
+Config folded_config() {
+  constexpr uint32_t hosts = 6;
+  Config config = small_config({.readouts = hosts, .builders = hosts, .storage = hosts});
+  config.detector.links_per_module = 3;
+  config.layout = LinkLayout::striped;
+  for (Node& node : config.nodes) {
+    if (node.role == Role::builder || node.role == Role::storage) {
+      node.host = config.nodes_of(Role::readout)[node.index].host;
+    }
+  }
+  return config;
+}
+
 Config random_config(SimRandom& random) {
   const auto up_to = [&](uint32_t most) { return static_cast<uint32_t>(random.between(1, most)); };
   // Now and then a few wide links, so that triggers outgrow jobs, credits and socket buffers.

@@ -18,6 +18,10 @@ Config small_config(Shape shape = {});
 /// 150 modules of three slow links, on six readout nodes.
 Config whole_detector_config(LinkLayout layout);
 
+/// Six hosts, each with a readout node, a builder and a storage node. The even modules have a link on each of
+/// the first three, and the odd ones on the others.
+Config folded_config();
+
 Config random_config(SimRandom& random);
 
 }  // namespace pluck::sim

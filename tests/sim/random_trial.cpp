@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/configs.h"
+#include "sim/dead_host.h"
 #include "sim/havoc.h"
 #include "sim/lost_disks.h"
 #include "sim/mishap.h"
@@ -83,7 +84,10 @@ void run_havoc(Trial& trial) {
 Outcome run_random_trial(uint64_t seed, std::function<void(std::string_view)> tracer) {
   SimRandom random(seed);
   const bool is_mishap = random.chance(0.15);
-  const Config config = is_mishap ? small_config({.readouts = 3, .builders = 2}) : random_config(random);
+  const bool loses_a_host = seed % 12 == 11;
+  const Config config = loses_a_host ? random_folded_config(random)
+                        : is_mishap  ? small_config({.readouts = 3, .builders = 2})
+                                     : random_config(random);
   Trial trial(random.next(), config);
   trial.loop.tracer = std::move(tracer);
   const absl::Cleanup restore = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
@@ -91,7 +95,9 @@ Outcome run_random_trial(uint64_t seed, std::function<void(std::string_view)> tr
       std::make_shared<spdlog::logger>("sim", std::make_shared<TraceSink>(trial.loop)));
 
   trace_config(trial);
-  if (is_mishap) {
+  if (loses_a_host) {
+    run_dead_host(trial);
+  } else if (is_mishap) {
     run_mishap(trial);
   } else {
     run_havoc(trial);

@@ -79,7 +79,8 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (!disks_have_room(bytes)) {
     return busy("storage has no room for this record");
   }
-  const bool all_have_room = !any_class_is_full_ && claims_.windows() < shares_[0].max_windows &&
+  const bool all_have_room = !any_class_is_full_ && !claims_.is_any_hold_taken() &&
+                             claims_.windows() < shares_[0].max_windows &&
                              claims_.demand().surely_fits(modules, frames, shares_[0].hold_samples);
   for (const ModuleId module : modules) {
     if (departures_.is_closed(module)) {
@@ -125,7 +126,8 @@ std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {
 bool Admission::is_busy(ModuleId module, Asker asker) const {
   const uint32_t share = asker.share;
   const int64_t margin = shares_[0].hold_samples / 20;
-  const bool is_full = !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin);
+  const bool is_full =
+      !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin - claims_.hold_taken(module));
   return departures_.is_closed(module) || class_is_full(module, asker) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
@@ -147,7 +149,7 @@ bool Admission::node_is_full(ModuleId module, uint32_t share) const {
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
   const int64_t limit = has_own_room(share, module, frames.size()) ? hold_samples_ : shares_[0].hold_samples;
-  return claims_.demand().fits(module, frames, limit);
+  return claims_.demand().fits(module, frames, limit - claims_.hold_taken(module));
 }
 
 bool Admission::has_own_room(uint32_t share) const {
@@ -160,13 +162,15 @@ bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) c
 }
 
 double Admission::hold_used(ModuleId module) const {
-  return static_cast<double>(claims_.demand().size(module)) / static_cast<double>(hold_samples_);
+  const int64_t used = std::min(claims_.demand().size(module) + claims_.hold_taken(module), hold_samples_);
+  return static_cast<double>(used) / static_cast<double>(hold_samples_);
 }
 
 /// Beside what the unsaved triggers need.
 bool Admission::disks_have_room(uint64_t bytes) const {
   return bytes <= free_bytes_ &&
-         claims_.demand().total_fits(static_cast<int64_t>((free_bytes_ - bytes) / sample_bytes_));
+         claims_.demand().total_fits(static_cast<int64_t>((free_bytes_ - bytes) / sample_bytes_) -
+                                     claims_.narrowed_size());
 }
 
 void Admission::count(const Trigger& trigger, int64_t sign) {
@@ -194,7 +198,7 @@ void Admission::review(bool is_throttling) {
     free_bytes_ = context_.blobs.free_bytes();
   }
   const bool run_is_open = log_.state().phase != RunPhase::stopped;
-  context_.blobs.keep_room(room_claim_.review(claims_.demand(), run_is_open, context_.world.now()));
+  context_.blobs.keep_room(room_claim_.review(claims_, run_is_open, context_.world.now()));
   const Duration max_wait = context_.config.max_wait;
   gauge_.review();
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its

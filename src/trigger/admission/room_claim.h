@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/units.h"
-#include "trigger/peers/demand.h"
+#include "trigger/peers/claim_book.h"
 
 namespace pluck {
 
@@ -16,11 +16,11 @@ class RoomClaim {
   explicit RoomClaim(uint64_t sample_bytes) : sample_bytes_(sample_bytes) {}
 
   /// Returns the claim, in bytes of packs.
-  uint64_t review(const Demand& demand, bool run_is_open, Instant now);
+  uint64_t review(const ClaimBook& claims, bool run_is_open, Instant now);
 
  private:
-  uint64_t need_of(const Demand& demand) const {
-    return static_cast<uint64_t>(demand.total_size()) * sample_bytes_;
+  uint64_t need_of(const ClaimBook& claims) const {
+    return static_cast<uint64_t>(claims.demand().total_size() + claims.narrowed_size()) * sample_bytes_;
   }
 
   uint64_t sample_bytes_;

@@ -115,12 +115,23 @@ PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
   return draft_page_;
 }
 
-PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
+size_t LogWriter::make_room_for_lists(RecordPacks packs, size_t gaps) {
   if (draft_.lacks_room_for(packs.lists)) {
     seal();
   }
-  const size_t bytes =
-      16 + 4 * (packs.own.size() + packs.lists.size()) + gap_bytes * std::min(missing.size(), max_entry_gaps);
+  return 16 + 4 * (packs.own.size() + packs.lists.size()) + gap_bytes * std::min(gaps, max_entry_gaps);
+}
+
+void LogWriter::append_interim(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
+                               const SharedLinks& awaited) {
+  if (missing.size() <= max_entry_gaps) {
+    draft_with_room(make_room_for_lists(packs, missing.size()));
+    draft_bytes_ += sizeof(PackRef) * draft_.add_saved(trigger, packs, std::move(missing), awaited);
+  }
+}
+
+PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
+  const size_t bytes = make_room_for_lists(packs, missing.size());
   if (missing.size() > max_entry_gaps) {
     // Readers merge these: sorting millions would take long enough for a standby to take over.
     append_gap_parts(trigger, missing);
@@ -203,10 +214,11 @@ void LogWriter::seal() {
   state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
   PageDraft::Finished page = draft_.finish(draft_page_);
   uncommitted_bytes_ += page.events.size() + page.entries.size();
-  uncommitted_.push_back({std::move(page.contents),
-                          page.events,
-                          page.entries,
-                          {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_}});
+  uncommitted_.push_back(
+      {std::move(page.contents),
+       page.events,
+       page.entries,
+       {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_, std::move(page.interim)}});
   draft_bytes_ = 0;
   draft_since_ = never;
   ++draft_page_;

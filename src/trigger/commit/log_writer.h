@@ -36,7 +36,8 @@ class LogWriter {
     std::vector<TriggerId> saved;
     LogState state;
     PageNumber page;
-    Instant since;  ///< When the page got its first entry.
+    Instant since;                                           ///< When the page got its first entry.
+    std::vector<std::pair<TriggerId, SharedLinks>> interim;  ///< With the links that each awaits.
   };
   struct Hooks {
     std::function<DetectorTime()> detector_now;
@@ -68,6 +69,9 @@ class LogWriter {
   PageNumber append(TriggerId trigger, const Candidate& candidate);
   PageNumber append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   PageNumber append(RunEvent event);
+  /// One with more gaps than an entry may have is left out.
+  void append_interim(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
+                      const SharedLinks& awaited);
 
   /// Announces the log's end, or marks it as clean if every page that a takeover could start from announces
   /// it. Hosts go down at their own pace, so later pages and leaders repeat that for a while, unless a run is
@@ -97,6 +101,8 @@ class LogWriter {
   };
 
   PageDraft& draft_with_room(size_t bytes);
+  /// Returns the bytes of the entry.
+  size_t make_room_for_lists(RecordPacks packs, size_t gaps);
   void append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps);
   void seal();
   Instant write_next_page(Instant now);

@@ -51,8 +51,17 @@ bool PageDraft::lacks_room_for(std::span<const ListedPacks> lists) const {
          });
 }
 
-size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
-  Saved& saved = body_.saved.emplace_back();
+Saved& PageDraft::add_interim(TriggerId trigger, const SharedLinks& awaited) {
+  if (interim_.empty() || interim_.back().second != awaited) {
+    body_.interim.push_back({*awaited});
+  }
+  interim_.emplace_back(trigger, awaited);
+  return body_.interim.back().records.emplace_back();
+}
+
+size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
+                            const SharedLinks& awaited) {
+  Saved& saved = awaited == nullptr ? body_.saved.emplace_back() : add_interim(trigger, awaited);
   saved.trigger = trigger;
   saved.missing = std::move(missing);
   saved.lists.reserve(packs.lists.size());
@@ -67,14 +76,16 @@ size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Ga
 }
 
 PageDraft::Finished PageDraft::finish(PageNumber number) {
-  static_assert(boost::pfr::tuple_size_v<PageBody> == 6);
+  static_assert(boost::pfr::tuple_size_v<PageBody> == 7);
   Encoder events;
   events.put(body_.events);
   events.put(accepted_count_);
   accepted_.put(body_.packs);
   accepted_.put(body_.saved);
   accepted_.put(body_.pack_lists);
+  accepted_.put(body_.interim);
   Finished finished{summarise(number, body_, std::move(contents_)), events.bytes(), accepted_.bytes()};
+  finished.interim = std::move(interim_);
   finished.saved.reserve(body_.saved.size());
   for (const Saved& saved : body_.saved) {
     finished.saved.push_back(saved.trigger);

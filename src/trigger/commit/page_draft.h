@@ -6,6 +6,7 @@
 
 #include "format/page.h"
 #include "trigger/intake/candidate.h"
+#include "trigger/interim_record.h"
 #include "trigger/record_packs.h"
 
 namespace pluck {
@@ -19,11 +20,13 @@ class PageDraft {
     Bytes events;
     Bytes entries;
     std::vector<TriggerId> saved;
+    std::vector<std::pair<TriggerId, SharedLinks>> interim;
   };
 
   void add_accepted(TriggerId trigger, const Candidate& candidate, uint32_t cursor);
-  /// Returns how many of its own packs are new to this page.
-  size_t add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
+  /// With `awaited` it is an interim record. Returns how many of its own packs are new to this page.
+  size_t add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
+                   const SharedLinks& awaited = {});
   /// Whether the page has so many lists of packs that it should take no others, and lacks one of these.
   bool lacks_room_for(std::span<const ListedPacks> lists) const;
   void add_event(RunEvent event) { body_.events.push_back(std::move(event)); }
@@ -32,6 +35,7 @@ class PageDraft {
   Finished finish(PageNumber number);
 
  private:
+  Saved& add_interim(TriggerId trigger, const SharedLinks& awaited);
   uint32_t place_of(const PackRef& pack);
   uint32_t place_of(const PackList& list);
 
@@ -39,6 +43,7 @@ class PageDraft {
   Encoder accepted_;  ///< Those entries.
   uint64_t accepted_count_ = 0;
   PageContents contents_;
+  std::vector<std::pair<TriggerId, SharedLinks>> interim_;
   absl::flat_hash_map<BlobId, uint32_t> pack_places_;
   absl::flat_hash_map<PackList, uint32_t> list_places_;
   size_t list_bytes_ = 0;  ///< An upper bound, with the packs that only the lists name.

@@ -1,6 +1,7 @@
 #include "trigger/peers/claim_book.h"
 
 #include <map>
+#include <set>
 
 namespace pluck {
 namespace {
@@ -22,7 +23,9 @@ void widen(SampleSet& spans, const SampleSet& more) {
 }  // namespace
 
 ClaimBook::ClaimBook(const Config& config, Epoch epoch)
-    : epoch_(epoch),
+    : config_(config),
+      epoch_(epoch),
+      hold_samples_(config.detector.frames_in(config.hold) * frame_samples),
       readouts_(config.nodes_of(Role::readout).size()),
       demand_(config.detector.modules),
       listings_(config.detector.modules) {
@@ -70,8 +73,105 @@ int64_t ClaimBook::claim(const Trigger& trigger) {
 }
 
 void ClaimBook::release(const Trigger& trigger) {
-  demand_.remove(whole_frames(trigger.samples), trigger.modules);
   count_windows(trigger, -1);
+  const SampleRange frames = whole_frames(trigger.samples);
+  const auto found = narrowed_.empty() ? narrowed_.end() : narrowed_.find(trigger.id);
+  if (found == narrowed_.end()) {
+    demand_.remove(frames, trigger.modules);
+    return;
+  }
+  for (const uint32_t index : *found->second) {
+    if (Readout& readout = readouts_[index]; readout.narrowed) {
+      readout.narrowed->remove(frames, places_of(trigger, readout));
+    }
+  }
+  narrowed_.erase(found);
+  if (narrowed_.empty()) {
+    narrowed_ = {};
+  }
+}
+
+/// The node must serve the module.
+ModuleId ClaimBook::place_of(ModuleId module, const Readout& readout) {
+  return ModuleId{
+      static_cast<uint32_t>(std::ranges::lower_bound(readout.modules, module) - readout.modules.begin())};
+}
+
+ModuleList ClaimBook::places_of(const Trigger& trigger, const Readout& readout) {
+  ModuleList places;
+  for (ModuleId place; place.value < readout.modules.size(); ++place) {
+    if (std::ranges::binary_search(trigger.modules, readout.modules[place.value])) {
+      places.push_back(place);
+    }
+  }
+  return places;
+}
+
+void ClaimBook::narrow(const Trigger& trigger, const SharedLinks& awaited) {
+  if (last_awaited_.first != awaited) {
+    std::set<uint32_t> nodes;
+    for (LinkId link; link.value < config_.detector.links(); ++link) {
+      if (awaited->contains(link)) {
+        nodes.insert(config_.readout_of(link));
+      }
+    }
+    last_awaited_ = {awaited, std::make_shared<const std::vector<uint32_t>>(nodes.begin(), nodes.end())};
+  }
+  const bool is_new = narrowed_.emplace(trigger.id, last_awaited_.second).second;
+  PLUCK_CHECK(is_new);
+  const SampleRange frames = whole_frames(trigger.samples);
+  for (const uint32_t index : *last_awaited_.second) {
+    Readout& readout = readouts_[index];
+    if (const ModuleList places = places_of(trigger, readout); !places.empty()) {
+      Demand& narrowed =
+          readout.narrowed ? *readout.narrowed : readout.narrowed.emplace(readout.modules.size());
+      narrowed_size_ += narrowed.add(frames, places);
+    }
+  }
+  demand_.remove(frames, trigger.modules);
+}
+
+std::optional<SampleIndex> ClaimBook::first_claimed(ModuleId module) const {
+  std::vector<SampleRange> firsts = demand_.ranges(module, all_time, 1);
+  for (const uint32_t index : readouts_of(module)) {
+    if (const Readout& readout = readouts_[index]; readout.narrowed) {
+      std::ranges::copy(readout.narrowed->ranges(place_of(module, readout), all_time, 1),
+                        std::back_inserter(firsts));
+    }
+  }
+  return firsts.empty() ? std::nullopt : std::optional(std::ranges::min(firsts).begin);
+}
+
+int64_t ClaimBook::hold_taken(ModuleId module) const {
+  int64_t most = 0;
+  for (const uint32_t index : answering_with_narrowed_) {
+    const Readout& readout = readouts_[index];
+    if (readout.narrowed && std::ranges::binary_search(readout.modules, module)) {
+      most = std::max(
+          most, readout.is_overfull ? hold_samples_ : readout.narrowed->size(place_of(module, readout)));
+    }
+  }
+  return most;
+}
+
+/// Samples that both kinds of trigger need count once.
+bool ClaimBook::is_overfull(const Readout& readout) const {
+  for (ModuleId place; readout.narrowed && place.value < readout.modules.size(); ++place) {
+    const ModuleId module = readout.modules[place.value];
+    int64_t size = readout.narrowed->size(place);
+    if (size == 0 || demand_.fits(module, {}, hold_samples_ - size)) {
+      continue;
+    }
+    if (size <= hold_samples_) {
+      for (const SampleRange range : demand_.ranges(module, all_time, SIZE_MAX)) {
+        size += readout.narrowed->growth(place, range);
+      }
+    }
+    if (size > hold_samples_) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void ClaimBook::count_windows(const Trigger& trigger, int64_t sign) {
@@ -101,19 +201,23 @@ void ClaimBook::spread_changes(ModuleId module) {
   listings_[module.value] = {};
   for (const uint32_t index : readouts_of(module)) {
     Readout& readout = readouts_[index];
-    const auto place = std::ranges::lower_bound(readout.modules, module) - readout.modules.begin();
-    widen(readout.behind[place], changed);
-    for (Unanswered& keep : readout.unanswered) {
-      widen(keep.behind[place], changed);
-    }
+    note_changes(readout, place_of(module, readout).value, changed);
+  }
+}
+
+void ClaimBook::note_changes(Readout& readout, size_t place, const SampleSet& changed) {
+  widen(readout.behind[place], changed);
+  for (Unanswered& keep : readout.unanswered) {
+    widen(keep.behind[place], changed);
   }
 }
 
 /// For as much of the spans as there is room.
-ClaimBook::Listing ClaimBook::list_claims(ModuleId module, const SampleSet& spans, size_t room) const {
+ClaimBook::Listing ClaimBook::list_claims(const Demand& demand, ModuleId module, const SampleSet& spans,
+                                          size_t room) {
   Listing listing;
   for (auto span = spans.ranges.begin(); span != spans.ranges.end() && room > 0; ++span) {
-    const std::vector<SampleRange> needed = demand_.ranges(module, *span, room);
+    const std::vector<SampleRange> needed = demand.ranges(module, *span, room);
     listing.claims.insert(listing.claims.end(), needed.begin(), needed.end());
     room -= needed.size();
     listing.spans.add({span->begin, room > 0 ? span->end : needed.back().end});
@@ -121,23 +225,37 @@ ClaimBook::Listing ClaimBook::list_claims(ModuleId module, const SampleSet& span
   return listing;
 }
 
-/// Adds the module's claims within the spans, as far as there is room. Returns the spans that are left.
-SampleSet ClaimBook::put_claims(ModuleId module, const SampleSet& spans, size_t& room, Keep& keep) {
-  if (spans.empty()) {
-    return {};
+/// Adds a module's claims where the node is behind, as far as there is room. Returns the spans that are left.
+SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, size_t& room, Keep& keep) {
+  const SampleSet& spans = readout.behind[place];
+  if (spans.empty() || readout.is_overfull) {
+    return spans;
   }
-  Listing& listing = listings_[module.value];
-  if (listing.spans != spans || listing.claims.size() >= room) {
-    listing = list_claims(module, spans, room);
+  const ModuleId module = readout.modules[place];
+  Listing& common = listings_[module.value];
+  if (common.spans != spans || common.claims.size() >= room) {
+    common = list_claims(demand_, module, spans, room);
   }
-  room -= listing.claims.size();
+  Listing listing =
+      readout.narrowed ? list_claims(*readout.narrowed, ModuleId{place}, common.spans, room) : common;
+  if (readout.narrowed) {
+    std::vector<SampleRange> both;
+    std::ranges::merge(listing.claims, common.claims, std::back_inserter(both));
+    SampleSet claims;
+    for (const SampleRange range : both) {
+      claims.add(range);
+    }
+    listing.claims = (claims & listing.spans).ranges;
+  }
+  room -= std::min(room, listing.claims.size());
+  SampleSet left = spans - listing.spans;
   if (!listing.spans.empty()) {
-    keep.changes->spans.push_back({module, listing.spans.ranges});
+    keep.changes->spans.push_back({module, std::move(listing.spans.ranges)});
   }
   if (!listing.claims.empty()) {
-    keep.claims.push_back({module, listing.claims});
+    keep.claims.push_back({module, std::move(listing.claims)});
   }
-  return spans - listing.spans;
+  return left;
 }
 
 Keep ClaimBook::next_keep(uint32_t index) {
@@ -150,12 +268,19 @@ Keep ClaimBook::next_keep(uint32_t index) {
   sent.behind.reserve(readout.modules.size());
   keep.claims.reserve(readout.modules.size());
   keep.changes->spans.reserve(readout.modules.size());
-  for (size_t place = 0; place < readout.modules.size(); ++place) {
+  readout.is_overfull = is_overfull(readout);
+  for (uint32_t place = 0; place < readout.modules.size(); ++place) {
     spread_changes(readout.modules[place]);
-    sent.behind.push_back(put_claims(readout.modules[place], readout.behind[place], room, keep));
+    if (readout.narrowed) {
+      note_changes(readout, place, readout.narrowed->take_changed(ModuleId{place}));
+    }
+    sent.behind.push_back(put_claims(readout, place, room, keep));
+  }
+  if (readout.narrowed && readout.narrowed->total_fits(0)) {
+    readout.narrowed.reset();
   }
   ranges_left_ -= allowed - std::min(allowed, room - std::min(room, least_ranges));
-  keep.changes->is_last = std::ranges::all_of(sent.behind, &SampleSet::empty);
+  keep.changes->is_last = !readout.is_overfull && std::ranges::all_of(sent.behind, &SampleSet::empty);
   readout.is_urgent = !keep.changes->is_last && !readout.is_passed_over;
   readout.unanswered.push_back(std::move(sent));
   if (readout.unanswered.size() > most_unanswered) {
@@ -170,6 +295,7 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
     return;
   }
   readout.acknowledged = kept.through;
+  readout.has_answered = true;
   const auto answered = std::ranges::find(readout.unanswered, kept.serial, &Unanswered::serial);
   if (answered == readout.unanswered.end()) {
     return;
@@ -184,10 +310,12 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
 }
 
 void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
-  const bool was_silent = std::exchange(readouts_[readout].is_passed_over, is_silent);
-  if (was_silent && !is_silent) {
+  Readout& node = readouts_[readout];
+  node.has_answered = node.has_answered && !is_silent;
+  const bool was_passed_over = std::exchange(node.is_passed_over, is_silent || node.is_overfull);
+  if (was_passed_over && !node.is_passed_over) {
     has_return_ = true;
-    readouts_[readout].is_urgent = true;
+    node.is_urgent = true;
   }
 }
 
@@ -195,7 +323,16 @@ void ClaimBook::review() {
   ranges_left_ = ranges_per_review;
   secured_ = claimed_;
   any_passed_over_ = false;
-  for (const Readout& readout : readouts_) {
+  narrowed_size_ = 0;
+  answering_with_narrowed_.clear();
+  for (uint32_t index = 0; index < readouts_.size(); ++index) {
+    const Readout& readout = readouts_[index];
+    if (readout.narrowed) {
+      narrowed_size_ += readout.narrowed->total_size();
+      if (readout.has_answered) {
+        answering_with_narrowed_.push_back(index);
+      }
+    }
     if (readout.is_passed_over) {
       any_passed_over_ = true;
     } else {

@@ -24,6 +24,8 @@ class Demand {
   /// The number of samples that are needed.
   int64_t size(ModuleId module) const;
   int64_t total_size() const;
+  /// By how much size() would grow with this range.
+  int64_t growth(ModuleId module, SampleRange range) const;
   /// Whether size() would be at most `limit` with this range added, which may be empty.
   bool fits(ModuleId id, SampleRange range, int64_t limit) const {
     const Module& module = modules_[id.value];
@@ -65,8 +67,6 @@ class Demand {
     /// Returns most_growth().
     int64_t add_to_counted(SampleRange range);
   };
-
-  int64_t growth(ModuleId module, SampleRange range) const;
 
   std::vector<Module> modules_;
   mutable int64_t most_total_size_ = 0;

@@ -149,30 +149,42 @@ void ReadoutWatch::review_silences(Instant now) {
   }
   const bool can_judge = now >= alone_at_ + time_to_reconnect;
   bool outs_changed = false;
+  bool silences_changed = false;
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
     const Silence& silence = polls_[node.index].silence;
     const bool stays_out = readout.is_out && readout.answered_at <= readout.silent_since;
     const bool is_out = stays_out || (can_judge && silence.has_lasted(context_.config.ring_length(), now)) ||
                         was_out_before(node.index, now);
-    readout.silent_since.reset();
+    const bool was_silent = std::exchange(readout.silent_since, std::nullopt).has_value();
     if (is_out || silence.has_lasted(patience, now)) {
       readout.silent_since = silence.reaches(0ns);
       clock_.forget(node.index);
     }
+    silences_changed = silences_changed || was_silent != readout.silent_since.has_value();
     if (std::exchange(readout.is_out, is_out) != is_out) {
       spdlog::warn("records {} for {}", is_out ? "no longer wait" : "wait again", node.name);
       outs_changed = true;
     }
   }
   if (outs_changed) {
-    unreachable_ = {};
-    for (LinkId link; link.value < context_.config.detector.links(); ++link) {
-      if (readouts_[context_.config.readout_of(link)].is_out) {
-        unreachable_.add({link, link + 1});
-      }
+    unreachable_ = links_of([](const ReadoutState& readout) { return readout.is_out; });
+  }
+  if (silences_changed) {
+    RangeSet<LinkId> links =
+        links_of([](const ReadoutState& readout) { return readout.silent_since.has_value(); });
+    silent_links_ = links.empty() ? nullptr : std::make_shared<const RangeSet<LinkId>>(std::move(links));
+  }
+}
+
+RangeSet<LinkId> ReadoutWatch::links_of(absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const {
+  RangeSet<LinkId> links;
+  for (LinkId link; link.value < context_.config.detector.links(); ++link) {
+    if (is_wanted(readouts_[context_.config.readout_of(link)])) {
+      links.add({link, link + 1});
     }
   }
+  return links;
 }
 
 void ReadoutWatch::review_cut_off(uint32_t readout, Instant now) {

@@ -27,6 +27,8 @@ class ReadoutWatch {
   ModuleWatch& modules() { return modules_; }
   /// The links of nodes that have been silent for so long that records no longer wait for them.
   const RangeSet<LinkId>& unreachable() const { return unreachable_; }
+  /// The links of the silent nodes, or null. It is the same object for as long as they are the same.
+  const SharedLinks& silent_links() const { return silent_links_; }
   std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }
   /// The nodes that answer the leader, but that no builder reaches.
   std::vector<uint32_t> cut_off() const;
@@ -49,6 +51,7 @@ class ReadoutWatch {
   void take_turns(Duration elapsed);
   void restart_silences(Instant now);
   void review_silences(Instant now);
+  RangeSet<LinkId> links_of(absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const;
   void review_cut_off(uint32_t readout, Instant now);
   bool was_out_before(uint32_t readout, Instant now) const;
 
@@ -63,6 +66,7 @@ class ReadoutWatch {
   DetectorClock clock_;
   ModuleWatch modules_;
   RangeSet<LinkId> unreachable_;
+  SharedLinks silent_links_;
   bool awaits_clocks_ = true;
   Instant last_review_;
   Instant alone_at_;  ///< When it last heard from no builder.

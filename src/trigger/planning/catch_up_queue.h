@@ -27,7 +27,8 @@ class CatchUpQueue {
     ++size_;
   }
 
-  Instant next_due() const { return size_ == 0 ? never : due_of(groups_[first_due()]); }
+  bool empty() const { return size_ == 0; }
+  Instant next_due() const { return empty() ? never : due_of(groups_[first_due()]); }
 
   /// Passes the item that has been due for longest, if any is, to `work`, which returns its cost.
   template <class Work>
@@ -37,15 +38,16 @@ class CatchUpQueue {
     }
     Group& group = groups_[first_due()];
     --size_;
-    group.left_at = std::max(due_of(group), now - most_credit);
+    group.left_at = group.was_empty ? std::max(due_of(group), now - most_credit) : due_of(group);
     auto entry = group.items.extract(group.items.begin());
     group.end = entry.key();
     group.cost = work(std::move(entry.mapped()));
+    group.was_empty = group.items.empty();
     return true;
   }
 
  private:
-  /// A caller that comes this late loses none of the pace.
+  /// How much of a time without items may be made up for, since they come several at once.
   static constexpr Duration most_credit = 25ms;
 
   struct Group {
@@ -54,6 +56,7 @@ class CatchUpQueue {
     Instant left_at;
     SampleIndex end;
     Duration cost{};
+    bool was_empty = true;  ///< Once it had left.
   };
 
   size_t first_due() const {

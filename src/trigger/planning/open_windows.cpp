@@ -24,14 +24,21 @@ const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigg
   const SampleRange samples = trigger.samples;
   const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
   const bool is_wide = trigger.modules.size() > few_modules;
-  const Key key{
-      module, job_class, run_of(trigger.id), is_wide, trigger.held.count(), samples.end.value >> bits, bits};
+  const Key key{module,
+                job_class,
+                run_of(trigger.id),
+                is_wide,
+                trigger.held.count(),
+                trigger.only,
+                samples.end.value >> bits,
+                bits};
   std::shared_ptr<SharedWindow>& window = joinable_[key];
   if (window == nullptr) {
     window = std::make_shared<SharedWindow>();
     window->is_shared_window = true;
     window->samples = {samples.begin, samples.begin};
     window->modules = {module};
+    window->only = trigger.only;
     window->unfinished = 1;
     window->most_shared_jobs = most_jobs_ / (is_wide ? detector_.modules : few_modules);
     closing_.emplace(now + detector_.sample_period * (samples.size() / parts), std::pair(key, window));
@@ -44,6 +51,7 @@ std::shared_ptr<SharedWindow> OpenWindows::close_next() {
   if (const auto found = joinable_.find(key); found != joinable_.end() && found->second == window) {
     joinable_.erase(found);
   }
+  window->is_closed = true;
   return std::move(window);
 }
 

@@ -35,9 +35,9 @@ class OpenWindows {
   std::shared_ptr<SharedWindow> close_next();
 
  private:
-  /// The module, the class, the run, whether the triggers have many modules, Wish::held, and the window's end
-  /// in units of 2^N samples, with that N.
-  using Key = std::tuple<ModuleId, JobClass, RunNumber, bool, uint16_t, int64_t, int>;
+  /// The module, the class, the run, whether the triggers have many modules, Wish::held, Wish::only, and the
+  /// window's end in units of 2^N samples, with that N.
+  using Key = std::tuple<ModuleId, JobClass, RunNumber, bool, uint16_t, SharedLinks, int64_t, int>;
 
   Geometry detector_;
   size_t most_jobs_;

@@ -25,6 +25,8 @@ constexpr uint64_t work_per_pack = 8;
 /// What a unit of a Budget costs in a CatchUpQueue. It leaves nearly all of the leader's time to new
 /// triggers.
 constexpr Duration catch_up_time = 2us;
+/// How often the triggers that are held up are tried for an interim record.
+constexpr Duration interim_interval = 100ms;
 /// While records take whole rounds, as after a stall of the builders, wishes get this part of a round on top.
 constexpr int64_t rounds_per_allowance = 4;
 
@@ -41,7 +43,7 @@ bool touches(const Plan& trigger, const std::vector<ModuleId>& modules) {
 }
 
 bool waits_for(const Plan& trigger, const Task& task) {
-  return task.packs == nullptr || touches(trigger, task.awaited);
+  return task.packs == nullptr || touches(trigger, task.awaited.modules);
 }
 
 std::vector<ModuleId> spoiled_modules(const std::vector<Gap>& gaps, const Geometry& detector) {
@@ -116,7 +118,8 @@ Planner::Planner(const Config& config, Instant now)
       shares_(detector_, now),
       open_(groups_.size()),
       open_windows_(detector_, long_trigger_factor * most_shared_jobs_),
-      late_notices_(detector_, groups_.size()) {
+      late_notices_(detector_, groups_.size()),
+      interim_queue_(detector_, 1) {
   for (const JobClass job_class : all_classes) {
     ranges_[job_class].resize(detector_.modules);
   }
@@ -147,7 +150,7 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   shares_.review(now_);
   plan_wishes(input.wishes);
   seal_due_jobs(input.has_room);
-  catch_up();
+  catch_up(input.silent);
   output.module_classes = shares_.classes();
   output.is_behind = !unplanned_.empty() || !extensions_.empty();
   output.due = budget_.is_spent() || !to_notify_.empty()
@@ -182,7 +185,8 @@ void Planner::plan(Wish wish) {
     stripe_bytes_ = std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes);
   } else {
     // Triggers that were held back would cut the normal jobs short.
-    const JobClass usual = trigger.held > deadline_slack ? JobClass::bulk : JobClass::normal;
+    const JobClass usual =
+        trigger.held > deadline_slack || trigger.only != nullptr ? JobClass::bulk : JobClass::normal;
     trigger.job_class = trigger.has_share ? JobClass::reserved : usual;
     stripe_bytes_.reset();
   }
@@ -203,6 +207,9 @@ void Planner::join_windows(Plan& trigger) {
     const JobClass job_class = shares_.class_of(module, trigger.job_class);
     depend_on_window(trigger, open_windows_.find_or_open(trigger, module, job_class, now_));
     SharedWindow& window = *trigger.windows.back();
+    if (window.is_held_up) {
+      note_held_up(trigger);
+    }
     window.job_class = trigger.job_class;
     window.held = trigger.held;
     const SampleRange had = window.samples;
@@ -250,7 +257,8 @@ bool Planner::can_share(const Task& task, const Plan& trigger, JobClass job_clas
   const size_t most_jobs = trigger.is_shared_window
                                ? static_cast<const SharedWindow&>(trigger).most_shared_jobs
                                : most_shared_jobs_;
-  if (task.run != run_of(trigger.id) || trigger.tasks.size() >= most_jobs || touches(trigger, task.spoiled)) {
+  if (task.run != run_of(trigger.id) || task.only != trigger.only || trigger.tasks.size() >= most_jobs ||
+      touches(trigger, task.spoiled)) {
     return false;
   }
   return !waits_for(trigger, task) || ((task.packs != nullptr || task.job_class <= job_class) &&
@@ -276,7 +284,7 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
   OpenJob& open = open_[group][job_class];
   const uint64_t bytes = detector_.module_bytes(range);
   if (open.task && (open.bytes + bytes > open.most_bytes || open.fragments > job_fragments ||
-                    open.task->run != run_of(trigger.id) ||
+                    open.task->run != run_of(trigger.id) || open.task->only != trigger.only ||
                     std::chrono::abs(Duration{open.task->held} - trigger.held) > deadline_slack)) {
     seal(group, job_class);
   }
@@ -285,7 +293,8 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
                                             .job_class = job_class,
                                             .group = group,
                                             .created = now_,
-                                            .held = trigger.held});
+                                            .held = trigger.held,
+                                            .only = trigger.only});
     open.most_bytes = stripe_bytes_ ? most_job_bytes(groups_[group], *stripe_bytes_) : gathered_bytes_[group];
     coverage_.add_task(open.task);
     open.task->dependants.reserve(open.last_dependants);
@@ -306,7 +315,7 @@ const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId modu
   return open.task;
 }
 
-void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const {
+void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) {
   if (std::exchange(task->last_plan, plans_) == plans_) {
     return;
   }
@@ -315,6 +324,9 @@ void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const 
     ++trigger.unfinished;
     task->dependants.push_back(&trigger);
     task->last_trigger = std::max(task->last_trigger, trigger.id);
+    if (task->packs != nullptr) {
+      note_held_up(trigger);
+    }
   }
 }
 
@@ -322,6 +334,9 @@ void Planner::seal(uint32_t group, JobClass job_class) {
   OpenJob& open = open_[group][job_class];
   budget_.spend_on_trigger(groups_[group].modules.size() / 8);
   Job job{.run = open.task->run, .last_trigger = open.task->last_trigger, .job_class = job_class};
+  if (open.task->only != nullptr) {
+    job.only = *open.task->only;
+  }
   for (const ModuleId module : groups_[group].modules) {
     if (std::vector<SampleRange>& ranges = ranges_[job_class][module.value]; !ranges.empty()) {
       job.wanted.push_back({module, ranges});
@@ -365,7 +380,7 @@ void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
 
 void Planner::on_progress(Progress& progress) {
   const std::shared_ptr<Task> task = sealed_.at(progress.task);
-  const bool is_retry = task->packs != nullptr;
+  const bool is_retry = task->packs != nullptr || task->only != nullptr;
   if (task->packs != nullptr) {
     progress.packs.insert(progress.packs.end(), task->packs->begin(), task->packs->end());
   }
@@ -376,7 +391,7 @@ void Planner::on_progress(Progress& progress) {
     task->spoiled = spoiled_modules(task->gaps, detector_);
   }
   task->awaited = std::move(progress.awaited);
-  const bool is_finished = task->awaited.empty();
+  const bool is_finished = task->awaited.modules.empty();
   Notice notice{std::exchange(task->dependants, {}), is_finished ? nullptr : task};
   if (is_retry) {
     late_notices_.add(task->group, task->end, std::move(notice));
@@ -398,6 +413,7 @@ void Planner::notify_dependants() {
         if (Plan& plan = *plans[notified_]; task != nullptr && waits_for(plan, *task)) {
           budget_.spend(plan.modules.size());
           task->dependants.push_back(&plan);
+          note_held_up(plan);
         } else {
           count_down(plan);
         }
@@ -414,7 +430,7 @@ void Planner::notify_dependants() {
   }
 }
 
-void Planner::catch_up() {
+void Planner::catch_up(const SharedLinks& silent) {
   const auto notify = [this](Notice notice) {
     const int64_t before = budget_.left();
     to_notify_.push_back(std::move(notice));
@@ -423,6 +439,64 @@ void Planner::catch_up() {
   };
   while (!budget_.is_spent() && late_notices_.take_due(now_, notify)) {
   }
+  // A window that has an extension left lacks tasks.
+  if (silent == nullptr || !extensions_.empty()) {
+    return;
+  }
+  if (interim_queue_.empty() && now_ >= interim_queued_at_ + interim_interval) {
+    interim_queued_at_ = now_;
+    for (const auto& [id, trigger] : held_up_) {
+      interim_queue_.add(0, trigger->samples.end, id);
+    }
+  }
+  const auto attempt = [&](TriggerId id) {
+    const int64_t before = budget_.left();
+    try_interim(id, silent);
+    return catch_up_time * (before - budget_.left());
+  };
+  while (!budget_.is_spent() && interim_queue_.take_due(now_, attempt)) {
+  }
+}
+
+void Planner::note_held_up(Plan& plan) {
+  if (plan.only != nullptr || std::exchange(plan.is_held_up, true)) {
+    return;
+  }
+  if (!plan.is_shared_window) {
+    held_up_[plan.id] = &plan;
+    return;
+  }
+  for (Plan* trigger : static_cast<SharedWindow&>(plan).dependants) {
+    note_held_up(*trigger);
+  }
+}
+
+bool Planner::has_all_but(const Plan& plan, const RangeSet<LinkId>& links) {
+  budget_.spend(1 + plan.tasks.size());
+  return std::ranges::all_of(plan.tasks, [&](const std::shared_ptr<Task>& task) {
+    return !waits_for(plan, *task) || (task->packs != nullptr && (task->awaited.links - links).empty());
+  });
+}
+
+void Planner::try_interim(TriggerId id, const SharedLinks& silent) {
+  const auto found = held_up_.find(id);
+  if (found == held_up_.end() || !has_all_but(*found->second, *silent)) {
+    return;
+  }
+  for (const std::shared_ptr<SharedWindow>& window : found->second->windows) {
+    if (window->unfinished > 0 && window->listed_but != silent) {
+      if (!window->is_closed || !has_all_but(*window, *silent)) {
+        return;
+      }
+      list_packs(*window);
+      window->listed_but = silent;
+    }
+  }
+  PlanningOutput::Record& record = add_record(*found->second);
+  record.awaited = silent;
+  std::erase_if(record.missing,
+                [&](const Gap& gap) { return gap.range.empty() || silent->contains(gap.link); });
+  held_up_.erase(found);
 }
 
 void Planner::count_down(Plan& plan) {
@@ -438,8 +512,10 @@ void Planner::count_down(Plan& plan) {
   }
 }
 
-void Planner::finish(SharedWindow& window) {
+void Planner::list_packs(SharedWindow& window) {
   ++plans_;
+  window.pack_ends.clear();
+  window.missing.clear();
   std::vector<const Task*> tasks;
   for (const std::shared_ptr<Task>& task : window.tasks) {
     if (std::exchange(task->last_plan, plans_) != plans_) {
@@ -461,15 +537,18 @@ void Planner::finish(SharedWindow& window) {
   budget_.spend(window.tasks.size() + packs.size() + window.missing.size());
   merge_gaps(window.missing);
   window.packs = std::make_shared<const std::vector<PackRef>>(std::move(packs));
+}
+
+void Planner::finish(SharedWindow& window) {
+  list_packs(window);
   window.tasks = {};
   to_notify_.push_back({std::exchange(window.dependants, {})});
 }
 
 /// A record names a job with several packs as one list, so its size does not grow with the hosts of a group.
-void Planner::conclude(Plan& trigger) {
+PlanningOutput::Record& Planner::add_record(const Plan& trigger) {
   PlanningOutput::Record record{trigger.id};
   for (const std::shared_ptr<Task>& task : trigger.tasks) {
-    PLUCK_CHECK(!waits_for(trigger, *task));
     const std::vector<PackRef>& packs = *task->packs;
     if (packs.size() == 1) {
       if (std::exchange(task->last_round, round_) != round_) {
@@ -497,7 +576,17 @@ void Planner::conclude(Plan& trigger) {
     }
   }
   budget_.spend_on_trigger(record.packs.size() + record.lists.size() + record.missing.size());
-  output_->records.push_back(std::move(record));
+  return output_->records.emplace_back(std::move(record));
+}
+
+void Planner::conclude(Plan& trigger) {
+  for (const std::shared_ptr<Task>& task : trigger.tasks) {
+    PLUCK_CHECK(!waits_for(trigger, *task));
+  }
+  add_record(trigger);
+  if (trigger.is_held_up) {
+    held_up_.erase(trigger.id);
+  }
   trigger.tasks.clear();
   trigger.windows = SharedWindows();
   unfinished_.erase(trigger);

@@ -27,6 +27,9 @@ namespace pluck {
 ///
 /// A long trigger is not cut up itself. On each module it joins a SharedWindow, and only what it adds to that
 /// is.
+///
+/// A trigger that lacks only the links of silent nodes gets an interim record. Those, and the records of
+/// triggers that waited for a retry, are made at a pace.
 class Planner {
  public:
   Planner(const Config& config, Instant now);
@@ -66,14 +69,19 @@ class Planner {
   /// Returns the task that will fetch the range.
   const std::shared_ptr<Task>& request(const Plan& trigger, ModuleId module, SampleRange range,
                                        JobClass job_class);
-  void depend_on(Plan& trigger, const std::shared_ptr<Task>& task) const;
+  void depend_on(Plan& trigger, const std::shared_ptr<Task>& task);
   void seal(uint32_t group, JobClass job_class);
   void seal_due_jobs(std::span<const ByClass<bool>> has_room);
   void on_progress(Progress& progress);
   void notify_dependants();
-  void catch_up();
+  void catch_up(const SharedLinks& silent);
+  void note_held_up(Plan& plan);
+  void try_interim(TriggerId id, const SharedLinks& silent);
+  bool has_all_but(const Plan& plan, const RangeSet<LinkId>& links);
   void count_down(Plan& plan);
+  void list_packs(SharedWindow& window);
   void finish(SharedWindow& window);
+  PlanningOutput::Record& add_record(const Plan& trigger);
   void conclude(Plan& trigger);
 
   Geometry detector_;
@@ -102,8 +110,11 @@ class Planner {
   std::deque<Wish> unplanned_;
   std::deque<Extension> extensions_;  ///< Of one trigger.
   std::deque<Notice> to_notify_;
-  size_t notified_ = 0;                ///< Of the first of those.
-  CatchUpQueue<Notice> late_notices_;  ///< Of retries.
+  size_t notified_ = 0;                        ///< Of the first of those.
+  CatchUpQueue<Notice> late_notices_;          ///< Of retries.
+  absl::btree_map<TriggerId, Plan*> held_up_;  ///< Until they have an interim record, or the final one.
+  CatchUpQueue<TriggerId> interim_queue_;      ///< Those that are to be tried for one.
+  Instant interim_queued_at_;
 
   // The round in hand.
   uint64_t round_ = 0;

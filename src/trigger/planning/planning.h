@@ -6,6 +6,7 @@
 #include "core/heap.h"
 #include "format/builder_messages.h"
 #include "trigger/budget.h"
+#include "trigger/interim_record.h"
 #include "trigger/record_packs.h"
 
 namespace pluck {
@@ -18,6 +19,8 @@ struct Wish {
   bool has_share = false;
   /// For how long a slow clock has held it back, in tenths of a second. It is overdue that much sooner.
   std::chrono::duration<uint16_t, std::deci> held{};
+  /// Unless it is null, only these links are wanted. An earlier leader's interim record has the others.
+  SharedLinks only;
 
   uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
 };
@@ -37,12 +40,18 @@ struct Order {
   SampleIndex end;           ///< That of its task.
 };
 
+/// The links that a task still lacks.
+struct Awaited {
+  std::vector<ModuleId> modules;  ///< Ascending.
+  RangeSet<LinkId> links;
+};
+
 /// What one job has added to its task.
 struct Progress {
   TaskNumber task;
   std::vector<PackRef> packs;
   std::vector<Gap> gaps;
-  std::vector<ModuleId> awaited;    ///< The modules that still lack a link, ascending.
+  Awaited awaited;
   std::vector<ModuleRanges> spent;  ///< Only here to be freed by the thread that allocated them.
 };
 
@@ -53,6 +62,7 @@ struct PlanningInput {
   std::vector<int64_t> refused_samples;
   /// From here on nothing is shared with what was planned before.
   bool forget = false;
+  SharedLinks silent;  ///< As in ReadoutWatch.
   std::vector<Progress> progress;
   std::vector<Wish> wishes;
   /// What does not fit it is left to later rounds.
@@ -66,6 +76,8 @@ struct PlanningOutput {
     absl::InlinedVector<uint32_t, 4> packs;  ///< Places in PlanningOutput::packs.
     std::vector<Gap> missing;
     std::vector<ListedPacks> lists;
+    SharedLinks
+        awaited;  ///< Unless it is null, this is an interim record, which says nothing of these links.
   };
 
   std::vector<Order> orders;

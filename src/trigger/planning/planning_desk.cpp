@@ -29,11 +29,17 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       loaded_until_(last_round_),
       module_classes_(detector_.modules, JobClass::normal) {}
 
-void PlanningDesk::plan(const Trigger& trigger, Instant now) {
+void PlanningDesk::plan(const Trigger& trigger, SharedLinks only, Instant now) {
   input_since_ = std::min(input_since_, now);
   Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules,
                                           trigger.share > 0 || trigger.overtakes);
   wish.held = std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
+  if (only != nullptr) {
+    const auto done = std::ranges::remove_if(
+        wish.modules, [&](ModuleId module) { return !only->overlaps(detector_.links_of(module)); });
+    wish.modules.erase(done.begin(), done.end());
+    wish.only = std::move(only);
+  }
   input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
   if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent()) {
     start_round(world_.now())();
@@ -58,7 +64,8 @@ bool PlanningDesk::is_full() const {
   return is_behind_ || input_.wishes.size() > most_waiting_wishes;
 }
 
-Instant PlanningDesk::step() {
+Instant PlanningDesk::step(const SharedLinks& silent) {
+  silent_ = silent;
   finish_round_if_done();
   if (const Instant now = world_.now(); now >= next_round()) {
     if (input_.wishes.size() >= least_offloaded_wishes || is_behind_) {
@@ -91,6 +98,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
       input_.has_room[group][job_class] = dispatcher_.has_room(group, job_class);
     }
   }
+  input_.silent = silent_;
   input_.budget = Budget(work_per_round);
   std::swap(input_, work_->input);
   input_.forget = false;
@@ -124,7 +132,7 @@ void PlanningDesk::finish_round_if_done() {
     for (const uint32_t place : record.packs) {
       packs.push_back(&output.packs[place]);
     }
-    on_record_(record.id, {packs, record.lists}, std::move(record.missing));
+    on_record_(record.id, {packs, record.lists}, std::move(record.missing), record.awaited);
   }
   if (round_input_since_ != never) {
     round_times_.add(world_.now() - round_input_since_);

@@ -15,20 +15,23 @@ namespace pluck {
 /// passes on what comes of it. Under load the rounds run on a thread of their own.
 class PlanningDesk {
  public:
-  /// Every sample of the trigger is in one of the packs, or in `missing`.
-  using OnRecord = std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing)>;
+  /// Every sample of the trigger is in one of the packs, or in `missing`, but for those of the `awaited`
+  /// links. That is null in its final record.
+  using OnRecord =
+      std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited)>;
 
   /// `budget` is that of the loop that calls plan().
   PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, OnRecord on_record);
 
-  /// `on_record` is called for it, now or later.
-  void plan(const Trigger& trigger, Instant now);
+  /// `on_record` is called for it, now or later. `only` is as in Wish.
+  void plan(const Trigger& trigger, SharedLinks only, Instant now);
   void on_progress(Progress progress);
   /// Keeps a module over its share while its triggers are refused for that.
   void note_refused(const ModuleList& modules, SampleRange samples);
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
-  Instant step();
+  /// `silent` is as in ReadoutWatch.
+  Instant step(const SharedLinks& silent);
 
   /// Whether the planner is behind, so that new triggers should wait where admission sees them.
   bool is_full() const;
@@ -57,6 +60,7 @@ class PlanningDesk {
   OnRecord on_record_;
   std::shared_ptr<Work> work_;
   PlanningInput input_;
+  SharedLinks silent_;
   uint64_t input_bytes_ = 0;
   Instant input_since_ = never;
   Instant round_input_since_ = never;

@@ -67,7 +67,7 @@ uint64_t Retries::missing_bytes(const Order& order) const {
   return bytes;
 }
 
-std::vector<ModuleId> Retries::add(Order order) {
+Awaited Retries::add(Order order) {
   order.bytes = missing_bytes(order);
   Job& job = order.job;
   job.only = std::exchange(order.missing, {});
@@ -75,9 +75,9 @@ std::vector<ModuleId> Retries::add(Order order) {
     return !job.only.overlaps(detector_.links_of(wanted.module));
   });
   PLUCK_CHECK(!job.wanted.empty());
-  std::vector<ModuleId> modules;
+  Awaited awaited{.links = job.only};
   for (const ModuleRanges& wanted : job.wanted) {
-    modules.push_back(wanted.module);
+    awaited.modules.push_back(wanted.module);
     by_module_[wanted.module].emplace(needed(job, wanted), order.task);
   }
   if (job.overdue.empty()) {
@@ -85,7 +85,7 @@ std::vector<ModuleId> Retries::add(Order order) {
   }
   const TaskNumber task = order.task;
   orders_.emplace(task, std::move(order));
-  return modules;
+  return awaited;
 }
 
 std::optional<Order> Retries::take_due(Instant now) {

@@ -27,8 +27,8 @@ class Retries {
   void note_deferred(Order& order, const RangeSet<LinkId>& deferred);
   uint64_t missing_bytes(const Order& order) const;
 
-  /// Cuts the job down to Order::missing and keeps it. Returns the modules of those links, ascending.
-  std::vector<ModuleId> add(Order order);
+  /// Cuts the job down to Order::missing and keeps it.
+  Awaited add(Order order);
   /// A job of which some module is worth trying again.
   std::optional<Order> take_due(Instant now);
 

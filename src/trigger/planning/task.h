@@ -19,6 +19,7 @@ using SharedWindows = std::vector<std::shared_ptr<SharedWindow>>;
 struct Plan : Wish {
   uint32_t unfinished = 0;  ///< How many things it waits for.
   bool is_shared_window = false;
+  bool is_held_up = false;                ///< Whether it has had to wait for a retry.
   JobClass job_class = JobClass::normal;  ///< Its class, on modules that are within their share.
   Tasks tasks;
   SharedWindows windows;
@@ -29,8 +30,10 @@ struct Plan : Wish {
 struct SharedWindow : Plan {
   size_t most_shared_jobs = 0;
   std::vector<Plan*> dependants;  ///< Until it is finished.
+  bool is_closed = false;
 
-  // Once it is finished.
+  // Once it is finished, or has all but the links `listed_but`.
+  SharedLinks listed_but;
   PackList packs;  ///< By descending Task::end, so that a window that begins later needs only the first.
   std::vector<SampleIndex> pack_ends;
   std::vector<Gap> missing;  ///< Merged.
@@ -46,12 +49,13 @@ struct Task {
   SampleIndex end;  ///< Of its latest range.
   Instant created;
   decltype(Wish::held) held{};    ///< That of its triggers, more or less.
+  SharedLinks only;               ///< That of its triggers.
   uint32_t serial = 0;            ///< Its name in the Coverage.
   std::vector<Plan*> dependants;  ///< Those that wait for it.
 
-  PackList packs;                 ///< Null until the first report.
-  std::vector<Gap> gaps;          ///< Merged.
-  std::vector<ModuleId> awaited;  ///< As in Progress.
+  PackList packs;         ///< Null until the first report.
+  std::vector<Gap> gaps;  ///< Merged.
+  Awaited awaited;
   /// Modules that a later trigger must fetch again, because they have a gap that may not last. Ascending.
   std::vector<ModuleId> spoiled;
 

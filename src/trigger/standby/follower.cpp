@@ -29,6 +29,7 @@ void Ledger::give_up(TriggerRange triggers) {
     const TriggerId id = next->id;
     keys.give_up(next->decision);
     unsaved.erase(id);
+    interim.erase(id);
     next = unsaved.after(id);
   }
 }
@@ -139,10 +140,16 @@ Result<> Follower::apply(const Page& page) {
     trigger.share = share_of(accepted.decision.type, config_);
     ledger_.keys.add(trigger.decision, trigger.id, fingerprint_of(accepted.decision));
   }
+  for (auto& [trigger, record] : interim_records_of(*body, last_awaited_)) {
+    if (ledger_.unsaved.find(trigger) != nullptr) {
+      ledger_.interim[trigger] = std::move(record);
+    }
+  }
   for (const Saved& saved : body->saved) {
     if (const Trigger* trigger = ledger_.unsaved.find(saved.trigger)) {
       ledger_.keys.mark_saved(trigger->decision, saved.missing.empty());
       ledger_.unsaved.erase(saved.trigger);
+      ledger_.interim.erase(saved.trigger);
     }
   }
   ledger_.keys.forget(page.header.written_at, retention_);

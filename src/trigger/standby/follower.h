@@ -5,6 +5,7 @@
 
 #include "log/log_scan.h"
 #include "trigger/intake/key_index.h"
+#include "trigger/interim_record.h"
 #include "trigger/trigger_table.h"
 
 namespace pluck {
@@ -19,7 +20,8 @@ struct Ledger {
   std::optional<Configured> configured;  ///< The latest, unless that is lost.
   PageNumber configured_page;
   KeyIndex keys;
-  TriggerTable unsaved;  ///< With what the log says of them.
+  TriggerTable unsaved;    ///< With what the log says of them.
+  InterimRecords interim;  ///< Of some of those.
 
   /// Drops the unsaved triggers among these, whose records may be lost. They get none, so that none gets a
   /// second (T2), and a retry of one ends in `unknown`.
@@ -64,6 +66,7 @@ class Follower {
   /// In a fresh ledger, earlier pages are read only for the run's settings.
   PageNumber first_page_;
   bool follows_hole_ = false;
+  SharedLinks last_awaited_;
   std::unique_ptr<LogScan> scan_;
   std::optional<Error> error_;
 };

@@ -7,32 +7,35 @@ namespace {
 using testing::Each;
 using testing::Field;
 
-constexpr uint32_t hosts = 6;
 constexpr Duration outage = 5s;
 
-/// Striped, the even modules have a link on each of the first three hosts, and the odd ones on the others.
-Config folded_config() {
-  Config config = small_config({.readouts = hosts, .builders = hosts, .storage = hosts});
-  config.detector.links_per_module = 3;
-  config.layout = LinkLayout::striped;
-  for (Node& node : config.nodes) {
-    if (node.role == Role::builder || node.role == Role::storage) {
-      node.host = config.nodes_of(Role::readout)[node.index].host;
-    }
-  }
+/// Its hold has room for a quarter of the buffer.
+Config short_hold_config() {
+  Config config = folded_config();
+  config.buffer = 4s;
+  config.hold = 1s;
   return config;
 }
 
 /// Traffic on a module that has a link on the first host, and on one that has none.
 class Stream {
  public:
+  struct Windows {
+    Duration every = 20ms;
+    Duration length = 1ms;
+  };
+  /// Each is half of a module's frames. Long windows are planned in another way.
+  static constexpr Windows many_short{20ms, 4ms};
+  static constexpr Windows few_long{100ms, 45ms};
+
   explicit Stream(Trial& trial) : trial_(trial) {}
+  Stream(Trial& trial, Windows windows) : trial_(trial), windows_(windows) {}
 
   void play(Duration length) {
-    for (; length > 0s; length -= 20ms) {
+    for (; length > 0s; length -= windows_.every) {
       touching_.push_back(submit(0));
       bystanders_.push_back(submit(1));
-      trial_.run_for(20ms);
+      trial_.run_for(windows_.every);
     }
   }
   void lose_the_host(Duration length = outage) {
@@ -51,6 +54,7 @@ class Stream {
     }
     EXPECT_THAT(bystanders_, Each(Field(&Attempt::complete, true)));
   }
+  const std::vector<const Attempt*>& touching() const { return touching_; }
   /// The wait that this part of the bystanders do not exceed.
   Duration bystanders_wait(double part) const {
     std::vector<Duration> waits;
@@ -65,11 +69,12 @@ class Stream {
   const Attempt* submit(uint32_t module) {
     return &trial_.submit({.key = fmt::format("m{}-{}", module, bystanders_.size()),
                            .t = trial_.loop.clock(),
-                           .before = 1ms,
+                           .before = windows_.length,
                            .selector = ListedModules{{ModuleId{module}}}});
   }
 
   Trial& trial_;
+  Windows windows_;
   std::vector<const Attempt*> touching_;
   std::vector<const Attempt*> bystanders_;
 };
@@ -98,8 +103,8 @@ TEST_P(Scenario, TheOtherHostsOfAGroupAreFetchedWhileOneIsDead) {
 TEST_P(Scenario, AnotherGroupsBuilderStandsInForOneThatIsCutFromItsNode) {
   Config config = folded_config();
   config.detector.links_per_module = 1;
-  config.detector.modules = hosts;
-  config.selection.weights.resize(hosts, 1);
+  config.detector.modules = config.nodes_of(Role::readout).size();
+  config.selection.weights.resize(config.detector.modules, 1);
   Trial& trial = begin(config);
   trial.faults.cut(trial.node(Role::builder, 0).id, trial.node(Role::readout, 0).id, 20s);
   const Attempt& attempt = trial.submit(decision(module(0)));
@@ -140,6 +145,102 @@ TEST_P(Scenario, ARunIsRolledWhileAHostIsDead) {
   stream.expect_all_saved();
   EXPECT_EQ(trial.answers.open_commands(), 0);
   EXPECT_LT(stream.bystanders_wait(1), 2s);
+}
+
+/// Their hosts go on.
+void crash_all(Trial& trial, Role role, Duration length) {
+  for (const Node& node : trial.config.nodes_of(role)) {
+    trial.faults.crash(node, length);
+  }
+}
+
+/// The seeds take turns.
+Stream::Windows half_of_the_samples(uint64_t seed) {
+  return seed % 2 == 0 ? Stream::many_short : Stream::few_long;
+}
+
+TEST_P(Scenario, AModuleThatIsHalfWantedIsNotBusyWhenOneOfItsHostsDies) {
+  Stream stream(begin(short_hold_config()), half_of_the_samples(GetParam()));
+  stream.play(500ms);
+  stream.lose_the_host(7s);
+  stream.play(6s);
+  stream.expect_all_saved();
+}
+
+TEST_P(Scenario, NorIsItBusyAfterATakeoverAndARoll) {
+  Trial& trial = begin(short_hold_config());
+  Stream stream(trial, half_of_the_samples(GetParam()));
+  stream.lose_the_host(9s);
+  stream.play(2800ms);
+  trial.command(RollRun{RunNumber{2}});
+  stream.play(200ms);
+  trial.run_for(400ms);
+  trial.faults.crash(trial.leader(), 2s);
+  trial.await("a takeover", [&, epoch = trial.office().epoch] { return trial.office().epoch > epoch; });
+  stream.play(4s);
+  stream.expect_all_saved();
+}
+
+TEST_P(Scenario, ANewLeaderTakesWhatHasLeftTheOtherHostsFromInterimRecords) {
+  Trial& trial = begin(short_hold_config());
+  Stream stream(trial, half_of_the_samples(GetParam()));
+  stream.lose_the_host(20s);
+  stream.play(1500ms);
+  trial.command(RollRun{RunNumber{2}});
+  stream.play(1500ms);
+  trial.run_for(300ms);
+  knock_out_all(Role::trigger, trial.config.ring_length() + 1s);
+  stream.expect_all_saved();
+}
+
+TEST_P(Scenario, AnInterimRecordKeepsItsGapsAndItsTriggerGetsTheLinksThatComeBack) {
+  Trial& trial = begin(short_hold_config());
+  const LinkId excluded{1};
+  carry_out(SetExcluded{{excluded, excluded + 1}, true});
+  trial.faults.crash(trial.node(Role::readout, 0), 3s);
+  const Attempt& attempt = trial.submit(decision(module(0), 0s, half_of_the_samples(GetParam()).length));
+  trial.run_for(1500ms);
+  carry_out(SetExcluded{{excluded, excluded + 1}, false});
+  trial.faults.crash(trial.leader(), 2s);
+  EXPECT_THAT(gaps_of(attempt), testing::ElementsAre(Field(&Gap::link, excluded)));
+}
+
+TEST_P(Scenario, ClaimsStayUntilTheInterimRecordIsCommitted) {
+  Trial& trial = begin(short_hold_config());
+  Stream stream(trial);
+  stream.lose_the_host(20s);
+  stream.play(500ms);
+  trial.run_for(200ms);
+  trial.faults.stop_etcd(2s);
+  trial.run_for(1500ms);
+  crash_all(trial, Role::trigger, trial.config.ring_length());
+  stream.expect_all_saved();
+}
+
+TEST_P(Scenario, ANodeThatIsBackKeepsItsLinksOfInterimRecords) {
+  Trial& trial = begin(short_hold_config());
+  Stream stream(trial);
+  trial.faults.crash(trial.node(Role::readout, 0), 1800ms);
+  stream.play(800ms);
+  trial.run_for(800ms);
+  crash_all(trial, Role::builder, trial.config.ring_length() + 1s);
+  stream.expect_all_saved();
+  EXPECT_THAT(stream.touching(), Each(Field(&Attempt::complete, true)));
+}
+
+TEST_P(Scenario, ANodeThatIsBackAndCannotKeepItAllIsBusyAndKeepsWhatItHadPromised) {
+  Trial& trial = begin(short_hold_config());
+  const Attempt& promised = accepted(trial.submit(decision(module(0), 3s)));
+  trial.faults.crash(trial.node(Role::readout, 0), 3300ms);
+  Stream stream(trial, Stream::many_short);
+  stream.play(2900ms);
+  crash_all(trial, Role::builder, trial.config.ring_length() + 2s);
+  trial.run_for(1200ms);
+  EXPECT_EQ(answered(trial.submit(decision(module(0)))).refusal, RefusalReason::busy);
+  EXPECT_EQ(answered(trial.submit(decision(module(2)))).refusal, RefusalReason::busy);
+  EXPECT_TRUE(accepted(trial.submit(decision(module(1)))).trigger.has_value());
+  EXPECT_FALSE(stream.touching().back()->trigger.has_value());
+  EXPECT_EQ(answered(promised).complete, true);
 }
 
 }  // namespace

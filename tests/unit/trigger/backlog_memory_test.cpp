@@ -92,7 +92,7 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
       input.progress.push_back({task});
     }
     for (const Order& order : output.orders) {
-      input.progress.push_back({.task = order.task, .awaited = {ModuleId{0}}});
+      input.progress.push_back({.task = order.task, .awaited = {.modules = {ModuleId{0}}}});
       deferred.push_back(order.task);
     }
   }

@@ -25,10 +25,29 @@ class PlannerTest : public testing::Test {
     return last_;
   }
   void report(const Order& order, size_t packs, std::vector<ModuleId> awaited = {}) {
-    Progress& progress = input_.progress.emplace_back(Progress{.task = order.task, .awaited = awaited});
+    Progress& progress = input_.progress.emplace_back(Progress{.task = order.task, .awaited = {awaited}});
     while (progress.packs.size() < packs) {
       progress.packs.push_back({.blob = {.id = {1, ++packs_}, .size = 1}});
     }
+  }
+  /// The job has a pack of one of module 0's links, and lacks the other.
+  void defer(const Order& order, const SharedLinks& link) {
+    report(order, 1, {ModuleId{0}});
+    input_.progress.back().awaited.links = *link;
+  }
+  static SharedLinks link(uint32_t number) {
+    return std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{number}, LinkId{number + 1}}}});
+  }
+  /// The interim records of the next second.
+  std::vector<PlanningOutput::Record> run_while_silent(const SharedLinks& silent) {
+    std::vector<PlanningOutput::Record> records;
+    for (int round = 0; round < 100; ++round) {
+      input_.silent = silent;
+      run();
+      std::ranges::copy_if(output_.records, std::back_inserter(records),
+                           [&](const auto& record) { return record.awaited == silent; });
+    }
+    return records;
   }
   /// Returns the jobs.
   std::vector<Order> run(Duration then = 10ms) {
@@ -161,6 +180,52 @@ TEST_F(PlannerTest, SecondsOfTriggersThatWaitedForANodeGetTheirRecordsAtAPace) {
     records += output_.records.size();
   }
   EXPECT_EQ(records, jobs * triggers_per_job);
+}
+
+TEST_F(PlannerTest, ATriggerGetsOneInterimRecordOnceItLacksOnlySilentLinks) {
+  wish(100us, {ModuleId{0}, ModuleId{1}});
+  const std::vector<Order> orders = run();
+  defer(orders.at(0), link(0));
+  EXPECT_TRUE(run_while_silent(link(0)).empty());
+  report(orders.at(1), 2);
+  EXPECT_TRUE(run_while_silent(link(1)).empty());
+  EXPECT_EQ(run_while_silent(link(0)).size(), 1);
+  report(orders.at(0), 1);
+  run();
+  ASSERT_EQ(output_.records.size(), 1);
+  EXPECT_EQ(output_.records[0].awaited, nullptr);
+}
+
+TEST_F(PlannerTest, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne) {
+  wish(20ms, {ModuleId{0}});
+  wish(20ms, {ModuleId{0}, ModuleId{1}});
+  const std::vector<Order> orders = run();
+  ASSERT_EQ(orders.size(), 2);
+  defer(orders[0], link(0));
+  report(orders[1], 1, {ModuleId{1}});
+  input_.progress.back().awaited.links = *link(2);
+  ASSERT_EQ(run_while_silent(link(0)).size(), 1);
+  defer(orders[0], link(2));
+  const std::vector<PlanningOutput::Record> records = run_while_silent(link(2));
+  ASSERT_EQ(records.size(), 1);
+  EXPECT_EQ(records[0].lists.at(0).count, 2);
+}
+
+TEST_F(PlannerTest, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
+  for (const Duration length : {Duration{100us}, Duration{20ms}}) {
+    wish(length, {ModuleId{0}});
+    input_.wishes.back().only = link(0);
+    // This puts both in one class.
+    input_.wishes.back().held = std::chrono::seconds{1};
+    input_.wishes.push_back(input_.wishes.back());
+    input_.wishes.back().id = ++last_;
+    input_.wishes.back().only = nullptr;
+    std::vector<Order> orders = run();
+    std::ranges::copy(run(2s), std::back_inserter(orders));
+    ASSERT_EQ(orders.size(), 2);
+    EXPECT_EQ(orders[0].job.only, *link(0));
+    EXPECT_TRUE(orders[1].job.only.empty());
+  }
 }
 
 TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) {

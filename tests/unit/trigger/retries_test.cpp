@@ -27,7 +27,7 @@ class RetriesTest : public testing::Test {
   std::vector<ModuleId> defer(int64_t end) {
     Order deferred = order(end);
     retries_.note_deferred(deferred, links(0, 2));
-    return retries_.add(std::move(deferred));
+    return retries_.add(std::move(deferred)).modules;
   }
   /// The first node answers that its first link has got this far.
   void catch_up(int64_t end) {
