@@ -19,6 +19,7 @@ class OpenPack {
     uint64_t size = 0;  ///< Of its samples.
     Range<size_t> pieces;
     bool requested = false;
+    bool foreseen = false;  ///< It will be needed, and is not requested yet.
     std::optional<Result<Bytes>> bytes;
     size_t users = 0;  ///< It stays in memory while there are any.
   };
@@ -47,12 +48,15 @@ class OpenPack {
   bool may_have(ModuleId module) const { return modules_[module.value % modules_.size()]; }
   /// By their beginning, then by link. They include all that overlap the window, and may include others.
   std::span<const Extent> extents_near(ModuleId module, SampleRange window) const;
+  uint32_t blocks() const { return blocks_.size(); }
   Block& block(uint32_t number) { return blocks_[number]; }
   ByteRange range_of(Range<uint32_t> blocks) const {
     return {blocks_[blocks.begin].range.begin, blocks_[blocks.end - 1].range.end};
   }
   /// Each block's samples, or none at all if what was read from their range_of() is damaged.
   std::vector<Bytes> unpack(Range<uint32_t> blocks, ByteView stored) const;
+
+  size_t foreseen_blocks = 0;
 
  private:
   bool add_piece(size_t number, const Geometry& detector);

@@ -24,6 +24,10 @@ class PackCache {
   /// Starts reading the index, unless it is known.
   std::shared_ptr<OpenPack> open(const PackRef& ref);
 
+  /// Says that use() will follow for the block. If that is so for most of a pack, it is fetched in one request
+  /// and kept compressed meanwhile. On many hosts a scan takes a piece from each of hundreds of packs in turn,
+  /// and their samples would not fit.
+  static void foresee(OpenPack& pack, uint32_t number);
   /// Whether it is time to use() more blocks. Asking for many at a time lets neighbours share a request.
   bool runs_low() const;
   /// Whether the blocks in use leave room for another.
@@ -46,6 +50,20 @@ class PackCache {
     std::vector<uint32_t> blocks;
   };
 
+  /// Stored bytes that were read ahead of need. They are checked as each block is unpacked.
+  struct Advance {
+    Range<uint32_t> blocks;
+    std::optional<Result<Bytes>> stored;
+    std::vector<uint32_t> waiting;  ///< Blocks in use, until it has arrived.
+  };
+
+  void read_in_advance(const std::shared_ptr<OpenPack>& pack);
+  /// Returns the blocks that the pack's Advance does not cover.
+  std::vector<uint32_t> take_from_advance(const std::shared_ptr<OpenPack>& pack, std::vector<uint32_t> blocks);
+  /// Fills the blocks that wait for an Advance that has arrived, and drops it once no more are foreseen.
+  void unpack_advance(const std::shared_ptr<OpenPack>& pack);
+  void read_neighbours_together(const std::shared_ptr<OpenPack>& pack, std::vector<uint32_t> blocks);
+  void make_place(const std::shared_ptr<OpenPack>& pack, uint32_t number);
   void read_blocks(const std::shared_ptr<OpenPack>& pack, Range<uint32_t> stretch);
   void read(const BlobRef& blob, const BlobStore::Read& part, BlobStore::GetCallback done, int attempt = 1);
   void evict_blocks();
@@ -58,6 +76,8 @@ class PackCache {
   uint64_t index_bytes_ = 0;
   std::vector<Wanted> wanted_;  ///< In the order of first use.
   absl::flat_hash_map<const OpenPack*, size_t> wanted_places_;
+  absl::flat_hash_map<const OpenPack*, Advance> advances_;
+  uint64_t advance_bytes_ = 0;
   std::deque<CachedBlock> blocks_;
   uint64_t cached_bytes_ = 0;
   uint64_t used_bytes_ = 0;

@@ -113,8 +113,15 @@ class PipelinedReader final : public SampleReader {
     }
     if (!links.empty()) {
       steps_.resize(steps_before);
+      return false;
     }
-    return links.empty();
+    for (auto step = steps_.begin() + static_cast<ptrdiff_t>(steps_before); step != steps_.end(); ++step) {
+      // A piece of many links is large, or is read with its neighbours anyway.
+      if (step->links.size() == 1) {
+        PackCache::foresee(**step->source.pack, step->source.extent->block);
+      }
+    }
+    return true;
   }
 
   Result<> plan_link_by_link(const Record& record, LinkRange links, SampleRange window) {

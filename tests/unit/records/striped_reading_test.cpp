@@ -95,6 +95,26 @@ TEST_F(StripedReading, ARunIsReadOnceEvenIfABatchOutgrowsTheCache) {
   EXPECT_LT(blobs.reads, sample_bytes / (15U << 10));
 }
 
+TEST_F(StripedReading, APackTakesAFewRequestsIfItsBatchFitsTheCacheCompressed) {
+  constexpr int batches = 12;
+  write_batches(batches, 13);
+  check(records);
+  EXPECT_EQ(blobs.bytes_read, stored_bytes);
+  EXPECT_LT(blobs.reads, batches * hosts * 3);
+}
+
+TEST_F(StripedReading, DamageInAPackThatIsReadAheadCostsOnlyTheRecordThatNeedsIt) {
+  write_batches(1, 13);
+  Bytes& pack = blobs.blobs.at(records.front().packs.front().blob.id);
+  std::string damaged(pack.text());
+  damaged[damaged.size() / 2] ^= 1;
+  pack = Bytes::copy_of(damaged);
+  VerifyReport report;
+  SampleCheck checker(settings, report);
+  EXPECT_TRUE(read(records, checker, cache_bytes));
+  EXPECT_THAT(report.faults.described, testing::ElementsAre(testing::HasSubstr("cannot be read")));
+}
+
 TEST_F(StripedReading, APackOfOneRecordTakesAboutTwoRequests) {
   write_batches(300, 1);
   check(records);
