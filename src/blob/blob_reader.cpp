@@ -34,6 +34,7 @@ BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings)
     : world_(world),
       view_(view),
       patience_(std::max(settings.patience, hopeless_silence)),
+      yields_(settings.yields_to_writes),
       recent_(settings.remembered_bytes),
       slow_until_(view.size()),
       delay_(least_patience) {}
@@ -111,9 +112,9 @@ bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
   // A node that is already silent gets no more requests, so nothing piles up in front of it.
   if (due && !is_slow(node)) {
     if (search.read) {
-      world_.send(view_.peer(node), GetBlob{request, search.ref.id, search.read->range});
+      world_.send(view_.peer(node), GetBlob{request, search.ref.id, search.read->range, yields_});
     } else {
-      world_.send(view_.peer(node), CheckBlob{request, search.ref.id, search.ref.checksum});
+      world_.send(view_.peer(node), CheckBlob{request, search.ref.id, search.ref.checksum, yields_});
     }
     view_.expect_answer(node);
     attempt = {asked, now};
@@ -191,7 +192,7 @@ void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& p
   } else if (search.read &&
              (payload.size() != search.read->range.size() || !search.read->is_intact(payload))) {
     attempt.state = checking;
-    world_.send(view_.peer(node), CheckBlob{found.request, search.ref.id, search.ref.checksum});
+    world_.send(view_.peer(node), CheckBlob{found.request, search.ref.id, search.ref.checksum, yields_});
     view_.expect_answer(node);
   } else {
     delay_.note(world_.now() - attempt.at);

@@ -82,6 +82,7 @@ class BlobReader {
   World& world_;
   StorageView& view_;
   Duration patience_;
+  bool yields_;
   RecentBlobs recent_;
   std::vector<std::pair<BlobStore::GetCallback, Bytes>> answered_;  ///< From recent_, for the next step().
   std::deque<Search> queued_;

@@ -127,6 +127,7 @@ struct GetBlob {
   uint64_t request = 0;
   BlobId id;
   ByteRange range;
+  bool yields = false;  ///< Whether the node's writes go first (storage/read_queue.h).
 };
 
 /// Has the node read its copy from the disk and compare checksums. It gives up a damaged copy, for repair.
@@ -135,6 +136,7 @@ struct CheckBlob {
   uint64_t request = 0;
   BlobId id;
   Checksum checksum{};
+  bool yields = false;  ///< As in GetBlob.
 };
 
 /// Answers GetBlob, with the bytes as its payload, and CheckBlob.

@@ -175,7 +175,8 @@ void PackCache::unpack_advance(const std::shared_ptr<OpenPack>& pack) {
   }
 }
 
-void PackCache::read_neighbours_together(const std::shared_ptr<OpenPack>& pack, std::vector<uint32_t> blocks) {
+void PackCache::read_neighbours_together(const std::shared_ptr<OpenPack>& pack,
+                                         std::vector<uint32_t> blocks) {
   std::ranges::sort(blocks);
   for (auto next = blocks.begin(); next != blocks.end();) {
     Range<uint32_t> stretch{*next, *next + 1};

@@ -24,9 +24,9 @@ class PackCache {
   /// Starts reading the index, unless it is known.
   std::shared_ptr<OpenPack> open(const PackRef& ref);
 
-  /// Says that use() will follow for the block. If that is so for most of a pack, it is fetched in one request
-  /// and kept compressed meanwhile. On many hosts a scan takes a piece from each of hundreds of packs in turn,
-  /// and their samples would not fit.
+  /// Says that use() will follow for the block. If that is so for most of a pack, it is fetched in one
+  /// request and kept compressed meanwhile. On many hosts a scan takes a piece from each of hundreds of packs
+  /// in turn, and their samples would not fit.
   static void foresee(OpenPack& pack, uint32_t number);
   /// Whether it is time to use() more blocks. Asking for many at a time lets neighbours share a request.
   bool runs_low() const;
@@ -59,7 +59,8 @@ class PackCache {
 
   void read_in_advance(const std::shared_ptr<OpenPack>& pack);
   /// Returns the blocks that the pack's Advance does not cover.
-  std::vector<uint32_t> take_from_advance(const std::shared_ptr<OpenPack>& pack, std::vector<uint32_t> blocks);
+  std::vector<uint32_t> take_from_advance(const std::shared_ptr<OpenPack>& pack,
+                                          std::vector<uint32_t> blocks);
   /// Fills the blocks that wait for an Advance that has arrived, and drops it once no more are foreseen.
   void unpack_advance(const std::shared_ptr<OpenPack>& pack);
   void read_neighbours_together(const std::shared_ptr<OpenPack>& pack, std::vector<uint32_t> blocks);

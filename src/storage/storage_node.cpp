@@ -8,6 +8,7 @@
 #include "storage/inspector.h"
 #include "storage/intake.h"
 #include "storage/outage_gate.h"
+#include "storage/read_queue.h"
 #include "storage/repair.h"
 #include "storage/segment_writer.h"
 #include "storage/shared_disk.h"
@@ -42,12 +43,14 @@ class StorageNode final : public Machine {
         writer_(world, disk, inventory_),
         locator_(world, disk, inventory_),
         reader_(disk, inventory_, locator_),
+        reads_(world),
         inspector_(world, disk, inventory_, orders_),
         space_(world, disk, inventory_, writer_, config.storage_quota_bytes) {}
 
   void on_close(Peer peer) override {
     listeners_.erase(peer);
     intake_.on_close(peer);
+    reads_.on_close(peer);
     if (peer < first_accepted_peer) {
       repair_.value().on_close(peer);
     }
@@ -64,6 +67,8 @@ class StorageNode final : public Machine {
         put(peer, body, message.payload);
       } else if constexpr (std::same_as<Body, Compare>) {
         sensible = compare(peer, body);
+      } else if constexpr (std::same_as<Body, GetBlob> || std::same_as<Body, CheckBlob>) {
+        take_read(peer, body);
       } else {
         answer(peer, body);
       }
@@ -77,9 +82,10 @@ class StorageNode final : public Machine {
     if (world_.now() >= next_release_) {
       obey_orders();
     }
+    const Instant next_read = reads_.step(unwritten_bytes() > 0);
     locator_.step();
-    const Instant next = std::min(
-        {writer_.step(), inspector_.step(is_disk_busy()), space_.step(), bookmark_.step(), next_release_});
+    const Instant next = std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
+                                   bookmark_.step(), next_release_});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -98,6 +104,9 @@ class StorageNode final : public Machine {
   bool is_ready() const { return orders_.is_identified() && space_.is_known(); }
   bool repairs() const { return repair_ && orders_.is_confirmed(); }
   bool is_disk_busy() const { return writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes; }
+  uint64_t unwritten_bytes() const {
+    return writer_.unwritten_bytes(Disk::Lane::log) + writer_.unwritten_bytes(Disk::Lane::bulk);
+  }
   DiskLoad load() const {
     if (world_.now() >= gets_packs_until_) {
       return DiskLoad::none;
@@ -211,12 +220,26 @@ class StorageNode final : public Machine {
            (restoring_.contains(put.id) || inventory_.segment_of(put.id));
   }
 
-  void answer(Peer peer, const GetBlob& get) {
-    if (!can_read_for(peer)) {
-      world_.send(peer, BlobFound{get.request, StorageOutcome::later});
-      return;
+  template <class Request>
+  void take_read(Peer peer, const Request& request) {
+    const auto start = [this, peer, request](const ReadQueue::Ended& ended) {
+      if (can_read_for(peer)) {
+        read(peer, request, ended);
+      } else {
+        ended();
+        world_.send(peer, BlobFound{request.request, StorageOutcome::later});
+      }
+    };
+    if (!request.yields) {
+      start([] {});
+    } else if (!reads_.add(peer, start)) {
+      world_.send(peer, BlobFound{request.request, StorageOutcome::later});
     }
-    reader_.read_part(get.id, get.range, [this, peer, get](const Result<std::optional<Bytes>>& bytes) {
+  }
+
+  void read(Peer peer, const GetBlob& get, const ReadQueue::Ended& ended) {
+    reader_.read_part(get.id, get.range, [this, peer, get, ended](const Result<std::optional<Bytes>>& bytes) {
+      ended();
       if (bytes && *bytes) {
         world_.send(peer, BlobFound{get.request, StorageOutcome::yes}, {&**bytes, 1});
       } else {
@@ -226,12 +249,9 @@ class StorageNode final : public Machine {
     });
   }
 
-  void answer(Peer peer, const CheckBlob& check) {
-    if (!can_read_for(peer)) {
-      world_.send(peer, BlobFound{check.request, StorageOutcome::later});
-      return;
-    }
-    reader_.read_checked(check.id, [this, peer, check](const auto& copy) {
+  void read(Peer peer, const CheckBlob& check, const ReadQueue::Ended& ended) {
+    reader_.read_checked(check.id, [this, peer, check, ended](const auto& copy) {
+      ended();
       const bool good = copy && *copy && (*copy)->entry.checksum == check.checksum;
       const StorageOutcome otherwise = copy ? StorageOutcome::no : StorageOutcome::later;
       world_.send(peer, BlobFound{check.request, good ? StorageOutcome::yes : otherwise});
@@ -324,8 +344,7 @@ class StorageNode final : public Machine {
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
     add("kept_bytes", space_.kept_bytes());
-    add("unwritten_bytes",
-        writer_.unwritten_bytes(Disk::Lane::log) + writer_.unwritten_bytes(Disk::Lane::bulk));
+    add("unwritten_bytes", unwritten_bytes());
     add("written_bytes_total", writer_.written_bytes());
     add("syncs_total", writer_.syncs());
     add("write_failures_total", writer_.failures());
@@ -376,6 +395,7 @@ class StorageNode final : public Machine {
   SegmentWriter writer_;
   Locator locator_;
   CopyReader reader_;
+  ReadQueue reads_;
   Inspector inspector_;
   SpaceWatch space_;
   SharedDisk sharing_;

@@ -70,7 +70,7 @@ Reader::Reader(SimNetwork& network, const Config& config)
     : config_(config),
       world_(network.start(network.add_client("reader"))),
       session_(world_, config),
-      blobs_(BlobStore::create(world_, config)) {
+      blobs_(BlobStore::create(world_, config, {.dials_on_demand = true, .yields_to_writes = true})) {
   world_.run(*this);
 }
 
