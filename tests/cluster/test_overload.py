@@ -83,7 +83,7 @@ def test_a_trigger_whose_samples_are_about_to_be_overwritten_is_claimed_at_once(
 
 
 def test_of_ten_times_what_can_be_kept_that_much_is_saved(running):
-    """Two clients flood while no builder runs, so the hold areas alone say how many triggers there is room for."""
+    """Two clients flood while no builder runs, so the hold areas alone decide how many triggers fit."""
     room, window_ns = 50, 20 * MS
     settings = {"detector.hold_s": room * window_ns / SECOND, "admission.max_wait_s": 600}
     cluster = running(detector=Detector(sample_period_ns=window_ns // 64), settings=settings)
