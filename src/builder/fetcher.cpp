@@ -47,7 +47,10 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
   // Not std::shuffle, whose order differs between standard libraries: a simulator's seed must replay.
   for (size_t left = requests.size(); left > 0; --left) {
     std::swap(requests[world_.random() % left], requests[left - 1]);
-    Pending pending{draft, std::move(requests[left - 1])};
+  }
+  plan_reading(requests);
+  for (Request& request : requests) {
+    Pending pending{draft, std::move(request)};
     const Dialler::State state = readouts_.use(pending.request.readout);
     const bool is_on_own_host = sources_[pending.request.readout].is_on_own_host;
     if (is_on_own_host && state == Dialler::State::open) {
@@ -65,6 +68,17 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
     }
   }
   draft->pass_on_if_complete();
+}
+
+void Fetcher::plan_reading(std::span<const Request> requests) {
+  ReadAhead& ahead = writer_.plan_reading();
+  for (const Request& request : requests) {
+    if (const auto rings = find_rings_ && sources_[request.readout].is_on_own_host
+                               ? find_rings_(request.readout)
+                               : nullptr) {
+      rings->plan_reading(request.pieces, ahead);
+    }
+  }
 }
 
 /// Samples that are all in the rings need no claim, no wait and no verdict, so their node is not woken.

@@ -43,6 +43,7 @@ class Fetcher {
     uint32_t packets_out_of_order = 0;
   };
 
+  void plan_reading(std::span<const Request> requests);
   void pull_from_own_host(Pending pending);
   /// False if any sample of the pieces that `reply` has as ready is not in the rings.
   bool copy_from_rings(Pending& pending, Fetched reply);

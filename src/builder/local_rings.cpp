@@ -15,7 +15,6 @@ std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched
   for (size_t i = 0; i < pieces.size(); ++i) {
     size += reply.pieces[i] ? pieces[i].full_bytes(geometry_) : 0;
   }
-  plan_reading(pieces, writer.plan_reading());
   writer.start(size);
   reply.stored_sizes.assign(pieces.size(), 0);
   for (size_t i = 0; i < pieces.size(); ++i) {

@@ -57,7 +57,8 @@ ReadAhead& PieceWriter::plan_reading() {
 }
 
 void PieceWriter::start(uint64_t sample_bytes) {
-  room_ = stored_.take(sizeof(RunSamples) + rice_room(sample_bytes));
+  room_ = stored_.take(coding_.pack_format == 1 ? compression_room(sample_bytes)
+                                                : sizeof(RunSamples) + rice_room(sample_bytes));
   filled_ = 0;
 }
 

@@ -23,17 +23,14 @@ class ReadAhead {
   }
   void add(ByteView view) { views_.push_back(view); }
 
-  /// The next `bytes` are being read now. It asks for one line of each page in as many bytes after them,
-  /// since finding a page takes longer than loading it, and holds up the requests behind it.
+  /// The next `bytes` are about to be read, so load() goes on after them.
   void take(size_t bytes) {
+    if (taken_ == 0) {
+      find_pages(bytes);
+    }
     taken_ += bytes;
     advance(taken_ - std::min(taken_, passed_), [](ByteView) {});
-    for (size_t i = next_; i < views_.size() && bytes > 0; ++i) {
-      const ByteView view = views_[i].first(std::min(bytes, views_[i].size()));
-      prefetch(view, page);
-      prefetch(view.last(std::min<size_t>(1, view.size())), page);
-      bytes -= view.size();
-    }
+    find_pages(bytes);
   }
 
   void load(size_t bytes) {
@@ -48,6 +45,16 @@ class ReadAhead {
     for (size_t offset = 0; offset < view.size(); offset += step) {
       __builtin_prefetch(&view[offset], 0, 2);
       asm volatile("");  // Or GCC finds that the loop has no effect, and drops it.
+    }
+  }
+
+  /// Asks for one line of each page. Finding a page is slow, and would hold up load()'s requests behind it.
+  void find_pages(size_t bytes) const {
+    for (size_t i = next_; i < views_.size() && bytes > 0; ++i) {
+      const ByteView view = views_[i].first(std::min(bytes, views_[i].size()));
+      prefetch(view, page);
+      prefetch(view.last(std::min<size_t>(1, view.size())), page);
+      bytes -= view.size();
     }
   }
 
