@@ -6,3 +6,8 @@ add_executable(bench-sequencing sequencing.cpp)
 target_link_libraries(bench-sequencing PRIVATE pluck_bench pluck_trigger CLI11::CLI11)
 add_executable(bench-codec codec.cpp)
 target_link_libraries(bench-codec PRIVATE pluck_format CLI11::CLI11)
+add_executable(bench-waits waits.cpp)
+target_include_directories(bench-waits PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+# Its own stand-ins for the codec come first.
+target_link_options(bench-waits PRIVATE LINKER:--allow-multiple-definition)
+target_link_libraries(bench-waits PRIVATE pluck_bench pluck_builder pluck_trigger CLI11::CLI11)

@@ -11,6 +11,7 @@
 #include "core/heap.h"
 #include "instant_cluster.h"
 #include "model_hosts.h"
+#include "striped_config.h"
 #include "trigger/leader.h"
 
 namespace pluck {
@@ -237,26 +238,6 @@ class Rig {
   uint64_t saved_ = 0;
 };
 
-/// Striped, with a readout node and a builder on each host, and as many modules as hosts.
-Config full_config(uint32_t hosts) {
-  Profile profile = *find_profile("wide");
-  profile.detector = find_profile("full")->detector;
-  profile.detector.modules = profile.readouts = hosts;
-  Config config = parse_config(config_text(profile), "pluck.toml").value();
-  config.buffer = 10s;
-  config.hold = 3s;
-  config.layout = LinkLayout::striped;
-  config.nodes.clear();
-  for (const auto& [role, count] :
-       {std::pair(Role::readout, hosts), {Role::trigger, 3}, {Role::builder, hosts}}) {
-    for (uint32_t index = 0; index < count; ++index) {
-      const NodeId id{static_cast<uint32_t>(config.nodes.size())};
-      config.nodes.push_back({.id = id, .role = role, .index = index, .host = std::to_string(index)});
-    }
-  }
-  return config;
-}
-
 }  // namespace
 }  // namespace pluck
 
@@ -298,7 +279,7 @@ int main(int count, char** arguments) {
     profile.detector.sample_period = std::chrono::nanoseconds{640};
   }
   const pluck::Config config = host_mb_s > 0
-                                   ? pluck::full_config(host_count)
+                                   ? pluck::striped_config(host_count)
                                    : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
   pluck::Rig(config, 1e6 * host_mb_s, delays)
       .play(spec, hot, loses_a_host ? std::optional(pluck::from_seconds(outage_s)) : std::nullopt);
