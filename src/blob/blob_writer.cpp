@@ -10,8 +10,10 @@ constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
 /// Enough to fill a port of 300 MB/s through a round trip, and so little more that no long queue forms.
-constexpr uint64_t held_bulk_bytes = 4U << 20;
-constexpr uint64_t most_syncing_bulk_bytes = 8U << 20;
+constexpr uint64_t travelling_bulk_bytes = 2U << 20;
+/// With those that wait for a disk. A writer that has no local node cannot tell how many do.
+constexpr uint64_t least_held_bulk_bytes = 4U << 20;
+constexpr uint64_t most_held_bulk_bytes = 12U << 20;
 /// For how long after any other blob.
 constexpr Duration bulk_hold = 100ms;
 
@@ -105,17 +107,17 @@ bool BlobWriter::should_hold_bulk() const {
     }
   }
   return world_.now() < hold_bulk_until_ &&
-         bulk >= std::max(held_bulk_bytes + syncing_bulk_bytes(), all - bulk);
+         bulk >= std::max(held_bulk_bytes(), all - bulk);
 }
 
 /// The bulk copies that have passed the port and wait for a disk. They are as many as were acknowledged in
 /// the time that a disk takes, which the local node shows.
-uint64_t BlobWriter::syncing_bulk_bytes() const {
-  uint64_t bytes = 0;
+uint64_t BlobWriter::held_bulk_bytes() const {
+  uint64_t bytes = travelling_bulk_bytes;
   for (const auto& [at, size] : recent_bulk_) {
     bytes += world_.now() - at < local_delay_.typical() ? size : 0;
   }
-  return std::min(bytes, most_syncing_bulk_bytes);
+  return std::clamp(bytes, least_held_bulk_bytes, most_held_bulk_bytes);
 }
 
 /// Going round a local node costs the network a copy, as a hedge does.

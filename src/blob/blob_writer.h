@@ -120,7 +120,7 @@ class BlobWriter {
   bool packs_need_control_nodes(Urgency urgency, const Put& put) const;
   uint64_t owed_by(StorageId node, Urgency urgency) const;
   bool should_hold_bulk() const;
-  uint64_t syncing_bulk_bytes() const;
+  uint64_t held_bulk_bytes() const;
   bool is_slow(StorageId node, Urgency urgency) const;
   std::optional<StorageId> choose(Urgency urgency, const Put& put, std::optional<StorageId> partner);
   void send(Key key, Put& put, StorageId node, StorageId partner);

@@ -105,6 +105,17 @@ class Placement : public testing::Test {
     return copies;
   }
 
+  /// How many of 150 bulk packs of 800 kB are stored in the half second that some other packs take.
+  int bulk_stored_beside_others() {
+    const Bytes bulk = Bytes::copy_of(std::string(800'000, 'x'));
+    const auto stored = std::make_shared<int>();
+    for (int pack = 0; pack < 150; ++pack) {
+      storage.client->blobs->put_pack(pack_of(1), {bulk}, true, [=](const auto& /*ref*/) { ++*stored; });
+    }
+    write(100, pack_of(1), 200'000);
+    return *stored;
+  }
+
   std::ptrdiff_t slower_than(Duration limit) const {
     return std::ranges::count_if(storage.blobs, [=](const Blob& blob) { return blob.took > limit; });
   }
@@ -150,15 +161,30 @@ TEST_F(Placement, HedgesStayWithinATenth) {
 
 TEST_F(Placement, BulkPacksThatFillThePortHardlyDelayOthers) {
   storage.network.conditions.host_bytes_per_second = 300e6;
-  const Bytes bulk = Bytes::copy_of(std::string(800'000, 'x'));
-  int stored = 0;
   write(20);
-  for (int pack = 0; pack < 150; ++pack) {
-    storage.client->blobs->put_pack(pack_of(1), {bulk}, true, [&](const auto& /*ref*/) { ++stored; });
-  }
-  write(100, pack_of(1), 200'000);
+  EXPECT_GT(bulk_stored_beside_others(), 120) << "the port is still kept busy";
   EXPECT_EQ(slower_than(30ms), 0);
-  EXPECT_GT(stored, 120) << "the port is still kept busy";
+}
+
+TEST_F(Placement, BulkPacksKeepThePortBusyThoughDisksAreSlowToSync) {
+  storage.network.conditions.host_bytes_per_second = 300e6;
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.disks[node].conditions.delay = 12ms;
+  }
+  write(20);
+  EXPECT_GT(bulk_stored_beside_others(), 120);
+}
+
+TEST_F(Placement, SparedNodesGetCopiesOnlyIfNoOtherWillDo) {
+  const uint32_t slow = *partners.begin();
+  storage.client->blobs->spare({StorageId{slow}});
+  EXPECT_EQ(write(100)[slow], 0);
+  std::vector<StorageId> all;
+  for (const uint32_t partner : partners) {
+    all.emplace_back(partner);
+  }
+  storage.client->blobs->spare(all);
+  EXPECT_GT(write(100)[slow], 0);
 }
 
 TEST_F(Placement, ALocalNodeThatIsOutIsReplacedOutsideTheBudget) {
