@@ -103,10 +103,10 @@ class ModelProcess : public World {
         }
       });
       line->to->post_at(elapsed() + network_.one_way, [line] {
- if (line->is_open_there()) {
- line->to->close(line->peer_there);
-}
- });
+        if (line->is_open_there()) {
+          line->to->close(line->peer_there);
+        }
+      });
     }
   }
   size_t queued_bytes(Peer /*peer*/) const override { return 0; }
@@ -126,7 +126,8 @@ class ModelProcess : public World {
       return;
     }
     const uint64_t size = total_size(payload);
-    const auto start = [this, line = lines_.at(peer), message = Message{kind, std::move(body), ballast(size)}] {
+    const auto start = [this, line = lines_.at(peer),
+                        message = Message{kind, std::move(body), ballast(size)}] {
       line->unsent.push_back({message, message.body.size() + message.payload.size() + 100});
       pump(line);
     };
@@ -161,7 +162,9 @@ class ModelProcess : public World {
     uint32_t out_of_order = 0;  ///< In the other direction.
     bool is_closed = false;
 
-    bool is_open_there() const { return to->is_open(peer_there) && to->lines_.at(peer_there)->peer_there == peer_here; }
+    bool is_open_there() const {
+      return to->is_open(peer_there) && to->lines_.at(peer_there)->peer_there == peer_here;
+    }
   };
 
   void at(Duration time, std::function<void()> work) const {
@@ -195,10 +198,12 @@ class ModelProcess : public World {
       }
       line->in_flight += bytes;
       host_.bytes_sent += bytes;
-      const Duration sent = host_.sending.serve(network_.loop.elapsed(), time_for(bytes, 1e6 * host_.speeds.port_mb_s));
+      const Duration sent =
+          host_.sending.serve(network_.loop.elapsed(), time_for(bytes, 1e6 * host_.speeds.port_mb_s));
       at(sent + network_.one_way + network_.exponential(300us), [=, this, &far] {
         ModelQueue& port = far.speeds.is_half_duplex ? far.sending : far.receiving;
-        const Duration received = port.serve(network_.loop.elapsed(), time_for(bytes, 1e6 * far.speeds.port_mb_s));
+        const Duration received =
+            port.serve(network_.loop.elapsed(), time_for(bytes, 1e6 * far.speeds.port_mb_s));
         at(received + network_.one_way, [=, this] {
           line->in_flight -= bytes;
           pump(line);
@@ -209,7 +214,8 @@ class ModelProcess : public World {
       });
       // Segments keep their order, so a message arrives with its last one.
       if (ends) {
-        at(line->last_arrival = std::max(line->last_arrival, sent + network_.one_way + network_.exponential(300us)),
+        at(line->last_arrival =
+               std::max(line->last_arrival, sent + network_.one_way + network_.exponential(300us)),
            [=, this, &far] {
              arrive(line, ends, (far.speeds.is_half_duplex ? far.sending : far.receiving).free_at);
            });

@@ -5,8 +5,8 @@
 
 namespace pluck {
 
-/// `full`, striped, with as many modules as readout hosts. Each of those has a builder and a storage node too,
-/// unless there are `apart` of each on machines of their own.
+/// `full`, striped, with as many modules as readout hosts. Each of those has a builder and a storage node
+/// too, unless there are `apart` of each on machines of their own.
 inline Config striped_config(uint32_t hosts, uint32_t apart = 0) {
   Profile profile = *find_profile("wide");
   profile.detector = find_profile("full")->detector;

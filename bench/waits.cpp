@@ -27,7 +27,8 @@ uint64_t shrunk(uint64_t bytes) {
 }  // namespace
 
 // These take the place of format/piece_store.cpp.
-Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples, const Geometry& /*detector*/) {
+Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples,
+                   const Geometry& /*detector*/) {
   uint64_t bytes = 0;
   for (size_t i = 0; i < pieces.size(); ++i) {
     bytes += pieces[i].stored_size = shrunk(samples[i].size());
@@ -37,7 +38,8 @@ Bytes store_pieces(std::span<StoredPiece> pieces, std::span<const Bytes> samples
 }
 bool is_intact(const Piece& /*piece*/, const PieceContents& contents, ByteView stored,
                const Geometry& /*detector*/) {
-  ModelProcess::running->spend(stored.size() < contents.size ? time_for(contents.size, 2.5 * compressing_speed) : 0ns);
+  ModelProcess::running->spend(
+      stored.size() < contents.size ? time_for(contents.size, 2.5 * compressing_speed) : 0ns);
   return true;
 }
 
@@ -85,7 +87,8 @@ class ModelStorage final : public Machine {
   explicit ModelStorage(ModelProcess& process) : process_(process) {}
 
   bool on_message(Peer peer, const Message& message) override {
-    return dispatch<AskStorage, PutBlob>(message, [&](const auto& body) { handle(peer, body, message.payload.size()); });
+    return dispatch<AskStorage, PutBlob>(
+        message, [&](const auto& body) { handle(peer, body, message.payload.size()); });
   }
   Instant step() override { return never; }
 
@@ -103,8 +106,9 @@ class ModelStorage final : public Machine {
       const Duration half = from_seconds(speeds.sync_ms / 2e3);
       sync_takes_ = half + process_.network().exponential(half);
     }
-    process_.post_at(disk_.serve(sync_begins_, time_for(bytes, 1e6 * speeds.disk_mb_s)) + sync_takes_,
-                     [this, peer, request = put.request] { process_.send(peer, PutDone{request, StorageOutcome::yes}); });
+    process_.post_at(
+        disk_.serve(sync_begins_, time_for(bytes, 1e6 * speeds.disk_mb_s)) + sync_takes_,
+        [this, peer, request = put.request] { process_.send(peer, PutDone{request, StorageOutcome::yes}); });
   }
 
   ModelProcess& process_;
@@ -143,7 +147,8 @@ class ModelLeader final : public Machine {
     for (const auto& [kind, tally] : tallies_) {
       fmt::print("{} {} ", trigger_kind_names[static_cast<size_t>(kind)], text_of(tally.waits));
       if (tally.refused > 0) {
-        fmt::print("({:.1f}% busy) ", 100.0 * tally.refused / (tally.refused + static_cast<double>(tally.waits.count())));
+        fmt::print("({:.1f}% busy) ",
+                   100.0 * tally.refused / (tally.refused + static_cast<double>(tally.waits.count())));
       }
     }
     GroupStages all;
@@ -153,7 +158,8 @@ class ModelLeader final : public Machine {
       all.fetch.add(group.fetch);
       all.store.add(group.store);
     }
-    fmt::print("| queue {} relay {} fetch {} store {} ", text_of(all.queue), text_of(all.relay), text_of(all.fetch), text_of(all.store));
+    fmt::print("| queue {} relay {} fetch {} store {} ", text_of(all.queue), text_of(all.relay),
+               text_of(all.fetch), text_of(all.store));
   }
   uint64_t union_bytes() const { return union_bytes_; }
 
@@ -197,7 +203,8 @@ class ModelLeader final : public Machine {
   };
 
   static std::string text_of(const auto& waits) {
-    return fmt::format("{}/{}/{}/{}", waits.quantile(0.5) / 1ms, waits.quantile(0.9) / 1ms, waits.quantile(0.99) / 1ms, waits.max() / 1ms);
+    return fmt::format("{}/{}/{}/{}", waits.quantile(0.5) / 1ms, waits.quantile(0.9) / 1ms,
+                       waits.quantile(0.99) / 1ms, waits.max() / 1ms);
   }
   template <class Body>
   void submit(const Body& body) {
@@ -215,7 +222,8 @@ class ModelLeader final : public Machine {
     const uint32_t readout = index_of(peer, config_.nodes_of(Role::readout)).value();
     Kept kept{keep.epoch, keep.serial, keep.through, cluster_.clock()};
     for (const LinkId link : config_.links_of_readout(readout)) {
-      kept.modules.push_back({config_.detector.module_of(link), config_.detector.samples_in({kept.clock, kept.clock + 1ms}).begin});
+      kept.modules.push_back({config_.detector.module_of(link),
+                              config_.detector.samples_in({kept.clock, kept.clock + 1ms}).begin});
     }
     leader_.readouts().on_kept(readout, kept);
   }
@@ -259,7 +267,8 @@ void run(const Options& options, const TrafficSpec& spec, ModelNetwork& network)
   std::map<std::string, ModelHost> hosts;
   std::deque<ModelProcess> processes;
   for (const Node& node : config.nodes) {
-    processes.emplace_back(network, hosts.try_emplace(node.host, ModelHost{options.well}).first->second, node.id);
+    processes.emplace_back(network, hosts.try_emplace(node.host, ModelHost{options.well}).first->second,
+                           node.id);
   }
   ModelLeader* leader = nullptr;
   for (const Node& node : config.nodes) {
@@ -290,8 +299,8 @@ void run(const Options& options, const TrafficSpec& spec, ModelNetwork& network)
     sent += static_cast<double>(host.bytes_sent);
   }
   const auto kept = static_cast<double>(leader->union_bytes());
-  fmt::print("| {:.1f} GB/s, network {:.2f}, first host {:.0f} MB/s\n", kept / 1e9 / seconds(spec.length), sent / kept,
-             static_cast<double>(sick.bytes_sent) / 1e6 / seconds(spec.length));
+  fmt::print("| {:.1f} GB/s, network {:.2f}, first host {:.0f} MB/s\n", kept / 1e9 / seconds(spec.length),
+             sent / kept, static_cast<double>(sick.bytes_sent) / 1e6 / seconds(spec.length));
 }
 
 void add_speeds(CLI::App& app, const std::string& prefix, HostSpeeds& speeds) {
@@ -299,7 +308,8 @@ void add_speeds(CLI::App& app, const std::string& prefix, HostSpeeds& speeds) {
   app.add_flag(prefix + "half-duplex", speeds.is_half_duplex, "Both ways together");
   app.add_option(prefix + "disk", speeds.disk_mb_s, "MB/s")->check(CLI::PositiveNumber);
   app.add_option(prefix + "sync", speeds.sync_ms, "Milliseconds")->check(CLI::PositiveNumber);
-  app.add_option(prefix + "stalls", speeds.stalls_per_second, "Of 5 ms, a second")->check(CLI::PositiveNumber);
+  app.add_option(prefix + "stalls", speeds.stalls_per_second, "Of 5 ms, a second")
+      ->check(CLI::PositiveNumber);
   app.add_option(prefix + "slowdown", speeds.slowdown, "Of the processors")->check(CLI::PositiveNumber);
 }
 
@@ -322,7 +332,8 @@ int main(int count, char** arguments) {
   app.add_option("--apart", options.apart, "This many builders and storage nodes have machines of their own");
   app.add_option("--loss", network.loss, "The share of segments that arrive out of order");
   pluck::add_speeds(app, "--", options.well);
-  app.add_option("--sick-for", options.sick_for_s, "After a second, the first host has the next speeds this long");
+  app.add_option("--sick-for", options.sick_for_s,
+                 "After a second, the first host has the next speeds this long");
   pluck::add_speeds(app, "--sick-", options.sick);
   CLI11_PARSE(app, count, arguments);
   spec.mix = static_cast<pluck::Mix>(std::ranges::find(pluck::mix_names, mix) - pluck::mix_names.begin());

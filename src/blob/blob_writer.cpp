@@ -10,10 +10,14 @@ constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
 /// Enough to fill a port of 300 MB/s through a round trip, and so little more that no long queue forms.
-constexpr uint64_t travelling_bulk_bytes = 2U << 20;
+constexpr uint64_t travelling_bulk_bytes = 3U << 20;
 /// With those that wait for a disk. A writer that has no local node cannot tell how many do.
 constexpr uint64_t least_held_bulk_bytes = 4U << 20;
 constexpr uint64_t most_held_bulk_bytes = 12U << 20;
+/// Bulk packs are paced at this many times the rate that the held bytes allow.
+constexpr double pace_gain = 1.5;
+/// How much of a late start a paced pack may make up for.
+constexpr Duration pace_slack = 2ms;
 /// For how long after any other blob.
 constexpr Duration bulk_hold = 100ms;
 
@@ -106,8 +110,8 @@ bool BlobWriter::should_hold_bulk() const {
       all += owed_by(node, bulk_packs);
     }
   }
-  return world_.now() < hold_bulk_until_ &&
-         bulk >= std::max(held_bulk_bytes(), all - bulk);
+  return world_.now() < hold_bulk_until_ && bulk >= all - bulk &&
+         (bulk >= held_bulk_bytes() || world_.now() < next_bulk_);
 }
 
 /// The bulk copies that have passed the port and wait for a disk. They are as many as were acknowledged in
@@ -118,6 +122,14 @@ uint64_t BlobWriter::held_bulk_bytes() const {
     bytes += world_.now() - at < local_delay_.typical() ? size : 0;
   }
   return std::clamp(bytes, least_held_bulk_bytes, most_held_bulk_bytes);
+}
+
+/// Syncs are gathered, so acknowledgements come in bursts. The packs that they let go would queue at the
+/// port.
+void BlobWriter::pace_bulk(uint64_t bytes) {
+  const double share = static_cast<double>(bytes) / (pace_gain * static_cast<double>(held_bulk_bytes()));
+  next_bulk_ = std::clamp(next_bulk_, world_.now() - pace_slack, world_.now()) +
+               from_seconds(share * seconds(delays_[bulk_packs].typical()));
 }
 
 /// Going round a local node costs the network a copy, as a hedge does.
@@ -186,8 +198,11 @@ void BlobWriter::send(Key key, Put& put, StorageId node, StorageId partner) {
 }
 
 bool BlobWriter::place(Key key, Put& put) {
-  if (key.urgency == bulk_packs && put.copies.empty() && should_hold_bulk()) {
-    return false;
+  if (key.urgency == bulk_packs && put.copies.empty()) {
+    if (should_hold_bulk()) {
+      return false;
+    }
+    pace_bulk(put.ref.size);
   }
   put.copies.erase(
       std::ranges::remove_if(put.copies, [&](Copy copy) { return view_.is_retired(copy.node); }).begin(),
@@ -373,7 +388,7 @@ Instant BlobWriter::step() {
     }
   }
   place_waiting();
-  return next_check_;
+  return world_.now() < next_bulk_ ? std::min(next_bulk_, next_check_) : next_check_;
 }
 
 }  // namespace pluck

@@ -35,7 +35,8 @@ constexpr Peer bulk_peer_of(NodeId node) {
 /// puts queue here.
 ///
 /// Large packs and bulk packs have a connection each to a node, so that small ones and heartbeats overtake
-/// them. All still share the host's port, so while there are other packs, few bulk bytes may be on their way.
+/// them. All still share the host's port, so while there are other packs, few bulk bytes may be on their way,
+/// and they leave evenly.
 class BlobWriter {
  public:
   /// Nothing: it is a pack, and its run has been released.
@@ -121,6 +122,7 @@ class BlobWriter {
   uint64_t owed_by(StorageId node, Urgency urgency) const;
   bool should_hold_bulk() const;
   uint64_t held_bulk_bytes() const;
+  void pace_bulk(uint64_t bytes);
   bool is_slow(StorageId node, Urgency urgency) const;
   std::optional<StorageId> choose(Urgency urgency, const Put& put, std::optional<StorageId> partner);
   void send(Key key, Put& put, StorageId node, StorageId partner);
@@ -152,6 +154,7 @@ class BlobWriter {
   std::vector<std::pair<Instant, uint64_t>> recent_bulk_;
   int64_t hedge_bytes_ = 0;  ///< The budget for late copies. One more may be sent while it is positive.
   Instant hold_bulk_until_{};
+  Instant next_bulk_{};
   Instant next_check_{};
 };
 
