@@ -193,7 +193,8 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
   }
   budget.spend(work_per_job + job.wanted.size());
   if (!std::exchange(open.was_sent, true) && !retries_.leave_out_links_behind(open.order)) {
-    retries_.add(remove(job.number));
+    unsent_.push_back({open.order.task});
+    unsent_.back().awaited = retries_.add(remove(job.number));
     return true;
   }
   queue.waiting.erase(queue.waiting.begin());

@@ -37,6 +37,8 @@ class Dispatcher {
   void submit(Order order);
   /// What the report adds to its task. Nothing if an earlier report has counted.
   std::optional<Progress> on_done(JobDone report);
+  /// Of the tasks that no builder was asked for, since all of their links are behind.
+  std::vector<Progress> take_progress() { return std::exchange(unsent_, {}); }
   void on_close(uint32_t builder) { take_back(builder); }
 
   /// Takes the jobs from builders that have failed, and queues the retries that are due.
@@ -93,6 +95,7 @@ class Dispatcher {
   std::vector<uint64_t> gathered_bytes_;  ///< By group.
   Retries retries_;
   CatchUpQueue<Order> due_retries_;
+  std::vector<Progress> unsent_;
   absl::node_hash_map<JobNumber, Open> open_;
   std::vector<ByClass<Queue>> queues_;  ///< By group.
   std::vector<Builder> builders_;

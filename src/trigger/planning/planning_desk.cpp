@@ -66,6 +66,9 @@ bool PlanningDesk::is_full() const {
 
 Instant PlanningDesk::step(const SharedLinks& silent) {
   silent_ = silent;
+  for (Progress& progress : dispatcher_.take_progress()) {
+    on_progress(std::move(progress));
+  }
   finish_round_if_done();
   if (const Instant now = world_.now(); now >= next_round()) {
     if (input_.wishes.size() >= least_offloaded_wishes || is_behind_) {

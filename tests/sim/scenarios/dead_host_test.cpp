@@ -181,6 +181,23 @@ TEST_P(Scenario, NorIsItBusyAfterATakeoverAndARoll) {
   stream.expect_all_saved();
 }
 
+TEST_P(Scenario, NorIsAModuleWhoseTriggersAlsoNameOneThatIsWhollyOnTheDeadHost) {
+  Config config = small_config();
+  config.buffer = 4s;
+  config.hold = 1s;
+  Trial& trial = begin(config);
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 7s);
+  const Stream::Windows windows = half_of_the_samples(GetParam());
+  std::vector<const Attempt*> attempts;
+  for (Duration played{}; played < 4s; played += windows.every) {
+    attempts.push_back(&trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{3}}}, 0s, windows.length)));
+    trial.run_for(windows.every);
+  }
+  for (const Attempt* attempt : attempts) {
+    EXPECT_THAT(gaps_of(*attempt), Each(Field(&Gap::link, testing::Lt(LinkId{2}))));
+  }
+}
+
 TEST_P(Scenario, ANewLeaderTakesWhatHasLeftTheOtherHostsFromInterimRecords) {
   Trial& trial = begin(short_hold_config());
   Stream stream(trial, half_of_the_samples(GetParam()));
