@@ -58,8 +58,6 @@ Both are corrected. That this was the cause is a guess, and neither change had b
 
 ## Not built
 
-The finished parts of a job that waits are not logged, so its triggers keep their claims on the healthy hosts, and a new leader
-fetches those parts again. A dead host's modules therefore go `busy` once the windows of 10.5 s exceed `hold_s`: when over 27%
-of a module's samples are wanted with `hold_s = 3`, allowing for the hold's margin, or 45% with the default of 5. Those two figures are calculated.
+The finished parts of a job that waits were not logged at first. [Interim records](a-dead-host.md) came later.
 
 Planning did not get shorter: it has about 2,050 lines, against 1,980.

@@ -190,7 +190,8 @@ TEST_P(Scenario, NorIsAModuleWhoseTriggersAlsoNameOneThatIsWhollyOnTheDeadHost) 
   const Stream::Windows windows = half_of_the_samples(GetParam());
   std::vector<const Attempt*> attempts;
   for (Duration played{}; played < 4s; played += windows.every) {
-    attempts.push_back(&trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{3}}}, 0s, windows.length)));
+    attempts.push_back(
+        &trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{3}}}, 0s, windows.length)));
     trial.run_for(windows.every);
   }
   for (const Attempt* attempt : attempts) {
