@@ -10,7 +10,7 @@ constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
 /// Enough to fill a port of 300 MB/s through a round trip, and so little more that no long queue forms.
-constexpr uint64_t travelling_bulk_bytes = 3U << 20;
+constexpr uint64_t travelling_bulk_bytes = 2U << 20;
 /// With those that wait for a disk. A writer that has no local node cannot tell how many do.
 constexpr uint64_t least_held_bulk_bytes = 4U << 20;
 constexpr uint64_t most_held_bulk_bytes = 12U << 20;
