@@ -58,16 +58,25 @@ void StageMeter::count_batch(uint32_t group, Instant created, Instant sent, Inst
   stages.store.add(slowest != nullptr ? slowest->store_time : 0ns);
 }
 
+void StageMeter::count_relieved(const RangeSet<uint32_t>& builders) {
+  for (const Range<uint32_t> range : builders.ranges) {
+    for (uint32_t builder = range.begin; builder < range.end; ++builder) {
+      hosts_[host_of_builder_.at(builder)].was_relieved = true;
+    }
+  }
+}
+
 /// A period counts as its usual length however late it ends, or one slow part before a pause would be a long
 /// spell.
 void StageMeter::compare_hosts(Instant now) {
-  std::vector<HostPace*> working;
+  std::vector<Host*> working;
   for (Host& host : hosts_) {
     if (host.parts > 0) {
       host.pace.part_time = std::exchange(host.time, {}) / std::exchange(host.parts, 0);
-      working.push_back(&host.pace);
+      working.push_back(&host);
     } else {
       host.pace.slow_for = {};
+      host.was_relieved = false;
     }
   }
   period_start_ = now;
@@ -75,13 +84,16 @@ void StageMeter::compare_hosts(Instant now) {
   if (working.size() < least_hosts) {
     return;
   }
-  std::ranges::stable_sort(working, std::greater{}, &HostPace::part_time);
-  const Duration typical = slowest_.typical_part_time = working[working.size() / 2]->part_time;
-  for (HostPace* pace : working) {
-    const bool is_slow = pace->part_time > std::max(slow_factor * typical, typical + slow_margin);
-    pace->slow_for = is_slow ? pace->slow_for + period : 0ns;
+  std::ranges::stable_sort(working, std::greater{},
+                           [](const Host* host) { return std::pair(host->was_relieved, host->pace.part_time); });
+  const Duration typical = slowest_.typical_part_time = working[working.size() / 2]->pace.part_time;
+  for (Host* host : working) {
+    HostPace& pace = host->pace;
+    const bool is_slow = std::exchange(host->was_relieved, false) ||
+                         pace.part_time > std::max(slow_factor * typical, typical + slow_margin);
+    pace.slow_for = is_slow ? pace.slow_for + period : 0ns;
     if (slowest_.hosts.size() < SlowestHosts::most_named) {
-      slowest_.hosts.push_back(*pace);
+      slowest_.hosts.push_back(pace);
     }
   }
 }

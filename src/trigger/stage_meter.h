@@ -16,6 +16,8 @@ class StageMeter {
 
   void count_ready(Duration waited) { times_.ready.add(waited); }
   void count_batch(uint32_t group, Instant created, Instant sent, Instant now, std::span<const Part> parts);
+  /// These builders' hosts count as slow, however quickly others make their parts.
+  void count_relieved(const RangeSet<uint32_t>& builders);
   void count_commit(Duration waited) { times_.commit.add(waited); }
 
   const StageTimes& times() const { return times_; }
@@ -27,6 +29,7 @@ class StageMeter {
     // Of the period in hand.
     Duration time{};
     uint32_t parts = 0;
+    bool was_relieved = false;
   };
 
   void compare_hosts(Instant now);

@@ -246,6 +246,7 @@ std::optional<Progress> Dispatcher::on_done(JobDone report) {
   }
   const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
+  stages_.count_relieved(order.job.relieved);
   stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
   // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the
   // load.

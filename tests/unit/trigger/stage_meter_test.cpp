@@ -25,11 +25,13 @@ class Stages : public testing::Test {
           .builder = builder, .fetch_time = 2ms, .store_time = builder == 7 ? store_time : 10ms};
     }
     for (const Instant end = now + length; now < end; now += 100ms) {
+      meter.count_relieved(relieved);
       meter.count_batch(0, now, now, now, parts);
     }
   }
 
   StageMeter meter{many_hosts(), Epoch{1}};
+  RangeSet<uint32_t> relieved;
   Instant now{100s};
 };
 
@@ -56,6 +58,16 @@ TEST_F(Stages, AHostIsSlowOnlyWhileItStaysFarBehindTheOthers) {
   EXPECT_EQ(meter.slowest(now).hosts.at(1).slow_for, 0s);
   EXPECT_EQ(meter.slowest(now).typical_part_time, 12ms);
   work(4s, 20ms);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 0s);
+}
+
+TEST_F(Stages, ARelievedHostIsSlowThoughItsPartsAreQuick) {
+  relieved.add({7, 8});
+  work(13s, 5ms);
+  EXPECT_EQ(meter.slowest(now).hosts.at(0).host, "builder-7");
+  EXPECT_GE(meter.slowest(now).hosts.at(0).slow_for, 10s);
+  relieved = {};
+  work(5s, 20ms);
   EXPECT_EQ(meter.slowest(now).hosts.at(0).slow_for, 0s);
 }
 
