@@ -9,9 +9,9 @@ namespace {
 constexpr uint64_t window_bytes = 24U << 20;
 constexpr uint32_t window_flights = 1024;
 constexpr uint64_t most_small_pack_bytes = 128U << 10;
-/// Enough to fill a port of 300 MB/s through a round trip, and so little more that no long queue forms.
-constexpr uint64_t travelling_bulk_bytes = 2U << 20;
-/// With those that wait for a disk. A writer that has no local node cannot tell how many do.
+/// Enough to keep a port busy, and so little more that no long queue forms.
+constexpr uint64_t queued_bulk_bytes = 2U << 20;
+/// With those that are past the port. A writer that has no local node cannot tell how many wait for a disk.
 constexpr uint64_t least_held_bulk_bytes = 4U << 20;
 constexpr uint64_t most_held_bulk_bytes = 12U << 20;
 /// Bulk packs are paced at this many times the rate that the held bytes allow.
@@ -114,12 +114,16 @@ bool BlobWriter::should_hold_bulk() const {
          (bulk >= held_bulk_bytes() || world_.now() < next_bulk_);
 }
 
-/// The bulk copies that have passed the port and wait for a disk. They are as many as were acknowledged in
-/// the time that a disk takes, which the local node shows.
+/// How long a copy that has left this host takes to be acknowledged. The local node shows what a disk needs.
+Duration BlobWriter::time_past_port() const {
+  return round_trip_ + local_delay_.typical();
+}
+
+/// As many bytes are past the port as were acknowledged in that time.
 uint64_t BlobWriter::held_bulk_bytes() const {
-  uint64_t bytes = travelling_bulk_bytes;
+  uint64_t bytes = queued_bulk_bytes;
   for (const auto& [at, size] : recent_bulk_) {
-    bytes += world_.now() - at < local_delay_.typical() ? size : 0;
+    bytes += world_.now() - at < time_past_port() ? size : 0;
   }
   return std::clamp(bytes, least_held_bulk_bytes, most_held_bulk_bytes);
 }
@@ -192,7 +196,9 @@ void BlobWriter::send(Key key, Put& put, StorageId node, StorageId partner) {
   target.windows[key.urgency].bytes += put.ref.size;
   ++target.windows[key.urgency].flights;
   put.copies.push_back({node});
-  const uint32_t lost = world_.counters(peer).value_or(TcpCounters{}).packets_lost;
+  const std::optional<TcpCounters> counters = world_.counters(peer);
+  round_trip_ = counters ? counters->least_round_trip : round_trip_;
+  const uint32_t lost = counters ? counters->packets_lost : 0;
   world_.send(peer, PutBlob{request, put.ref.id, put.ref.checksum, put.label, partner, lost, put.third},
               put.parts);
 }
@@ -333,7 +339,7 @@ void BlobWriter::note_delay(StorageId node, const Flight& flight) {
   }
   if (flight.put.urgency == bulk_packs) {
     std::erase_if(recent_bulk_,
-                  [&](const auto& copy) { return world_.now() - copy.first >= local_delay_.typical(); });
+                  [&](const auto& copy) { return world_.now() - copy.first >= time_past_port(); });
     recent_bulk_.emplace_back(world_.now(), flight.bytes);
   }
   const auto is_earlier = [this](Copy copy) {

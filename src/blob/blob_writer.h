@@ -121,6 +121,7 @@ class BlobWriter {
   bool packs_need_control_nodes(Urgency urgency, const Put& put) const;
   uint64_t owed_by(StorageId node, Urgency urgency) const;
   bool should_hold_bulk() const;
+  Duration time_past_port() const;
   uint64_t held_bulk_bytes() const;
   void pace_bulk(uint64_t bytes);
   bool is_slow(StorageId node, Urgency urgency) const;
@@ -150,6 +151,7 @@ class BlobWriter {
   /// hardly affects.
   std::vector<TypicalDelay> delays_;
   TypicalDelay local_delay_;
+  Duration round_trip_{};  ///< To the other host that was last sent a copy.
   /// When the latest bulk copies on other hosts were acknowledged, and their sizes.
   std::vector<std::pair<Instant, uint64_t>> recent_bulk_;
   int64_t hedge_bytes_ = 0;  ///< The budget for late copies. One more may be sent while it is positive.
