@@ -84,8 +84,9 @@ void StageMeter::compare_hosts(Instant now) {
   if (working.size() < least_hosts) {
     return;
   }
-  std::ranges::stable_sort(working, std::greater{},
-                           [](const Host* host) { return std::pair(host->was_relieved, host->pace.part_time); });
+  std::ranges::stable_sort(working, std::greater{}, [](const Host* host) {
+    return std::pair(host->was_relieved, host->pace.part_time);
+  });
   const Duration typical = slowest_.typical_part_time = working[working.size() / 2]->pace.part_time;
   for (Host* host : working) {
     HostPace& pace = host->pace;
