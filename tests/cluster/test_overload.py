@@ -120,3 +120,18 @@ def test_one_long_trigger_on_all_modules_leaves_the_rest_of_the_hold_to_small_on
     long.wait_for("accepted")
     cluster.submit(*(decision(f"k{n}", start + n * 10 * MS, 0, 50_000, modules=[n % 8]) for n in range(600)))
     assert len(cluster.check().records()) == 601
+
+
+def test_a_flood_gets_an_answer_for_every_line(running):
+    cluster = running(settings={"detector.hold_s": 0.1, "admission.max_wait_s": 0.05})
+    start = now() + SECOND
+    floods = [
+        [
+            decision(f"{name}{n}", start + n * 500_000, 0, 300_000, send=0, random={"count": 2})
+            for n in range(8000)
+        ]
+        for name in "ab"
+    ]
+    for flood in floods:
+        cluster.client(flood)
+    assert {outcome.result for outcome in cluster.check(refusals=["busy"]).outcomes()} <= {"saved", "busy"}

@@ -89,12 +89,12 @@ class Placement : public testing::Test {
     storage.loop.run_for(1s);
   }
 
-  /// How many acknowledged copies each node gets, of blobs that are written 5 ms apart.
+  /// How many acknowledged copies each node gets, of blobs that are written `spacing` apart.
   std::map<uint32_t, int> write(int count, const BlobLabel& label = pack_of(1), size_t size = 5000) {
     storage.blobs.clear();
     for (int blob = 0; blob < count; ++blob) {
       storage.start_put(label, size);
-      storage.loop.run_for(5ms);
+      storage.loop.run_for(spacing);
     }
     EXPECT_TRUE(storage.loop.run_until([&] { return storage.all_acknowledged(); }));
     std::map<uint32_t, int> copies;
@@ -126,6 +126,7 @@ class Placement : public testing::Test {
     });
   }
 
+  Duration spacing = 5ms;
   SimulatedStorage storage{striped(hosts)};
   std::set<uint32_t> partners = nodes_in_use(storage.config, storage.config.nodes_of(Role::builder)[0]);
 };
@@ -146,6 +147,15 @@ TEST_F(Placement, ASilentPartnerDelaysFewPacksAndNoneForLong) {
   write(400);
   EXPECT_EQ(slower_than(40ms), 0);
   EXPECT_LE(slower_than(15ms), 2) << "a pack waits up to 10 ms for its sync, and 15 ms or more for a hedge";
+}
+
+TEST_F(Placement, ASilentPartnerDelaysFewPacksThatComeAlone) {
+  spacing = 11ms;
+  write(100);
+  storage.world(*partners.begin()).pause();
+  write(400);
+  EXPECT_EQ(slower_than(40ms), 0);
+  EXPECT_LE(slower_than(10ms), 2);
 }
 
 TEST_F(Placement, HedgesStayWithinATenth) {
