@@ -6,9 +6,6 @@ namespace pluck {
 namespace {
 
 constexpr Duration review_interval = 10ms;
-/// Each node gets a Keep once a round. With very many nodes a round is longer, to bound the leader's work.
-constexpr Duration shortest_round = 100ms;
-constexpr Duration round_per_node = 150us;
 /// A node that has been silent for this long holds up the `accepted` of its own triggers only.
 constexpr Duration patience = 1s;
 /// With this long between two reviews, the leader itself was held up.
@@ -35,7 +32,7 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook
       nodes_(context.config.nodes_of(Role::readout)),
       epoch_(epoch),
       claims_(claims),
-      round_(std::max<Duration>(shortest_round, round_per_node * nodes_.size())),
+      turns_(std::ssize(nodes_)),
       polls_(nodes_.size()),
       readouts_(nodes_.size()),
       routes_(context, claims),
@@ -89,7 +86,7 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
   if (now - last_review_ >= own_pause) {
     restart_silences(now);
   }
-  take_turns(std::min(round_, now - std::exchange(last_review_, now)));
+  take_turns(now - std::exchange(last_review_, now));
   review_silences(now);
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
@@ -99,12 +96,12 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
   }
   awaits_clocks_ = clock_.rests_on_guess();
   const Config& config = context_.config;
-  claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + round_));
+  claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + turns_.round(claims_.windows())));
   claims_.review();
   modules_.review(now, excluded);
 
   // Triggers wait for these nodes' word, so they are asked out of turn if they are few.
-  if (modules_.awaited().size() * round_per_node < review_interval) {
+  if (modules_.awaited().size() * KeepTurns::least_turn < review_interval) {
     for (const uint32_t readout : modules_.awaited()) {
       polls_[readout].is_due = true;
     }
@@ -118,15 +115,7 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
 }
 
 void ReadoutWatch::take_turns(Duration elapsed) {
-  const auto turn_at = [&](Duration progress) {
-    return progress * static_cast<int64_t>(nodes_.size()) / round_;
-  };
-  for (int64_t turn = turn_at(round_progress_); turn < turn_at(round_progress_ + elapsed); ++turn) {
-    polls_[turn % nodes_.size()].is_due = true;
-  }
-  round_progress_ += elapsed;
-  const bool has_asked_all = round_progress_ >= round_;
-  round_progress_ %= round_;
+  const bool has_asked_all = turns_.advance(elapsed, claims_.windows(), [this](uint32_t node) { polls_[node].is_due = true; });
   if ((has_asked_all || clock_.can_end_first_round()) && clock_.end_round()) {
     modules_.note_clock_change();
   }

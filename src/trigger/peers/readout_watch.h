@@ -4,6 +4,7 @@
 
 #include "core/silence.h"
 #include "trigger/peers/detector_clock.h"
+#include "trigger/peers/keep_turns.h"
 #include "trigger/peers/module_watch.h"
 #include "trigger/peers/readout_routes.h"
 
@@ -59,7 +60,7 @@ class ReadoutWatch {
   std::span<const Node> nodes_;
   Epoch epoch_;
   ClaimBook& claims_;
-  Duration round_;
+  KeepTurns turns_;
   std::vector<Poll> polls_;
   std::vector<ReadoutState> readouts_;
   ReadoutRoutes routes_;
@@ -70,7 +71,6 @@ class ReadoutWatch {
   bool awaits_clocks_ = true;
   Instant last_review_;
   Instant alone_at_;  ///< When it last heard from no builder.
-  Duration round_progress_{};
 };
 
 }  // namespace pluck
