@@ -10,6 +10,8 @@ namespace {
 /// few in any case.
 constexpr size_t ranges_per_review = 1U << 17;
 constexpr size_t least_ranges = 256;
+/// With fewer, exact claims cost little, and spare the nodes the copying of a cover if no leader follows.
+constexpr int64_t least_covered_windows = 2048;
 constexpr size_t most_unanswered = 8;
 constexpr size_t most_spans = 256;
 
@@ -108,6 +110,7 @@ ModuleList ClaimBook::places_of(const Trigger& trigger, const Readout& readout) 
 }
 
 void ClaimBook::narrow(const Trigger& trigger, const SharedLinks& awaited) {
+  demand_.set_recent({}, 0);
   if (last_awaited_.first != awaited) {
     std::set<uint32_t> nodes;
     for (LinkId link; link.value < config_.detector.links(); ++link) {
@@ -217,7 +220,7 @@ ClaimBook::Listing ClaimBook::list_claims(const Demand& demand, ModuleId module,
                                           size_t room) {
   Listing listing;
   for (auto span = spans.ranges.begin(); span != spans.ranges.end() && room > 0; ++span) {
-    const std::vector<SampleRange> needed = demand.ranges(module, *span, room);
+    const std::vector<SampleRange> needed = demand.claims(module, *span, room);
     listing.claims.insert(listing.claims.end(), needed.begin(), needed.end());
     room -= needed.size();
     listing.spans.add({span->begin, room > 0 ? span->end : needed.back().end});
@@ -317,6 +320,12 @@ void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
     has_return_ = true;
     node.is_urgent = true;
   }
+}
+
+/// A node's narrowed claims would not be counted against its cover. Half of the hold is left to fetches' claims.
+void ClaimBook::set_recent(SampleRange recent) {
+  const bool is_worthwhile = windows_ >= least_covered_windows && recent.size() <= hold_samples_ / 2;
+  demand_.set_recent(is_worthwhile && narrowed_.empty() ? recent : SampleRange{}, hold_samples_ / 2);
 }
 
 void ClaimBook::review() {

@@ -57,6 +57,8 @@ class ClaimBook {
   void on_kept(uint32_t index, const Kept& kept);
   /// Samples before this one could leave the ring before a node's next regular Keep.
   void set_endangered(SampleIndex sample) { endangered_ = sample; }
+  /// Under load these frames may be claimed whole. They must be too young for any node to copy them soon.
+  void set_recent(SampleRange recent);
   /// Whether the node should get a Keep before its turn.
   bool is_urgent(uint32_t readout) const { return readouts_[readout].is_urgent; }
 

@@ -15,6 +15,10 @@ SampleRange hull_of(SampleRange a, SampleRange b) {
   return {std::min(a.begin, b.begin), std::max(a.end, b.end)};
 }
 
+bool lies_within(SampleRange part, SampleRange whole) {
+  return whole.begin <= part.begin && part.end <= whole.end;
+}
+
 }  // namespace
 
 int64_t Demand::Module::add_to_counted(SampleRange range) {
@@ -38,6 +42,16 @@ int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
     return 0;
   }
   const bool is_long = range.size() > most_short_samples;
+  if (!is_long && lies_within(range, recent_) &&
+      uncounted_.try_emplace({range.begin.value, range.end.value}, modules.begin(), modules.end()).second) {
+    for (const ModuleId id : modules) {
+      modules_[id.value].most_size += range.size();
+      modules_[id.value].uncounted += range.size();
+    }
+    uncounted_end_ = std::max(uncounted_end_, range.end);
+    most_total_size_ += range.size() * std::ssize(modules);
+    return range.size() * std::ssize(modules);
+  }
   int64_t total_growth = 0;
   for (const ModuleId id : modules) {
     Module& module = modules_[id.value];
@@ -55,12 +69,22 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
   if (range.empty()) {
     return;
   }
+  if (const auto found = uncounted_.find({range.begin.value, range.end.value});
+      found != uncounted_.end() && std::ranges::equal(found->second, modules)) {
+    uncounted_.erase(found);
+    for (const ModuleId id : modules) {
+      modules_[id.value].most_size -= range.size();
+      modules_[id.value].uncounted -= range.size();
+    }
+    most_total_size_ -= range.size() * std::ssize(modules);
+    return;
+  }
   for (const ModuleId id : modules) {
     Module& module = modules_[id.value];
     module.windows.remove(range);
     module.note_change(range);
     // Where few windows overlap, this keeps the bound so close that no question needs the exact size.
-    if (const int64_t excess = module.most_size - module.windows.total_length(); excess > 0) {
+    if (const int64_t excess = module.most_size - module.uncounted - module.windows.total_length(); excess > 0) {
       module.most_size -= excess;
       most_total_size_ -= excess;
       module.counted = {};
@@ -68,10 +92,48 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
   }
 }
 
+void Demand::set_recent(SampleRange recent, int64_t room) {
+  room_ = room;
+  if (std::exchange(recent_, recent) != recent) {
+    count_windows(recent);
+    uncounted_end_ = std::min(uncounted_end_, recent.end);
+  }
+}
+
+/// In order, so that nothing depends on the table's own.
+void Demand::count_windows(SampleRange spared) const {
+  if (uncounted_.empty()) {
+    return;
+  }
+  std::vector<SampleRange> due;
+  for (const auto& [ends, modules] : uncounted_) {
+    if (const SampleRange range{SampleIndex{ends.first}, SampleIndex{ends.second}}; !lies_within(range, spared)) {
+      due.push_back(range);
+    }
+  }
+  std::ranges::sort(due);
+  for (const SampleRange range : due) {
+    const auto window = uncounted_.extract({range.begin.value, range.end.value});
+    for (const ModuleId id : window.mapped()) {
+      Module& module = modules_[id.value];
+      module.uncounted -= range.size();
+      module.windows.add(range);
+      module.note_change(range);
+    }
+  }
+  if (uncounted_.empty()) {
+    uncounted_ = {};  // An empty table would be as slow to go through as a full one.
+  }
+}
+
 int64_t Demand::size(ModuleId id) const {
-  const Module& module = modules_[id.value];
+  count_windows();
+  return tighten(modules_[id.value]);
+}
+
+int64_t Demand::tighten(Module& module) const {
   if (!std::exchange(module.is_exact, true)) {
-    const int64_t size = module.windows.covered(all_time);
+    const int64_t size = module.uncounted + module.windows.covered(all_time);
     PLUCK_CHECK(size <= module.most_size);
     most_total_size_ -= std::exchange(module.most_size, size) - size;
     const std::vector<SampleRange> still_needed = module.windows.stretches(module.counted, 1);
@@ -81,19 +143,48 @@ int64_t Demand::size(ModuleId id) const {
 }
 
 int64_t Demand::total_size() const {
-  for (ModuleId module; module.value < modules_.size(); ++module) {
-    size(module);
+  for (Module& module : modules_) {
+    tighten(module);
   }
   return most_total_size_;
 }
 
 int64_t Demand::growth(ModuleId module, SampleRange range) const {
+  count_windows();
   return range.empty() ? 0 : range.size() - modules_[module.value].windows.covered(range);
 }
 
+std::vector<SampleRange> Demand::ranges(ModuleId module, SampleRange within, size_t most) const {
+  count_windows();
+  return modules_[module.value].windows.stretches(within, most);
+}
+
+std::vector<SampleRange> Demand::claims(ModuleId id, SampleRange within, size_t most) const {
+  const Module& module = modules_[id.value];
+  const SampleRange covered = module.cover & within;
+  if (covered.empty()) {
+    return module.windows.stretches(within, most);
+  }
+  std::vector<SampleRange> claims = module.windows.stretches({within.begin, covered.begin}, most);
+  if (claims.size() < most) {
+    claims.push_back(covered);
+    const std::vector<SampleRange> later = module.windows.stretches({covered.end, within.end}, most - claims.size());
+    claims.insert(claims.end(), later.begin(), later.end());
+  }
+  return claims;
+}
+
 SampleSet Demand::take_changed(ModuleId id) {
-  size(id);  // This keeps the bound close, and frees what is no longer needed.
   Module& module = modules_[id.value];
+  const SampleRange wanted{recent_.begin, uncounted_end_};
+  // This also keeps the bound close, and frees what is no longer needed.
+  if (const int64_t counted = tighten(module) - module.uncounted; module.uncounted > 0 && counted + wanted.size() > room_) {
+    count_windows();
+  }
+  if (const SampleRange cover = module.uncounted > 0 ? wanted : SampleRange{}; cover != module.cover) {
+    module.changed.add(std::exchange(module.cover, cover));
+    module.changed.add(cover);
+  }
   module.last_changed = {};
   return std::exchange(module.changed, {});
 }

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "format/decision.h"
 #include "trigger/peers/window_count.h"
 
 namespace pluck {
@@ -12,6 +16,10 @@ namespace pluck {
 ///
 /// No call takes longer for a longer window. An exact size costs a microsecond or so after a change, so each
 /// module also has a bound on its size, which settles nearly all of admission's questions.
+///
+/// Nearly all windows are saved a moment after they end, long before anything depends on just where they lie.
+/// So short windows in the recent past may be left uncounted: they add their lengths to the bound, and one
+/// coarse range, the cover, claims them all. They are counted when they grow old, or an exact answer is needed.
 class Demand {
  public:
   explicit Demand(size_t modules) : modules_(modules) {}
@@ -21,8 +29,13 @@ class Demand {
   /// They must have been added.
   void remove(SampleRange range, std::span<const ModuleId> modules);
 
+  /// Windows within `recent`, which may be empty, need not be counted. A module is covered only while its claims
+  /// then have at most `room` samples.
+  void set_recent(SampleRange recent, int64_t room);
+
   /// The number of samples that are needed.
   int64_t size(ModuleId module) const;
+  /// Of all modules. Uncounted windows add their whole lengths, even where they overlap.
   int64_t total_size() const;
   /// By how much size() would grow with this range.
   int64_t growth(ModuleId module, SampleRange range) const;
@@ -40,18 +53,20 @@ class Demand {
   /// Whether total_size() is at most `limit`.
   bool total_fits(int64_t limit) const { return most_total_size_ <= limit || total_size() <= limit; }
   /// The first `most` ranges that are needed within this one.
-  std::vector<SampleRange> ranges(ModuleId module, SampleRange within, size_t most) const {
-    return modules_[module.value].windows.stretches(within, most);
-  }
-  /// A set that includes all frames whose need may have changed since the last call.
+  std::vector<SampleRange> ranges(ModuleId module, SampleRange within, size_t most) const;
+  /// The same with the module's cover, as of the last take_changed(). They may touch.
+  std::vector<SampleRange> claims(ModuleId module, SampleRange within, size_t most) const;
+  /// A set that includes all frames whose claims may have changed since the last call.
   SampleSet take_changed(ModuleId module);
 
  private:
   struct Module {
-    /// The size when it was last worked out, and all that may have been added since.
-    mutable int64_t most_size = 0;
-    mutable bool is_exact = true;
-    mutable SampleRange counted;  ///< The latest long windows that overlap. `most_size` includes them.
+    /// `uncounted`, the size of `windows` when it was last worked out, and all that they may have gained since.
+    int64_t most_size = 0;
+    int64_t uncounted = 0;  ///< The lengths of its uncounted windows.
+    SampleRange cover;
+    bool is_exact = true;
+    SampleRange counted;  ///< The latest long windows that overlap. `most_size` includes them.
     SampleRange last_changed;     ///< A part of `changed`.
     WindowCount windows;
     SampleSet changed;
@@ -68,7 +83,18 @@ class Demand {
     int64_t add_to_counted(SampleRange range);
   };
 
-  std::vector<Module> modules_;
+  using Ends = std::pair<int64_t, int64_t>;
+
+  /// Counts the windows that are not within `spared`.
+  void count_windows(SampleRange spared = {}) const;
+  /// Makes `most_size` exact but for the uncounted windows, and returns it.
+  int64_t tighten(Module& module) const;
+
+  mutable std::vector<Module> modules_;
+  mutable absl::flat_hash_map<Ends, ModuleList> uncounted_;
+  SampleRange recent_;
+  SampleIndex uncounted_end_;  ///< No uncounted window ends later.
+  int64_t room_ = 0;
   mutable int64_t most_total_size_ = 0;
 };
 

@@ -8,6 +8,10 @@ namespace {
 constexpr Duration review_interval = 10ms;
 /// A node that has been silent for this long holds up the `accepted` of its own triggers only.
 constexpr Duration patience = 1s;
+/// The frames that may be claimed whole reach this far back, and move on in steps.
+constexpr Duration recent_past = 300ms;
+constexpr Duration recent_step = 100ms;
+constexpr Duration least_buffer_for_recent = 2s;
 /// With this long between two reviews, the leader itself was held up.
 constexpr Duration own_pause = 500ms;
 /// A new leader listens for a node this long before it takes the builders' word that the node is out.
@@ -97,6 +101,7 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
   awaits_clocks_ = clock_.rests_on_guess();
   const Config& config = context_.config;
   claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + turns_.round(claims_.windows())));
+  claims_.set_recent(recent_frames());
   claims_.review();
   modules_.review(now, excluded);
 
@@ -112,6 +117,18 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
       poll.is_due = !routes_.send_keep(node.index);
     }
   }
+}
+
+/// A node whose clock is ahead, or whose buffer is short, would take a claim on these for a late one.
+SampleRange ReadoutWatch::recent_frames() const {
+  const Config& config = context_.config;
+  const auto has_own_time = [](const ReadoutState& readout) { return readout.lead != 0ns; };
+  if (config.buffer < least_buffer_for_recent || !knows_time() || std::ranges::any_of(readouts_, has_own_time)) {
+    return {};
+  }
+  const DetectorTime now = detector_now();
+  const DetectorTime step = now - now.time_since_epoch() % recent_step;
+  return whole_frames(config.detector.samples_in({step - recent_past, step + 2 * recent_step}));
 }
 
 void ReadoutWatch::take_turns(Duration elapsed) {

@@ -49,6 +49,7 @@ class ReadoutWatch {
   };
 
   void review(const RangeSet<LinkId>& excluded);
+  SampleRange recent_frames() const;
   void take_turns(Duration elapsed);
   void restart_silences(Instant now);
   void review_silences(Instant now);

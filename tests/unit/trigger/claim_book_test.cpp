@@ -71,7 +71,7 @@ class ClaimBookTest : public testing::Test {
     return ranges;
   }
 
-  Config config_{.detector = {modules, 1, 1, 1us}, .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
+  Config config_{.detector = {modules, 1, 1, 1us}, .hold = 1s, .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
   ClaimBook book_{config_, Epoch{2}};
   std::vector<Trigger> unsaved_;
   TriggerId last_;
@@ -99,6 +99,28 @@ TEST_F(ClaimBookTest, ABacklogGoesInPartsAndIsNotSentAgain) {
   release(0);
   claim(900'000, 1'000'000, 0);
   EXPECT_LT(exchange(), 64);
+  EXPECT_TRUE(in_force() == needed());
+}
+
+TEST_F(ClaimBookTest, ManyRecentWindowsAreClaimedAsOneRangeUntilTheyGrowOld) {
+  const auto frames = [](int64_t from, int64_t to) {
+    return SampleRange{SampleIndex{from * frame_samples}, SampleIndex{to * frame_samples}};
+  };
+  for (int64_t number = 0; number < 2048; ++number) {
+    claim(0, 1, 1);
+  }
+  exchange();
+  book_.set_recent(frames(1000, 2000));
+  for (int64_t frame = 1100; frame < 1500; frame += 2) {
+    claim(frame, 1, 0);
+  }
+  EXPECT_EQ(exchange(), 1);
+  EXPECT_EQ(in_force()[0], SampleSet{{frames(1000, 1499)}});
+  book_.set_recent(frames(1400, 2400));
+  exchange();
+  EXPECT_EQ(in_force()[0].ranges.size(), 151);
+  book_.set_recent(frames(2000, 3000));
+  exchange();
   EXPECT_TRUE(in_force() == needed());
 }
 
