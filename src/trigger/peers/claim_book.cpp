@@ -322,7 +322,8 @@ void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
   }
 }
 
-/// A node's narrowed claims would not be counted against its cover. Half of the hold is left to fetches' claims.
+/// A node's narrowed claims would not be counted against its cover. Half of the hold is left to fetches'
+/// claims.
 void ClaimBook::set_recent(SampleRange recent) {
   const bool is_worthwhile = windows_ >= least_covered_windows && recent.size() <= hold_samples_ / 2;
   demand_.set_recent(is_worthwhile && narrowed_.empty() ? recent : SampleRange{}, hold_samples_ / 2);

@@ -84,7 +84,8 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
     module.windows.remove(range);
     module.note_change(range);
     // Where few windows overlap, this keeps the bound so close that no question needs the exact size.
-    if (const int64_t excess = module.most_size - module.uncounted - module.windows.total_length(); excess > 0) {
+    if (const int64_t excess = module.most_size - module.uncounted - module.windows.total_length();
+        excess > 0) {
       module.most_size -= excess;
       most_total_size_ -= excess;
       module.counted = {};
@@ -107,7 +108,8 @@ void Demand::count_windows(SampleRange spared) const {
   }
   std::vector<SampleRange> due;
   for (const auto& [ends, modules] : uncounted_) {
-    if (const SampleRange range{SampleIndex{ends.first}, SampleIndex{ends.second}}; !lies_within(range, spared)) {
+    if (const SampleRange range{SampleIndex{ends.first}, SampleIndex{ends.second}};
+        !lies_within(range, spared)) {
       due.push_back(range);
     }
   }
@@ -168,7 +170,8 @@ std::vector<SampleRange> Demand::claims(ModuleId id, SampleRange within, size_t 
   std::vector<SampleRange> claims = module.windows.stretches({within.begin, covered.begin}, most);
   if (claims.size() < most) {
     claims.push_back(covered);
-    const std::vector<SampleRange> later = module.windows.stretches({covered.end, within.end}, most - claims.size());
+    const std::vector<SampleRange> later =
+        module.windows.stretches({covered.end, within.end}, most - claims.size());
     claims.insert(claims.end(), later.begin(), later.end());
   }
   return claims;
@@ -178,7 +181,8 @@ SampleSet Demand::take_changed(ModuleId id) {
   Module& module = modules_[id.value];
   const SampleRange wanted{recent_.begin, uncounted_end_};
   // This also keeps the bound close, and frees what is no longer needed.
-  if (const int64_t counted = tighten(module) - module.uncounted; module.uncounted > 0 && counted + wanted.size() > room_) {
+  if (const int64_t counted = tighten(module) - module.uncounted;
+      module.uncounted > 0 && counted + wanted.size() > room_) {
     count_windows();
   }
   if (const SampleRange cover = module.uncounted > 0 ? wanted : SampleRange{}; cover != module.cover) {

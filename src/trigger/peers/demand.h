@@ -19,7 +19,8 @@ namespace pluck {
 ///
 /// Nearly all windows are saved a moment after they end, long before anything depends on just where they lie.
 /// So short windows in the recent past may be left uncounted: they add their lengths to the bound, and one
-/// coarse range, the cover, claims them all. They are counted when they grow old, or an exact answer is needed.
+/// coarse range, the cover, claims them all. They are counted when they grow old, or an exact answer is
+/// needed.
 class Demand {
  public:
   explicit Demand(size_t modules) : modules_(modules) {}
@@ -29,8 +30,8 @@ class Demand {
   /// They must have been added.
   void remove(SampleRange range, std::span<const ModuleId> modules);
 
-  /// Windows within `recent`, which may be empty, need not be counted. A module is covered only while its claims
-  /// then have at most `room` samples.
+  /// Windows within `recent`, which may be empty, need not be counted. A module is covered only while its
+  /// claims then have at most `room` samples.
   void set_recent(SampleRange recent, int64_t room);
 
   /// The number of samples that are needed.
@@ -61,13 +62,14 @@ class Demand {
 
  private:
   struct Module {
-    /// `uncounted`, the size of `windows` when it was last worked out, and all that they may have gained since.
+    /// `uncounted`, the size of `windows` when it was last worked out, and all that they may have gained
+    /// since.
     int64_t most_size = 0;
     int64_t uncounted = 0;  ///< The lengths of its uncounted windows.
     SampleRange cover;
     bool is_exact = true;
-    SampleRange counted;  ///< The latest long windows that overlap. `most_size` includes them.
-    SampleRange last_changed;     ///< A part of `changed`.
+    SampleRange counted;       ///< The latest long windows that overlap. `most_size` includes them.
+    SampleRange last_changed;  ///< A part of `changed`.
     WindowCount windows;
     SampleSet changed;
 

@@ -100,7 +100,8 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
   }
   awaits_clocks_ = clock_.rests_on_guess();
   const Config& config = context_.config;
-  claims_.set_endangered(config.detector.sample_from(detector_now() - config.buffer + turns_.round(claims_.windows())));
+  claims_.set_endangered(
+      config.detector.sample_from(detector_now() - config.buffer + turns_.round(claims_.windows())));
   claims_.set_recent(recent_frames());
   claims_.review();
   modules_.review(now, excluded);
@@ -123,7 +124,8 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
 SampleRange ReadoutWatch::recent_frames() const {
   const Config& config = context_.config;
   const auto has_own_time = [](const ReadoutState& readout) { return readout.lead != 0ns; };
-  if (config.buffer < least_buffer_for_recent || !knows_time() || std::ranges::any_of(readouts_, has_own_time)) {
+  if (config.buffer < least_buffer_for_recent || !knows_time() ||
+      std::ranges::any_of(readouts_, has_own_time)) {
     return {};
   }
   const DetectorTime now = detector_now();
@@ -132,7 +134,8 @@ SampleRange ReadoutWatch::recent_frames() const {
 }
 
 void ReadoutWatch::take_turns(Duration elapsed) {
-  const bool has_asked_all = turns_.advance(elapsed, claims_.windows(), [this](uint32_t node) { polls_[node].is_due = true; });
+  const bool has_asked_all =
+      turns_.advance(elapsed, claims_.windows(), [this](uint32_t node) { polls_[node].is_due = true; });
   if ((has_asked_all || clock_.can_end_first_round()) && clock_.end_round()) {
     modules_.note_clock_change();
   }

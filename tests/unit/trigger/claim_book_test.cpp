@@ -71,7 +71,9 @@ class ClaimBookTest : public testing::Test {
     return ranges;
   }
 
-  Config config_{.detector = {modules, 1, 1, 1us}, .hold = 1s, .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
+  Config config_{.detector = {modules, 1, 1, 1us},
+                 .hold = 1s,
+                 .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
   ClaimBook book_{config_, Epoch{2}};
   std::vector<Trigger> unsaved_;
   TriggerId last_;

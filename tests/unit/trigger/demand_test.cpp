@@ -104,7 +104,8 @@ TEST(Demand, ClaimsAllThatIsNeededAndNoMoreThanThereIsRoomFor) {
         const SampleIndex begin{frames(0, 300)};
         added.push_back(any_claim());
         added.back().range = one_in(8) ? added.front().range : SampleRange{begin, begin + frames(1, 20)};
-        added.back().range = added.size() == 1 ? SampleRange{begin, begin + frame_samples} : added.back().range;
+        added.back().range =
+            added.size() == 1 ? SampleRange{begin, begin + frame_samples} : added.back().range;
         demand.add(added.back().range, added.back().modules);
       } else {
         std::swap(added[*rc::gen::inRange<size_t>(0, added.size())], added.back());
@@ -116,7 +117,8 @@ TEST(Demand, ClaimsAllThatIsNeededAndNoMoreThanThereIsRoomFor) {
       SampleSet& claimed = at_node[module.value];
       for (SampleRange span : demand.take_changed(module).ranges) {
         claimed.remove(span);
-        for (auto part = demand.claims(module, span, 2); !part.empty(); part = demand.claims(module, span, 2)) {
+        for (auto part = demand.claims(module, span, 2); !part.empty();
+             part = demand.claims(module, span, 2)) {
           claimed.add(SampleSet{part});
           span.begin = part.size() == 2 ? part.back().end : span.end;
         }
