@@ -64,12 +64,13 @@ struct Peak {
 
 class Rig {
  public:
-  Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays)
+  Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays, size_t excess)
       : cluster_(delays),
         builders_(cluster_, config),
         leader_({cluster_, cluster_, cluster_, builders_, config, config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
-        config_(config) {
+        config_(config),
+        excess_(excess) {
     if (host_bytes_per_second > 0) {
       hosts_.emplace(config, host_bytes_per_second);
     }
@@ -105,7 +106,9 @@ class Rig {
     Peak log_peak;
     Peak keeps_peak;
     for (int64_t turn = 0; turn < spec.length / tick; ++turn) {
-      deliver(turn % clients, batch_of(shards[turn % clients]));
+      const Submit batch = batch_of(shards[turn % clients]);
+      deliver(turn % clients, message_of(batch));
+      deliver_excess(turn % clients, batch);
       run_tick();
       if ((turn + 1) % (100ms / tick) == 0) {
         records_peak.end_tenth(saved_);
@@ -132,7 +135,18 @@ class Rig {
     return {Body::kind, encode(body)};
   }
 
-  Message batch_of(Source& source) {
+  void deliver_excess(uint32_t client, const Submit& batch) {
+    Excess excess;
+    for (size_t left = excess_ * batch.submissions.size(); left > 0; --left) {
+      const auto trace = static_cast<uint32_t>(cluster_.random() * 0x9E3779B1);
+      excess.traces.push_back({batch.submissions[left % batch.submissions.size()].decision.t, trace});
+      if (left == 1 || excess.traces.size() == max_submit_decisions) {
+        deliver(client, message_of(std::exchange(excess, {})));
+      }
+    }
+  }
+
+  Submit batch_of(Source& source) {
     Submit submit;
     for (DetectorTime send;
          send < cluster_.clock() - tick && submit.submissions.size() < max_submit_decisions;) {
@@ -144,7 +158,7 @@ class Rig {
       submit.submissions.push_back({offered_++, std::move(arrival->decision)});
       sent_at_.push_back(cluster_.now());
     }
-    return message_of(submit);
+    return submit;
   }
 
   template <class Work>
@@ -223,6 +237,7 @@ class Rig {
   BuilderWatch builders_;
   Leader leader_;
   const Config& config_;
+  size_t excess_;
   std::optional<ModelHosts> hosts_;
   Instant start_;
   std::vector<Instant> sent_at_;  ///< By tag.
@@ -270,6 +285,8 @@ int main(int count, char** arguments) {
   pluck::InstantCluster::Delays delays;
   app.add_option("--store-ms", delays.store_ms, "The mean time to store a page")->check(CLI::PositiveNumber);
   app.add_option("--swap-ms", delays.swap_ms, "The mean time of a swap in etcd")->check(CLI::PositiveNumber);
+  size_t excess = 0;
+  app.add_option("--excess", excess, "Decisions beyond the credit, for each one within it");
   CLI11_PARSE(app, count, arguments);
   spec.mix = static_cast<pluck::Mix>(std::ranges::find(pluck::mix_names, mix) - pluck::mix_names.begin());
   spec.length = pluck::from_seconds(seconds);
@@ -281,6 +298,6 @@ int main(int count, char** arguments) {
   const pluck::Config config = host_mb_s > 0
                                    ? pluck::striped_config(host_count)
                                    : pluck::parse_config(pluck::config_text(profile), "pluck.toml").value();
-  pluck::Rig(config, 1e6 * host_mb_s, delays)
+  pluck::Rig(config, 1e6 * host_mb_s, delays, excess)
       .play(spec, hot, loses_a_host ? std::optional(pluck::from_seconds(outage_s)) : std::nullopt);
 }

@@ -173,6 +173,24 @@ bool Admission::disks_have_room(uint64_t bytes) const {
                                      claims_.narrowed_size());
 }
 
+void Admission::add(const Trigger& trigger) {
+  count(trigger, 1);
+  if (size_limit_.is_large(trigger.samples, trigger.modules.size()) &&
+      gauge_.time_for(trigger.new_bytes) > shares_[0].wait / 8) {
+    huge_.insert(trigger.id);
+    review_waiver();
+  }
+}
+
+void Admission::remove(const Trigger& trigger) {
+  count(trigger, -1);
+  huge_.erase(trigger.id);
+}
+
+void Admission::review_waiver() {
+  planner_.waive_shares(!huge_.empty() && most_wait_ <= shares_[0].wait / 2);
+}
+
 void Admission::count(const Trigger& trigger, int64_t sign) {
   shares_[0].triggers += sign;
   if (trigger.share == 0) {
@@ -205,6 +223,7 @@ void Admission::review(bool is_throttling) {
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
   review_groups();
+  review_waiver();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
@@ -216,14 +235,16 @@ void Admission::review_groups() {
   all_are_full_ = true;
   any_class_is_full_ = any_takes_modest_ = false;
   least_wait_ = Duration::max();
+  most_wait_ = {};
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
     const Duration wait = gauge_.wait(index, JobClass::normal);
     least_wait_ = std::min(least_wait_, wait);
+    most_wait_ = std::max(most_wait_, wait);
     group.normal.review(wait, longest);
     group.bulk.review(gauge_.wait(index, JobClass::bulk), longest);
     group.takes_large = gauge_.wait(index, JobClass::bulk) <= longest;
-    group.takes_modest = gauge_.wait(index, JobClass::reserved) <= longest / 4;
+    group.takes_modest = gauge_.wait(index, JobClass::reserved) <= longest;
     group.is_behind = wait > longest / 16 || group.bulk.is_full;
     any_takes_modest_ = any_takes_modest_ || group.takes_modest;
     all_are_full_ = all_are_full_ && group.normal.is_full;

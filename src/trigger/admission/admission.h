@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,10 @@ namespace pluck {
 /// backlog turns away only the triggers on its modules. Its bulk backlog turns away only large triggers on
 /// them, and small ones on those that are over their share.
 ///
+/// A huge trigger fills the bulk class by itself. While one is unsaved and the normal class keeps up, no
+/// module counts as over its share, since its small triggers would queue behind the huge one, or be refused
+/// for it.
+///
 /// A type with a reserved share has that part of the wait and of each hold area to itself, and competes for
 /// the common part with all others.
 ///
@@ -44,8 +49,8 @@ class Admission {
   bool has_own_room(uint32_t share) const;
 
   /// A trigger counts from add() until its record is committed.
-  void add(const Trigger& trigger) { count(trigger, 1); }
-  void remove(const Trigger& trigger) { count(trigger, -1); }
+  void add(const Trigger& trigger);
+  void remove(const Trigger& trigger);
 
   /// Call it every few milliseconds. `is_throttling` says that the Throttle is turning decisions away.
   void review(bool is_throttling);
@@ -100,6 +105,7 @@ class Admission {
   std::optional<DeadCause> lack_of_room(Asker asker) const;
   bool class_is_full(ModuleId module, Asker asker) const;
   void review_groups();
+  void review_waiver();
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
   bool disks_have_room(uint64_t bytes) const;
@@ -121,6 +127,8 @@ class Admission {
   bool is_stalled_ = false;
   bool is_throttling_ = false;
   Duration least_wait_{};
+  Duration most_wait_{};
+  std::set<TriggerId> huge_;
   std::vector<Group> groups_;
   bool all_are_full_ = false;  ///< Whether the normal class is full in every group.
   bool any_class_is_full_ = false;

@@ -25,6 +25,13 @@ FairShares::FairShares(const Geometry& detector, Instant now)
       modules_(detector.modules, {.tokens = bucket_}),
       classes_(detector.modules, JobClass::normal) {}
 
+void FairShares::waive(bool is_waived) {
+  is_waived_ = is_waived;
+  if (is_waived) {
+    std::ranges::fill(classes_, JobClass::normal);
+  }
+}
+
 void FairShares::review(Instant now) {
   if (now >= measured_since_ + measuring_time) {
     measure_share(now);

@@ -29,12 +29,16 @@ class FairShares {
     Module& module = modules_[id.value];
     module.used += samples;
     module.tokens -= samples;
-    if (module.tokens < 0) {
+    if (is_waived_) {
+      module.tokens = bucket_;
+    } else if (module.tokens < 0) {
       module.tokens = 0;
       module.window = window;
       classes_[id.value] = JobClass::bulk;
     }
   }
+  /// While shares are waived, no module is over its own.
+  void waive(bool is_waived);
   /// Fills the buckets.
   void review(Instant now);
 
@@ -50,6 +54,7 @@ class FairShares {
   Duration sample_period_;
   int64_t bucket_;
   double share_;  ///< Of a module's own rate.
+  bool is_waived_ = false;
   Instant filled_at_;
   Instant measured_since_;
   std::vector<Module> modules_;

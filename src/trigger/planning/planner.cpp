@@ -144,6 +144,9 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
     budget_ = Budget(input.budget.left() / rounds_per_allowance);
   }
   const int64_t left_for_wishes = budget_.left();
+  if (const std::optional<bool> is_waived = std::exchange(input.waives_shares, std::nullopt)) {
+    shares_.waive(*is_waived);
+  }
   for (ModuleId module; module.value < input.refused_samples.size(); ++module) {
     shares_.charge(module, input.refused_samples[module.value], input.refused_samples[module.value]);
   }

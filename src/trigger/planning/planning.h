@@ -1,6 +1,7 @@
 // What passes between the leader and its Planner, which may work on another thread.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/heap.h"
@@ -60,6 +61,7 @@ struct PlanningInput {
   std::vector<ByClass<bool>> has_room;  ///< By group: whether a job would go out at once.
   /// By module, or empty: what refused triggers have asked of modules that are over their share.
   std::vector<int64_t> refused_samples;
+  std::optional<bool> waives_shares;  ///< For FairShares::waive(), if it is to be called.
   /// From here on nothing is shared with what was planned before.
   bool forget = false;
   SharedLinks silent;  ///< As in ReadoutWatch.

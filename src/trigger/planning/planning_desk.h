@@ -28,6 +28,7 @@ class PlanningDesk {
   void on_progress(Progress progress);
   /// Keeps a module over its share while its triggers are refused for that.
   void note_refused(const ModuleList& modules, SampleRange samples);
+  void waive_shares(bool is_waived) { input_.waives_shares = is_waived; }
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
   /// `silent` is as in ReadoutWatch.

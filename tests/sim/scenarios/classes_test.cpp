@@ -115,6 +115,28 @@ TEST_P(Scenario, AFullBulkClassMakesOnlyTheHotModulesBusy) {
   EXPECT_LT(longest_wait(bystanders), 100ms);
 }
 
+TEST_P(Scenario, AModestClientGoesPastTheNormalBacklogOfAnother) {
+  Config config = one_group_config();
+  config.max_wait = 1s;
+  config.shares = {{"beam", 0.5}};
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  tap.held_up = JobClass::normal;
+  Attempts greedy;
+  Attempts modest;
+  while (greedy.size() < 200) {
+    Decision beam = decision(AllModules{}, -50ms, 5ms);
+    beam.type = "beam";
+    trial.submit(beam);
+    greedy.push_back(&trial.submit(decision(module(0), -55ms, 1ms)));
+    modest.push_back(&trial.submit(decision(module(3), -55ms, 1ms), 1));
+    trial.run_for(10ms);
+  }
+  trial.run_for(200ms);
+  EXPECT_TRUE(std::ranges::all_of(std::span(greedy).subspan(100), is_busy));
+  EXPECT_LT(longest_wait({modest.begin() + 50, modest.end()}), 100ms);
+}
+
 Config config_with(Geometry detector, Shape shape = {}) {
   Config config = small_config(shape);
   config.detector = detector;
@@ -135,6 +157,23 @@ TEST_P(Scenario, ATinyTriggerFetchesAgainToOvertakeALargeOne) {
   accepted(trial.submit(decision(AllModules{}, 0s, 1500ms)));
   EXPECT_EQ(answered(trial.submit(decision(module(1), -300ms, 10ms))).complete, true);
   EXPECT_EQ(tap.samples_in(JobClass::normal), 100);
+}
+
+TEST_P(Scenario, AHugeTriggerMakesNoModuleBusyThatIsOverItsShare) {
+  Config config = config_with_bytes();
+  config.max_wait = 400ms;
+  config.hold = 4s;
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  tap.held_up = JobClass::bulk;
+  accepted(trial.submit(decision(AllModules{}, 0s, 1500ms)));
+  Attempts hot;
+  while (hot.size() < 100) {
+    hot.push_back(&trial.submit(decision(module(0), -50ms, 10ms)));
+    trial.run_for(10ms);
+  }
+  trial.run_for(200ms);
+  EXPECT_LT(longest_wait(hot), 200ms);
 }
 
 TEST_P(Scenario, ASizeableTriggerDoesNotWaitForALargeOne) {

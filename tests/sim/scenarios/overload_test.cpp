@@ -1,4 +1,4 @@
-// Clients that ask for more than the leader or the builders can do, beside one that asks for little.
+// Clients that ask for more than the leader can do, beside one that asks for little.
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -149,7 +149,8 @@ TEST_P(Overload, AFloodingClientsRetriesAndReservedTypeAreNeverBusy) {
     kept.push_back(&trial.submit(flood.next({.before = 1ms, .type = "beam", .selector = module(0)})));
   }
   trial.run_for(1s);
-  EXPECT_GT(share_of(flood.flood, RefusalReason::busy), 0.9);
+  // Each sender had 1,000, and at most a few hundred of credit.
+  EXPECT_GT(share_of(flood.flood, RefusalReason::busy), 0.5);
   EXPECT_EQ(share_of(late, RefusalReason::too_late), 1);
   for (const Attempt* attempt : kept) {
     EXPECT_TRUE(answered(*attempt).complete.has_value()) << attempt->decision.key;
