@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,11 +21,12 @@ constexpr uint64_t steps_between_busy_counts = 30s / HeapTrimmer::interval;
 /// The blocks that kept pages from being given back are freed in their turn, and nothing shows that.
 constexpr uint64_t steps_while_stuck = 30s / HeapTrimmer::interval;
 
-/// Puts a gigabyte, which takes no memory until it is used, below a block that is never freed. What comes and
+/// Puts free room, which takes no memory until it is used, below a block that is never freed. What comes and
 /// goes there is then not at the end of its arena.
-void make_room_in_first_arena() {
-  void* volatile room = std::malloc(1U << 30);
+void make_room_in_first_arena(size_t bytes, int advice) {
+  void* volatile room = std::aligned_alloc(sysconf(_SC_PAGESIZE), bytes);
   [[maybe_unused]] static void* volatile const end = std::malloc(1U << 20);
+  ::madvise(room, bytes, advice);
   std::free(room);
 }
 
@@ -37,11 +39,15 @@ void set_up_heap(Role role) {
   if (role == Role::trigger) {
     mallopt(M_TRIM_THRESHOLD, most_free_at_arena_end);
     mallopt(M_TOP_PAD, most_free_at_arena_end / 2);
-    make_room_in_first_arena();
+    make_room_in_first_arena(1U << 30, MADV_NORMAL);
   } else {
     mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
     mallopt(M_ARENA_MAX, 1);
   }
+}
+
+void prefer_huge_pages() {
+  make_room_in_first_arena(256U << 20, MADV_HUGEPAGE);
 }
 
 std::optional<uint64_t> private_memory(pid_t pid) {

@@ -1,6 +1,6 @@
 #include "storage/inspector.h"
 
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "storage/scrub_rate.h"
 
@@ -71,53 +71,60 @@ Instant Inspector::step(bool disk_is_busy) {
 
 void Inspector::list() {
   // A listing is judged against the sizes from before it, since appends go on while it is made.
-  std::map<std::string, std::pair<SegmentId, uint64_t>> known;
+  Sizes known;
+  known.reserve(inventory_.segments().size());
   for (const auto& [id, segment] : inventory_.segments()) {
-    known.emplace(segment.name.file(), std::pair(id, segment.size));
+    known.emplace_back(id, segment.size);
   }
   listing_ = true;
   next_listing_ = world_.now() + least_listing_interval + listing_interval_per_file * known.size();
-  disk_.list([this, known = std::move(known)](Result<std::vector<Disk::File>> files) {
+  disk_.list([this, known = std::move(known)](const Result<std::vector<Disk::File>>& files) {
     listing_ = false;
     listing_error_.reset();
     if (files) {
-      on_listed(std::move(*files), known);
+      on_listed(match(*files, known));
     } else {
       listing_error_ = files.error().message;
     }
   });
 }
 
-void Inspector::on_listed(std::vector<Disk::File> files,
-                          const std::map<std::string, std::pair<SegmentId, uint64_t>>& known) {
-  std::ranges::sort(files, {}, &Disk::File::name);
-  for (const auto& [name, was] : known) {
-    const auto file = std::ranges::lower_bound(files, name, {}, &Disk::File::name);
-    const uint64_t size = file != files.end() && file->name == name ? file->size : 0;
-    if (Segment* segment = inventory_.find_segment(was.first); segment != nullptr && size < was.second) {
-      segment->suspect = true;
+std::vector<Disk::File> Inspector::match(std::span<const Disk::File> files, const Sizes& known) {
+  absl::flat_hash_map<std::string_view, uint64_t> sizes(files.size());
+  for (const Disk::File& file : files) {
+    sizes.emplace(file.name, file.size);
+  }
+  auto was = known.begin();
+  for (const auto& [id, segment] : inventory_.segments()) {
+    const auto file = sizes.extract(segment.file);
+    was = std::find_if(was, known.end(), [sought = id](const auto& each) { return each.first >= sought; });
+    if (was != known.end() && was->first == id && (file ? file.mapped() : 0) < was->second) {
+      inventory_.find_segment(id)->suspect = true;
     }
   }
+  std::vector<Disk::File> others;
+  others.reserve(sizes.size());
+  for (const auto& [name, size] : sizes) {
+    others.push_back({std::string(name), size});
+  }
+  std::ranges::sort(others, {}, &Disk::File::name);
+  return others;
+}
+
+void Inspector::on_listed(std::span<const Disk::File> others) {
   queue_suspects();
   may_regain_copies();  // Keeps its count up to date.
 
-  absl::btree_set<std::string> present;
-  for (const auto& [id, segment] : inventory_.segments()) {
-    present.insert(segment.name.file());
-  }
   to_remove_.clear();
   const auto is_new = [&](const Disk::File& file) {
-    const std::optional<SegmentName> name =
-        present.contains(file.name) ? std::nullopt : SegmentName::parse(file.name);
+    const std::optional<SegmentName> name = SegmentName::parse(file.name);
     return name && !is_released(*name) && file.size > 0;
   };
-  if (!orders_.on_listed(files, std::ranges::any_of(files, is_new))) {
+  if (!orders_.on_listed(others, std::ranges::any_of(others, is_new))) {
     return;
   }
-  for (const Disk::File& file : files) {
-    if (!present.contains(file.name)) {
-      discover(file);
-    }
+  for (const Disk::File& file : others) {
+    discover(file);
   }
   listed_ = listed_ || !listing_error_;
   // The folder is identified by all that is in it.

@@ -40,8 +40,12 @@ class Inspector {
 
  private:
   void list();
-  void on_listed(std::vector<Disk::File> files,
-                 const std::map<std::string, std::pair<SegmentId, uint64_t>>& known);
+  /// Ascending.
+  using Sizes = std::vector<std::pair<SegmentId, uint64_t>>;
+  /// Marks the segments whose files are shorter than `known` says as suspect. Returns the files that are no
+  /// segments of the inventory, in order.
+  std::vector<Disk::File> match(std::span<const Disk::File> files, const Sizes& known);
+  void on_listed(std::span<const Disk::File> others);
   void discover(const Disk::File& file);
   bool is_released(const SegmentName& name) const;
   void remove_released();

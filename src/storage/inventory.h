@@ -33,6 +33,7 @@ struct PageRank {
 
 struct Segment {
   SegmentName name;
+  std::string file = name.file();
   uint64_t size = 0;    ///< As far as it is known to be synced.
   uint32_t copies = 0;  ///< How many of the inventory's copies lie in it.
   /// Where they lie, and perhaps others. Nothing: a Locator reads that from the footer.

@@ -1,5 +1,6 @@
 #include "storage/run.h"
 
+#include "core/heap.h"
 #include "net/socket_world.h"
 #include "storage/bookmark_file.h"
 #include "storage/folder_disk.h"
@@ -8,6 +9,10 @@
 namespace pluck {
 
 Result<> run_storage(const Config& config, const Node& self) {
+  // A direct write pins every page of a pack. A detector of slow links makes too few packs to repay the memory.
+  if (constexpr uint64_t least_frame_bytes = 4096; config.detector.frame_bytes() >= least_frame_bytes) {
+    prefer_huge_pages();
+  }
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, self.id);
   PLUCK_TRY(world);
   const std::unique_ptr<Disk> disk = open_folder_disk(**world, config, self);

@@ -1,5 +1,7 @@
 #include "core/heap.h"
 
+#include <filesystem>
+#include <fstream>
 #include <gtest/gtest.h>
 
 #include <latch>
@@ -142,6 +144,27 @@ TEST(OwnHeap, KeepsLittleForATriggerNodesIdleWorkers) {
   const auto in_a_process_of_its_own = [] {
     set_up_heap(Role::trigger);
     std::_Exit(left_by_workers() < 2 * mb ? 0 : 1);
+  };
+  EXPECT_EXIT(in_a_process_of_its_own(), testing::ExitedWithCode(0), "");
+}
+
+TEST(OwnHeap, StillPrefersHugePagesAfterATrim) {
+  if (HeapTrimmer::this_process().bytes_in_use() == 0 ||
+      !std::filesystem::exists("/sys/kernel/mm/transparent_hugepage/khugepaged")) {
+    GTEST_SKIP() << "a sanitizer has replaced malloc, or the kernel has no huge pages";
+  }
+  const auto in_a_process_of_its_own = [] {
+    set_up_heap(Role::storage);
+    prefer_huge_pages();
+    HeapTrimmer::this_process().trim();
+    std::ifstream mappings("/proc/self/smaps");
+    uint64_t kilobytes = 0;
+    for (std::string word; mappings >> word && word != "hg";) {
+      if (word == "Size:") {
+        mappings >> kilobytes;
+      }
+    }
+    std::_Exit(mappings && kilobytes >= 256U << 10 ? 0 : 1);
   };
   EXPECT_EXIT(in_a_process_of_its_own(), testing::ExitedWithCode(0), "");
 }
