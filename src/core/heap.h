@@ -15,8 +15,8 @@ namespace pluck {
 
 /// Call it before the process has threads.
 void set_up_heap(Role role);
-/// For the next 256 MiB of the heap, where the kernel allows it. The kernel may fill again what has been given
-/// back of those.
+/// For the next 256 MiB of the heap, where the kernel allows it. The kernel may fill again what has been
+/// given back of those.
 void prefer_huge_pages();
 
 /// The bytes that a process has in memory and shares with no file. Nothing if it has ended.

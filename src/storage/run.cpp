@@ -9,7 +9,8 @@
 namespace pluck {
 
 Result<> run_storage(const Config& config, const Node& self) {
-  // A direct write pins every page of a pack. A detector of slow links makes too few packs to repay the memory.
+  // A direct write pins every page of a pack. A detector of slow links makes too few packs to repay the
+  // memory.
   if (constexpr uint64_t least_frame_bytes = 4096; config.detector.frame_bytes() >= least_frame_bytes) {
     prefer_huge_pages();
   }

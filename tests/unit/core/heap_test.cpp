@@ -1,9 +1,9 @@
 #include "core/heap.h"
 
-#include <filesystem>
-#include <fstream>
 #include <gtest/gtest.h>
 
+#include <filesystem>
+#include <fstream>
 #include <latch>
 #include <string>
 #include <thread>
