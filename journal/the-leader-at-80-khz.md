@@ -68,3 +68,6 @@ with it fit half of the hold (A1). If no leader follows for half the buffer, eac
 there is no cover with fewer than 2,048 unsaved windows. Nor is there while a clock is off or a silent node has claims of its own.
 
 An idle leader sends as many Keeps as before. Fewer would make live time coarser, and it has time to spare.
+
+With GCC -O2 the changes of this section took a trigger from 11,270 instructions to 8,864, and Keeps from about 3 MB a second to 0.3.
+Their gain in cache misses should be larger, and shows only on real machines.
