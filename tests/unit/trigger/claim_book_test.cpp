@@ -139,6 +139,28 @@ TEST_F(ClaimBookTest, ASilentNodeGetsLittleUntilItAnswers) {
   EXPECT_TRUE(in_force() == needed());
 }
 
+TEST_F(ClaimBookTest, AnOverfullNodeKeepsItsClaimsAndAcknowledgesNoMoreUntilTheyFit) {
+  const int64_t frames = config_.detector.frames_in(config_.hold) * 2 / 3;
+  claim(0, frames, 0);
+  book_.narrow(unsaved_.back(),
+               std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{0}, LinkId{1}}}}));
+  claim(1, frames, 0);
+  exchange();
+  const Frames promised = needed();
+  ASSERT_EQ(in_force(), promised);
+
+  claim(2 * frames, frames / 2 + 2, 0);
+  exchange();
+  EXPECT_EQ(in_force(), promised);
+  EXPECT_EQ(in_force_.through, last_ - 1);
+
+  release(0);
+  release(1);
+  exchange();
+  EXPECT_EQ(in_force(), needed());
+  EXPECT_EQ(in_force_.through, last_);
+}
+
 TEST_F(ClaimBookTest, TheClaimsInForceAreAlwaysWhatWasNeededWhenTheirKeepWasWritten) {
   std::mt19937 random(1);
   std::map<uint64_t, Frames> needed_at;
