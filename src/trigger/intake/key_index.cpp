@@ -79,7 +79,8 @@ bool KeyIndex::rules_out(DetectorTime t, uint32_t trace) {
          (slice == nullptr || slice->traces.empty() || !slice->traces.contains(trace));
 }
 
-bool KeyIndex::is_surely_new(DetectorTime t, uint32_t trace) {
+/// A flood calls this nine times for each decision that is accepted.
+[[gnu::flatten]] bool KeyIndex::is_surely_new(DetectorTime t, uint32_t trace) {
   const Slice* slice = find_slice(t);
   return (slice == nullptr || !slice->entries.contains(trace)) && rules_out(t, trace);
 }

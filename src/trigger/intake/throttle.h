@@ -13,7 +13,7 @@ namespace pluck {
 ///
 /// A session is *overloaded* once its queue has used up the wait, or crowds the inbox. It then gets a Credit
 /// for about as many decisions as the leader has lately judged for it in 0.1 s, and sends only the traces of
-/// the rest, which cost a hundredth as much to refuse as a decision does to accept. What it has sent in full
+/// the rest, which cost a fiftieth as much to refuse as a decision does to accept. What it has sent in full
 /// is *late*, and refused too, if that has waited for a quarter of the wait.
 ///
 /// A session is *modest* while it asks for less than half of an equal share, both of what all ask for and of
