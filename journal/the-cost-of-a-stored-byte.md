@@ -73,6 +73,19 @@ A pack waits for the later of two nodes, so it pays nearly the whole interval. T
 The three differ in `gather_interval` alone, so the others have no commit. On 150 real machines at 20 kHz, storing took 19 ms at the
 median against the floor's 9, and the p99 of the whole wait was 100 ms.
 
+## Saturated
+
+GB of the union for each CPU-second, and GB/s, from single verified runs of 3 s with `bench/cpu-per-byte.py`:
+
+| Case | 88ce916 | Now |
+|---|---|---|
+| `saturated` | 0.38; 0.94 | 0.64; 2.13 |
+| `tcp` | 0.19; 0.92 | 0.16 and 0.19; 0.47 and 0.57 |
+| `tcp`, with `credit_bytes` of 8 MiB | | 0.36; 1.28 |
+
+**With the fetch over TCP it is slower than 88ce916,** and was before these changes (0.20; 0.38). On a path as short as loopback the builders'
+cap stays at 128 KiB, so they exchange 19,600 messages a second and a fetch takes 150 ms. That is not fixed.
+
 ## Not taken
 
 - **mimalloc 2.0,** preloaded, beside glibc at the same time: storage nodes took 121 and 95 ms against 105 and 79, and builders 150 and 113
