@@ -58,6 +58,7 @@ void Throttle::count_late(Account& account, size_t count) {
 
 void Throttle::count_excess(Account& account, size_t refused) {
   account.pressed_at_ = world_.now();
+  account.was_cut_short_ = account.was_cut_short_ || refused > 0;
   refused_excess_ += static_cast<double>(refused);
   refused_at_ = refused > 0 ? world_.now() : refused_at_;
 }
@@ -107,18 +108,35 @@ void Throttle::review_credit(Peer peer, Account& account, Duration patience) {
   }
   if (reviewed_at_ - account.pressed_at_ > calm_time) {
     account.credit_.reset();
+    account.burst_window_ = 0;
     world_.send(peer, Credit{});
     return;
   }
-  // Late decisions go by faster, and would make the window longer just when the queue is too long.
-  const auto judged = static_cast<uint64_t>(std::max(0.0, sum_of(account.judged_) - account.late_));
-  const uint64_t window = std::max(least_window, judged);
+  const uint64_t window = review_window(account, backlog);
   Credit credit = credit_for(account, window);
   if (!account.credit_ || credit.decisions >= account.credit_->decisions + window / raises_per_window ||
       credit.exempt_types != account.credit_->exempt_types) {
     world_.send(peer, credit);
     account.credit_ = std::move(credit);
   }
+}
+
+/// What a session has had judged lately is limited by its credit, so one that sends in bursts would never
+/// outgrow a small window. The window therefore doubles whenever the queue runs empty after a refused Excess,
+/// until the session keeps the leader busy.
+uint64_t Throttle::review_window(Account& account, Inbox::Backlog backlog) const {
+  // Late decisions go by faster, and would make the window longer just when the queue is too long.
+  const auto judged = static_cast<uint64_t>(std::max(0.0, sum_of(account.judged_) - account.late_));
+  const auto window = [&] { return std::max({least_window, judged, account.burst_window_}); };
+  if (backlog.delay == 0ns) {
+    account.idle_at_ = reviewed_at_;
+    if (std::exchange(account.was_cut_short_, false)) {
+      account.burst_window_ = std::min<uint64_t>(2 * window(), max_open_decisions);
+    }
+  } else if (reviewed_at_ - account.idle_at_ > calm_time || is_late(account, backlog)) {
+    account.burst_window_ = 0;
+  }
+  return window();
 }
 
 /// A type with a reserved share is exempt while it takes no more than that part of the session's turns.

@@ -44,6 +44,9 @@ class Throttle {
     double modest_below_ = 0;
     std::optional<Credit> credit_;  ///< As last sent, while it is overloaded.
     Instant pressed_at_;            ///< When it last asked for too much.
+    bool was_cut_short_ = false;    ///< Whether an Excess was refused since its queue was last empty.
+    Instant idle_at_;               ///< When that was.
+    uint64_t burst_window_ = 0;
   };
 
   Throttle(World& world, const Config& config, const Inbox& inbox);
@@ -71,6 +74,7 @@ class Throttle {
   }
 
   void review_credit(Peer peer, Account& account, Duration patience);
+  uint64_t review_window(Account& account, Inbox::Backlog backlog) const;
   Credit credit_for(const Account& account, uint64_t window) const;
 
   World& world_;

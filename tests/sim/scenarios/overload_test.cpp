@@ -131,6 +131,27 @@ TEST_P(Overload, TenTimesWhatTheLeaderCanTakeCostsNeitherItsRateNorAModestClient
   EXPECT_EQ(share_of(flood.flood, RefusalReason::busy), 0);
 }
 
+TEST_P(Overload, AClientThatSendsInBurstsIsNotBusyOnceAnOverloadIsOver) {
+  Trial& trial = begin(many_modules());
+  const SlowLeader slow(trial);
+  Flood flood(trial, on_all_modules);
+  const auto busy_share_of_bursts = [&](int bursts) {
+    Attempts attempts;
+    for (; bursts > 0; --bursts) {
+      for (int count = 0; count < 800; ++count) {
+        attempts.push_back(&trial.submit(flood.next(on_all_modules), 0));
+      }
+      trial.run_for(200ms);
+    }
+    return share_of(attempts, RefusalReason::busy);
+  };
+  ASSERT_EQ(busy_share_of_bursts(5), 0);
+  flood.play(2s, 200);
+  ASSERT_GT(share_of(flood.flood, RefusalReason::busy), 0);
+  busy_share_of_bursts(10);
+  EXPECT_EQ(busy_share_of_bursts(5), 0);
+}
+
 TEST_P(Overload, AFloodingClientsRetriesAndReservedTypeAreNeverBusy) {
   Trial& trial = begin(many_modules());
   const Decision old = answered(trial.submit(decision(module(0)))).decision;
