@@ -150,7 +150,11 @@ Result<> measure(const Config& config, const Options& options, BuildingCounts& c
   PLUCK_TRY(last);
   print(*first, *last);
   const uint64_t faulty = last->faulty_packs - first->faulty_packs;
-  return faulty == 0 ? Result<>() : failure("{} packs lacked samples, and were not counted", faulty);
+  if (faulty > 0) {
+    return failure("{} packs lacked samples, and were not counted: the links may have too little CPU",
+                   faulty);
+  }
+  return {};
 }
 
 Result<> run(const Options& options) {

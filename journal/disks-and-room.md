@@ -71,6 +71,11 @@ could take it is filled at a stroke in the same quarter second, since a program 
 needs a data disk with reserved blocks, a filler that runs as root, and one so fast, or a cluster so stalled, that triggers are still unsaved
 when the node's own reserve is gone. That did not seem worth the third option. And ZFS offers no way to own blocks before writing them.
 
+The allocation has a price for neighbours. Three test clusters once refused all triggers with "storage is full" for their first two seconds, on a
+filesystem with about 50 GB free, and all began to accept within the same 60 ms. At that moment a `wide` cluster on the same filesystem was due to end a run
+that had held a window of 5 s: 5.85 GB, claimed three times over on each of three nodes, is 53 GB. Free space was not recorded, so this rests on the
+times and the sum. A claim need never exceed the hold areas by much, which would halve that case. It has not been built.
+
 ## Retiring
 
 A retirement is refused unless the nodes at work can commit it and go on. That does not help if another node dies

@@ -87,7 +87,9 @@ best in each round of three settings, chosen from twelve. Pluck's leaves out the
 | **Over TCP,** compressed by the readout node | 1.04 | 0.96 | 1.16 | **0.6** |
 
 **Both targets, 2 times and level, are missed.** In round 2 over TCP some packs lacked samples and were not counted, and in round 3 nearly all of the old
-build's did. Why was not looked into. In single runs five minutes apart, the new codec and the pass without prefetch took the figure from 1.97 to 2.26.
+build's did. A later run that printed the reasons, with links too slow for their rate, found only pieces that were not written yet, samples that
+the links had skipped or not delivered, and a few requests from before the connections were up. A leader asks again for a piece that is not written yet, and this benchmark does not.
+In single runs five minutes apart, the new codec and the pass without prefetch took the figure from 1.97 to 2.26.
 
 Twice flesnet would be 3.5, which is this loop's speed with everything in the cache. flesnet neither sums nor compresses, and the codec's check alone
 is over a third of Pluck's time. Over TCP each piece is expanded twice, by the readout node and by the builder. Leaving out the first would save about
