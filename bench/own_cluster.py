@@ -54,7 +54,7 @@ class OwnCluster:
         self.config.write_text(text)
 
     def on_each_host(self, *arguments: object) -> None:
-        choices = [("--host", host) for host in self.hosts] or [()]
+        choices = [["--host", host] for host in self.hosts] or [[]]
         with ThreadPoolExecutor(len(choices)) as pool:
             commands = [self.command(*arguments, *choice) for choice in choices]
             for done in pool.map(functools.partial(subprocess.run, capture_output=True, text=True), commands):

@@ -204,7 +204,11 @@ Result<Addresses> advertised_addresses(const Config& config, const Node& node) {
   // The name means loopback here, so the routes to the others tell which address they can reach.
   Result<asio::ip::address> source = asio::ip::address_v4::loopback();
   for (const Node& other : config.nodes_of(node.role)) {
-    if (other.address != node.address && (source = source_towards(config, other))) {
+    if (other.address == node.address) {
+      continue;
+    }
+    source = source_towards(config, other);
+    if (source) {
       break;
     }
   }

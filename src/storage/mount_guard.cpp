@@ -38,7 +38,7 @@ std::optional<fs::path> missing_mount(const fs::path& folder, const fs::path& po
   std::array<char, 4 * PATH_MAX> line{};
   for (mntent entry{}; table && ::getmntent_r(table.get(), &entry, line.data(), line.size()) != nullptr;) {
     // By the names first, since a look at another mount point could hang.
-    const fs::path listed = (fs::path(entry.mnt_dir) / "").lexically_normal().parent_path();
+    fs::path listed = (fs::path(entry.mnt_dir) / "").lexically_normal().parent_path();
     if (!listed.is_absolute() || (!lies_in(folder, listed) && !lies_in(real_folder, listed))) {
       continue;
     }

@@ -11,7 +11,7 @@ from harness.waiting import now
 
 
 def lines(name):
-    """Two decisions that lie far apart in the file. The second is due long after the test has rewritten it."""
+    """Two decisions that lie far apart in the file. The second is due long after its rewriting."""
     first, second = decision(f"{name}-1", t=0), decision(f"{name}-2", t=3 * SECOND + MS)
     return encode(first) + b"\n" * (1 << 20) + encode(second) + b"\n"
 

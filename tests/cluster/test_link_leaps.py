@@ -36,7 +36,7 @@ def time_of(first):
 
 
 def send_with_fault(cluster, shift, frames):
-    """Sends half a second of link 0 and then that many frames with a wrong clock, and returns where they begin.
+    """Sends 0.5 s of link 0 and then that many frames with a wrong clock, and returns where they begin.
 
     The sender is part of the premise: if it was held up, it starts again further on.
     """
