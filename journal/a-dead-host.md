@@ -48,6 +48,9 @@ A silent node's hold is not counted, so it may come back to more claims than fit
 never announced, and lose one that was. So its claims in force stay as they are until the new ones fit, and its modules are `busy` meanwhile.
 If the builders stall just then, triggers that were never told `accepted` lose that node's links as `overwritten`. They would have been refused before.
 
+At first a trigger with all of its links on silent nodes got an empty interim record too, so a module on one frozen node never went `busy`. A cluster test
+caught that. Such a trigger now gets none, and counts against the hold as before.
+
 ## Not done
 
 A trigger gets one interim record. If it awaits two nodes and one comes back, that one keeps its claim until the record is saved.

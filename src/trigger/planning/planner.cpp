@@ -486,6 +486,14 @@ void Planner::try_interim(TriggerId id, const SharedLinks& silent) {
   if (found == held_up_.end() || !has_all_but(*found->second, *silent)) {
     return;
   }
+  // With no link on a node that answers, there is no claim to end. The trigger goes on counting against the
+  // hold, so that no more are taken than its nodes could keep (A1).
+  const auto is_all_silent = [&](ModuleId module) {
+    return (RangeSet<LinkId>{{detector_.links_of(module)}} - *silent).empty();
+  };
+  if (std::ranges::all_of(found->second->modules, is_all_silent)) {
+    return;
+  }
   for (const std::shared_ptr<SharedWindow>& window : found->second->windows) {
     if (window->unfinished > 0 && window->listed_but != silent) {
       if (!window->is_closed || !has_all_but(*window, *silent)) {
