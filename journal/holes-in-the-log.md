@@ -20,12 +20,14 @@ The third works because a leader names its pages with consecutive serials. One q
 for the newest page *below* a number.
 
 A deposed leader may have written pages that were never committed. Of the pages that fit, the highest epoch wins, which is right unless
-the successor's pages are lost too. For that case an entry of version 2 says where its last page's series of names began, and other
-series count only below that. Without this rule `ThePagesThatADeposedLeaderLeftBehindDoNotFillAHole` fails.
+the successor's pages are lost too. For that case an entry of version 2 at first said where its last page's series of names began, and other
+series counted only below that. That left a hole with a whole epoch in it, and one random trial in 1,500 (seed 7700692) then read two records with the wrong decisions.
 
-What remains: an uncommitted page can be taken for the log's if a whole epoch is lost up to the hole's end or, in version 1, if a hole
-reaches from an epoch's first page to a multiple of 8. Refusing every page across a change of epoch would close that, and would
-make many holes cost their whole subtree.
+An entry now lists where each of its last eight epochs begins, and a reader asks for one epoch's pages at a time. So it never takes an uncommitted page.
+A hole that reaches back past all eight costs the rest of the entry.
+
+Version 1 noted no epochs. There an uncommitted page can be taken for the log's if a hole reaches from an epoch's first page to a multiple of 8, since
+no evidence against it is left. Refusing every such page would make each of those holes cost its whole subtree.
 
 On a log of 659 pages that 88ce916 had written, with pages 3 and 512 destroyed, `list` gave 329 of run 2's 330 records in 0.08 s and
 named the other. Of 330 retries, 329 were `saved` and one `unknown`. Run 1, which page 3 had started, was read with the configured settings.

@@ -202,14 +202,16 @@ struct PageContents {
   RangeSet<RunNumber> events;
 };
 
+inline constexpr size_t max_entry_epochs = 8;
+
 struct CatalogEntry {
   BlobRef last_page;
   PageContents contents;
 
   Since<2> version_2;
-  /// The pages from this one up to `last_page` have consecutive names, which tells them from the pages that
-  /// a deposed leader left behind. Zero if that is not known.
-  PageNumber series_from;
+  /// The first of these pages in each epoch, oldest first, which tells them from the pages that deposed
+  /// leaders left behind. Only the latest max_entry_epochs are listed, and none that only version 1 named.
+  std::vector<LogPlace> epochs;
 };
 
 struct RunCounts {

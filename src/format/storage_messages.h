@@ -181,10 +181,8 @@ struct Surveyed {
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other
 /// pages with the same numbers, so of those that fit, the highest by epoch and then number is the one.
 struct PageSearch {
-  BlobId lost_page;
-  Range<PageNumber> pages;  ///< Ends with the number of the lost page.
-  /// A page whose name is not in one series with the lost page's fits only below this.
-  PageNumber others_end;
+  Range<PageNumber> pages;
+  Epoch earliest_epoch;
   Epoch latest_epoch;
 };
 

@@ -16,7 +16,7 @@ void coarsen(PageContents& contents, size_t limit) {
 }
 
 CatalogEntry fold(std::span<const CatalogEntry> entries) {
-  CatalogEntry folded{.last_page = entries.back().last_page, .series_from = entries.back().series_from};
+  CatalogEntry folded{.last_page = entries.back().last_page};
   PageContents& all = folded.contents;
   all.pages = {entries.front().contents.pages.begin, entries.back().contents.pages.end};
   for (const CatalogEntry& entry : entries) {
@@ -24,6 +24,14 @@ CatalogEntry fold(std::span<const CatalogEntry> entries) {
     all.saved.add(entry.contents.saved);
     all.windows.add(entry.contents.windows);
     all.events.add(entry.contents.events);
+    for (const LogPlace& first : entry.epochs) {
+      if (folded.epochs.empty() || folded.epochs.back().epoch != first.epoch) {
+        folded.epochs.push_back(first);
+      }
+    }
+  }
+  if (folded.epochs.size() > max_entry_epochs) {
+    folded.epochs.erase(folded.epochs.begin(), folded.epochs.end() - max_entry_epochs);
   }
   coarsen(all, ranges_for_many_pages);
   return folded;
@@ -67,11 +75,8 @@ PageContents summarise(PageNumber number, const PageBody& body, PageContents con
 
 std::vector<CatalogEntry> catalog_after(const BlobRef& page, const PageHeader& header) {
   std::vector<CatalogEntry> catalog = header.catalog;
-  const bool continues_series =
-      !catalog.empty() && catalog.back().last_page.id == BlobId{page.id.writer, page.id.serial - 1};
-  catalog.push_back({.last_page = page,
-                     .contents = header.contents,
-                     .series_from = continues_series ? catalog.back().series_from : header.number});
+  catalog.push_back(
+      {.last_page = page, .contents = header.contents, .epochs = {{header.epoch, header.number}}});
   while (catalog.size() >= fan_out) {
     const std::span<const CatalogEntry> last = std::span(catalog).last(fan_out);
     if (last.front().contents.pages.size() != last.back().contents.pages.size()) {

@@ -1,5 +1,8 @@
 #include "log/log_scan.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace pluck {
 namespace {
 
@@ -27,6 +30,24 @@ bool descends_from(const PageHeader& page, const std::optional<BlobId>& ancestor
   return !ancestor || std::ranges::any_of(page.catalog, [&](const CatalogEntry& entry) {
     return entry.last_page.id == *ancestor;
   });
+}
+
+/// What to ask for to get the newest of the entry's pages before `end`, if they can be told from others.
+std::optional<PageSearch> search_before(const CatalogEntry& entry, PageNumber end, Epoch latest_epoch) {
+  const Range<PageNumber> pages{entry.contents.pages.begin, end};
+  if (pages.empty()) {
+    return std::nullopt;
+  }
+  for (const LogPlace& first : entry.epochs | std::views::reverse) {
+    if (first.page < end) {
+      return PageSearch{{std::max(first.page, pages.begin), end}, first.epoch, first.epoch};
+    }
+    latest_epoch = first.epoch;
+  }
+  if (entry.epochs.size() >= max_entry_epochs) {
+    return std::nullopt;
+  }
+  return PageSearch{pages, Epoch{}, latest_epoch};  // Version 1 did not note its epochs.
 }
 
 }  // namespace
@@ -94,7 +115,7 @@ void LogScan::read(const Held& subtree, const BlobRef& ref) {
     if (page) {
       take(*subtree, std::move(*page));
     } else if (is_lost(page) && on_hole_ && !subtree->is_head()) {
-      look_before_lost_page(subtree);
+      look_before(subtree, subtree->pages().end - 1);
     } else {
       fail(*subtree, page.error());
     }
@@ -116,27 +137,27 @@ void LogScan::take(Subtree& subtree, Page page) {
   }
 }
 
-void LogScan::look_before_lost_page(const Held& subtree) {
-  const CatalogEntry& entry = subtree->entry;
-  const Range<PageNumber> earlier{subtree->pages().begin, subtree->pages().end - 1};
-  if (earlier.empty()) {
-    subtree->hole = {entry.contents};
+/// Epoch by epoch, from the newest.
+void LogScan::look_before(const Held& subtree, PageNumber end) {
+  const std::optional<PageSearch> search = search_before(subtree->entry, end, subtree->latest_epoch);
+  if (!search) {
+    subtree->hole = {subtree->entry.contents};
     return;
   }
-  const PageNumber others_end = entry.series_from == PageNumber{0} ? earlier.end : entry.series_from;
-  blobs_.find_page({entry.last_page.id, earlier, others_end, subtree->latest_epoch},
-                   lifetime_.guard([this, subtree](const Result<std::optional<LabelledBlob>>& found) {
-                     if (subtree->has_arrived()) {
-                       return;
-                     }
-                     if (!found) {
-                       fail(*subtree, found.error());
-                     } else if (*found) {
-                       read(subtree, (*found)->ref);
-                     } else {
-                       subtree->hole = {subtree->entry.contents};
-                     }
-                   }));
+  const auto on_found = [this, subtree,
+                         searched = search->pages](const Result<std::optional<LabelledBlob>>& found) {
+    if (subtree->has_arrived()) {
+      return;
+    }
+    if (!found) {
+      fail(*subtree, found.error());
+    } else if (*found) {
+      read(subtree, (*found)->ref);
+    } else {
+      look_before(subtree, searched.begin);
+    }
+  };
+  blobs_.find_page(*search, lifetime_.guard(on_found));
 }
 
 void LogScan::fail(Subtree& subtree, const Error& error) {

@@ -61,7 +61,7 @@ class LogScan {
   void read_ahead();
   void read(const Held& subtree, const BlobRef& ref);
   void take(Subtree& subtree, Page page);
-  void look_before_lost_page(const Held& subtree);
+  void look_before(const Held& subtree, PageNumber end);
   void fail(Subtree& subtree, const Error& error);
   void expand(size_t place);
 

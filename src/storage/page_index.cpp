@@ -16,11 +16,10 @@ std::optional<BlobId> PageIndex::find(const PageSearch& search,
     if (series.epoch > search.latest_epoch) {
       break;
     }
-    const bool has_lost_page =
-        BlobId{series.writer, series.offset + search.pages.end.value} == search.lost_page;
-    Range<PageNumber> rest = pages & search.pages;
-    rest.end = has_lost_page ? rest.end : std::min(rest.end, search.others_end);
-    for (; !rest.empty(); rest.end = rest.end - 1) {
+    if (series.epoch < search.earliest_epoch) {
+      continue;
+    }
+    for (Range<PageNumber> rest = pages & search.pages; !rest.empty(); rest.end = rest.end - 1) {
       const PageNumber number = rest.end - 1;
       if (const BlobId id{series.writer, series.offset + number.value}; is_held(id)) {
         best = std::max(best, std::optional(std::tuple(series.epoch, number, id)));

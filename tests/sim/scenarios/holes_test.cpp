@@ -151,6 +151,30 @@ TEST_P(Holes, ThePagesThatADeposedLeaderLeftBehindDoNotFillAHole) {
   EXPECT_THAT(loss->named().at(RunNumber{1}).pages.ranges, testing::ElementsAre(hole));
 }
 
+TEST_P(Holes, NorDoTheyWhenTheHoleHasAllPagesOfItsSuccessor) {
+  Trial& trial = begin_with_losses();
+  write_pages_until(30);
+  const size_t last_committed = trial.ledger.pages().size();
+  trial.faults.cut_from_etcd(trial.leader().id, 5s);
+  for (int count = 0; count < 10; ++count) {
+    trial.submit(decision(module(0)));
+    trial.run_for(20ms);
+  }
+  write_pages_until(last_committed + 4);
+  trial.faults.crash(trial.leader(), 1s);
+  trial.run_for(2s);
+  write_pages_until(80);
+  ASSERT_GE(trial.ledger.pages().at(62).header.epoch,
+            trial.ledger.pages().at(last_committed - 1).header.epoch + 2);
+  trial.run_for(3s);
+  for (uint64_t number = last_committed + 1; number <= 64; ++number) {
+    loss->lose_page(PageNumber{number});
+  }
+  settle();
+  const Range<PageNumber> hole{PageNumber{last_committed + 1}, PageNumber{65}};
+  EXPECT_THAT(loss->named().at(RunNumber{1}).pages.ranges, testing::ElementsAre(hole));
+}
+
 TEST_P(Holes, ALostPackCostsOnlyItsOwnSamples) {
   Trial& trial = begin_with_losses();
   const Attempt& first = answered(trial.submit(decision(module(0))));
