@@ -11,6 +11,8 @@ constexpr Duration long_round_trip = 250us;
 constexpr uint64_t least_per_class = 24U << 10;
 /// Behind a slow port, a larger cap would only make urgent requests wait longer.
 constexpr Duration longest_prompt_reply = 40ms;
+/// A port that passes a reply on in this time is so fast that bulk work delays nobody by filling the least cap.
+constexpr Duration longest_swift_reply = 1ms;
 /// After an overflow each reply adds one part in this many, so that probing costs a tiny share of the
 /// packets.
 constexpr uint64_t growth_parts = 8192;
@@ -27,8 +29,7 @@ constexpr uint64_t bulk_part_of(uint64_t cap) {
 }  // namespace
 
 uint64_t Cap::bytes() const {
-  const bool is_long_path = round_trip_ >= long_round_trip && round_trip_ != Duration::max();
-  const uint64_t fitted = is_long_path ? on_long_path_ : least;
+  const uint64_t fitted = round_trip_ >= long_round_trip ? on_long_path_ : least;
   return fixed_ > 0 ? fixed_ : fitted;
 }
 
@@ -36,7 +37,8 @@ bool Cap::allows(JobClass job_class, uint64_t bytes) const {
   const uint64_t all = this->bytes();
   const bool is_its_due =
       lent_to_[job_class] == 0 || lent_to_[job_class] + bytes <= std::min(least_per_class, all / 4);
-  return is_its_due || lent_ + bytes <= (is_bulk(job_class) ? bulk_part_of(all) : all);
+  const uint64_t for_bulk = std::clamp(swift_bytes_, bulk_part_of(all), all);
+  return is_its_due || lent_ + bytes <= (is_bulk(job_class) ? for_bulk : all);
 }
 
 Cap::Loan Cap::lend(JobClass job_class, uint64_t bytes) {
@@ -53,6 +55,8 @@ void Cap::GiveBack::operator()(Cap* cap) const {
 
 void Cap::on_reply(const Reply& reply) {
   round_trip_ = std::min(round_trip_, reply.least_round_trip);
+  swift_bytes_ = reply.took < longest_swift_reply ? std::min(swift_bytes_ + reply.bytes / 8, least)
+                                                  : swift_bytes_ - std::min(swift_bytes_, reply.bytes);
   bytes_until_next_cut_ -= std::min(bytes_until_next_cut_, reply.bytes);
   losses_ = std::max(0.0, losses_ - forgiven_per_reply * tolerated_losses_);
   const bool is_overflow = reply.was_lost && losses_ > tolerated_losses_ - 1 && bytes_until_next_cut_ == 0;

@@ -195,6 +195,32 @@ TEST(Cap, BulkRequestsLeaveMostOfItToOthers) {
   EXPECT_GT(take_all(cap, first_class).size(), bulk.size());
 }
 
+TEST(Cap, BulkRequestsFillAFastShortPath) {
+  Path path(1250e6, 50us);
+  path.job_class = bulk_class;
+  EXPECT_GT(path.pull_for(100ms), 0.95);
+  EXPECT_LE(path.longest_queue, Cap::least);
+}
+
+TEST(Cap, BulkRequestsLeaveMostOfASlowShortPathToOthers) {
+  Path path(25e6, 50us);
+  path.job_class = bulk_class;
+  path.pull_for(1s);
+  EXPECT_EQ(path.longest_queue, request_bytes);
+}
+
+TEST(Cap, GrowsWithoutANetworkUntilAShortPathIsUsedToo) {
+  Cap cap(0);
+  for (int reply = 0; reply < 2000; ++reply) {
+    const std::vector<Cap::Loan> loans = take_all(cap, bulk_class);
+    cap.on_reply({request_bytes, 2ms, Cap::no_network});
+  }
+  EXPECT_EQ(cap.bytes(), Cap::most);
+  cap.on_reply({request_bytes, 2ms, 50us});
+  cap.on_reply({request_bytes, 2ms, Cap::no_network});
+  EXPECT_EQ(cap.bytes(), Cap::least);
+}
+
 TEST(Cap, NoClassStarves) {
   Cap cap(0);
   const std::vector<Cap::Loan> others = take_all(cap, first_class);
