@@ -65,6 +65,26 @@ and that the first loss on a long path costs a burst.
 `bench/incast.py --seconds 8 --readouts 30 --rate 10000` on a machine with a load average of 55 to 85 dropped 0.000% and refused
 nothing. Large triggers multiplied small ones' p99 by 1.34 in both rounds.
 
+### Short paths
+
+The `tcp` case of `bench/cpu-per-byte.py` moved 0.5 GB/s, for two reasons. A connection within one machine has no TCP counters, so the cap
+never heard of its replies. And three eighths of 128 KiB is one request, so bulk work waited for each reply before it asked again, however
+fast the port. Now the cap grows without a network, and bulk work may fill the least cap while replies take under 1 ms. These are single
+verified runs of 3 s on a shared machine:
+
+| Build | GB/s | GB for each CPU-second |
+|---|---|---|
+| 88ce916 | 0.95 | 0.21 |
+| Now, changed to take loopback for a path of 50 µs | 1.27 | 0.20 |
+| **Now** | 2.28 | 0.44 |
+
+On a short real path the cap still does not grow. It would find a shallow queue only by overflowing it, and sources that stall answer
+together. No real short path was measured.
+
+`bench/incast.py --seconds 6 --rounds 4 --readouts 30` ran before and after at the same time, at a load average of 50 to 70. Both dropped 0.000%.
+The ratios were 0.58, 0.70, 0.88 and 1.43 before, and 0.68, 0.79, 0.70 and 1.62 after. With 150 readout nodes they were 2.15, 1.18 and 0.48 after.
+So the noise was larger than the effect, and the ratio has yet to be measured on a quiet machine.
+
 ## One machine
 
 `mixed` on `wide` at 100 kHz for 6 s, built with `-O1`, on the same busy machine. The builders used 2.9 and 3.0 CPU-seconds before, and

@@ -83,8 +83,8 @@ GB of the union for each CPU-second, and GB/s, from single verified runs of 3 s 
 | `tcp` | 0.19; 0.92 | 0.16 and 0.19; 0.47 and 0.57 |
 | `tcp`, with `credit_bytes` of 8 MiB | | 0.36; 1.28 |
 
-**With the fetch over TCP it is slower than 88ce916,** and was before these changes (0.20; 0.38). On a path as short as loopback the builders'
-cap stays at 128 KiB, so they exchange 19,600 messages a second and a fetch takes 150 ms. That is not fixed.
+**With the fetch over TCP it was slower than 88ce916,** also before these changes (0.20; 0.38). Over loopback the builders'
+cap stayed at 128 KiB, so they exchanged 19,600 messages a second and a fetch took 150 ms. [That was fixed later](parts.md#short-paths).
 
 ## Not taken
 

@@ -11,7 +11,8 @@ constexpr Duration long_round_trip = 250us;
 constexpr uint64_t least_per_class = 24U << 10;
 /// Behind a slow port, a larger cap would only make urgent requests wait longer.
 constexpr Duration longest_prompt_reply = 40ms;
-/// A port that passes a reply on in this time is so fast that bulk work delays nobody by filling the least cap.
+/// A port that passes a reply on in this time is so fast that bulk work delays nobody by filling the least
+/// cap.
 constexpr Duration longest_swift_reply = 1ms;
 /// After an overflow each reply adds one part in this many, so that probing costs a tiny share of the
 /// packets.

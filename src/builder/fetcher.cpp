@@ -181,8 +181,8 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
 
 void Fetcher::tell_cap_of_reply(const Pending& pending) {
   const Request& request = pending.request;
-  const TcpCounters counters =
-      world_.counters(readouts_.peer(request.readout)).value_or(TcpCounters{.least_round_trip = Cap::no_network});
+  const TcpCounters counters = world_.counters(readouts_.peer(request.readout))
+                                   .value_or(TcpCounters{.least_round_trip = Cap::no_network});
   const uint32_t before =
       std::exchange(sources_[request.readout].packets_out_of_order, counters.packets_out_of_order);
   cap_.on_reply({request.bytes, world_.now() - pending.sent, counters.least_round_trip,
