@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from checker.decisions import Decision
 from checker.detector import SECOND, Detector
 from checker.transcript import Outcome
 from checker.violation import Findings, require, separately
@@ -173,6 +174,14 @@ def test_busy_needs_a_cause(faults, stalls, busy, has_cause):
 def test_a_witness_too_needs_a_cause_for_busy(second, broken):
     refused = Outcome(None, moment(second), [{"event": "refused", "reason": "busy", "at": moment(second)}])
     assert judge_waits([episode(10, 14, "kill readout-1")], [(10, 14)], witnessed=[refused]) == broken
+
+
+@pytest.mark.parametrize("second, has_cause", [(29, False), (33, True), (37, False)])
+def test_a_witness_shows_a_backlog_only_once_the_bulk_load_has_ended(second, has_cause):
+    asked = Decision("slow", moment(28), moment(27), moment(28), moment(28), "", "modules", (0,))
+    slow = Outcome(asked, moment(28), [{"event": "saved", "at": moment(35)}])
+    refused = Outcome(None, moment(second), [{"event": "refused", "reason": "busy", "at": moment(second)}])
+    assert judge_waits([], witnessed=[slow, refused]) == (set() if has_cause else {"reason busy"})
 
 
 def test_the_bulk_load_as_arrays(tmp_path):

@@ -132,6 +132,12 @@ class Waits:
         sent = np.concatenate([self._sent[self._is_busy], sent])
         heard = np.concatenate([self._answered[self._is_busy], heard])
         has_cause = sent <= self._backlog_of(heard) + SLACK // MS
+        # The last episode may outlast the bulk load, and then only the witnesses can show a backlog.
+        is_after_bulk = heard > self._sent[-1]
+        for slow in (o for o in witnessed if o.result == "saved" and o.wait > USUAL_MS * MS):
+            begin, end = self._ms(slow.last["at"] - slow.wait), self._ms(slow.last["at"] + SLACK)
+            if end > self._sent[-1]:
+                has_cause |= is_after_bulk & (begin <= heard) & (sent <= end)
         for begin, end, faults in episodes:
             on_storage = {name for fault in faults for name in re.findall(r"^\S+ (storage-\d+)", fault)}
             if len(on_storage) > 1 and faults[0].startswith("fill"):
