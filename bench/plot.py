@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md from the CSV files in this folder."""
+"""Draws the plots of journal/figures-before-the-new-path.md from the CSV files in this folder."""
 
 import csv
 from pathlib import Path
@@ -44,7 +44,7 @@ def main() -> None:
     for name, draw in (("wait-against-rate", draw_waits), ("bytes-against-machines", draw_machines)):
         figure = Figure(figsize=(7, 4), layout="constrained")
         draw(figure.subplots())
-        figure.savefig(BENCH.parent / "docs" / f"{name}.png")
+        figure.savefig(BENCH.parent / "journal" / f"{name}.png")
 
 
 if __name__ == "__main__":

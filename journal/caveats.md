@@ -21,6 +21,7 @@ settings. A caveat may stand only if the samples or the evidence no longer exist
 | livetime | Stalls and gaps at a run's very end are added late, or never | A run stops once its links have reported | [Live time](livetime.md) |
 | configuration | A client with another file reads it as it is | Nodes refuse one whose samples would differ | |
 | configuration | A trigger host that was away undoes an applied selection | It takes the one in force | |
+| performance | A leader that cannot refuse as fast as decisions come saves next to nothing | A flooding client gets a credit | [Overload](overload-and-fair-shares.md) |
 
 ## Standing, since nothing could do better
 
@@ -33,6 +34,7 @@ settings. A caveat may stand only if the samples or the evidence no longer exist
 | operating | A loss that no surviving folder or bookmark has heard of | No evidence is left |
 | operating | After a salvage, exclusions and decisions of the lost pages are forgotten | Those pages exist nowhere, and `salvage` says so |
 | storage | A version 1 run that lost its start is read with the configured settings | Its own are gone |
+| storage | In a version 1 log, a hole across a takeover can let in a deposed leader's pages | Nothing is left that tells them apart; see [holes](holes-in-the-log.md) |
 | storage | A hole may claim more than it held | The answer is then `unknown`, which is never wrong |
 | storage | `storage_dirs` that all lie on one disk go on under an alarm | There is no second disk |
 | livetime | Up to 1 s before a leader's death counts as dead, and a short stall's only report may die with it | The leader's last moments are in no log; see [live time](livetime.md) |
@@ -68,7 +70,6 @@ settings. A caveat may stand only if the samples or the evidence no longer exist
 | Page | The caveat | Effect |
 |---|---|---|
 | README, storage | The run log is never deleted | It fills the disks in the end, and triggers are then `busy` |
-| performance | A leader that cannot refuse as fast as decisions come saves next to nothing | Accepted triggers wait until the overload ends |
 
 ## A file that changes
 

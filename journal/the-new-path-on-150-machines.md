@@ -59,7 +59,61 @@ sent 581 packets a second when idle, and had 1,106 sockets open, 20 s after all 
   case here was not looked at.
 - **`flood`** was offered at a base rate that the leader barely holds, so "did not recover" says little. It drained in 0.8 s.
 
+## 30 machines again, with profiles (253aa5a)
+
+| Load | Pluck | Floor |
+|---|---|---|
+| 4 kHz, three runs | 40 / 76, 52 / 126, 43 / 66 | 37 / 68 |
+| 16 kHz | 58 / 244 | 76 / 177 |
+| 16 kHz, while one machine's parts took 318 ms and the next worst 22 | 171 / 1,191 | |
+| `hot` at 4 kHz | 271 / 348, of which 235 in the leader's queue; bystanders 83 / 145, and 41 / 75 alone | 34 / 85; bystanders 30 / 74 |
+
+The waits did not drift with time, but followed one machine that had a third of its time stolen. At 16 kHz a storage node's main thread took 0.4 to 0.5 cores, a
+quarter of it in waking. This led to [relieving slow hosts](slow-hosts-and-hot-regions.md), [fewer syncs](the-cost-of-a-stored-byte.md) and [larger jobs](the-leader-at-80-khz.md).
+
+## 150 machines of 4 cores (fd08246; those changes and the Rice codec, but exact claims)
+
+| Load | Small | All modules | Floor |
+|---|---|---|---|
+| 20 kHz, 10 s | 53 / 100 / 141 | 60 / 103 / 107 | 28 / 63 / 120 |
+| 80 kHz, 10 s | 121 / 340 / 676 | 147 / 516 / 675 | 46 / 126 / 166 |
+| 80 kHz, 9 s, while profiled | 549 / 1,149 / 1,334 | 608 / 1,242 / 1,333 | |
+| `hot`: its bystanders | 56 / 116 / 155, and 44 / 84 / 110 alone | | |
+
+Nothing was refused. At 80 kHz the leader's thread was 87% busy: the tree of windows took 24% of it, malloc 16% and the kernel 17%. It sent 34 MB/s. Coarse claims followed from that.
+
+## Separate machines (873dbec; 30 with links, 15 builders and 15 storage nodes, of 4 cores; 4 kHz; not verified)
+
+`mixed` gave 51 / 83 / 403 with 1.15 bytes on the network for each one kept, and `giants` 52 / 78 / 121. In `flood` the longest wait was 3.5 s.
+
+## The full detector again (f72ec56; ten of 160 left out)
+
+Only the data machines were picked, and that was a mistake: two control machines had 34% and 28% of their busy time stolen. The first leader was on one.
+
+| Leader's machine | Load | Refused | Small | All modules | Floor's p99: small (all modules) |
+|---|---|---|---|---|---|
+| Slow | 20 kHz, 60 s, cold | 0 | 136 / 354 / 662 | 153 / 382 / 656 | 177, 243, 197 (215, 266, 220) |
+| Slow | 80 kHz, 30 s | 26%; 58 kHz saved | 1,292 / 2,131 / 2,284 | 1,317 / 2,164 / 2,283 | 169, 739, 349 (184, 790, 385) |
+| Sound | 80 kHz, 6 s | 0 | 87 / 271 / 503 | 104 / 405 / 491 | |
+| Sound | 20 kHz, 60 s, verified | 0 | 57 / 98 / 170 | 66 / 115 / 161 | 93, 129, 143 (108, 191, 180) |
+| Sound | 80 kHz, 30 s, verified | 0 | 168 / 768 / 907 | 189 / 822 / 904 | 230, 384, 435 (301, 429, 457) |
+| Sound | `bystanders`, 4 s | 0 | 48 / 105 / 132 | | |
+| Sound | `hot`, 6 s, verified | 0 | 75 / 177 / 250; bystanders 55 / 113 / 175 | | |
+| Sound | `giants`, 8 s, verified | 0 | 60 / 115 / 403 | 70 / 125 / 392 | |
+| Sound | `flood`, 14 s, verified | 780,413 | 426 / 2,164 / 2,264 | 608 / 2,248 / 2,902; giants 3,029 | |
+| Slow | A machine destroyed at 20 kHz: the untouched | 0 | 141 / 373 / 888 | | |
+| Sound | A second one destroyed: the untouched; verified | 0 | 55 / 104 / 581 | | |
+| Sound | 80 kHz, 30 s, cold, `microboone-0`; not verified | 0 | 71 / 158 / 241 | 81 / 166 / 228 | |
+
+"Verified" is 149 or 150 parts of 150, as one slow machine had not finished in the 100 s allowed. The floor's runs last 3 s. The last row is from a new start, without the slowest data machine of the rows above.
+
+- **80 kHz is at the edge of the leader's thread.** In the run that missed, decisions waited 671 ms there at the p99, and no other stage took over 75. In the run that held it was 55 ms.
+  The samples make no difference to the leader, so the likely cause is its machine's speed at the time. It was not profiled again. malloc was a sixth of the thread, so a library's allocator is the next thing to try.
+- **A slow control machine costs a factor of three,** and nothing moves the leader off it. Standbys could be timed against the leader, and a much quicker one told to take over.
+- **450 `verify` processes at once cost two takeovers,** with no run open. Each audits its run's whole log, which lies on the control machines, and probably filled their network.
+- **One `verify` of 900 aborted,** with "terminate called without an active exception". That counts as its part not verified. The cause was not found. A guess is the detached thread that looks up a host's name.
+- **Idle packets were not measured in a quiet state.** One machine sent 674 a second just after a start, and another 749 while a lost machine's blobs were being repaired. Each had over 1,000 sockets.
+
 ## Not measured
 
-Separate builder and storage machines, measured waveforms, a machine destroyed at 80 kHz, and faults on real machines with the
-recorded check of the promises. That check ran on real machines before the new path, and on one machine after it.
+40 kHz on this build, a machine destroyed at 80 kHz, 20 kHz from a cold start with a sound leader, and the floor beside `hot`, `giants` and `flood`.

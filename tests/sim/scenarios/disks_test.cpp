@@ -80,6 +80,7 @@ TEST_P(Scenario, PagesThatARetiredNodeTookBackAreNotOverlooked) {
   // Now only the second node, which the first takes for retired, has the end of the log.
   trial.faults.crash(trial.node(Role::storage, second.value), 8s);
   trial.faults.lose_disk(third, Faults::DiskLoss::wiped, 100ms);
+  trial.cluster.bookmark(third).reset();
   lose_trigger_nodes_and_etcd();
   trial.run_for(200ms);
   trial.cluster.start(trial.node(Role::storage, first.value));

@@ -66,6 +66,7 @@ TEST_P(TwoDisks, ACleanEndIsTakenBackOnThreeNodes) {
   trial->cluster.disk(third).conditions.delay = 300ms;
   carry_out(RollRun{RunNumber{2}});
   trial->faults.power_off(trial->node(Role::storage, third.value).host, 100ms);
+  trial->cluster.bookmark(third).reset();  // It would tell of the later pages by itself.
   EXPECT_TRUE(lose_two_and_start_cold());
   salvager->salvage();
 }
