@@ -158,13 +158,16 @@ TEST(OwnHeap, StillPrefersHugePagesAfterATrim) {
     prefer_huge_pages();
     HeapTrimmer::this_process().trim();
     std::ifstream mappings("/proc/self/smaps");
+    // After a fork the room may be two mappings.
     uint64_t kilobytes = 0;
-    for (std::string word; mappings >> word && word != "hg";) {
+    uint64_t huge_kilobytes = 0;
+    for (std::string word; mappings >> word;) {
       if (word == "Size:") {
         mappings >> kilobytes;
       }
+      huge_kilobytes += word == "hg" ? kilobytes : 0;
     }
-    std::_Exit(mappings && kilobytes >= 256U << 10 ? 0 : 1);
+    std::_Exit(huge_kilobytes >= 256U << 10 ? 0 : 1);
   };
   EXPECT_EXIT(in_a_process_of_its_own(), testing::ExitedWithCode(0), "");
 }
