@@ -118,5 +118,7 @@ No time limit was changed, and no retry was added.
 
 - A wait of 2.5 s failed a limit of 2.3 s while seven pages in a row took 0.2 to 0.45 s each to be stored. The probe adds only its longest
   single sync, and a wait has several. What slowed the disk was not found.
+- A cut-off leader once cost a retry 4.35 s in `test_partitions`, at a load near 130, while `get` and `list` took thirty times as long as usual. Sixteen more runs passed, and the cause was not found.
+- `AFloodingClientsRetriesAndReservedTypeAreNeverBusy` fails its premise with seed 1 when built with Clang, where the flood is queued and not refused. GCC's build passes.
 - `test_congestion` sizes its ports for a ratio of 2.5. The simulated noise has 5 bits, so no codec can pass 3.2.
 - `test_idle` has 48 hosts in one kernel, and may need more neighbour entries than Linux's default of 1,024. It has run only with a raised limit.
