@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 A model that wrote none of the product did this check, on a 32-core virtual machine that was shared with builds and tests.
-The sections are in order of time. [The last two sections](#identities-holes-salvage-clocks-and-down) have the present state.
+The sections are in order of time. [The last section](#interim-records-coarse-claims-and-the-rice-codec) has the present state.
 
 ## The promises, and how a history breaks each
 
@@ -454,3 +454,63 @@ What the credit and the lanes did, and the product no longer does:
 
 `soak --power --seconds 240` ran once on 895e324, beside other tests: 4.46 million records, 30 episodes of faults, and every promise held. One
 change to the source followed, in when a run's gaps are logged as dead time.
+
+## Interim records, coarse claims and the Rice codec
+
+A model that wrote none of the product did this check.
+
+### On separate machines
+
+Twenty striped data machines in two groups, three control machines and a client, each with 2 cores. Each of the 200 links had 64 channels and an
+eighth of the real sample rate, and a buffer of 10 s. One client played uneven traffic at 2.7 kHz for five minutes, and one a flood of 60 kHz for a
+second. The soak's three witnesses retried, conflicted and read beside them. Throwaway scripts kept every line and event, recomputed every sample
+on the machines, and gave the history to the checker of `tests/cluster` with the soak's rules for gaps. A power cut counted as over when the host's link
+process logged that it was writing. Without its list of outages the audit fails, as it must. `busy` and waits were compared with the faults by hand.
+
+The faults, in order:
+
+- A data host is frozen for 3 s, and another is cut off for 7 s through a takeover. The control hosts are cut off, frozen and without power in turn.
+- A data host has no power for 21 s, through two takeovers, two rolls and a cut of a host in the other group.
+- All storage is frozen for 14 s and the leader is killed. Then the same again, and a data host loses its power in it.
+- All builders are frozen for 14 s and the leader is killed.
+- A data host is destroyed with its rings and disk. A roll and a third such stall of storage follow, and then an empty replacement.
+- Every server loses its power.
+
+| Build | Records (incomplete) | Values recomputed | Result |
+|---|---|---|---|
+| 1f0201f, before coarse claims | 823,502 (303,107) | 18.9 billion | Every promise holds. Gaps were only on hosts without power, and refusals for load only in the stalls. |
+| f5aef2f | 789,566 (251,353) | 18.6 billion | Every promise holds |
+
+In the second run a quarter of the decisions came up to 6 s early, so that enough windows are open for coarse claims. All trigger nodes were also frozen for 15 s.
+Hundreds of triggers that had not yet been told `accepted` then lost samples as `overwritten`, which the manual allows. Its faults began 40 s late, so the
+replacement's start and the last power cut came after the load.
+
+- Freezing the leader's host cost 1.46 s in the first run.
+- After a takeover, triggers on a host that had already been given up waited for up to 3.2 s again.
+
+### On one machine
+
+The same faults, but for those of whole control hosts and the last, ran on six striped hosts in network namespaces. On f5aef2f, at 2.5 kHz, every promise held in
+410,666 records.
+
+| Build | `soak --power --seconds 300`, seed | Episodes | Bulk records (incomplete) | Result |
+|---|---|---|---|---|
+| 97f9bd4 | 680370 | 33 | 5,360,970 (317,037) | **Fails `reason busy`** 153 times, by a fault of the audit |
+| f5aef2f | 149834 | 38 | 5,529,676 (354,979) | Holds |
+
+The failed run's last episode cut the power of all storage 0.85 s after the bulk load had ended. The witnesses waited 5.3 s and were rightly `busy`, but
+only the bulk load could show a backlog. Once it has ended, the witnesses' waits now count. With that, every `busy` of that run has its cause.
+
+Not checked: the full sample rate or 150 hosts under faults, lost packets on separate machines, live time's figures, exports of striped runs, and the soak's flatness.
+
+### Tests that changed since 253aa5a
+
+Every changed or removed line of `tests` was read, up to f5aef2f. Two had lost strictness:
+
+- The flood of 16,000 lines had been replaced by a sharper test of 1,000 with no builder running. Both are now kept.
+- The limit for packs beside a silent partner went from 10 to 15 ms, since a pack now waits for its sync. It still counts every hedge, and a new case holds packs
+  that come alone to 10 ms.
+
+Three others needed a second look. The test of shared lists has windows twice as long for a tick twice as long, and so the same packs and bound. A changed
+decision file now ends `submit` with 2, as the manual says. A new overload scenario's premise fell from 90% `busy` to 50%, and what it then asserts is unchanged.
+Later, two scenarios of lost disks came to drop a bookmark too, which leaves the rule under test as the only defence, and a heap test came to add up two mappings. They are as strict.
