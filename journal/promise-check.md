@@ -500,6 +500,7 @@ The same faults, but for those of whole control hosts and the last, ran on six s
 
 The failed run's last episode cut the power of all storage 0.85 s after the bulk load had ended. The witnesses waited 5.3 s and were rightly `busy`, but
 only the bulk load could show a backlog. Once it has ended, the witnesses' waits now count. With that, every `busy` of that run has its cause.
+A second reader agreed, but found that a slow retry of a saved trigger could count too. That is now left out, and no soak has run since.
 
 Not checked: the full sample rate or 150 hosts under faults, lost packets on separate machines, live time's figures, exports of striped runs, and the soak's flatness.
 

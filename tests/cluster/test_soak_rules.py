@@ -182,6 +182,8 @@ def test_a_witness_shows_a_backlog_only_once_the_bulk_load_has_ended(second, has
     slow = Outcome(asked, moment(28), [{"event": "saved", "at": moment(35)}])
     refused = Outcome(None, moment(second), [{"event": "refused", "reason": "busy", "at": moment(second)}])
     assert judge_waits([], witnessed=[slow, refused]) == (set() if has_cause else {"reason busy"})
+    earlier = Outcome(asked, moment(28), [{"event": "saved", "at": moment(28.1)}])
+    assert judge_waits([], witnessed=[earlier, slow, refused]) == {"reason busy"}
 
 
 def test_the_bulk_load_as_arrays(tmp_path):

@@ -134,7 +134,10 @@ class Waits:
         has_cause = sent <= self._backlog_of(heard) + SLACK // MS
         # The last episode may outlast the bulk load, and then only the witnesses can show a backlog.
         is_after_bulk = heard > self._sent[-1]
-        for slow in (o for o in witnessed if o.result == "saved" and o.wait > USUAL_MS * MS):
+        # A slow retry of a trigger that is saved already is no backlog.
+        saved = sorted((o for o in witnessed if o.result == "saved"), key=lambda o: -o.last["at"])
+        first_saved = {(o.decision.key, o.decision.t): o for o in saved}
+        for slow in (o for o in first_saved.values() if o.wait > USUAL_MS * MS):
             begin, end = self._ms(slow.last["at"] - slow.wait), self._ms(slow.last["at"] + SLACK)
             if end > self._sent[-1]:
                 has_cause |= is_after_bulk & (begin <= heard) & (sent <= end)
