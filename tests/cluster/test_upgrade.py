@@ -1,4 +1,4 @@
-"""Storage folders and exports of format version 1 open whole."""
+"""Storage folders and exports of earlier format versions open whole."""
 
 import shutil
 
@@ -8,7 +8,7 @@ from checker.records import check_record
 from harness.client import decision
 from harness.exports import comparable, exported, manifest
 from harness.folders import contents, put_in_place
-from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, answers, install
+from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSION_2, answers, install
 from harness.waiting import eventually
 
 FOREIGN = GOLDEN / "cluster.1" / "disk"
@@ -40,20 +40,22 @@ def assert_has(got, earlier):
     assert cut_down(got, earlier) == earlier
 
 
-def assert_has_earlier_records(cluster):
-    for run, lines in answers()["list"].items():
+def assert_has_earlier_records(cluster, stored=VERSION_1):
+    for run, lines in answers(stored)["list"].items():
         assert_has(cluster.objects("list", "--run", run)[: len(lines)], lines)
-    for run, records in answers()["get"].items():
+    for run, records in answers(stored)["get"].items():
         assert_has(cluster.objects("get", "--run", run, f"1-{len(records)}"), records)
 
 
-def test_every_command_works_on_the_runs_of_version_1(upgraded):
-    cluster = upgraded
+@pytest.mark.parametrize("stored", [VERSION_1, VERSION_2], ids=["1", "2"])
+def test_every_command_works_on_the_runs_of_an_earlier_version(configured, stored):
+    cluster = configured(**LAYOUT)
+    install(cluster, stored)
     cluster.up()
-    assert_has_earlier_records(cluster)
+    assert_has_earlier_records(cluster, stored)
     assert [record["complete"] for record in cluster.read_run(2).records] == [True, False, True]
     assert "released" in cluster.pluck("get", "--run", 1, 1, expect=1).stderr
-    for run, lines in answers()["livetime"].items():
+    for run, lines in answers(stored)["livetime"].items():
         assert_has(cluster.objects("livetime", "--run", run), lines)
 
     (outcome,) = cluster.submit(decision("into the open run", modules="all"))
@@ -68,8 +70,8 @@ def test_every_command_works_on_the_runs_of_version_1(upgraded):
         for folder in ("export", "new"):
             cluster.pluck("export", "--run", run, folder)
             assert exported(cluster.root / folder, run) == records
-    assert manifest(cluster.root / "export", 3)["files"][0] == manifest(VERSION_1 / "export", 3)["files"][0]
-    shutil.copytree(VERSION_1 / "export", cluster.root / "untouched")
+    assert manifest(cluster.root / "export", 3)["files"][0] == manifest(stored / "export", 3)["files"][0]
+    shutil.copytree(stored / "export", cluster.root / "untouched")
     cluster.pluck("release", "--run", 2, "--same-filesystem", "untouched", "new")
     cluster.pluck("release", "--run", 3, "--same-filesystem", "export", "new")
     eventually(lambda: not files_of(cluster, "run*") + files_of(cluster, "orders-*"), "the old files to go")

@@ -18,6 +18,7 @@ from .ports import port_block
 
 GOLDEN = Path(__file__).parents[2] / "golden" / "files"
 VERSION_1 = GOLDEN / "three-nodes.1"
+VERSION_2 = GOLDEN / "three-nodes.2"
 LAYOUT = {"detector": Detector(modules=2, buffer_s=2), "readouts": 1, "builders": 1}
 
 
@@ -25,6 +26,8 @@ def install(cluster, stored=VERSION_1):
     """Gives a cluster that is down the storage folders, and puts the exports beside its configuration."""
     for name in cluster.names("storage"):
         shutil.copytree(stored / name, cluster.folder(name) / "blobs")
+    for bookmark in stored.glob("*.bookmark"):
+        shutil.copy(bookmark, cluster.root / "state")
     shutil.copytree(stored / "export", cluster.root / "export")
 
 
@@ -56,7 +59,7 @@ def _take_three_runs(cluster):
         cluster.pluck("export", "--run", run, "export")
     save("f")
     shutil.copytree(cluster.root / "export", cluster.root / "copy")
-    cluster.pluck("release", "--run", 1, "export", "copy")
+    cluster.pluck("release", "--run", 1, "--same-filesystem", "export", "copy")
     cluster.wait_for_two_copies()
 
 
@@ -74,6 +77,8 @@ def make(stored):
             no_data = shutil.ignore_patterns("ballast-*", "*.lock")
             for name in cluster.names("storage"):
                 shutil.copytree(cluster.folder(name) / "blobs", stored / name, ignore=no_data)
+            for bookmark in (cluster.root / "state").glob("*.bookmark"):
+                shutil.copy(bookmark, stored)
             shutil.copytree(cluster.root / "export", stored / "export", ignore=no_data)
             (stored / "answers.json").write_text(json.dumps(printed) + "\n")
         finally:
