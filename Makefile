@@ -3,10 +3,16 @@ BUILD ?= build
 CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 PYTEST_FLAGS ?=
+# Which cluster tests to run, by their marks. By default all.
+MARKED ?= smoke or not smoke
 JOBS ?= $(shell scripts/jobs 1 1500)
 CLUSTER_JOBS ?= $(shell scripts/jobs 1 3000 12)
+HEAVY_JOBS ?= $(shell scripts/jobs 5 8000)
 # Debian's, which sees Debian's packages, whatever comes first in PATH.
 PYTHON = /usr/bin/python3
+CLUSTER_TESTS = PLUCK_BINARY="$(abspath $(BUILD))/pluck" $(PYTHON) -m pytest tests/cluster $(PYTEST_FLAGS)
+# The exit status of pytest when nothing was chosen.
+NO_TESTS = 5
 
 .PHONY: build configure all python package demo live-demo test fuzz lint format clean
 .NOTPARALLEL:
@@ -42,7 +48,8 @@ test: all
 	@scripts/install-packages python package test
 	@sync --file-system $(BUILD)
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure $(CTEST_FLAGS)
-	PLUCK_BINARY="$(abspath $(BUILD))/pluck" $(PYTHON) -m pytest tests/cluster -n $(CLUSTER_JOBS) $(PYTEST_FLAGS)
+	$(CLUSTER_TESTS) -n $(CLUSTER_JOBS) -m '($(MARKED)) and not heavy'
+	$(CLUSTER_TESTS) -n $(HEAVY_JOBS) -m '($(MARKED)) and heavy' || [ $$? = $(NO_TESTS) ]
 
 fuzz:
 	@scripts/install-packages build fuzz

@@ -1,0 +1,23 @@
+"""Tests of bugs that are still open. Each is expected to fail, but only where it shows its bug."""
+
+import contextlib
+
+import pytest
+
+
+class BugShows(AssertionError):
+    pass
+
+
+def open_bug(number, name):
+    """The number is that of the bug's file in journal/bugs."""
+    return pytest.mark.xfail(strict=True, raises=BugShows, reason=f"bug {number}: {name}")
+
+
+@contextlib.contextmanager
+def known_bug():
+    """Goes round the assertion that the bug breaks. One that fails elsewhere fails the test."""
+    try:
+        yield
+    except AssertionError as failure:
+        raise BugShows(failure) from failure
