@@ -9,7 +9,7 @@
 namespace pluck {
 
 struct Envelope {
-  FormatVersion version = oldest_spoken_version;
+  FormatVersion version = newest_version;
   Checksum sum{};
   Bytes contents;
 };

@@ -262,7 +262,7 @@ struct LogState {
 };
 
 struct PageHeader {
-  FormatVersion format = newest_version;
+  FormatVersion format = written_page_version;
   Epoch epoch;
   PageNumber number;
   DetectorTime written_at;

@@ -48,8 +48,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
       confirmed_beat_(office.beat),
       firmly_retired_(head.firmly_retired) {
   state_.accounted_until = office.served_at.value_or(state_.accounted_until.value_or(head.written_at));
-  // Every node that this one can talk to knows that version.
-  state_.version = std::max(state_.version, oldest_spoken_version);
+  state_.version = std::max(state_.version, written_page_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
   const bool is_cold_start = office.lineage.has_value();
