@@ -10,7 +10,6 @@ constexpr Duration least_dial_pause = 50ms;
 constexpr Duration dial_pause_per_node = 500us;
 constexpr Duration refused_pause = 500ms;
 constexpr Duration warning_interval = 5s;
-constexpr size_t max_strangers = 8192;
 
 }  // namespace
 
@@ -69,22 +68,23 @@ std::optional<std::string> Connector::objection_of(NodeId node) const {
 Async<> Connector::keep_accepting(Tcp::acceptor acceptor) {
   while (true) {
     Tcp::socket socket = co_await accept_next(acceptor);
-    if (strangers_ < max_strangers) {
-      ++strangers_;
-      spawn(io_, admit(std::move(socket)));
+    if (const std::optional<asio::ip::address> origin = strangers_.make_room()) {
+      warn(fmt::format("too many connections have shown no credentials: closing the oldest from {}",
+                       origin->to_string()));
     }
+    spawn(io_, admit(strangers_.add(std::move(socket))));
   }
 }
 
-Async<> Connector::admit(Tcp::socket socket) {
-  ErrorCode ignored;
-  const Tcp::endpoint origin = socket.remote_endpoint(ignored);
-  const HandshakeOutcome outcome = co_await handshake_.perform(socket, Side::acceptor, *self_);
-  --strangers_;
+Async<> Connector::admit(Strangers::Ticket stranger) {
+  Tcp::socket& socket = stranger->socket;
+  const std::function<void()> on_greeted = [&] { strangers_.note_greeting(stranger); };
+  const HandshakeOutcome outcome = co_await handshake_.perform(socket, Side::acceptor, *self_, on_greeted);
+  strangers_.remove(stranger);
   if (outcome.passed && socket.is_open()) {
     connected_(std::exchange(next_accepted_, next_accepted_ + 1), std::move(socket), outcome.version);
   } else if (!outcome.objection.empty()) {
-    warn(fmt::format("refused a connection from {}: {}", origin.address().to_string(), outcome.objection));
+    warn(fmt::format("refused a connection from {}: {}", stranger->origin.to_string(), outcome.objection));
   }
 }
 

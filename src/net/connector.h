@@ -7,6 +7,7 @@
 
 #include "net/address_book.h"
 #include "net/handshake.h"
+#include "net/strangers.h"
 #include "net/world.h"
 
 namespace pluck {
@@ -32,7 +33,7 @@ class Connector {
 
  private:
   Async<> keep_accepting(Tcp::acceptor acceptor);
-  Async<> admit(Tcp::socket socket);
+  Async<> admit(Strangers::Ticket stranger);
   Async<> keep_dialling(Peer peer, bool pause_first);
   Duration dial_pause(Duration down_for) const;
   void note_refusal(NodeId node, const std::string& objection);
@@ -50,7 +51,7 @@ class Connector {
   std::set<Peer> kept_open_;
   std::map<NodeId, std::string> refusals_;
   int64_t dialling_ = 0;
-  size_t strangers_ = 0;  ///< Accepted, and still in their handshake.
+  Strangers strangers_;
   Peer next_accepted_ = first_accepted_peer;
   Instant quiet_until_;
 };

@@ -91,7 +91,8 @@ HandshakeOutcome outcome_of(std::string objection) {
 Handshake::Handshake(const Config& config, std::string secret)
     : secret_(std::move(secret)), greeting_{.settings = settings_of(config)} {}
 
-Async<HandshakeOutcome> Handshake::perform(Tcp::socket& socket, Side side, NodeId acceptor) const {
+Async<HandshakeOutcome> Handshake::perform(Tcp::socket& socket, Side side, NodeId acceptor,
+ std::function<void()> on_greeted) const {
   const Deadline deadline(socket, handshake_limit);
   Greeting ours = greeting_;
   ours.acceptor = acceptor;
@@ -102,6 +103,9 @@ Async<HandshakeOutcome> Handshake::perform(Tcp::socket& socket, Side side, NodeI
   }
   if (std::string objection = protocol_objection(ours, theirs); !objection.empty()) {
     co_return outcome_of(std::move(objection));
+  }
+  if (on_greeted) {
+    on_greeted();
   }
   const Proof our_proof = proof_by(side, ours, theirs);
   Proof their_proof{};

@@ -42,7 +42,9 @@ class Handshake {
  public:
   Handshake(const Config& config, std::string secret);
 
-  Async<HandshakeOutcome> perform(Tcp::socket& socket, Side side, NodeId acceptor) const;
+  /// `on_greeted` is called once the other end has shown that it speaks the protocol.
+  Async<HandshakeOutcome> perform(Tcp::socket& socket, Side side, NodeId acceptor,
+                                  std::function<void()> on_greeted = {}) const;
 
  private:
   using Proof = std::array<unsigned char, 32>;

@@ -377,7 +377,14 @@ Result<std::unique_ptr<SocketWorld>> SocketWorld::create(const Config& config, s
   Result<Credentials> credentials = load_credentials(config);
   PLUCK_TRY(credentials);
   raise_file_limit();
-  auto world = std::make_unique<AsioWorld>(config, std::move(credentials->secret));
+  std::unique_ptr<AsioWorld> world;
+  try {
+    world = std::make_unique<AsioWorld>(config, std::move(credentials->secret));
+    // Asio opens its own descriptors with the first socket or timer, and throws if there are none left.
+    const asio::steady_timer first(world->io());
+  } catch (const boost::system::system_error& error) {
+    return failure("cannot connect to the cluster: {}", error.code().message());
+  }
   if (self) {
     PLUCK_TRY(world->listen(*self, shared_settings(config)));
   }
