@@ -171,6 +171,29 @@ bool BlobReader::is_over(const Search& search) const {
          std::ranges::all_of(view_.all(), [&](StorageId node) { return is_hopeless(search, node); });
 }
 
+bool BlobReader::do_all_lack(const Search& search) const {
+  return std::ranges::all_of(view_.all(), [&](StorageId node) {
+    return search.state(node) == Attempt::State::lacking || view_.is_retired(node);
+  });
+}
+
+bool BlobReader::conclude(uint64_t request, Search& search) {
+  if (!is_over(search)) {
+    return false;
+  }
+  if (!search.good.empty() || search.is_confirming || !do_all_lack(search)) {
+    return true;
+  }
+  search.is_confirming = true;
+  for (const StorageId node : view_.all()) {
+    if (search.state(node) == Attempt::State::lacking) {
+      search.attempt(node) = {};
+    }
+  }
+  advance(request, search);
+  return is_over(search);
+}
+
 void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& payload) {
   using enum Attempt::State;
   const auto entry = active_.find(found.request);
@@ -201,7 +224,7 @@ void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& p
     search.good.push_back(node);
     search.bytes = payload;
   }
-  if (is_over(search)) {
+  if (conclude(found.request, search)) {
     finish(found.request);
   } else {
     advance(found.request, search);
@@ -213,11 +236,13 @@ void BlobReader::on_open() {
 }
 
 void BlobReader::on_close(StorageId node) {
+  using enum Attempt::State;
   for (auto& [request, search] : active_) {
     if (const Attempt::State state = search.state(node);
-        state == Attempt::State::asked || state == Attempt::State::checking) {
+        state == asked || state == checking || state == lacking) {
       search.attempt(node) = {};
     }
+    search.is_confirming = search.is_confirming && view_.is_retired(node);
   }
   next_check_ = {};
 }
@@ -256,7 +281,7 @@ Instant BlobReader::step() {
     std::vector<uint64_t> over;
     for (auto& [request, search] : active_) {
       advance(request, search);
-      if (is_over(search)) {
+      if (conclude(request, search)) {
         over.push_back(request);
       }
     }

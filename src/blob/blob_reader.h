@@ -20,6 +20,10 @@ namespace pluck {
 /// One node's "I don't have it" proves nothing, so a search ends empty only when every node has said so or
 /// has been silent for long, and only the former makes the blob lost. Bytes are returned only if they pass
 /// the caller's test.
+///
+/// Repair moves copies while a search goes on, so the answers may never have held at one time. Before a blob
+/// is called lost, all nodes are therefore asked a second time. A node that had a copy when that round began
+/// can lack it later only by restarting, which closes its connection and so voids the round.
 class BlobReader {
  public:
   BlobReader(World& world, StorageView& view, ReadSettings settings);
@@ -56,6 +60,7 @@ class BlobReader {
     std::vector<Attempt> others;   ///< By node, or empty until all are asked.
     absl::InlinedVector<StorageId, 2> good;
     Bytes bytes;
+    bool is_confirming = false;  ///< The second round is under way.
 
     bool is_named(StorageId node) const { return node == ref.first_copy || node == ref.second_copy; }
     /// The node must be named, unless all are asked.
@@ -76,6 +81,9 @@ class BlobReader {
   void advance(uint64_t request, Search& search);
   bool is_hopeless(const Search& search, StorageId node) const;
   bool is_over(const Search& search) const;
+  bool do_all_lack(const Search& search) const;
+  /// Starts the second round if it is due. Says whether the search is over.
+  bool conclude(uint64_t request, Search& search);
   void finish(uint64_t request);
   Error explain(const Search& search) const;
 

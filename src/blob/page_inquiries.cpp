@@ -65,7 +65,7 @@ void PageInquiries::on_answer(StorageId node, const PageFound& answer) {
 
 void PageInquiries::end_search_if_over(uint64_t request) {
   Inquiry& inquiry = inquiries_.at(request);
-  const auto* search = std::get_if<Search>(&inquiry.purpose);
+  auto* const search = std::get_if<Search>(&inquiry.purpose);
   if (search == nullptr) {
     return;
   }
@@ -76,7 +76,9 @@ void PageInquiries::end_search_if_over(uint64_t request) {
     return;
   }
   const auto over = inquiries_.extract(request);
-  if (inquiry.unheard.empty()) {
+  if (inquiry.unheard.empty() && !std::exchange(search->is_confirming, true)) {
+    start({{view_.all().begin(), view_.all().end()}, std::move(*search)});
+  } else if (inquiry.unheard.empty()) {
     search->done(search->best);
   } else {
     search->done(failure("log page {} is lost, and {} does not say which pages it has before that",

@@ -32,6 +32,7 @@ class PageInquiries {
     BlobStore::FindCallback done;
     Duration started{};  ///< By StorageView::listened.
     std::optional<LabelledBlob> best;
+    bool is_confirming = false;  ///< All are asked twice, for the reason that BlobReader gives.
   };
   struct Inquiry {
     std::set<StorageId> unheard;

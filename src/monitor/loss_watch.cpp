@@ -92,7 +92,7 @@ bool LossWatch::audit(Client& client) {
     }
     publish(audit.findings(), head->state, is_over && audit.is_conclusive());
   }
-  return audit.is_conclusive();
+  return audit.is_conclusive() && audit.findings().runs.empty();
 }
 
 /// Earlier findings stand until a whole audit replaces them.

@@ -13,6 +13,7 @@ namespace pluck {
 ///
 /// Data can be lost only when a storage node loses a copy, restarts or is retired. So it audits the log at
 /// its own start and after each such event, on a thread of its own, and costs a healthy cluster nothing.
+/// Files can come back without any event, so an audit that finds a loss is repeated.
 class LossWatch {
  public:
   explicit LossWatch(const Config& config);

@@ -92,7 +92,7 @@ Handshake::Handshake(const Config& config, std::string secret)
     : secret_(std::move(secret)), greeting_{.settings = settings_of(config)} {}
 
 Async<HandshakeOutcome> Handshake::perform(Tcp::socket& socket, Side side, NodeId acceptor,
- std::function<void()> on_greeted) const {
+                                           std::function<void()> on_greeted) const {
   const Deadline deadline(socket, handshake_limit);
   Greeting ours = greeting_;
   ours.acceptor = acceptor;

@@ -8,7 +8,8 @@ constexpr Duration hung_after = 5s;
 }  // namespace
 
 std::optional<std::string> DiskWatch::outage() const {
-  if (const Duration waited = world_.now() - oldest_since_; !reads_.empty() && waited >= hung_after) {
+  const Duration waited = world_.now() - oldest_since_;
+  if (!unreachable_ && !reads_.empty() && waited >= hung_after) {
     return fmt::format("reads from the disk hang: one has not finished in {:.0f} s", seconds(waited));
   }
   return unreachable_;

@@ -124,19 +124,30 @@ Result<> Folder::append(const std::string& file, uint64_t offset, std::span<cons
   return error == 0 ? Result<>() : failed("write", file, error);
 }
 
-Result<> Folder::sync(const std::string& file) const {
+int Folder::try_sync(const std::string& file) const {
   for (const fs::path& path : {path_ / file, path_}) {
     if (!sync_path(path) && errno != ENOENT && errno != EROFS) {
-      return failed("sync", file, errno);
+      return errno;
     }
   }
-  return {};
+  return 0;
 }
 
-Result<Bytes> Folder::read(const std::string& file, ByteRange range) const {
+Result<> Folder::sync(const std::string& file) {
+  const int error = shortage_.outlast([&] { return try_sync(file); });
+  return error == 0 ? Result<>() : failed("sync", file, error);
+}
+
+Result<Bytes> Folder::read(const std::string& file, ByteRange range) {
+  Bytes bytes;
+  const int error = shortage_.outlast([&] { return try_read(file, range, bytes); });
+  return error == 0 ? Result<Bytes>(std::move(bytes)) : failed("read", file, error);
+}
+
+int Folder::try_read(const std::string& file, ByteRange range, Bytes& bytes) const {
   const OpenFile open(path_ / file, O_RDONLY);
   if (!open.ok()) {
-    return errno == ENOENT ? Result<Bytes>() : failed("read", file, errno);
+    return errno == ENOENT ? 0 : errno;
   }
   open.bypass_cache();
   const uint64_t lead = range.begin % block_bytes;
@@ -152,11 +163,12 @@ Result<Bytes> Folder::read(const std::string& file, ByteRange range) const {
       break;
     }
     if (got < 0 && errno != EINTR) {
-      return failed("read", file, errno);
+      return errno;
     }
     filled += std::max<ssize_t>(got, 0);
   }
-  return buffer.share(start + lead, std::min(range.size(), filled - std::min(filled, lead)));
+  bytes = buffer.share(start + lead, std::min(range.size(), filled - std::min(filled, lead)));
+  return 0;
 }
 
 Result<> Folder::remove(const std::string& file) const {
@@ -184,6 +196,9 @@ Result<std::vector<Disk::File>> Folder::list() const {
 }
 
 Result<Disk::Space> Folder::measure() {
+  if (const int error = shortage_.cause()) {
+    return failed("read", "", error);
+  }
   struct stat status{};
   fs::path nearest = path_;
   while (::stat(nearest.c_str(), &status) != 0 && nearest.has_relative_path()) {

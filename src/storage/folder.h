@@ -5,6 +5,7 @@
 
 #include "storage/ballast.h"
 #include "storage/disk.h"
+#include "storage/shortage.h"
 
 namespace pluck {
 
@@ -12,23 +13,27 @@ namespace pluck {
 ///
 /// Each call opens its file anew, by name. So a file that was deleted or replaced is noticed, and no open
 /// file keeps a filesystem from being remounted. Files bypass the page cache where the filesystem allows it.
+/// Reads and syncs wait out a Shortage, and measure() fails meanwhile.
 class Folder {
  public:
   explicit Folder(std::filesystem::path path) : path_(std::move(path)), ballast_(path_) {}
 
   Result<> append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, Disk::Lane lane);
-  Result<> sync(const std::string& file) const;
-  Result<Bytes> read(const std::string& file, ByteRange range) const;
+  Result<> sync(const std::string& file);
+  Result<Bytes> read(const std::string& file, ByteRange range);
   Result<> remove(const std::string& file) const;
   Result<std::vector<Disk::File>> list() const;
   /// Also replaces the ballast, once there is room.
   Result<Disk::Space> measure();
   void keep(uint64_t bytes) { ballast_.keep(bytes); }
+  void stop_waiting() { shortage_.give_up(); }
 
  private:
   /// These return an errno, or 0. `is_contested`: something else may take the room at any moment.
   int create();
   int try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, bool is_contested);
+  int try_sync(const std::string& file) const;
+  int try_read(const std::string& file, ByteRange range, Bytes& bytes) const;
 
   /// Whether the ballast had something to give for an append that found no room.
   bool make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane);
@@ -38,6 +43,7 @@ class Folder {
   std::mutex mutex_;
   bool created_ = false;
   Ballast ballast_;
+  Shortage shortage_;
 };
 
 }  // namespace pluck

@@ -17,6 +17,7 @@ class FolderDisk final : public Disk {
  public:
   FolderDisk(SocketWorld& world, const Config& config, const Node& node)
       : world_(world), config_(config), node_(node), guard_(config, node), folder_(blob_folder(node)) {}
+  ~FolderDisk() override { folder_.stop_waiting(); }
 
   void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane lane,
               Done done) override {

@@ -48,7 +48,13 @@ bool Inspector::may_regain_copies() {
   if (unreadable > std::exchange(unreadable_segments_, unreadable)) {
     regain_until_ = world_.now() + longest_passing_trouble;
   }
-  return unreadable > 0 && world_.now() < regain_until_;
+  return (unreadable > 0 && world_.now() < regain_until_) || is_regaining();
+}
+
+bool Inspector::is_regaining() const {
+  return std::ranges::any_of(checks_, &SegmentCheck::is_regaining) ||
+         (scrubbing_ && scrubbing_->is_regaining()) ||
+         (!to_check_.empty() && to_check_.back().second == SegmentCheck::Mode::load);
 }
 
 std::optional<std::string> Inspector::trouble() const {
@@ -98,8 +104,14 @@ std::vector<Disk::File> Inspector::match(std::span<const Disk::File> files, cons
   for (const auto& [id, segment] : inventory_.segments()) {
     const auto file = sizes.extract(segment.file);
     was = std::find_if(was, known.end(), [sought = id](const auto& each) { return each.first >= sought; });
-    if (was != known.end() && was->first == id && (file ? file.mapped() : 0) < was->second) {
+    if (was == known.end() || was->first != id) {
+      continue;
+    }
+    const uint64_t size = std::min(file ? file.mapped() : 0, max_segment_bytes);
+    if (size < was->second) {
       inventory_.find_segment(id)->suspect = true;
+    } else if (size > segment.size && segment.is_finished) {
+      load(id, size);
     }
   }
   std::vector<Disk::File> others;
@@ -141,10 +153,16 @@ void Inspector::discover(const Disk::File& file) {
   } else if (is_released(*name)) {
     to_remove_.push_back(file.name);
   } else if (file.size > 0) {
-    const SegmentId id = inventory_.add_segment(*name, std::min(file.size, max_segment_bytes));
-    inventory_.find_segment(id)->suspect = true;
-    to_check_.emplace_back(id, SegmentCheck::Mode::load);
+    load(inventory_.add_segment(*name, 0), std::min(file.size, max_segment_bytes));
   }
+}
+
+void Inspector::load(SegmentId id, uint64_t file_size) {
+  inventory_.resize_segment(id, file_size);
+  Segment& segment = *inventory_.find_segment(id);
+  segment.suspect = true;
+  segment.is_finished = true;
+  to_check_.emplace_back(id, SegmentCheck::Mode::load);
 }
 
 bool Inspector::is_released(const SegmentName& name) const {

@@ -13,8 +13,8 @@ namespace pluck {
 /// Keeps the inventory true to the disk, from the start and while files change behind the node's back.
 ///
 /// It lists the folder again and again: it loads segments that it does not know, deletes those of released
-/// runs, and scans those that have shrunk or are suspect for another reason. Between times it scrubs all
-/// segments in turn.
+/// runs, loads those again that something else has made longer, and scans those that have shrunk or are
+/// suspect for another reason. Between times it scrubs all segments in turn.
 class Inspector {
  public:
   Inspector(World& world, Disk& disk, Inventory& inventory, OrdersKeeper& orders);
@@ -25,7 +25,8 @@ class Inspector {
   bool knows_all_pages() const;
   /// Whether a part of a file cannot be read, and no footer says which pages lie there.
   bool may_miss_pages() const;
-  /// Whether reads have begun to fail so lately that the copies which were given up may yet turn up again.
+  /// Whether copies that the inventory lacks may yet turn up: reads began to fail only lately, or work again,
+  /// or a new file is being loaded.
   bool may_regain_copies();
   /// Why some of the disk cannot be read.
   std::optional<std::string> trouble() const;
@@ -42,11 +43,13 @@ class Inspector {
   void list();
   /// Ascending.
   using Sizes = std::vector<std::pair<SegmentId, uint64_t>>;
-  /// Marks the segments whose files are shorter than `known` says as suspect. Returns the files that are no
+  /// Has the segments checked whose files differ from the size in `known`. Returns the files that are no
   /// segments of the inventory, in order.
   std::vector<Disk::File> match(std::span<const Disk::File> files, const Sizes& known);
   void on_listed(std::span<const Disk::File> others);
   void discover(const Disk::File& file);
+  void load(SegmentId id, uint64_t file_size);
+  bool is_regaining() const;
   bool is_released(const SegmentName& name) const;
   void remove_released();
   void add_footers();

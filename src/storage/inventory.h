@@ -43,6 +43,9 @@ struct Segment {
   bool suspect = false;                 ///< It may differ from what the inventory says, and must be scanned.
   bool unreadable = false;  ///< The last scan met errors, so it may hold more than the inventory says.
   bool damaged = false;     ///< It has lost something, and takes no more.
+  /// This process did not write it, or has finished it. If its file grows, something is copying it there.
+  bool is_finished = false;
+  uint64_t readable_bytes = 0;  ///< How far the last scan got before its first error.
 
   /// Where `places` has the blob.
   std::optional<StoredCopy> place_of(const BlobId& id) const;

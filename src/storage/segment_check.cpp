@@ -21,6 +21,7 @@ void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vec
                 if (appended && closed != nullptr && closed->size == offset) {
                   inventory.resize_segment(segment, end);
                   closed->rely_on_footer(entries);
+                  closed->is_finished = true;
                 }
               });
 }
@@ -43,6 +44,12 @@ bool SegmentCheck::keep_going() {
     advance();
   }
   return !is_finished();
+}
+
+bool SegmentCheck::is_regaining() const {
+  const Segment* segment = inventory_.find_segment(id_);
+  return !is_finished() && segment != nullptr &&
+         (mode_ == Mode::load || (segment->unreadable && readable_bytes_ > segment->readable_bytes));
 }
 
 uint64_t SegmentCheck::advance() {
@@ -90,6 +97,7 @@ void SegmentCheck::take_tail(const Result<Bytes>& tail) {
 
 void SegmentCheck::take_window(const Result<Bytes>& bytes) {
   if (bytes) {
+    readable_bytes_ = error_ ? readable_bytes_ : scanner_.wanted().end;
     scanner_.feed(bytes->view());
   } else {
     error_ = bytes.error();
@@ -121,6 +129,7 @@ void SegmentCheck::finish_scan() {
   }
   segment.suspect = false;
   segment.unreadable = error_.has_value();
+  segment.readable_bytes = readable_bytes_;
   drop_lost(segment, has_grown);
   if (!has_grown) {
     segment.newest_page.reset();
@@ -138,7 +147,7 @@ void SegmentCheck::finish_scan() {
     if (scanner_.size() == 0) {
       inventory_.forget_segment(id_);
     }
-  } else if (mode_ == Mode::load && !error_ && !has_damaged_end && !entries.empty() &&
+  } else if (mode_ == Mode::load && !fresh_ && !error_ && !has_damaged_end && !entries.empty() &&
              segment.size % block_bytes == 0) {
     due_footer_ = {id_, entries};
   }

@@ -30,12 +30,14 @@ class SegmentCheck {
   /// Advances if it can, and says whether it is still going on.
   bool keep_going();
   const std::optional<Error>& error() const { return error_; }
+  /// Whether it is finding copies that the inventory lacks: in a new file, or where the last scan failed.
+  bool is_regaining() const;
 
   struct DueFooter {
     SegmentId segment;
     std::vector<SegmentEntry> entries;
   };
-  /// After a load that found no footer, and may add one.
+  /// After a load that found no footer, and may add one. A fresh file gets none, since it may still grow.
   std::optional<DueFooter> take_due_footer() { return std::exchange(due_footer_, std::nullopt); }
 
  private:
@@ -65,6 +67,7 @@ class SegmentCheck {
   bool waiting_ = false;
   uint64_t tail_bytes_;
   SegmentScanner scanner_;
+  uint64_t readable_bytes_ = 0;  ///< As in Segment.
   std::optional<Error> error_;
   std::optional<DueFooter> due_footer_;
 };

@@ -253,7 +253,8 @@ class StorageNode final : public Machine {
     reader_.read_checked(check.id, [this, peer, check, ended](const auto& copy) {
       ended();
       const bool good = copy && *copy && (*copy)->entry.checksum == check.checksum;
-      const StorageOutcome otherwise = copy ? StorageOutcome::no : StorageOutcome::later;
+      const bool is_sure = copy && (*copy || !inspector_.may_regain_copies());
+      const StorageOutcome otherwise = is_sure ? StorageOutcome::no : StorageOutcome::later;
       world_.send(peer, BlobFound{check.request, good ? StorageOutcome::yes : otherwise});
     });
   }

@@ -55,7 +55,9 @@ def test_the_monitor_outlives_a_search_without_descriptors(cluster):
         web.getresponse().read()
         # A search raises the soft limit to the hard one, which therefore goes down step by step.
         for spare in (2, 1):
-            limit = min(descriptors.limit_leaving(monitor, spare), *resource.prlimit(monitor, descriptors.NOFILE))
+            limit = min(
+                descriptors.limit_leaving(monitor, spare), *resource.prlimit(monitor, descriptors.NOFILE)
+            )
             resource.prlimit(monitor, descriptors.NOFILE, (limit, limit))
             web.request("GET", "/api/records?run=1", headers=headers)
             response = web.getresponse()

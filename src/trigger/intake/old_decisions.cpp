@@ -5,7 +5,9 @@ namespace {
 
 constexpr size_t max_waiting_bytes = 256U << 20;
 /// About as much as one search takes.
-constexpr size_t enough_bytes = 8U << 20;
+constexpr size_t enough_for_first = 8U << 20;
+/// Far more, since a session that is held back for these also waits with its new decisions.
+constexpr size_t enough_for_second = max_waiting_bytes / 4;
 constexpr size_t little_bytes = 64U << 10;
 /// A search begins by sorting them, in one step.
 constexpr size_t most_sought = 1U << 16;
@@ -43,12 +45,16 @@ OldDecision OldDecisions::Queue::take() {
   return decision;
 }
 
-bool OldDecisions::has_enough_of(Peer session) const {
-  if (first_.bytes < enough_bytes) {
+bool OldDecisions::Queue::has_enough_of(Peer session, size_t enough_bytes) const {
+  if (bytes < enough_bytes) {
     return false;
   }
-  const auto found = first_.bytes_by_session.find(session);
-  return found != first_.bytes_by_session.end() && found->second > little_bytes;
+  const auto found = bytes_by_session.find(session);
+  return found != bytes_by_session.end() && found->second > little_bytes;
+}
+
+bool OldDecisions::has_enough_of(Peer session) const {
+  return first_.has_enough_of(session, enough_for_first) || second_.has_enough_of(session, enough_for_second);
 }
 
 bool OldDecisions::add(Waiter waiter, const DecisionId& id, ByteView decision) {
@@ -98,8 +104,10 @@ bool OldDecisions::advance(Queue& queue, Instant now, Duration patience) {
     const OldDecision& decision = queue.to_judge.back();
     const DecisionSearch::Absence absence = search.absence_of(decision.id);
     const bool must_wait = absence == unreachable && keys_.find(decision.id) == nullptr;
-    if (!must_wait || !second_.add(decision)) {
+    if (!must_wait) {
       hooks_.judge(decision.waiter, decision.encoded.view(), absence != is_new);
+    } else if (!second_.add(decision)) {
+      hooks_.on_no_room(decision.waiter.session);
     }
   }
   if (!queue.to_judge.empty()) {

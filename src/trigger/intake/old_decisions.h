@@ -27,13 +27,15 @@ class OldDecisions {
     /// With `may_be_lost`, a decision that the index lacks may have been accepted all the same.
     std::function<void(Waiter, ByteView decision, bool may_be_lost)> judge;
     std::function<void()> on_unreadable_head;
+    /// A decision of this session can neither be judged nor wait, so its client must send it again.
+    std::function<void(Peer session)> on_no_room;
   };
 
   OldDecisions(BlobStore& blobs, KeyIndex& keys, Budget& budget, Hooks hooks);
 
   /// False if too many are waiting.
   bool add(Waiter waiter, const DecisionId& id, ByteView decision);
-  /// Whether a whole search's worth is waiting, and more than a little of that is from this session.
+  /// Whether plenty is waiting for either search, and more than a little of that is from this session.
   bool has_enough_of(Peer session) const;
   bool is_searching() const { return first_.search || second_.search; }
 
@@ -52,6 +54,7 @@ class OldDecisions {
 
     bool add(OldDecision decision);
     OldDecision take();
+    bool has_enough_of(Peer session, size_t enough_bytes) const;
   };
 
   void start(Queue& queue, const BlobRef& head, Instant now);

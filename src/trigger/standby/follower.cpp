@@ -171,6 +171,7 @@ Result<> Follower::apply(const Page& page) {
 
 void Follower::on_hole(const Hole& hole) {
   const PageContents& lost = hole.contents;
+  ledger_.has_holes = true;
   if (stage_ == Stage::finding_start) {
     first_page_ = std::min(first_page_, lost.pages.begin);
   } else if (stage_ == Stage::applying && lost.pages.end > first_page_) {

@@ -22,6 +22,7 @@ struct Ledger {
   KeyIndex keys;
   TriggerTable unsaved;    ///< With what the log says of them.
   InterimRecords interim;  ///< Of some of those.
+  bool has_holes = false;  ///< Pages that it needs were lost when they were sought.
 
   /// Drops the unsaved triggers among these, whose records may be lost. They get none, so that none gets a
   /// second (T2), and a retry of one ends in `unknown`.
@@ -38,6 +39,9 @@ class Follower {
 
   /// Does what it can towards `head`. True if the ledger is there.
   bool advance_to(const std::optional<BlobRef>& head);
+
+  /// Has the next advance_to() read the log afresh. Only once the last one has returned true.
+  void forget() { ledger_ = {}; }
 
   const Ledger& ledger() const { return ledger_; }
   Ledger take_ledger() { return std::exchange(ledger_, {}); }

@@ -101,11 +101,22 @@ std::optional<Office> Standby::next_claim() {
   }
   end_search();
   consent_.gone.clear();
-  if (!is_vacant || !caught_up || !context_.blobs.can_store(BlobKind::page)) {
+  const bool can_lead = is_vacant && context_.blobs.can_store(BlobKind::page);
+  is_rereading_ = is_rereading_ && can_lead;
+  if (!can_lead || !caught_up || must_reread()) {
     return std::nullopt;
   }
   ++desired.epoch;
   return desired;
+}
+
+bool Standby::must_reread() {
+  is_rereading_ = !is_rereading_ && follower_.ledger().has_holes;
+  if (is_rereading_) {
+    follower_.forget();
+    next_read_ = context_.world.now();
+  }
+  return is_rereading_;
 }
 
 std::optional<Office> Standby::claim_after_search(Office desired) {
@@ -125,7 +136,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
     refusal_ = search_->refusal();
     unknown_end_ = search_->doubt();
   }
-  if (!found || !follower_.advance_to(found->head)) {
+  if (!found || !follower_.advance_to(found->head) || must_reread()) {
     return std::nullopt;
   }
   emptied_after_ = found->emptied_after;

@@ -53,6 +53,9 @@ class Standby {
   bool another_leads() const;
   std::optional<Office> next_claim();
   std::optional<Office> claim_after_search(Office desired);
+  /// The last step before a claim. A leader gives up the triggers in a hole for good, and the pages may have
+  /// come back since they were sought. So a ledger with holes is built once more.
+  bool must_reread();
   void end_search();
   bool leader_has_failed(const Office& office);
   void claim(const Office& desired);
@@ -74,6 +77,7 @@ class Standby {
   Instant seen_at_;
   std::optional<RunClock::Handover> run_clock_;  ///< From the office.
   Silence stall_;
+  bool is_rereading_ = false;
   bool calling_ = false;
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.
   Instant next_read_;

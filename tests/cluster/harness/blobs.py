@@ -21,10 +21,16 @@ class Blob:
 
     def destroy(self):
         """Flips one bit in every copy."""
+        self._write_middle(self.data[len(self.data) // 2] ^ 4)
+
+    def mend(self):
+        self._write_middle(self.data[len(self.data) // 2])
+
+    def _write_middle(self, byte):
         for file, start in self.places:
             with open(file, "r+b") as opened:
                 opened.seek(start + len(self.data) // 2)
-                opened.write(bytes([self.data[len(self.data) // 2] ^ 4]))
+                opened.write(bytes([byte]))
 
 
 def stored_blobs(cluster):

@@ -71,6 +71,45 @@ TEST(Reading, FailsOnlyOnceEachNodeHasSaidNoOrStayedSilent) {
   EXPECT_NEAR(seconds(storage.loop.elapsed() - began), 5, 1);
 }
 
+TEST(Reading, BelievesNoAnswerFromBeforeARepair) {
+  SimulatedStorage storage("ab");
+  const Blob& blob = storage.put(pack_of(1));
+  const auto wipe = [](SimDisk& disk) { disk.wipe(); };
+  storage.world(1).pause();
+  storage.restart(0, wipe);
+  std::optional<Result<Bytes>> got;
+  storage.client->blobs->get(*blob.ref, [&](Result<Bytes> bytes) { got = std::move(bytes); });
+  storage.client->world.wake();
+  storage.loop.run_for(1s);
+
+  // The reader has heard that node 0 lacks the blob, and sleeps while that gets it and node 1 loses it.
+  storage.client->world.pause();
+  storage.restart(1);
+  ASSERT_TRUE(storage.within(10s, [&] { return storage.is_on_two_disks(blob); }));
+  storage.restart(1, [&](SimDisk& disk) {
+    disk.wipe();
+    disk.conditions.read_only = true;
+  });
+  storage.client->world.resume();
+  ASSERT_TRUE(storage.loop.run_until([&] { return got.has_value(); }));
+  EXPECT_TRUE(*got);
+}
+
+TEST(Reading, NothingIsLostWhileADiskThatFailedForLongIsReadAgain) {
+  SimulatedStorage storage("ab");
+  storage.put_many(40, 500'000);
+  for (SimDisk& disk : storage.disks) {
+    disk.conditions.read_errors = 1;
+  }
+  storage.loop.run_for(40s);
+  ASSERT_TRUE(is_lost(storage.get(storage.blobs.back())));
+  for (SimDisk& disk : storage.disks) {
+    disk.conditions = {.delay = 500ms};
+  }
+  storage.loop.run_for(3s);
+  EXPECT_TRUE(storage.reads_back(storage.blobs.back()));
+}
+
 TEST(Reading, APatientReaderOutwaitsBothNamedNodes) {
   SimulatedStorage storage;
   const Blob& blob = storage.put(pack_of(1));
