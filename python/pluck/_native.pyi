@@ -4,6 +4,8 @@ from ._decisions import Decision, Outcome
 from ._records import Detector, Query, Record, Waveforms
 from ._state import BusyState, RunState
 
+MAX_LISTED: int
+
 class Target:
     def __init__(self, file: bytes, patience: float, /) -> None: ...
     def detector(self) -> Detector: ...

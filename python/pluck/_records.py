@@ -3,10 +3,13 @@
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import islice
 from typing import Any, Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
+
+from . import _native
 
 MaskedSamples: TypeAlias = "np.ma.MaskedArray[Any, np.dtype[np.uint16]]"
 
@@ -31,6 +34,12 @@ class Query:
     modules: Iterable[int] | None = None  # It has one of these.
     type: str | None = None
     key: str | None = None
+
+    def __post_init__(self) -> None:
+        """An iterator would be empty at the second use. One that is too long is refused at the first."""
+        for field in ("triggers", "modules"):
+            if isinstance(values := getattr(self, field), Iterator):
+                object.__setattr__(self, field, tuple(islice(values, _native.MAX_LISTED + 1)))
 
 
 class Gap(NamedTuple):

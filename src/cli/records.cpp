@@ -105,6 +105,18 @@ Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64
   return failure("run {} has no record {}", run, some_of(range_names(missing), max_named_ranges));
 }
 
+Result<> check_all_exist(Client& client, const RunInfo& run, const RangeSet<uint64_t>& numbers) {
+  if (numbers.empty()) {
+    return {};
+  }
+  RangeSet<uint64_t> found;
+  PLUCK_TRY(client.read_records(run, {.numbers = numbers, .with_packs = false}, [&](const Record& record) {
+    found.add({record.number(), record.number() + 1});
+    return Result<>();
+  }));
+  return check_all_found(numbers, found, run.number);
+}
+
 struct GetOptions : ReadOptions {
   /// Prints what is left of records that have lost a pack. It is off so that a record that is printed is
   /// always the one that was saved; turn it on to rescue samples. See journal/lost-packs-are-gaps.md.
@@ -135,10 +147,13 @@ Result<> get(const Config& config, const GetOptions& options) {
                 losses.check(options.run).error().message);
   }
   PLUCK_TRY(losses.check(options.run));
-  if (options.has_filter()) {
-    return printer.printed().empty() ? failure("no record of run {} matches", options.run) : Result<>();
+  if (!options.has_filter()) {
+    return check_all_found(query->numbers, printer.printed(), options.run);
   }
-  return check_all_found(query->numbers, printer.printed(), options.run);
+  if (printer.printed().empty()) {
+    return failure("no record of run {} matches", options.run);
+  }
+  return check_all_exist(**client, *run, query->numbers - printer.printed());
 }
 
 void describe(CommandLine& line) {

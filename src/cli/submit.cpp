@@ -1,6 +1,8 @@
 // pluck submit
 #include <unistd.h>
 
+#include <csignal>
+
 #include "cli/terminal.h"
 #include "play/player.h"
 
@@ -38,7 +40,8 @@ class PlayWatcher {
   void say_once(bool& said, bool holds, std::string_view notice) {
     if (!std::exchange(said, holds) && holds) {
       line_.clear();
-      fmt::print(stderr, "pluck: {}\n", notice);
+      // Unlike fmt::print, this does not throw if the reader is gone.
+      std::fputs(fmt::format("pluck: {}\n", notice).c_str(), stderr);
     }
   }
 
@@ -50,6 +53,8 @@ class PlayWatcher {
 };
 
 Result<> submit(const Config& config, PlayOptions options) {
+  // Triggering must go on when the reader of the events exits.
+  std::signal(SIGPIPE, SIG_IGN);
   PlayWatcher watcher;
   options.on_progress = std::ref(watcher);
   const Result<EventCounts> counts = play(config, options);

@@ -47,7 +47,7 @@ ProgressLine::ProgressLine() : is_terminal_(isatty(STDERR_FILENO) == 1) {}
 
 void ProgressLine::show(std::string_view text) {
   if (is_terminal_) {
-    fmt::print(stderr, "\r{}\033[K", text);
+    std::fputs(fmt::format("\r{}\033[K", text).c_str(), stderr);
     is_shown_ = true;
   }
 }

@@ -38,6 +38,8 @@ class Session final : public Machine {
   /// The decision goes out with the next step(), in a batch with its neighbours.
   void submit(uint64_t tag, Decision decision) { submitter_.add(tag, std::move(decision)); }
   size_t open_decisions() const { return submitter_.open(); }
+  /// How many of the first decisions have all had their final event.
+  uint64_t finished_decisions() { return submitter_.finished_below(); }
 
   void command(Action action, std::function<void(Result<>)> done);
   void ask_head(std::function<void(Head)> done, bool wants_new_page = false);

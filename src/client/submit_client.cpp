@@ -64,16 +64,22 @@ bool SubmitClient::submit(std::vector<Submission> batch, Instant deadline) {
     bytes += footprint(submission.decision);
   }
   {
+    // Batches must reach the session in the order in which they are counted.
     const std::lock_guard lock(mutex_);
     queued_bytes_ += bytes;
+    submitted_ += batch.size();
+    world_->post([this, batch = std::move(batch)]() mutable {
+      std::ranges::move(batch, std::back_inserter(waiting_));
+    });
   }
-  world_->post(
-      [this, batch = std::move(batch)]() mutable { std::ranges::move(batch, std::back_inserter(waiting_)); });
-  return wait(deadline, [&] { return queued_bytes_ < max_queued_bytes; });
+  return wait(deadline, [&] { return queued_bytes_ < max_queued_bytes && !lockout_; });
 }
 
 bool SubmitClient::drain(Instant deadline) {
-  return wait(deadline, [&] { return queued_bytes_ == 0 && open_ == 0; });
+  std::unique_lock lock(mutex_);
+  const uint64_t so_far = submitted_;
+  lock.unlock();
+  return wait(deadline, [&] { return finished_ >= so_far; });
 }
 
 /// Returns the bytes that the session took.
@@ -97,7 +103,7 @@ Instant SubmitClient::step() {
   }
   const std::lock_guard lock(mutex_);
   queued_bytes_ -= handed_over;
-  open_ = session_.open_decisions();
+  finished_ = session_.finished_decisions();
   has_leader_ = session_.has_leader();
   lockout_ = has_leader_ ? std::nullopt : pluck::lockout(*world_, config_);
   changed_.notify_all();

@@ -50,10 +50,11 @@ class SubmitClient final : private Machine {
   std::function<void()> after_events_;
   std::deque<Submission> waiting_;  ///< Taken from the callers, and not yet by the session.
 
-  std::mutex mutex_;  ///< Guards the four members after changed_.
+  std::mutex mutex_;  ///< Guards the five members after changed_.
   std::condition_variable changed_;
   size_t queued_bytes_ = 0;
-  size_t open_ = 0;
+  uint64_t submitted_ = 0;
+  uint64_t finished_ = 0;  ///< As in Session::finished_decisions.
   bool has_leader_ = false;
   std::optional<Error> lockout_;
   std::thread thread_;

@@ -43,14 +43,25 @@ bool Submitter::has_room() const {
   return open() < max_open_decisions && open_bytes_ < max_open_bytes;
 }
 
+uint64_t Submitter::finished_below() {
+  while (!in_order_.empty() && find(in_order_.front()) == nullptr) {
+    in_order_.pop_front();
+  }
+  return in_order_.empty() ? added_ : serial_of(in_order_.front());
+}
+
 void Submitter::add(uint64_t tag, Decision&& decision) {
   PLUCK_CHECK(open() < max_open_decisions);
+  if (in_order_.size() > 2 * open()) {
+    std::erase_if(in_order_, [this](uint64_t ticket) { return find(ticket) == nullptr; });
+  }
   if (free_slots_.empty()) {
     free_slots_.push_back(slots_.size());
     slots_.emplace_back();
   }
   const uint64_t ticket = added_++ * max_open_decisions + free_slots_.back();
   free_slots_.pop_back();
+  in_order_.push_back(ticket);
   const Result<> checked = check_sendable(decision);
   open_bytes_ += footprint(decision);
   slots_[slot_of(ticket)] = {ticket, tag, std::move(decision), true, checked.has_value()};

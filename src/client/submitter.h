@@ -43,6 +43,8 @@ class Submitter {
   size_t open() const { return slots_.size() - free_slots_.size(); }
   /// How many decisions were ever added. It is the serial number of the next.
   uint64_t added() const { return added_; }
+  /// Every decision with a serial number below this has had its final event.
+  uint64_t finished_below();
   void add(uint64_t tag, Decision&& decision);
 
   /// Whether a decision with a serial number below `limit` waits to be sent.
@@ -83,6 +85,7 @@ class Submitter {
   EventCallback on_event_;
   std::deque<Slot> slots_;
   std::vector<uint32_t> free_slots_;
+  std::deque<uint64_t> in_order_;  ///< The tickets of all open decisions, and of some that were.
   std::deque<uint64_t> unsent_;
   std::deque<uint64_t> due_in_full_;  ///< They go first, whatever the credit.
   /// The tickets of each Excess that awaits its answer, by its tag.

@@ -2,16 +2,24 @@
 
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
+#include <pthread.h>
 #include <sys/random.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
+#include <mutex>
 
 namespace pluck {
 namespace {
 
 /// Generous, since the other process may be busy. TCP notices a dead host sooner.
 constexpr Duration handshake_limit = 10s;
+
+/// OpenSSL takes global locks. A child that was forked while another thread held one would wait for it for
+/// ever, so a fork waits until no thread is computing a proof.
+constinit std::mutex proof_mutex;
+const int fork_guard =
+    ::pthread_atfork([] { proof_mutex.lock(); }, [] { proof_mutex.unlock(); }, [] { proof_mutex.unlock(); });
 
 /// In the order of Greeting::settings.
 constexpr std::array setting_names{
@@ -131,6 +139,8 @@ Handshake::Proof Handshake::proof_by(Side side, const Greeting& sent, const Gree
   static_assert(std::has_unique_object_representations_v<Transcript>);
   const Transcript transcript{static_cast<uint64_t>(side), sent, received};
   Proof proof{};
+  PLUCK_CHECK(fork_guard == 0);
+  const std::lock_guard lock(proof_mutex);
   PLUCK_CHECK(HMAC(EVP_sha256(), secret_.data(), static_cast<int>(secret_.size()),
                    reinterpret_cast<const unsigned char*>(&transcript), sizeof transcript, proof.data(),
                    nullptr) != nullptr);

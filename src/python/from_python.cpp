@@ -9,7 +9,6 @@ namespace pluck {
 namespace {
 
 /// Keeps a list such as range(10**12) from being copied.
-constexpr size_t max_listed = 1U << 20;
 
 [[noreturn]] void wrong_type(const char* field, const char* wanted, const py::handle& value) {
   throw py::type_error(fmt::format("{} must be {}, not {}", field, wanted, Py_TYPE(value.ptr())->tp_name));

@@ -8,6 +8,9 @@
 
 namespace pluck {
 
+/// The most items that an iterable may have.
+inline constexpr size_t max_listed = 1U << 20;
+
 namespace py = pybind11;
 
 /// From a list of pluck.Decision.

@@ -107,6 +107,7 @@ void bind_submitter(py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   pybind11::register_local_exception_translator(pluck::translate);
+  module.attr("MAX_LISTED") = pluck::max_listed;
   pluck::bind_target(module);
   pluck::bind_stream(module);
   pluck::bind_submitter(module);

@@ -57,12 +57,18 @@ std::vector<Record> slices_of(Record record, const Geometry& detector) {
 
 bool RecordQuery::matches(const Accepted& accepted) const {
   const Decision& decision = accepted.decision;
+  const TimeRange window = decision.window();
   const auto is_selected = [&](ModuleId module) {
     return std::ranges::binary_search(accepted.modules, module);
   };
   return (numbers.empty() || numbers.contains(number_of(accepted.trigger))) &&
-         (!time || time->overlaps(decision.window())) && (!type || *type == decision.type) &&
-         (!key || *key == decision.key) && (modules.empty() || std::ranges::any_of(modules, is_selected));
+         (!time || (window.end > time->begin && window.begin < time->end)) &&
+         (!type || *type == decision.type) && (!key || *key == decision.key) &&
+         (modules.empty() || std::ranges::any_of(modules, is_selected));
+}
+
+bool RecordQuery::may_match(const RangeSet<DetectorTime>& windows) const {
+  return !time || windows.overlaps(*time) || windows.contains(time->begin);
 }
 
 RecordQuery RecordQuery::from(uint64_t first) const {

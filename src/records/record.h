@@ -73,7 +73,7 @@ struct RecordQuery {
   };
 
   RangeSet<uint64_t> numbers;     ///< Trigger numbers, or empty for all.
-  std::optional<TimeRange> time;  ///< The window overlaps this.
+  std::optional<TimeRange> time;  ///< The window ends after this begins, and begins before it ends.
   ModuleList modules;             ///< It has one of these.
   std::optional<std::string> type;
   std::optional<std::string> key;
@@ -82,6 +82,8 @@ struct RecordQuery {
   bool with_packs = true;
 
   bool matches(const Accepted& accepted) const;
+  /// Whether one of these windows, which are joined, may pass `time`.
+  bool may_match(const RangeSet<DetectorTime>& windows) const;
   /// The same without the triggers before this one.
   RecordQuery from(uint64_t first) const;
 };

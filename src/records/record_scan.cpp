@@ -168,7 +168,7 @@ void RecordScan::continue_to(const BlobRef& head) {
   accepted_scan_.emplace(
       blobs_, head_, next_page_,
       [this](const PageContents& pages) {
-        return triggers_.overlaps(pages.accepted) && (!query_.time || pages.windows.overlaps(*query_.time));
+        return triggers_.overlaps(pages.accepted) && query_.may_match(pages.windows);
       },
       std::bind_front(&RecordScan::on_hole, this));
 }
