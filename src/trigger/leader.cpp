@@ -127,10 +127,9 @@ void Leader::on_command(Peer peer, const Command& command) {
     departures_.begin(peer, command.tag, *depart);
     return;
   }
+  const RangeSet<LinkId> excluded = log_.state().excluded;
   runs_.on_command(peer, command);
-  if (std::holds_alternative<SetExcluded>(command.action)) {
-    planner_.forget_all();
-  }
+  exclusion_changes_ += log_.state().excluded != excluded ? 1 : 0;
 }
 
 void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
@@ -167,6 +166,7 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
 }
 
 void Leader::track(Trigger& trigger) {
+  trigger.cohort = {run_of(trigger.id), exclusion_changes_};
   trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
   const SampleIndex new_samples{claims_.claim(trigger)};
   trigger.new_bytes = context_.config.detector.module_bytes({SampleIndex{0}, new_samples});
@@ -295,7 +295,7 @@ Instant Leader::step() {
   }
   run_loop([this] { release_saved(); });
   run_loop([this] { narrow_claims(); });
-  Instant due = readouts_.step(log_.state().excluded);
+  Instant due = readouts_.step(log_.state().excluded, log_.can_commit());
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
 
   set_run_clock();

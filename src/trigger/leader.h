@@ -110,6 +110,7 @@ class Leader {
   std::deque<TriggerId> to_release_;                         ///< Their records are committed.
   std::deque<std::pair<TriggerId, SharedLinks>> to_narrow_;  ///< Their interim records are.
   Instant serving_since_;
+  uint32_t exclusion_changes_ = 0;
   /// The clocks, as read at the start of the event in hand.
   DetectorTime detector_now_;
   Instant now_;

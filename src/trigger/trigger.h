@@ -4,6 +4,7 @@
 
 #include "core/range.h"
 #include "net/world.h"
+#include "trigger/cohort.h"
 #include "trigger/intake/key_index.h"
 
 namespace pluck {
@@ -22,6 +23,7 @@ struct Trigger {
   TimeRange window;
   SampleRange samples;
   ModuleList modules;
+  Cohort cohort;
   Instant ripe_at;            ///< The later of its arrival and the end of its window.
   uint64_t new_bytes = 0;     ///< At least those of its samples that no earlier unsaved trigger needed.
   uint32_t share = 0;         ///< 0, or 1 + the place of its type in Config::shares.

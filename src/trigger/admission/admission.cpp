@@ -28,8 +28,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
       departures_(departures),
       size_limit_(context.config.detector, dispatcher.groups()),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
-      sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
-      room_claim_(sample_bytes_),
+      disks_(context, claims),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
       groups_(dispatcher.groups().size()) {
   const Config& config = context.config;
@@ -76,7 +75,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
       !std::ranges::all_of(modules, [this](ModuleId module) { return group_of(module).takes_large; })) {
     return busy("backlog of large triggers is full");
   }
-  if (!disks_have_room(bytes)) {
+  if (!disks_.admit(bytes)) {
     return busy("storage has no room for this record");
   }
   const bool all_have_room = !any_class_is_full_ && !claims_.is_any_hold_taken() &&
@@ -103,13 +102,16 @@ bool Admission::overtakes(const Candidate& candidate) const {
 }
 
 std::optional<DeadCause> Admission::busy_everywhere(Asker asker) const {
+  if (disks_.refuses_all_that_come()) {
+    return DeadCause::storage;
+  }
   const std::optional<DeadCause> cause = lack_of_room(asker);
   return !cause && is_throttling_ && !asker.is_modest && !has_own_room(asker.share) ? DeadCause::backlog
                                                                                     : cause;
 }
 
 std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {
-  if (!disks_have_room(least_free_bytes)) {
+  if (disks_.is_full()) {
     return DeadCause::storage;
   }
   const bool is_spared = asker.is_modest && any_takes_modest_;
@@ -166,15 +168,9 @@ double Admission::hold_used(ModuleId module) const {
   return static_cast<double>(used) / static_cast<double>(hold_samples_);
 }
 
-/// Beside what the unsaved triggers need.
-bool Admission::disks_have_room(uint64_t bytes) const {
-  return bytes <= free_bytes_ &&
-         claims_.demand().total_fits(static_cast<int64_t>((free_bytes_ - bytes) / sample_bytes_) -
-                                     claims_.narrowed_size());
-}
-
 void Admission::add(const Trigger& trigger) {
   count(trigger, 1);
+  disks_.add(trigger);
   if (size_limit_.is_large(trigger.samples, trigger.modules.size()) &&
       gauge_.time_for(trigger.new_bytes) > shares_[0].wait / 8) {
     huge_.insert(trigger.id);
@@ -184,6 +180,7 @@ void Admission::add(const Trigger& trigger) {
 
 void Admission::remove(const Trigger& trigger) {
   count(trigger, -1);
+  disks_.remove(trigger);
   huge_.erase(trigger.id);
 }
 
@@ -211,12 +208,8 @@ void Admission::Backlog::review(Duration wait, Duration longest) {
 
 void Admission::review(bool is_throttling) {
   is_throttling_ = is_throttling;
-  // While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
-  if (context_.blobs.can_store(BlobKind::page)) {
-    free_bytes_ = context_.blobs.free_bytes();
-  }
-  const bool run_is_open = log_.state().phase != RunPhase::stopped;
-  context_.blobs.keep_room(room_claim_.review(claims_, run_is_open, context_.world.now()));
+  disks_.review(log_.state().phase != RunPhase::stopped);
+  planner_.note_room(disks_.is_short());
   const Duration max_wait = context_.config.max_wait;
   gauge_.review();
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its
@@ -260,7 +253,7 @@ std::vector<Inhibit> Admission::inhibits() const {
         shares_.size() > 1 ? std::optional(shares_[share].type) : std::nullopt;
     if (const std::optional<DeadCause> cause = busy_everywhere({share, false})) {
       inhibits.push_back({*cause, std::nullopt, type});
-    } else if (!any_takes_large && !has_own_room(share)) {
+    } else if (disks_.refuses_large() || (!any_takes_large && !has_own_room(share))) {
       inhibits.push_back({DeadCause::large_backlog, std::nullopt, type});
     }
     for (ModuleId module; module.value < context_.config.detector.modules; ++module) {

@@ -7,7 +7,7 @@
 
 #include "trigger/admission/backlog_gauge.h"
 #include "trigger/admission/departures.h"
-#include "trigger/admission/room_claim.h"
+#include "trigger/admission/disk_room.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/intake/candidate.h"
 #include "trigger/intake/sessions.h"
@@ -108,7 +108,6 @@ class Admission {
   void review_waiver();
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
-  bool disks_have_room(uint64_t bytes) const;
 
   TriggerContext context_;
   const LogWriter& log_;
@@ -118,12 +117,10 @@ class Admission {
   const Departures& departures_;
   SizeLimit size_limit_;
   BacklogGauge gauge_;
-  uint64_t sample_bytes_;  ///< For one module.
-  RoomClaim room_claim_;
+  DiskRoom disks_;
   int64_t hold_samples_;
   std::vector<Share> shares_;
 
-  uint64_t free_bytes_ = 0;
   bool is_stalled_ = false;
   bool is_throttling_ = false;
   Duration least_wait_{};

@@ -17,19 +17,16 @@ uint64_t claim_for(uint64_t need) {
 
 }  // namespace
 
-uint64_t RoomClaim::review(const ClaimBook& claims, bool run_is_open, Instant now) {
-  const auto fits = [&](uint64_t bytes) {
-    return claims.demand().total_fits(static_cast<int64_t>(bytes / sample_bytes_) - claims.narrowed_size());
-  };
-  if (!fits(claim_ / 2)) {
-    peak_ = need_of(claims);
+uint64_t RoomClaim::review(const Need& need, bool run_is_open, Instant now) {
+  if (!need.fits(claim_ / 2)) {
+    peak_ = need.exact();
     peak_since_ = now;
     claim_ = claim_for(peak_);
-  } else if (!run_is_open && fits(0)) {
+  } else if (!run_is_open && need.fits(0)) {
     claim_ = 0;
   } else if (now >= next_look_) {
     next_look_ = now + look_interval;
-    peak_ = std::max(peak_, need_of(claims));
+    peak_ = std::max(peak_, need.exact());
     if (now >= peak_since_ + peak_memory) {
       const uint64_t enough = claim_for(std::exchange(peak_, 0));
       claim_ = enough < claim_ / 2 ? enough : claim_;

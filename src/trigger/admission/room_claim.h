@@ -1,7 +1,8 @@
 #pragma once
 
+#include <functional>
+
 #include "core/units.h"
-#include "trigger/peers/claim_book.h"
 
 namespace pluck {
 
@@ -12,18 +13,16 @@ namespace pluck {
 /// node.
 class RoomClaim {
  public:
-  /// `sample_bytes` is for one sample of one module.
-  explicit RoomClaim(uint64_t sample_bytes) : sample_bytes_(sample_bytes) {}
+  /// What the unsaved triggers need, in bytes.
+  struct Need {
+    std::function<bool(uint64_t)> fits;
+    std::function<uint64_t()> exact;
+  };
 
   /// Returns the claim, in bytes of packs.
-  uint64_t review(const ClaimBook& claims, bool run_is_open, Instant now);
+  uint64_t review(const Need& need, bool run_is_open, Instant now);
 
  private:
-  uint64_t need_of(const ClaimBook& claims) const {
-    return static_cast<uint64_t>(claims.demand().total_size() + claims.narrowed_size()) * sample_bytes_;
-  }
-
-  uint64_t sample_bytes_;
   uint64_t claim_ = 0;
   uint64_t peak_ = 0;  ///< The greatest need that was seen since `peak_since_`.
   Instant peak_since_{};

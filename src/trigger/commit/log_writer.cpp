@@ -20,6 +20,7 @@ constexpr Duration confirming_swap_interval = 5ms;
 constexpr Duration confirming_swap_interval_between_pages = 20ms;
 constexpr Duration idle_swap_interval = 100ms;
 constexpr Duration out_of_touch_after = 500ms;
+constexpr Duration stalled_after = 1s;
 /// A cluster that goes on after a clean end takes it back, before a node that holds it can drop out unseen.
 constexpr Duration clean_end_lifetime = 10s;
 constexpr size_t page_bytes = 4U << 20;
@@ -185,6 +186,10 @@ Duration LogWriter::delay() const {
 
 bool LogWriter::is_out_of_touch() const {
   return context_.world.now() > confirmed_at_ + out_of_touch_after;
+}
+
+bool LogWriter::can_commit() const {
+  return !is_out_of_touch() && context_.blobs.can_store(BlobKind::page) && delay() < stalled_after;
 }
 
 void LogWriter::mark_end() {

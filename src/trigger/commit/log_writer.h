@@ -53,6 +53,8 @@ class LogWriter {
   bool is_deposed() const { return deposed_; }
   /// Whether etcd has not answered for so long that another node may be leading.
   bool is_out_of_touch() const;
+  /// Whether etcd and the storage nodes answer, as far as this node can tell.
+  bool can_commit() const;
   Instant confirmed_at() const { return confirmed_at_; }
   Epoch epoch() const { return office_.epoch; }
   const std::optional<BlobRef>& head() const { return office_.head; }

@@ -16,6 +16,8 @@ constexpr Duration least_buffer_for_recent = 2s;
 constexpr Duration own_pause = 500ms;
 /// A new leader listens for a node this long before it takes the builders' word that the node is out.
 constexpr Duration first_listen = 300ms;
+/// After the failure of one host.
+constexpr Duration longest_takeover = 2s;
 
 /// No sum of these may overflow, and the ModuleWatch searches the lists.
 bool is_sensible(const Kept& kept) {
@@ -46,6 +48,10 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook
 
 /// That leader may not yet have known of a node's silence, or of a link's stall.
 void ReadoutWatch::take_over(Instant led_until) {
+  // What kept the cluster from having a leader may have kept the builders from the nodes, too.
+  if (const Instant now = context_.world.now(); now - led_until > longest_takeover) {
+    alone_at_ = now;
+  }
   for (ReadoutState& readout : readouts_) {
     if (readout.answers == 0) {
       readout.read_at = led_until - patience;
@@ -78,7 +84,10 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
   modules_.note_losses(readout);
 }
 
-Instant ReadoutWatch::step(const RangeSet<LinkId>& excluded) {
+Instant ReadoutWatch::step(const RangeSet<LinkId>& excluded, bool can_commit) {
+  if (!can_commit) {
+    alone_at_ = context_.world.now();
+  }
   if (context_.world.now() >= last_review_ + review_interval) {
     review(excluded);
   }
@@ -163,8 +172,8 @@ void ReadoutWatch::review_silences(Instant now) {
     ReadoutState& readout = readouts_[node.index];
     const Silence& silence = polls_[node.index].silence;
     const bool stays_out = readout.is_out && readout.answered_at <= readout.silent_since;
-    const bool is_out = stays_out || (can_judge && silence.has_lasted(context_.config.ring_length(), now)) ||
-                        was_out_before(node.index, now);
+    const bool is_out = stays_out || (can_judge && (silence.has_lasted(context_.config.ring_length(), now) ||
+                                                    was_out_before(node.index, now)));
     const bool was_silent = std::exchange(readout.silent_since, std::nullopt).has_value();
     if (is_out || silence.has_lasted(patience, now)) {
       readout.silent_since = silence.reaches(0ns);

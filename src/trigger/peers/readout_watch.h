@@ -39,7 +39,8 @@ class ReadoutWatch {
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder = false);
   void on_open(uint32_t readout) { polls_[readout].is_due = true; }
   void on_close(uint32_t readout) { routes_.on_close(readout); }
-  Instant step(const RangeSet<LinkId>& excluded);
+  /// A leader that cannot commit gives no node up: it gains nothing by that, and may be the one cut off.
+  Instant step(const RangeSet<LinkId>& excluded, bool can_commit);
 
  private:
   struct Poll {
@@ -71,7 +72,7 @@ class ReadoutWatch {
   SharedLinks silent_links_;
   bool awaits_clocks_ = true;
   Instant last_review_;
-  Instant alone_at_;  ///< When it last heard from no builder.
+  Instant alone_at_;  ///< When it last heard from no builder, or could not commit.
 };
 
 }  // namespace pluck

@@ -18,7 +18,6 @@ Coverage::Coverage(const Config& config)
     : slot_bits_(std::min<int>(31, std::bit_width<uint64_t>(ring_samples(config) / most_slots))),
       slots_per_module_(std::min(most_slots, ring_samples(config) >> slot_bits_) + 2),
       modules_(config.detector.modules),
-      slots_(modules_ * slots_per_module_),
       rows_(slots_per_module_) {}
 
 void Coverage::add_task(const std::shared_ptr<Task>& task) {
@@ -33,7 +32,6 @@ void Coverage::forget_before(Instant created) {
   }
   if (had_tasks && tasks_.empty()) {
     // Nothing may come to write over them.
-    std::ranges::fill(slots_, Slot{});
     std::ranges::generate(rows_, [] { return Row{}; });
   }
 }
@@ -41,7 +39,7 @@ void Coverage::forget_before(Instant created) {
 /// It will have about as many entries as the row before it.
 void Coverage::start_row(size_t row, int64_t number) {
   const size_t expected = rows_[row_before(row)].entries.size();
-  std::fill_n(&slot_at(row, ModuleId{0}), modules_, Slot{});
+  rows_[row].slots.assign(modules_, Slot{});
   rows_[row].newest = number;
   std::vector<Entry>& entries = rows_[row].entries;
   entries.clear();
@@ -53,11 +51,9 @@ void Coverage::start_row(size_t row, int64_t number) {
 
 /// It will have about as many entries as the slot before it.
 void Coverage::start_slot(size_t row, ModuleId module, int64_t number) {
-  if (number > rows_[row].newest) {
-    start_row(row, number);
-  }
-  const uint32_t expected = slot_at(row_before(row), module).size;
-  Slot& slot = slot_at(row, module);
+  const std::vector<Slot>& before = rows_[row_before(row)].slots;
+  const uint32_t expected = before.empty() ? 0 : before[module.value].size;
+  Slot& slot = rows_[row].slots[module.value];
   slot.number = number;
   slot.size = 0;
   if (slot.capacity == 0) {
@@ -110,7 +106,10 @@ Coverage::Stretch Coverage::first_stretch(ModuleId module, SampleRange range) {
   const SampleIndex start{number << slot_bits_};
   range.end = std::min(range.end, SampleIndex{(number + 1) << slot_bits_});
   const size_t row = row_of(number);
-  Slot& slot = slot_at(row, module);
+  if (number > rows_[row].newest) {
+    start_row(row, number);
+  }
+  Slot& slot = rows_[row].slots[module.value];
   if (slot.number != number) {
     start_slot(row, module, number);
   }

@@ -35,9 +35,10 @@ class Coverage {
 
   /// A first part of `range`, which is not empty, that has one task or none.
   Stretch first_stretch(ModuleId module, SampleRange range);
-  /// The range must be one that first_stretch() has just returned.
+  /// The range must be the first part, or all, of what first_stretch() has just returned.
   void assign(SampleRange range, const Task& task);
 
+  bool empty() const { return tasks_.empty(); }
   /// Forgets the tasks that were created before then.
   void forget_before(Instant created);
 
@@ -60,7 +61,8 @@ class Coverage {
   };
   /// The lists of all modules at one place in the ring.
   struct Row {
-    int64_t newest = -1;  ///< The highest number that one of its slots has had.
+    int64_t newest = INT64_MIN;  ///< The highest number that one of its slots has had.
+    std::vector<Slot> slots;     ///< By module, or empty until the row is first used.
     std::vector<Entry> entries;
 
     /// Ascending and disjoint.
@@ -73,14 +75,12 @@ class Coverage {
 
   size_t row_of(int64_t number) const { return number % slots_per_module_; }
   size_t row_before(size_t row) const { return (row == 0 ? rows_.size() : row) - 1; }
-  Slot& slot_at(size_t row, ModuleId module) { return slots_[row * modules_ + module.value]; }
   void start_row(size_t row, int64_t number);
   void start_slot(size_t row, ModuleId module, int64_t number);
 
   int slot_bits_;
   int64_t slots_per_module_;
   size_t modules_;
-  std::vector<Slot> slots_;
   std::vector<Row> rows_;
   std::pair<Row*, Slot*> searched_;  ///< By the last first_stretch().
   std::deque<std::shared_ptr<Task>> tasks_;

@@ -19,14 +19,14 @@ OpenWindows::OpenWindows(const Geometry& detector, size_t most_jobs)
       most_jobs_(most_jobs),
       least_samples_(std::max(parts, least_length / detector.sample_period)) {}
 
-const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigger, ModuleId module,
+const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Plan& trigger, ModuleId module,
                                                                JobClass job_class, Instant now) {
   const SampleRange samples = trigger.samples;
   const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
   const bool is_wide = trigger.modules.size() > few_modules;
   const Key key{module,
                 job_class,
-                run_of(trigger.id),
+                trigger.cohort(),
                 is_wide,
                 trigger.held.count(),
                 trigger.only,
@@ -38,7 +38,10 @@ const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Wish& trigg
     window->is_shared_window = true;
     window->samples = {samples.begin, samples.begin};
     window->modules = {module};
+    window->id = trigger.id;
+    window->exclusions = trigger.exclusions;
     window->only = trigger.only;
+    window->round = trigger.round;
     window->unfinished = 1;
     window->most_shared_jobs = most_jobs_ / (is_wide ? detector_.modules : few_modules);
     closing_.emplace(now + detector_.sample_period * (samples.size() / parts), std::pair(key, window));

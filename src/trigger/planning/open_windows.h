@@ -25,7 +25,7 @@ class OpenWindows {
   bool is_long(SampleRange samples) const { return samples.size() >= least_samples_; }
 
   /// The window that this trigger is to join on the module. It is new and empty if none fits.
-  const std::shared_ptr<SharedWindow>& find_or_open(const Wish& trigger, ModuleId module, JobClass job_class,
+  const std::shared_ptr<SharedWindow>& find_or_open(const Plan& trigger, ModuleId module, JobClass job_class,
                                                     Instant now);
   /// No later trigger joins a window that is open now.
   void forget_all() { joinable_.clear(); }
@@ -35,9 +35,9 @@ class OpenWindows {
   std::shared_ptr<SharedWindow> close_next();
 
  private:
-  /// The module, the class, the run, whether the triggers have many modules, Wish::held, Wish::only, and the
-  /// window's end in units of 2^N samples, with that N.
-  using Key = std::tuple<ModuleId, JobClass, RunNumber, bool, uint16_t, SharedLinks, int64_t, int>;
+  /// The module, the class, the cohort, whether the triggers have many modules, Wish::held, Wish::only, and
+  /// the window's end in units of 2^N samples, with that N.
+  using Key = std::tuple<ModuleId, JobClass, Cohort, bool, uint16_t, SharedLinks, int64_t, int>;
 
   Geometry detector_;
   size_t most_jobs_;

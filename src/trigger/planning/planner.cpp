@@ -1,5 +1,6 @@
 #include "trigger/planning/planner.h"
 
+#include "trigger/planning/task_gaps.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
@@ -9,11 +10,6 @@ namespace {
 /// pack that follows one of its packs to storage has little to wait for.
 constexpr uint64_t stripes_per_builder = 4;
 constexpr uint64_t least_stripe_bytes = 256U << 10;
-constexpr uint64_t job_fragments = 1U << 17;
-/// Between hosts each job costs the leader packets, and each of its parts a pack and two syncs.
-constexpr Duration job_interval_between_hosts = 10ms;
-/// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
-constexpr Duration job_interval_per_node = 30us;
 
 /// A trigger whose jobs may have this many packs shares no more, so that its lists of them fit a page.
 constexpr size_t most_shared_packs = 1U << 16;
@@ -30,12 +26,6 @@ constexpr Duration interim_interval = 100ms;
 /// While records take whole rounds, as after a stall of the builders, wishes get this part of a round on top.
 constexpr int64_t rounds_per_allowance = 4;
 
-/// Admission sees a job's age only once it is sealed.
-constexpr Duration longest_open = 100ms;
-
-/// Triggers share a job, and so its deadline, if their own deadlines differ by no more than this.
-constexpr Duration deadline_slack = 300ms;
-
 bool touches(const Plan& trigger, const std::vector<ModuleId>& modules) {
   return !modules.empty() && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
     return std::ranges::binary_search(modules, module);
@@ -46,43 +36,9 @@ bool waits_for(const Plan& trigger, const Task& task) {
   return task.packs == nullptr || touches(trigger, task.awaited.modules);
 }
 
-std::vector<ModuleId> spoiled_modules(const std::vector<Gap>& gaps, const Geometry& detector) {
-  ModuleList modules;
-  for (const Gap& gap : gaps) {
-    if (gap.reason == GapReason::not_arrived || gap.reason == GapReason::readout_unreachable) {
-      modules.push_back(detector.module_of(gap.link));
-    }
-  }
-  modules = sorted_once_each(std::move(modules));
-  return {modules.begin(), modules.end()};
-}
-
-void add_gaps(const std::vector<Gap>& gaps, LinkRange links, SampleRange range, std::vector<Gap>& missing) {
-  const auto end_of = [](const Gap& gap) { return std::pair(gap.link, gap.range.end); };
-  for (LinkId link = links.begin; link < links.end; ++link) {
-    for (auto gap = std::ranges::upper_bound(gaps, std::pair(link, range.begin), {}, end_of);
-         gap != gaps.end() && gap->link == link && gap->range.begin < range.end; ++gap) {
-      missing.push_back({link, gap->range & range, gap->reason});
-    }
-  }
-}
-
-/// A very large trigger has a job for every module many times over, so the other modules must cost nothing.
-void add_gaps(const std::vector<Gap>& gaps, const Plan& trigger, const Geometry& detector,
-              std::vector<Gap>& missing) {
-  const auto first = std::ranges::lower_bound(trigger.modules, detector.module_of(gaps.front().link));
-  const auto end = std::ranges::upper_bound(trigger.modules, detector.module_of(gaps.back().link));
-  for (const ModuleId module : std::ranges::subrange(first, end)) {
-    add_gaps(gaps, detector.links_of(module), trigger.samples, missing);
-  }
-}
-
-Duration job_interval(const Config& config, const ReadoutGroups& groups) {
-  const std::span<const Node> readouts = config.nodes_of(Role::readout);
-  const auto nodes_on_first_host = std::ranges::count(readouts, groups[0].hosts.front(), &Node::host);
-  return std::max(job_interval_per_node * nodes_on_first_host, nodes_on_first_host < std::ssize(readouts)
-                                                                   ? job_interval_between_hosts
-                                                                   : shortest_job_interval);
+RangeSet<LinkId> wanted_links(const Plan& trigger, LinkRange module) {
+  const RangeSet<LinkId> all{{module}};
+  return trigger.only != nullptr ? all & *trigger.only : all;
 }
 
 size_t most_shared_jobs(const ReadoutGroups& groups) {
@@ -108,22 +64,15 @@ Planner::Planner(const Config& config, Instant now)
     : detector_(config.detector),
       groups_(config),
       size_limit_(detector_, groups_),
-      job_interval_(job_interval(config, groups_)),
-      gathered_bytes_(most_gathered_bytes(config, groups_)),
       job_samples_(static_cast<int64_t>(job_bytes / (detector_.sample_bytes() * detector_.links_per_module))),
       stripes_(stripes_per_builder * config.nodes_of(Role::builder).size()),
       most_shared_jobs_(most_shared_jobs(groups_)),
-      coverage_(config),
+      lanes_(config, groups_, budget_),
       sharing_time_(Coverage::length(config)),
       shares_(detector_, now),
-      open_(groups_.size()),
       open_windows_(detector_, long_trigger_factor * most_shared_jobs_),
       late_notices_(detector_, groups_.size()),
-      interim_queue_(detector_, 1) {
-  for (const JobClass job_class : all_classes) {
-    ranges_[job_class].resize(detector_.modules);
-  }
-}
+      interim_queue_(detector_, 1) {}
 
 void Planner::run(PlanningInput& input, PlanningOutput& output) {
   ++round_;
@@ -131,7 +80,8 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   budget_ = input.budget;
   output_ = &output;
   output.clear();
-  coverage_.forget_before(input.forget ? never : now_ - sharing_time_);
+  is_room_short_ = input.is_room_short;
+  lanes_.begin_round(now_, input.forget ? never : now_ - sharing_time_, output);
   if (input.forget) {
     open_windows_.forget_all();
   }
@@ -152,7 +102,7 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   }
   shares_.review(now_);
   plan_wishes(input.wishes);
-  seal_due_jobs(input.has_room);
+  lanes_.seal_due_jobs(input.has_room);
   catch_up(input.silent);
   output.module_classes = shares_.classes();
   output.is_behind = !unplanned_.empty() || !extensions_.empty();
@@ -181,17 +131,18 @@ void Planner::plan_wishes(std::vector<Wish>& wishes) {
 void Planner::plan(Wish wish) {
   Plan& trigger = unfinished_.add();
   static_cast<Wish&>(trigger) = std::move(wish);
+  trigger.round = round_;
   ++plans_;
   budget_.spend_on_trigger(trigger.modules.size());
   if (size_limit_.is_large(trigger.samples, trigger.modules.size())) {
     trigger.job_class = JobClass::bulk;
-    stripe_bytes_ = std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes);
+    lanes_.set_stripe_bytes(std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes));
   } else {
     // Triggers that were held back would cut the normal jobs short.
     const JobClass usual =
         trigger.held > deadline_slack || trigger.only != nullptr ? JobClass::bulk : JobClass::normal;
     trigger.job_class = trigger.has_share ? JobClass::reserved : usual;
-    stripe_bytes_.reset();
+    lanes_.set_stripe_bytes(std::nullopt);
   }
   if (open_windows_.is_long(trigger.samples)) {
     join_windows(trigger);
@@ -237,7 +188,7 @@ void Planner::cover_extensions() {
     if (!window->tasks.empty()) {
       window->tasks.back()->last_plan = plans_;
     }
-    cover(*window, window->modules.front(), {range.begin, end}, job_class);
+    cover(*window, {window->modules.front(), {range.begin, end}, job_class});
     if (end < range.end) {
       extensions_.push_back({window, {end, range.end}, job_class});
     } else {
@@ -250,8 +201,8 @@ void Planner::cover_extensions() {
 void Planner::cover_all(Plan& trigger) {
   for (SampleRange rest = trigger.samples; !rest.empty(); rest.begin = rest.begin + job_samples_) {
     for (const ModuleId module : trigger.modules) {
-      cover(trigger, module, rest & SampleRange{rest.begin, rest.begin + job_samples_},
-            shares_.class_of(module, trigger.job_class));
+      cover(trigger, {module, rest & SampleRange{rest.begin, rest.begin + job_samples_},
+                      shares_.class_of(module, trigger.job_class)});
     }
   }
 }
@@ -260,62 +211,52 @@ bool Planner::can_share(const Task& task, const Plan& trigger, JobClass job_clas
   const size_t most_jobs = trigger.is_shared_window
                                ? static_cast<const SharedWindow&>(trigger).most_shared_jobs
                                : most_shared_jobs_;
-  if (task.run != run_of(trigger.id) || task.only != trigger.only || trigger.tasks.size() >= most_jobs ||
-      touches(trigger, task.spoiled)) {
+  if (trigger.tasks.size() >= most_jobs) {
     return false;
   }
-  return !waits_for(trigger, task) || ((task.packs != nullptr || task.job_class <= job_class) &&
-                                       task.created - task.held <= now_ - trigger.held + deadline_slack);
+  return !waits_for(trigger, task) || is_room_short_ ||
+         ((task.packs != nullptr || task.job_class <= job_class) &&
+          task.created - task.held <= now_ - trigger.held + deadline_slack);
 }
 
-void Planner::cover(Plan& trigger, ModuleId module, SampleRange range, JobClass job_class) {
-  while (!range.empty()) {
+void Planner::cover(Plan& trigger, Lanes::Request wanted, uint32_t depth) {
+  Lanes::Lane& lane = lanes_.lane_of({trigger.cohort(), trigger.only, depth});
+  while (!wanted.range.empty()) {
     budget_.spend(1);
-    Coverage::Stretch stretch = coverage_.first_stretch(module, range);
-    if (stretch.task == nullptr || !can_share(**stretch.task, trigger, job_class)) {
-      stretch.task = &request(trigger, module, stretch.range, job_class);
-      coverage_.assign(stretch.range, **stretch.task);
+    Coverage::Stretch stretch = lane.coverage.first_stretch(wanted.module, wanted.range);
+    Lanes::Request slice{wanted.module, stretch.range, wanted.job_class, wanted.links};
+    if (stretch.task == nullptr || !take_from(**stretch.task, trigger, slice, depth)) {
+      stretch.task = &lanes_.request(lane, trigger, slice);
+      lane.coverage.assign(slice.range, **stretch.task);
+      if (trigger.job_class == JobClass::normal && depth == 0) {
+        shares_.charge(slice.module, slice.range.size(), trigger.samples.size());
+      }
     }
     depend_on(trigger, *stretch.task);
-    range.begin = stretch.range.end;
+    wanted.range.begin = slice.range.end;
   }
 }
 
-const std::shared_ptr<Task>& Planner::request(const Plan& trigger, ModuleId module, SampleRange range,
-                                              JobClass job_class) {
-  const uint32_t group = groups_.of(module);
-  OpenJob& open = open_[group][job_class];
-  const uint64_t bytes = detector_.module_bytes(range);
-  if (open.task && (open.bytes + bytes > open.most_bytes || open.fragments > job_fragments ||
-                    open.task->run != run_of(trigger.id) || open.task->only != trigger.only ||
-                    std::chrono::abs(Duration{open.task->held} - trigger.held) > deadline_slack)) {
-    seal(group, job_class);
+bool Planner::take_from(const Task& task, Plan& trigger, Lanes::Request& slice, uint32_t depth) {
+  const LinkRange module = detector_.links_of(slice.module);
+  if (!can_share(task, trigger, slice.job_class) ||
+      (slice.links != nullptr && !task.asks_again_for(*slice.links, module))) {
+    return false;
   }
-  if (!open.task) {
-    open.task = std::make_shared<Task>(Task{.run = run_of(trigger.id),
-                                            .job_class = job_class,
-                                            .group = group,
-                                            .created = now_,
-                                            .held = trigger.held,
-                                            .only = trigger.only});
-    open.most_bytes = stripe_bytes_ ? most_job_bytes(groups_[group], *stripe_bytes_) : gathered_bytes_[group];
-    coverage_.add_task(open.task);
-    open.task->dependants.reserve(open.last_dependants);
+  if (task.passing.empty()) {
+    return true;
   }
-  if (trigger.job_class == JobClass::normal) {
-    shares_.charge(module, range.size(), trigger.samples.size());
+  const Lack lack = first_lack(task, trigger, module, slice.range);
+  budget_.spend(1 + length_of(lack.links));
+  slice.range = lack.range;
+  if (lack.links.empty()) {
+    return true;
   }
-  std::vector<SampleRange>& ranges = ranges_[job_class][module.value];
-  if (!ranges.empty() && ranges.back().end == range.begin) {
-    ranges.back().end = range.end;
-  } else {
-    ranges.push_back(range);
+  if (lack.links == (slice.links != nullptr ? *slice.links : wanted_links(trigger, module))) {
+    return false;  // The task has nothing to share, and a new one takes its place.
   }
-  open.task->last_trigger = std::max(open.task->last_trigger, trigger.id);
-  open.task->end = std::max(open.task->end, range.end);
-  open.bytes += bytes;
-  open.fragments += detector_.links_per_module;
-  return open.task;
+  cover(trigger, {slice.module, slice.range, slice.job_class, &lack.links}, depth + 1);
+  return true;
 }
 
 void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) {
@@ -333,66 +274,14 @@ void Planner::depend_on(Plan& trigger, const std::shared_ptr<Task>& task) {
   }
 }
 
-void Planner::seal(uint32_t group, JobClass job_class) {
-  OpenJob& open = open_[group][job_class];
-  budget_.spend_on_trigger(groups_[group].modules.size() / 8);
-  Job job{.run = open.task->run, .last_trigger = open.task->last_trigger, .job_class = job_class};
-  if (open.task->only != nullptr) {
-    job.only = *open.task->only;
-  }
-  for (const ModuleId module : groups_[group].modules) {
-    if (std::vector<SampleRange>& ranges = ranges_[job_class][module.value]; !ranges.empty()) {
-      job.wanted.push_back({module, ranges});
-      ranges.clear();
-    }
-  }
-  output_->orders.push_back({std::move(job),
-                             ++last_number_,
-                             group,
-                             open.bytes,
-                             open.task->created,
-                             open.task->created - open.task->held,
-                             {},
-                             {},
-                             open.task->end});
-  sealed_[last_number_] = open.task;
-  open = {.last_sealed = now_, .last_dependants = open.task->dependants.size()};
-}
-
-/// All groups have the same ticks, so a trigger on several waits no longer than a trigger on one, and the
-/// leader wakes once for them all. While the builders have no room an open job grows, so a loaded cluster
-/// works in larger batches.
-void Planner::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
-  for (uint32_t group = 0; group < groups_.size(); ++group) {
-    for (const JobClass job_class : all_classes) {
-      const OpenJob& open = open_[group][job_class];
-      if (!open.task) {
-        continue;
-      }
-      const Instant next_tick =
-          open.last_sealed - open.last_sealed.time_since_epoch() % job_interval_ + job_interval_;
-      const Instant seal_at = has_room[group][job_class] ? next_tick : open.task->created + longest_open;
-      if (now_ >= seal_at) {
-        seal(group, job_class);
-      } else {
-        output_->due = std::min(output_->due, seal_at);
-      }
-    }
-  }
-}
-
 void Planner::on_progress(Progress& progress) {
-  const std::shared_ptr<Task> task = sealed_.at(progress.task);
+  const std::shared_ptr<Task> task = lanes_.sealed(progress.task);
   const bool is_retry = task->packs != nullptr || task->only != nullptr;
   if (task->packs != nullptr) {
     progress.packs.insert(progress.packs.end(), task->packs->begin(), task->packs->end());
   }
   task->packs = std::make_shared<const std::vector<PackRef>>(std::move(progress.packs));
-  if (!progress.gaps.empty()) {
-    task->gaps.insert(task->gaps.end(), progress.gaps.begin(), progress.gaps.end());
-    merge_gaps(task->gaps);
-    task->spoiled = spoiled_modules(task->gaps, detector_);
-  }
+  note_gaps(*task, std::move(progress.gaps), round_);
   task->awaited = std::move(progress.awaited);
   const bool is_finished = task->awaited.modules.empty();
   Notice notice{std::exchange(task->dependants, {}), is_finished ? nullptr : task};
@@ -402,7 +291,7 @@ void Planner::on_progress(Progress& progress) {
     to_notify_.push_back(std::move(notice));
   }
   if (is_finished) {
-    sealed_.erase(progress.task);
+    lanes_.finish(progress.task);
   }
 }
 
@@ -541,8 +430,8 @@ void Planner::list_packs(SharedWindow& window) {
       packs.push_back(pack);
       window.pack_ends.push_back(task->end);
     }
-    if (!task->gaps.empty()) {
-      add_gaps(task->gaps, window, detector_, window.missing);
+    if (task->has_gaps()) {
+      add_gaps(*task, window, detector_, window.missing);
     }
   }
   budget_.spend(window.tasks.size() + packs.size() + window.missing.size());
@@ -572,8 +461,8 @@ PlanningOutput::Record& Planner::add_record(const Plan& trigger) {
       record.lists.push_back({task->packs, static_cast<uint32_t>(packs.size())});
       budget_.spend(std::exchange(task->last_round, round_) == round_ ? 0 : work_per_pack * packs.size());
     }
-    if (!task->gaps.empty()) {
-      add_gaps(task->gaps, trigger, detector_, record.missing);
+    if (task->has_gaps()) {
+      add_gaps(*task, trigger, detector_, record.missing);
     }
   }
   record.lists.reserve(trigger.windows.size());

@@ -1,16 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "trigger/planning/catch_up_queue.h"
-#include "trigger/planning/coverage.h"
 #include "trigger/planning/fair_shares.h"
-#include "trigger/planning/job_limits.h"
+#include "trigger/planning/lanes.h"
 #include "trigger/planning/open_windows.h"
 #include "trigger/planning/plan_pool.h"
 
@@ -19,11 +15,12 @@ namespace pluck {
 /// Turns triggers into jobs, and finished jobs into records, such that a sample leaves its readout node once.
 ///
 /// A trigger's window on each module is cut into slices. A slice that some job is fetching or has stored
-/// comes from that job's packs. The others go into the open job of their group and class, which is closed
-/// after a few milliseconds or megabytes. The slices cover the window exactly, and the record lists every gap
-/// that their jobs report in it. A trigger waits for a job only while that lacks a link of its modules.
+/// comes from that job's packs. The others go into the open job of their group and class (see Lanes). The
+/// slices cover the window exactly, and the record lists every gap that their jobs report in it. A trigger
+/// waits for a job only while that lacks a link of its modules.
 ///
-/// A slice that is still under way in a later class is fetched again.
+/// A slice that is still under way in a later class is fetched again, unless the disks are short of room. So
+/// are the links of a slice that had a passing gap (see task_gaps.h).
 ///
 /// A long trigger is not cut up itself. On each module it joins a SharedWindow, and only what it adds to that
 /// is.
@@ -33,20 +30,13 @@ namespace pluck {
 class Planner {
  public:
   Planner(const Config& config, Instant now);
+  Planner(const Planner&) = delete;
+  Planner& operator=(const Planner&) = delete;
 
   /// One round. It touches nothing but itself and its arguments, and replaces `output`.
   void run(PlanningInput& input, PlanningOutput& output);
 
  private:
-  struct OpenJob {
-    std::shared_ptr<Task> task;
-    uint64_t bytes = 0;
-    uint64_t most_bytes = 0;
-    uint64_t fragments = 0;
-    Instant last_sealed;
-    size_t last_dependants = 0;
-  };
-
   /// A part of a SharedWindow that is in no job yet. It counts towards the window's `unfinished`.
   struct Extension {
     SharedWindow* window = nullptr;
@@ -65,13 +55,11 @@ class Planner {
   void cover_all(Plan& trigger);
   void join_windows(Plan& trigger);
   void cover_extensions();
-  void cover(Plan& trigger, ModuleId module, SampleRange range, JobClass job_class);
-  /// Returns the task that will fetch the range.
-  const std::shared_ptr<Task>& request(const Plan& trigger, ModuleId module, SampleRange range,
-                                       JobClass job_class);
+  void cover(Plan& trigger, Lanes::Request wanted, uint32_t depth = 0);
+  /// Cuts `slice` down to a first part that it takes from the task, or returns false. That part may be less
+  /// than the slice in either case.
+  bool take_from(const Task& task, Plan& trigger, Lanes::Request& slice, uint32_t depth);
   void depend_on(Plan& trigger, const std::shared_ptr<Task>& task);
-  void seal(uint32_t group, JobClass job_class);
-  void seal_due_jobs(std::span<const ByClass<bool>> has_room);
   void on_progress(Progress& progress);
   void notify_dependants();
   void catch_up(const SharedLinks& silent);
@@ -87,22 +75,15 @@ class Planner {
   Geometry detector_;
   ReadoutGroups groups_;
   SizeLimit size_limit_;
-  Duration job_interval_;
-  std::vector<uint64_t> gathered_bytes_;  ///< By group.
-  int64_t job_samples_;                   ///< Of one module.
+  int64_t job_samples_;  ///< Of one module.
   uint64_t stripes_;
   size_t most_shared_jobs_;
 
-  Coverage coverage_;
+  Budget budget_;  ///< Of the round in hand.
+  Lanes lanes_;
   Duration sharing_time_;
   FairShares shares_;
-  std::vector<ByClass<OpenJob>> open_;                     ///< By group.
-  ByClass<std::vector<std::vector<SampleRange>>> ranges_;  ///< Those of the open jobs, by module.
-  std::optional<uint64_t>
-      stripe_bytes_;  ///< The parts of the jobs that the trigger in hand opens, if it is large.
   uint64_t plans_ = 0;
-  absl::flat_hash_map<TaskNumber, std::shared_ptr<Task>> sealed_;  ///< Until they are finished.
-  TaskNumber last_number_;
   PlanPool unfinished_;
   OpenWindows open_windows_;
 
@@ -119,7 +100,7 @@ class Planner {
   // The round in hand.
   uint64_t round_ = 0;
   Instant now_;
-  Budget budget_;
+  bool is_room_short_ = false;
   PlanningOutput* output_ = nullptr;
 };
 

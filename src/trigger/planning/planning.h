@@ -7,6 +7,7 @@
 #include "core/heap.h"
 #include "format/builder_messages.h"
 #include "trigger/budget.h"
+#include "trigger/cohort.h"
 #include "trigger/interim_record.h"
 #include "trigger/record_packs.h"
 
@@ -22,9 +23,14 @@ struct Wish {
   std::chrono::duration<uint16_t, std::deci> held{};
   /// Unless it is null, only these links are wanted. An earlier leader's interim record has the others.
   SharedLinks only;
+  uint32_t exclusions = 0;  ///< As in Cohort.
 
+  Cohort cohort() const { return {run_of(id), exclusions}; }
   uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
 };
+
+/// Triggers share a job, and so its deadline, if their own deadlines differ by no more than this.
+inline constexpr Duration deadline_slack = 300ms;
 
 using TaskNumber = Ordinal<struct TaskTag, uint64_t>;
 
@@ -64,7 +70,8 @@ struct PlanningInput {
   std::optional<bool> waives_shares;  ///< For FairShares::waive(), if it is to be called.
   /// From here on nothing is shared with what was planned before.
   bool forget = false;
-  SharedLinks silent;  ///< As in ReadoutWatch.
+  bool is_room_short = false;  ///< As in DiskRoom.
+  SharedLinks silent;          ///< As in ReadoutWatch.
   std::vector<Progress> progress;
   std::vector<Wish> wishes;
   /// What does not fit it is left to later rounds.

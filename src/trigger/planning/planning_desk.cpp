@@ -24,7 +24,7 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       dispatcher_(dispatcher),
       budget_(budget),
       on_record_(std::move(on_record)),
-      work_(std::make_shared<Work>(Planner(context.config, world_.now()))),
+      work_(std::make_shared<Work>(context.config, world_.now())),
       last_round_(world_.now()),
       loaded_until_(last_round_),
       module_classes_(detector_.modules, JobClass::normal) {}
@@ -34,6 +34,7 @@ void PlanningDesk::plan(const Trigger& trigger, SharedLinks only, Instant now) {
   Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules,
                                           trigger.share > 0 || trigger.overtakes);
   wish.held = std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
+  wish.exclusions = trigger.cohort.exclusions;
   if (only != nullptr) {
     const auto done = std::ranges::remove_if(
         wish.modules, [&](ModuleId module) { return !only->overlaps(detector_.links_of(module)); });
@@ -102,6 +103,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
     }
   }
   input_.silent = silent_;
+  input_.is_room_short = is_room_short_;
   input_.budget = Budget(work_per_round);
   std::swap(input_, work_->input);
   input_.forget = false;

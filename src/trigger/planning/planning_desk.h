@@ -29,6 +29,7 @@ class PlanningDesk {
   /// Keeps a module over its share while its triggers are refused for that.
   void note_refused(const ModuleList& modules, SampleRange samples);
   void waive_shares(bool is_waived) { input_.waives_shares = is_waived; }
+  void note_room(bool is_short) { is_room_short_ = is_short; }
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
   /// `silent` is as in ReadoutWatch.
@@ -43,6 +44,8 @@ class PlanningDesk {
  private:
   /// All but `is_done` belongs to the other thread during a round.
   struct Work {
+    Work(const Config& config, Instant now) : planner(config, now) {}
+
     Planner planner;
     PlanningInput input;
     PlanningOutput output;
@@ -69,6 +72,7 @@ class PlanningDesk {
 
   bool is_under_way_ = false;
   bool is_behind_ = false;
+  bool is_room_short_ = false;
   Instant last_round_;
   Instant due_ = never;
   Instant loaded_until_;

@@ -17,6 +17,7 @@ using SharedWindows = std::vector<std::shared_ptr<SharedWindow>>;
 /// The planner's side of a trigger: the tasks that between them have all of its samples. A long trigger has a
 /// SharedWindow for each of its modules instead.
 struct Plan : Wish {
+  uint64_t round = 0;       ///< In which it began.
   uint32_t unfinished = 0;  ///< How many things it waits for.
   bool is_shared_window = false;
   bool is_held_up = false;                ///< Whether it has had to wait for a retry.
@@ -42,7 +43,11 @@ struct SharedWindow : Plan {
 
 /// The planner's side of a job and its retries.
 struct Task {
-  RunNumber run;
+  struct PassingGaps {
+    uint64_t round = 0;     ///< In which they were reported.
+    std::vector<Gap> gaps;  ///< Merged.
+  };
+
   TriggerId last_trigger;
   JobClass job_class = JobClass::normal;
   uint32_t group = 0;
@@ -50,18 +55,24 @@ struct Task {
   Instant created;
   decltype(Wish::held) held{};    ///< That of its triggers, more or less.
   SharedLinks only;               ///< That of its triggers.
+  RangeSet<LinkId> asked_again;   ///< Unless it is empty, the task is for these links alone.
   uint32_t serial = 0;            ///< Its name in the Coverage.
   std::vector<Plan*> dependants;  ///< Those that wait for it.
 
-  PackList packs;         ///< Null until the first report.
-  std::vector<Gap> gaps;  ///< Merged.
+  PackList packs;                    ///< Null until the first report.
+  std::vector<Gap> gaps;             ///< Merged, and without the passing ones.
+  std::vector<PassingGaps> passing;  ///< See task_gaps.h.
   Awaited awaited;
-  /// Modules that a later trigger must fetch again, because they have a gap that may not last. Ascending.
-  std::vector<ModuleId> spoiled;
 
   uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.
   uint64_t last_round = 0;  ///< The round whose output last listed its only pack, and where.
   uint32_t pack_place = 0;
+
+  bool has_gaps() const { return !gaps.empty() || !passing.empty(); }
+  /// Whether, of one module's links, it asks again for just these.
+  bool asks_again_for(const RangeSet<LinkId>& links, LinkRange module) const {
+    return (RangeSet<LinkId>{{module}} & asked_again) == links;
+  }
 };
 
 }  // namespace pluck

@@ -263,6 +263,67 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainForAnotherRun) {
   EXPECT_EQ(plan_long_window(end), 100'000'000);
 }
 
+TEST_F(PlannerTest, TwoCohortsThatTakeTurnsHaveAJobEachAndShareWithinThemselves) {
+  const SampleIndex end{now_.time_since_epoch() / 1us};
+  for (uint32_t number = 0; number < 100; ++number) {
+    input_.wishes.push_back({++last_, {end - 100, end}, {ModuleId{0}}});
+    input_.wishes.back().exclusions = number % 2;
+  }
+  const std::vector<Order> orders = run();
+  ASSERT_EQ(orders.size(), 2);
+  EXPECT_EQ(orders[0].bytes + orders[1].bytes, 2 * 100 * 200);
+}
+
+TEST_F(PlannerTest, ALaterTriggerAsksAgainOnlyForWhatHadNotArrivedUntilItHas) {
+  const SampleIndex end{now_.time_since_epoch() / 1us};
+  const Gap gap{LinkId{1}, {end - 40, end}, GapReason::not_arrived};
+  const auto play = [&](const std::vector<Gap>& gaps) {
+    input_.wishes.push_back({++last_, {end - 100, end}, {ModuleId{0}}});
+    const std::vector<Order> orders = run();
+    for (const Order& order : orders) {
+      report(order, 1);
+      input_.progress.back().gaps = gaps;
+      run();
+    }
+    EXPECT_EQ(output_.records.at(0).missing, gaps);
+    return orders;
+  };
+  EXPECT_TRUE(play({gap}).at(0).job.only.empty());
+  for (const std::vector<Gap>& gaps : {std::vector{gap}, std::vector<Gap>{}}) {
+    const Job job = play(gaps).at(0).job;
+    EXPECT_EQ(job.only, *link(1));
+    EXPECT_EQ(job.wanted.at(0).ranges, std::vector{gap.range});
+  }
+  EXPECT_TRUE(play({}).empty());
+  EXPECT_EQ(output_.records.at(0).packs.size(), 2);
+}
+
+TEST_F(PlannerTest, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
+  const SampleIndex end{now_.time_since_epoch() / 1us / 16'384 * 16'384};
+  input_.wishes.push_back({++last_, {end - 400'000, end + 50}, {ModuleId{0}}});
+  std::vector<Order> orders = run(5ms);
+  std::ranges::copy(run(0ms), std::back_inserter(orders));
+  const Gap gap{LinkId{1}, {end - 10, end + 10}, GapReason::not_arrived};
+  for (const Order& order : orders) {
+    report(order, 1);
+    input_.progress.back().gaps = std::vector(order.end == end + 50 ? 1 : 0, gap);
+  }
+  run(20ms);
+  run();
+  ASSERT_EQ(output_.records.size(), 1);
+  EXPECT_EQ(output_.records[0].missing, std::vector{gap});
+}
+
+TEST_F(PlannerTest, ASmallTriggerOvertakesABulkJobOnlyWhileTheDisksHaveRoomToSpare) {
+  for (const bool is_room_short : {false, true}) {
+    wish(100us, {ModuleId{0}});
+    input_.wishes.back().held = std::chrono::seconds{1};
+    wish(100us, {ModuleId{0}});
+    input_.is_room_short = is_room_short;
+    EXPECT_EQ(run().size(), is_room_short ? 1 : 2);
+  }
+}
+
 TEST_F(PlannerTest, AModuleIsNormalAgainAsSoonAsTheHotRegionHasMovedOn) {
   for (int tick = 0; tick < 200; ++tick) {
     wish(500us, {ModuleId{0}});

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "trigger/admission/room_claim.h"
+#include "trigger/context.h"
+#include "trigger/peers/claim_book.h"
+
+namespace pluck {
+
+/// Admission's account of the disks (S4). The run cannot stop, and so cannot be released, until its accepted
+/// triggers are saved. So a trigger is taken only if the disks have room for all that the unsaved ones may
+/// still store.
+///
+/// Each Cohort stores the union of its windows. That is no more than the union of all unsaved windows, and no
+/// more than the sum of its own.
+class DiskRoom {
+ public:
+  DiskRoom(const TriggerContext& context, const ClaimBook& claims);
+
+  /// A trigger counts from add() until its record is committed.
+  void add(const Trigger& trigger);
+  void remove(const Trigger& trigger);
+  /// Call it every few milliseconds.
+  void review(bool run_is_open);
+
+  /// Whether a record of this size fits. If not, that counts as dead time until it would.
+  bool admit(uint64_t bytes);
+  /// Whether every trigger is refused.
+  bool is_full() const { return !has_room_for(least_free_bytes); }
+  /// Whether triggers are being refused, and none like those that were taken before would fit.
+  bool refuses_all_that_come() const;
+  /// Whether a record that was refused still does not fit.
+  bool refuses_large() const { return refused_bytes_.has_value(); }
+  /// Whether there is no room to store samples again just so that a trigger need not wait.
+  bool is_short() const;
+
+ private:
+  /// Whether the unsaved triggers need at most this many bytes.
+  bool need_fits(uint64_t bytes) const;
+  uint64_t need() const;
+  bool has_room_for(uint64_t bytes) const;
+
+  TriggerContext context_;
+  const ClaimBook& claims_;
+  uint64_t sample_bytes_;  ///< For one module.
+  RoomClaim claim_;
+  std::map<Cohort, int64_t> samples_;  ///< Of the unsaved triggers, over all modules and without sharing.
+  uint64_t free_bytes_ = 0;
+
+  uint64_t last_taken_bytes_ = 0;
+  std::optional<uint64_t> refused_bytes_;  ///< The smallest record that was refused, until it fits.
+  Instant refused_at_;
+};
+
+}  // namespace pluck

@@ -1,0 +1,78 @@
+// The disks have little more room than the accepted triggers need, and their windows overlap many times over.
+// Whatever goes on meanwhile, they are all saved, and the run stops.
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+/// A second of one module has 0.6 MB.
+Config tight_config() {
+  Config config = small_config();
+  config.detector.channels = 15;
+  config.hold = 3s;
+  config.storage_quota_bytes = 16U << 20;
+  return config;
+}
+
+/// Windows of a second on module 0, which end in the two seconds after `from`. Returns whether any was taken.
+bool send_ahead(Trial& trial, std::string_view name, DetectorTime from) {
+  constexpr int count = 100;
+  std::vector<const Attempt*> attempts;
+  attempts.reserve(count);
+  for (int number = 0; number < count; ++number) {
+    attempts.push_back(&trial.submit({.key = fmt::format("{}{}", name, number),
+                                      .t = from + number * 20ms,
+                                      .before = 1s,
+                                      .selector = ListedModules{{ModuleId{0}}}}));
+  }
+  trial.await("each to be accepted or refused", [&] {
+    return std::ranges::all_of(attempts, [](const Attempt* one) { return one->trigger || one->refusal; });
+  });
+  return std::ranges::any_of(attempts, [](const Attempt* one) { return one->trigger.has_value(); });
+}
+
+void expect_to_stop(Trial& trial) {
+  trial.command(SetPhase{trial.ledger.state().run, RunPhase::stopped});
+  trial.await("the run to stop", [&] { return trial.answers.open_commands() == 0; });
+  EXPECT_EQ(trial.ledger.unsaved(), 0);
+  // The probe at the end needs room.
+  for (RunNumber run{1}; run <= trial.ledger.state().run; ++run) {
+    trial.command(ReleaseRun{run, trial.ledger.state().lineage.position({})});
+  }
+}
+
+TEST_P(Scenario, OnTightDisksTheSameWindowsAreTakenForOnlyAsManyRunsAsFit) {
+  Trial& trial = begin(tight_config());
+  const DetectorTime from = trial.loop.clock() + 7s;
+  while (send_ahead(trial, fmt::format("run{}-", trial.ledger.state().run), from) &&
+         trial.ledger.state().run < RunNumber{20}) {
+    const RunNumber next = trial.ledger.state().run + 1;
+    trial.command(RollRun{next});
+    trial.await("the roll", [&] { return trial.ledger.state().run == next; });
+  }
+  EXPECT_GT(trial.ledger.state().run, RunNumber{2});
+  EXPECT_LT(trial.ledger.state().run, RunNumber{20});
+  expect_to_stop(trial);
+}
+
+TEST_P(Scenario, OnTightDisksAStalledLinkTakesNoRoom) {
+  Config config = tight_config();
+  config.simulation.faults = {
+      {.kind = LinkFault::Kind::stall, .link = LinkId{1}, .start = 1s, .length = 15s}};
+  Trial& trial = begin(config);
+  EXPECT_TRUE(send_ahead(trial, "k", trial.loop.clock() + 2s));
+  expect_to_stop(trial);
+}
+
+TEST_P(Scenario, OnTightDisksChangesOfExclusionsTakeNoRoom) {
+  Trial& trial = begin(tight_config());
+  EXPECT_TRUE(send_ahead(trial, "k", trial.loop.clock() + 1s));
+  for (int change = 0; change < 150; ++change) {
+    trial.command(SetExcluded{{LinkId{7}, LinkId{8}}, change % 2 == 0});
+    trial.run_for(20ms);
+  }
+  expect_to_stop(trial);
+}
+
+}  // namespace
+}  // namespace pluck::sim
