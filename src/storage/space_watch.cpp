@@ -73,11 +73,27 @@ void SpaceWatch::on_measured(Disk::Space space) {
   is_known_ = true;
 }
 
+/// A release frees packs, and never the log.
+std::string SpaceWatch::way_to_make_room(Budget budget, bool is_quota) const {
+  uint64_t log_bytes = 0;
+  for (const auto& [id, segment] : inventory_.segments()) {
+    log_bytes += segment.name.run ? 0 : segment.size;
+  }
+  const uint64_t pack_bytes = less(inventory_.stored_bytes(), log_bytes);
+  if (log_bytes <= pack_bytes || log_bytes < budget.reserve) {
+    return "export and release a run";
+  }
+  return fmt::format("the log has {:.3g} MB, which no release frees, and runs' samples only {:.3g} MB; {}",
+                     static_cast<double>(log_bytes) / 1e6, static_cast<double>(pack_bytes) / 1e6,
+                     is_quota ? "raise storage_quota_bytes" : "free other space, or enlarge the disk");
+}
+
 std::optional<std::string> SpaceWatch::shortage() const {
   const std::string_view state = room().own == 0 ? "full" : "nearly full";
   const auto is_low = [](Budget budget) { return budget.left < 2 * budget.reserve; };
-  if (is_low(filesystem_budget()) || is_low(quota_budget())) {
-    return fmt::format("the disk is {}: export and release a run", state);
+  if (const bool is_quota = !is_low(filesystem_budget()); is_low(quota_budget()) || !is_quota) {
+    return fmt::format("the disk is {}: {}", state,
+                       way_to_make_room(is_quota ? quota_budget() : filesystem_budget(), is_quota));
   }
   if (space_.free_inodes < 2 * reserved_inodes) {
     return fmt::format("the disk is {}, with {} free inodes: delete other files, or export and release a run",

@@ -45,6 +45,7 @@ class SpaceWatch {
   Budget quota_budget() const;
   /// How many bytes of packs the free inodes are sure to do for.
   uint64_t inode_room() const;
+  std::string way_to_make_room(Budget budget, bool is_quota) const;
   /// How much to keep from the next measurement on.
   uint64_t choose_kept_bytes() const;
   void on_measured(Disk::Space space);

@@ -362,6 +362,10 @@ DeadTimeLog::Inhibits Leader::inhibits(Instant reviewed_before) const {
     }
   }
   if (log_.state().phase != RunPhase::running) {
+    // A pause comes before all other causes, but this one also keeps the DeadTimeLog from filling the disks.
+    if (log_.state().phase == RunPhase::paused && admission_.busy_everywhere() == DeadCause::storage) {
+      inhibits[{DeadCause::storage}] = reviewed_before;
+    }
     return inhibits;
   }
   if (now_ - reviewed_before >= longest_hold_up) {

@@ -126,9 +126,11 @@ void ClaimBook::narrow(const Trigger& trigger, const SharedLinks& awaited) {
   for (const uint32_t index : *last_awaited_.second) {
     Readout& readout = readouts_[index];
     if (const ModuleList places = places_of(trigger, readout); !places.empty()) {
-      Demand& narrowed =
-          readout.narrowed ? *readout.narrowed : readout.narrowed.emplace(readout.modules.size());
-      narrowed_size_ += narrowed.add(frames, places);
+      if (!readout.narrowed) {
+        readout.narrowed.emplace(readout.modules.size());
+        with_narrowed_.push_back(index);
+      }
+      narrowed_size_ += readout.narrowed->add(frames, places);
     }
   }
   demand_.remove(frames, trigger.modules);
@@ -147,7 +149,7 @@ std::optional<SampleIndex> ClaimBook::first_claimed(ModuleId module) const {
 
 int64_t ClaimBook::hold_taken(ModuleId module) const {
   int64_t most = 0;
-  for (const uint32_t index : answering_with_narrowed_) {
+  for (const uint32_t index : with_narrowed_) {
     const Readout& readout = readouts_[index];
     if (readout.narrowed && std::ranges::binary_search(readout.modules, module)) {
       most = std::max(
@@ -298,7 +300,6 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
     return;
   }
   readout.acknowledged = kept.through;
-  readout.has_answered = true;
   const auto answered = std::ranges::find(readout.unanswered, kept.serial, &Unanswered::serial);
   if (answered == readout.unanswered.end()) {
     return;
@@ -314,7 +315,6 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
 
 void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
   Readout& node = readouts_[readout];
-  node.has_answered = node.has_answered && !is_silent;
   const bool was_passed_over = std::exchange(node.is_passed_over, is_silent || node.is_overfull);
   if (was_passed_over && !node.is_passed_over) {
     has_return_ = true;
@@ -334,14 +334,12 @@ void ClaimBook::review() {
   secured_ = claimed_;
   any_passed_over_ = false;
   narrowed_size_ = 0;
-  answering_with_narrowed_.clear();
+  with_narrowed_.clear();
   for (uint32_t index = 0; index < readouts_.size(); ++index) {
     const Readout& readout = readouts_[index];
     if (readout.narrowed) {
       narrowed_size_ += readout.narrowed->total_size();
-      if (readout.has_answered) {
-        answering_with_narrowed_.push_back(index);
-      }
+      with_narrowed_.push_back(index);
     }
     if (readout.is_passed_over) {
       any_passed_over_ = true;

@@ -22,9 +22,10 @@ namespace pluck {
 /// the backlog. Where that is still too much, as after a takeover, the changes go in parts.
 ///
 /// A trigger claims its window on all nodes of its modules, until it is narrowed to the silent ones.
-/// Admission does not count what a silent node has to keep, so that may outgrow its hold. Such a node is
-/// overfull. Its claims in force are left as they are until the new ones fit, so it keeps what it has
-/// acknowledged and acknowledges nothing more.
+/// Admission still counts it against their holds, since they may come back to a stall (A1). But a leader may
+/// inherit more than fits, from one that had a larger hold or did not count so. Such a node is overfull. Its
+/// claims in force are left as they are until the new ones fit, so it keeps what it has acknowledged and
+/// acknowledges nothing more.
 class ClaimBook {
  public:
   ClaimBook(const Config& config, Epoch epoch);
@@ -47,10 +48,10 @@ class ClaimBook {
   std::optional<SampleIndex> first_claimed(ModuleId module) const;
   /// At least the samples that narrowed triggers need, over all modules.
   int64_t narrowed_size() const { return narrowed_size_; }
-  /// The most of the module's hold that narrowed triggers take on a node that answers. An overfull node has
+  /// The most of the module's hold that narrowed triggers take on one of its nodes. An overfull node has
   /// none left for any module.
   int64_t hold_taken(ModuleId module) const;
-  bool is_any_hold_taken() const { return !answering_with_narrowed_.empty(); }
+  bool is_any_hold_taken() const { return !with_narrowed_.empty(); }
 
   Keep next_keep(uint32_t index);
   /// The answer must be of this epoch.
@@ -89,7 +90,6 @@ class ClaimBook {
     bool is_urgent = false;
     bool is_passed_over = false;
     bool is_overfull = false;
-    bool has_answered = false;       ///< Since it was last silent.
     std::optional<Demand> narrowed;  ///< By place in `modules`.
     TriggerId acknowledged;
     std::vector<uint32_t> groups;
@@ -135,7 +135,7 @@ class ClaimBook {
   absl::flat_hash_map<TriggerId, Nodes> narrowed_;
   std::pair<SharedLinks, Nodes> last_awaited_;
   int64_t narrowed_size_ = 0;
-  std::vector<uint32_t> answering_with_narrowed_;  ///< As of the last review.
+  std::vector<uint32_t> with_narrowed_;  ///< The nodes that have narrowed claims, or had at the last review.
   std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
   size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
   uint64_t serial_ = 0;

@@ -54,6 +54,19 @@ class Stream {
     }
     EXPECT_THAT(bystanders_, Each(Field(&Attempt::complete, true)));
   }
+  /// The same, but for the triggers that were `busy` on the host's module. Returns when the last of those was
+  /// sent.
+  std::optional<Duration> expect_all_saved_or_busy() {
+    trial_.await("all answers", [&] { return std::ranges::none_of(touching_, &Attempt::is_open); });
+    std::optional<Duration> last_busy;
+    std::erase_if(touching_, [&](const Attempt* attempt) {
+      last_busy = attempt->refusal == RefusalReason::busy ? attempt->sent_at : last_busy;
+      return attempt->refusal == RefusalReason::busy;
+    });
+    EXPECT_GE(windows_.length * touching_.size(), trial_.config.hold / 4);
+    expect_all_saved();
+    return last_busy;
+  }
   const std::vector<const Attempt*>& touching() const { return touching_; }
   /// The wait that this part of the bystanders do not exceed.
   Duration bystanders_wait(double part) const {
@@ -159,17 +172,22 @@ Stream::Windows half_of_the_samples(uint64_t seed) {
   return seed % 2 == 0 ? Stream::many_short : Stream::few_long;
 }
 
-TEST_P(Scenario, AModuleThatIsHalfWantedIsNotBusyWhenOneOfItsHostsDies) {
-  Stream stream(begin(short_hold_config()), half_of_the_samples(GetParam()));
-  stream.play(500ms);
-  stream.lose_the_host(7s);
-  stream.play(6s);
-  stream.expect_all_saved();
-}
-
-TEST_P(Scenario, NorIsItBusyAfterATakeoverAndARoll) {
+TEST_P(Scenario, AModuleThatIsHalfWantedIsBusyOnlyWhileItsDeadHostIsWaitedFor) {
   Trial& trial = begin(short_hold_config());
   Stream stream(trial, half_of_the_samples(GetParam()));
+  stream.play(500ms);
+  const Duration lost_at = trial.loop.elapsed();
+  stream.lose_the_host(9s);
+  stream.play(8s);
+  const std::optional<Duration> last_busy = stream.expect_all_saved_or_busy();
+  ASSERT_TRUE(last_busy);
+  EXPECT_LT(*last_busy, lost_at + trial.config.ring_length() + 500ms);
+}
+
+TEST_P(Scenario, NorIsItBusyForLongerAfterATakeoverAndARoll) {
+  Trial& trial = begin(short_hold_config());
+  Stream stream(trial, half_of_the_samples(GetParam()));
+  const Duration lost_at = trial.loop.elapsed();
   stream.lose_the_host(9s);
   stream.play(2800ms);
   trial.command(RollRun{RunNumber{2}});
@@ -178,10 +196,10 @@ TEST_P(Scenario, NorIsItBusyAfterATakeoverAndARoll) {
   trial.faults.crash(trial.leader(), 2s);
   trial.await("a takeover", [&, epoch = trial.office().epoch] { return trial.office().epoch > epoch; });
   stream.play(4s);
-  stream.expect_all_saved();
+  EXPECT_LT(stream.expect_all_saved_or_busy(), lost_at + trial.config.ring_length() + 1s);
 }
 
-TEST_P(Scenario, NorIsAModuleWhoseTriggersAlsoNameOneThatIsWhollyOnTheDeadHost) {
+TEST_P(Scenario, AModuleIsNotBusyForTriggersThatAlsoNameOneThatIsWhollyOnTheDeadHost) {
   Config config = small_config();
   config.buffer = 4s;
   config.hold = 1s;
@@ -194,8 +212,12 @@ TEST_P(Scenario, NorIsAModuleWhoseTriggersAlsoNameOneThatIsWhollyOnTheDeadHost) 
         &trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{3}}}, 0s, windows.length)));
     trial.run_for(windows.every);
   }
+  // Most of the hold is free for this one.
+  EXPECT_EQ(answered(trial.submit(decision(module(3), 0s, 800ms))).complete, true);
   for (const Attempt* attempt : attempts) {
-    EXPECT_THAT(gaps_of(*attempt), Each(Field(&Gap::link, testing::Lt(LinkId{2}))));
+    if (answered(*attempt).refusal != RefusalReason::busy) {
+      EXPECT_THAT(gaps_of(*attempt), Each(Field(&Gap::link, testing::Lt(LinkId{2}))));
+    }
   }
 }
 
@@ -208,7 +230,7 @@ TEST_P(Scenario, ANewLeaderTakesWhatHasLeftTheOtherHostsFromInterimRecords) {
   stream.play(1500ms);
   trial.run_for(300ms);
   knock_out_all(Role::trigger, trial.config.ring_length() + 1s);
-  stream.expect_all_saved();
+  stream.expect_all_saved_or_busy();
 }
 
 TEST_P(Scenario, AnInterimRecordKeepsItsGapsAndItsTriggerGetsTheLinksThatComeBack) {
@@ -246,7 +268,7 @@ TEST_P(Scenario, ANodeThatIsBackKeepsItsLinksOfInterimRecords) {
   EXPECT_THAT(stream.touching(), Each(Field(&Attempt::complete, true)));
 }
 
-TEST_P(Scenario, ANodeThatIsBackAndCannotKeepItAllIsBusyAndKeepsWhatItHadPromised) {
+TEST_P(Scenario, ANodeThatComesBackToAStallKeepsAllThatWasTakenWhileItWasSilent) {
   Trial& trial = begin(short_hold_config());
   const Attempt& promised = accepted(trial.submit(decision(module(0), 3s)));
   trial.faults.crash(trial.node(Role::readout, 0), 3300ms);
@@ -254,10 +276,11 @@ TEST_P(Scenario, ANodeThatIsBackAndCannotKeepItAllIsBusyAndKeepsWhatItHadPromise
   stream.play(2900ms);
   crash_all(trial, Role::builder, trial.config.ring_length() + 2s);
   trial.run_for(1200ms);
-  EXPECT_EQ(answered(trial.submit(decision(module(0)))).refusal, RefusalReason::busy);
-  EXPECT_EQ(answered(trial.submit(decision(module(2)))).refusal, RefusalReason::busy);
+  EXPECT_EQ(answered(trial.submit(decision(module(0), 0s, 100ms))).refusal, RefusalReason::busy);
+  EXPECT_TRUE(accepted(trial.submit(decision(module(2)))).trigger.has_value());
   EXPECT_TRUE(accepted(trial.submit(decision(module(1)))).trigger.has_value());
-  EXPECT_FALSE(stream.touching().back()->trigger.has_value());
+  EXPECT_TRUE(stream.expect_all_saved_or_busy());
+  EXPECT_THAT(stream.touching(), Each(Field(&Attempt::complete, true)));
   EXPECT_EQ(answered(promised).complete, true);
 }
 

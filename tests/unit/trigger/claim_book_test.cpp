@@ -153,6 +153,9 @@ TEST_F(ClaimBookTest, AnOverfullNodeKeepsItsClaimsAndAcknowledgesNoMoreUntilThey
   exchange();
   EXPECT_EQ(in_force(), promised);
   EXPECT_EQ(in_force_.through, last_ - 1);
+  book_.pass_over(0, false);
+  book_.review();
+  EXPECT_EQ(book_.secured(), last_) << "it holds up no other node's triggers";
 
   release(0);
   release(1);
