@@ -15,7 +15,9 @@ def log_bytes(cluster):
 
 def test_a_paused_run_logs_no_link_losses_on_full_disks(configured, cleanup):
     detector = Detector(modules=20, links_per_module=1, channels=1, buffer_s=2)
-    faults = [{"kind": "drop", "link": n, "start_s": n / 20, "length_s": 0.01, "every_s": 1} for n in range(20)]
+    faults = [
+        {"kind": "drop", "link": n, "start_s": n / 20, "length_s": 0.01, "every_s": 1} for n in range(20)
+    ]
     cluster, disks = on_disks(configured, cleanup, [{}] * 3, detector=detector, faults=faults)
     assert cluster.results(decision("k")) == ["saved"]
     for disk in disks:
@@ -41,6 +43,7 @@ def test_a_log_that_fills_the_quota_asks_for_a_larger_one_and_goes_on_with_it(ru
         return cluster.status()["busy"] == "storage"
 
     eventually(fills_up, "the log to fill the quota")
+
     # Triggers are refused a little before the alarm comes, and commands still add to the log.
     def commands_raise_the_alarm():
         for command in ("pause", "resume") * 10:

@@ -32,7 +32,9 @@ def test_a_dead_readout_machine_makes_no_trigger_busy(running):
     cluster = running(detector=Detector(buffer_s=4), settings={"detector.hold_s": 1})
     cluster.kill("readout-0", "link-0")
     begin = now()
-    results = cluster.results(*(window(f"k{n}", begin + n * 100 * MS, begin + (n + 1) * 100 * MS) for n in range(20)))
+    results = cluster.results(
+        *(window(f"k{n}", begin + n * 100 * MS, begin + (n + 1) * 100 * MS) for n in range(20))
+    )
     assert "saved" in results
     with known_bug():
         assert "busy" not in results

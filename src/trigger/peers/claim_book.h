@@ -136,8 +136,8 @@ class ClaimBook {
   std::pair<SharedLinks, Nodes> last_awaited_;
   int64_t narrowed_size_ = 0;
   std::vector<uint32_t> with_narrowed_;  ///< The nodes that have narrowed claims, or had at the last review.
-  std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
-  size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
+  std::vector<Listing> listings_;        ///< By module: the latest, until spread_changes() finds it outdated.
+  size_t ranges_left_ = 0;               ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
   TriggerId secured_;
