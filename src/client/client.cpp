@@ -171,17 +171,21 @@ void Client::warn_once(const std::string& text) {
 }
 
 Result<> Client::command(Action action) {
+  return await_answer(std::move(action)).and_then([](Result<> answer) { return answer; });
+}
+
+Result<Result<>> Client::await_answer(Action action) {
   std::optional<Result<>> answer;
   session().command(action, [&](Result<> result) { answer = std::move(result); });
   const auto* set = std::get_if<SetPhase>(&action);
   const bool drains = set != nullptr && set->phase == RunPhase::stopped;
   if (Result<> waited = await_leader([&] { return answer.has_value(); }, drains); !waited) {
     if (session().unknown_end() != nullptr) {
-      return waited;
+      return tl::unexpected(waited.error());
     }
     return failure("it is not known whether the command took effect: {}", waited.error().message);
   }
-  return *answer;
+  return Result<Result<>>(tl::in_place, std::move(*answer));
 }
 
 Result<RunNumber> Client::start_run() {
@@ -221,10 +225,23 @@ Result<> Client::stop_run() {
   return set_phase(RunPhase::stopped);
 }
 
+/// It means whichever run is open. A command that a roll has overtaken fails and does nothing, so it is given
+/// again for the new run.
 Result<> Client::set_phase(RunPhase phase) {
-  const Result<Head> now = head();
-  PLUCK_TRY(now);
-  return command(SetPhase{now->state.run, phase});
+  Result<Head> before = head();
+  PLUCK_TRY(before);
+  for (;;) {
+    const Result<Result<>> answer = await_answer(SetPhase{before->state.run, phase});
+    PLUCK_TRY(answer);
+    if (answer->has_value()) {
+      return {};
+    }
+    Result<Head> after = head();
+    if (!after || after->state.run == before->state.run) {
+      return *answer;
+    }
+    before = std::move(after);
+  }
 }
 
 Result<ClusterStatus> Client::poll(StatusDetail detail) {

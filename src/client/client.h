@@ -81,6 +81,8 @@ class Client {
   Client(const Config& config, Duration patience, std::unique_ptr<SocketWorld> world);
   Session& session();
   Result<> await_leader(const std::function<bool()>& answered, bool may_take_long = false);
+  /// Fails if no leader answers, and otherwise holds what the leader said.
+  Result<Result<>> await_answer(Action action);
   Result<Head> ask_head(bool wants_new_page);
   void warn_once(const std::string& text);
   Result<> set_phase(RunPhase phase);

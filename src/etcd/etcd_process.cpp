@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "core/files.h"
+#include "core/private_folder.h"
 #include "core/wording.h"
 #include "etcd/gateway_membership.h"
 #include "etcd/run.h"
@@ -104,9 +105,8 @@ Result<> EtcdProcess::prepare() {
     peer_hosts_.push_back({node.address});
   }
   note_peer_hosts(node_.index, as_texts(*advertised));
-  ::mkdir(folder_.parent_path().c_str(), 0700);
-  ::mkdir(folder_.c_str(), 0700);
-  lock_ = ::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  PLUCK_TRY(make_folder());
+  lock_ = ::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600);
   if (lock_ < 0 || ::flock(lock_, LOCK_EX) != 0) {
     return failure("cannot lock {}: {}", folder_.native(), std::strerror(errno));
   }
@@ -115,14 +115,24 @@ Result<> EtcdProcess::prepare() {
   return write_certificates();
 }
 
+Result<> EtcdProcess::make_folder() const {
+  PLUCK_TRY(make_private_folder(folder_.parent_path()));
+  return make_private_folder(folder_);
+}
+
 Result<> EtcdProcess::write_certificates() const {
   const Result<Credentials> credentials = load_credentials(config_);
   PLUCK_TRY(credentials);
   const Result<Identity> identity = issue_identity(credentials->authority, peer_hosts());
   PLUCK_TRY(identity);
-  PLUCK_TRY(replace_file(folder_ / "ca.pem", credentials->authority.certificate));
-  PLUCK_TRY(replace_file(folder_ / "member.pem", identity->certificate));
-  return replace_file(folder_ / "member.key", identity->key, fs::perms::owner_read | fs::perms::owner_write);
+  for (const auto& [name, text] : {std::pair("ca.pem", &credentials->authority.certificate),
+                                   {"member.pem", &identity->certificate},
+                                   {"member.key", &identity->key}}) {
+    std::error_code ignored;
+    fs::remove(folder_ / name, ignored);
+    PLUCK_TRY(write_private_file(folder_ / name, *text));
+  }
+  return {};
 }
 
 void EtcdProcess::found(const Founders& founders) {
@@ -159,6 +169,8 @@ std::vector<std::string> EtcdProcess::common_arguments() const {
 
 void EtcdProcess::start(const std::vector<Node>& members, const std::vector<std::string>& arguments) {
   PLUCK_CHECK(!child_);
+  // /dev/shm may have been cleared since the last start, and the folder's name taken by another user.
+  state_ = state_.and_then([&] { return make_folder(); });
   if (!state_) {
     return;
   }
@@ -185,6 +197,10 @@ void EtcdProcess::wipe() {
     ::kill(*child, SIGKILL);
     while (::waitpid(*child, nullptr, 0) < 0 && errno == EINTR) {
     }
+  }
+  if (const Result<> own = check_private_folder(folder_.parent_path()); !own) {
+    state_ = own;
+    return;
   }
   std::error_code error;
   fs::remove(etcd_pid_file(config_, node_), error);

@@ -46,6 +46,7 @@ class EtcdProcess final : public LocalMember {
   EtcdProcess(const Config& config, const Node& node);
 
   Result<> prepare();
+  Result<> make_folder() const;
   Result<> write_certificates() const;
   std::vector<std::string> common_arguments() const;
   void start(const std::vector<Node>& members, const std::vector<std::string>& arguments);

@@ -1,18 +1,18 @@
+// The rings go only on proof that they hold no claim and can get none (C2). A leader's word is not that: the
+// next leader, or the next run, may accept more. So the last step is to freeze the readout nodes, which then
+// acknowledge nothing, and to read the claims that they have stored.
 #include "launch/down.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <csignal>
-#include <set>
 
 #include "config/host_copy.h"
-#include "launch/badge.h"
 #include "launch/clean_end.h"
 #include "launch/copy_keeping.h"
 #include "launch/launch_lock.h"
 #include "launch/process.h"
-#include "launch/process_lock.h"
+#include "launch/running.h"
 #include "launch/wind_down.h"
 
 namespace pluck {
@@ -20,89 +20,19 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration polite_limit = 3s;
-constexpr Duration kill_limit = 60s;
+/// For a leader to tell the readout nodes that their claims are over, before it is asked again.
+constexpr Duration release_limit = 500ms;
+/// Only `pluck up` can get a dead node's samples saved, and that waits for this command. A leader needs no
+/// longer to say that they are saved already.
+constexpr Duration dead_readout_limit = 3s;
 
-/// Every lock in the cluster's folder, so also those of nodes that have left the configuration.
-std::vector<fs::path> all_locks(const Config& config) {
-  std::error_code absent;
-  return {fs::directory_iterator(lock_dir(config), absent), fs::directory_iterator()};
-}
-
-/// Several hosts may share a machine and a folder, as in tests, and each leaves the others' nodes alone.
-bool belongs_to(const Host& host, const std::string& process) {
-  if (const std::optional<NodeId> id = host.config().find_node(process)) {
-    return host.config().node(*id).host == host.name();
-  }
-  return !process.starts_with("supervisor") || process == host.supervisor() || host.is_whole_cluster();
-}
-
-struct Running {
-  std::vector<pid_t> supervisors;
-  std::vector<pid_t> all;
-  std::set<fs::path> dirs;  ///< What cluster.dir was when they started.
-};
-
-/// The host's processes that hold a lock in the cluster's folder, or were started for that folder or from the
-/// same configuration file.
-Running find_running(const Host& host, const fs::path& config_file) {
-  const Config& config = host.config();
-  std::map<pid_t, Badge> found;
-  for (const fs::path& lock : all_locks(config)) {
-    if (const std::optional<pid_t> holder = lock_holder(lock)) {
-      found[*holder] = {.name = lock.stem(), .dir = config.dir};
-    }
-  }
-  const std::string full_path = full_path_of(config_file);
-  for (auto& [pid, badge] : read_badges()) {
-    if (found.contains(pid) || badge.dir == config.dir || badge.config_file == full_path) {
-      found[pid] = std::move(badge);
-    }
-  }
-
-  Running running;
-  for (const auto& [pid, badge] : found) {
-    if (!belongs_to(host, badge.name)) {
-      continue;
-    }
-    running.all.push_back(pid);
-    running.dirs.insert(badge.dir);
-    if (badge.name.starts_with("supervisor")) {
-      running.supervisors.push_back(pid);
-    } else if (const auto id = config.find_node(badge.name); id && config.node(*id).role == Role::etcd) {
-      running.all.push_back(pid_of(config, config.node(*id)).value_or(pid));
-    }
-  }
-  return running;
+Instant now() {
+  return std::chrono::steady_clock::now();
 }
 
 Config with_dir(Config config, const fs::path& dir) {
   config.dir = dir;
   return config;
-}
-
-void signal_all(const std::vector<pid_t>& pids, int signal) {
-  for (const pid_t pid : pids) {
-    kill(pid, signal);
-  }
-}
-
-Result<> end_all(std::vector<pid_t> pids) {
-  const auto all_ended = [&] {
-    std::erase_if(pids, has_ended);
-    return pids.empty();
-  };
-  signal_all(pids, SIGTERM);
-  signal_all(pids, SIGCONT);
-  if (wait_until(all_ended, polite_limit)) {
-    return {};
-  }
-  for (const pid_t pid : pids) {
-    if (kill(pid, SIGKILL) != 0 && errno == EPERM) {
-      return failure("process {} belongs to another user", pid);
-    }
-  }
-  return wait_until(all_ended, kill_limit) ? Result<>() : failure("process {} does not end", pids.front());
 }
 
 /// The credentials are where they were if only the configuration has changed.
@@ -120,33 +50,6 @@ bool may_have_triggers(const Host& host, const Running& running) {
                                   std::ranges::any_of(host.nodes(), is_running));
 }
 
-Result<> finish_work(const Host& host, WindDown& wind_down, const DownOptions& options) {
-  const Result<bool> is_led = wind_down.await(options.limit);
-  if (!is_led && !options.force) {
-    return failure(
-        "{}. The nodes are left running, and keep those samples; `pluck status` says what they wait "
-        "for. Repeat `pluck down` later, or give --force to lose them.",
-        is_led.error().message);
-  }
-  if (!is_led) {
-    spdlog::warn("{}; their records will list samples as missing", is_led.error().message);
-  } else if (*is_led) {
-    const auto warn = [](const Error& error) {
-      spdlog::warn("this host could not mark the end as clean: {}", error.message);
-    };
-    // The supervisor may not have heard from the leader yet.
-    mark_in_force(host.config(), options.config_file).map_error(warn);
-    mark_clean_end(host.config(), options.limit).map_error(warn);
-  }
-  return {};
-}
-
-bool is_in_use(const Config& config) {
-  const auto is_held = [](const fs::path& lock) { return lock_holder(lock).has_value(); };
-  const auto uses_it = [&](const auto& entry) { return entry.second.dir == config.dir; };
-  return std::ranges::any_of(all_locks(config), is_held) || std::ranges::any_of(read_badges(), uses_it);
-}
-
 Result<> free_shared_memory(const Config& config) {
   std::error_code error;
   // Another host of this machine may be removing the same files.
@@ -159,41 +62,183 @@ Result<> free_shared_memory(const Config& config) {
   return {};
 }
 
+/// Also those that have left the configuration.
+std::vector<uint32_t> readouts_of(const Host& host, const Config& config) {
+  const std::span<const Node> nodes = config.nodes_of(Role::readout);
+  std::vector<uint32_t> readouts = readouts_in_memory(config);
+  std::erase_if(readouts,
+                [&](uint32_t index) { return index < nodes.size() && nodes[index].host != host.name(); });
+  return readouts;
+}
+
+class Shutdown {
+ public:
+  Shutdown(const Host& host, const DownOptions& options)
+      : host_(host),
+        options_(options),
+        running_(find_running(host, options.config_file)),
+        started_(as_started(host.config(), running_)),
+        started_host_(Host::find(started_, host.name()).value()),
+        wind_down_(started_host_, options.stop_run) {
+    running_.dirs.insert(host.config().dir);
+    for (const fs::path& dir : running_.dirs) {
+      memories_.push_back(with_dir(host.config(), dir));
+    }
+  }
+
+  Result<> run() {
+    if (const Result<> finished = finish_work(); !finished && options_.force) {
+      spdlog::warn("{}; their records will list samples as missing", finished.error().message);
+    } else if (!finished) {
+      return failure(
+          "{}. The nodes are left as they are, and those samples stay; `pluck up` starts dead nodes, and "
+          "`pluck status` says what the others wait for. Repeat `pluck down` later, or give --force to lose "
+          "the samples.",
+          finished.error().message);
+    }
+    PLUCK_TRY(end_processes());
+    if (options_.stop_run && wind_down_.silence()) {
+      spdlog::warn("if a run is open it stays open, since no leader has confirmed its end: {}",
+                   wind_down_.silence()->message);
+    }
+    // A node that was just being started has escaped the freeze.
+    if (const Result<> unclaimed = check_claims(); !unclaimed && !options_.force) {
+      return failure("the nodes have ended, but {}. The rings stay, and `pluck up` gets those samples saved.",
+                     unclaimed.error().message);
+    }
+    for (const Config& config : memories_) {
+      PLUCK_TRY(free_memory(config));
+    }
+    return {};
+  }
+
+ private:
+  /// If it succeeds, the readout nodes have ended.
+  Result<> finish_work() {
+    if (!may_have_triggers(started_host_, running_) && check_claims()) {
+      return {};
+    }
+    // Frozen nodes may hold the samples that the run still needs.
+    signal_all(running_.all, SIGCONT);
+    const Duration limit =
+        has_dead_claimant() ? std::min(options_.limit, dead_readout_limit) : options_.limit;
+    for (const Instant deadline = now() + limit;;) {
+      const Result<bool> is_led = wind_down_.await(deadline);
+      Result<> ended = is_led.and_then([&](bool led) { return end_readouts(led); });
+      if (ended) {
+        return {};
+      }
+      if (now() >= deadline) {
+        const std::optional<Error>& silence = wind_down_.silence();
+        return failure("after {} s {}{}", seconds(limit), ended.error().message,
+                       is_led && silence ? ": " + silence->message : "");
+      }
+    }
+  }
+
+  /// Fails, and ends nothing, if they keep samples.
+  Result<> end_readouts(bool is_led) {
+    Result<> unclaimed;
+    wait_until([&] { return (unclaimed = check_claims()).has_value(); }, release_limit);
+    PLUCK_TRY(unclaimed);
+    if (is_led) {
+      mark_end();
+    }
+    running_ = find_running(host_, options_.config_file);
+    const FrozenReadouts frozen(running_);
+    PLUCK_TRY(frozen.await());
+    PLUCK_TRY(check_claims());
+    return end_once();
+  }
+
+  void mark_end() const {
+    const auto warn = [](const Error& error) {
+      spdlog::warn("this host could not mark the end as clean: {}", error.message);
+    };
+    // The supervisor may not have heard from the leader yet.
+    mark_in_force(started_, options_.config_file).map_error(warn);
+    mark_clean_end(started_, options_.limit).map_error(warn);
+  }
+
+  Result<> check_claims_of(const Config& config, uint32_t readout) const {
+    std::vector<pid_t> users;
+    for (const auto& [pids, role] : {std::pair(&running_.readouts, "readout"), {&running_.links, "link"}}) {
+      if (const auto found = pids->find(fmt::format("{}-{}", role, readout)); found != pids->end()) {
+        users.push_back(found->second);
+      }
+    }
+    return check_unclaimed(config, readout, wind_down_.saved(), users);
+  }
+
+  Result<> check_claims() const {
+    for (const Config& config : memories_) {
+      for (const uint32_t readout : readouts_of(host_, config)) {
+        PLUCK_TRY(check_claims_of(config, readout));
+      }
+    }
+    return {};
+  }
+
+  bool has_dead_claimant() const {
+    return std::ranges::any_of(readouts_of(host_, started_), [&](uint32_t readout) {
+      return !running_.readouts.contains(fmt::format("readout-{}", readout)) &&
+             !check_claims_of(started_, readout);
+    });
+  }
+
+  Result<> end_once() const {
+    PLUCK_TRY(end_all(running_.supervisors));
+    return end_all(running_.all);
+  }
+
+  Result<> end_processes() {
+    // A node that was being started may show itself late.
+    for (int round = 0; round < 3; ++round) {
+      running_ = find_running(host_, options_.config_file);
+      PLUCK_TRY(end_once());
+    }
+    running_ = find_running(host_, options_.config_file);
+    if (!running_.all.empty()) {
+      return failure("something keeps starting this host's nodes again, such as process {}",
+                     running_.all.front());
+    }
+    return {};
+  }
+
+  /// The last of this machine's hosts to go down does it.
+  Result<> free_memory(const Config& config) const {
+    for (const uint32_t readout : readouts_of(host_, config)) {
+      drop_claims(config, readout);
+    }
+    if (is_in_use(config)) {
+      return {};
+    }
+    for (const uint32_t readout : readouts_in_memory(config)) {
+      if (const Result<> unclaimed = check_claims_of(config, readout); !unclaimed && !options_.force) {
+        spdlog::warn("the shared memory stays for another host of this machine: {}",
+                     unclaimed.error().message);
+        return {};
+      }
+    }
+    PLUCK_TRY(free_shared_memory(config));
+    return end_copies(config.dir);
+  }
+
+  const Host& host_;
+  const DownOptions& options_;
+  Running running_;
+  Config started_;
+  Host started_host_;
+  WindDown wind_down_;
+  std::vector<Config> memories_;  ///< One for each cluster.dir whose shared memory this host may have used.
+};
+
 }  // namespace
 
 Result<> bring_down(const Host& host, const DownOptions& options) {
   const Result<LaunchLock> lock = LaunchLock::take(host.config().dir, LaunchLock::Purpose::stop, kill_limit);
   PLUCK_TRY(lock);
-  Running running = find_running(host, options.config_file);
-  std::set<fs::path> dirs = running.dirs;
-  dirs.insert(host.config().dir);
-  const Config started = as_started(host.config(), running);
-  const Host started_host = Host::find(started, host.name()).value();
-  WindDown wind_down(started_host, options.stop_run);
-  if (may_have_triggers(started_host, running)) {
-    // Frozen nodes may hold the samples that the run still needs.
-    signal_all(running.all, SIGCONT);
-    PLUCK_TRY(finish_work(started_host, wind_down, options));
-    running = find_running(host, options.config_file);
-  }
-  // A node that was being started may show itself late.
-  for (int round = 0; round < 3; ++round) {
-    PLUCK_TRY(end_all(running.supervisors));
-    PLUCK_TRY(end_all(running.all));
-    running = find_running(host, options.config_file);
-  }
-  if (!running.all.empty()) {
-    return failure("something keeps starting this host's nodes again, such as process {}",
-                   running.all.front());
-  }
-  for (const fs::path& dir : dirs) {
-    // The last of this machine's hosts to go down does it.
-    if (const Config config = with_dir(host.config(), dir); !is_in_use(config)) {
-      PLUCK_TRY(free_shared_memory(config));
-      PLUCK_TRY(end_copies(dir));
-    }
-  }
-  return {};
+  return Shutdown(host, options).run();
 }
 
 }  // namespace pluck

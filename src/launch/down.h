@@ -14,7 +14,8 @@ struct DownOptions {
 };
 
 /// `pluck down`: waits for the accepted triggers, ends the host's supervisor and nodes, whoever started them,
-/// and frees the shared memory. If those triggers are not saved in time, it fails and ends nothing.
+/// and frees the shared memory. Unless it can prove in time that those triggers are saved, it fails and ends
+/// nothing.
 Result<> bring_down(const Host& host, const DownOptions& options = {});
 
 }  // namespace pluck

@@ -19,6 +19,7 @@ namespace {
 /// From /proc/PID/stat; see proc(5).
 struct ProcessState {
   bool zombie = false;
+  bool frozen = false;
   bool exiting = false;
   pid_t parent = 0;
   int threads = 0;
@@ -36,6 +37,7 @@ std::optional<ProcessState> state_of(pid_t pid) {
   constexpr uint64_t exiting_flag = 0x4;
   constexpr uint64_t kill_pending = 1U << (SIGKILL - 1);
   return ProcessState{.zombie = fields[1] == "Z" || fields[1] == "X",
+                      .frozen = fields[1] == "T" || fields[1] == "t",
                       .exiting = (field(9) & exiting_flag) != 0 || (field(31) & kill_pending) != 0,
                       .parent = static_cast<pid_t>(field(4)),
                       .threads = static_cast<int>(field(20))};
@@ -92,6 +94,11 @@ bool is_alive(pid_t pid) {
 bool has_ended(pid_t pid) {
   const std::optional<ProcessState> state = state_of(pid);
   return !state || (state->zombie && state->threads <= 1);
+}
+
+bool is_frozen(pid_t pid) {
+  const std::optional<ProcessState> state = state_of(pid);
+  return state && state->frozen;
 }
 
 std::optional<pid_t> parent_of(pid_t pid) {

@@ -22,6 +22,8 @@ Result<pid_t> spawn(const std::vector<std::string>& arguments,
 bool is_alive(pid_t pid);
 /// Whether nothing is left of the process but, perhaps, its exit status.
 bool has_ended(pid_t pid);
+/// Whether a signal has stopped its main thread.
+bool is_frozen(pid_t pid);
 std::optional<pid_t> parent_of(pid_t pid);
 
 /// Puts a status from waitpid() into words, such as "exited with status 1".

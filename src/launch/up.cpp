@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "core/private_folder.h"
 #include "core/wording.h"
 #include "etcd/etcd_program.h"
 #include "launch/copy_keeping.h"
@@ -67,6 +68,7 @@ Result<> check_node(const Config& config, const Node& node) {
 
 Result<> prepare(const Host& host) {
   const Config& config = host.config();
+  PLUCK_TRY(check_private_folder(shared_memory_dir(config)));
   PLUCK_TRY(check_memory(host));
   for (const Node* node : host.nodes()) {
     PLUCK_TRY(check_node(config, *node));

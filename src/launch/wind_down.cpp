@@ -1,7 +1,5 @@
 #include "launch/wind_down.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -32,24 +30,18 @@ std::vector<ModuleId> modules_of(const Host& host) {
   return modules;
 }
 
-bool has_triggers_at_risk(const Host& host) {
-  const Result<ClusterStatus> status = Client::connect(host.config()).and_then(&Client::status);
-  // Waiting would not help: no leader starts before a salvage, and that gives up the unsaved triggers.
-  if (!status || (status->trigger && status->trigger->unknown_end)) {
-    return false;
-  }
-  const LogState* const state = log_state(*status);
-  const bool has_unsaved =
-      state != nullptr &&
-      ((state->phase != RunPhase::stopped && state->counts.accepted > state->counts.saved) ||
-       !state->draining.empty());
-  if (status->leader) {
-    return has_unsaved;
-  }
-  return std::ranges::any_of(host.nodes(), [&](const Node* node) {
-    const std::optional<Report>& report = status->reports.at(node->id.value);
-    return node->role == Role::readout && (report ? find_metric(*report, "has_claims") == 1 : has_unsaved);
-  });
+bool has_unsaved(const LogState& state) {
+  return (state.phase != RunPhase::stopped && state.counts.accepted > state.counts.saved) ||
+         !state.draining.empty();
+}
+
+bool leader_has_unsaved(const Config& config) {
+  const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
+  return status && status->leader && log_state(*status) != nullptr && has_unsaved(*log_state(*status));
+}
+
+SavedThrough all_accepted_by(const Head& head) {
+  return {head.place.epoch, trigger_id(head.state.run, head.state.counts.accepted)};
 }
 
 }  // namespace
@@ -57,30 +49,32 @@ bool has_triggers_at_risk(const Host& host) {
 class WindDown::Request final : public Machine {
  public:
   Request(std::unique_ptr<SocketWorld> world, const Host& host, bool stop_run)
-      : world_(std::move(world)), session_(*world_, host.config()) {
-    const auto on_done = [this](Result<> result) { answer_ = std::move(result); };
-    if (stop_run) {
-      session_.ask_head([this, on_done](const Head& head) {
-        session_.command(SetPhase{head.state.run, RunPhase::stopped}, on_done);
-      });
-    } else {
-      session_.command(Depart{modules_of(host)}, on_done);
-    }
-  }
+      : world_(std::move(world)),
+        session_(*world_, host.config()),
+        modules_(modules_of(host)),
+        stop_run_(stop_run) {}
 
-  /// Fails at the deadline, or sooner if there is no leader. It may be called again.
+  /// Fails at the deadline, or sooner if there is no leader. The next call then goes on waiting.
   Result<> await(Instant deadline) {
+    if (!std::exchange(is_asking_, true)) {
+      ask();
+    }
     deadline_ = deadline;
     led_at_ = world_->now();
     world_->run(*this);
-    if (answer_) {
-      return *answer_;
+    if (!is_asking_) {
+      return {};
     }
     if (session_.has_leader()) {
       return failure("the leader is still waiting for them");
     }
+    if (session_.unknown_end() != nullptr) {
+      return failure("the end of the log is unknown; see `pluck salvage`");
+    }
     return tl::unexpected(world_->refusal().value_or(Error{.message = "no trigger node leads"}));
   }
+
+  SavedThrough saved() const { return saved_; }
 
   void on_close(Peer peer) override { session_.on_close(peer); }
   bool on_message(Peer peer, const Message& message) override { return session_.on_message(peer, message); }
@@ -91,40 +85,75 @@ class WindDown::Request final : public Machine {
       led_at_ = world_->now();
     }
     const Instant end = std::min(led_at_ + leader_limit, deadline_);
-    if (answer_ || world_->now() >= end || session_.unknown_end() != nullptr) {
+    if (!is_asking_ || world_->now() >= end || session_.unknown_end() != nullptr) {
       world_->stop();
     }
     return std::min(next, end);
   }
 
  private:
+  void ask() {
+    session_.ask_head([this](const Head& head) {
+      if (!stop_run_) {
+        depart(head);
+        return;
+      }
+      // It fails if a roll has overtaken it.
+      session_.command(SetPhase{head.state.run, RunPhase::stopped},
+                       [this, head](const Result<>& stopped) { stopped ? depart(head) : ask(); });
+    });
+  }
+
+  /// Also after a stop, since anybody may start the next run.
+  void depart(const Head& before) {
+    session_.command(Depart{modules_}, [this, before](const Result<>& departed) {
+      if (!departed) {
+        ask();
+        return;
+      }
+      saved_ = all_accepted_by(before);
+      session_.ask_head([this](const Head& after) {
+        saved_ = has_unsaved(after.state) ? saved_ : all_accepted_by(after);
+        is_asking_ = false;
+      });
+    });
+  }
+
   std::unique_ptr<SocketWorld> world_;
   Session session_;
+  std::vector<ModuleId> modules_;
+  bool stop_run_;
+  bool is_asking_ = false;
+  SavedThrough saved_;
   Instant deadline_;
   Instant led_at_;
-  std::optional<Result<>> answer_;
 };
 
 WindDown::WindDown(const Host& host, bool stop_run) : host_(host), stop_run_(stop_run) {}
 WindDown::~WindDown() = default;
 
-Result<bool> WindDown::await(Duration limit) {
-  const Instant deadline = std::chrono::steady_clock::now() + limit;
-  Result<> done =
-      SocketWorld::create(host_.config(), std::nullopt).and_then([&](std::unique_ptr<SocketWorld> world) {
-        request_ = std::make_unique<Request>(std::move(world), host_, stop_run_);
-        return request_->await(deadline);
-      });
-  for (; !done && request_ && has_triggers_at_risk(host_); done = request_->await(deadline)) {
+SavedThrough WindDown::saved() const {
+  return request_ ? request_->saved() : SavedThrough{};
+}
+
+Result<bool> WindDown::await(Instant deadline) {
+  if (!request_) {
+    Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(host_.config(), std::nullopt);
+    if (!world) {
+      silence_ = world.error();
+      return false;
+    }
+    request_ = std::make_unique<Request>(std::move(*world), host_, stop_run_);
+  }
+  Result<> done = request_->await(deadline);
+  for (; !done && leader_has_unsaved(host_.config()); done = request_->await(deadline)) {
     if (std::chrono::steady_clock::now() >= deadline) {
-      return failure("after {} s some accepted triggers are not saved: {}", seconds(limit),
-                     done.error().message);
+      return failure("some accepted triggers are not saved: {}", done.error().message);
     }
   }
+  silence_ = done ? std::nullopt : std::optional(done.error());
   if (done && !host_.is_whole_cluster()) {
     std::this_thread::sleep_for(release_time);
-  } else if (!done && stop_run_) {
-    spdlog::warn("if a run is open it stays open, since no leader has confirmed its end");
   }
   return done.has_value();
 }

@@ -3,21 +3,27 @@
 #include <memory>
 
 #include "launch/host.h"
+#include "launch/stored_claims.h"
 
 namespace pluck {
 
-/// Gets the accepted triggers saved before a host's nodes end, and its rings with them. It stops the run, or
-/// leaves it open and has the host's modules closed for as long as this object lives.
+/// Has the leader get the accepted triggers saved before a host's nodes end, and its rings with them. It
+/// stops the run if it is to, and has the host's modules closed for as long as this object and that leader
+/// last.
 class WindDown {
  public:
   /// `host` must outlive it.
   WindDown(const Host& host, bool stop_run);
   ~WindDown();
 
-  /// Fails if `limit` runs out while triggers would be left unsaved. A cluster that is too broken to answer,
-  /// as when its other hosts are down already, is waited for only if this host has samples of such triggers.
-  /// False if it has not answered.
-  Result<bool> await(Duration limit);
+  /// Fails if the leader still has unsaved triggers at the deadline. A cluster that is too broken to answer,
+  /// as when its other hosts are down already, is given a few seconds, and then the result is false. It may
+  /// be called again, and then asks again.
+  Result<bool> await(Instant deadline);
+
+  /// Why the last await() got no answer, if it got none.
+  const std::optional<Error>& silence() const { return silence_; }
+  SavedThrough saved() const;
 
  private:
   class Request;
@@ -25,6 +31,7 @@ class WindDown {
   const Host& host_;
   bool stop_run_;
   std::unique_ptr<Request> request_;
+  std::optional<Error> silence_;
 };
 
 }  // namespace pluck

@@ -12,6 +12,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "core/private_folder.h"
+
 namespace pluck {
 namespace {
 
@@ -72,10 +74,14 @@ fs::path credentials_dir(const Config& config) {
 Result<> ensure_credentials(const Config& config) {
   const fs::path folder = credentials_dir(config);
   std::error_code ignored;
+  fs::create_directories(config.dir, ignored);
+  PLUCK_TRY(check_not_squatted(folder).map_error([](Error error) {
+    error.message += ", so the cluster's credentials are not safe there";
+    return error;
+  }));
   if (fs::exists(folder / "secret", ignored)) {
     return {};
   }
-  fs::create_directories(config.dir, ignored);
   std::string draft = config.dir / ".credentials-XXXXXX";
   if (::mkdtemp(draft.data()) == nullptr) {
     return failure("cannot create {}: {}", folder.native(), std::strerror(errno));

@@ -210,18 +210,24 @@ Result<> RunControl::start(RunNumber run, DetectorTime at) {
   return {};
 }
 
-Result<> RunControl::carry_out(SetPhase set, bool /*repeated*/) {
+Result<> RunControl::carry_out(SetPhase set, bool repeated) {
   const LogState& state = log_.state();
   if (set.run > state.run) {
     return failure("there is no run {}", set.run);
   }
-  if (!pluck::is_open(set.phase)) {
-    if (set.run == state.run) {
-      stop();
-    }
+  if (repeated && set.run < state.run && !pluck::is_open(set.phase)) {
     return {};
   }
-  if (set.run != state.run || !is_open()) {
+  // Success would be taken to mean that no run is going.
+  if (const Range<RunNumber> later{set.run + 1, state.run + 1};
+      !later.empty() && (is_open() || state.draining.overlaps(later))) {
+    return failure("run {} has ended meanwhile, and run {} is {}", set.run, state.run, name_of(state.phase));
+  }
+  if (!pluck::is_open(set.phase)) {
+    stop();
+    return {};
+  }
+  if (!is_open()) {
     return failure("no run is open");
   }
   if (set.phase != state.phase) {

@@ -1,0 +1,136 @@
+#include "launch/stored_claims.h"
+
+#include <absl/strings/numbers.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "core/files.h"
+#include "format/readout_messages.h"
+#include "ring/layout.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path rings_dir(const Config& config) {
+  return shared_memory_dir(config) / "rings";
+}
+
+fs::path folder_of(const Config& config, uint32_t readout) {
+  return rings_dir(config) / std::to_string(readout);
+}
+
+/// A folder that is not there is empty.
+Result<std::vector<fs::path>> entries_of(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    entries.push_back(entry->path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return failure("cannot list {}: {}", folder.native(), error.message());
+  }
+  return entries;
+}
+
+/// A signpost (see ring_files.h) leads to a descriptor in /proc, and that to the name which the file had.
+bool leads_to_holds(fs::path path, const fs::path& folder) {
+  std::error_code ignored;
+  for (int hop = 0; hop < 2 && fs::is_symlink(path, ignored); ++hop) {
+    path = fs::read_symlink(path, ignored);
+  }
+  return path.extension().native().starts_with(".holds") &&
+         path.parent_path() == fs::weakly_canonical(folder, ignored);
+}
+
+Result<std::vector<fs::path>> hold_files(const fs::path& folder, std::span<const pid_t> users) {
+  Result<std::vector<fs::path>> files = entries_of(folder);
+  PLUCK_TRY(files);
+  std::error_code ignored;
+  for (fs::path& file : *files) {
+    file = fs::weakly_canonical(folder, ignored) / file.filename();
+  }
+  for (const pid_t user : users) {
+    std::ranges::copy(entries_of(fmt::format("/proc/{}/fd", user)).value_or(std::vector<fs::path>()),
+                      std::back_inserter(*files));
+  }
+  std::erase_if(*files, [&](const fs::path& file) { return !leads_to_holds(file, folder); });
+  return files;
+}
+
+/// What lies beyond the end of a file that has only just been made reads as zeros.
+bool read_at(int file, uint64_t offset, std::span<std::byte> into) {
+  return ::pread(file, into.data(), into.size(), static_cast<off_t>(offset)) >= 0;
+}
+
+/// Nothing if the file was laid out for another configuration, or is damaged.
+std::optional<Keep> read_keep(int file, const HoldLayout& layout) {
+  ClaimCounters counters{};
+  if (!read_at(file, layout.counters.offset, std::as_writable_bytes(std::span(&counters, 1)))) {
+    return std::nullopt;
+  }
+  if (counters.keeps == 0) {
+    return Keep{};
+  }
+  const Region<std::byte>& copy = layout.keeps[counters.keeps & 1];
+  const auto size = static_cast<uint64_t>(counters.keep_size[counters.keeps & 1]);
+  std::vector<std::byte> bytes(std::min(size, copy.count));
+  if (size > copy.count || !read_at(file, copy.offset, bytes)) {
+    return std::nullopt;
+  }
+  const std::optional<Keep> keep = decode<Keep>(bytes, stored_keep_version);
+  return keep && keep->epoch != Epoch{} ? keep : std::nullopt;
+}
+
+bool is_needed(const Keep& keep, SavedThrough saved) {
+  return keep.epoch >= saved.epoch && keep.through > saved.trigger &&
+         std::ranges::any_of(keep.claims, [](const ModuleRanges& claim) { return !claim.ranges.empty(); });
+}
+
+}  // namespace
+
+std::vector<uint32_t> readouts_in_memory(const Config& config) {
+  std::set<uint32_t> readouts;
+  for (const Node& node : config.nodes_of(Role::readout)) {
+    readouts.insert(node.index);
+  }
+  for (const fs::path& folder : entries_of(rings_dir(config)).value_or(std::vector<fs::path>())) {
+    if (uint32_t index = 0; absl::SimpleAtoi(folder.filename().native(), &index)) {
+      readouts.insert(index);
+    }
+  }
+  return {readouts.begin(), readouts.end()};
+}
+
+Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough saved,
+                         std::span<const pid_t> users) {
+  const Result<std::vector<fs::path>> files = hold_files(folder_of(config, readout), users);
+  PLUCK_TRY(files);
+  for (const fs::path& path : *files) {
+    std::optional<Keep> keep;
+    PLUCK_TRY(with_file(path, "read", [&](int file) {
+      if (readout < config.nodes_of(Role::readout).size()) {
+        keep = read_keep(file, HoldLayout(config, RingLayout(config, readout)));
+      }
+      return true;
+    }));
+    if (!keep) {
+      return failure("the claims of readout-{} cannot be read with this configuration", readout);
+    }
+    if (is_needed(*keep, saved)) {
+      return failure("readout-{} keeps samples of accepted triggers that are not known to be saved", readout);
+    }
+  }
+  return {};
+}
+
+void drop_claims(const Config& config, uint32_t readout) {
+  std::error_code ignored;
+  for (const fs::path& file : hold_files(folder_of(config, readout), {}).value_or(std::vector<fs::path>())) {
+    fs::remove(file, ignored);
+  }
+}
+
+}  // namespace pluck
