@@ -26,7 +26,12 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
   const Instant now = context_.world.now();
   const Peer peer = peer_of(nodes_[readout]);
   route.unanswered_since = std::min(route.unanswered_since, now);
-  if (!route.direct && context_.world.is_open(peer)) {
+  // The node ignores a Keep that one from a builder has overtaken, and that builder may never pass on the
+  // answer.
+  const bool may_be_ignored = route.direct && route.direct->serial < route.asked &&
+                              now - route.direct->asked_at >= 2 * patience &&
+                              context_.world.queued_bytes(peer) == 0;
+  if ((!route.direct || may_be_ignored) && context_.world.is_open(peer)) {
     const Keep keep = claims_.next_keep(readout);
     context_.world.send(peer, keep);
     route.direct = {keep.serial, now};

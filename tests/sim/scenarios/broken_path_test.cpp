@@ -111,5 +111,19 @@ TEST_P(Scenario, StripedModulesAreTrustedAgainAfterOneOfTheirNodesWasFrozen) {
   }
 }
 
+/// It gets the Keeps that went through the builders before the leader's own, and their answers get stuck.
+TEST_P(Scenario, AReadoutNodeIsHeardAgainThoughTheBuildersStallAsItComesBack) {
+  Trial& trial = begin();
+  const NodeId readout = trial.node(Role::readout, 0).id;
+  trial.faults.pause(readout, 800ms);
+  trial.run_for(700ms);
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    trial.faults.pause(builder.id, 4s);
+  }
+  const Attempt& attempt = trial.submit(decision(module(0)));
+  EXPECT_TRUE(accepted(attempt).trigger.has_value());
+  EXPECT_EQ(answered(attempt).complete, true);
+}
+
 }  // namespace
 }  // namespace pluck::sim
