@@ -3,7 +3,7 @@
 namespace pluck {
 
 bool KnownHistory::admits(const FolderIdentity& folder) const {
-  return !folder.fault && (!followed_ || !folder.reached || followed_->lineage.admits(*folder.reached));
+  return !folder.fault && (!followed_ || !folder.reached || followed_->lineage.includes(*folder.reached));
 }
 
 void KnownHistory::follow(const StorageOrders& orders) {
@@ -12,7 +12,7 @@ void KnownHistory::follow(const StorageOrders& orders) {
     return;
   }
   followed_ = orders;
-  if (orders.as_of >= position_.place || !orders.lineage.admits(position_)) {
+  if (orders.as_of >= position_.place || !orders.lineage.may_include(position_)) {
     take(orders.position(), orders.retired);
   }
 }

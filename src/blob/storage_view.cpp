@@ -266,7 +266,7 @@ void StorageView::expect_answer(StorageId node) {
 
 bool StorageView::would_leave_its_history(const StorageOrders& orders) const {
   const std::optional<StorageOrders>& followed = history_.followed();
-  return followed && followed->lineage != orders.lineage && !orders.lineage.admits(followed->position());
+  return followed && followed->lineage != orders.lineage && !orders.lineage.may_include(followed->position());
 }
 
 void StorageView::follow(const StorageOrders& orders) {

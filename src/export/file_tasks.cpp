@@ -21,10 +21,13 @@ RecordQuery query_of(const FileTask& task) {
   return query;
 }
 
-void describe_file(const FileTask& task, ObjectTree& tree) {
+void describe_file(const FileTask& task, LostData lost, ObjectTree& tree) {
+  const bool knows_start = !task.run.start_is_lost || lost == LostData::told_as_missing;
   tree.attribute("format_version", export_format);
   tree.attribute("run", int64_t{task.run.number.value});
-  tree.attribute("run_started_at", nanoseconds(task.run.started_at));
+  if (knows_start) {
+    tree.attribute("run_started_at", nanoseconds(task.run.started_at));
+  }
   if (task.run.id != RunId{}) {
     tree.attribute("run_id", id_text(task.run.id.value));
   }
@@ -34,7 +37,9 @@ void describe_file(const FileTask& task, ObjectTree& tree) {
   tree.attribute("records", static_cast<int64_t>(task.file.records));
   tree.attribute("missing_value", int64_t{missing_value});
   tree.attribute("selection", selection_json(task.selection));
-  tree.attribute("configuration", configuration_json(task.run.settings));
+  if (knows_start) {
+    tree.attribute("configuration", configuration_json(task.run.settings));
+  }
 }
 
 Losses of_records_alone(Losses losses) {
@@ -62,19 +67,30 @@ Result<Losses> tell_records(const FileTask& task, Client& client, ObjectTree& tr
   return tree.status().map([&] { return of_records_alone(losses); });
 }
 
+/// How many numbers in the file's range may be those of lost records.
+uint64_t count_lost(const ExportFile& file, const Losses& now) {
+  uint64_t count = 0;
+  for (const Range<uint64_t> range : now.records.ranges) {
+    const Range<uint64_t> own = range & Range<uint64_t>{file.first_trigger, file.last_trigger + 1};
+    count += own.empty() ? 0 : own.size();
+  }
+  return count;
+}
+
 /// Tells the tree all that the file holds, and closes it.
-Result<Losses> tell_file(const FileTask& task, ObjectTree& tree, SharedProgress& progress) {
+Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, SharedProgress& progress) {
   const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
   PLUCK_TRY(client);
-  describe_file(task, tree);
-  RecordLayout layout(tree, task.run.settings.detector, progress);
+  describe_file(task, lost, tree);
+  RecordLayout layout(tree, task.run.settings.detector, lost, progress);
   const Result<Losses> losses = tell_records(task, **client, tree, layout);
   PLUCK_TRY(losses);
-  if (layout.records() != task.file.records) {
+  const uint64_t unchecked = lost == LostData::left_open ? count_lost(task.file, *losses) : 0;
+  if (task.file.records < layout.records() || task.file.records > layout.records() + unchecked) {
     return failure("{} is listed with {} records, but the run has {} for it", task.path.native(),
                    task.file.records, layout.records());
   }
-  tree.close(layout.records());
+  tree.close(task.file.records);
   return tree.status().map([&] { return *losses; });
 }
 
@@ -95,7 +111,7 @@ Result<Draft> write_draft(const FileTask& task, const std::string& livetime, Sha
     std::filesystem::remove(draft);
     const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(draft);
     tree->remark("livetime", livetime);
-    return tell_file(task, *tree, progress);
+    return tell_file(task, LostData::told_as_missing, *tree, progress);
   });
   PLUCK_TRY(losses);
   std::future<Result<>> synced = std::async(std::launch::async, sync_path, draft);
@@ -120,8 +136,8 @@ Result<> check_intact(const FileTask& task) {
   return {};
 }
 
-Result<> compare_with_storage(const FileTask& task, SharedProgress& progress) {
-  return again_after_loss([&] { return tell_file(task, *ObjectTree::comparer(task.path), progress); })
+Result<> compare_with_storage(const FileTask& task, SharedProgress& progress, LostData lost) {
+  return again_after_loss([&] { return tell_file(task, lost, *ObjectTree::comparer(task.path), progress); })
       .map([](const Losses&) {});
 }
 

@@ -3,6 +3,7 @@
 
 #include "export/manifest.h"
 #include "export/progress.h"
+#include "export/record_layout.h"
 
 namespace pluck {
 
@@ -29,7 +30,8 @@ Result<Draft> write_draft(const FileTask& task, const std::string& livetime, Sha
 /// Fails unless the file on its disk has the listed size and checksum.
 Result<> check_intact(const FileTask& task);
 /// Fails unless the file has exactly the stored records of its range, with every sample.
-Result<> compare_with_storage(const FileTask& task, SharedProgress& progress);
+Result<> compare_with_storage(const FileTask& task, SharedProgress& progress,
+                              LostData lost = LostData::told_as_missing);
 /// What the cluster has lost of the file's range since the file was written. Empty if anything that the file
 /// lacks is back.
 Result<Losses> losses_since_export(const FileTask& task);

@@ -45,9 +45,15 @@ void RecordLayout::begin_record(const Record& slice) {
   tree_.attribute("begin", nanoseconds(whole.window.begin));
   tree_.attribute("end", nanoseconds(whole.window.end));
   tree_.attribute("modules", std::span<const ModuleId>(accepted.modules));
-  tree_.attribute("complete", int64_t{slice.complete() ? 1 : 0});
+  if (!is_left_open(slice.missing)) {
+    tree_.attribute("complete", int64_t{slice.complete() ? 1 : 0});
+  }
   tree_.attribute("first_sample", whole_samples().begin.value);
   tree_.attribute("sample_period_ns", detector_.sample_period.count());
+}
+
+bool RecordLayout::is_left_open(std::span<const Gap> gaps) const {
+  return lost_ == LostData::left_open && std::ranges::count(gaps, GapReason::lost, &Gap::reason) > 0;
 }
 
 void RecordLayout::add_text(const std::string& name, const std::string& text) {
@@ -60,6 +66,7 @@ void RecordLayout::add_text(const std::string& name, const std::string& text) {
 void RecordLayout::begin_fragment(const Record& slice, LinkId link) {
   const std::string name = fmt::format("link_{}", link);
   const Shape shape{static_cast<uint64_t>(whole_samples().size()), detector_.channels};
+  gaps_are_open_ = is_left_open(slice.missing_on(link));
   if (is_first(slice)) {
     tree_.enter_dataset(name, shape);
     add_missing(slice.missing_on(link));
@@ -75,7 +82,7 @@ void RecordLayout::add_missing(std::span<const Gap> gaps) {
     MissingRow& row = rows.emplace_back(gap.range.begin.value, gap.range.size());
     name_of(gap.reason).copy(row.reason.data(), row.reason.size() - 1);
   }
-  if (!rows.empty()) {
+  if (!rows.empty() && !gaps_are_open_) {
     tree_.attribute("missing", std::span<const MissingRow>(rows));
   }
 }
@@ -106,7 +113,7 @@ void RecordLayout::add_rows(SampleRange range, ByteView samples) {
 }
 
 void RecordLayout::fill_until(SampleIndex end) {
-  while (next_row_ < end) {
+  while (next_row_ < end && !gaps_are_open_) {
     const SampleRange range{next_row_, std::min(end, next_row_ + max_filler_samples)};
     filler_.assign(range.size() * detector_.channels, missing_value);
     add_rows(range, std::as_bytes(std::span(filler_)));

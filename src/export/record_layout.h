@@ -8,11 +8,17 @@
 
 namespace pluck {
 
+/// What a tree is told of the data that the cluster has lost.
+enum class LostData : uint8_t {
+  told_as_missing,
+  left_open  ///< For a comparison with a file that may have been written before the loss.
+};
+
 /// How records lie in an HDF5 file: a group for each, and in it a dataset for each link.
 class RecordLayout final : public SampleSink {
  public:
-  RecordLayout(ObjectTree& tree, const Geometry& detector, SharedProgress& progress)
-      : tree_(tree), detector_(detector), progress_(progress) {}
+  RecordLayout(ObjectTree& tree, const Geometry& detector, LostData lost, SharedProgress& progress)
+      : tree_(tree), detector_(detector), lost_(lost), progress_(progress) {}
 
   /// At least the room that a record takes in a file.
   static uint64_t bytes_of(const Record& record, const Geometry& detector);
@@ -36,6 +42,7 @@ class RecordLayout final : public SampleSink {
 
   bool is_first(const Record& slice) const { return slice.window().begin == wholes_.front().window.begin; }
   SampleRange whole_samples() const { return detector_.samples_in(wholes_.front().window); }
+  bool is_left_open(std::span<const Gap> gaps) const;
   void add_text(const std::string& name, const std::string& text);
   void add_missing(std::span<const Gap> gaps);
   void add_rows(SampleRange range, ByteView samples);
@@ -43,10 +50,12 @@ class RecordLayout final : public SampleSink {
 
   ObjectTree& tree_;
   Geometry detector_;
+  LostData lost_;
   SharedProgress& progress_;
   std::deque<Whole> wholes_;
   uint64_t records_ = 0;
-  SampleIndex next_row_;  ///< The current dataset has all its rows before this sample.
+  SampleIndex next_row_;        ///< The current dataset has all its rows before this sample.
+  bool gaps_are_open_ = false;  ///< Of the current dataset.
   std::vector<uint16_t> filler_;
 };
 

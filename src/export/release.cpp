@@ -93,14 +93,18 @@ Result<> check_accepted(const Losses& losses, const ReleaseOptions& options) {
       losses.in_words());
 }
 
-/// A file that was written before a loss has more than the cluster, and then its checksum has to do.
+/// A file that was written before a loss has more than the cluster. It must still have all that the cluster
+/// has.
 Result<> compare_what_is_left(const FileTask& task, const ReleaseOptions& options, SharedProgress& progress) {
-  Result<> compared = compare_with_storage(task, progress);
-  if (compared) {
-    return {};
+  if (options.accept_losses) {
+    return compare_with_storage(task, progress, LostData::left_open);
   }
-  const Losses later = losses_since_export(task).value_or(Losses{});
-  return later.empty() ? compared : check_accepted(later, options);
+  return compare_with_storage(task, progress).or_else([&](const Error& difference) -> Result<> {
+    SharedProgress unreported;
+    PLUCK_TRY(compare_with_storage(task, unreported, LostData::left_open));
+    PLUCK_TRY(check_accepted(losses_since_export(task).value_or(Losses{}), options));
+    return tl::unexpected(difference);
+  });
 }
 
 Result<Copy> open_copy(Client& client, const RunInfo& run, const fs::path& folder) {

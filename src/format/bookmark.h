@@ -1,6 +1,7 @@
 #pragma once
 
 #include "format/lineage.h"
+#include "format/version.h"
 
 namespace pluck {
 
@@ -11,7 +12,13 @@ struct Bookmark {
   LogPlace committed;     ///< By a leader's word.
   LogPlace acknowledged;  ///< The newest page that the node has synced, leaving out opening pages.
   RunNumber run;          ///< The latest.
-  bool saw_down = false;  ///< `pluck down` has ended the log since that run started.
+  /// `pluck down` has ended the log since that run started, and the run has not gone on after that.
+  bool saw_down = false;
+
+  Since<3> version_3;
+  std::vector<StorageId> retired;
+
+  LogPosition position() const { return lineage.position(committed); }
 
   friend bool operator==(const Bookmark&, const Bookmark&) = default;
 };

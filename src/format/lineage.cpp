@@ -20,23 +20,34 @@ LogPosition Lineage::position(LogPlace place) const {
 }
 
 bool Lineage::includes(const LogPosition& position) const {
-  if (position.cluster == ClusterId{}) {
-    return std::ranges::any_of(adopted, [&](const LogPosition& newest) {
-      return newest.era == position.era && position.place <= newest.place;
-    });
+  const auto reaches_it = [&](const LogPosition& proven) {
+    return proven.cluster == position.cluster && proven.era == position.era && position.place <= proven.place;
+  };
+  if (std::ranges::any_of(adopted, reaches_it)) {
+    return true;
   }
   const auto era = std::ranges::find(eras, position.era, &Era::id);
   return position.cluster == cluster && era != eras.end() &&
          (std::next(era) == eras.end() || position.place <= std::next(era)->after);
 }
 
-bool Lineage::admits(const LogPosition& position) const {
+bool Lineage::may_include(const LogPosition& position) const {
   return includes(position) ||
          (position.cluster == cluster && eras.size() == max_eras && position.place <= eras.front().after);
 }
 
+bool Lineage::left_out(EraId era, LogPlace page) const {
+  const auto own = std::ranges::find(eras, era, &Era::id);
+  if (own == eras.end() || std::next(own) == eras.end()) {
+    return false;
+  }
+  // A page of a higher epoch may be one of the next era's.
+  const LogPlace end = std::next(own)->after;
+  return page.epoch == end.epoch && page > end;
+}
+
 std::optional<std::string> Lineage::objection_to(const LogPosition& position) const {
-  if (admits(position)) {
+  if (includes(position)) {
     return std::nullopt;
   }
   if (position.cluster == ClusterId{}) {
@@ -44,6 +55,12 @@ std::optional<std::string> Lineage::objection_to(const LogPosition& position) co
   }
   if (position.cluster != cluster) {
     return fmt::format("belongs to another cluster, {:016x}", position.cluster);
+  }
+  if (may_include(position)) {
+    return fmt::format(
+        "has missed {} starts of the cluster, and may be from another history (keep it: if it is from this "
+        "one, `pluck down` and `up` admit it)",
+        max_eras);
   }
   return "is from another history of this cluster, such as the one that a restored backup replaced";
 }
@@ -64,7 +81,7 @@ void Lineage::begin(const Era& era) {
   eras.push_back(era);
   if (eras.size() > max_eras) {
     eras.erase(eras.begin());
-    adopted.clear();
+    std::erase_if(adopted, [](const LogPosition& proven) { return proven.cluster == ClusterId{}; });
   }
 }
 

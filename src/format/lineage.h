@@ -51,17 +51,21 @@ inline constexpr size_t max_eras = 16;
 struct Lineage {
   ClusterId cluster;
   std::vector<Era> eras;  ///< The latest, oldest first. None in a log of version 1.
-  /// The newest pages of the version 1 folders that the cluster began with, one for each writer.
+  /// Positions before those eras that the log was found to go through: the newest pages of the version 1
+  /// folders that the cluster began with, one for each writer, and the stamps of folders that were long away.
   std::vector<LogPosition> adopted;
 
   /// In the latest era.
   LogPosition position(LogPlace place) const;
   /// Whether this history certainly went through the position. It is taken to reach all of its latest era.
   bool includes(const LogPosition& position) const;
-  /// Whether a folder that has reached the position may serve this history. So may one of this cluster from
-  /// before the eras that are listed: its pages are older than any that matter.
-  bool admits(const LogPosition& position) const;
-  /// Why it does not admit a folder, as the end of a sentence about that folder.
+  /// The same, or the position is of this cluster and older than the eras that are listed.
+  bool may_include(const LogPosition& position) const;
+  /// Whether this history certainly left `era` before that page. A disk has such a page if it is from another
+  /// history, or was not heard when the next era began.
+  bool left_out(EraId era, LogPlace page) const;
+  /// Why a folder that has reached the position may not serve this history, as the end of a sentence about
+  /// it.
   std::optional<std::string> objection_to(const LogPosition& position) const;
   /// 0 if the run is older than the eras that are listed.
   RunId id_of(RunNumber run) const;

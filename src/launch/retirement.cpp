@@ -3,13 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <ranges>
 #include <thread>
 
 #include "client/client.h"
 #include "client/spare_storage.h"
 #include "format/etcd_messages.h"
+#include "format/storage_messages.h"
 #include "launch/errand.h"
-#include "launch/host.h"
+#include "storage/bookmark_file.h"
 
 namespace pluck {
 namespace {
@@ -18,6 +20,7 @@ namespace {
 constexpr Duration etcd_patience = 5s;
 /// For trigger nodes to acknowledge a word that they need not all hear.
 constexpr Duration word_patience = 1s;
+constexpr Duration survey_patience = 5s;
 constexpr Duration repeat_interval = 500ms;
 
 Result<> go_on_without(const Config& config, StorageId storage) {
@@ -56,6 +59,45 @@ Result<> check_can_spare(const Config& config, const Node& node, const ClusterSt
       });
 }
 
+using Surveys = std::map<uint32_t, Surveyed>;
+
+/// Of the other storage nodes that are at work. Fails unless all of them answer.
+Result<Surveys> survey_others(const Config& config, const Node& node, const ClusterStatus& status) {
+  const auto is_whole = [&](const Surveys& surveys) {
+    return std::ranges::all_of(config.nodes_of(Role::storage), [&](const Node& other) {
+      const std::optional<Report>& report = status.reports.at(other.id.value);
+      return other.id == node.id || !report || !report->ready || surveys.contains(other.index);
+    });
+  };
+  Result<Surveys> surveys =
+      Errand<AskSurvey, Surveyed>::run(config, Role::storage, {}, survey_patience, is_whole);
+  PLUCK_TRY(surveys);
+  if (!is_whole(*surveys)) {
+    return failure("the other storage nodes do not yet say what they hold; repeat the command");
+  }
+  surveys->erase(node.index);
+  return surveys;
+}
+
+/// A start without the node would begin at run 1 unless another node has heard of the log.
+Result<> check_log_is_known_without(const Config& config, const Node& node, const ClusterStatus& status) {
+  const std::optional<Bookmark> own = read_bookmark(bookmark_path(config, node));
+  if (!own || own->run == RunNumber{0} || status.reports.at(node.id.value)) {
+    return {};
+  }
+  const Result<Surveys> surveys = survey_others(config, node, status);
+  PLUCK_TRY(surveys);
+  const auto knows_a_log = [](const Surveyed& survey) { return survey.bookmark || survey.folder.reached; };
+  if (std::ranges::any_of(*surveys | std::views::values, knows_a_log)) {
+    return {};
+  }
+  return failure(
+      "only {0} has heard of the log, which had reached run {1}, so the cluster would begin again at run 1. "
+      "`pluck reinstate {0}` and `pluck up` start it, on an empty folder if need be. To begin anew instead, "
+      "delete {2}",
+      node.name, own->run, bookmark_path(config, node).native());
+}
+
 Result<> retire_storage(const Config& config, const Node& node, Client& client, const ClusterStatus& status) {
   const auto stays = [&](const Node& other) { return other.id != node.id && !status.is_retired(other.id); };
   if (std::ranges::count_if(config.nodes_of(Role::storage), stays) < 2) {
@@ -63,6 +105,7 @@ Result<> retire_storage(const Config& config, const Node& node, Client& client, 
   }
   PLUCK_TRY(check_can_spare(config, node, status));
   if (!status.leader) {
+    PLUCK_TRY(check_log_is_known_without(config, node, status));
     PLUCK_TRY(go_on_without(config, StorageId{node.index}));
   }
   return client.command(SetRetired{StorageId{node.index}, true});
@@ -107,6 +150,23 @@ bool begins_anew_without(const Config& config, const Node& node, const ClusterSt
   });
 }
 
+/// A note outlasts a `reinstate` on another machine, so the latest bookmark must bear it out. Where an
+/// operator has deleted all bookmarks, only the note on the node's own host counts, since that has kept it
+/// from running.
+bool was_retired_at_the_end(const Host& host, const Node& node, const ClusterStatus& status) {
+  const Result<Surveys> surveys = survey_others(host.config(), node, status);
+  if (!surveys) {
+    return false;
+  }
+  std::optional<Bookmark> latest;
+  for (const Surveyed& survey : *surveys | std::views::values) {
+    if (survey.bookmark && (!latest || survey.bookmark->committed > latest->committed)) {
+      latest = survey.bookmark;
+    }
+  }
+  return latest ? std::ranges::count(latest->retired, StorageId{node.index}) > 0 : node.host == host.name();
+}
+
 }  // namespace
 
 Result<> retire_node(const Config& config, const Node& node) {
@@ -135,7 +195,8 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   });
 }
 
-void repeat_retirements(const Config& config, const std::stop_token& stop) {
+void repeat_retirements(const Host& host, const std::stop_token& stop) {
+  const Config& config = host.config();
   const auto is_marked = [&](const Node& node) { return is_marked_retired(config, node); };
   if (std::ranges::none_of(config.nodes, is_marked)) {
     return;
@@ -149,7 +210,8 @@ void repeat_retirements(const Config& config, const std::stop_token& stop) {
     std::vector<std::jthread> errands;  // The first leader may be waiting for several nodes.
     for (const Node& node : config.nodes) {
       if (is_marked(node) && !status->is_retired(node.id) &&
-          (node.role == Role::etcd || begins_anew_without(config, node, *status))) {
+          (node.role == Role::etcd ||
+           (begins_anew_without(config, node, *status) && was_retired_at_the_end(host, node, *status)))) {
         errands.emplace_back([&] {
           if (retire_node(config, node)) {
             spdlog::info("{} stays retired in the new cluster", node.name);

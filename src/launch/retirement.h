@@ -6,6 +6,7 @@
 
 #include "core/config.h"
 #include "core/result.h"
+#include "launch/host.h"
 
 namespace pluck {
 
@@ -17,7 +18,8 @@ Result<> retire_node(const Config& config, const Node& node);
 Result<> reinstate_node(const Config& config, const Node& node);
 
 /// A cluster that begins on empty folders has forgotten who is retired, and would wait for nodes that this
-/// machine does not start. This tells it again. It returns once a trigger node leads.
-void repeat_retirements(const Config& config, const std::stop_token& stop);
+/// machine does not start. This tells it again, of those that were still retired when the log ended. It
+/// returns once a trigger node leads.
+void repeat_retirements(const Host& host, const std::stop_token& stop);
 
 }  // namespace pluck

@@ -155,7 +155,7 @@ class Supervisor {
 /// True if the host's copy of the configuration has been replaced, and false if it was told to end.
 bool supervise_until_change(const Host& host, const Launcher& launcher, const sigset_t& signals) {
   Supervisor supervisor(host, launcher);
-  const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host.config(), stop); });
+  const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host, stop); });
   const std::jthread confirmation = confirm_copy(host, launcher.config_file, [] { kill(getpid(), SIGUSR2); });
   int signal = 0;
   while (signal != SIGTERM && signal != SIGUSR2) {

@@ -7,7 +7,12 @@
 
 namespace pluck {
 
-/// The file <cluster dir>/NODE.bookmark, which is written on a thread of its own.
+/// <cluster dir>/NODE.bookmark
+std::filesystem::path bookmark_path(const Config& config, const Node& node);
+/// Nothing if there is none, or it is damaged.
+std::optional<Bookmark> read_bookmark(const std::filesystem::path& path);
+
+/// The node's bookmark file, which is written on a thread of its own.
 std::unique_ptr<BookmarkStore> open_bookmark_file(SocketWorld& world, const Config& config, const Node& node);
 
 }  // namespace pluck

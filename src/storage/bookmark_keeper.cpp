@@ -7,14 +7,24 @@ namespace {
 
 /// For the news of pages, which can come every few milliseconds. Orders are rare, and are written at once.
 constexpr Duration write_interval = 250ms;
+/// Pages follow the end until the nodes have stopped. A run that is open for longer has only lost one host.
+constexpr Duration longest_shutdown = 10s;
 
 }  // namespace
 
 void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
-  // A page or two may follow the end before the nodes have stopped.
+  if (orders.is_ending) {
+    ended_at_ = world_.now();
+  }
+  const bool run_goes_on = orders.run_is_open && world_.now() > ended_at_ + longest_shutdown;
   const bool saw_down = has_obeyed_ && current_->saw_down && current_->run == orders.latest_run &&
-                        current_->lineage == orders.lineage;
-  current_ = {orders.lineage, orders.as_of, acknowledged_, orders.latest_run, saw_down || orders.is_ending};
+                        current_->lineage == orders.lineage && !run_goes_on;
+  current_ = {.lineage = orders.lineage,
+              .committed = orders.as_of,
+              .acknowledged = acknowledged_,
+              .run = orders.latest_run,
+              .saw_down = saw_down || orders.is_ending,
+              .retired = orders.retired};
   has_obeyed_ = true;
   is_stale_ = true;
   next_write_ = {};

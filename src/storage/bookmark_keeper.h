@@ -31,6 +31,7 @@ class BookmarkKeeper {
   std::optional<Bookmark> current_;
   std::optional<Bookmark> stored_;
   LogPlace acknowledged_;
+  Instant ended_at_{};  ///< When orders last said that the log is ending.
   bool has_obeyed_ = false;
   bool is_stale_ = false;  ///< Whether `current_` awaits a write.
   bool writing_ = false;

@@ -130,14 +130,17 @@ Result<> MountGuard::refresh() {
   // Taken first, so that a filesystem which goes away meanwhile is never the one that is approved.
   const dev_t device = device_of(folder_);
   const std::optional<fs::path> noted = noted_mount(config_, node_);
-  const Result<fs::path> point = mount_within(unnoted_ ? unnoted_ : noted, config_, node_);
+  // A note that has gone or changed together with its own disk is no operator's word.
+  const dev_t note_device = device_of(config_.dir);
+  const bool trusts_note = !approved_ || (is_noted_ && note_device == note_device_);
+  const Result<fs::path> point = mount_within(trusts_note ? noted : approved_, config_, node_);
   device_ = point ? device : 0;
   PLUCK_TRY(point);
   // A node must start on a full disk, so that a run can be released.
-  const bool is_noted =
-      noted == *point ||
-      replace_file(note_file(config_, node_), fmt::format("{}\n{}\n", node_.dir.native(), point->native()));
-  unnoted_ = is_noted ? std::nullopt : std::optional(*point);
+  is_noted_ = noted == *point || replace_file(note_file(config_, node_),
+                                              fmt::format("{}\n{}\n", node_.dir.native(), point->native()));
+  approved_ = *point;
+  note_device_ = note_device;
   return {};
 }
 

@@ -48,8 +48,9 @@ class MountGuard {
   const std::filesystem::path folder_;
   std::atomic<dev_t> device_ = 0;
   std::mutex mutex_;
-  std::optional<std::filesystem::path>
-      unnoted_;  ///< The mount point, for as long as its note cannot be written.
+  std::optional<std::filesystem::path> approved_;  ///< The last mount point that passed.
+  bool is_noted_ = false;                          ///< Whether its note could be written.
+  dev_t note_device_ = 0;                          ///< The filesystem that held the note then.
 };
 
 }  // namespace pluck

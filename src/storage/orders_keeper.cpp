@@ -129,9 +129,14 @@ void OrdersKeeper::review() {
 
 std::optional<std::string> OrdersKeeper::find_fault(const std::vector<FolderStamp>& stamps) const {
   const auto is_foreign = [this](const FolderStamp& stamp) {
-    return !orders_.lineage.admits(stamp.orders.position());
+    return !orders_.lineage.may_include(stamp.orders.position());
   };
-  if (std::ranges::any_of(stamps, is_foreign) || (stamps.empty() && has_new_segments_)) {
+  // Stamps that were never cleared away may be older than the listed eras, but not all of them.
+  const auto is_own = [this](const FolderStamp& stamp) {
+    return orders_.lineage.includes(stamp.orders.position());
+  };
+  if (std::ranges::any_of(stamps, is_foreign) ||
+      (stamps.empty() ? has_new_segments_ : std::ranges::none_of(stamps, is_own))) {
     return "has been given files from elsewhere";
   }
   // Of two nodes that have stamped one folder at once, the lower keeps it.

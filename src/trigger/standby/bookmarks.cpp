@@ -4,14 +4,60 @@
 #include <ranges>
 
 namespace pluck {
+namespace {
+
+LogPosition position_of(const PageHeader& page) {
+  return page.state.lineage.position({page.epoch, page.number});
+}
+
+/// Whether neither history leads to the other.
+bool is_foreign(const Bookmark& bookmark, const PageHeader& newest) {
+  const Lineage& logged = newest.state.lineage;
+  const bool is_within = logged.may_include(bookmark.position()) &&
+                         !logged.left_out(bookmark.position().era, bookmark.acknowledged);
+  return !is_within && !bookmark.lineage.may_include(position_of(newest));
+}
+
+/// Whether a foreign bookmark is of a history that the cluster has left while its node was away or refused.
+/// Otherwise it is the folders that have been exchanged.
+bool is_outdated(const PageSurvey& own, const PageHeader& newest, const Surveys& surveys) {
+  const Bookmark& bookmark = own.bookmark.value();
+  // A node stamps its folder and moves its bookmark together.
+  const std::optional<LogPosition>& stamp = own.folder.reached;
+  if (stamp && stamp->cluster == bookmark.lineage.cluster && !bookmark.lineage.may_include(*stamp)) {
+    return false;
+  }
+  if (newest.state.lineage.may_include(bookmark.position())) {
+    return true;  // Only pages that were never committed lie outside, as a deposed leader's do.
+  }
+  return std::ranges::any_of(surveys | std::views::values, [&](const std::optional<PageSurvey>& other) {
+    return other && other->bookmark && !is_foreign(*other->bookmark, newest) &&
+           !bookmark.lineage.may_include(other->bookmark->position());
+  });
+}
+
+}  // namespace
 
 void drop_foreign_bookmarks(const PageHeader* newest, Surveys& surveys) {
   for (std::optional<PageSurvey>& survey : surveys | std::views::values) {
-    if (newest != nullptr && survey && survey->bookmark &&
-        !survey->bookmark->lineage.admits(newest->state.lineage.position({newest->epoch, newest->number}))) {
+    if (newest != nullptr && survey && survey->bookmark && is_foreign(*survey->bookmark, *newest) &&
+        is_outdated(*survey, *newest, surveys)) {
       survey->bookmark.reset();
     }
   }
+}
+
+std::optional<std::string> doubt_about_history(const PageHeader* newest, const Surveys& surveys) {
+  for (const auto& [node, survey] : surveys) {
+    if (newest != nullptr && survey && survey->bookmark && is_foreign(*survey->bookmark, *newest)) {
+      return fmt::format(
+          "the folders are not those that the cluster last ran on, as the bookmark of storage-{} is of "
+          "another "
+          "history, which had reached run {}",
+          node, survey->bookmark->run);
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Bookmark> furthest_bookmark(const Surveys& surveys) {
@@ -26,10 +72,11 @@ std::optional<Bookmark> furthest_bookmark(const Surveys& surveys) {
 
 bool is_replaced_on_purpose(const PageHeader* newest, const Surveys& surveys) {
   const std::optional<Bookmark> furthest = furthest_bookmark(surveys);
-  // Hosts go down one after another, and the last ones may hear of no end.
+  // One host's `down` ends the log too, so the word counts only where the log was last heard of, and only if
+  // that host has not run since.
   const auto saw_last_down = [&](const std::optional<PageSurvey>& survey) {
-    return survey && survey->bookmark && survey->bookmark->saw_down &&
-           survey->bookmark->run == furthest->run && survey->bookmark->lineage == furthest->lineage;
+    return survey && survey->bookmark && survey->bookmark->saw_down && survey->follows_down &&
+           survey->bookmark->position() == furthest->position();
   };
   const auto is_restored = [&](const auto& entry) {
     const auto& [node, survey] = entry;

@@ -12,8 +12,12 @@ namespace pluck {
 
 // In all of these, `newest` is null if no node shows a page.
 
-/// Drops the bookmarks of other clusters, and of histories that a restore or a salvage has left.
+/// Drops the bookmarks of histories that other bookmarks show to have been left, by a fresh start, a restore
+/// or a salvage.
 void drop_foreign_bookmarks(const PageHeader* newest, Surveys& surveys);
+
+/// Something if a bookmark is of another history than the newest page.
+std::optional<std::string> doubt_about_history(const PageHeader* newest, const Surveys& surveys);
 
 std::optional<Bookmark> furthest_bookmark(const Surveys& surveys);
 

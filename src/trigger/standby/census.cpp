@@ -15,8 +15,17 @@ constexpr uint64_t most_uncommitted_pages = 512;
 
 using Voters = std::map<StorageId, PageSurvey>;
 
+/// A stamp lags behind the pages, so it may be from before the two histories parted. Such pages may also be a
+/// deposed leader's, so they cost a folder only its vote, and not even that if it has the next opening page.
+bool went_on_without(const PageSurvey& survey, const Lineage& lineage) {
+  return survey.folder.reached && survey.newest && survey.highest_epoch == survey.newest->label.epoch &&
+         lineage.left_out(survey.folder.reached->era,
+                          {survey.newest->label.epoch, survey.newest->label.page});
+}
+
 bool supports(const PageSurvey& survey, const Lineage& lineage) {
-  return !survey.folder.fault && survey.folder.reached && lineage.admits(*survey.folder.reached);
+  return !survey.folder.fault && survey.folder.reached && lineage.may_include(*survey.folder.reached) &&
+         !went_on_without(survey, lineage);
 }
 
 bool can_be_proposed(const PageSurvey& survey) {
@@ -49,10 +58,11 @@ void classify(StorageId node, const FolderIdentity& folder, Census& census) {
   } else if (census.lineage.eras.empty() && folder.reached->cluster == ClusterId{} &&
              folder.reached->era != EraId{}) {
     census.unproven[node] = *folder.reached;
-  } else if (const std::optional<std::string> objection = census.lineage.objection_to(*folder.reached)) {
-    census.strangers[node] = *objection;
+  } else if (!census.lineage.may_include(*folder.reached)) {
+    census.strangers[node] = census.lineage.objection_to(*folder.reached).value();
   } else if (folder.reached->cluster != ClusterId{}) {
     census.reached = std::max(census.reached, folder.reached->place);
+    census.stamps[node] = *folder.reached;
   }
 }
 
@@ -65,6 +75,9 @@ bool is_past_salvage(const FolderIdentity& folder, const Census& census) {
 
 std::optional<std::string> find_refusal(const Census& census, const Voters& voters) {
   const size_t votes = votes_for(census.lineage, voters) + census.unproven.size();
+  const auto is_level = [&](const PageSurvey& rival) {
+    return can_be_proposed(rival) && votes_for(rival.lineage, voters) >= votes;
+  };
   std::vector<std::string> causes;
   bool is_tied = false;
   for (const auto& [node, cause] : census.strangers) {
@@ -78,8 +91,14 @@ std::optional<std::string> find_refusal(const Census& census, const Voters& vote
             node);
       }
       causes.push_back(fmt::format("the folder of storage-{} {}", node, cause));
-      is_tied =
-          is_tied || (can_be_proposed(voter->second) && votes_for(voter->second.lineage, voters) >= votes);
+      is_tied = is_tied || is_level(voter->second);
+    }
+  }
+  for (const auto& [node, survey] : voters) {
+    if (!census.strangers.contains(node) && went_on_without(survey, census.lineage) && is_level(survey)) {
+      causes.push_back(
+          fmt::format("the folder of storage-{} has log pages that their history has left out", node));
+      is_tied = true;
     }
   }
   const bool has_rival = votes <= 1 || is_tied;
@@ -133,6 +152,7 @@ Adoption::Adoption(BlobStore& blobs, const Census& census, const std::optional<P
       lineage_.eras.empty() || logged.includes(lineage_.position(lineage_.eras.back().after))) {
     lineage_ = logged;
   }
+  sort_out_old_stamps(census);
   head_holder_ = fmt::format("storage-{}", head->ref.first_copy);
   prove(*head);
   RangeSet<PageNumber> wanted;
@@ -140,14 +160,46 @@ Adoption::Adoption(BlobStore& blobs, const Census& census, const std::optional<P
     const PageNumber page = newest.place.page;
     wanted.add({page - std::min(page.value, most_uncommitted_pages), page + 1});
   }
+  for (const LogPosition& stamp : old_stamps_) {
+    // A folder without a stamp names the page before its era's first.
+    wanted.add({stamp.place.page, stamp.place.page + 2});
+  }
   if (!wanted.empty()) {
     scan_ = std::make_unique<LogScan>(
         blobs, head->ref, [wanted](const PageContents& each) { return wanted.overlaps(each.pages); });
   }
 }
 
-/// Each leader's process draws a random writer for the names of its pages.
+/// Finds the stamps whose era will not be listed once the next has begun. No others stay adopted.
+void Adoption::sort_out_old_stamps(const Census& census) {
+  const Lineage known = lineage_;
+  std::erase_if(lineage_.adopted, [](const LogPosition& proven) { return proven.cluster != ClusterId{}; });
+  Lineage next = lineage_;
+  next.begin({.after = census.reached});
+  for (const LogPosition& stamp : census.stamps | std::views::values) {
+    if (!next.includes(stamp)) {
+      (known.includes(stamp) ? lineage_.adopted : old_stamps_).push_back(stamp);
+    }
+  }
+}
+
 void Adoption::prove(const Page& page) {
+  prove_old_stamps(page.header);
+  prove_version_1(page);
+}
+
+void Adoption::prove_old_stamps(const PageHeader& page) {
+  std::erase_if(old_stamps_, [&](const LogPosition& stamp) {
+    if (!page.state.lineage.includes(stamp) || stamp.place > LogPlace{page.epoch, page.number}) {
+      return false;
+    }
+    lineage_.adopted.push_back(stamp);
+    return true;
+  });
+}
+
+/// Each leader's process draws a random writer for the names of its pages.
+void Adoption::prove_version_1(const Page& page) {
   std::erase_if(unproven_, [&](const auto& folder) {
     const LogPosition& newest = folder.second;
     if (lineage_.includes(newest)) {
@@ -163,14 +215,15 @@ void Adoption::prove(const Page& page) {
 }
 
 std::optional<Result<Lineage>> Adoption::poll() {
-  for (std::optional<Page> page; scan_ && !unproven_.empty() && (page = scan_->next());) {
+  const auto has_questions = [this] { return scan_ && (!unproven_.empty() || !old_stamps_.empty()); };
+  for (std::optional<Page> page; has_questions() && (page = scan_->next());) {
     prove(*page);
+  }
+  if (has_questions() && !scan_->finished()) {
+    return std::nullopt;
   }
   if (unproven_.empty()) {
     return lineage_;
-  }
-  if (scan_ && !scan_->finished()) {
-    return std::nullopt;
   }
   return failure(
       "the storage folders do not belong together: the log on storage-{} is not part of that on {}",

@@ -21,6 +21,7 @@ struct Census {
   /// The latest that a folder of the cluster has. It has no eras if all are blank or of version 1.
   Lineage lineage;
   LogPlace reached;  ///< The furthest that the stamp of such a folder says was committed.
+  std::map<StorageId, LogPosition> stamps;  ///< Of all such folders.
   /// Folders of version 1 that an Adoption has yet to prove.
   std::map<StorageId, LogPosition> unproven;
   std::optional<std::string> refusal;
@@ -31,7 +32,9 @@ Census take_census(const std::map<StorageId, std::optional<PageSurvey>>& surveys
                    const std::set<StorageId>& gone);
 
 /// Finds the lineage that a new etcd cluster continues. Folders of version 1 have no identity, and are
-/// adopted only if the newest page of each was written by a leader of the head's own chain.
+/// adopted only if the newest page of each was written by a leader of the head's own chain. A stamp
+/// that is older than the listed eras is looked up in the log too. If it is not there, its node refuses the
+/// folder.
 class Adoption {
  public:
   /// `head` is the newest page on the folders that are not strangers.
@@ -41,10 +44,14 @@ class Adoption {
   std::optional<Result<Lineage>> poll();
 
  private:
+  void sort_out_old_stamps(const Census& census);
   void prove(const Page& page);
+  void prove_old_stamps(const PageHeader& page);
+  void prove_version_1(const Page& page);
 
   Lineage lineage_;
   std::map<StorageId, LogPosition> unproven_;
+  std::vector<LogPosition> old_stamps_;
   std::string head_holder_;
   std::unique_ptr<LogScan> scan_;
 };

@@ -106,8 +106,13 @@ void HeadSearch::count_folders(const std::set<StorageId>& gone) {
   census_ = take_census(heard_, gone);
   surveys_ = heard_;
   for (const StorageId stranger : census_.strangers | std::views::keys) {
-    surveys_[stranger] = PageSurvey{.bookmark = heard_.at(stranger)->bookmark};
+    count_as_empty(stranger);
   }
+}
+
+void HeadSearch::count_as_empty(StorageId stranger) {
+  surveys_[stranger] = PageSurvey{.bookmark = heard_.at(stranger)->bookmark};
+  surveys_[stranger]->follows_down = heard_.at(stranger)->follows_down;
 }
 
 void HeadSearch::adopt() {
@@ -115,6 +120,11 @@ void HeadSearch::adopt() {
       census_.refusal ? failure("{}", *census_.refusal) : adoption_->poll();
   if (lineage && *lineage) {
     lineage_ = **lineage;
+    for (const auto& [node, stamp] : census_.stamps) {
+      if (!lineage_.includes(stamp)) {
+        count_as_empty(node);
+      }
+    }
     conclude();
   } else if (lineage) {
     concluded_at_ = world_.now();
@@ -169,8 +179,9 @@ void HeadSearch::conclude() {
       {.lineage = lineage_, .retired = page_ ? page_->header.firmly_retired : std::vector<StorageId>{}});
   const PageHeader* const header = page_ ? &page_->header : nullptr;
   review_bookmarks(header);
-  const std::optional<std::string> cause =
-      lost_head_ ? "no storage node has the newest page" : doubt_about_end(header, surveys_);
+  std::optional<std::string> cause =
+      lost_head_ ? "no storage node has the newest page" : doubt_about_history(header, surveys_);
+  cause = cause ? cause : doubt_about_end(header, surveys_);
   if (cause) {
     const RunNumber bookmarked = furthest_bookmark(surveys_).value_or(Bookmark{}).run;
     const RunNumber reserved = reserve_of(page_ ? page_->header.state : LogState{});

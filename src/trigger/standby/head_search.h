@@ -59,6 +59,7 @@ class HeadSearch {
   Epoch highest_epoch() const;
   void read(const BlobRef& ref);
   void count_folders(const std::set<StorageId>& gone);
+  void count_as_empty(StorageId stranger);
   void adopt();
   void conclude();
   void review_bookmarks(const PageHeader* newest);

@@ -1,5 +1,6 @@
 // Losses of the log's end that the folders do not show, and folders that are replaced on purpose.
 #include "log/reserve.h"
+#include "sim/elsewhere.h"
 #include "sim/lost_disks.h"
 #include "sim/scenarios/scenario.h"
 
@@ -105,6 +106,34 @@ TEST_P(Bookmarked, OldFoldersAreNoRestoreWithoutADown) {
   restore({first, second, third});
   EXPECT_NE(doubt_at_cold_start(), "");
   salvager->salvage();
+}
+
+TEST_P(Bookmarked, OldFoldersAreNoRestoreIfTheRunWentOnAfterADown) {
+  start();
+  back_up();
+  go_down();
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  trial->run_for(16s);
+  restore({first, second, third});
+  EXPECT_NE(doubt_at_cold_start(), "");
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, FoldersOfAnAbandonedHistoryAreNoRestoreWithoutADown) {
+  start();
+  Folders copy;
+  for (const StorageId node : {first, second, third}) {
+    copy.push_back(trial->cluster.disk(node).files);
+  }
+  const Folders abandoned = run_elsewhere(trial->config, trial->loop.random().next(), copy).folders;
+  roll_run();
+  loss.reset();
+  for (const StorageId node : {first, second, third}) {
+    trial->cluster.crash(trial->node(Role::storage, node.value));
+    trial->cluster.disk(node).roll_back(abandoned[node.value]);
+    trial->cluster.start(trial->node(Role::storage, node.value));
+  }
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("is of another history"));
 }
 
 TEST_P(Bookmarked, FoldersThatAreAllRestoredAfterADownGoOn) {

@@ -90,6 +90,17 @@ TEST_P(Scenario, FoldersThatWentOnInTheSameRunOutvoteACopyThatWasStartedElsewher
   EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s))).complete, true);
 }
 
+/// The stamps are still from before the copy.
+TEST_P(Scenario, PagesAloneOutvoteACopyThatWasStartedElsewhere) {
+  Trial& trial = begin();
+  const SimDisk::Files folder = another_history(trial).folders[third.value];
+  answered(trial.submit(decision()));
+  trial.run_for(100ms);
+  trial.faults.misplace_folder(third, folder, 1h);
+  lose_trigger_nodes_and_etcd();
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s))).complete, true);
+}
+
 TEST_P(Scenario, WithoutAMajorityOfFoldersNoLeaderStarts) {
   Trial& trial = begin(small_config({.storage = 2}));
   answered(trial.submit(decision()));

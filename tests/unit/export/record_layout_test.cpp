@@ -27,7 +27,7 @@ uint64_t bytes_of_file(uint32_t modules, int64_t samples) {
   const TemporaryFolder folder;
   const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(folder.path() / "file");
   SharedProgress progress;
-  RecordLayout layout(*tree, detector, progress);
+  RecordLayout layout(*tree, detector, LostData::told_as_missing, progress);
   for (uint64_t number = 1; number <= records; ++number) {
     const Record record = layout.prepare(record_of(number, modules, samples)).at(0);
     layout.begin_record(record);

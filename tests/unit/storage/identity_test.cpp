@@ -80,8 +80,9 @@ TEST(Identity, AnotherNodesFolderIsRefused) {
   expect_refused(storage, 1, folder_of(lineage_of()), "belongs to storage-0");
 }
 
-TEST(Identity, AnOldFolderOfThisHistoryCatchesUp) {
+TEST(Identity, AFolderFromBeforeTheListedErasCatchesUpOnlyOnceItIsAdopted) {
   SimulatedStorage storage;
+  const LogPosition stamp = storage.leader->orders.value().position();
   const SimDisk::Files old = storage.disks[0].files;
   for (uint64_t era = 2; era < 2 * max_eras; ++era) {
     StorageOrders& orders = storage.next_orders();
@@ -90,6 +91,11 @@ TEST(Identity, AnOldFolderOfThisHistoryCatchesUp) {
   }
   storage.put_many(40);
   storage.restart(0, [&](SimDisk& disk) { disk.roll_back(old); });
+  storage.loop.run_for(2s);
+  EXPECT_THAT(storage.report(0).alarms, Contains(HasSubstr("has missed 16 starts")));
+  EXPECT_EQ(contents_of(storage.disks[0].files), contents_of(old));
+
+  storage.next_orders().lineage.adopted.push_back(stamp);
   EXPECT_TRUE(storage.within(5s, [&] { return storage.all_on_two_disks(); }));
   EXPECT_THAT(storage.report(0).alarms, IsEmpty());
 }
