@@ -241,6 +241,9 @@ struct TriggerStatus {
   std::vector<ModuleStatus> modules;
   SlowestHosts slowest;
   std::vector<uint32_t> cut_off_readouts;  ///< They answer the leader, but no builder reaches them.
+  Since<3> version_3;
+  uint64_t incomplete = 0;  ///< Records with gaps that this leader has saved, of any run.
+  Duration led_for{};
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

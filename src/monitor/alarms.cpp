@@ -23,6 +23,7 @@ constexpr double most_dead_ratio = 0.01;
 constexpr Duration longest_wait = 262144us;
 constexpr Duration least_time_until_full = 30min;
 constexpr Duration longest_slow_spell = 10s;
+constexpr Duration longest_lull = 60s;
 constexpr Duration clock_tolerance = 500ms;
 
 using enum Severity;
@@ -37,6 +38,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"readout_trouble", critical, "Check the link and its process, or lower the rate on its module."},
     {"storage_trouble", critical,
      "Free space or check the disk. Others take the copies, unless cannot_save shows."},
+    {"nothing_recorded", warning, "Look at the trigger source, and at the answers that it gets."},
     {"records_incomplete", warning, "Open an incomplete record to see what is missing and why."},
     {"node_silent", warning, "Restart the node. Others do its work, unless a critical alarm says not."},
     {"node_not_ready", warning, "Give it a minute, then read its log."},
@@ -125,6 +127,8 @@ class AlarmFinder {
           fmt::format("the newest records may be lost, and no trigger is accepted until `pluck salvage`: the "
                       "end of the log is unknown ({})",
                       status_.trigger->unknown_end->cause));
+    } else if (is_leader_unheard(status_, config_)) {
+      return;  // It has the alarm of a silent node. If it is dead, a standby takes over.
     } else if (!status_.leader) {
       raise("no_leader", fmt::format("no trigger node leads, so no trigger is accepted ({})",
                                      status_.trigger ? status_.trigger->activity : "none answers"));
@@ -134,6 +138,20 @@ class AlarmFinder {
     } else if (const double dead = trend(dead_ratio_metric).value_or(0); dead > most_dead_ratio) {
       raise("busy", fmt::format("no trigger could be accepted for {:.0f}% of the last {:g} s", 100 * dead,
                                 seconds(recent_span)));
+    } else {
+      check_lull();
+    }
+  }
+
+  void check_lull() {
+    const LogState* const state = log_state(status_);
+    const double lull = trend(unaccepted_metric).value_or(0);
+    const bool has_refused = trend(refused_metric) > 0;
+    if (state != nullptr && state->phase == RunPhase::running &&
+        lull >= seconds(has_refused ? recent_span : longest_lull)) {
+      raise("nothing_recorded",
+            fmt::format("the run is open, but no trigger has been accepted for {:.0f} s: {}", lull,
+                        has_refused ? "all decisions are refused" : "no valid decision has come"));
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "log/reserve.h"
 #include "monitor/alarms.h"
 #include "output/json.h"
 
@@ -20,8 +21,9 @@ Json run_json(const LogState* state) {
     return nullptr;
   }
   const RunCounts& counts = state->counts;
-  return {{"number", state->run.value}, {"phase", name_of(state->phase)},  {"accepted", counts.accepted},
-          {"saved", counts.saved},      {"incomplete", counts.incomplete}, {"refused", counts.refused}};
+  return {{"number", state->run.value},    {"phase", name_of(state->phase)},  {"accepted", counts.accepted},
+          {"saved", counts.saved},         {"incomplete", counts.incomplete}, {"refused", counts.refused},
+          {"next", next_run(*state).value}};
 }
 
 Json leader_json(const ClusterStatus& status, const Config& config) {
@@ -34,14 +36,16 @@ Json leader_json(const ClusterStatus& status, const Config& config) {
 }
 
 Json activity_json(const Activity& activity) {
+  const std::optional<double> dead = activity.dead_ratio();
   return {{"accepted_hz", rounded(activity.rate(activity.counts.accepted))},
           {"saved_hz", rounded(activity.rate(activity.counts.saved))},
           {"refused_hz", rounded(activity.rate(activity.counts.refused))},
-          {"dead_ratio", rounded(activity.dead_ratio())}};
+          {"dead_ratio", dead ? Json(rounded(*dead)) : Json()}};
 }
 
 Json recent_json(const Activity& recent) {
   Json json = activity_json(recent);
+  json["length_s"] = seconds(recent.length);
   json["bytes_per_s"] = recent.rate(recent.counts.bytes_fetched);
   json["wait_p50_s"] = recent.wait_quantile(0.5);
   json["wait_p99_s"] = recent.wait_quantile(0.99);
@@ -148,6 +152,7 @@ Json overview_json(const ClusterStatus& status, const Trends& trends, const Conf
   return {{"buffer_s", seconds(config.buffer)},
           {"run", run_json(log_state(status))},
           {"leader", leader_json(status, config)},
+          {"is_leader_unheard", is_leader_unheard(status, config)},
           {"alarms", alarms_json(find_alarms(status, config))},
           {"recent", recent_json(recent)},
           {"history", history_json(trends.history())},

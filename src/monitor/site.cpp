@@ -69,10 +69,10 @@ Async<HttpResponse> Site::answer(HttpRequest request) {
     co_return show_status(route == "GET /metrics");
   }
   if (route == "GET /api/records") {
-    co_return co_await call(reading_, prepare_search(*parameters));
+    co_return co_await call(reading_, if_readable(prepare_search(*parameters)));
   }
   if (route == "GET /api/picture") {
-    co_return co_await call(reading_, prepare_picture(*parameters));
+    co_return co_await call(reading_, if_readable(prepare_picture(*parameters)));
   }
   if (route == "POST /api/run") {
     co_return co_await call(control_, prepare_control(*parameters));
@@ -89,6 +89,15 @@ HttpResponse Site::show_status(bool as_metrics) const {
     return {200, "text/plain; version=0.0.4; charset=utf-8", prometheus_text(*status, config_)};
   }
   return json_response(overview_json(*status, monitor_.trends(), config_));
+}
+
+Result<ClientJob> Site::if_readable(Result<ClientJob> job) const {
+  const std::optional<ClusterStatus>& status = monitor_.status();
+  if (job && status && !status->leader && !(status->trigger && status->trigger->unknown_end) &&
+      !is_leader_unheard(*status, config_)) {
+    return failure("no trigger node leads");
+  }
+  return job;
 }
 
 Async<HttpResponse> Site::call(Worker& worker, Result<ClientJob> job) {

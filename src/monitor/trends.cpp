@@ -33,6 +33,8 @@ void add_tallies(Activity& step, TriggerStatus before, const TriggerStatus& afte
     step.module_bytes.push_back(rise(before.modules[i].bytes, after.modules[i].bytes));
   }
   step.dead = std::min(step.length, rise(before.dead_time, after.dead_time));
+  // The run's own count leaves out the runs before it, whose last triggers may still be saved.
+  step.counts.incomplete = std::max(step.counts.incomplete, rise(before.incomplete, after.incomplete));
 }
 
 }  // namespace
@@ -41,8 +43,17 @@ double wait_limit_seconds(size_t bucket) {
   return std::ldexp(1, static_cast<int>(bucket)) / 1e6;
 }
 
+bool is_leader_unheard(const ClusterStatus& status, const Config& config) {
+  const std::span<const Node> nodes = config.nodes_of(Role::trigger);
+  const auto report = [&](const Node& node) -> const auto& { return status.reports.at(node.id.value); };
+  return !status.leader &&
+         !std::ranges::all_of(nodes, [&](const Node& node) { return report(node).has_value(); }) &&
+         std::ranges::any_of(nodes, [&](const Node& node) { return report(node) && report(node)->ready; });
+}
+
 void Activity::add(const Activity& later) {
   length += later.length;
+  unheard += later.unheard;
   dead += later.dead;
   for (const auto count : run_counts) {
     counts.*count += later.counts.*count;
@@ -56,8 +67,8 @@ double Activity::rate(uint64_t count) const {
   return length > 0ns ? static_cast<double>(count) / seconds(length) : 0;
 }
 
-double Activity::dead_ratio() const {
-  return length > 0ns ? seconds(dead) / seconds(length) : 0;
+std::optional<double> Activity::dead_ratio() const {
+  return length > unheard ? std::optional(seconds(dead) / seconds(length - unheard)) : std::nullopt;
 }
 
 std::optional<double> Activity::wait_quantile(double part) const {
@@ -76,10 +87,11 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   read_disks(now, status);
   const std::optional<Instant> before = std::exchange(last_at_, now);
   Activity step = take_step(now - before.value_or(now), status);
-  if (!before) {
-    return;
+  const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
+  nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
+  if (before) {
+    history_.push_back({now, {step.length, step.counts, step.dead, step.unheard, step.waits}});
   }
-  history_.push_back({now, {step.length, step.counts, step.dead, step.waits}});
   if (history_.size() > max_history_points) {
     history_.pop_front();
   }
@@ -90,27 +102,54 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   }
 }
 
-/// A standby's counts may be older than the last leader's. They are ignored, or they would be counted twice.
 Activity Trends::take_step(Duration length, const ClusterStatus& status) {
   Activity step{.length = length};
+  const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
+  const std::optional<Epoch> epoch = status.trigger ? std::optional(status.trigger->epoch) : std::nullopt;
+  const bool is_unheard = is_leader_unheard(status, config_);
+  const std::optional<Epoch> missed = std::exchange(unheard_epoch_, is_unheard ? epoch : std::nullopt);
   const LogState* const state = log_state(status);
-  if (!status.leader || state == nullptr) {
-    const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
-    step.dead = was_running ? length : 0ns;
-    return step;
+  if (state != nullptr && (status.leader || is_unheard)) {
+    step.counts = take_counts(*state, status.leader.has_value());
   }
-  const TriggerStatus& leader = *status.trigger;
-  if (last_leader_) {
-    const RunCounts before = last_state_->run == state->run ? last_state_->counts : RunCounts{};
-    for (const auto count : run_counts) {
-      step.counts.*count = rise(before.*count, state->counts.*count);
+  if (status.leader && state != nullptr) {
+    take_tallies(step, *status.trigger);
+  }
+  // A standby is ready for a moment after its leader has died, so the next epoch shows that it was.
+  if ((!status.leader && !is_unheard) || (missed && missed != epoch)) {
+    step.dead = was_running ? length : 0ns;
+  } else if (is_unheard) {
+    step.unheard = length;
+  }
+  return step;
+}
+
+/// A standby's counts may be older than the last leader's. Then they are ignored, or they would count twice.
+RunCounts Trends::take_counts(const LogState& state, bool is_leaders) {
+  RunCounts risen;
+  if (last_state_ && !is_leaders && state.run < last_state_->run) {
+    return risen;
+  }
+  const std::optional<LogState> last = std::exchange(last_state_, state);
+  const RunCounts before = !last ? state.counts : last->run == state.run ? last->counts : RunCounts{};
+  for (const auto count : run_counts) {
+    risen.*count = rise(before.*count, state.counts.*count);
+    if (!is_leaders) {
+      last_state_->counts.*count = before.*count + risen.*count;
     }
+  }
+  return risen;
+}
+
+void Trends::take_tallies(Activity& step, const TriggerStatus& leader) {
+  if (last_leader_) {
     add_tallies(step, last_leader_->epoch == leader.epoch ? std::move(*last_leader_) : TriggerStatus{},
                 leader);
+  } else if (leader.led_for <= recent_span) {
+    // After a restart of the whole cluster, the leader may save the records with gaps before the first poll.
+    step.counts.incomplete = leader.incomplete;
   }
-  last_state_ = *state;
   last_leader_ = leader;
-  return step;
 }
 
 Activity Trends::recent() const {
@@ -171,8 +210,12 @@ std::optional<double> Trends::seconds_until_full(StorageId storage) const {
 std::vector<Metric> Trends::metrics() const {
   const Activity activity = recent();
   std::vector<Metric> metrics{
-      {std::string(dead_ratio_metric), activity.dead_ratio()},
-      {std::string(incomplete_metric), static_cast<double>(activity.counts.incomplete)}};
+      {std::string(incomplete_metric), static_cast<double>(activity.counts.incomplete)},
+      {std::string(refused_metric), static_cast<double>(activity.counts.refused)},
+      {std::string(unaccepted_metric), seconds(nothing_accepted_for_)}};
+  if (const std::optional<double> dead = activity.dead_ratio()) {
+    metrics.push_back({std::string(dead_ratio_metric), *dead});
+  }
   if (const std::optional<double> wait = activity.wait_quantile(0.99)) {
     metrics.push_back({std::string(wait_p99_metric), *wait});
   }

@@ -20,16 +20,22 @@ inline constexpr size_t max_history_points = 300;
 inline constexpr std::string_view dead_ratio_metric = "recent_dead_ratio";
 inline constexpr std::string_view incomplete_metric = "recent_incomplete_records";
 inline constexpr std::string_view wait_p99_metric = "recent_wait_p99_seconds";
+inline constexpr std::string_view refused_metric = "recent_refused_decisions";
+inline constexpr std::string_view unaccepted_metric = "nothing_accepted_seconds";
 inline constexpr std::string_view until_full_metric = "until_full_seconds";
 
 /// The waits counted in this place of TriggerStatus::waits were shorter than this.
 double wait_limit_seconds(size_t bucket);
 
+/// Whether no leader has answered, though a standby says that there is one.
+bool is_leader_unheard(const ClusterStatus& status, const Config& config);
+
 /// What happened in a stretch of time.
 struct Activity {
   Duration length{};
   RunCounts counts;
-  Duration dead{};  ///< While a run was going, and the cluster was busy everywhere or had no leader.
+  Duration dead{};     ///< While a run was going, and the cluster was busy everywhere or had no leader.
+  Duration unheard{};  ///< While there was a leader that did not answer, so that `dead` is not known.
   std::vector<uint64_t> waits;
   std::vector<uint64_t> module_triggers;
   std::vector<uint64_t> module_bytes;
@@ -37,7 +43,8 @@ struct Activity {
   void add(const Activity& later);
   /// Per second.
   double rate(uint64_t count) const;
-  double dead_ratio() const;
+  /// Of the time for which it is known.
+  std::optional<double> dead_ratio() const;
   /// An upper limit, in seconds, for this part of the waits.
   std::optional<double> wait_quantile(double part) const;
 };
@@ -68,6 +75,8 @@ class Trends {
   };
 
   Activity take_step(Duration length, const ClusterStatus& status);
+  RunCounts take_counts(const LogState& state, bool is_leaders);
+  void take_tallies(Activity& step, const TriggerStatus& leader);
   void read_disks(Instant now, const ClusterStatus& status);
   double growth(const Node& storage) const;
 
@@ -75,6 +84,8 @@ class Trends {
   std::optional<Instant> last_at_;
   std::optional<LogState> last_state_;
   std::optional<TriggerStatus> last_leader_;
+  std::optional<Epoch> unheard_epoch_;  ///< If the last poll did not hear the leader.
+  Duration nothing_accepted_for_{};     ///< In a running run.
   std::deque<HistoryPoint> history_;
   std::deque<Activity> recent_;
   std::vector<std::deque<DiskReading>> disks_{config_.nodes_of(Role::storage).size()};

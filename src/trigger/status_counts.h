@@ -26,6 +26,7 @@ class StatusCounts {
   void count_saved(const Trigger& trigger, Instant now) {
     const auto microseconds = static_cast<uint64_t>(std::max(0ns, now - trigger.ripe_at) / 1us);
     ++status_.waits[std::min<size_t>(std::bit_width(microseconds), wait_buckets - 1)];
+    status_.incomplete += trigger.complete ? 0 : 1;
   }
 
   void count_dead_time(Duration length) { status_.dead_time += length; }

@@ -98,6 +98,7 @@ class TriggerNode : public Machine {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
       emptied_after_ = mandate->emptied_after;
+      took_office_at_ = context_.world.now();
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }
   }
@@ -124,7 +125,14 @@ class TriggerNode : public Machine {
     }
   }
 
-  TriggerStatus status() const { return leader_ ? leader_->status() : standby_->status(); }
+  TriggerStatus status() const {
+    if (standby_) {
+      return standby_->status();
+    }
+    TriggerStatus status = leader_->status();
+    status.led_for = context_.world.now() - took_office_at_;
+    return status;
+  }
 
   void answer(Peer peer, AskStatus /*ask*/) { context_.world.send(peer, status()); }
 
@@ -201,6 +209,7 @@ class TriggerNode : public Machine {
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
   bool proposes_ = context_.config.standing != Standing::in_force;
   std::optional<RunNumber> emptied_after_;
+  Instant took_office_at_;
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Leader> leader_;

@@ -50,10 +50,11 @@ export function getOverview() {
 
 /**
  * @param {Record<string, string|number>} filters
+ * @param {AbortSignal} signal
  * @returns {Promise<SearchResult>}
  */
-export function findRecords(filters) {
-  return call('records', filters);
+export function findRecords(filters, signal) {
+  return call('records', filters, {signal});
 }
 
 /**

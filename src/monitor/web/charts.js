@@ -82,7 +82,7 @@ function showRates(history) {
     frame.tick(1 - tick / ticks, tick === 0 ? 'now' : `−${duration(span * tick / ticks)}`);
   }
   points.forEach((point, i) => {
-    if (i > 0 && point.dead_ratio > 0) {
+    if (i > 0 && point.dead_ratio) {
       frame.bar([xs[i - 1], xs[i]], point.dead_ratio, 'dead');
     }
   });

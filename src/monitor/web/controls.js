@@ -10,14 +10,24 @@ const actions = {
   stop: ['running', 'paused'],
 };
 
+const resultShownMs = 15000;
+
 /** @type {Run|null} */
 let shownRun = null;
 let isWaiting = false;
+let resultTimer = 0;
 
 function enableButtons() {
   for (const [action, phases] of Object.entries(actions)) {
     find(action, HTMLButtonElement).disabled = isWaiting || !shownRun || !phases.includes(shownRun.phase);
   }
+}
+
+/** @param {string} text */
+function showResult(text) {
+  setText('control-result', text);
+  clearTimeout(resultTimer);
+  resultTimer = setTimeout(() => setText('control-result', ''), resultShownMs);
 }
 
 /** @param {string} action */
@@ -28,23 +38,27 @@ async function press(action) {
   }
   isWaiting = true;
   enableButtons();
-  setText('control-result', '');
+  showResult('');
   try {
-    await controlRun(action, action === 'start' ? run.number + 1 : run.number);
+    await controlRun(action, action === 'start' ? run.next : run.number);
   } catch (error) {
-    setText('control-result', `Could not ${action} the run: ${messageOf(error)}`);
+    showResult(`Could not ${action} the run: ${messageOf(error)}`);
   }
   isWaiting = false;
 }
 
 /** @param {Overview} overview */
-export function showRun({run, leader}) {
+export function showRun({run, leader, is_leader_unheard: isLeaderUnheard}) {
   shownRun = leader && run;
   const phase = run ? run.phase : 'unknown';
   setText('run-name', run && run.number === 0 ? 'No run yet' : `Run ${run ? run.number : ''}`);
   setText('run-phase', phase);
   part('run-phase').className = `pill ${phase}`;
-  setText('run-leader', leader ? `led by ${leader.name}` : 'no leader');
+  setText(
+      'run-leader',
+      leader ? `led by ${leader.name}` :
+          isLeaderUnheard ? 'its leader is not heard' :
+                            'no leader');
   enableButtons();
 }
 

@@ -60,6 +60,7 @@ function drawAxes(raster) {
 
 /** @param {Raster} raster */
 function draw(raster) {
+  shown = raster;
   raster.paint(canvas);
   drawAxes(raster);
   part('record-gaps').replaceChildren(...gapItems(raster));
@@ -69,14 +70,33 @@ function draw(raster) {
   setText('record-cursor', describeView(raster.picture));
 }
 
-/** @param {string} cause */
-function drawNothing(cause) {
+/** @param {string} note */
+function drawNothing(note) {
+  shown = null;
   canvas.width = 0;
   axes.replaceChildren();
   part('record-gaps').replaceChildren();
   part('later').hidden = true;
   setText('record-low', '');
-  setText('record-cursor', `It cannot be drawn: ${cause}`);
+  part('whole').hidden = true;
+  setText('record-high', '');
+  setText('record-cursor', note);
+}
+
+export function showNoRecord() {
+  ++requests;
+  drawNothing('');
+  setText('record-title', 'Pick a record to draw it');
+  setText('record-facts', '');
+}
+
+/**
+ * Run and trigger numbers are used again after a fresh start of the cluster.
+ * @param {SavedRecord} one
+ * @param {SavedRecord} other
+ */
+function isSame(one, other) {
+  return one.run === other.run && one.trigger === other.trigger && one.key === other.key && one.t === other.t;
 }
 
 /**
@@ -85,17 +105,22 @@ function drawNothing(cause) {
  */
 export async function showRecord(record, view = null) {
   const serial = ++requests;
+  if (!shown || !isSame(shown.picture.record, record)) {
+    drawNothing('Drawing…');
+    setText('record-title', '');
+    setText('record-facts', '');
+  }
   const size = {rows: canvas.clientHeight || 1, columns: canvas.clientWidth || 1};
   const answer = await getPicture(record, view, size).catch(messageOf);
   if (serial !== requests) {
     return;
   }
   if (typeof answer === 'string') {
-    shown = null;
-    drawNothing(answer);
+    drawNothing(`It cannot be drawn: ${answer}`);
+  } else if (!isSame(answer.record, record)) {
+    drawNothing('It cannot be drawn: another record has its number now. Search again.');
   } else {
-    shown = new Raster(answer);
-    draw(shown);
+    draw(new Raster(answer));
   }
   setText('record-title', `Run ${record.run}, trigger ${record.trigger}`);
   setText('record-facts', describeRecord(record));

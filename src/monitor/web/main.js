@@ -24,7 +24,8 @@ function showStale(cause) {
   document.body.classList.toggle('stale', cause !== '');
   setText(
       'connection',
-      cause && `This page is out of date: ${cause}. Data taking does not depend on the monitor.`);
+      cause &&
+          `This page is out of date: ${cause}. Whether data is being taken is not known: run pluck status.`);
   if (cause) {
     document.title = 'Out of date · Pluck';
   }
@@ -50,7 +51,8 @@ part('sign-in').addEventListener('submit', async (event) => {
   const input = find('token', HTMLInputElement);
   useToken(input.value.replace(/^.*#token=/, ''));
   input.value = '';
-  input.placeholder = await getOverview().then(() => '', () => 'That token was refused');
+  input.placeholder = await getOverview().then(
+      () => '', (error) => error instanceof Unauthorized ? 'That token was refused' : messageOf(error));
 });
 window.addEventListener('hashchange', takeTokenFromAddress);
 document.documentElement.style.setProperty('--ramp', rampGradient);

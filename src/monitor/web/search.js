@@ -1,6 +1,6 @@
 // Finding records. An answer that a later search has overtaken is dropped.
 import {findRecords, messageOf} from './api.js';
-import {showRecord} from './display.js';
+import {showNoRecord, showRecord} from './display.js';
 import {element, find, part, setText} from './dom.js';
 import {count, runsOf, utc} from './format.js';
 
@@ -10,8 +10,11 @@ const followPauseFactor = 10;
 const form = find('search', HTMLFormElement);
 const follow = find('follow', HTMLInputElement);
 
-let latestRun = 0;
+/** @type {number|null} Null while it is not known. */
+let latestRun = null;
 let searches = 0;
+/** A browser has few connections to one server, and the overview needs one of them. */
+let underWay = new AbortController();
 let isSearching = false;
 let followAt = 0;
 /** @type {Record<string, string|number>} The filters that continue the last search. */
@@ -20,7 +23,7 @@ let older = {};
 /** Keys and types are taken as they are, spaces included. */
 function filtersOfForm() {
   /** @type {Record<string, string|number>} */
-  const filters = {run: latestRun};
+  const filters = latestRun === null ? {} : {run: latestRun};
   new FormData(form).forEach((value, name) => {
     const text = name === 'key' || name === 'type' ? String(value) : String(value).trim();
     if (text !== '') {
@@ -70,12 +73,14 @@ async function search(filters) {
   const serial = ++searches;
   const startedAt = performance.now();
   isSearching = true;
+  underWay.abort();
+  underWay = new AbortController();
   /** @type {SearchResult} */
   let result = {records: [], before: null, lost: ''};
-  let summary = 'No run has been started.';
-  if (filters.run !== 0) {
+  let summary = filters.run === 0 ? 'No run has been started.' : 'The latest run is not known.';
+  if (filters.run) {
     try {
-      result = await findRecords(filters);
+      result = await findRecords(filters, underWay.signal);
       summary = summarise(result, filters.run);
     } catch (error) {
       summary = `The search failed: ${messageOf(error)}`;
@@ -91,6 +96,8 @@ async function search(filters) {
   older = {...filters, before: result.before || 1};
   if (rows.length > 0) {
     await choose(rows[0], result.records[0]);
+  } else {
+    showNoRecord();
   }
   isSearching = false;
   const now = performance.now();

@@ -37,6 +37,17 @@ function waitFigure({wait_p50_s: median, wait_p99_s: slowest}) {
   return figure('Wait, 99% of records', under(slowest), detail);
 }
 
+/**
+ * A monitor that has just started has seen less than 10 s.
+ * @param {Recent} recent
+ * @param {Overview['leader']} leader
+ */
+function deadTimeFigure({dead_ratio: dead, length_s: length}, leader) {
+  return figure(
+      `Dead time, last ${Math.min(10, Math.round(length))} s`, dead === null ? unknown : percent(dead),
+      leader ? `${duration(leader.dead_s)} under this leader` : '', dead ? 'dead' : '');
+}
+
 /** @param {Disk[]} disks */
 function diskFigure(disks) {
   const times = disks.flatMap((disk) => disk.until_full_s === null ? [] : [disk.until_full_s]);
@@ -57,9 +68,7 @@ export function showFigures({run, leader, recent, history, disks}) {
     figure('Saved', rate(now.saved_hz), total('saved') + gaps, 'saved'),
     figure('Refused', rate(now.refused_hz), total('refused'), now.refused_hz > 0 ? 'refused' : ''),
     waitFigure(recent),
-    figure(
-        'Dead time, last 10 s', percent(recent.dead_ratio),
-        leader ? `${duration(leader.dead_s)} under this leader` : '', recent.dead_ratio > 0 ? 'dead' : ''),
+    deadTimeFigure(recent, leader),
     figure(
         'Fetched', `${bytes(recent.bytes_per_s)}/s`, leader ? `backlog ${bytes(leader.backlog_bytes)}` : ''),
     diskFigure(disks),

@@ -9,10 +9,11 @@ interface Rates {
   accepted_hz: number;
   saved_hz: number;
   refused_hz: number;
-  dead_ratio: number;
+  dead_ratio: number|null;
 }
 
 interface Recent extends Rates {
+  length_s: number;
   bytes_per_s: number;
   wait_p50_s: number|null;
   wait_p99_s: number|null;
@@ -21,6 +22,8 @@ interface Recent extends Rates {
 
 interface Run {
   number: number;
+  /** The number that the next run gets. */
+  next: number;
   phase: 'stopped'|'running'|'paused'|'stopping';
   accepted: number;
   saved: number;
@@ -47,6 +50,7 @@ interface Overview {
   buffer_s: number;
   run: Run|null;
   leader: {name: string, backlog_bytes: number, dead_s: number}|null;
+  is_leader_unheard: boolean;
   alarms: Array<{kind: string, severity: string, text: string, advice: string}>;
   recent: Recent;
   history: Array<Rates&{age_s: number}>;

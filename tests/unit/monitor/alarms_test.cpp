@@ -103,6 +103,17 @@ TEST_F(Alarms, ASlowAnswerIsNotAWrongClock) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("clock_skew", "readout-3")));
 }
 
+TEST_F(Alarms, ALullIsAWarningSoonerIfAllIsRefused) {
+  set_trend(unaccepted_metric, 30);
+  EXPECT_THAT(alarms(), IsEmpty());
+  report_of("monitor-0")->metrics.push_back({std::string(refused_metric), 1});
+  EXPECT_THAT(alarms(), ElementsAre(alarm("nothing_recorded", "all decisions are refused")));
+  set_trend(unaccepted_metric, 60);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("nothing_recorded", "no valid decision")));
+  state().phase = RunPhase::paused;
+  EXPECT_THAT(alarms(), IsEmpty());
+}
+
 TEST_F(Alarms, TrendsRaiseThemOnlyBeyondTheirLimits) {
   for (const auto& [metric, harmless, harmful, kind] :
        {std::tuple(dead_ratio_metric, 0.005, 0.2, "busy"),

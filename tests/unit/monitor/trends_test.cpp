@@ -62,6 +62,26 @@ TEST_F(TrendsTest, ATakeoverIsDeadTimeAndCountsNothingTwice) {
   EXPECT_EQ(trends.recent().dead_ratio(), 0.5);
 }
 
+TEST_F(TrendsTest, ALeaderThatOnlyTheMonitorMissesIsNoDeadTime) {
+  poll();
+  report_of(config.node(*std::exchange(status.leader, std::nullopt)).name).reset();
+  state().counts.saved += 100;
+  poll();
+  EXPECT_EQ(trends.recent().dead_ratio(), std::nullopt);
+  EXPECT_EQ(trends.recent().counts.saved, 100);
+
+  ++leader().epoch;
+  poll();
+  EXPECT_EQ(last().dead_ratio(), 1) << "it was dead after all";
+}
+
+TEST_F(TrendsTest, AYoungLeadersGapsCountAtTheFirstPoll) {
+  leader().incomplete = 7;
+  leader().led_for = 2s;
+  poll();
+  EXPECT_EQ(trends.recent().counts.incomplete, 7);
+}
+
 TEST_F(TrendsTest, SlowWaitsAreForgottenAndTheHistoryIsBounded) {
   poll();
   leader().waits[10] = 98;
