@@ -100,6 +100,10 @@ struct Kept {
   /// The node lacks what the Keep's changes build on, and has taken none of them.
   bool lacks_base = false;
   std::vector<LinkProgress> links;  ///< Ascending, and usually none.
+
+  Since<3> version_3;
+  /// Changes shortly before the node's links may use timestamps a second time, after a step of its clock.
+  uint64_t reuses = 0;
 };
 
 }  // namespace pluck

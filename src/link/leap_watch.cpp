@@ -15,31 +15,83 @@ constexpr int64_t drift_divisor = 1000;
 }  // namespace
 
 LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
-  const Duration slack = std::max(ordinary_jitter, ordinary_disorder * packet.length);
+  const Duration slack = slack_of(packet);
   const Duration silence = packet.at - trusted_at_;
-  const bool is_early = !packet.in_sequence && usual_lead_ &&
-                        trusted_at_ - watched_since_ >= ordinary_pause && packet.lead > *usual_lead_ + slack;
-  if (silence < probation + slack && (follows_leap(packet) || (is_early && packet.lead > slack))) {
-    has_leapt_ = true;
-    doubted_end_ = packet.range.end;
+  const bool is_on_probation = silence < probation + slack;
+  if (leap_.is_certain()) {
+    if (is_on_probation) {
+      return judge_in_leap(packet);
+    }
+    leap_ = leap_before_ = {};
+    trust(packet);
+    return Verdict::new_time;
+  }
+  const bool knows_pace = usual_lead_ && trusted_at_ - watched_since_ >= ordinary_pause;
+  const Duration earliness = knows_pace ? steady_lead(packet) - *usual_lead_ : 0ns;
+  const bool is_early = !packet.in_sequence && earliness > slack;
+  const bool goes_on_ahead = leap_.size > 0ns && leap_.goes_on_with(packet.range);
+  if (is_on_probation && (goes_on_ahead || (is_early && packet.lead > slack))) {
+    return doubt(packet, earliness);
+  }
+  leap_before_ = std::exchange(leap_, {});
+  trust(packet);
+  if (is_early && silence < ordinary_pause) {
+    return Verdict::early;
+  }
+  const Duration length = length_of(packet);
+  return knows_pace && 2 * length > ordinary_pause && std::chrono::abs(earliness) < length / 2
+             ? Verdict::punctual
+             : Verdict::plausible;
+}
+
+/// For a packet that is ahead, while too few have been to make a leap certain.
+LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
+  if (leap_.size <= 0ns || !leap_.goes_on_with(packet.range)) {
+    leap_ = {.size = earliness};
+  }
+  leap_.end = packet.range.end;
+  ++leap_.packets;
+  return leap_.is_certain() || leap_.size > patience_ + slack_of(packet) ? Verdict::misstamped
+                                                                         : Verdict::suspect;
+}
+
+/// A packet of the wrong clock that was overtaken jumps back as a return would, and one that follows a loss
+/// jumps ahead. But the first stays alone, and the second comes no earlier than its fellows.
+LeapWatch::Verdict LeapWatch::judge_in_leap(const Packet& packet) {
+  const Duration jump = (packet.range.begin - leap_.end) * geometry_.sample_period;
+  const bool is_ahead = leap_.size > 0ns;
+  const bool goes_on = leap_.return_packets > 0 && packet.range.begin == leap_.return_end;
+  if (!goes_on && (is_ahead ? jump > -leap_.size / 2 : jump < -leap_.size / 2)) {
+    leap_.end = std::max(leap_.end, packet.range.end);
+    leap_.return_packets = 0;
     return Verdict::misstamped;
   }
-  has_leapt_ = false;
-  run_before_ = packet.range.begin == doubted_end_ ? run_ : 0;
-  run_ = 0;
+  leap_.return_packets = goes_on ? leap_.return_packets + 1 : 1;
+  leap_.return_end = packet.range.end;
+  const Duration earliness = usual_lead_ ? steady_lead(packet) - *usual_lead_ : 0ns;
+  const bool is_in_time = earliness <= slack_of(packet) && (is_ahead || earliness > leap_.size / 2);
+  if (leap_.return_packets <= ordinary_disorder || !is_in_time) {
+    return Verdict::undecided;
+  }
+  leap_ = leap_before_ = {};
   trust(packet);
-  return is_early && silence < ordinary_pause ? Verdict::early : Verdict::plausible;
+  return Verdict::returned;
 }
 
-void LeapWatch::contradicted(SampleRange range) {
-  run_ = run_before_ + 1;
-  doubted_end_ = range.end;
-  has_leapt_ = run_ == ordinary_disorder + 1;  // A longer run has had its probation.
+void LeapWatch::contradicted(SampleRange range, SampleIndex front) {
+  const bool goes_on = leap_before_.size < 0ns && leap_before_.goes_on_with(range);
+  leap_ = goes_on ? leap_before_ : Leap{.size = (range.begin - front) * geometry_.sample_period};
+  leap_.end = range.end;
+  ++leap_.packets;
 }
 
-/// It allows for a packet or two that are lost or swapped. The return from a leap is further than that.
-bool LeapWatch::follows_leap(const Packet& packet) const {
-  return has_leapt_ && std::abs(packet.range.begin - doubted_end_) < ordinary_disorder * packet.range.size();
+Duration LeapWatch::slack_of(const Packet& packet) const {
+  return std::max(ordinary_jitter, ordinary_disorder * length_of(packet));
+}
+
+/// How far its end was ahead of the steady clock. Only differences of these mean anything.
+Duration LeapWatch::steady_lead(const Packet& packet) const {
+  return geometry_.time_of(packet.range.end).time_since_epoch() - packet.at.time_since_epoch();
 }
 
 void LeapWatch::trust(const Packet& packet) {
@@ -49,7 +101,7 @@ void LeapWatch::trust(const Packet& packet) {
     watched_since_ = packet.at;
   }
   if (packet.in_sequence) {
-    usual_lead_ = std::max(usual_lead_.value_or(packet.lead), packet.lead);
+    usual_lead_ = std::max(usual_lead_.value_or(Duration::min()), steady_lead(packet));
   }
   trusted_at_ = packet.at;
 }

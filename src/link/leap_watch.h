@@ -5,10 +5,12 @@
 //  - The link skips ahead, and its samples now arrive before they can have been taken. After a true loss
 //    they arrive no earlier than usual.
 //  - The link goes back, and sends other values for a run of samples that it has sent already.
-// Its packets are then dropped until it returns. A clock that stays at its new time is believed after a
-// probation, since the old one may have been the wrong one.
+// Its packets are then dropped until it returns, which no single packet can show: it takes several in
+// sequence, that jump back by about the leap and arrive when true ones would. A clock that stays at its new
+// time is believed after a probation, since the old one may have been the wrong one.
 //
 // A delay only makes a packet later, so neither the network nor a pause of this process can feign a leap.
+// Arrivals are compared by the steady clock, so a step of the host's clock can neither feign nor hide one.
 #pragma once
 
 #include <optional>
@@ -26,36 +28,68 @@ class LeapWatch {
  public:
   struct Packet {
     SampleRange range;
-    Duration length;  ///< The time that its samples cover.
-    Duration lead;    ///< How far its end was ahead of the host's clock when it arrived.
+    Duration lead;  ///< How far its end was ahead of the host's clock when it arrived.
     Instant at;
     bool in_sequence = false;
   };
   enum class Verdict : uint8_t {
     plausible,
+    /// It is plausible, and lasts so long that its arrival alone tells its place from its neighbours'.
+    punctual,
     /// It skips more than the silence before it explains, but not past the host's clock. A link that lags
     /// does that when it drops its backlog, so the next packets must tell.
     early,
-    misstamped
+    /// It skips past the host's clock, but may only have overtaken others on a link whose clock is ahead.
+    suspect,
+    misstamped,
+    /// It may be one of the first after a leap.
+    undecided,
+    /// It is true, and so are the undecided ones that lead up to it.
+    returned,
+    /// The clock has stayed where it leapt to, and is believed from here on.
+    new_time
   };
 
+  /// `patience` is how far a packet may overtake others.
+  LeapWatch(const Geometry& geometry, Duration patience) : geometry_(geometry), patience_(patience) {}
+
   Verdict judge(const Packet& packet);
-  /// Notes that the latest packet has other values than the ring for the same samples.
-  void contradicted(SampleRange range);
+  /// Notes that the latest packet has other values than the ring for the same samples. The link had got to
+  /// `front`.
+  void contradicted(SampleRange range, SampleIndex front);
 
  private:
-  bool follows_leap(const Packet& packet) const;
+  /// Packets in a row that share a wrong clock.
+  struct Leap {
+    Duration size{};  ///< Positive for one ahead.
+    SampleIndex end;
+    int64_t packets = 0;
+    SampleIndex return_end;  ///< Of the packets in sequence that may be the return.
+    int64_t return_packets = 0;
+
+    bool is_certain() const { return packets > ordinary_disorder; }
+    /// It allows for a packet or two that are lost or swapped.
+    bool goes_on_with(SampleRange range) const {
+      return packets > 0 && std::abs(range.begin - end) < ordinary_disorder * range.size();
+    }
+  };
+
+  Duration length_of(const Packet& packet) const { return packet.range.size() * geometry_.sample_period; }
+  Duration slack_of(const Packet& packet) const;
+  Duration steady_lead(const Packet& packet) const;
+  Verdict judge_in_leap(const Packet& packet);
+  Verdict doubt(const Packet& packet, Duration earliness);
   void trust(const Packet& packet);
 
-  /// The greatest lead of late, which is that of a packet that nothing has held up.
+  Geometry geometry_;
+  Duration patience_;
+  /// The greatest steady_lead() of late, which is that of a packet that nothing has held up.
   std::optional<Duration> usual_lead_;
   Instant watched_since_;
   Instant trusted_at_;
 
-  SampleIndex doubted_end_;
-  int64_t run_ = 0;  ///< Contradicted packets in sequence up to `doubted_end_`, with no other between them.
-  int64_t run_before_ = 0;  ///< The run that the latest packet would continue.
-  bool has_leapt_ = false;
+  Leap leap_;
+  Leap leap_before_;  ///< What the latest packet goes on with, if it turns out to be contradicted.
 };
 
 }  // namespace pluck

@@ -2,10 +2,11 @@
 
 namespace pluck {
 
-PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now)
+PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now,
+                           const CurrentHolds* holds)
     : geometry_(layout.geometry), ids_(layout.links), port_(layout.port.in(memory).front()) {
   for (size_t index = 0; index < ids_.size(); ++index) {
-    links_.emplace_back(layout, memory, index, patience, now);
+    links_.emplace_back(layout, memory, index, patience, now, holds);
   }
 }
 
@@ -52,6 +53,8 @@ void PacketIntake::take(Link& link, const LinkPacket& packet, PacketSource sourc
     link.sorter.break_stream(moment);
   }
   if (verdict != SenderGate::Verdict::refused) {
+    // The kernel notes the time of day, so a step of that clock would pass for time in the queue.
+    moment.queued = std::min(moment.queued, std::max(moment.now - link.caught_up_at, 0ns));
     link.sorter.add(packet.range, packet.samples, moment);
   }
 }
@@ -59,6 +62,7 @@ void PacketIntake::take(Link& link, const LinkPacket& packet, PacketSource sourc
 void PacketIntake::caught_up(size_t index, Moment moment) {
   Link& link = links_[index];
   const std::lock_guard lock(link.mutex);
+  link.caught_up_at = moment.now;
   link.gate.caught_up(moment.now);
   link.sorter.expire(moment);
 }

@@ -17,7 +17,8 @@ namespace pluck {
 class PacketIntake {
  public:
   /// attach_block() has accepted `memory`.
-  PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now);
+  PacketIntake(const RingLayout& layout, Memory memory, Duration patience, Instant now,
+               const CurrentHolds* holds = nullptr);
 
   /// Returns whether they had sound packets of more than one of the node's links.
   bool take(const Datagrams& datagrams, Moment moment);
@@ -30,12 +31,14 @@ class PacketIntake {
 
  private:
   struct alignas(64) Link {
-    Link(const RingLayout& layout, Memory memory, size_t index, Duration patience, Instant now)
-        : sorter(layout, memory, index, patience), gate(sorter.health(), now) {}
+    Link(const RingLayout& layout, Memory memory, size_t index, Duration patience, Instant now,
+         const CurrentHolds* holds)
+        : sorter(layout, memory, index, patience, holds), gate(sorter.health(), now) {}
 
     std::mutex mutex;
     PacketSorter sorter;
     SenderGate gate;
+    Instant caught_up_at;
   };
 
   std::optional<size_t> place_of(std::optional<LinkId> link) const;

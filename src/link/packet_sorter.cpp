@@ -10,6 +10,7 @@ namespace {
 constexpr uint64_t bookkeeping_bytes = 128;
 /// A few of the largest packets, for links that send less than that in their patience.
 constexpr uint64_t spare_bytes = 256U << 10;
+constexpr size_t most_holes = 256;
 
 uint64_t bytes_in(const Geometry& geometry, Duration length) {
   return geometry.frames_in(length) * (geometry.frame_bytes() + bookkeeping_bytes);
@@ -24,39 +25,102 @@ bool PacketSorter::Arrival::beats(const Arrival& rival) const {
   return in_sequence && !rival.in_sequence;
 }
 
-PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience)
+PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience,
+                           const CurrentHolds* holds)
     : ring_(layout, memory, index),
-      writer_(layout, memory, index),
+      writer_(layout, memory, index, holds),
       geometry_(layout.geometry),
+      clock_offset_(layout.clock_offset),
       patience_(patience),
       max_held_bytes_(bytes_in(geometry_, 3 * patience) + spare_bytes),
+      leaps_(geometry_, patience),
       scratch_(geometry_.frame_bytes()) {}
 
 void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
-  const SampleIndex limit =
-      writer_.limit(range.end, moment.clock, moment.now - std::exchange(added_at_, moment.now));
+  added_at_ = {moment.clock, moment.now};
+  const SampleIndex limit = writer_.limit(range, added_at_);
   if (range.end > limit) {
     writer_.count_dropped(LinkCount::samples_early, range, moment.clock);
     return;
   }
-  if (next_ > limit) {  // The host's clock was set back. The writer knows which times it may use.
-    held_.clear();
-    held_bytes_ = 0;
-    next_ = {};
-    latest_ = {};
-    leaps_ = {};
+  if (next_ > limit) {
+    start_afresh();
   }
-  const auto is_in_sequence = [&] { return std::ranges::count(latest_, range.begin, &SampleRange::end) > 0; };
-  const Duration lead = max_link_clock_lead - (limit - range.end) * geometry_.sample_period + moment.queued;
-  const LeapWatch::Verdict verdict = leaps_.judge(
-      {range, range.size() * geometry_.sample_period, lead, moment.now - moment.queued, is_in_sequence()});
-  if (verdict == LeapWatch::Verdict::misstamped) {
-    health()[LinkCount::samples_misstamped].add(range.size());
+  using enum LeapWatch::Verdict;
+  const Duration lead = geometry_.time_of(range.end) - (moment.clock + clock_offset_) + moment.queued;
+  const LeapWatch::Verdict verdict =
+      leaps_.judge({range, lead, moment.now - moment.queued, is_in_sequence(range)});
+  if (verdict == undecided) {
+    set_aside(range, samples);
     return;
   }
+  end_trial(verdict == returned);
+  if (verdict == misstamped) {
+    health()[LinkCount::samples_misstamped].add(range.size());
+    drop_suspects();
+    return;
+  }
+  if (verdict == new_time) {
+    writer_.break_stream();
+  }
+  sort({.range = range,
+        .is_early = lead > geometry_.sample_period || verdict == early || verdict == suspect,
+        .is_punctual = verdict == punctual,
+        .is_suspect = verdict == suspect},
+       samples);
+}
+
+/// The link has followed its host's clock back. The writer knows which times it may use.
+void PacketSorter::start_afresh() {
+  end_trial(false);
+  held_.clear();
+  held_bytes_ = 0;
+  next_ = {};
+  holes_ = {};
+  latest_ = {};
+  leaps_ = {geometry_, patience_};
+}
+
+bool PacketSorter::is_in_sequence(SampleRange range) const {
+  return std::ranges::count(latest_, range.begin, &SampleRange::end) > 0;
+}
+
+void PacketSorter::set_aside(SampleRange range, ByteView samples) {
+  if (!on_trial_.empty() && (on_trial_.back().first.end != range.begin || trial_bytes_ > max_held_bytes_)) {
+    end_trial(false);
+  }
+  on_trial_.emplace_back(range, std::vector(samples.begin(), samples.end()));
+  trial_bytes_ += samples.size() + bookkeeping_bytes;
+}
+
+void PacketSorter::end_trial(bool is_passed) {
+  for (const auto& [range, samples] : on_trial_) {
+    if (is_passed) {
+      sort({.range = range}, samples);
+    } else {
+      health()[LinkCount::samples_misstamped].add(range.size());
+    }
+  }
+  on_trial_.clear();
+  trial_bytes_ = 0;
+}
+
+/// They were the first packets of a leap.
+void PacketSorter::drop_suspects() {
+  if (!std::exchange(has_suspects_, false)) {
+    return;
+  }
+  for (auto held = held_.begin(); held != held_.end();) {
+    held = held->second.arrival.is_suspect ? discard(held) : std::next(held);
+  }
+}
+
+/// Fills in what `arrival` says of the packet's place in the stream.
+void PacketSorter::sort(Arrival arrival, ByteView samples) {
+  SampleRange& range = arrival.range;
   if (const SampleRange passed{range.begin, std::min(range.end, next_)}; !passed.empty()) {
-    if (!drop_passed(passed, part_of(samples, range, passed), moment.clock)) {
-      leaps_.contradicted(range);
+    if (!drop_passed(passed, part_of(samples, range, passed))) {
+      leaps_.contradicted(range, next_);
     }
     samples = samples.subspan(passed.size() * geometry_.sample_bytes());
     range.begin = passed.end;
@@ -64,26 +128,27 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
       return;
     }
   }
-  const Arrival arrival{.range = range,
-                        .at = moment.now,
-                        .samples_before = samples_brought_,
-                        .in_sequence = is_in_sequence(),
-                        .is_early = lead > geometry_.sample_period || verdict == LeapWatch::Verdict::early,
-                        .distance = std::abs(range.begin - front())};
+  arrival.at = added_at_.steady;
+  arrival.samples_before = samples_brought_;
+  arrival.in_sequence = is_in_sequence(range);
+  arrival.distance = std::abs(range.begin - front());
   const bool is_wanted = settle_conflicts(arrival, samples);
-  // A repeat must not give one timestamp a second vote on where the link is.
-  if (std::ranges::count(latest_, range) == 0) {
+  if (arrival.is_suspect) {
+    arrival.came_instead_of = std::ranges::max(latest_, {}, &SampleRange::end).end;
+    has_suspects_ = true;
+  } else if (std::ranges::count(latest_, range) == 0) {
+    // A repeat must not give one timestamp a second vote on where the link is.
     note_stand_in(range);
     latest_ = {range, latest_[0], latest_[1]};
-    latest_at_ = moment.now;
+    latest_at_ = arrival.at;
     samples_brought_ += range.size();
   }
   if (is_wanted && range.begin == next_) {
-    write(arrival, samples, moment.clock);
+    write(arrival, samples);
   } else if (is_wanted) {
-    hold(arrival, samples, moment.clock);
+    hold(arrival, samples);
   }
-  release_ready(moment.clock);
+  release_ready();
 }
 
 void PacketSorter::expire(Moment moment) {
@@ -93,25 +158,26 @@ void PacketSorter::expire(Moment moment) {
       return;
     }
     const bool is_confirmed = front() >= first.range.begin;
-    if (!is_confirmed && moment.now - latest_at_ < lone_wait(first)) {
+    if (!is_confirmed && !first.is_punctual && moment.now - latest_at_ < lone_wait(first)) {
       return;
     }
     // The link has fallen silent, so nothing will confirm this timestamp. One that came on time is believed.
-    if (!is_confirmed && first.is_early && !first.in_sequence) {
+    if (!is_confirmed && first.is_early && !first.in_sequence && !first.is_punctual) {
       discard(held_.begin());
     } else {
-      release_first(moment.clock);
+      release_first();
     }
-    release_ready(moment.clock);
+    release_ready();
   }
 }
 
 void PacketSorter::break_stream(Moment moment) {
   expire({never, moment.clock});
+  end_trial(false);
+  writer_.break_stream();
   next_ = std::max(next_, ring_.written());
-  next_ = next_ == SampleIndex{0} ? next_ : samples_of(frame_of(next_)).end;
   latest_ = {};
-  leaps_ = {};
+  leaps_ = {geometry_, patience_};
 }
 
 ByteView PacketSorter::part_of(ByteView samples, SampleRange range, SampleRange part) const {
@@ -144,10 +210,10 @@ Duration PacketSorter::lone_wait(const Arrival& arrival) const {
 
 /// Returns whether the ring agrees with them. A repeat with other values shows a wrong timestamp, or two
 /// boards behind one address.
-bool PacketSorter::drop_passed(SampleRange range, ByteView samples, DetectorTime clock) {
+bool PacketSorter::drop_passed(SampleRange range, ByteView samples) {
   const SampleRange part = first_frame_part(range);
   const ByteView known{scratch_.data(), ring_.copy(part, scratch_.data()) * geometry_.sample_bytes()};
-  writer_.count_passed(range, clock);
+  writer_.count_passed(range, added_at_.clock);
   const bool agrees = std::ranges::equal(known, samples.first(known.size()));
   health()[LinkCount::samples_misstamped].add(agrees ? 0 : range.size());
   return agrees;
@@ -189,7 +255,7 @@ bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
 }
 
 /// Holds the parts that no other packet has brought.
-void PacketSorter::hold(const Arrival& arrival, ByteView samples, DetectorTime clock) {
+void PacketSorter::hold(const Arrival& arrival, ByteView samples) {
   for (SampleRange rest = arrival.range; !rest.empty();) {
     const auto above = first_ending_after(rest.begin);
     const SampleRange taken =
@@ -208,7 +274,7 @@ void PacketSorter::hold(const Arrival& arrival, ByteView samples, DetectorTime c
   }
   while (held_bytes_ > max_held_bytes_) {
     if (front() >= held_.begin()->second.arrival.range.begin) {
-      release_first(clock);
+      release_first();
     } else {
       discard(std::prev(held_.end()));
     }
@@ -217,26 +283,31 @@ void PacketSorter::hold(const Arrival& arrival, ByteView samples, DetectorTime c
 
 /// Writes the held packets that follow without a hole. One that came out of sequence must wait until the link
 /// is past it, in case the true packet for its place is still to come.
-void PacketSorter::release_ready(DetectorTime clock) {
+void PacketSorter::release_ready() {
   while (!held_.empty()) {
     const Arrival& first = held_.begin()->second.arrival;
     if (first.range.begin > next_ || (!first.in_sequence && front() < first.range.begin)) {
       return;
     }
-    release_first(clock);
+    release_first();
   }
 }
 
-void PacketSorter::release_first(DetectorTime clock) {
+/// The ring cannot say, since it also lacks what came after a loss in the same frame.
+bool PacketSorter::has_come(SampleIndex sample) const {
+  return sample < next_ && !holes_.contains(sample);
+}
+
+void PacketSorter::release_first() {
   const auto first = held_.begin();
   const std::optional<SampleIndex> absent = first->second.arrival.came_instead_of;
   // If the packet whose turn it took has never come, it is that packet.
-  if (was_overtaken(first->second.arrival) || (absent && !ring_.has(*absent))) {
+  if (was_overtaken(first->second.arrival) || (absent && !has_come(*absent))) {
     discard(first);
     return;
   }
   if (first->first > next_) {
-    write(first->second.arrival, first->second.samples(), clock);
+    write(first->second.arrival, first->second.samples());
   }
   forget(first);
 }
@@ -256,9 +327,15 @@ PacketSorter::HeldPackets::iterator PacketSorter::forget(HeldPackets::iterator h
   return held_.erase(held);
 }
 
-void PacketSorter::write(const Arrival& arrival, ByteView samples, DetectorTime clock) {
+void PacketSorter::write(const Arrival& arrival, ByteView samples) {
   PLUCK_CHECK(arrival.range.end > next_);
-  writer_.write(arrival.range.begin, samples, clock);
+  if (arrival.range.begin > next_) {
+    holes_.add({next_, arrival.range.begin});
+    if (holes_.ranges.size() > most_holes) {
+      holes_.add({holes_.ranges[0].begin, holes_.ranges[most_holes / 2].end});
+    }
+  }
+  writer_.write(arrival.range.begin, samples, added_at_);
   next_ = arrival.range.end;
   last_written_ = arrival;
 }

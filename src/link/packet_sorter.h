@@ -31,7 +31,8 @@ struct Moment {
 
 class PacketSorter {
  public:
-  PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience);
+  PacketSorter(const RingLayout& layout, Memory memory, size_t index, Duration patience,
+               const CurrentHolds* holds = nullptr);
 
   void add(SampleRange range, ByteView samples, Moment moment);
   /// Gives up the holes that have been waited for long enough. All that had come by then has been added.
@@ -50,7 +51,9 @@ class PacketSorter {
     bool in_sequence = false;  ///< It began where one of the last few packets had ended.
     bool is_early = false;     ///< For the host's clock, or for the pace of its link.
     int64_t distance = 0;      ///< From where the link was, in samples.
-    /// The packet whose turn it took in a stream that was otherwise in order.
+    bool is_punctual = false;  ///< As in LeapWatch.
+    bool is_suspect = false;   ///< It is ahead of the host's clock, and may be the first of a leap.
+    /// The packet whose turn it may have taken.
     std::optional<SampleIndex> came_instead_of = std::nullopt;
 
     /// Whether its timestamp is clearly the more credible.
@@ -70,19 +73,27 @@ class PacketSorter {
   bool was_overtaken(const Arrival& arrival) const;
   Duration lone_wait(const Arrival& arrival) const;
 
-  bool drop_passed(SampleRange range, ByteView samples, DetectorTime clock);
+  void start_afresh();
+  bool is_in_sequence(SampleRange range) const;
+  void set_aside(SampleRange range, ByteView samples);
+  void end_trial(bool is_passed);
+  void sort(Arrival arrival, ByteView samples);
+  void drop_suspects();
+  bool has_come(SampleIndex sample) const;
+  bool drop_passed(SampleRange range, ByteView samples);
   void note_stand_in(SampleRange next);
   bool settle_conflicts(const Arrival& arrival, ByteView samples);
-  void hold(const Arrival& arrival, ByteView samples, DetectorTime clock);
-  void release_ready(DetectorTime clock);
-  void release_first(DetectorTime clock);
+  void hold(const Arrival& arrival, ByteView samples);
+  void release_ready();
+  void release_first();
   HeldPackets::iterator discard(HeldPackets::iterator held);
   HeldPackets::iterator forget(HeldPackets::iterator held);
-  void write(const Arrival& arrival, ByteView samples, DetectorTime clock);
+  void write(const Arrival& arrival, ByteView samples);
 
   Ring ring_;
   RingWriter writer_;
   Geometry geometry_;
+  Duration clock_offset_;
   Duration patience_;
   uint64_t max_held_bytes_;
 
@@ -95,9 +106,14 @@ class PacketSorter {
   std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 64U << 10}};
   HeldPackets held_{&pool_};
   uint64_t held_bytes_ = 0;
+  bool has_suspects_ = false;            ///< Whether some may be held.
   std::array<SampleRange, 3> latest_{};  ///< The last packets to come, the newest first.
   Instant latest_at_;
-  Instant added_at_;                ///< Of the last packet, whatever became of it.
+  HostTime added_at_;  ///< Of the last packet, whatever became of it. All that is held was in time by then.
+  SampleSet holes_;    ///< What had not come when it was given up. Older ones are merged.
+  /// Packets in sequence that the LeapWatch has not yet decided on.
+  std::vector<std::pair<SampleRange, std::vector<std::byte>>> on_trial_;
+  uint64_t trial_bytes_ = 0;
   std::vector<std::byte> scratch_;  ///< One frame.
 };
 

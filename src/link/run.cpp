@@ -23,17 +23,41 @@ void write_in_step(const std::stop_token& stop, SimulatedLinks& links, Duration 
   }
 }
 
+/// The rings' file, and the hold areas that go with it.
+class Files {
+ public:
+  Files(const Config& config, const RingLayout& layout, SharedFile& rings)
+      : layout_(layout), rings_(rings), holds_(HoldLayout(config, layout)) {
+    keep();
+  }
+
+  SharedFile& rings() const { return rings_; }
+  const CurrentHolds* holds() const { return &holds_; }
+  /// False if another file has taken the rings' place.
+  bool keep() {
+    const bool is_current = rings_.keep_with_holds();
+    rings_.offer_holds(layout_, holds_);
+    return is_current;
+  }
+
+ private:
+  const RingLayout& layout_;
+  SharedFile& rings_;
+  CurrentHolds holds_;
+};
+
 /// This and the next return with no error when another file has taken the rings' place.
 Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacing& pacing,
-                        const RingLayout& layout, SharedFile& file) {
-  const DetectorTime start = std::chrono::system_clock::now();
+                        const RingLayout& layout, Files& files) {
+  const HostTime start = std::chrono::system_clock::now();
   std::vector<SimulatedLinks> shares;
   for (size_t thread = 0; thread < pacing.threads; ++thread) {
     const Range<size_t> share{layout.links.size() * thread / pacing.threads,
                               layout.links.size() * (thread + 1) / pacing.threads};
-    shares.emplace_back(config, layout, file.memory(), share, start, waveform).write_until(start);
+    shares.emplace_back(config, layout, files.rings().memory(), share, start.clock, waveform, files.holds())
+        .write_until(start);
   }
-  PLUCK_TRY(file.announce_writing());
+  PLUCK_TRY(files.rings().announce_writing());
   spdlog::info("writing {} links on {} threads, every {:.1f} ms", layout.links.size(), pacing.threads,
                seconds(pacing.interval) * 1e3);
 
@@ -42,18 +66,18 @@ Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacin
   for (SimulatedLinks& share : shares) {
     threads.emplace_back(write_in_step, std::ref(share), pacing.interval);
   }
-  while (file.keep_with_holds()) {
+  while (files.keep()) {
     std::this_thread::sleep_for(ring_check_interval);
   }
   return {};
 }
 
-Result<> receive_links(const Config& config, uint32_t readout, const RingLayout& layout, SharedFile& file) {
+Result<> receive_links(const Config& config, uint32_t readout, const RingLayout& layout, Files& files) {
   Result<LinkPort> port = LinkPort::listen(config, readout);
   PLUCK_TRY(port);
-  UdpReceiver receiver(config, layout, file.memory(), std::move(*port));
-  PLUCK_TRY(file.announce_writing());
-  while (file.keep_with_holds()) {
+  UdpReceiver receiver(config, layout, files.rings().memory(), files.holds(), std::move(*port));
+  PLUCK_TRY(files.rings().announce_writing());
+  while (files.keep()) {
     receiver.count_losses();
     std::this_thread::sleep_for(ring_check_interval);
   }
@@ -77,8 +101,9 @@ Result<> run_link(const Config& config, const Node& node) {
   for (;;) {
     const Result<std::unique_ptr<SharedFile>> file = open_for_writing(config, node.index, layout, options);
     PLUCK_TRY(file);
-    PLUCK_TRY(config.links.are_simulated() ? simulate_links(config, recipe->waveform, pacing, layout, **file)
-                                           : receive_links(config, node.index, layout, **file));
+    Files files(config, layout, **file);
+    PLUCK_TRY(config.links.are_simulated() ? simulate_links(config, recipe->waveform, pacing, layout, files)
+                                           : receive_links(config, node.index, layout, files));
     spdlog::warn("the rings' file was deleted and made anew, so the samples in it are lost");
   }
 }

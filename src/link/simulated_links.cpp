@@ -14,7 +14,8 @@ SampleIndex due_at(const Geometry& geometry, DetectorTime now) {
 }  // namespace
 
 SimulatedLinks::SimulatedLinks(const Config& config, const RingLayout& layout, Memory memory,
-                               Range<size_t> share, DetectorTime start, Bytes waveform)
+                               Range<size_t> share, DetectorTime start, Bytes waveform,
+                               const CurrentHolds* holds)
     : geometry_(config.detector),
       clock_offset_(config.links.clock_offset),
       recipe_{config.simulation.seed, config.simulation.tracks_hz, std::move(waveform)},
@@ -22,14 +23,14 @@ SimulatedLinks::SimulatedLinks(const Config& config, const RingLayout& layout, M
       start_(start + clock_offset_),
       next_(start_of_frame(due_at(geometry_, start_) - 1)) {
   for (size_t index = share.begin; index < share.end; ++index) {
-    Link& link = links_.emplace_back(Link{layout.links[index], RingWriter(layout, memory, index)});
+    Link& link = links_.emplace_back(Link{layout.links[index], RingWriter(layout, memory, index, holds)});
     std::ranges::copy_if(config.simulation.faults, std::back_inserter(link.faults),
                          [&](const LinkFault& fault) { return fault.link == link.id; });
   }
 }
 
-void SimulatedLinks::write_until(DetectorTime now) {
-  const SampleIndex due = due_at(geometry_, now + clock_offset_);
+void SimulatedLinks::write_until(HostTime now) {
+  const SampleIndex due = due_at(geometry_, now.clock + clock_offset_);
   if (due < next_ || due - next_ > catch_up_samples_) {
     next_ = start_of_frame(due - 1);
   }
@@ -43,7 +44,7 @@ void SimulatedLinks::write_until(DetectorTime now) {
   }
 }
 
-void SimulatedLinks::write(Link& link, SampleRange part, DetectorTime now) {
+void SimulatedLinks::write(Link& link, SampleRange part, HostTime now) {
   const auto fill = [&](SampleRange range, Memory room) {
     simulate_samples(recipe_, geometry_, link.id, range, room);
   };

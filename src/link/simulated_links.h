@@ -15,11 +15,11 @@ class SimulatedLinks {
   /// begin with the frame that `start` lies in, and their faults are timed from `start`. Like `now`, it is
   /// the host's own clock. `waveform` is as in SampleRecipe.
   SimulatedLinks(const Config& config, const RingLayout& layout, Memory memory, Range<size_t> share,
-                 DetectorTime start, Bytes waveform = {});
+                 DetectorTime start, Bytes waveform = {}, const CurrentHolds* holds = nullptr);
 
   /// Writes every sample whose time has come. It catches up after a pause of up to Config::buffer, and goes
   /// on from the present after a longer one or a jump of the clock.
-  void write_until(DetectorTime now);
+  void write_until(HostTime now);
 
  private:
   struct Link {
@@ -28,7 +28,7 @@ class SimulatedLinks {
     std::vector<LinkFault> faults;
   };
 
-  void write(Link& link, SampleRange part, DetectorTime now);
+  void write(Link& link, SampleRange part, HostTime now);
   bool affects(const LinkFault& fault, FrameIndex frame) const;
 
   Geometry geometry_;

@@ -34,11 +34,12 @@ uint64_t host_fragment_failures() {
 
 }  // namespace
 
-UdpReceiver::UdpReceiver(const Config& config, const RingLayout& layout, Memory memory, LinkPort port)
+UdpReceiver::UdpReceiver(const Config& config, const RingLayout& layout, Memory memory,
+                         const CurrentHolds* holds, LinkPort port)
     : links_(layout.links.size()),
       health_(layout.health.in(memory)),
       port_(std::move(port)),
-      intake_(layout, memory, config.links.reorder, std::chrono::steady_clock::now()),
+      intake_(layout, memory, config.links.reorder, std::chrono::steady_clock::now(), holds),
       nap_(std::min(longest_nap, queue_length(config.detector, links_, port_.queue_bytes) / 16)),
       drops_(port_.sockets.size()),
       fragment_failures_(host_fragment_failures()) {

@@ -11,7 +11,8 @@ namespace pluck {
 class UdpReceiver {
  public:
   /// attach_block() has accepted `memory`. The threads run until the receiver is destroyed.
-  UdpReceiver(const Config& config, const RingLayout& layout, Memory memory, LinkPort port);
+  UdpReceiver(const Config& config, const RingLayout& layout, Memory memory, const CurrentHolds* holds,
+              LinkPort port);
 
   /// Counts what the kernel has dropped, and now and then logs the losses. Call it a few times a second.
   void count_losses();

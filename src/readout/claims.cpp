@@ -1,11 +1,17 @@
 #include "readout/claims.h"
 
+#include "readout/keep_assembler.h"
+
 namespace pluck {
 
 Claims::Claims(const HoldLayout& layout, Memory memory)
     : counters_(layout.counters.in(memory).data()),
       keep_copies_{layout.keeps[0].in(memory), layout.keeps[1].in(memory)},
-      queue_(layout.fetch_claims.in(memory)) {
+      queue_(layout.fetch_claims.in(memory)),
+      modules_(layout.modules) {
+  for (size_t place = 0; place < modules_.size(); ++place) {
+    frames_.emplace_back(layout, memory, place);
+  }
   const size_t copy = counters_->keeps & 1;
   keep_ = decode<Keep>(keep_copies_[copy].first(counters_->keep_size[copy]), stored_keep_version)
               .value_or(Keep{});
@@ -31,12 +37,28 @@ std::optional<Keep> Claims::replace(Keep keep) {
   }
   std::copy_n(encoded.data(), encoded.size(), keep_copies_[copy].data());
   counters_->keep_size[copy] = std::ssize(encoded);
+  prepare_frames(keep);
   counters_->keeps = number;
 
   Keep before = std::exchange(keep_, std::move(keep));
   drop_superseded();
   summarise();
   return before;
+}
+
+/// For the rings' writers.
+void Claims::prepare_frames(const Keep& keep) {
+  std::vector<std::vector<SampleRange>> ranges(modules_.size());
+  for (const ModuleRanges& claim : keep.claims) {
+    const auto found = std::ranges::lower_bound(modules_, claim.module);
+    if (found != modules_.end() && *found == claim.module) {
+      std::ranges::transform(claim.ranges, std::back_inserter(ranges[found - modules_.begin()]),
+                             whole_frames);
+    }
+  }
+  for (size_t place = 0; place < modules_.size(); ++place) {
+    frames_[place].prepare(union_of(std::move(ranges[place])));
+  }
 }
 
 void Claims::add(const FetchClaim& claim) {

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "format/readout_messages.h"
-#include "ring/layout.h"
+#include "ring/claimed_frames.h"
 
 namespace pluck {
 
@@ -46,6 +46,7 @@ class Claims {
   FetchClaim& queued(int64_t place) const { return queue_[static_cast<uint64_t>(place) % queue_.size()]; }
   bool is_superseded(const FetchClaim& claim) const;
   void append(const FetchClaim& claim);
+  void prepare_frames(const Keep& keep);
   void drop_superseded();
   void summarise();
   void note(SampleRange range);
@@ -53,6 +54,8 @@ class Claims {
   ClaimCounters* counters_;
   std::array<Memory, 2> keep_copies_;
   std::span<FetchClaim> queue_;
+  std::vector<ModuleId> modules_;
+  std::vector<ClaimedFrames> frames_;  ///< By place in `modules_`.
   Keep keep_;
   std::optional<SampleIndex> oldest_;
   SampleIndex end_;

@@ -215,7 +215,7 @@ void FetchServer::prefetch(const Piece& piece) {
 PieceContents FetchServer::read(const Piece& piece, std::byte* out) {
   PieceContents contents;
   std::byte* end = out;
-  for (const ServedLink& link : links_.find(piece.links)) {
+  for (ServedLink& link : links_.find(piece.links)) {
     for (const SampleRange range : piece.ranges) {
       end = link.read(range, end, contents.gaps);
     }

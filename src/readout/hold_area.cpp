@@ -4,32 +4,38 @@ namespace pluck {
 
 HoldArea::HoldArea(const RingLayout& rings, const HoldLayout& layout, Memory memory, size_t index)
     : sample_bytes_(rings.geometry.sample_bytes()),
+      capacity_(layout.slots),
       slots_used_(&layout.slots_used.in(memory)[index]),
-      stamps_(layout.stamps.in(memory).subspan(index * layout.slots, layout.slots)),
-      samples_(layout.samples.in(memory).subspan(index * layout.slots * rings.frame_bytes,
-                                                 layout.slots * rings.frame_bytes)) {
-  for (Slot slot = 0; slot < std::min(slots_used_->load(), layout.slots); ++slot) {
-    if (stamps_[slot] == 0) {
-      free_.push_back(slot);
+      slots_(layout, memory, index) {
+  for (Slot slot = 0; slot < std::min(slots_used_->load(), layout.all_slots()); ++slot) {
+    const int64_t word = slots_.word(slot);
+    if (word > 0) {
+      slot_of_.emplace_hint(slot_of_.end(), Stamp::from_word(word).frame, slot);
+    } else if (word == HoldSlots::node_fills) {
+      set_free(slot);
     } else {
-      slot_of_.emplace(stamp_of(slot).frame, slot);
+      free_.insert(free_.end(), slot);
     }
   }
+  ++slots_.handover().releases;  // An earlier process may have died before it had counted one.
+  adopt_all();
 }
 
-std::optional<int64_t> HoldArea::copy(SampleRange part, std::byte* out) const {
+std::optional<int64_t> HoldArea::copy(SampleRange part, std::byte* out) {
+  adopt_all();
   const auto found = slot_of_.find(frame_of(part.begin));
   if (found == slot_of_.end()) {
     return std::nullopt;
   }
   const SampleRange held = stamp_of(found->second).samples();
   const int64_t count = (part & held).size();
-  std::memcpy(out, samples_in(found->second) + (part.begin - held.begin) * sample_bytes_,
+  std::memcpy(out, slots_.samples_in(found->second) + (part.begin - held.begin) * sample_bytes_,
               count * sample_bytes_);
   return count;
 }
 
 bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
+  adopt_all();
   if (const auto found = slot_of_.find(frame); found != slot_of_.end()) {
     complete(found->second, ring);
     return true;
@@ -38,17 +44,17 @@ bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
   const auto is_lost = [&] {
     return samples.end <= ring.started() || ring.why_missing(samples.begin) == GapReason::overwritten;
   };
-  if (is_full()) {
+  const std::optional<Slot> slot = is_full() ? std::nullopt : take_free_slot();
+  if (!slot) {
     return !ring.has(samples.begin) && is_lost();
   }
-  const Slot slot = take_free_slot();
-  const Stamp stamp{frame, ring.copy(samples, samples_in(slot))};
+  const Stamp stamp{frame, ring.copy(samples, slots_.samples_in(*slot))};
   if (stamp.count == 0 && is_lost()) {
-    free_.push_back(slot);
+    set_free(*slot);
     return true;
   }
-  stamps_[slot].store(stamp.word(), std::memory_order_release);
-  slot_of_.emplace_hint(slot_of_.end(), frame, slot);
+  publish(*slot, stamp, ring);
+  slot_of_.emplace_hint(slot_of_.end(), frame, *slot);
   return true;
 }
 
@@ -57,36 +63,88 @@ void HoldArea::complete(Slot slot, const Ring& ring) {
   Stamp stamp = stamp_of(slot);
   const SampleRange rest{stamp.samples().end, samples_of(stamp.frame).end};
   if (!rest.empty()) {
-    stamp.count += ring.copy(rest, samples_in(slot) + stamp.count * sample_bytes_);
-    stamps_[slot].store(stamp.word(), std::memory_order_release);
+    stamp.count += ring.copy(rest, slots_.samples_in(slot) + stamp.count * sample_bytes_);
+    publish(slot, stamp, ring);
   }
 }
 
-HoldArea::Slot HoldArea::take_free_slot() {
-  if (free_.empty()) {
-    return static_cast<Slot>(slots_used_->fetch_add(1));
+void HoldArea::publish(Slot slot, Stamp stamp, const Ring& ring) {
+  if (stamp.count > 0) {
+    slots_.note_copy(ring.place_of(stamp.frame), slot);
   }
-  const Slot slot = free_.back();
-  free_.pop_back();
-  return slot;
+  slots_.word(slot).store(stamp.word(), std::memory_order_release);
+}
+
+bool HoldArea::take_additions() {
+  adopt_all();
+  return std::exchange(has_adopted_, false);
+}
+
+void HoldArea::adopt_all() {
+  if (!awaits_adoption()) {
+    return;
+  }
+  Handover& handover = slots_.handover();
+  const uint64_t end = handover.written;
+  for (uint64_t position = end - std::min(end - handover.adopted, slots_.size()); position != end;
+       ++position) {
+    adopt(slots_.at(position));
+  }
+  handover.adopted = end;
+}
+
+/// The writer's copy has all that the ring ever had of its frame, so it takes the place of any other.
+void HoldArea::adopt(Slot slot) {
+  const int64_t word = slots_.word(slot);
+  if (!HoldSlots::awaits_adoption(word)) {
+    return;
+  }
+  while (*slots_used_ <= slot) {
+    free_.insert(free_.end(), static_cast<Slot>(slots_used_->fetch_add(1)));
+  }
+  free_.erase(slot);
+  const auto [held, is_new] = slot_of_.try_emplace(Stamp::from_word(-word).frame, slot);
+  if (!is_new) {
+    set_free(std::exchange(held->second, slot));
+  }
+  slots_.word(slot) = -word;
+  has_adopted_ = true;
+}
+
+/// The lowest, whose memory is the likeliest to have been touched. One that the writer has comes back to the
+/// list when it has been adopted and released.
+std::optional<HoldArea::Slot> HoldArea::take_free_slot() {
+  while (!free_.empty() || std::cmp_less(slots_used_->load(), slots_.size())) {
+    const auto slot = static_cast<Slot>(free_.empty() ? slots_used_->fetch_add(1) : *free_.begin());
+    free_.erase(slot);
+    if (slots_.try_take(slot, HoldSlots::node_fills)) {
+      return slot;
+    }
+  }
+  return std::nullopt;
+}
+
+void HoldArea::set_free(Slot slot) {
+  slots_.word(slot) = HoldSlots::free;
+  ++slots_.handover().releases;
+  free_.insert(free_.end(), slot);
 }
 
 void HoldArea::release(const SampleSet& unwanted, int64_t limit) {
   for (const SampleRange range : unwanted.ranges) {
     auto held = slot_of_.lower_bound(frame_of(range.begin));
     for (; held != slot_of_.end() && held->first < frame_of(range.end) && limit > 0; --limit) {
-      stamps_[held->second] = 0;
-      free_.push_back(held->second);
+      set_free(held->second);
       held = slot_of_.erase(held);
     }
     if (held == slot_of_.end() || limit == 0) {
       break;
     }
   }
-  if (std::ssize(free_) == slots_used_->load()) {
-    // All are free, and to start again from the first reuses touched memory without a list.
+  if (slot_of_.empty()) {
+    // To start again from the first reuses touched memory without a list.
     slots_used_->store(0);
-    free_ = std::vector<Slot>();
+    free_.clear();
   }
 }
 

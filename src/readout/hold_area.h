@@ -1,14 +1,16 @@
 // Copies of one link's claimed frames, which stay when the ring moves on.
 //
 // A slot's stamp is stored after its samples and cleared before they are reused, so whenever the process is
-// killed, every stamp tells the truth. The index is rebuilt from the stamps.
+// killed, every stamp tells the truth. The index is rebuilt from the stamps. The ring's writer fills slots
+// too (ring/hold_slots.h), and those enter the index when they are adopted.
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
-#include <vector>
 
+#include "ring/hold_slots.h"
 #include "ring/ring.h"
 
 namespace pluck {
@@ -19,11 +21,11 @@ class HoldArea {
   HoldArea(const RingLayout& rings, const HoldLayout& layout, Memory memory, size_t index);
 
   int64_t frames() const { return std::ssize(slot_of_); }
-  bool is_full() const { return slot_of_.size() == stamps_.size(); }
+  bool is_full() const { return frames() >= capacity_; }
 
   /// Like Ring::copy, but nothing if the frame is not held. What a held frame lacks, the link had not
-  /// written.
-  std::optional<int64_t> copy(SampleRange part, std::byte* out) const;
+  /// written. Look in the ring first: a frame that the writer moves meanwhile is then found here.
+  std::optional<int64_t> copy(SampleRange part, std::byte* out);
 
   /// Holds what the ring has of a frame that the link has reached, or the fact that the link skipped it. A
   /// frame that is already lost takes no slot. False if it needs a slot and there is none.
@@ -32,20 +34,29 @@ class HoldArea {
   /// Frees up to `limit` frames of `unwanted`, which is made of whole frames.
   void release(const SampleSet& unwanted, int64_t limit = std::numeric_limits<int64_t>::max());
 
- private:
-  using Slot = uint32_t;
+  /// Whether the ring's writer has added frames since the last take_additions(). Their claims may have ended.
+  bool has_additions() const { return has_adopted_ || awaits_adoption(); }
+  bool take_additions();
 
-  Stamp stamp_of(Slot slot) const { return Stamp::from_word(stamps_[slot]); }
-  std::byte* samples_in(Slot slot) const { return &samples_[slot * sample_bytes_ * frame_samples]; }
-  Slot take_free_slot();
+ private:
+  using Slot = HoldSlots::Slot;
+
+  Stamp stamp_of(Slot slot) const { return Stamp::from_word(slots_.word(slot)); }
+  bool awaits_adoption() const { return slots_.handover().adopted != slots_.handover().written; }
+  void adopt_all();
+  void adopt(Slot slot);
+  std::optional<Slot> take_free_slot();
+  void set_free(Slot slot);
+  void publish(Slot slot, Stamp stamp, const Ring& ring);
   void complete(Slot slot, const Ring& ring);
 
   uint64_t sample_bytes_;
+  int64_t capacity_;
   SharedWord* slots_used_;
-  std::span<SharedWord> stamps_;
-  Memory samples_;
+  HoldSlots slots_;
   absl::btree_map<FrameIndex, Slot> slot_of_;
-  std::vector<Slot> free_;  ///< Of those below `slots_used_`, whose memory has been touched already.
+  absl::btree_set<Slot> free_;  ///< Of those below `slots_used_`. The writer may have taken some.
+  bool has_adopted_ = false;
 };
 
 }  // namespace pluck

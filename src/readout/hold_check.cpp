@@ -1,9 +1,7 @@
 #include "readout/hold_check.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "format/readout_messages.h"
-#include "ring/frame.h"
+#include "ring/hold_slots.h"
 
 namespace pluck {
 namespace {
@@ -47,15 +45,20 @@ bool has_sound_queue(const HoldLayout& layout, const Geometry& geometry, Memory 
 bool has_sound_areas(const HoldLayout& layout, Memory memory) {
   const std::span<SharedWord> slots_used = layout.slots_used.in(memory);
   for (size_t link = 0; link < slots_used.size(); ++link) {
-    if (!is_between(0, slots_used[link], layout.slots)) {
+    if (!is_between(0, slots_used[link], layout.all_slots())) {
       return false;
     }
-    absl::flat_hash_set<FrameIndex> frames;
-    for (const int64_t word : layout.stamps.in(memory).subspan(link * layout.slots, slots_used[link])) {
-      const Stamp stamp = Stamp::from_word(word);
-      if (word != 0 && (stamp.frame < FrameIndex{0} || !frames.insert(stamp.frame).second)) {
-        return false;
+    const HoldSlots slots(layout, memory, link);
+    std::vector<FrameIndex> frames;
+    for (HoldSlots::Slot slot = 0; slot < slots_used[link]; ++slot) {
+      if (const int64_t word = slots.word(slot); word > 0) {
+        frames.push_back(Stamp::from_word(word).frame);
       }
+    }
+    std::ranges::sort(frames);
+    if ((!frames.empty() && frames.front() < FrameIndex{0}) ||
+        std::ranges::adjacent_find(frames) != frames.end()) {
+      return false;
     }
   }
   return true;
@@ -71,7 +74,16 @@ bool empty_if_damaged(const HoldLayout& layout, const Geometry& geometry, Memory
   const auto zero = [&](auto region) {
     std::ranges::fill(std::as_writable_bytes(region.in(memory)), std::byte{0});
   };
-  zero(layout.stamps);
+  for (SharedWord& word : layout.stamps.in(memory)) {
+    // The ring's writer may still be filling that slot, which must not be given to another.
+    int64_t seen = word;
+    if (seen != HoldSlots::writer_fills) {
+      word.compare_exchange_strong(seen, HoldSlots::free);
+    }
+  }
+  for (const Region<SharedWord>& copy : layout.claimed_frames) {
+    zero(copy);
+  }
   zero(layout.slots_used);
   zero(layout.counters);
   return true;

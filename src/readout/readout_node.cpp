@@ -26,7 +26,8 @@ class ReadoutNode final : public Machine {
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
-        reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(), world.now()),
+        reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
+                    holds.counters.in(hold_memory).front().reuses, world.now()),
         server_(world, config, links_, rings.pace.in(ring_memory).front()) {}
 
   bool on_message(Peer peer, const Message& message) override {
@@ -77,6 +78,7 @@ class ReadoutNode final : public Machine {
     kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
     add_progress(kept);
     reuse_mark_.update(claims_, world_.now(), kept.clock);
+    kept.reuses = reuse_mark_.reuses();
     world_.send(peer, kept);
     return true;
   }

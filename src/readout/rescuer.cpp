@@ -59,7 +59,9 @@ void Rescuer::review(const Keep& before, Instant now, DetectorTime clock) {
     expect(*oldest, config_.buffer);
     expect(std::max(*oldest, first_on_time), early_age());
   }
-  must_plan_ = must_plan_ || has_settled_ || !busy_.empty();
+  must_plan_ =
+      must_plan_ || has_settled_ || !busy_.empty() ||
+      std::ranges::any_of(work_, [](const LinkWork& work) { return work.link->hold.has_additions(); });
   if (busy_.empty()) {
     next_plan_ = {};
   }
@@ -180,6 +182,9 @@ void Rescuer::plan(Instant now, DetectorTime clock) {
 void Rescuer::plan(LinkWork& work, DetectorTime clock) {
   const Wanted& wanted = wanted_[work.module];
   const Ring& ring = work.link->ring;
+  if (work.link->hold.take_additions()) {
+    work.link->hold.release(SampleSet{{all_frames}} - wanted.all);
+  }
   if (!wanted.dropped.empty()) {
     work.link->hold.release(wanted.dropped);
     work.settled = work.settled - wanted.dropped;

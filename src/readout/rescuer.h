@@ -1,7 +1,7 @@
 // Moves claimed frames to the hold areas before the rings overwrite them, and frees those no longer claimed.
 //
 // A frame that the Keep claims is due once it is half of Config::buffer old. So this process can be away for
-// the other half, at any moment, and still has the ring's margin for the copy. A claim that comes too late
+// the other half before the ring's writer has to do the copying (HoldWriter). A claim that comes too late
 // for that is not acknowledged until it has ended or been copied (LateClaims). Every claimed frame is due at
 // the buffer's age, even one that is in grace or that only a fetch claims. The hold areas have room for the
 // whole Keep whatever its age (A1), so an early copy takes none that a later one needs.

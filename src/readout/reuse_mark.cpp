@@ -10,17 +10,24 @@ constexpr Duration time_to_report = 500ms;
 
 }  // namespace
 
-ReuseMark::ReuseMark(const Config& config, SharedWord& word, Instant now)
-    : geometry_(config.detector), delay_(config.link_wait + time_to_report), word_(word), needed_at_(now) {}
+ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, Instant now)
+    : geometry_(config.detector), delay_(config.link_wait), word_(word), reuses_(reuses), needed_at_(now) {}
 
 void ReuseMark::update(const Claims& claims, Instant now, DetectorTime clock) {
   const SampleIndex needed = std::max(geometry_.sample_from(clock), claims.end());
   if (needed.value >= word_.load()) {
     needed_at_ = now;
-  } else if (now - needed_at_ < delay_) {
-    return;
+    fall_.reset();
+    word_.store(needed.value);
+  } else if (!fall_ && now - needed_at_ >= delay_) {
+    fall_ = {now, needed};
+    ++reuses_;
+  } else if (fall_) {
+    fall_->to = std::max(fall_->to, needed);
+    if (now - fall_->announced_at >= time_to_report) {
+      word_.store(std::exchange(fall_, std::nullopt)->to.value);
+    }
   }
-  word_.store(needed.value);
 }
 
 }  // namespace pluck

@@ -10,19 +10,30 @@ namespace pluck {
 /// passed.
 ///
 /// The mark is beyond every claim and the node's clock. It rises at once, but falls only after a delay. That
-/// lets the claims of triggers from just before a step arrive, and the leader log the step.
+/// lets the claims of triggers from just before a step arrive, and the leader log the step. Half a second
+/// before it falls, the count of reuses rises. The leader then stops sharing what has been fetched so far,
+/// which later samples of the same names must not be joined to.
 class ReuseMark {
  public:
-  ReuseMark(const Config& config, SharedWord& word, Instant now);
+  ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, Instant now);
 
   /// Call it after each Keep, before that is answered.
   void update(const Claims& claims, Instant now, DetectorTime clock);
+  /// As in Kept.
+  uint64_t reuses() const { return static_cast<uint64_t>(reuses_.load()); }
 
  private:
+  struct Fall {
+    Instant announced_at;
+    SampleIndex to;  ///< Beyond all that has been needed since.
+  };
+
   Geometry geometry_;
   Duration delay_;
   SharedWord& word_;
+  SharedWord& reuses_;
   Instant needed_at_;  ///< When the mark was last no higher than it had to be.
+  std::optional<Fall> fall_;
 };
 
 }  // namespace pluck

@@ -15,15 +15,6 @@ namespace pluck {
 
 namespace {
 
-/// The speed of copying into memory that has never been touched.
-constexpr double cold_bytes_per_second = 200e6;
-
-/// Whether an unbroken claim could outpace a copy into a hold area that has never been touched.
-bool outruns_cold_memory(const Config& config, const Node& node) {
-  const uint64_t bytes = config.links_of_readout(node.index).size() * config.detector.sample_bytes();
-  return static_cast<double>(bytes) / seconds(config.detector.sample_period) > cold_bytes_per_second * 3 / 4;
-}
-
 Result<> warm_up(const SharedFile& rings, const SharedFile& holds, bool touch_holds) {
   PLUCK_TRY(holds.reserve_all());
   PLUCK_TRY(rings.fault_in(1));
@@ -44,7 +35,7 @@ Result<> serve(const Config& config, const Node& node, const RingLayout& layout,
 
   // In the background, so that a restarted node answers, and saves what is claimed, from its first moment.
   std::future<Result<>> keeping = std::async(std::launch::async, [&] {
-    Result<> warmed = warm_up(**rings, holds, outruns_cold_memory(config, node));
+    Result<> warmed = warm_up(**rings, holds, outruns_cold_memory(layout));
     warm = warmed.has_value();
     while (warmed && (*rings)->keep_current()) {
       holds.keep_current();

@@ -8,7 +8,7 @@ namespace {
 /// Reads one range of one link, frame by frame.
 class RangeReader {
  public:
-  RangeReader(const ServedLink& link, std::vector<Gap>& gaps)
+  RangeReader(ServedLink& link, std::vector<Gap>& gaps)
       : link_(link), written_(link.ring.written()), gaps_(gaps), earlier_gaps_(gaps.size()) {}
 
   /// Returns how many samples of `part`, which lies in one frame, it has copied.
@@ -40,7 +40,7 @@ class RangeReader {
     }
   }
 
-  const ServedLink& link_;
+  ServedLink& link_;
   /// As it was before any copy, so that a sample written meanwhile is not taken for one that was skipped.
   SampleIndex written_;
   std::vector<Gap>& gaps_;
@@ -49,7 +49,7 @@ class RangeReader {
 
 }  // namespace
 
-std::byte* ServedLink::read(SampleRange range, std::byte* out, std::vector<Gap>& gaps) const {
+std::byte* ServedLink::read(SampleRange range, std::byte* out, std::vector<Gap>& gaps) {
   RangeReader reader(*this, gaps);
   while (!range.empty()) {
     const SampleRange part = first_frame_part(range);

@@ -11,7 +11,8 @@
 
 namespace pluck {
 
-class CurrentRings {
+template <class Layout>
+class CurrentBlock {
  public:
   struct Lease {
     Memory memory;
@@ -20,9 +21,9 @@ class CurrentRings {
     uint64_t generation = 0;
   };
 
-  explicit CurrentRings(RingLayout layout) : layout_(std::move(layout)) {}
+  explicit CurrentBlock(Layout layout) : layout_(std::move(layout)) {}
 
-  const RingLayout& layout() const { return layout_; }
+  const Layout& layout() const { return layout_; }
   uint64_t generation() const { return generation_.load(std::memory_order_relaxed); }
 
   Lease lease() const {
@@ -36,10 +37,13 @@ class CurrentRings {
   }
 
  private:
-  RingLayout layout_;
+  Layout layout_;
   std::atomic<uint64_t> generation_ = 0;
   mutable std::mutex mutex_;
   Lease lease_;
 };
+
+using CurrentRings = CurrentBlock<RingLayout>;
+using CurrentHolds = CurrentBlock<HoldLayout>;
 
 }  // namespace pluck

@@ -29,17 +29,6 @@ Checksum identity_of(const Facts&... facts) {
   return checksum(encoder.view());
 }
 
-uint64_t count_modules(const RingLayout& rings) {
-  RangeSet<ModuleId> modules;
-  uint64_t count = 0;
-  for (const LinkId link : rings.links) {
-    const ModuleId module = rings.geometry.module_of(link);
-    count += modules.contains(module) ? 0 : 1;
-    modules.add({module, module + 1});
-  }
-  return count;
-}
-
 }  // namespace
 
 RingLayout::RingLayout(const Config& config, uint32_t readout)
@@ -70,25 +59,35 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
 
 // A window as long as Config::hold may begin anywhere in a frame, and so touch one more.
 HoldLayout::HoldLayout(const Config& config, const RingLayout& rings)
-    : slots(config.detector.frames_in(config.hold) + 1) {
+    : slots(config.detector.frames_in(config.hold) + 1), frame_bytes(rings.frame_bytes) {
+  for (const LinkId link : rings.links) {
+    if (const ModuleId module = rings.geometry.module_of(link); modules.empty() || modules.back() != module) {
+      modules.push_back(module);
+    }
+    module_places.push_back(static_cast<uint32_t>(modules.size() - 1));
+  }
   // A Keep has at most one range for each slot of each module.
   constexpr uint64_t keep_bytes_per_range = 8;
   constexpr uint64_t keep_spare_bytes = 4096;
   constexpr uint64_t fetch_claims_per_module = 4096;
-  const uint64_t modules = count_modules(rings);
-  const uint64_t keep_bytes = modules * (keep_spare_bytes + slots * keep_bytes_per_range);
+  const uint64_t keep_bytes = modules.size() * (keep_spare_bytes + slots * keep_bytes_per_range);
 
   Carver carver;
   carver.carve(counters, 1);
   carver.carve(slots_used, rings.links.size());
-  carver.carve(fetch_claims, modules * fetch_claims_per_module);
+  carver.carve(fetch_claims, modules.size() * fetch_claims_per_module);
   for (Region<std::byte>& keep : keeps) {
     carver.carve(keep, std::min(keep_bytes, max_body_bytes));
   }
-  carver.carve(stamps, slots * rings.links.size());
-  carver.carve(samples, slots * rings.links.size() * rings.frame_bytes);
+  for (Region<SharedWord>& copy : claimed_frames) {
+    carver.carve(copy, modules.size() * (1 + 2 * slots));
+  }
+  carver.carve(handovers, rings.links.size());
+  carver.carve(copied_to, rings.slots * rings.links.size());
+  carver.carve(stamps, all_slots() * rings.links.size());
+  carver.carve(samples, all_slots() * rings.links.size() * frame_bytes);
   size = carver.size();
-  identity = identity_of(rings.identity, slots);
+  identity = identity_of(rings.identity, slots, hold_memory_format);
 }
 
 Result<> attach_block(Memory memory, uint64_t size, Checksum identity) {

@@ -16,8 +16,10 @@
 
 namespace pluck {
 
-/// Raise it with any change to what either block holds.
+/// Raise it with any change to what the rings' block holds. Outside sources must then be built again.
 inline constexpr uint32_t shared_memory_format = 2;
+/// The same for the block of claims and hold areas.
+inline constexpr uint32_t hold_memory_format = 3;
 
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;
@@ -40,7 +42,7 @@ struct WriterHistory {
   };
   SharedWord version;  ///< Its lowest bit says which of the two counts.
   std::array<Version, 2> versions;
-  SharedWord set_back_ns;  ///< How far the host's clock has gone back since the link last agreed with it.
+  SharedWord kept_skew_ns;  ///< See LinkClock.
 };
 
 /// How many of a ring's offsets (see ring.h) are remembered. A clock that leaps and returns needs three.
@@ -85,20 +87,38 @@ struct ClaimCounters {
   std::array<SharedWord, 2> keep_size;  ///< By copy.
   SharedWord first_claim;               ///< This and the next only grow.
   SharedWord end_claim;
+  SharedWord reuses;  ///< As in Kept.
+};
+
+/// How a ring's writer and the readout node tell each other of changes to a hold area. All only grow.
+struct Handover {
+  /// Positions, which go round the slots. Between the two, slots may have copies that the writer has made.
+  std::atomic<uint64_t> adopted;
+  std::atomic<uint64_t> written;
+  std::atomic<uint64_t> releases;  ///< Changes when a slot has become free.
 };
 
 /// The claims and hold areas of one readout node. Most of it is never touched unless the cluster stalls.
 struct HoldLayout {
   HoldLayout(const Config& config, const RingLayout& rings);
 
+  /// With one for a copy that a frozen process has not finished, and one for a frame that both have copied.
+  int64_t all_slots() const { return slots + 2; }
+
   int64_t slots = 0;  ///< The frames in each hold area.
+  uint64_t frame_bytes = 0;
+  std::vector<ModuleId> modules;        ///< Those that the node has a link of, ascending.
+  std::vector<uint32_t> module_places;  ///< By link: its module's place among them.
 
   Region<ClaimCounters> counters;   ///< One.
-  Region<SharedWord> slots_used;    ///< By link: no higher slot holds a frame.
+  Region<SharedWord> slots_used;    ///< By link: the node has no frame in a higher slot.
   Region<FetchClaim> fetch_claims;  ///< A circular queue.
   std::array<Region<std::byte>, 2> keeps;
-  Region<SharedWord> stamps;  ///< By link, then slot.
-  Region<std::byte> samples;  ///< By link, then slot.
+  std::array<Region<SharedWord>, 2> claimed_frames;  ///< By module. See ClaimedFrames.
+  Region<Handover> handovers;                        ///< By link.
+  Region<std::atomic<uint32_t>> copied_to;           ///< By the ring's slot, then link. See HoldSlots.
+  Region<SharedWord> stamps;                         ///< By link, then slot.
+  Region<std::byte> samples;                         ///< By link, then slot.
 
   uint64_t size = 0;
   Checksum identity{};

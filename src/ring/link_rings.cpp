@@ -4,6 +4,8 @@
 #include <cstdio>
 #include <thread>
 
+#include "ring/source_lock.h"
+
 namespace pluck {
 namespace {
 
@@ -29,16 +31,24 @@ Result<std::unique_ptr<SharedFile>> open_for_writing(const Config& config, uint3
 class LinkRings::Keeper {
  public:
   Keeper(const Config& config, uint32_t readout, const Options& options)
-      : config_(config), readout_(readout), options_(options), rings_(RingLayout(config, readout)) {}
+      : config_(config),
+        readout_(readout),
+        options_(options),
+        rings_(RingLayout(config, readout)),
+        holds_(HoldLayout(config, rings_.layout())) {}
 
   Result<> start() {
     PLUCK_TRY(check_reader(config_, readout_, rings_.layout()));
+    PLUCK_TRY(lock_.take(config_, readout_));
     PLUCK_TRY(attach());
+    file_->keep_with_holds();
+    file_->offer_holds(rings_.layout(), holds_);
     thread_ = std::jthread([this](const std::stop_token& stop) { keep(stop); });
     return {};
   }
 
   const CurrentRings& rings() const { return rings_; }
+  const CurrentHolds& holds() const { return holds_; }
   Result<> verdict() const {
     const std::lock_guard lock(mutex_);
     return verdict_;
@@ -66,6 +76,9 @@ class LinkRings::Keeper {
     }
     if (!file_ && rings_exist(config_, readout_, rings_.layout())) {
       PLUCK_TRY(attach());
+    }
+    if (file_) {
+      file_->offer_holds(rings_.layout(), holds_);
     }
     return check_reader(config_, readout_, rings_.layout());
   }
@@ -103,7 +116,9 @@ class LinkRings::Keeper {
   Config config_;
   uint32_t readout_;
   Options options_;
+  SourceLock lock_;
   CurrentRings rings_;
+  CurrentHolds holds_;
   std::shared_ptr<SharedFile> file_;
   std::string said_;
   mutable std::mutex mutex_;
@@ -127,7 +142,7 @@ LinkRings::~LinkRings() = default;
 
 RingWriter LinkRings::writer(size_t index) const {
   PLUCK_CHECK(index < links().size());
-  return {keeper_->rings(), index};
+  return {keeper_->rings(), index, &keeper_->holds()};
 }
 
 Result<> LinkRings::check() const {

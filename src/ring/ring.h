@@ -43,6 +43,9 @@ class Ring {
     return slot_of(frame_of(sample)).load_stamp().samples().contains(sample);
   }
 
+  /// The number of the slot that has the frame, or would have it.
+  uint64_t place_of(FrameIndex frame) const { return slot_of(frame).place; }
+
   /// Copies the samples that are there of `part`, which lies in one frame. They are the first ones, and their
   /// number is returned. The rest of the part's room in `out` may be spoiled.
   int64_t copy(SampleRange part, std::byte* out) const {
@@ -77,6 +80,7 @@ class Ring {
   struct Slot {
     SharedWord* stamp;
     std::byte* samples;
+    uint64_t place;
 
     Stamp load_stamp() const { return Stamp::from_word(stamp->load(std::memory_order_acquire)); }
   };
@@ -91,8 +95,8 @@ class Ring {
   }
   std::optional<Slot> earlier_slot_of(FrameIndex frame) const;
   Slot slot_at(FrameIndex frame, uint64_t offset) const {
-    const uint64_t place = (static_cast<uint64_t>(frame.value) + offset) % slots_ * links_;
-    return {stamps_ + place, samples_ + place * frame_samples * sample_bytes_};
+    const uint64_t place = (static_cast<uint64_t>(frame.value) + offset) % slots_;
+    return {stamps_ + place * links_, samples_ + place * links_ * frame_samples * sample_bytes_, place};
   }
   uint64_t slot_offset(size_t age) const {
     return static_cast<uint64_t>(slot_offsets_[age * links_].load(std::memory_order_acquire));

@@ -11,10 +11,18 @@
 #include <thread>
 #include <utility>
 
+#include "core/private_folder.h"
+
 namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// The speed of copying into memory that has never been touched.
+constexpr double cold_bytes_per_second = 200e6;
+/// Pages are mapped in short calls, since each one holds up the process's other changes to its address space.
+constexpr size_t chunk_bytes = 2U << 20;
+constexpr int chunks_per_check = 64;
 
 /// What a lock on a byte of a file means, by its offset. The kernel drops a process's locks when it dies.
 enum class Lock : int64_t { in_use, writer, writing, first_reader };
@@ -99,17 +107,10 @@ fs::path file_path(const Config& config, uint32_t readout, std::string_view kind
          fmt::format("{:016x}.{}", static_cast<uint64_t>(identity), kind);
 }
 
-/// Anyone may create names in /dev/shm, so a folder that is already there must be this user's own.
 Result<> make_private_dirs(const fs::path& node_dir) {
   const fs::path rings = node_dir.parent_path();
   for (const fs::path& dir : {rings.parent_path(), rings, node_dir}) {
-    struct stat status{};
-    if ((::mkdir(dir.c_str(), S_IRWXU) != 0 && errno != EEXIST) || ::lstat(dir.c_str(), &status) != 0) {
-      return system_failure("create", dir);
-    }
-    if (!S_ISDIR(status.st_mode) || status.st_uid != ::geteuid()) {
-      return failure("{} is not a folder that belongs to this user", dir.string());
-    }
+    PLUCK_TRY(make_private_folder(dir));
   }
   return {};
 }
@@ -132,9 +133,25 @@ uint64_t ring_memory_bytes(const Config& config, uint32_t readout) {
   return rings.size + HoldLayout(config, rings).size;
 }
 
+bool outruns_cold_memory(const RingLayout& layout) {
+  const uint64_t bytes = layout.links.size() * layout.geometry.sample_bytes();
+  return static_cast<double>(bytes) / seconds(layout.geometry.sample_period) > cold_bytes_per_second * 3 / 4;
+}
+
 bool link_is_writing(const Config& config, uint32_t readout) {
   return is_locked(locate(file_path(config, readout, "rings", RingLayout(config, readout).identity)),
                    Lock::writing);
+}
+
+bool wait_for_lock(absl::FunctionRef<bool()> try_to_take) {
+  const Instant deadline = std::chrono::steady_clock::now() + 3s;
+  while (!try_to_take()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
 }
 
 bool rings_exist(const Config& config, uint32_t readout, const RingLayout& layout) {
@@ -184,12 +201,17 @@ Result<std::unique_ptr<SharedFile>> SharedFile::open(const fs::path& path, uint6
     return system_failure("open", path);
   }
   PLUCK_TRY(file->reserve_first(reserved));
-  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file->descriptor_, 0);
-  if (address == MAP_FAILED) {
-    return system_failure("map", path);
-  }
-  file->memory_ = {static_cast<std::byte*>(address), size};
+  PLUCK_TRY(file->map(size));
   return file;
+}
+
+Result<> SharedFile::map(uint64_t size) {
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  if (address == MAP_FAILED) {
+    return system_failure("map", path_);
+  }
+  memory_ = {static_cast<std::byte*>(address), size};
+  return {};
 }
 
 Result<> SharedFile::open_and_mark() {
@@ -210,10 +232,14 @@ Result<> SharedFile::open_and_mark() {
   return {};
 }
 
+bool SharedFile::is_reserved() const {
+  struct stat status{};
+  return ::fstat(descriptor_, &status) == 0 && status.st_blocks * S_BLKSIZE >= status.st_size;
+}
+
 // This clears no page yet, and so takes far less time than a first touch.
 Result<> SharedFile::reserve_first(uint64_t bytes) const {
-  struct stat status{};
-  if (::fstat(descriptor_, &status) == 0 && status.st_blocks * S_BLKSIZE >= status.st_size) {
+  if (is_reserved()) {
     return {};
   }
   if (TEMP_FAILURE_RETRY(::fallocate(descriptor_, 0, 0, static_cast<off_t>(bytes))) != 0) {
@@ -256,7 +282,29 @@ bool SharedFile::keep_with_holds() {
   return keep_current();
 }
 
+void SharedFile::offer_holds(const RingLayout& rings, CurrentHolds& holds) {
+  const HoldLayout& layout = holds.layout();
+  if (holds_ && holds_->memory_.empty() && holds_->is_block_of(layout) && holds_->is_reserved() &&
+      holds_->map(layout.size)) {
+    holds.replace({holds_->memory_, holds_});
+  }
+  if (holds_ && outruns_cold_memory(rings)) {
+    size_t& at = holds_->populated_;
+    for (int chunk = 0; chunk < chunks_per_check && at < holds_->memory_.size(); ++chunk, at += chunk_bytes) {
+      holds_->populate(at);
+    }
+  }
+}
+
+/// A readout node gives the file its whole size before it marks it with the identity.
+bool SharedFile::is_block_of(const HoldLayout& layout) const {
+  Checksum identity{};
+  return ::pread(descriptor_, &identity, sizeof identity, 0) == sizeof identity &&
+         identity == layout.identity;
+}
+
 /// The file's name depends on credentials that a source may lack, so it is known by its readout node's lock.
+/// A writer that starts while that node is dead takes the one that was left.
 void SharedFile::follow_holds() {
   std::error_code ignored;
   for (const fs::path& entry : sorted_entries(path_.parent_path())) {
@@ -265,12 +313,27 @@ void SharedFile::follow_holds() {
       continue;
     }
     std::unique_ptr<SharedFile> file(new SharedFile(path));
-    file->descriptor_ = ::open(locate(path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-    if (is_locked_by_another(file->descriptor_, Lock::writer)) {
+    file->descriptor_ = ::open(locate(path).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC);
+    const bool is_in_use = is_locked_by_another(file->descriptor_, Lock::writer);
+    if (is_in_use && holds_ && leads_to(path, holds_->descriptor_).value_or(false)) {
+      return;
+    }
+    if (is_in_use || (!holds_ && file->descriptor_ >= 0)) {
+      drop_holds();
       holds_ = std::move(file);
+    }
+    if (is_in_use) {
       return;
     }
   }
+}
+
+/// Writers may have its addresses for long yet, and should not keep its memory from the system.
+void SharedFile::drop_holds() {
+  if (holds_ && !holds_->memory_.empty()) {
+    holds_->release();
+  }
+  holds_.reset();
 }
 
 bool SharedFile::is_shared() const {
@@ -281,7 +344,7 @@ void SharedFile::release() {
   const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
   PLUCK_CHECK(::mmap(memory_.data(), memory_.size(), PROT_READ | PROT_WRITE, flags, -1, 0) == memory_.data());
   ::close(std::exchange(descriptor_, -1));
-  holds_.reset();
+  drop_holds();
 }
 
 Result<> SharedFile::announce_reading(const Node& readout) {
@@ -296,12 +359,8 @@ bool SharedFile::is_read_by(const Node& readout) const {
 }
 
 Result<> SharedFile::become_writer() {
-  const Instant deadline = std::chrono::steady_clock::now() + 3s;
-  while (!try_lock(descriptor_, Lock::writer)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return failure("another process is writing {}: is this node already running?", path_.string());
-    }
-    std::this_thread::sleep_for(20ms);
+  if (!wait_for_lock([&] { return try_lock(descriptor_, Lock::writer); })) {
+    return failure("another process is writing {}: is this node already running?", path_.string());
   }
   return {};
 }
@@ -313,16 +372,18 @@ Result<> SharedFile::announce_writing() {
   return {};
 }
 
+/// False if there is no room. A kernel before 5.14 says EINVAL, and provides the pages as they are written.
+bool SharedFile::populate(size_t at) const {
+  return ::madvise(&memory_[at], std::min(chunk_bytes, memory_.size() - at), MADV_POPULATE_READ) == 0 ||
+         errno == EINVAL;
+}
+
 Result<> SharedFile::fault_in(unsigned threads) const {
-  // In short calls, since each one holds up the process's other changes to its address space.
-  constexpr size_t chunk_bytes = 2U << 20;
   std::atomic<size_t> next = 0;
   std::atomic<bool> no_room = false;
   const auto work = [&] {
     for (size_t at = next.fetch_add(chunk_bytes); at < memory_.size(); at = next.fetch_add(chunk_bytes)) {
-      // A kernel before 5.14 says EINVAL, and provides the pages as they are written.
-      if (::madvise(&memory_[at], std::min(chunk_bytes, memory_.size() - at), MADV_POPULATE_READ) != 0 &&
-          errno != EINVAL) {
+      if (!populate(at)) {
         no_room = true;
         return;
       }

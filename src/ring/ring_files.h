@@ -6,24 +6,31 @@
 //
 // A file may lose its name while it is in use, as when systemd-logind clears /dev/shm at a logout. Its users
 // then leave signposts beside where it was: links to their own descriptors in /proc. A restarted process
-// follows one, and finds all the samples. Only the readout node uses its hold areas, so the rings' writer
-// keeps that file open too, to be its second user.
+// follows one, and finds all the samples. The rings' writer is also the hold areas' second user.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 
-#include "ring/layout.h"
+#include "ring/current_rings.h"
 
 namespace pluck {
 
 /// The shared memory that a readout node and its link process reserve: rings, claims and hold areas.
 uint64_t ring_memory_bytes(const Config& config, uint32_t readout);
 
+/// Whether an unbroken claim could outpace a copy into hold areas that the process has never touched.
+bool outruns_cold_memory(const RingLayout& layout);
+
 /// Whether a live link process has called SharedFile::announce_writing() on this readout node's rings.
 bool link_is_writing(const Config& config, uint32_t readout);
 
 /// How often a file's users should see to it that they can be found, and have not been left behind.
 inline constexpr Duration ring_check_interval = 100ms;
+
+/// Tries again for a few seconds, since the holder may be dying. False if it has not succeeded by then.
+bool wait_for_lock(absl::FunctionRef<bool()> try_to_take);
 
 /// Whether there are rings for a new process to find.
 bool rings_exist(const Config& config, uint32_t readout, const RingLayout& layout);
@@ -53,6 +60,8 @@ class SharedFile {
   bool keep_current() const;
   /// For the rings' writer: the same, and also for the hold areas of the readout node that ran last.
   bool keep_with_holds();
+  /// Hands those hold areas to the writers, once they are ready for use. Call it as often as the above.
+  void offer_holds(const RingLayout& rings, CurrentHolds& holds);
   /// Whether another process has it open.
   bool is_shared() const;
   /// Lets go of the file. Its addresses stay valid, but are then this process's own.
@@ -75,12 +84,18 @@ class SharedFile {
                                                   uint64_t reserved);
   Result<> open_and_mark();
   Result<> reserve_first(uint64_t bytes) const;
+  Result<> map(uint64_t size);
+  bool is_reserved() const;
+  bool is_block_of(const HoldLayout& layout) const;
+  bool populate(size_t at) const;
   void follow_holds();
+  void drop_holds();
 
   std::filesystem::path path_;
   int descriptor_ = -1;
   Memory memory_;
-  std::unique_ptr<SharedFile> holds_;  ///< Open, but neither mapped nor marked as in use.
+  size_t populated_ = 0;               ///< By offer_holds().
+  std::shared_ptr<SharedFile> holds_;  ///< Open, but not marked as in use.
 };
 
 }  // namespace pluck

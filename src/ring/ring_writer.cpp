@@ -1,21 +1,15 @@
 #include "ring/ring_writer.h"
 
 namespace pluck {
-namespace {
 
-/// Long enough that a few misstamped packets do not count against a link.
-constexpr Duration recently = 100ms;
-/// A link that is no further behind its host's clock agrees with it.
-constexpr Duration usual_lag = 1s;
-
-}  // namespace
-
-RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
+RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index, const CurrentHolds* holds)
     : ring_(layout, memory, index),
       geometry_(layout.geometry),
       clock_offset_(layout.clock_offset),
       reuse_mark_(layout.reuse_mark.in(memory).data()),
-      history_(&layout.history.in(memory)[index]) {
+      history_(&layout.history.in(memory)[index]),
+      link_clock_(history_->kept_skew_ns, clock_offset_),
+      hold_(holds, index) {
   const WriterHistory::Version& current = history_->versions[history_->version.load() & 1];
   stretch_begin_ = ring_.bounded(current.stretch_begin.value);
   for (const SampleRange stretch : current.earlier) {
@@ -23,16 +17,19 @@ RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index)
   }
 }
 
-RingWriter::RingWriter(const CurrentRings& rings, size_t index) : RingWriter(rings, index, rings.lease()) {}
+RingWriter::RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds)
+    : RingWriter(rings, index, holds, rings.lease()) {}
 
-RingWriter::RingWriter(const CurrentRings& rings, size_t index, CurrentRings::Lease lease)
-    : RingWriter(rings.layout(), lease.memory, index) {
+RingWriter::RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds,
+                       CurrentRings::Lease lease)
+    : RingWriter(rings.layout(), lease.memory, index, holds) {
   rings_ = &rings;
+  holds_ = holds;
   index_ = index;
   lease_ = std::move(lease);
 }
 
-void RingWriter::write(SampleIndex first, ByteView samples, DetectorTime now) {
+void RingWriter::write(SampleIndex first, ByteView samples, HostTime now) {
   const uint64_t sample_bytes = ring_.sample_bytes();
   PLUCK_CHECK(samples.size() % sample_bytes == 0);
   first = std::min(first, geometry_.sample_from(end_of_time));
@@ -42,10 +39,11 @@ void RingWriter::write(SampleIndex first, ByteView samples, DetectorTime now) {
   });
 }
 
-void RingWriter::write(SampleRange range, DetectorTime now, Fill fill) {
+void RingWriter::write(SampleRange range, HostTime now, Fill fill) {
   for (SampleRange rest = admit(range, now); !rest.empty();) {
     const SampleRange part = first_frame_part(rest);
-    if (earlier_.overlaps(part)) {
+    // It must not even adjoin an earlier stretch, which is of another pass of the clock, or another sender.
+    if (earlier_.overlaps({part.begin - 1, part.end + 1})) {
       count_lost(part);
     } else {
       write_in_frame(part, fill);
@@ -55,7 +53,7 @@ void RingWriter::write(SampleRange range, DetectorTime now, Fill fill) {
   }
 }
 
-void RingWriter::skip(SampleRange range, DetectorTime now) {
+void RingWriter::skip(SampleRange range, HostTime now) {
   if (const SampleRange admitted = admit(range, now); !admitted.empty()) {
     count_lost(admitted);
     set_written(admitted.end);
@@ -82,39 +80,33 @@ void RingWriter::count_passed(SampleRange range, DetectorTime now) {
   }
 }
 
-SampleIndex RingWriter::limit(SampleIndex offered, DetectorTime now, Duration pause) {
-  const auto limit_at = [&](DetectorTime host_time) {
-    return geometry_.sample_from(std::min(host_time + clock_offset_ + max_link_clock_lead, end_of_time));
-  };
-  // Only a link that was on time until the step can be said to go on. One that was ahead is still wrong.
-  const DetectorTime before = std::exchange(last_now_, now);
-  Duration set_back = std::clamp(Duration{history_->set_back_ns.load(std::memory_order_relaxed)}, 0ns,
-                                 end_of_time.time_since_epoch() / 4);
-  if (before - now > max_link_clock_lead / 2 && std::chrono::abs(before - on_time_at_) < recently) {
-    set_back += before - now + pause;
+void RingWriter::break_stream() {
+  if (const SampleIndex written = ring_.written(); stretch_begin_ < written) {
+    begin_stretch(written);
   }
-  SampleIndex end = limit_at(now);
-  if (offered > end) {
-    end = limit_at(now + set_back);
-  } else if (set_back > 0ns && (ring_.written() <= end || offered > limit_at(now - usual_lag))) {
-    // A stray timestamp from long ago does not show that the two clocks agree again.
-    set_back = {};
+}
+
+SampleIndex RingWriter::limit(SampleRange offered, HostTime now) {
+  const SampleIndex written = ring_.written();
+  const bool has_gone_back =
+      link_clock_.observe(geometry_.time_of(ring_.bounded(offered.end.value)), offered.begin < written, now);
+  const SampleIndex limit = geometry_.sample_from(link_clock_.limit(now));
+  if (has_gone_back || written > limit) {
+    break_stream();
   }
-  history_->set_back_ns.store(set_back.count(), std::memory_order_relaxed);
-  on_time_at_ = offered <= end ? now : on_time_at_;
-  return end;
+  return limit;
 }
 
 /// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
-SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
+SampleRange RingWriter::admit(SampleRange range, HostTime now) {
   if (rings_ != nullptr && rings_->generation() != lease_.generation) {
-    *this = RingWriter(*rings_, index_);
+    *this = RingWriter(*rings_, index_, holds_);
   }
   if (lease_.is_released) {
     return {};
   }
-  const SampleIndex limit = this->limit(range.end, now);
-  count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now);
+  const SampleIndex limit = this->limit(range, now);
+  count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now.clock);
   range = range & SampleRange{SampleIndex{0}, limit};
   if (!range.empty()) {
     forget_unneeded(range.begin, limit);
@@ -123,7 +115,7 @@ SampleRange RingWriter::admit(SampleRange range, DetectorTime now) {
   const bool host_clock_returned =
       written > limit && range.begin < stretch_begin_ && !earlier_.contains(range.begin);
   if (!host_clock_returned) {
-    count_passed({range.begin, std::min(range.end, written)}, now);
+    count_passed({range.begin, std::min(range.end, written)}, now.clock);
     range.begin = std::max(range.begin, written);
   }
   if (range.empty() || range.begin == written) {
@@ -206,6 +198,7 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
   const Ring::Slot slot = ring_.slot_of(frame);
   Stamp stamp = slot.load_stamp();
   if (stamp.frame != frame) {
+    hold_.keep_if_claimed(slot.place, stamp, slot.samples);
     stamp = {frame, 0};
     slot.stamp->store(stamp.word(), std::memory_order_release);
     std::atomic_thread_fence(std::memory_order_release);

@@ -4,12 +4,11 @@
 #include <absl/functional/function_ref.h>
 
 #include "ring/current_rings.h"
+#include "ring/hold_writer.h"
+#include "ring/link_clock.h"
 #include "ring/ring.h"
 
 namespace pluck {
-
-/// How far a link's clock may run ahead of its host's. It comes out of the margin of Config::ring_length.
-inline constexpr Duration max_link_clock_lead = 100ms;
 
 /// The one writer of one ring, for one thread. It may be killed at any point, and another may then carry on.
 ///
@@ -21,27 +20,30 @@ inline constexpr Duration max_link_clock_lead = 100ms;
 /// Every `now` is the host's own clock, to which the writer adds `clock_offset_s`. If that clock is set back
 /// under a link that keeps its own time, the writer goes on with the link. If the link follows the clock
 /// back, so does the writer. It uses a timestamp a second time only once the readout node has said that no
-/// trigger needs the first sample of that name.
+/// trigger needs the first sample of that name, and leaves a gap wherever two passes of the clock meet.
+///
+/// Given the hold areas, it overwrites no claimed frame for which they have room.
 class RingWriter {
  public:
   /// Puts a range of samples, all in one frame, into exactly as much room.
   using Fill = absl::FunctionRef<void(SampleRange, Memory)>;
 
   /// The writer of `layout.links[index]`, in memory that attach_block() has accepted.
-  RingWriter(const RingLayout& layout, Memory memory, size_t index);
+  RingWriter(const RingLayout& layout, Memory memory, size_t index, const CurrentHolds* holds = nullptr);
   /// The same, but it moves with `rings` to each new file, and drops all samples while there is none.
-  RingWriter(const CurrentRings& rings, size_t index);
+  RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds);
 
   /// Copies whole samples, of which the first has the number `first`. `now` is the host's clock.
-  void write(SampleIndex first, ByteView samples, DetectorTime now);
+  void write(SampleIndex first, ByteView samples, HostTime now);
   /// The same, but has `fill` produce the samples in place.
-  void write(SampleRange range, DetectorTime now, Fill fill);
+  void write(SampleRange range, HostTime now, Fill fill);
   /// Says that these samples will never come, so that readers need not wait for the next ones to learn it.
-  void skip(SampleRange range, DetectorTime now);
+  void skip(SampleRange range, HostTime now);
+  /// Leaves a gap before whatever is written next, so that no complete record has samples from both sides.
+  void break_stream();
 
-  /// The first sample that is too far ahead to be written. `offered` is the end of what the link has sent.
-  /// `pause` is the time since the last call by the steady clock, which hides that much of a step of `now`.
-  SampleIndex limit(SampleIndex offered, DetectorTime now, Duration pause = {});
+  /// The first sample that is too far ahead to be written, now that the link has offered these.
+  SampleIndex limit(SampleRange offered, HostTime now);
 
   /// The writer keeps the counts of samples. A source adds what only it can see, such as damaged packets.
   LinkHealth& health() { return *ring_.health_; }
@@ -51,9 +53,9 @@ class RingWriter {
   void count_passed(SampleRange range, DetectorTime now);
 
  private:
-  RingWriter(const CurrentRings& rings, size_t index, CurrentRings::Lease lease);
+  RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds, CurrentRings::Lease lease);
 
-  SampleRange admit(SampleRange range, DetectorTime now);
+  SampleRange admit(SampleRange range, HostTime now);
   void count_lost(SampleRange range);
   void forget_unneeded(SampleIndex offered, SampleIndex limit);
   void begin_stretch(SampleIndex begin);
@@ -65,14 +67,15 @@ class RingWriter {
   Ring ring_;
   Geometry geometry_;
   Duration clock_offset_;
-  DetectorTime last_now_;
-  DetectorTime on_time_at_;  ///< The last `now` at which the link was within the limit.
   const SharedWord* reuse_mark_;
   WriterHistory* history_;
+  LinkClock link_clock_;
+  HoldWriter hold_;
   SampleIndex stretch_begin_;
   SampleSet earlier_;  ///< Covers every timestamp that was written before the current stretch.
 
   const CurrentRings* rings_ = nullptr;
+  const CurrentHolds* holds_ = nullptr;
   size_t index_ = 0;
   CurrentRings::Lease lease_;
 };

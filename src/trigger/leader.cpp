@@ -297,6 +297,9 @@ Instant Leader::step() {
   run_loop([this] { narrow_claims(); });
   Instant due = readouts_.step(log_.state().excluded, log_.can_commit());
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
+  if (readouts_.take_reuse()) {
+    planner_.forget_all();
+  }
 
   set_run_clock();
   if (now_ >= last_review_ + review_interval) {

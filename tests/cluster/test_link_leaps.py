@@ -35,9 +35,10 @@ def time_of(first):
     return (first + FRAME) * PERIOD
 
 
-def send_with_fault(cluster, shift, frames):
+def send_with_fault(cluster, shift, frames, instead={}):
     """Sends 0.5 s of link 0 and then that many frames with a wrong clock, and returns where they begin.
 
+    `instead` gives, for some places among those frames, the places that are sent in their turn.
     The sender is part of the premise: if it was held up, it starts again further on.
     """
     with Board(cluster, lambda first: [packet(1, first)]) as board:
@@ -47,7 +48,9 @@ def send_with_fault(cluster, shift, frames):
             late = []
             for frame in range(first, wrong.stop + 110 * FRAME, FRAME):
                 sleep_until(time_of(frame))
-                board.send(packet(0, frame, stamp=frame + shift * FRAME if frame in wrong else None))
+                place = (frame - wrong.start) // FRAME
+                for sent in (wrong.start + other * FRAME for other in instead.get(place, [place])):
+                    board.send(packet(0, sent, stamp=sent + shift * FRAME if sent in wrong else None))
                 late.append(now() - time_of(frame))
             first = frame + FRAME
             if max(late) < 60 * MS:
@@ -62,6 +65,16 @@ def test_a_clock_that_is_wrong_for_a_while_costs_only_that_while(udp, shift):
     record = read(udp, (wrong - 10 * FRAME) * PERIOD, (wrong + 90 * FRAME) * PERIOD)
     assert gaps(record) == [Gap(0, wrong, frames * FRAME, "link_gap")]
     wait_for_alarm(udp, "wrong timestamp", "link 0")
+
+
+@pytest.mark.parametrize(
+    "instead", [{25: [], 26: [], 27: []}, {25: [], 33: [33, 25]}], ids=["three lost", "one overtaken"]
+)
+def test_a_clock_that_went_back_is_not_believed_after_a_loss_or_a_swap(udp, instead):
+    frames = 50
+    wrong = send_with_fault(udp, -10, frames, instead)
+    record = read(udp, (wrong - 10 * FRAME) * PERIOD, (wrong + 90 * FRAME) * PERIOD)
+    assert gaps(record) == [Gap(0, wrong, frames * FRAME, "link_gap")]
 
 
 def test_a_misstamped_packet_does_not_take_a_lost_ones_place(running):

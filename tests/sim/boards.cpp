@@ -16,12 +16,13 @@ constexpr LinkId other_values{1'000'000};
 
 class Boards final : public Machine {
  public:
-  Boards(World& world, const Config& config, const Node& node, Memory rings, SimRandom& random)
+  Boards(World& world, const Config& config, const Node& node, Memory rings, const CurrentHolds& holds,
+         SimRandom& random)
       : world_(world),
         config_(config),
         random_(random),
         layout_(config, node.index),
-        intake_(layout_, rings, config.links.reorder, world.now()),
+        intake_(layout_, rings, config.links.reorder, world.now(), &holds),
         next_(start_of_frame(config.detector.sample_from(world.clock()))) {
     PLUCK_CHECK(attach_block(rings, layout_.size, layout_.identity).has_value());
     layout_.pace.in(rings).front() = pace.count();
@@ -84,8 +85,8 @@ class Boards final : public Machine {
 }  // namespace
 
 std::unique_ptr<Machine> make_boards(World& world, const Config& config, const Node& node, Memory rings,
-                                     SimRandom& random) {
-  return std::make_unique<Boards>(world, config, node, rings, random);
+                                     const CurrentHolds& holds, SimRandom& random) {
+  return std::make_unique<Boards>(world, config, node, rings, holds, random);
 }
 
 }  // namespace pluck::sim

@@ -6,13 +6,13 @@
 #include <memory>
 
 #include "net/world.h"
-#include "ring/layout.h"
+#include "ring/current_rings.h"
 #include "support/sim_loop.h"
 
 namespace pluck::sim {
 
 /// Takes the place of a link process whose source is UDP.
 std::unique_ptr<Machine> make_boards(World& world, const Config& config, const Node& node, Memory rings,
-                                     SimRandom& random);
+                                     const CurrentHolds& holds, SimRandom& random);
 
 }  // namespace pluck::sim

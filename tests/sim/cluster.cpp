@@ -13,15 +13,16 @@ namespace {
 /// What run_link() does, without threads.
 class LinkProcess final : public Machine {
  public:
-  LinkProcess(World& world, const Config& config, const RingLayout& layout, Memory memory)
-      : world_(world), links_(config, layout, memory, {0, layout.links.size()}, world.clock()) {
+  LinkProcess(World& world, const Config& config, const RingLayout& layout, Memory memory,
+              const CurrentHolds& holds)
+      : world_(world), links_(config, layout, memory, {0, layout.links.size()}, world.clock(), {}, &holds) {
     PLUCK_CHECK(attach_block(memory, layout.size, layout.identity).has_value());
     layout.pace.in(memory).front() = pace.count();
   }
 
   bool on_message(Peer /*peer*/, const Message& /*message*/) override { return false; }
   Instant step() override {
-    links_.write_until(world_.clock());
+    links_.write_until({world_.clock(), world_.now()});
     return world_.now() + pace;
   }
 
@@ -41,8 +42,10 @@ Cluster::Cluster(SimLoop& loop, const Config& config)
   }
   for (const Node& node : config.nodes_of(Role::readout)) {
     const RingLayout rings(config, node.index);
-    memories_.push_back(
-        {std::vector<std::byte>(rings.size), std::vector<std::byte>(HoldLayout(config, rings).size)});
+    auto holds = std::make_unique<CurrentHolds>(HoldLayout(config, rings));
+    SharedMemory& memory = memories_.emplace_back(
+        std::vector<std::byte>(rings.size), std::vector<std::byte>(holds->layout().size), std::move(holds));
+    memory.writers_holds->replace({memory.holds});
   }
 }
 
@@ -70,10 +73,11 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
   switch (node.role) {
     case Role::link:
       if (!config_.links.are_simulated()) {
-        return make_boards(world, config_, node, memories_[node.index].rings, loop_.random());
+        return make_boards(world, config_, node, memories_[node.index].rings,
+                           *memories_[node.index].writers_holds, loop_.random());
       }
       return std::make_unique<LinkProcess>(world, config_, RingLayout(config_, node.index),
-                                           memories_[node.index].rings);
+                                           memories_[node.index].rings, *memories_[node.index].writers_holds);
     case Role::readout:
       return make_readout_node(world, config_, node, memories_[node.index].rings, memories_[node.index].holds)
           .value();

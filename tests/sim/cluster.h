@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "ring/current_rings.h"
 #include "support/sim_bookmark_store.h"
 #include "support/sim_disk.h"
 #include "support/sim_register.h"
@@ -49,6 +50,7 @@ class Cluster {
   struct SharedMemory {
     std::vector<std::byte> rings;
     std::vector<std::byte> holds;
+    std::unique_ptr<CurrentHolds> writers_holds;
   };
 
   std::unique_ptr<Machine> make_machine(const Node& node, SimWorld& world, Process& process);

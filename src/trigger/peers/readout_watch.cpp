@@ -14,6 +14,9 @@ constexpr Duration recent_step = 100ms;
 constexpr Duration least_buffer_for_recent = 2s;
 /// With this long between two reviews, the leader itself was held up.
 constexpr Duration own_pause = 500ms;
+/// Nodes that stepped together announce their reuse of timestamps within this time, which is one event then.
+/// Each gives half a second's notice.
+constexpr Duration reuse_gathering = 150ms;
 /// A new leader listens for a node this long before it takes the builders' word that the node is out.
 constexpr Duration first_listen = 300ms;
 /// After the failure of one host.
@@ -75,6 +78,9 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
     clock_.note(index, kept.clock, *answer->asked_at);
   }
   ReadoutState& readout = readouts_[index];
+  if (kept.reuses != readout.last.reuses) {
+    reuse_at_ = std::min(reuse_at_, context_.world.now() + reuse_gathering);
+  }
   readout.last = std::move(kept);
   readout.answered_at = context_.world.now();
   // A node's clock may have stepped since it was last measured.
@@ -82,6 +88,12 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
   readout.read_at = readout.answered_at - std::clamp(age, -patience, patience);
   ++readout.answers;
   modules_.note_losses(readout);
+}
+
+bool ReadoutWatch::take_reuse() {
+  const bool is_due = reuse_at_ <= context_.world.now();
+  reuse_at_ = is_due ? never : reuse_at_;
+  return is_due;
 }
 
 Instant ReadoutWatch::step(const RangeSet<LinkId>& excluded, bool can_commit) {

@@ -34,6 +34,10 @@ class ReadoutWatch {
   /// The nodes that answer the leader, but that no builder reaches.
   std::vector<uint32_t> cut_off() const;
 
+  /// True once, shortly before some links use timestamps again. What was fetched so far must not be shared
+  /// from then on.
+  bool take_reuse();
+
   /// The leader before this one had logged what it knew until then.
   void take_over(Instant led_until);
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder = false);
@@ -71,6 +75,7 @@ class ReadoutWatch {
   RangeSet<LinkId> unreachable_;
   SharedLinks silent_links_;
   bool awaits_clocks_ = true;
+  Instant reuse_at_ = never;
   Instant last_review_;
   Instant alone_at_;  ///< When it last heard from no builder, or could not commit.
 };

@@ -13,7 +13,7 @@ SLACK = SECOND
 @dataclass(frozen=True)
 class Outage:
     """A time in which these links' samples were not taken (`link`), could not be claimed (`readout`),
-    could not be moved aside in a stall (`rescue`), or were lost with all earlier ones (`power`)."""
+    or were lost with all earlier ones (`power`)."""
 
     role: str
     links: range
@@ -74,12 +74,6 @@ class Excuses:
         back = outage.end + SLACK
         return outage.begin <= loss.accepted <= back and loss.last + self.detector.buffer_ns <= back
 
-    def _not_moved_aside(self, outage, loss):
-        """A claimed sample is moved aside once it is half the buffer old, so a shorter outage costs none."""
-        buffer, away, back = self.detector.buffer_ns, outage.begin - SLACK, outage.end + SLACK
-        was_not_due = back - outage.begin > buffer // 2 and loss.last + buffer // 2 >= away
-        return away <= loss.last + buffer <= back and was_not_due
-
     def _unsaved_at_the_cut(self, outage, loss):
         return loss.saved >= outage.begin and loss.accepted >= outage.begin - self.detector.buffer_ns
 
@@ -96,7 +90,7 @@ class Excuses:
     _RULES = {
         "link_gap": _NO_SAMPLES,
         "not_arrived": _NO_SAMPLES,
-        "overwritten": {"readout": (_not_claimed,), "rescue": (_not_moved_aside,)},
+        "overwritten": {"readout": (_not_claimed,)},
         "readout_unreachable": {
             "readout": (_not_claimed, _given_up),
             "power": (_unsaved_at_the_cut, _given_up),

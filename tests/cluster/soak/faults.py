@@ -134,12 +134,10 @@ class Faults:
         self._keep_from_builders("readout-1")
         with self._recovery.pop_all():
             time.sleep(self._cluster.detector.buffer_s + self._rng.uniform(-3, 4))
-            victim, began = self._rng.choice([self._leader() or "readout-1", "readout-1"]), now()
+            victim = self._rng.choice([self._leader() or "readout-1", "readout-1"])
             self._strike(victim, network_faults=())
             time.sleep(self._rng.uniform(0.2, 3))
             self._recovery.close()
-            if victim == "readout-1":
-                self._note_outage("rescue", victim, began)
             time.sleep(self._rng.uniform(2, 5))
 
     def _keep_from_builders(self, readout: str) -> None:

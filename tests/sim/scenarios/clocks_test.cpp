@@ -71,12 +71,20 @@ TEST_P(Scenario, AWindowThatIsOpenWhenAllClocksGoBackEndsOnTimeAndKeepsWhatWasTa
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
 }
 
-TEST_P(Scenario, AStepBackDelaysAWindowAndCostsItNothing) {
+TEST_P(Scenario, AStepBackDelaysAWindowAndCostsItOnlyAGapBetweenThePasses) {
   Trial& trial = begin();
   trial.run_for(3s);
   const Attempt& open = accepted(trial.submit(decision(AllModules{}, 1s, 1500ms)));
+  const SampleIndex step = trial.config.detector.sample_from(trial.loop.clock());
   jump_all_clocks(trial, -3s);
-  EXPECT_EQ(answered(open, 5s).complete, true);
+  answered(open, 5s);
+  const std::vector<Gap> gaps = gaps_of(open);
+  EXPECT_EQ(gaps.size(), trial.config.detector.links());
+  for (const Gap& gap : gaps) {
+    EXPECT_EQ(gap.reason, GapReason::link_gap);
+    EXPECT_LE(gap.range.size(), frame_samples);
+    EXPECT_LE(std::abs(gap.range.begin - step), 10ms / trial.config.detector.sample_period + 1);
+  }
 }
 
 TEST_P(Scenario, AStepBackCostsNothingOfAWindowThatWasAnnouncedFarAhead) {

@@ -1,4 +1,5 @@
-// What `accepted` is worth when a readout node is away. Half the buffer costs nothing, whatever came before.
+// What `accepted` is worth when a readout node is away. In a stall no outage costs a sample, whatever came
+// before.
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -33,6 +34,20 @@ TEST_P(Scenario, InAStallAReadoutProcessMayBeAwayAgainSoonAfterARestart) {
     EXPECT_THAT(gaps_of(attempt), IsEmpty()) << seconds(away_at);
     trial.run_for(2 * buffer);
   }
+}
+
+TEST_P(Scenario, InAStallAReadoutProcessMayBeAwayForManyBuffers) {
+  Trial& trial = begin();
+  const Duration buffer = trial.config.buffer;
+  knock_out_all(Role::builder, 5 * buffer);
+  const Attempt& attempt = accepted(trial.submit(decision(AllModules{}, buffer / 2)));
+  if (GetParam() % 2 == 0) {
+    trial.faults.crash(trial.node(Role::readout, 0), 4 * buffer);
+  } else {
+    trial.faults.pause(trial.node(Role::readout, 0).id, 4 * buffer);
+  }
+  trial.run_for(5 * buffer);
+  EXPECT_THAT(gaps_of(attempt), IsEmpty());
 }
 
 TEST_P(Scenario, AReadoutProcessMayGoAwayAsSoonAsALateWindowIsAccepted) {

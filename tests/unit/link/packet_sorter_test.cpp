@@ -118,6 +118,8 @@ TEST_F(SorterTest, ItReturnsWithTheHostsClock) {
   add(10'000);
   pass(long_silence);
   set_clock(20);
+  add(4);
+  pass(64ms);
   add(5);
   pass(long_silence);
   EXPECT_EQ(readable(1), (Frames{5}));
@@ -230,13 +232,20 @@ struct PacedLinkTest : testing::Test {
     config.buffer = 4s;
     return config;
   }
-  void send(Range<int64_t> packets, Duration lead, Duration queued = {}) {
-    for (int64_t packet = packets.begin; packet < packets.end; ++packet) {
+  SampleRange packets(Range<int64_t> numbers) const {
+    return {samples_of(first + numbers.begin).begin, samples_of(first + numbers.end).begin};
+  }
+  /// Reading them also checks every value.
+  SampleSet readable() { return rings.readable(0, packets({0, 2000})); }
+  void send_stamped(Range<int64_t> numbers, int64_t shift) { send(numbers, 0ms, 0ms, shift); }
+  void send(Range<int64_t> numbers, Duration lead, Duration queued = {}, int64_t shift = 0) {
+    for (int64_t packet = numbers.begin; packet < numbers.end; ++packet) {
       const SampleRange range = samples_of(first + packet);
       now = std::max(now, Instant{packet * 1ms - lead + queued + 10s});
       const DetectorTime clock = rings.config.detector.time_of(samples_of(first).end) + (now - Instant{10s});
       sorter.expire({now, clock});
-      sorter.add(range, true_samples(rings.config, LinkId{0}, range), {now, clock, queued});
+      sorter.add(samples_of(first + packet + shift), true_samples(rings.config, LinkId{0}, range),
+                 {now, clock, queued});
     }
   }
   uint64_t frames_written() { return sorter.health()[LinkCount::samples_written].value() / frame_samples; }
@@ -276,6 +285,53 @@ TEST_F(PacedLinkTest, FalseRepeatsBetweenTruePacketsAreNoLeap) {
                {now, rings.config.detector.time_of(range.end)});
   }
   EXPECT_EQ(frames_written(), 420);
+}
+
+TEST_F(PacedLinkTest, NoLossOrSwapEndsTheDoubtOfAClockThatWentBack) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 700}, -200);
+  send_stamped({703, 750}, -200);
+  send_stamped({751, 759}, -200);
+  send_stamped({750, 751}, -200);
+  send_stamped({759, 800}, -200);
+  send_stamped({950, 1200}, -200);
+  send({1200, 1300}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({1200, 1300})}}));
+}
+
+TEST_F(PacedLinkTest, NoStragglerEndsTheDoubtOfAClockThatWentAhead) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 450}, 10);
+  send_stamped({452, 470}, 10);
+  send_stamped({450, 452}, 10);
+  send_stamped({470, 600}, 10);
+  send({600, 700}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({600, 700})}}));
+}
+
+TEST_F(PacedLinkTest, AClockThatStaysBackLeavesAGapBetweenItsPasses) {
+  send({0, 2000}, 0ms);
+  for (int64_t packet = 2000; packet < 6000; ++packet) {
+    send_stamped({packet, packet + 1}, -1500);
+  }
+  EXPECT_FALSE(rings.ring(0).has(packets({2000, 2001}).begin));
+  EXPECT_TRUE(rings.ring(0).has(packets({4400, 4401}).begin));
+}
+
+TEST_F(PacedLinkTest, APacketMayOvertakeOthersOnALinkWhoseClockIsAhead) {
+  send({0, 400}, 10ms);
+  send({410, 411}, 20ms);
+  send({400, 410}, 10ms);
+  send({411, 500}, 10ms);
+  EXPECT_EQ(readable(), SampleSet{{packets({0, 500})}});
+}
+
+TEST_F(PacedLinkTest, APacketThatSeemsToOvertakeDoesNotStandInForALostOne) {
+  send({0, 400}, 10ms);
+  send({400, 401}, 10ms, 0ms, 10);
+  send({401, 410}, 10ms);
+  send({411, 500}, 10ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({401, 410}), packets({411, 500})}}));
 }
 
 TEST_F(PacedLinkTest, TheTimeInTheKernelsQueueHidesNoLeap) {

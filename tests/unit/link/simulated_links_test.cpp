@@ -22,7 +22,12 @@ class Links : public HeapRings {
   }
 
   /// Writes the samples before `end` in one call.
-  void jump_to(int64_t end) { links_->write_until(config.detector.time_of(t0 + end) - 1ns); }
+  void jump_to(int64_t end) {
+    steady_ += (end - std::exchange(clock_, end)) * 1ms;
+    links_->write_until({config.detector.time_of(t0 + end) - 1ns, steady_});
+  }
+  /// The host's clock is set, in no time.
+  void set_clock(int64_t time) { clock_ = time; }
   void run(int64_t begin, int64_t end) {
     for (int64_t now = begin + 1; now <= end; ++now) {
       jump_to(now);
@@ -32,6 +37,8 @@ class Links : public HeapRings {
 
  private:
   std::optional<SimulatedLinks> links_;
+  int64_t clock_ = 0;
+  Instant steady_{1h};
 };
 
 TEST(SimulatedLinks, EachSampleIsWrittenOnceItsTimeHasCome) {
@@ -59,17 +66,20 @@ TEST(SimulatedLinks, AfterALongerPauseTheyGoOnFromThePresent) {
 TEST(SimulatedLinks, AHostClockThatJumpsBackIsWaitedFor) {
   Links links;
   links.run(0, 500);
+  links.set_clock(200);
   links.run(200, 600);
-  EXPECT_EQ(links.has(0), SampleSet{{at(0, 600)}});
+  EXPECT_EQ(links.has(0), (SampleSet{{at(0, 500), at(512, 600)}}));
 }
 
-TEST(SimulatedLinks, AHostClockThatJumpsFarAheadAndBackCostsOnlyTheTimeAway) {
+TEST(SimulatedLinks, AHostClockThatJumpsFarAheadAndBackCostsOnlyTheTimeAwayAndTheTimeToNoticeTheReturn) {
   const int64_t ahead = int64_t{26} * frame_samples * 1000;
   Links links;
   links.run(0, 640);
+  links.set_clock(ahead + 640);
   links.run(ahead + 640, ahead + 768);
+  links.set_clock(768);
   links.run(768, 1000);
-  EXPECT_EQ(links.has(0), (SampleSet{{at(0, 640), at(768, 1000)}}));
+  EXPECT_EQ(links.has(0), (SampleSet{{at(0, 640), at(832, 1000)}}));
 }
 
 TEST(SimulatedLinks, DropsRepeatAndHitOneLinkInWholeFrames) {

@@ -23,6 +23,10 @@ inline std::vector<std::byte> true_samples(const Config& config, LinkId link, Sa
   return bytes;
 }
 
+inline HostTime never_set(DetectorTime clock) {
+  return {clock, Instant{clock.time_since_epoch()}};
+}
+
 struct HeapRings {
   explicit HeapRings(Config configuration = small_detector())
       : config(std::move(configuration)), layout(config, 0), memory(layout.size) {}
@@ -30,9 +34,12 @@ struct HeapRings {
   Ring ring(uint32_t link) { return {layout, memory, link}; }
 
   /// Each call uses a new writer, as if the link process had been restarted in between.
-  void write(uint32_t link, SampleRange range, DetectorTime now) {
-    RingWriter(layout, memory, link).write(range.begin, true_samples(config, LinkId{link}, range), now);
+  void write(uint32_t link, SampleRange range, HostTime now) {
+    RingWriter(layout, memory, link, writers_holds)
+        .write(range.begin, true_samples(config, LinkId{link}, range), now);
   }
+  /// For a host whose clock the link has always kept to.
+  void write(uint32_t link, SampleRange range, DetectorTime now) { write(link, range, never_set(now)); }
   /// Writes the samples just as their time has come.
   void write(uint32_t link, SampleRange range) { write(link, range, config.detector.time_of(range.end)); }
 
@@ -54,6 +61,7 @@ struct HeapRings {
   Config config;
   RingLayout layout;
   std::vector<std::byte> memory;
+  const CurrentHolds* writers_holds = nullptr;
 };
 
 }  // namespace pluck

@@ -18,6 +18,10 @@ SampleRange at(int64_t begin, int64_t end) {
 class RingWriterTest : public testing::Test, public HeapRings {
  public:
   DetectorTime time_at(int64_t sample) const { return config.detector.time_of(t0 + sample); }
+  /// The host's clock is `behind` the true time.
+  HostTime host_at(int64_t sample, int64_t behind = 0) const {
+    return {time_at(sample - behind), Instant{1h + sample * 1ms}};
+  }
 };
 
 TEST_F(RingWriterTest, SamplesAreReadableBeforeTheirFrameIsFull) {
@@ -73,9 +77,9 @@ TEST_F(RingWriterTest, TheWriterReturnsWithAHostClockThatLeaptAhead) {
 
   SampleSet filled;
   RingWriter(layout, memory, 0)
-      .write(at(hour - 64, hour + 192), time_at(hour + 192),
+      .write(at(hour - 128, hour + 256), time_at(hour + 256),
              [&](SampleRange part, Memory /*room*/) { filled.add(part); });
-  EXPECT_EQ(filled, (SampleSet{{at(hour - 64, hour), at(hour + 128, hour + 192)}}));
+  EXPECT_EQ(filled, (SampleSet{{at(hour - 128, hour - 64), at(hour + 192, hour + 256)}}));
 }
 
 TEST_F(RingWriterTest, LeapsOfTheClockOverwriteOnlyTheOldestFrames) {
@@ -126,23 +130,23 @@ TEST_F(RingWriterTest, TheHostsClockIsShiftedByTheClockOffset) {
 TEST_F(RingWriterTest, ALinkGoesOnWhenTheHostsClockIsSetBackUnderItButMayStillNotLeap) {
   const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
   RingWriter writer(layout, memory, 0);
-  writer.write(at(0, 64), time_at(64), leave_as_is);
-  writer.write(at(64, 128), time_at(128 - hour), leave_as_is);
-  writer.write(at(128, 192), time_at(192 - hour), leave_as_is);
+  writer.write(at(0, 64), host_at(64), leave_as_is);
+  writer.write(at(64, 128), host_at(128, hour), leave_as_is);
+  writer.write(at(128, 192), host_at(192, hour), leave_as_is);
   EXPECT_EQ(ring(0).written(), t0 + 192);
-  writer.write(at(1024, 1088), time_at(256 - hour), leave_as_is);
+  writer.write(at(1024, 1088), host_at(256, hour), leave_as_is);
   EXPECT_EQ(ring(0).written(), t0 + 192);
 
-  writer.write(at(192, 256), time_at(256), leave_as_is);
-  writer.write(at(hour, hour + 64), time_at(320), leave_as_is);
+  writer.write(at(192, 256), host_at(256), leave_as_is);
+  writer.write(at(hour, hour + 64), host_at(320), leave_as_is);
   EXPECT_EQ(ring(0).written(), t0 + 256);
 }
 
 TEST_F(RingWriterTest, ALinkThatWasAheadStaysRefusedWhenItGoesBackWithTheHost) {
   const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
   RingWriter writer(layout, memory, 0);
-  writer.write(at(3008, 3072), time_at(64), leave_as_is);
-  writer.write(at(3072 - hour, 3136 - hour), time_at(128 - hour), leave_as_is);
+  writer.write(at(3008, 3072), host_at(64), leave_as_is);
+  writer.write(at(3072 - hour, 3136 - hour), host_at(128, hour), leave_as_is);
   EXPECT_EQ(ring(0).written(), SampleIndex{0});
 }
 
@@ -158,7 +162,8 @@ RC_GTEST_PROP(RingWriterProperty, NoTimestampIsWrittenTwiceWhateverTheClocksDo,
     const int64_t begin = true_time + host_error + link_error;
     true_time += length;
     RingWriter(rings.layout, rings.memory, 0)
-        .write(at(begin, begin + length), rings.config.detector.time_of(t0 + true_time + host_error),
+        .write(at(begin, begin + length),
+               never_set(rings.config.detector.time_of(t0 + true_time + host_error)),
                [&](SampleRange part, Memory room) {
                  RC_ASSERT(!filled.overlaps(part));
                  filled.add(part);

@@ -1,0 +1,65 @@
+#include "ring/claimed_frames.h"
+
+namespace pluck {
+namespace {
+
+constexpr int most_searches = 3;
+
+}  // namespace
+
+ClaimedFrames::ClaimedFrames(const HoldLayout& layout, Memory memory, size_t place)
+    : keeps_(&layout.counters.in(memory).front().keeps) {
+  for (size_t copy = 0; copy < copies_.size(); ++copy) {
+    const size_t words = layout.claimed_frames[copy].count / layout.modules.size();
+    copies_[copy] = layout.claimed_frames[copy].in(memory).subspan(place * words, words);
+  }
+}
+
+void ClaimedFrames::prepare(const SampleSet& frames) {
+  const std::span<SharedWord> copy = copies_[(keeps_->load() & 1) ^ 1];
+  // A search that sees one of the stores below also sees that this copy no longer counts.
+  std::atomic_thread_fence(std::memory_order_release);
+  const size_t count = std::min(frames.ranges.size(), copy.size() / 2);
+  for (size_t place = 0; place < count; ++place) {
+    copy[2 * place + 1].store(frames.ranges[place].begin.value, std::memory_order_relaxed);
+    copy[2 * place + 2].store(frames.ranges[place].end.value, std::memory_order_relaxed);
+  }
+  copy.front().store(static_cast<int64_t>(count), std::memory_order_relaxed);
+}
+
+bool ClaimedFrames::contains(FrameIndex frame) const {
+  for (int searches = 0; searches < most_searches; ++searches) {
+    const int64_t keeps = keeps_->load(std::memory_order_acquire);
+    const bool is_claimed = search(keeps, samples_of(frame).begin);
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (keeps_->load(std::memory_order_relaxed) == keeps) {
+      return is_claimed;
+    }
+  }
+  return true;
+}
+
+/// A sample lies in a range if an odd number of bounds are at or before it. Usually none is.
+bool ClaimedFrames::search(int64_t keeps, SampleIndex sample) const {
+  const std::span<SharedWord> copy = copies_[keeps & 1];
+  const auto is_passed = [&](size_t bound) {
+    return copy[bound + 1].load(std::memory_order_relaxed) <= sample.value;
+  };
+  size_t passed = 0;
+  size_t end = 2 * std::min<uint64_t>(copy.front().load(std::memory_order_relaxed), copy.size() / 2);
+  if (end == 0 || !is_passed(0)) {
+    return false;
+  }
+  // By hand, since the standard searches demand an order that a torn list may lack.
+  while (passed < end) {
+    const size_t middle = (passed + end) / 2;
+    if (is_passed(middle)) {
+      passed = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return passed % 2 == 1;
+}
+
+}  // namespace pluck

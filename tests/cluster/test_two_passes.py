@@ -1,0 +1,119 @@
+"""No complete record has samples of two passes of a clock, or of two boards."""
+
+import base64
+import dataclasses
+import socket
+import struct
+import threading
+import time
+import zlib
+
+import pytest
+
+from checker.detector import MS, SECOND, Detector
+from harness.client import window
+from harness.waiting import now, sleep_until
+from test_link_faults import FRAME, UDP
+from test_wrong_clocks import start_on_one_clock
+
+ONE_LINK = Detector(modules=1, links_per_module=1, channels=1, sample_period_ns=200_000, buffer_s=1)
+
+
+@dataclasses.dataclass(frozen=True)
+class Source:
+    value: int  # Of every sample.
+    board: int = 1
+    offset: int = 0  # Of its clock.
+    lag: int = 0
+
+
+class Link:
+    """Sends link 0 from whichever `source` is set, starting at that one's present. None is silent."""
+
+    def __init__(self, cluster, cleanup, count=FRAME):
+        self.source = Source(1)
+        self._count, self._period = count, cluster.detector.sample_period_ns
+        self._to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
+        self._ended = threading.Event()
+        thread = threading.Thread(target=self._run)
+        thread.start()
+        cleanup.callback(thread.join)
+        cleanup.callback(self._ended.set)
+
+    def _run(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+            first, last = 0, None
+            while not self._ended.wait(0.002):
+                if source := self.source:
+                    due = (now() + source.offset - source.lag) // self._period // self._count * self._count
+                    for begin in range(first if source == last else due, due, self._count):
+                        sender.sendto(self._packet(source, begin), self._to)
+                    first, last = due, source
+
+    def _packet(self, source, first):
+        body = struct.pack("<4sHHIIQQ", b"PLNK", 2, 1, 0, self._count, first, source.board)
+        body += struct.pack("<H", source.value) * self._count
+        return body + struct.pack("<I", zlib.crc32(body))
+
+
+def values_in(record):
+    (fragment,) = record["fragments"]
+    samples = b"".join(base64.b64decode(span["samples"]) for span in fragment["spans"])
+    return {value for (value,) in struct.iter_unpack("<H", samples)}
+
+
+def save(cluster, key, begin, end, **rest):
+    return cluster.record(*cluster.submit(window(key, begin, end, **rest)))
+
+
+@pytest.fixture
+def stepping(configured, cleanup):
+    """Makes a cluster, and the function that sets all its clocks back, and its link's with them."""
+
+    def make(detector):
+        cluster = configured(detector=detector, readouts=1, settings=UDP)
+        clock = start_on_one_clock(cluster, ["link", "readout", "trigger"])
+        link = Link(cluster, cleanup)
+        cluster.wait_until_healthy()
+        cluster.start_run()
+
+        def step_back(seconds):
+            clock.set(-seconds)
+            link.source = Source(2, offset=-round(seconds * SECOND))
+
+        return cluster, step_back
+
+    return make
+
+
+def test_a_window_across_the_end_of_a_short_step_back_lists_a_gap(stepping):
+    cluster, step_back = stepping(dataclasses.replace(ONE_LINK, buffer_s=10))
+    time.sleep(1)
+    stepped_at = now()
+    step_back(0.6)
+    record = save(cluster, "across", stepped_at - 500 * MS, stepped_at + 3 * SECOND)
+    assert values_in(record) == {1, 2} and not record["complete"]
+
+
+def test_a_trigger_after_a_long_step_back_shares_no_samples_from_before_it(stepping):
+    cluster, step_back = stepping(ONE_LINK)
+    time.sleep(6)
+    begin = now()
+    assert values_in(save(cluster, "first", begin, begin + 10 * MS)) == {1}
+    sleep_until(begin + 2 * SECOND)
+    step_back(7)
+    second = save(cluster, "second", begin, begin + 20 * MS, send=begin + 7 * SECOND + 50 * MS)
+    assert values_in(second) == {2}
+
+
+def test_a_change_of_board_leaves_a_gap_also_in_a_long_frame(running, cleanup):
+    period = 10 * MS
+    cluster = running(
+        detector=dataclasses.replace(ONE_LINK, sample_period_ns=period, buffer_s=10), readouts=1, settings=UDP
+    )
+    link = Link(cluster, cleanup, count=2)
+    change = (now() + 3 * SECOND) // (FRAME * period) * (FRAME * period) + 50 * MS
+    sleep_until(change)
+    link.source = Source(2, board=2, lag=400 * MS)
+    record = save(cluster, "across", change - SECOND, change + 3 * SECOND)
+    assert values_in(record) == {1, 2} and not record["complete"]
