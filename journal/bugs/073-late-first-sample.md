@@ -1,0 +1,13 @@
+# The wait for a restarted host's first samples counts as live
+
+Status: open
+
+**Found by** a model that wrote none of the code, testing status and monitoring.
+
+**How it showed.** A readout host came back with new rings, and its links 1.7 s after its readout node. The records lacked 4.01 s, and `livetime` had 2.30 s dead. The error is up to `link_wait_s` for each restart.
+
+**Cause.** A ring's first write counts no loss, and a wait under `link_wait_s` is no stall, so `LinkWatch` never reports it.
+
+**Fix.** Not tried yet. Suggested: report the stretch from the watch's start to a link's first sample as a loss.
+
+**Test.** Expected to fail: `test_livetime_accuracy.py::test_the_time_until_a_restarted_hosts_first_samples_is_dead`.

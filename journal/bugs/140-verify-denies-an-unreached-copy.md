@@ -1,0 +1,13 @@
+# `verify` says that packs have only one good copy when it cannot reach the other
+
+Status: open
+
+**Found by** a model that wrote none of the code, checking a record of clients' requests.
+
+**How it showed.** On a host that was cut from one data host, `verify` said that hundreds of packs have "only one good copy". They had two. Failing is right, but the stated cause is not.
+
+**Cause.** The audit counts the copies that it could read, and does not tell a node that lacks a copy from one that did not answer.
+
+**Fix.** Not tried yet. Suggested: name the nodes that did not answer, and say that the copies could not be checked.
+
+**Test.** Expected to fail: `test_true_reasons.py::test_verify_does_not_deny_a_copy_that_it_cannot_reach`.

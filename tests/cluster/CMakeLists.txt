@@ -1,0 +1,2 @@
+add_executable(misstamping_writer misstamping_writer.cpp)
+target_link_libraries(misstamping_writer PRIVATE Pluck::ring)

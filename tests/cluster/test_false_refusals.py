@@ -1,0 +1,76 @@
+"""A trigger for which there is room is not refused as `busy`."""
+
+import pytest
+
+from checker.detector import MS, SECOND, Detector
+from harness.client import decision, window
+from harness.disks import SmallDisk
+from harness.known_bugs import known_bug, open_bug
+from harness.layout import striped_hosts
+from harness.waiting import now
+
+
+def steady(cluster, seconds, every):
+    begin = now()
+    return cluster.client([decision(str(t), t) for t in range(begin, begin + seconds * SECOND, every)])
+
+
+def refused_for_storage(client):
+    client.finish()
+    return [event for event in client.heard("refused") if "storage" in event.get("detail", "")]
+
+
+@open_bug(77, "a storage node's death gives a false 'storage is full'")
+def test_storage_is_not_full_when_one_of_two_data_hosts_loses_its_node(running):
+    """The leader awaits the node for only 0.3 s, which a busy machine may sleep through. So it dies often."""
+    cluster = running(hosts=striped_hosts(2), isolated=True, settings={"cluster.layout": "striped"})
+    for _ in range(4):
+        pids = cluster.pids("storage-0")
+        client = steady(cluster, 3, 5 * MS)
+        client.wait_for("saved", 50)
+        restart = cluster.fail("kill", "storage-0", pids=pids)
+        refused = refused_for_storage(client)
+        with known_bug():
+            assert not refused
+        restart()
+        cluster.wait_until_healthy()
+
+
+@pytest.mark.heavy
+@open_bug(77, "a neighbour's claim gives a false 'storage is full'")
+def test_storage_is_not_full_while_a_neighbour_saves_a_record_that_fits(configured, cleanup, tmp_path):
+    """The record has 154 MB, and the disk 1,200."""
+    disk = tmp_path / "disk"
+    cleanup.enter_context(SmallDisk(disk, 1200))
+
+    def start_on_the_disk(detector):
+        cluster = configured(detector=detector, readouts=1, settings={"detector.hold_s": 7})
+        (cluster.root / "state").mkdir()
+        for name in cluster.names("storage"):
+            folder = disk / cluster.root.name / name
+            folder.mkdir(parents=True)
+            cluster.folder(name).symlink_to(folder)
+        cluster.up()
+        cluster.start_run()
+        return cluster
+
+    neighbour = start_on_the_disk(Detector(modules=1, links_per_module=1, channels=256, buffer_s=7))
+    cluster = start_on_the_disk(Detector())
+    begin = now()
+    neighbour.client([window("large", begin, begin + 6 * SECOND, send=0)]).wait_for("accepted")
+    refused = refused_for_storage(steady(cluster, 8, 100 * MS))
+    with known_bug():
+        assert not refused
+
+
+@open_bug(78, "a type within its share makes all others busy")
+def test_a_type_that_stays_within_its_share_leaves_the_rest_to_others(running):
+    cluster = running(settings={"detector.hold_s": 4, "admission.shares.beam": 0.5})
+    end = now() + 9 * SECOND
+    beam = window("beam", end - 1990 * MS, end, type="beam", send=0)
+    client = cluster.client([beam, window("other", end - 8 * SECOND, end - 7 * SECOND, send=0)])
+    client.wait_for("accepted")
+    assert client.heard("accepted")[0]["key"] == "beam"
+    results = [outcome.result for outcome in client.finish()]
+    with known_bug():
+        assert results == ["saved", "saved"]

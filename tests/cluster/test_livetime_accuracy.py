@@ -1,0 +1,75 @@
+"""Live time agrees with what the records hold, and with how long the run took."""
+
+import time
+
+import pytest
+
+from checker.detector import SECOND, Detector
+from checker.records import gaps
+from harness import processes
+from harness.client import window
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import now
+from test_link_faults import delete_rings
+from test_livetime import bracket, livetime
+from test_wrong_clocks import start_on_one_clock
+
+
+def dead_on_module_0(cluster):
+    """Stops the run. Returns that time, and the run's length."""
+    cluster.stop_run()
+    time.sleep(1.5)  # For the readout nodes' last reports.
+    report = livetime(cluster)
+    return report["length"] - report["types"][0]["modules"][0]["live"], report["length"]
+
+
+@open_bug(73, "the wait for a restarted host's first samples counts as live")
+def test_the_time_until_a_restarted_hosts_first_samples_is_dead(running):
+    cluster = running(readouts=1, settings={"detector.link_wait_s": 30})
+    cluster.kill("readout-0", "link-0")
+    ended = now()
+    delete_rings(cluster)
+    cluster.start("readout-0")
+    time.sleep(8)
+    resumed = now()
+    cluster.start("link-0")
+    cluster.wait_until_healthy()
+    dead, _ = dead_on_module_0(cluster)
+    with known_bug():
+        assert dead >= resumed - ended - SECOND // 2
+
+
+@open_bug(74, "an outage is measured by the time of day")
+@pytest.mark.parametrize("step_s", [3600, -60])
+def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, step_s):
+    cluster = configured()
+    roles = ["link", "readout", "trigger"]
+    clock = start_on_one_clock(cluster, roles)
+    cluster.wait_until_healthy()
+    names = list(cluster.nodes())
+    started = bracket(cluster.start_run)
+    cluster.shared_memory |= processes.shared_memory_folders(cluster.processes())
+    cluster.kill_everything()
+    cluster.lose_memory()
+    time.sleep(6)
+    clock.set(step_s)
+    for name in names:
+        cluster.start(name, env=clock.env if name in cluster.names(*roles) else None)
+    cluster.wait_until_healthy()
+    stopped = bracket(cluster.stop_run)
+    length = livetime(cluster)["length"]
+    with known_bug():
+        assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
+
+
+@open_bug(75, "gaps that coincide on two readout nodes are added up")
+def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):
+    faults = [{"kind": "drop", "link": link, "length_s": 0.008, "every_s": 0.02} for link in (0, 1)]
+    cluster = running(detector=Detector(modules=2), faults=faults, settings={"cluster.layout": "striped"})
+    begin, end = now(), now() + 5 * SECOND
+    record = cluster.record(*cluster.submit(window("a", begin, end)))
+    dead, length = dead_on_module_0(cluster)
+    missing = {sample for gap in gaps(record) for sample in range(gap.first, gap.first + gap.count)}
+    true_share = len(missing) / len(cluster.detector.samples_in(begin, end))
+    with known_bug():
+        assert abs(dead / length - true_share) <= 0.08

@@ -1,0 +1,135 @@
+"""No step of the leader is so long that it is deposed, or that it stops answering."""
+
+import contextlib
+import signal
+import threading
+import time
+
+import pytest
+
+from checker.detector import MS, SECOND, US, Detector
+from harness import processes
+from harness.client import decision, window
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually, now, sleep_until
+
+pytestmark = pytest.mark.heavy
+
+WIDE_MODULES = Detector(modules=8, links_per_module=8192, channels=1, sample_period_ns=10 * MS, buffer_s=4)
+MANY_MODULES = Detector(modules=4096, links_per_module=1, channels=1, sample_period_ns=100 * US, buffer_s=4)
+HOLD = {"detector.hold_s": 4}
+
+
+class Reign:
+    """The present leader's. It reads the logs, since a leader in a long step gives no status."""
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._logs = list(cluster.root.glob("state/logs/trigger-*.log"))
+        self._before = self._takeovers()
+        assert self._before > 0
+
+    def _takeovers(self):
+        return sum(log.read_text().count("taking over in") for log in self._logs)
+
+    def has_ended(self):
+        return self._takeovers() > self._before
+
+    def outlasts(self, client):
+        """Waits for the client's last answer, or for a takeover."""
+        eventually(lambda: self.has_ended() or client.process.poll() is not None, "the answers", 40)
+        return not self.has_ended()
+
+    def assert_outlasts(self, client):
+        """A machine that stood still for half a second explains a takeover."""
+        assert self.outlasts(client) or self._cluster.allow(0) > 0.5
+
+
+@contextlib.contextmanager
+def slow_leader(cluster):
+    """It runs for 5 ms of every 50, so a step that is too long on some machines is so on all."""
+    pids, ended = cluster.pids(cluster.leader()), threading.Event()
+
+    def hold_back():
+        while not ended.wait(0.005):
+            processes.send(pids, signal.SIGSTOP)
+            time.sleep(0.045)
+            processes.send(pids, signal.SIGCONT)
+
+    thread = threading.Thread(target=hold_back)
+    thread.start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
+
+
+def announce_burst(cluster, count):
+    """Triggers on all modules, sent well ahead of one window. Returns the client, and when that ends."""
+    ahead = 9 * SECOND
+    lines = [decision(str(n), ahead, 20 * MS, 0, send=n * 20 * US, modules="all") for n in range(count)]
+    client = cluster.client(lines, origin=None)
+    return client, client.origin() + ahead
+
+
+def test_a_burst_on_wide_modules_with_excluded_links_costs_no_takeover(running):
+    cluster = running(detector=WIDE_MODULES, settings=HOLD)
+    cluster.pluck("exclude", "--link", 0, "--link", WIDE_MODULES.links - 1)
+    reign = Reign(cluster)
+    client, _ = announce_burst(cluster, 60_000)
+    reign.assert_outlasts(client)
+    client.wait_for("saved")
+
+
+@open_bug(62, "a silent node of a wide striped module hangs every leader")
+def test_a_silent_node_of_wide_striped_modules_costs_no_takeover(running):
+    cluster = running(detector=WIDE_MODULES, settings={**HOLD, "cluster.layout": "striped"})
+    reign = Reign(cluster)
+    cluster.pause("readout-1")
+    client = cluster.client([decision("a", now() + SECOND, 20 * MS, 0, send=0, modules="all")])
+    with known_bug():
+        assert reign.outlasts(client)
+    assert client.heard("saved")
+
+
+@open_bug(63, "large random draws depose every leader")
+def test_large_random_draws_cost_no_takeover(running):
+    """Each batch is small in bytes. There are several, since one may reach the leader in parts."""
+    cluster = running(detector=MANY_MODULES, settings=HOLD)
+    cluster.pluck("run", "pause")
+    reign = Reign(cluster)
+    with slow_leader(cluster):
+        for _ in range(3):
+            t = now()
+            client = cluster.client([decision(str(n), t, random={"count": 4000}) for n in range(200)])
+            with known_bug():
+                assert reign.outlasts(client)
+            assert len(client.heard("refused")) == 200
+
+
+@open_bug(64, "a record with millions of gaps deposes every leader")
+def test_a_record_with_millions_of_gaps_costs_no_takeover(running):
+    """Each of 100 links drops every second frame, which gives 3.9 million gaps."""
+    detector = Detector(modules=10, links_per_module=10, channels=1, sample_period_ns=US, buffer_s=2)
+    faults = [{"kind": "drop", "link": n, "length_s": 1e-9, "every_s": 128e-6} for n in range(100)]
+    settings = {"detector.hold_s": 6, "admission.max_wait_s": 60}
+    cluster = running(detector=detector, readouts=4, faults=faults, settings=settings)
+    reign, begin = Reign(cluster), now()
+    client = cluster.client([window("a", begin, begin + 5 * SECOND, send=0, modules="all")], timeout=60)
+    client.wait_for("accepted")
+    with slow_leader(cluster), known_bug():
+        assert reign.outlasts(client)
+    assert client.heard("saved")
+
+
+@open_bug(65, "an announced burst shuts out commands")
+def test_commands_are_answered_when_the_window_of_an_announced_burst_ends(running):
+    detector = Detector(modules=600, links_per_module=1, channels=1, sample_period_ns=100 * US, buffer_s=2)
+    cluster = running(detector=detector, readouts=30)
+    _, end = announce_burst(cluster, 150_000)
+    sleep_until(end)
+    while now() < end + 3 * SECOND:
+        command = cluster.spawn("run", "resume")
+        with known_bug():
+            eventually(lambda: command.poll() == 0, "the command's answer", 2)

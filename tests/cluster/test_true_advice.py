@@ -1,0 +1,33 @@
+"""What the page says of a frozen process is true of it."""
+
+import time
+
+from harness.client import decision
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually
+from harness.web import Site
+
+
+@open_bug(98, "the map calls modules live whose links have all stalled")
+def test_the_map_does_not_call_a_module_live_whose_links_have_all_stalled(cluster):
+    site = Site(cluster)
+    cluster.pause("link-0")
+    eventually(lambda: "readout_trouble" in site.alarms(), "the alarm")
+    states = []
+    for _ in range(10):
+        time.sleep(0.3)
+        states += [module["state"] for module in site.get("overview")["modules"][:1]]
+    with known_bug():
+        assert states and "live" not in states[-5:]
+
+
+@open_bug(98, "the advice for a frozen storage node conflicts")
+def test_the_advice_for_a_frozen_storage_node_does_not_conflict(cluster):
+    site = Site(cluster)
+    for n in range(10):
+        assert cluster.results(decision(str(n), modules="all")) == ["saved"]
+    cluster.pause("storage-0")
+    eventually(lambda: {"node_silent", "single_copies"} <= site.alarms().keys(), "both alarms", 30)
+    advice = " ".join(alarm["advice"] for alarm in site.get("overview")["alarms"])
+    with known_bug():
+        assert not ("Restart the node" in advice and "Stop no storage node" in advice)

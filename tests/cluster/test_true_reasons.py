@@ -1,0 +1,132 @@
+"""Gaps and delays are given their true reasons."""
+
+import time
+
+from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
+from harness.client import decision, window
+from harness.known_bugs import known_bug, open_bug
+from harness.layout import THREE_SERVERS
+from harness.network import CLIENTS
+from harness.waiting import eventually, now, sleep_until
+from test_explain import causes, explain
+from test_held_samples import accepted
+from test_link_faults import UDP, Board, delete_rings, packet, wait_for_samples
+
+SHORT_BUFFER = Detector(modules=2, sample_period_ns=50_000, buffer_s=3)
+
+
+def reasons(record, link):
+    return {gap.reason for gap in gaps(record) if gap.link == link}
+
+
+@open_bug(76, "samples that were never sent are listed as overwritten")
+def test_samples_that_a_link_never_sent_are_not_called_overwritten(running):
+    cluster = running(detector=SHORT_BUFFER, settings=UDP)
+    with Board(cluster) as board:
+        wait_for_samples(cluster)
+        end_stall = cluster.pause(*cluster.names("builder"))
+        of_both, board.packets = board.packets, lambda first: [packet(0, first)]
+        begin = now() + SECOND
+        client = accepted(cluster, begin, begin + 20 * MS)
+        sleep_until(begin + 6 * SECOND)
+        board.packets = of_both
+        time.sleep(4)
+        end_stall()
+        record = cluster.record(*client.finish())
+    with known_bug():
+        assert reasons(record, 1) in ({"link_gap"}, {"not_arrived"})
+
+
+@open_bug(76, "samples that were lost with the rings are blamed on the link")
+def test_samples_that_were_lost_with_their_rings_are_not_blamed_on_the_link(running):
+    cluster = running(readouts=1)
+    end_stall = cluster.pause(*cluster.names("builder"))
+    begin = now()
+    client = accepted(cluster, begin, begin + 20 * MS)
+    restart = cluster.kill("readout-0", "link-0")
+    delete_rings(cluster)
+    restart()
+    eventually(lambda: "readout-0" not in cluster.status()["not_answering"], "the readout node to be back")
+    wait_for_samples(cluster)
+    end_stall()
+    record = cluster.record(*client.finish())
+    assert not record["complete"]
+    with known_bug():
+        assert "link_gap" not in reasons(record, 0)
+
+
+def hand_to_the_leader(client, line):
+    """The leader judges a client's lines in order, so its refusal of the next shows that it has this one."""
+    refused = len(client.heard("refused"))
+    client.feed(line, decision(f"after {line['key']}", before=1000 * SECOND))
+    client.wait_for("refused", refused + 1)
+
+
+@open_bug(80, "a storage stall is blamed on the client")
+def test_a_timely_decision_that_waits_for_storage_is_not_called_late(running):
+    cluster = running(settings={"admission.max_wait_s": 60})
+    client = cluster.client()
+    client.feed(decision("first"))
+    client.wait_for("saved")
+    cluster.pause(*set(cluster.names("trigger")) - {cluster.leader()})
+    end_stall = cluster.pause("storage-0", "storage-1")
+    hand_to_the_leader(client, decision("its page is held up"))
+    time.sleep(0.3)
+    hand_to_the_leader(client, decision("timely", now() + 300 * MS, send=0))
+    time.sleep(3)
+    end_stall()
+    client.wait_for("saved", 3)
+    delays = explain(cluster, "timely")["delays"]
+    with known_bug():
+        assert delays and "late_trigger" not in causes(delays)
+
+
+@open_bug(80, "a wait for etcd is not explained")
+def test_a_wait_for_etcd_is_shown_as_a_delay(cluster):
+    """A real delay of another kind would hide the bug, so there are many triggers and three stalls."""
+    etcd = cluster.pids("etcd-0", "etcd-1")
+    cluster.pause(*set(cluster.names("trigger")) - {cluster.leader()})
+    for _ in range(3):
+        begin = now() + SECOND
+        client = cluster.client([decision(str(t), t, send=0) for t in range(begin, begin + SECOND, 100 * MS)])
+        client.wait_for("accepted", 10)
+        sleep_until(begin)
+        end_stall = cluster.fail("pause", "etcd", pids=etcd)
+        time.sleep(2.5)
+        end_stall()
+        client.finish()
+        slow = [event["key"] for event in client.heard("saved") if event["at"] > int(event["key"]) + SECOND]
+        unexplained = [key for key in slow if not explain(cluster, key)["delays"]]
+        with known_bug():
+            assert not unexplained
+
+
+@open_bug(85, "an excluded link's fragment is part samples")
+def test_an_excluded_links_fragment_is_wholly_excluded_though_a_part_was_fetched(running):
+    cluster = running(detector=Detector(buffer_s=30))
+    begin = now()
+    assert cluster.results(window("earlier", begin + 4 * MS, begin + 6 * MS)) == ["saved"]
+    cluster.kill("readout-0")
+    client = cluster.client([window("waiting", begin, begin + 10 * MS)])
+    eventually(lambda: cluster.status()["accepted"] == 2, "the log to have it")
+    time.sleep(1)
+    cluster.pluck("exclude", "--module", 0)
+    record = cluster.record(*client.finish())
+    assert reasons(record, 0) == {"excluded"}
+    with known_bug():
+        assert record["fragments"][0]["spans"] == []
+
+
+@open_bug(140, "verify takes a copy that it cannot reach for a missing one")
+def test_verify_does_not_deny_a_copy_that_it_cannot_reach(running):
+    cluster = running(hosts=THREE_SERVERS, isolated=True)
+    for n in range(10):
+        assert cluster.results(decision(str(n), modules="all")) == ["saved"]
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    (holder, _) = next(b["copies"] for b in explain(cluster, "0")["blobs"] if b["holds"] == "samples")
+    cluster.network.split([CLIENTS], [cluster.layout.host_of(holder)])
+    done = cluster.pluck("verify", "--run", 1, expect=1)
+    with known_bug():
+        assert "only one good copy" not in done.stdout + done.stderr

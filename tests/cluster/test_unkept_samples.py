@@ -1,0 +1,73 @@
+"""A trigger's samples outlast stalls, and the deletion of the files that hold them."""
+
+import time
+
+from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
+from harness.client import window
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually, now, sleep_until
+from test_held_samples import accepted, wait_for_signposts
+from test_link_faults import EXTERNAL, delete_rings, ring_writer, wait_for_samples
+
+DETECTOR = Detector(modules=1, sample_period_ns=50_000, buffer_s=3)
+
+
+@open_bug(112, "a trigger that was not yet told accepted loses samples in a stall")
+def test_a_numbered_trigger_is_complete_or_refused_after_a_stall_of_all_trigger_nodes(running):
+    cluster = running(detector=DETECTOR, readouts=1)
+    pids = cluster.pids(*cluster.names("trigger", "builder"))
+    restart = cluster.kill("readout-0")
+    begin = now() + 2 * SECOND
+    client = cluster.client([window("a", begin, begin + 100 * MS, send=0)])
+    eventually(lambda: cluster.status()["accepted"] == 1, "the log to have it")
+    end_stall = cluster.fail("pause", "triggers and builders", pids=pids)
+    restart()
+    sleep_until(begin + 2 * DETECTOR.buffer_ns)
+    end_stall()
+    (outcome,) = client.finish()
+    with known_bug():
+        assert outcome.last["event"] == "refused" or outcome.last["complete"]
+
+
+def hold_a_window(cluster):
+    """Returns the function that ends the stall, and gives the record."""
+    wait_for_samples(cluster)
+    end_stall = cluster.pause(*cluster.names("builder"))
+    begin = now() + SECOND
+    client = accepted(cluster, begin, begin + 100 * MS)
+    sleep_until(begin + 4 * SECOND)
+
+    def finish():
+        eventually(lambda: "readout-0" not in cluster.status()["not_answering"], "the readout node's return")
+        end_stall()
+        return cluster.record(*client.finish())
+
+    return finish
+
+
+@open_bug(116, "an outside source lets go of deleted rings")
+def test_an_outside_source_keeps_deleted_rings_while_the_readout_process_is_dead(running, cleanup):
+    cluster = running(detector=DETECTOR, readouts=1, settings=EXTERNAL)
+    cleanup.enter_context(ring_writer(cluster.config, cluster.root / "writer.txt"))
+    finish = hold_a_window(cluster)
+    restart = cluster.kill("readout-0")
+    delete_rings(cluster)
+    time.sleep(4)
+    restart()
+    record = finish()
+    with known_bug():
+        assert gaps(record) == []
+
+
+@open_bug(116, "deleted rings end with their two processes")
+def test_deleted_rings_outlast_the_end_of_both_their_processes(running):
+    cluster = running(detector=DETECTOR, readouts=1)
+    finish = hold_a_window(cluster)
+    delete_rings(cluster)
+    wait_for_signposts(cluster, cluster.pids("link-0", "readout-0"))
+    time.sleep(2)
+    cluster.kill("link-0", "readout-0")()
+    record = finish()
+    with known_bug():
+        assert gaps(record) == []
