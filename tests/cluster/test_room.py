@@ -47,14 +47,14 @@ def send_noise(cluster, frames):
 
 
 def test_uneven_disks_accept_only_what_they_can_save(configured, cleanup):
-    """The two small disks could take 52 MB if each pack had a copy on the large one."""
+    """The two small disks could take 52 MB with a copy of each pack on the large one. Records count twice."""
     detector = Detector(modules=1, links_per_module=1, channels=256, sample_period_ns=20_000, buffer_s=10)
     sizes = [{"megabytes": size} for size in (200, 32, 32)]
     settings = {"links.source": "udp", "detector.hold_s": 3}
     cluster, _ = on_disks(configured, cleanup, sizes, detector=detector, readouts=1, settings=settings)
     begin = send_noise(cluster, 1600)
     results = []
-    for megabytes in (51, 20):
+    for megabytes in (25, 10):
         length = megabytes * 10**6 // (2 * detector.channels) * detector.sample_period_ns
         (outcome,) = cluster.submit(window(f"{megabytes} MB", begin, begin + length), timeout=20)
         results.append(outcome.result)

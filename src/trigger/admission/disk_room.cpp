@@ -49,11 +49,11 @@ bool DiskRoom::need_fits(uint64_t bytes) const {
 }
 
 bool DiskRoom::has_room_for(uint64_t bytes) const {
-  return bytes <= free_bytes_ && need_fits(free_bytes_ - bytes);
+  return bytes <= free_bytes_ / copies && need_fits(free_bytes_ / copies - bytes);
 }
 
 bool DiskRoom::is_short() const {
-  return !need_fits(free_bytes_ / (1 + overtaking_copies));
+  return !need_fits(free_bytes_ / (copies + overtaking_copies));
 }
 
 bool DiskRoom::admit(uint64_t bytes) {

@@ -14,7 +14,8 @@ namespace pluck {
 /// still store.
 ///
 /// Each Cohort stores the union of its windows. That is no more than the union of all unsaved windows, and no
-/// more than the sum of its own.
+/// more than the sum of its own. A new leader, or the builder that takes a silent one's job, stores samples
+/// again beside packs that no record will name. So there must be room for all of it twice.
 class DiskRoom {
  public:
   DiskRoom(const TriggerContext& context, const ClaimBook& claims);
@@ -28,7 +29,7 @@ class DiskRoom {
   /// Whether a record of this size fits. If not, that counts as dead time until it would.
   bool admit(uint64_t bytes);
   /// Whether every trigger is refused.
-  bool is_full() const { return !has_room_for(least_free_bytes); }
+  bool is_full() const { return !has_room_for(least_free_bytes / copies); }
   /// Whether triggers are being refused, and none like those that were taken before would fit.
   bool refuses_all_that_come() const;
   /// Whether a record that was refused still does not fit.
@@ -37,6 +38,9 @@ class DiskRoom {
   bool is_short() const;
 
  private:
+  /// How often the unsaved samples may come to be stored.
+  static constexpr uint64_t copies = 2;
+
   /// Whether the unsaved triggers need at most this many bytes.
   bool need_fits(uint64_t bytes) const;
   uint64_t need() const;

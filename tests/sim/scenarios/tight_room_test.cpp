@@ -62,6 +62,7 @@ TEST_P(Scenario, OnTightDisksAStalledLinkTakesNoRoom) {
   Trial& trial = begin(config);
   EXPECT_TRUE(send_ahead(trial, "k", trial.loop.clock() + 2s));
   expect_to_stop(trial);
+  EXPECT_LE(trial.ledger.state().counts.bytes_fetched, 1'000'000);
 }
 
 TEST_P(Scenario, OnTightDisksChangesOfExclusionsTakeNoRoom) {
@@ -70,6 +71,34 @@ TEST_P(Scenario, OnTightDisksChangesOfExclusionsTakeNoRoom) {
   for (int change = 0; change < 150; ++change) {
     trial.command(SetExcluded{{LinkId{7}, LinkId{8}}, change % 2 == 0});
     trial.run_for(20ms);
+  }
+  expect_to_stop(trial);
+  EXPECT_LE(trial.ledger.state().counts.bytes_fetched, 2'000'000);
+}
+
+/// More is asked for than fits, while runs are rolled, exclusions change, links stall and the leader dies.
+TEST_P(Scenario, OnTightDisksAllThatIsAcceptedIsSavedWhateverGoesOn) {
+  Config config = tight_config();
+  SimRandom random(GetParam());
+  for (const uint32_t link : {0, 1, 1}) {
+    config.simulation.faults.push_back({.kind = LinkFault::Kind::stall,
+                                        .link = LinkId{link},
+                                        .start = random.between(3s, 12s),
+                                        .length = random.between(1s, 3s)});
+  }
+  Trial& trial = begin(config);
+  const uint64_t takeover = random.below(30);
+  for (uint64_t turn = 0; turn < 30; ++turn) {
+    trial.submit(decision(AllModules{}, random.between(0s, 3s), random.between(100ms, 1s)));
+    send_ahead(trial, fmt::format("turn{}-", turn), trial.loop.clock() + random.between(-1s, 3s));
+    if (turn == takeover) {
+      trial.faults.crash(trial.leader(), 2s);
+    } else if (random.chance(0.3)) {
+      carry_out(RollRun{trial.ledger.state().run + 1});
+    } else if (random.chance(0.3)) {
+      carry_out(SetExcluded{{LinkId{0}, LinkId{1}}, random.chance(0.5)});
+    }
+    trial.run_for(random.between(0s, 600ms));
   }
   expect_to_stop(trial);
 }
