@@ -12,6 +12,7 @@
 #include "launch/ports.h"
 #include "launch/process_lock.h"
 #include "link/link_port.h"
+#include "storage/mount_guard.h"
 
 namespace pluck {
 namespace {
@@ -79,10 +80,32 @@ Result<> check_writable(const fs::path& folder) {
   return {};
 }
 
+/// Files that root has copied back may be closed to the service.
+Result<> check_readable(const fs::path& folder) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, error); entry != fs::recursive_directory_iterator();
+       entry.increment(error)) {
+    std::error_code gone;
+    const int needed = entry->is_directory(gone) ? R_OK | W_OK | X_OK : R_OK;
+    if (access(entry->path().c_str(), needed) != 0 && errno != ENOENT) {
+      return failure("{} cannot be used: {}; give it to the user who runs Pluck", entry->path().native(),
+                     std::strerror(errno));
+    }
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return failure("{} cannot be read: {}", folder.native(), error.message());
+  }
+  return {};
+}
+
 Result<> check_folders(const Host& host) {
   PLUCK_TRY(check_writable(host.config().dir));
   for (const Node* node : host.nodes()) {
     PLUCK_TRY(check_writable(node->dir));
+    if (node->role == Role::storage) {
+      PLUCK_TRY(check_writable(blob_folder(*node)));
+      PLUCK_TRY(check_readable(blob_folder(*node)));
+    }
   }
   return {};
 }

@@ -89,7 +89,8 @@ Result<> export_command(const Config& config, const ReadOptions& reading, Export
   print_summary(*manifest, options.folder, reading.json);
   if (const Result<> whole = manifest->losses.check(manifest->run); !whole) {
     return loss(
-        "{}\nThis export keeps those gaps. If the data is back, or comes back, export to a new folder.",
+        "{}\nThis export has those gaps. If the data comes back, repeat the command or export to a new "
+        "folder.",
         whole.error().message);
   }
   return {};

@@ -26,6 +26,11 @@ Result<> RunWatch::refresh() {
         "read",
         run_.number);
   }
+  if (head->state.lineage != run_.lineage && !is_placed(run_.head_place)) {
+    return failure("run {} was being read while the end of the log was unknown, and may have changed since",
+                   run_.number);
+  }
+  is_cut_short_ = head->state.cut_short.contains(run_.number);
   run_.head = head->page;
   run_.lineage = head->state.lineage;
   run_.head_place = head->place;
@@ -37,6 +42,20 @@ Result<> RunWatch::refresh() {
   }
   run_.open = !history_.has_stopped();
   return {};
+}
+
+Result<Losses> RunWatch::lost_tail(uint64_t from) const {
+  if (!is_cut_short_) {
+    return Losses{};
+  }
+  const RecordQuery rest{.numbers = {{{from, max_trigger_number + 1}}},
+                         .unsaved = RecordQuery::Unsaved::include,
+                         .with_packs = false};
+  PLUCK_TRY(client_.read_records(run_, rest, [&](const Record& record) {
+    from = record.number() + 1;
+    return Result<>();
+  }));
+  return Losses{.records = {{{from, max_trigger_number + 1}}}};
 }
 
 /// The run's end was in a hole, so the first page after it has to date that.

@@ -5,6 +5,11 @@
 
 namespace pluck {
 
+/// A head that is given while the end of the log is unknown has no place, and vouches for no history.
+inline bool is_placed(LogPlace head) {
+  return head != LogPlace{};
+}
+
 /// A run and its events, as of one head of the log, which can be moved on. It reads each page once.
 class RunWatch {
  public:
@@ -20,6 +25,11 @@ class RunWatch {
   Livetime livetime() const { return history_.livetime(as_of_); }
   /// What livetime() has had to do without.
   const Losses& losses() const { return losses_; }
+  /// Whether a salvage ended the run where the log that was left did.
+  bool is_cut_short() const { return is_cut_short_; }
+  /// The numbers after the last trigger of a run that was cut short, or else nothing. The search for that
+  /// trigger starts at `from`, and the run has all numbers before that.
+  Result<Losses> lost_tail(uint64_t from) const;
 
  private:
   RunWatch(Client& client, RunInfo run);
@@ -32,6 +42,7 @@ class RunWatch {
   Losses losses_;
   PageNumber next_page_;
   DetectorTime as_of_;
+  bool is_cut_short_ = false;
 };
 
 }  // namespace pluck

@@ -11,6 +11,25 @@ namespace pluck {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+/// Root may replace a file of the service's, which must still be able to use it. Others cannot give a file
+/// away, and leave it as their own.
+void hand_to_owner_of(const fs::path& file, const fs::path& draft) {
+  struct stat old{};
+  if (stat(file.c_str(), &old) != 0 || old.st_uid == geteuid()) {
+    return;
+  }
+  const int descriptor = open(draft.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
+  if (descriptor >= 0) {
+    std::ignore = fchown(descriptor, old.st_uid, old.st_gid);
+    fchmod(descriptor, old.st_mode & ACCESSPERMS);
+    close(descriptor);
+  }
+}
+
+}  // namespace
+
 Result<> with_file(const fs::path& path, std::string_view verb, absl::FunctionRef<bool(int)> use) {
   const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const bool is_done = file >= 0 && use(file);
@@ -54,6 +73,7 @@ Result<> publish_draft(const fs::path& file) {
 
 Result<> replace_file(const fs::path& file, std::string_view text, std::optional<fs::perms> permissions) {
   std::ofstream draft(draft_of(file));
+  hand_to_owner_of(file, draft_of(file));
   if (draft && permissions && chmod(draft_of(file).c_str(), static_cast<mode_t>(*permissions)) != 0) {
     draft.setstate(std::ios::failbit);
   }

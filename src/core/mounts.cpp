@@ -69,19 +69,39 @@ MountTable::MountTable(const fs::path& mountinfo, fs::path sys) : sys_(std::move
     const auto dash = std::ranges::find(fields, "-");
     std::string point;
     if (dash - fields.begin() > 4 && fields.end() - dash > 2 && absl::CUnescape(fields[4], &point)) {
-      mounts_.push_back({fields[2], point, dash[1], dash[2]});
+      mounts_.push_back({fields[0], fields[1], fields[2], point, dash[1], dash[2]});
     }
   }
 }
 
 const MountTable::Mount* MountTable::find(const fs::path& path) const {
-  const Mount* deepest = nullptr;
+  const Mount* found = nullptr;
+  // A list that changed while it was read may have a circle.
+  for (size_t depth = 0; depth < mounts_.size(); ++depth) {
+    const Mount* inner = next_on_path(found, path);
+    if (inner == nullptr) {
+      break;
+    }
+    found = inner;
+  }
+  return found;
+}
+
+/// Of two mounts on one filesystem, the one nearer to the root hides the other.
+const MountTable::Mount* MountTable::next_on_path(const Mount* outer, const fs::path& path) const {
+  const auto is_on_outer = [&](const Mount& mount) {
+    return outer != nullptr
+               ? mount.parent == outer->id && &mount != outer
+               : mount.parent == mount.id || std::ranges::count(mounts_, mount.parent, &Mount::id) == 0;
+  };
+  const Mount* first = nullptr;
   for (const Mount& mount : mounts_) {
-    if (lies_in(path, mount.point) && (deepest == nullptr || lies_in(mount.point, deepest->point))) {
-      deepest = &mount;
+    if (lies_in(path, mount.point) && is_on_outer(mount) &&
+        (first == nullptr || lies_in(first->point, mount.point))) {
+      first = &mount;
     }
   }
-  return deepest;
+  return first;
 }
 
 bool MountTable::is_mounted(const fs::path& point) const {
@@ -109,6 +129,21 @@ std::set<std::string> MountTable::disks_under(const fs::path& path) const {
     disks.insert(fmt::format("{} {}", mount->type, mount->device));
   }
   return disks;
+}
+
+std::vector<fs::path> MountTable::with_images(const fs::path& path) const {
+  // An image may lie in a folder that its own filesystem has since covered.
+  std::set<std::string> seen;
+  std::vector<fs::path> paths{path};
+  for (size_t next = 0; next < paths.size(); ++next) {
+    for (const std::string& disk : disks_under(paths[next])) {
+      std::ifstream backing(sys_ / "class/block" / disk / "loop/backing_file");
+      if (std::string image; seen.insert(disk).second && std::getline(backing, image)) {
+        paths.emplace_back(image);
+      }
+    }
+  }
+  return paths;
 }
 
 }  // namespace pluck

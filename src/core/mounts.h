@@ -26,11 +26,15 @@ class MountTable {
   /// Names such as "sda" for what a path without symbolic links lies on, beneath partitions, LVM, encryption
   /// and RAID. A ZFS pool, a disk image, an overlay or a server's export counts as one disk of its own.
   std::set<std::string> disks_under(const std::filesystem::path& path) const;
+  /// The path, then the disk images that it lies in, and those that they lie in.
+  std::vector<std::filesystem::path> with_images(const std::filesystem::path& path) const;
   /// Whether a mount point that mount_point_of() once gave has a filesystem now.
   bool is_mounted(const std::filesystem::path& point) const;
 
  private:
   struct Mount {
+    std::string id;
+    std::string parent;  ///< The id of the mount that it was mounted on.
     std::string device;  ///< As "major:minor".
     std::filesystem::path point;
     std::string type;
@@ -38,6 +42,8 @@ class MountTable {
   };
 
   const Mount* find(const std::filesystem::path& path) const;
+  /// The mount that the path enters from `outer`, or from outside the list if that is null.
+  const Mount* next_on_path(const Mount* outer, const std::filesystem::path& path) const;
 
   std::vector<Mount> mounts_;
   std::filesystem::path sys_;

@@ -1,5 +1,8 @@
 #include "export/export.h"
 
+#include <nlohmann/json.hpp>
+#include <set>
+
 #include "client/run_watch.h"
 #include "export/export_folder.h"
 #include "export/file_tasks.h"
@@ -24,6 +27,24 @@ RecordQuery from_trigger(uint64_t first, const RecordQuery& selection) {
   return query;
 }
 
+/// Whether the run's head certainly comes from the one that the export was read under.
+bool goes_on_from(const Manifest& manifest, const RunInfo& run) {
+  const std::optional<LogPosition>& at = manifest.read_at;
+  return at && is_placed(at->place) && at->place <= run.head_place && run.lineage.includes(*at);
+}
+
+bool has_final_livetime(const Manifest& manifest) {
+  return !nlohmann::ordered_json::parse(manifest.livetime).value("open", true);
+}
+
+/// The first trigger that a listed file may hold: its own, unless records just before it are listed as lost.
+uint64_t earliest_trigger(const Manifest& manifest, const ExportFile& file) {
+  const uint64_t gap = file.index == 0 ? 1 : manifest.files[file.index - 1].last_trigger + 1;
+  const bool follows_loss = gap < file.first_trigger &&
+                            manifest.losses.records.overlaps(RangeSet<uint64_t>{{{gap, file.first_trigger}}});
+  return follows_loss ? gap : file.first_trigger;
+}
+
 /// Reads the log, cuts the records into files, and has a worker write each.
 class Exporter {
  public:
@@ -34,57 +55,94 @@ class Exporter {
         client_(client),
         watch_(watch),
         folder_(folder),
-        livetime_(livetime_json(watch.livetime())),
+        is_this_history_(goes_on_from(folder.manifest(), watch.run())),
+        is_finished_(is_this_history_ && folder.manifest().finished),
+        keeps_livetime_(is_this_history_ && has_final_livetime(folder.manifest()) && !watch.losses().empty()),
+        livetime_(keeps_livetime_ ? folder.manifest().livetime : livetime_json(watch.livetime())),
         cutter_(watch.run().settings.detector, options.limits, folder.manifest().files.size()),
         workers_(options.workers) {}
 
   Result<> run() {
-    PLUCK_TRY(check_history());
-    folder_.note(watch_.run().position());
-    if (const Result<> written = write_all(); !written) {
+    const bool is_whole = is_finished_ && folder_.manifest().losses.empty();
+    if (is_this_history_) {
+      take_over();
+    } else if (const Result<> shown = show_history(); !shown) {
+      workers_.kill_all();
+      folder_.discard_drafts();
+      return failure(
+          "the export in {} cannot be resumed: {}\nIf the storage folders have been restored or salvaged "
+          "since, choose another folder.",
+          options_.folder.native(), shown.error().message);
+    }
+    const Result<> written = mend_listed().and_then([&] { return is_whole ? Result<>() : add_the_rest(); });
+    if (!written) {
       // Unfinished drafts go first, so that a full disk has room to list the finished ones.
       workers_.kill_all();
       folder_.remove_strays();
-      std::ignore = folder_.commit(livetime_, false);
+      std::ignore = folder_.commit(livetime_, is_finished_);
       return failure("{}\nThe same command resumes the export.", written.error().message);
     }
-    return folder_.commit(livetime_, watch_.has_stopped());
+    return folder_.commit(livetime_, is_finished_ || watch_.has_stopped());
   }
 
  private:
-  /// Files that were read under a head which this log may not have gone through are compared with the run.
-  Result<> check_history() {
+  /// Only from here on may the folder change.
+  void take_over() {
+    is_this_history_ = true;
+    folder_.note(watch_.run().position());
+    folder_.remove_strays();
+  }
+
+  /// For files that were read under a head which this log may not have gone through. Each is compared with
+  /// the run, or else has a draft to replace it, before the manifest says that they are of this history.
+  Result<> show_history() {
+    PLUCK_TRY(check_livetime_is_no_worse());
     const Manifest& manifest = folder_.manifest();
-    if (manifest.read_at && watch_.run().lineage.includes(*manifest.read_at)) {
-      return {};
+    std::set<uint64_t> uncompared;
+    for (const ExportFile& file : manifest.files) {
+      const auto compare = [&](const FileTask& task, SharedProgress& /*progress*/) -> Result<std::string> {
+        SharedProgress unreported;
+        return check_intact(task) ? compare_with_storage(task, unreported).map([] { return std::string(); })
+                                  : "uncompared";
+      };
+      PLUCK_TRY(start(file, compare, [&uncompared, index = file.index](const std::string& text) {
+        if (!text.empty()) {
+          uncompared.insert(index);
+        }
+      }));
     }
-    const auto compare_all = [&]() -> Result<> {
-      for (const ExportFile& file : manifest.files) {
-        const FileTask task{config_, watch_.run(), options_.selection, file, folder_.path_of(file)};
-        const auto compare = [&](SharedProgress& /*progress*/) -> Result<std::string> {
-          SharedProgress unreported;
-          PLUCK_TRY(check_intact(task) ? compare_with_storage(task, unreported) : Result<>());
-          return "";
-        };
-        PLUCK_TRY(work_until([&] { return workers_.has_room(); }));
-        PLUCK_TRY(client_.without_threads(
-            [&] { return workers_.start(task.path, compare, [](const std::string&) {}); }));
-      }
-      return work_until([&] { return workers_.idle(); });
-    };
-    if (const Result<> compared = compare_all(); !compared) {
-      return failure(
-          "the export in {} cannot be resumed: {}\nIf the storage folders have been restored since, choose "
-          "another folder.",
-          options_.folder.native(), compared.error().message);
+    PLUCK_TRY(work_until([&] { return workers_.idle(); }));
+    for (const uint64_t index : uncompared) {
+      PLUCK_TRY(start_mending(manifest.files[index]));
+    }
+    PLUCK_TRY(work_until([&] { return workers_.idle(); }));
+    take_over();
+    return folder_.has_drafts() ? folder_.commit(livetime_, false) : Result<>();
+  }
+
+  /// The manifest's cannot be kept, since it may be another history's, and may be the only right one.
+  Result<> check_livetime_is_no_worse() const {
+    const Manifest& manifest = folder_.manifest();
+    const bool knows_less = !(watch_.losses().pages - manifest.losses.pages).empty() ||
+                            (watch_.is_cut_short() && !manifest.losses.has_open_end()) ||
+                            !is_placed(watch_.run().head_place);
+    if (has_final_livetime(manifest) && knows_less) {
+      return failure("it has the run's final live time, and the log may have lost a part of that");
     }
     return {};
   }
 
-  Result<> write_all() {
+  Result<> mend_listed() {
     for (const ExportFile& file : std::vector(folder_.manifest().files)) {
-      PLUCK_TRY(start(file));
+      PLUCK_TRY(start_mending(file));
     }
+    return work_until([&] { return workers_.idle(); });
+  }
+
+  Result<> add_the_rest() {
+    PLUCK_TRY(folder_.has_drafts() ? folder_.commit(livetime_, is_finished_) : Result<>());
+    is_finished_ = false;
+    folder_.review_losses(keeps_livetime_);
     RecordScan scan(client_.blobs(), watch_.run(),
                     from_trigger(folder_.manifest().next_trigger(), options_.selection));
     PLUCK_TRY(take_records(scan));
@@ -93,9 +151,20 @@ class Exporter {
     }
     // A run with no selected record still gets a file, for its configuration and live time.
     if (cutter_.open_file().records > 0 || (cutter_.open_file().index == 0 && watch_.has_stopped())) {
-      PLUCK_TRY(start(cutter_.cut()));
+      PLUCK_TRY(start_writing(cutter_.cut()));
     }
-    return work_until([&] { return workers_.idle(); });
+    PLUCK_TRY(work_until([&] { return workers_.idle(); }));
+    return note_lost_tail();
+  }
+
+  Result<> note_lost_tail() {
+    PLUCK_TRY(folder_.has_drafts() && watch_.is_cut_short() ? folder_.commit(livetime_, false) : Result<>());
+    return watch_.lost_tail(folder_.manifest().next_trigger()).map([&](Losses tail) {
+      if (!options_.selection.numbers.empty()) {
+        tail.records = tail.records & options_.selection.numbers;
+      }
+      folder_.note(tail);
+    });
   }
 
   Result<> take_records(RecordScan& scan) {
@@ -105,7 +174,7 @@ class Exporter {
       // Before the file that follows them is listed, since a resumed export does not look there again.
       folder_.note(scan.take_losses());
       if (full) {
-        PLUCK_TRY(start(*full));
+        PLUCK_TRY(start_writing(*full));
       }
     }
     folder_.note(scan.take_losses());
@@ -133,7 +202,7 @@ class Exporter {
 
   Result<> follow(RecordScan& scan) {
     if (cutter_.open_file().records > 0 && Clock::now() >= cut_at_) {
-      PLUCK_TRY(start(cutter_.cut()));
+      PLUCK_TRY(start_writing(cutter_.cut()));
     }
     const Instant look_at = Clock::now() + follow_every;
     PLUCK_TRY(work_until([&] { return Clock::now() >= look_at; }));
@@ -146,29 +215,47 @@ class Exporter {
     return take_records(scan);
   }
 
-  /// A file that has a checksum is listed already, and is written again only if it fails that.
-  Result<> start(const ExportFile& file) {
-    PLUCK_TRY(work_until([&] { return workers_.has_room(); }));
-    if (options_.follow && !watch_.has_stopped()) {
-      livetime_ = livetime_json(watch_.livetime());
-    }
-    const FileTask task{config_, watch_.run(), options_.selection, file, folder_.path_of(file)};
-    const auto write = [&](SharedProgress& progress) -> Result<std::string> {
-      if (!file.sha256.empty() && check_intact(task)) {
-        progress.records += file.records;
-        return "";
-      }
+  Result<> start_writing(const ExportFile& file) {
+    const auto write = [&](const FileTask& task, SharedProgress& progress) {
       return write_draft(task, livetime_, progress).map(&Draft::text);
     };
-    const auto add = [this, written = file](const std::string& text) mutable {
+    return start(file, write, add_draft_of(file));
+  }
+
+  Result<> start_mending(const ExportFile& file) {
+    const Mending mending{earliest_trigger(folder_.manifest(), file), !is_this_history_};
+    const auto write = [&](const FileTask& task, SharedProgress& progress) {
+      return mend(task, mending, livetime_, progress).map([](const std::optional<Draft>& draft) {
+        return draft ? draft->text() : "";
+      });
+    };
+    return start(file, write, add_draft_of(file));
+  }
+
+  Workers::Done add_draft_of(const ExportFile& file) {
+    return [this, written = file](const std::string& text) mutable {
       if (!text.empty()) {
         Draft draft = Draft::parse(text);
         written.sha256 = std::move(draft.sha256);
         written.losses = std::move(draft.losses);
-        folder_.add(written);
+        written.first_trigger = draft.first_trigger;
+        written.records = draft.records;
+        folder_.add(written, !is_this_history_);
       }
     };
-    return client_.without_threads([&] { return workers_.start(task.path, write, add); });
+  }
+
+  Result<> start(const ExportFile& file,
+                 const std::function<Result<std::string>(const FileTask&, SharedProgress&)>& work,
+                 const Workers::Done& done) {
+    PLUCK_TRY(work_until([&] { return workers_.has_room(); }));
+    if (options_.follow && !watch_.has_stopped() && !keeps_livetime_) {
+      livetime_ = livetime_json(watch_.livetime());
+    }
+    const FileTask task{config_, watch_.run(), options_.selection, file, folder_.path_of(file)};
+    return client_.without_threads([&] {
+      return workers_.start(task.path, [&](SharedProgress& progress) { return work(task, progress); }, done);
+    });
   }
 
   /// Meanwhile it lists the files that workers finish.
@@ -184,10 +271,10 @@ class Exporter {
 
   Result<> commit_if_due() {
     const Instant began = Clock::now();
-    if (!folder_.has_drafts() || began < commit_at_) {
+    if (!is_this_history_ || !folder_.has_drafts() || began < commit_at_) {
       return {};
     }
-    PLUCK_TRY(folder_.commit(livetime_, false));
+    PLUCK_TRY(folder_.commit(livetime_, is_finished_));
     commit_at_ = began + (Clock::now() - began) * commit_share;
     return {};
   }
@@ -197,6 +284,9 @@ class Exporter {
   Client& client_;
   RunWatch& watch_;
   ExportFolder& folder_;
+  bool is_this_history_;  ///< Whether the listed files are known to be of the cluster's.
+  bool is_finished_;      ///< The export was, and nothing that it says has been taken back.
+  bool keeps_livetime_;   ///< The manifest's is final, and the log has lost pages that it may have needed.
   std::string livetime_;
   FileCutter cutter_;
   Workers workers_;

@@ -1,6 +1,7 @@
 #include "export/export_folder.h"
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include <set>
 
@@ -52,6 +53,23 @@ Result<Manifest> begin(const fs::path& folder, const Manifest& manifest) {
   return manifest;
 }
 
+/// Moves a file, if it is there, to a name that no export uses or deletes.
+Result<> set_aside(const fs::path& file) {
+  if (!fs::exists(file)) {
+    return {};
+  }
+  fs::path aside;
+  for (int number = 1; aside.empty() || fs::exists(aside); ++number) {
+    aside = fs::path(file).replace_extension(fmt::format(".replaced-{}", number));
+  }
+  if (std::error_code error; fs::rename(file, aside, error), error) {
+    return failure("cannot rename {}: {}", file.native(), error.message());
+  }
+  spdlog::warn("{} was written again. The old file may have what the new one lacks, and is kept as {}",
+               file.native(), aside.filename().native());
+  return sync_path(file.parent_path());
+}
+
 }  // namespace
 
 Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& run,
@@ -71,14 +89,33 @@ Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& r
                                   ? resume(folder, run, fresh.selection)
                                   : begin(folder, fresh);
   PLUCK_TRY(manifest);
-  ExportFolder opened(folder, std::move(*manifest));
-  opened.remove_strays();
-  return opened;
+  return ExportFolder(folder, std::move(*manifest));
+}
+
+void ExportFolder::add(ExportFile file, bool may_be_of_other_history) {
+  note(file.losses);
+  const bool keeps_old = may_be_of_other_history || !file.losses.empty();
+  drafts_.push_back({std::move(file), keeps_old});
+}
+
+void ExportFolder::review_losses(bool keeps_livetime) {
+  PLUCK_CHECK(drafts_.empty());
+  const Losses old = manifest_.losses;
+  Losses& left = manifest_.losses = {.records = old.records, .settings = old.settings};
+  left.records.remove({manifest_.next_trigger(), max_trigger_number + 1});
+  for (const ExportFile& file : manifest_.files) {
+    left.records.remove({file.first_trigger, file.last_trigger + 1});
+    left.add(file.losses);
+  }
+  if (keeps_livetime || left.settings || !left.records.empty()) {
+    left.pages = old.pages;
+  }
 }
 
 Result<> ExportFolder::commit(std::string livetime, bool finished) {
   std::vector<ExportFile>& files = manifest_.files;
-  for (ExportFile& file : std::exchange(drafts_, {})) {
+  for (auto& [file, keeps_old] : std::exchange(drafts_, {})) {
+    PLUCK_TRY(keeps_old ? set_aside(path_of(file)) : Result<>());
     PLUCK_TRY(publish_draft(path_of(file)));
     PLUCK_CHECK(file.index <= files.size());
     file.bytes = fs::file_size(path_of(file));
@@ -95,13 +132,21 @@ void ExportFolder::remove_strays() const {
   for (const ExportFile& file : manifest_.files) {
     kept.insert(path_of(file));
   }
-  for (const ExportFile& file : drafts_) {
-    kept.insert(draft_of(path_of(file)));
+  for (const Added& added : drafts_) {
+    kept.insert(draft_of(path_of(added.file)));
   }
   for (const fs::path& file : data_files(folder_, manifest_.run)) {
     if (std::error_code ignored; !kept.contains(file)) {
       fs::remove(file, ignored);
     }
+  }
+}
+
+void ExportFolder::discard_drafts() {
+  drafts_.clear();
+  for (const ExportFile& file : manifest_.files) {
+    std::error_code ignored;
+    fs::remove(draft_of(path_of(file)), ignored);
   }
 }
 

@@ -21,11 +21,12 @@ class ExportFolder {
     return folder_ / file_name(manifest_.run, file.index);
   }
 
-  /// The file's draft is synced. It replaces a listed file, or comes next after the last.
-  void add(ExportFile file) {
-    note(file.losses);
-    drafts_.push_back(std::move(file));
-  }
+  /// The file's draft is synced. It replaces a listed file, or comes next after the last. The file that it
+  /// replaces is kept under another name if it may have what the draft lacks.
+  void add(ExportFile file, bool may_be_of_other_history);
+  /// Forgets the losses that the files have made up for, and those after the last file, which a scan finds
+  /// again. No draft may be waiting.
+  void review_losses(bool keeps_livetime);
   void note(const Losses& losses) { manifest_.losses.add(losses); }
   /// That head has every record of the files so far, and of those to come.
   void note(const LogPosition& read_at) { manifest_.read_at = read_at; }
@@ -34,14 +35,21 @@ class ExportFolder {
   Result<> commit(std::string livetime, bool finished);
   /// Deletes files that are neither listed nor added.
   void remove_strays() const;
+  /// Deletes the drafts for listed files, and nothing else.
+  void discard_drafts();
 
  private:
+  struct Added {
+    ExportFile file;
+    bool keeps_old = false;
+  };
+
   ExportFolder(std::filesystem::path folder, Manifest manifest)
       : folder_(std::move(folder)), manifest_(std::move(manifest)) {}
 
   std::filesystem::path folder_;
   Manifest manifest_;
-  std::vector<ExportFile> drafts_;
+  std::vector<Added> drafts_;
 };
 
 }  // namespace pluck

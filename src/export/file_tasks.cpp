@@ -17,7 +17,7 @@ constexpr size_t max_lost_ranges = 1000;
 RecordQuery query_of(const FileTask& task) {
   RecordQuery query = task.selection;
   const RangeSet<uint64_t> own{{{task.file.first_trigger, task.file.last_trigger + 1}}};
-  query.numbers = query.numbers.empty() || task.file.records == 0 ? own : query.numbers & own;
+  query.numbers = query.numbers.empty() || task.file.last_trigger == 0 ? own : query.numbers & own;
   return query;
 }
 
@@ -77,6 +77,11 @@ uint64_t count_lost(const ExportFile& file, const Losses& now) {
   return count;
 }
 
+tl::unexpected<Error> miscounted(const FileTask& task, uint64_t stored) {
+  return failure("{} is listed with {} records, but the run has {} for it", task.path.native(),
+                 task.file.records, stored);
+}
+
 /// Tells the tree all that the file holds, and closes it.
 Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, SharedProgress& progress) {
   const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
@@ -87,22 +92,79 @@ Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, 
   PLUCK_TRY(losses);
   const uint64_t unchecked = lost == LostData::left_open ? count_lost(task.file, *losses) : 0;
   if (task.file.records < layout.records() || task.file.records > layout.records() + unchecked) {
-    return failure("{} is listed with {} records, but the run has {} for it", task.path.native(),
-                   task.file.records, layout.records());
+    return miscounted(task, layout.records());
   }
   tree.close(task.file.records);
   return tree.status().map([&] { return *losses; });
 }
 
+/// What the cluster now lacks of the file's range.
+Result<Losses> present_losses(const FileTask& task) {
+  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
+  PLUCK_TRY(client);
+  HeaderSink ignore([](const Record& /*record*/) {});
+  Losses found;
+  PLUCK_TRY(
+      again_after_loss([&] { return (*client)->read_samples(task.run, query_of(task), ignore, &found); }));
+  return of_records_alone(std::move(found));
+}
+
+/// Whether there is a record, or are samples of one, that only `losses` names.
+bool exceeds(const Losses& losses, const Losses& other) {
+  return !(losses.records - other.records).empty() ||
+         !(losses.damaged - other.damaged - other.records).empty();
+}
+
+/// The file's entry with the records that the run has for it now, from that trigger on. Fails unless losses
+/// explain the difference.
+Result<ExportFile> recount(const FileTask& task, uint64_t from) {
+  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
+  PLUCK_TRY(client);
+  ExportFile file = task.file;
+  file.first_trigger = from;
+  const RecordQuery query = query_of(task.with(file));
+  file.first_trigger = task.file.first_trigger;
+  file.records = 0;
+  uint64_t in_listed_range = 0;
+  const auto count = [&](const Record& record) {
+    file.first_trigger = std::min(file.first_trigger, record.number());
+    ++file.records;
+    in_listed_range += record.number() >= task.file.first_trigger ? 1 : 0;
+    return Result<>();
+  };
+  Losses now;
+  PLUCK_TRY((*client)->read_records(task.run, query, count, &now));
+  if (task.file.records > in_listed_range + count_lost(task.file, now) ||
+      in_listed_range > task.file.records + count_lost(task.file, task.file.losses)) {
+    return miscounted(task, in_listed_range);
+  }
+  return file;
+}
+
+/// Whether the cluster has all that the file has, and more.
+Result<bool> has_regained(const FileTask& task, uint64_t from) {
+  if (task.file.losses.empty() && from == task.file.first_trigger) {
+    return false;
+  }
+  const Result<Losses> now = present_losses(task);
+  PLUCK_TRY(now);
+  if (exceeds(*now, task.file.losses)) {
+    return false;
+  }
+  return recount(task, from).map([&](const ExportFile& file) {
+    return exceeds(task.file.losses, *now) || file.records > task.file.records;
+  });
+}
+
 }  // namespace
 
 std::string Draft::text() const {
-  return nlohmann::ordered_json{sha256, losses_json(losses)}.dump();
+  return nlohmann::ordered_json{sha256, losses_json(losses), first_trigger, records}.dump();
 }
 
 Draft Draft::parse(const std::string& text) {
-  const auto both = nlohmann::ordered_json::parse(text);
-  return {both.at(0), losses_from_json(both.at(1))};
+  const auto parts = nlohmann::ordered_json::parse(text);
+  return {parts.at(0), losses_from_json(parts.at(1)), parts.at(2), parts.at(3)};
 }
 
 Result<Draft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
@@ -118,7 +180,29 @@ Result<Draft> write_draft(const FileTask& task, const std::string& livetime, Sha
   Result<std::string> checksum = sha256_of_file(draft);
   PLUCK_TRY(synced.get());
   drop_from_cache(draft);
-  return checksum.map([&](const std::string& sha256) { return Draft{sha256, *losses}; });
+  return checksum.map([&](const std::string& sha256) {
+    return Draft{sha256, *losses, task.file.first_trigger, task.file.records};
+  });
+}
+
+Result<std::optional<Draft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
+                                  SharedProgress& progress) {
+  if (check_intact(task)) {
+    if (SharedProgress unreported; mending.must_compare) {
+      PLUCK_TRY(compare_with_storage(task, unreported));
+    }
+    const Result<bool> gains = has_regained(task, mending.from);
+    PLUCK_TRY(gains);
+    if (!*gains) {
+      progress.records += task.file.records;
+      return std::nullopt;
+    }
+  }
+  const Result<ExportFile> file = recount(task, mending.from);
+  PLUCK_TRY(file);
+  return write_draft(task.with(*file), livetime, progress).map([](Draft draft) {
+    return std::optional(std::move(draft));
+  });
 }
 
 Result<> check_intact(const FileTask& task) {
@@ -142,17 +226,12 @@ Result<> compare_with_storage(const FileTask& task, SharedProgress& progress, Lo
 }
 
 Result<Losses> losses_since_export(const FileTask& task) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
-  PLUCK_TRY(client);
-  HeaderSink ignore([](const Record& /*record*/) {});
-  Losses found;
-  PLUCK_TRY((*client)->read_samples(task.run, query_of(task), ignore, &found));
-  const Losses now = of_records_alone(std::move(found));
   const Losses& before = task.file.losses;
-  if (!(before.records - now.records).empty() || !(before.damaged - now.damaged - now.records).empty()) {
-    return Losses{};
-  }
-  return Losses{.records = now.records - before.records, .damaged = now.damaged - before.damaged};
+  return present_losses(task).map([&](const Losses& now) {
+    return exceeds(before, now)
+               ? Losses{}
+               : Losses{.records = now.records - before.records, .damaged = now.damaged - before.damaged};
+  });
 }
 
 }  // namespace pluck

@@ -13,11 +13,15 @@ struct FileTask {
   const RecordQuery& selection;
   const ExportFile& file;
   std::filesystem::path path;
+
+  FileTask with(const ExportFile& entry) const { return {config, run, selection, entry, path}; }
 };
 
 struct Draft {
   std::string sha256;
   Losses losses;
+  uint64_t first_trigger = 0;
+  uint64_t records = 0;
 
   /// For the way from a worker to its parent.
   std::string text() const;
@@ -26,6 +30,17 @@ struct Draft {
 
 /// Leaves a synced draft of the file.
 Result<Draft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress);
+
+struct Mending {
+  /// The file's first trigger, or an earlier one if records before it were lost, and may be back.
+  uint64_t from = 0;
+  bool must_compare = false;  ///< Nothing has shown yet that the file is of this history.
+};
+
+/// For a listed file. Leaves a draft if the file is damaged or gone, or if the cluster has all that the file
+/// has, and more.
+Result<std::optional<Draft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
+                                  SharedProgress& progress);
 
 /// Fails unless the file on its disk has the listed size and checksum.
 Result<> check_intact(const FileTask& task);

@@ -88,7 +88,8 @@ Result<> check_accepted(const Losses& losses, const ReleaseOptions& options) {
     return {};
   }
   return failure(
-      "no storage node had a copy of {}. If a disk with one has come back since the export, export to new "
+      "no storage node had a copy of {}. If a disk with one has come back since the export, repeat that or "
+      "export to new "
       "folders; if none will, give --accept-losses",
       losses.in_words());
 }
@@ -132,9 +133,10 @@ Result<> make_lasting(const Config& config, const Copy& copy) {
   for (const auto& [path, state] : copy.files) {
     folders.insert(fs::canonical(path).parent_path());  // It may be a symbolic link.
   }
-  const bool has_disks = std::ranges::none_of(config.nodes_of(Role::storage), is_in_memory, &Node::dir);
+  const bool has_disks = !std::ranges::all_of(config.nodes_of(Role::storage), is_in_memory, &Node::dir);
+  const MountTable mounts;
   for (const fs::path& folder : folders) {
-    if (has_disks && is_in_memory(folder)) {
+    if (has_disks && std::ranges::any_of(mounts.with_images(folder), is_in_memory)) {
       return failure("{} is in memory, and a reboot would empty it; copy it to a disk", folder.native());
     }
     PLUCK_TRY(sync_folder_and_parents(folder));
@@ -176,17 +178,33 @@ std::set<std::string> disks_of(const Copy& copy, const MountTable& mounts) {
   }
   std::set<std::string> disks;
   for (const fs::path& folder : folders) {
-    disks.merge(mounts.disks_under(folder));
+    for (const fs::path& path : mounts.with_images(folder)) {
+      disks.merge(mounts.disks_under(path));
+    }
   }
   return disks;
 }
 
-Result<> check_disks_differ(const Copy& first, const Copy& second) {
+/// These also tell of a filesystem that the list of mounts leaves out, as it does in a chroot.
+std::set<std::string> devices_of(const Copy& copy) {
+  std::set<std::string> devices;
+  for (const auto& [path, state] : copy.files) {
+    devices.insert(fmt::format("device {}:{}", major(state.identity.first), minor(state.identity.first)));
+  }
+  return devices;
+}
+
+std::optional<std::string> shared_disk(const Copy& first, const Copy& second) {
+  if (is_overlay_on_other(first.folder, second.folder)) {
+    return "beneath an overlay, to judge by its size";
+  }
   const MountTable mounts;
-  if (const std::optional<std::string> disk =
-          is_overlay_on_other(first.folder, second.folder)
-              ? "beneath an overlay, to judge by its size"
-              : common_disk(disks_of(first, mounts), disks_of(second, mounts))) {
+  const std::optional<std::string> disk = common_disk(disks_of(first, mounts), disks_of(second, mounts));
+  return disk ? disk : common_disk(devices_of(first), devices_of(second));
+}
+
+Result<> check_disks_differ(const Copy& first, const Copy& second) {
+  if (const std::optional<std::string> disk = shared_disk(first, second)) {
     return failure(
         "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to "
         "another "
@@ -236,7 +254,8 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
 }
 
 Result<Progress> check_copies(const Config& config, const ReleaseOptions& options, Client& client,
-                              const RunInfo& run) {
+                              const RunWatch& watch) {
+  const RunInfo& run = watch.run();
   if (run.open) {
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
   }
@@ -245,6 +264,10 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
     Result<Copy> copy = open_copy(client, run, folder);
     PLUCK_TRY(copy);
     PLUCK_TRY(check_accepted(copy->manifest.losses, options));
+    // An export from an earlier version does not name this loss.
+    PLUCK_TRY(watch.lost_tail(copy->manifest.next_trigger()).and_then([&](const Losses& tail) {
+      return check_accepted(tail, options);
+    }));
     PLUCK_TRY(make_lasting(config, *copy));
     copies.push_back(std::move(*copy));
   }
@@ -272,7 +295,7 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
   if (watch->run().released) {
     return ReleaseReport{.was_released = true};
   }
-  const Result<Progress> checked = check_copies(config, options, **client, watch->run());
+  const Result<Progress> checked = check_copies(config, options, **client, *watch);
   if (!checked) {
     return failure("run {} is not released: {}", options.run, checked.error().message);
   }

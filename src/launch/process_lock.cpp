@@ -33,24 +33,25 @@ Result<> hold_lock(const std::filesystem::path& file) {
   if (descriptor < 0) {
     return failure("cannot create {}: {}", file.native(), std::strerror(errno));
   }
-  bool held = false;
+  int error = 0;
   std::optional<pid_t> other;
   const auto take = [&] {
-    held = fcntl(descriptor, F_SETLK, &whole_file) == 0;
+    error = fcntl(descriptor, F_SETLK, &whole_file) == 0 ? 0 : errno;
     other = holder_of(descriptor);
-    return held;
+    // Only these say that waiting may help.
+    return error != EAGAIN && error != EACCES && error != EINTR;
   };
   if (!wait_until(take, exit_grace)) {
     wait_until([&] { return take() || (other && is_alive(*other)); }, dying_limit);
   }
-  if (held) {
+  if (error == 0) {
     return {};
   }
   close(descriptor);
   if (other) {
     return failure("{} is already running, as process {}", file.stem().native(), *other);
   }
-  return failure("cannot lock {}", file.native());
+  return failure("cannot lock {}: {}", file.native(), std::strerror(error));
 }
 
 std::optional<pid_t> lock_holder(const std::filesystem::path& file) {

@@ -183,6 +183,9 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
     }
     add_up(report, part.get());
   }
+  if (!report.losses.empty() || !report.ok()) {
+    PLUCK_TRY(client.check_still_stored(*info));
+  }
   if (!report.losses.empty()) {
     report.faults.add_first("no storage node has a copy of " + report.losses.in_words());
   }

@@ -234,7 +234,9 @@ def test_packs_that_vanish_while_the_cluster_is_down_raise_an_alarm_until_they_a
     eventually(lambda: not loss_alarm(cluster), "the alarm to clear")
     assert "is not that of the stored run" in release(cluster, "--accept-losses", expect=1).stderr
     assert "new folder" in release(cluster, expect=1).stderr
-    assert "new folder" in partly(cluster, "export", "--run", 1, "a")[1]
+    assert "lost" not in cluster.objects("export", "--run", 1, "a")[0]
+    assert exported(cluster.root / "a") == comparable(cluster.read_run(1).records)
+    release(cluster, "--dry-run")
     cluster.check()
 
 

@@ -20,6 +20,9 @@ class Mounts : public testing::Test {
     add_partition("sda", "sda2", "8:2");
     add_partition("sdb", "sdb1", "8:17");
     add_partition("sdb", "sdb2", "8:18");
+    add_device("loop0", "7:0");
+    fs::create_directory(sys_ / "devices/loop0/loop");
+    std::ofstream(sys_ / "devices/loop0/loop/backing_file") << "/data/disk.img\n";
     add_device("dm-0", "253:0");
     fs::create_directory(sys_ / "devices/dm-0/slaves");
     fs::create_symlink(sys_ / "devices/sda/sda2", sys_ / "devices/dm-0/slaves/sda2");
@@ -31,6 +34,9 @@ class Mounts : public testing::Test {
 5 1 0:42 / /tank/b rw - zfs tank/b rw
 6 1 0:43 / /remote rw - nfs4 server:/one rw
 7 6 0:44 / /remote rw - nfs4 server:/two rw
+8 1 8:17 / /late/hidden rw - ext4 /dev/sdb1 rw
+9 1 8:2 / /late rw - ext4 /dev/sda2 rw
+10 1 7:0 / /image rw - ext4 /dev/loop0 rw
 )";
   }
 
@@ -57,6 +63,16 @@ TEST_F(Mounts, LeadToTheDisksBeneathPartitionsVolumesAndPools) {
   EXPECT_THAT(table().disks_under("/data/with space/x"), ElementsAre("sdb"));
   EXPECT_EQ(common_disk(table().disks_under("/tank/a"), table().disks_under("/tank/b/x")), "pool tank");
   EXPECT_THAT(table().disks_under("/remote/x"), ElementsAre("nfs4 0:44"));
+}
+
+TEST_F(Mounts, OneThatALaterOneHidesDoesNotCount) {
+  EXPECT_THAT(table().disks_under("/late/hidden/x"), ElementsAre("sda"));
+  EXPECT_FALSE(table().is_mounted("/late/hidden"));
+}
+
+TEST_F(Mounts, LeadToTheImageThatAFolderLiesIn) {
+  EXPECT_THAT(table().with_images("/image/x"), ElementsAre("/image/x", "/data/disk.img"));
+  EXPECT_THAT(table().with_images("/data/x"), ElementsAre("/data/x"));
 }
 
 TEST_F(Mounts, AFolderOfTheDiskAboveIsNoMount) {
