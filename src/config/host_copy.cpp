@@ -45,11 +45,6 @@ fs::path copy_path(const fs::path& dir, const fs::path& file) {
   return copies_dir(dir) / file.filename().concat(in_force_suffix);
 }
 
-/// It leads to cluster.dir, whatever becomes of the file's text.
-fs::path link_beside(const fs::path& file) {
-  return file.parent_path() / fmt::format(".{}.in-force", file.filename().native());
-}
-
 std::vector<fs::path> all_copies(const fs::path& dir) {
   std::error_code absent;
   std::vector<fs::path> copies{fs::directory_iterator(copies_dir(dir), absent), fs::directory_iterator()};
@@ -155,6 +150,23 @@ std::optional<HostCopy> latest_copy(const fs::path& dir, const fs::path& file) {
   const auto latest = std::ranges::max_element(copies, {}, written);
   std::optional<Contents> contents = latest != copies.end() ? read_contents(*latest) : std::nullopt;
   return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
+}
+
+fs::path link_beside(const fs::path& file) {
+  return file.parent_path() / fmt::format(".{}.in-force", file.filename().native());
+}
+
+std::optional<HostCopy> linked_copy(const fs::path& file) {
+  std::error_code absent;
+  const fs::path dir = fs::read_symlink(link_beside(file), absent).parent_path();
+  for (const std::string_view suffix : {in_force_suffix, ended_suffix}) {
+    std::optional<Contents> contents =
+        absent ? std::nullopt : read_contents(copy_path(dir, file).replace_extension(suffix));
+    if (contents && contents->file == full_path_of(file)) {
+      return open_copy(std::move(*contents), dir, file);
+    }
+  }
+  return std::nullopt;
 }
 
 Result<> store_copy(const Config& config, const fs::path& file) {

@@ -33,6 +33,11 @@ std::optional<HostCopy> trace_copy_in_force(const std::filesystem::path& file, c
 /// The copy that was written last, of any file, whether or not it is in force.
 std::optional<HostCopy> latest_copy(const std::filesystem::path& dir, const std::filesystem::path& file);
 
+/// The hidden link beside the file. It leads to cluster.dir, whatever becomes of the file's text.
+std::filesystem::path link_beside(const std::filesystem::path& file);
+/// The copy of this very file that its link leads to, whether or not it is in force.
+std::optional<HostCopy> linked_copy(const std::filesystem::path& file);
+
 /// Puts the configuration in force on this host.
 Result<> store_copy(const Config& config, const std::filesystem::path& file);
 /// After this the files are proposals that the next start takes up.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "launch/draining.h"
 #include "launch/errand.h"
 
 namespace pluck {
@@ -21,7 +22,7 @@ constexpr Duration poll_interval = 50ms;
 bool is_repairing(const Config& config, const ClusterStatus& status) {
   return std::ranges::any_of(config.nodes_of(Role::storage), [&](const Node& node) {
     const std::optional<Report>& report = status.reports.at(node.id.value);
-    return report && report->ready && !status.is_retired(node.id) && find_metric(*report, "repairing") == 1;
+    return report && report->ready && find_metric(*report, "repairing") == 1;
   });
 }
 
@@ -48,6 +49,7 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
       return {};
     }
     if (!is_repairing(config, *status)) {
+      note_drained_nodes(config, *status);
       break;
     }
     if (std::chrono::steady_clock::now() >= deadline) {

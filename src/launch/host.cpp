@@ -10,6 +10,7 @@
 #include <fstream>
 #include <set>
 
+#include "core/files.h"
 #include "etcd/run.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
@@ -79,6 +80,10 @@ std::filesystem::path retirement_file(const Config& config, const Node& node) {
   return config.dir / (node.name + ".retired");
 }
 
+std::filesystem::path draining_file(const Config& config, const Node& node) {
+  return config.dir / (node.name + ".draining");
+}
+
 }  // namespace
 
 Host::Host(const Config& config, std::string name) : config_(&config), name_(std::move(name)) {
@@ -123,6 +128,12 @@ std::filesystem::path error_file(const Config& config, const Node& node) {
 Result<> mark_retired(const Config& config, const Node& node, bool retired) {
   const std::filesystem::path file = retirement_file(config, node);
   std::error_code ignored;
+  if (retired && node.role == Role::storage && pid_of(config, node)) {
+    PLUCK_TRY(replace_file(draining_file(config, node),
+                           fmt::format("`pluck up` starts {} until its data has been copied.\n", node.name)));
+  } else {
+    mark_drained(config, node);
+  }
   if (retired) {
     std::ofstream(file) << fmt::format("`pluck up` leaves {0} out until `pluck reinstate {0}`.\n", node.name);
   } else {
@@ -140,9 +151,19 @@ bool is_marked_retired(const Config& config, const Node& node) {
          std::filesystem::exists(retirement_file(config, node), ignored);
 }
 
+bool is_draining(const Config& config, const Node& node) {
+  std::error_code ignored;
+  return node.role == Role::storage && std::filesystem::exists(draining_file(config, node), ignored);
+}
+
+void mark_drained(const Config& config, const Node& node) {
+  std::error_code ignored;
+  std::filesystem::remove(draining_file(config, node), ignored);
+}
+
 bool is_left_out(const Config& config, const Node& node) {
   return node.role == Role::link ? config.links.source == LinkSettings::Source::external
-                                 : is_marked_retired(config, node);
+                                 : is_marked_retired(config, node) && !is_draining(config, node);
 }
 
 std::optional<pid_t> pid_of(const Config& config, const Node& node) {

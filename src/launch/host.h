@@ -52,6 +52,10 @@ std::filesystem::path error_file(const Config& config, const Node& node);
 /// be asked before its nodes are started.
 Result<> mark_retired(const Config& config, const Node& node, bool retired);
 bool is_marked_retired(const Config& config, const Node& node);
+/// A storage node that ran here when it was retired may have the only copies, so it is started until they are
+/// made.
+bool is_draining(const Config& config, const Node& node);
+void mark_drained(const Config& config, const Node& node);
 /// Whether `up` neither starts the node nor waits for it.
 bool is_left_out(const Config& config, const Node& node);
 

@@ -22,17 +22,22 @@ bool runs_here(const Host& host, const Node& node) {
          fs::exists(lock_file(host.config(), supervisor_of(node.host)), ignored);
 }
 
+std::set<fs::path> folders_in_service(const Host& host, const Config& earlier) {
+  std::set<fs::path> folders;
+  for (const Node& node : earlier.nodes_of(Role::storage)) {
+    if (runs_here(host, node) && !is_left_out(earlier, node)) {
+      folders.insert(node.dir);
+    }
+  }
+  return folders;
+}
+
 /// The folders in which storage nodes have worked on this machine. Each is named after its node.
 std::set<fs::path> earlier_folders(const Host& host, const fs::path& config_file) {
-  std::set<fs::path> folders;
   if (const std::optional<HostCopy> earlier = latest_copy(host.config().dir, config_file)) {
-    for (const Node& node : earlier->config.nodes_of(Role::storage)) {
-      if (runs_here(host, node) && !is_marked_retired(earlier->config, node)) {
-        folders.insert(node.dir);
-      }
-    }
-    return folders;
+    return folders_in_service(host, earlier->config);
   }
+  std::set<fs::path> folders;
   // With no copy to go by, look beside each folder that would start empty.
   for (const Node* node : host.nodes()) {
     if (node->role != Role::storage || has_data(node->dir)) {
@@ -49,10 +54,8 @@ std::set<fs::path> earlier_folders(const Host& host, const fs::path& config_file
   return folders;
 }
 
-}  // namespace
-
-Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) {
-  for (const fs::path& folder : earlier_folders(host, config_file)) {
+Result<> check_still_used(const Host& host, const fs::path& config_file, const std::set<fs::path>& folders) {
+  for (const fs::path& folder : folders) {
     if (!has_data(folder)) {
       continue;
     }
@@ -73,6 +76,22 @@ Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) 
     }
   }
   return {};
+}
+
+}  // namespace
+
+Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) {
+  const std::optional<HostCopy> linked = linked_copy(config_file);
+  if (linked && linked->config.dir != host.config().dir &&
+      !check_still_used(host, config_file, folders_in_service(host, linked->config))) {
+    return bad_input(
+        "{} has this cluster's data, but {} now sets cluster.dir to {}. Change it back, or move the folder. "
+        "To "
+        "begin another cluster there, delete {}.",
+        linked->config.dir.native(), config_file.native(), host.config().dir.native(),
+        link_beside(config_file).native());
+  }
+  return check_still_used(host, config_file, earlier_folders(host, config_file));
 }
 
 }  // namespace pluck

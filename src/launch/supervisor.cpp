@@ -12,6 +12,7 @@
 #include "config/load.h"
 #include "launch/badge.h"
 #include "launch/copy_keeping.h"
+#include "launch/draining.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
 #include "launch/retirement.h"
@@ -156,6 +157,8 @@ class Supervisor {
 bool supervise_until_change(const Host& host, const Launcher& launcher, const sigset_t& signals) {
   Supervisor supervisor(host, launcher);
   const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host, stop); });
+  const std::jthread draining(
+      [&](const std::stop_token& stop) { watch_draining_nodes(host.config(), stop); });
   const std::jthread confirmation = confirm_copy(host, launcher.config_file, [] { kill(getpid(), SIGUSR2); });
   int signal = 0;
   while (signal != SIGTERM && signal != SIGUSR2) {

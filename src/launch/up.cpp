@@ -40,7 +40,7 @@ Result<> make_folder(const std::filesystem::path& folder) {
 }
 
 Result<> check_node(const Config& config, const Node& node) {
-  if (is_marked_retired(config, node)) {
+  if (is_marked_retired(config, node) && !is_draining(config, node)) {
     spdlog::info("{0} is retired and left out; `pluck reinstate {0}` brings it back", node.name);
     return {};
   }

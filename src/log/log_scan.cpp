@@ -50,6 +50,13 @@ std::optional<PageSearch> search_before(const CatalogEntry& entry, PageNumber en
   return PageSearch{pages, Epoch{}, latest_epoch};  // Version 1 did not note its epochs.
 }
 
+/// The last page of the first catalog entry that begins at `first` or later.
+std::optional<BlobRef> first_entry_from(const PageHeader& page, PageNumber first) {
+  const auto entry = std::ranges::find_if(
+      page.catalog, [&](const CatalogEntry& each) { return each.contents.pages.begin >= first; });
+  return entry == page.catalog.end() ? std::nullopt : std::optional(entry->last_page);
+}
+
 }  // namespace
 
 LogScan::LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole)
@@ -144,20 +151,45 @@ void LogScan::look_before(const Held& subtree, PageNumber end) {
     subtree->hole = {subtree->entry.contents};
     return;
   }
-  const auto on_found = [this, subtree,
-                         searched = search->pages](const Result<std::optional<LabelledBlob>>& found) {
+  const auto on_found = [this, subtree, searched = search->pages,
+                         knows_epoch = search->earliest_epoch == search->latest_epoch](
+                            const Result<std::optional<LabelledBlob>>& found) {
     if (subtree->has_arrived()) {
       return;
     }
     if (!found) {
       fail(*subtree, found.error());
-    } else if (*found) {
+    } else if (*found && knows_epoch) {
       read(subtree, (*found)->ref);
+    } else if (*found) {
+      take_if_same_epoch(subtree, **found, subtree->named_by);
     } else {
       look_before(subtree, searched.begin);
     }
   };
   blobs_.find_page(*search, lifetime_.guard(on_found));
+}
+
+/// In a log of version 1, a page that is found by its number may be one that a deposed leader never
+/// committed. It is part of the log if a later page of its epoch is, so this goes down from `later` to the
+/// first such page.
+void LogScan::take_if_same_epoch(const Held& subtree, const LabelledBlob& found, const BlobRef& later) {
+  blobs_.get(later, lifetime_.guard([this, subtree, found, later](const Result<Bytes>& bytes) {
+    if (subtree->has_arrived()) {
+      return;
+    }
+    const Result<Page> page = bytes.and_then([&](const Bytes& got) { return parse_page(later, got); });
+    if (!page && !is_lost(page)) {
+      fail(*subtree, page.error());
+    } else if (page && page->header.epoch == found.label.epoch) {
+      read(subtree, found.ref);
+    } else if (const auto earlier =
+                   page ? first_entry_from(page->header, subtree->pages().end) : std::nullopt) {
+      take_if_same_epoch(subtree, found, *earlier);
+    } else {
+      subtree->hole = {subtree->entry.contents};
+    }
+  }));
 }
 
 void LogScan::fail(Subtree& subtree, const Error& error) {
@@ -187,8 +219,9 @@ void LogScan::expand(size_t place) {
   for (const CatalogEntry& entry : subtree.page->header.catalog) {
     if (entry.contents.pages.begin >= subtree.pages().begin && !entry.contents.pages.empty() &&
         wanted_(entry.contents)) {
-      pending_.insert(pending_.begin() + static_cast<ptrdiff_t>(place++),
-                      std::make_shared<Subtree>(Subtree{entry, follows, subtree.page->header.epoch}));
+      pending_.insert(
+          pending_.begin() + static_cast<ptrdiff_t>(place++),
+          std::make_shared<Subtree>(Subtree{entry, follows, subtree.page->header.epoch, subtree.page->ref}));
     }
     follows = entry.last_page.id;
   }

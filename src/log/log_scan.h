@@ -47,6 +47,7 @@ class LogScan {
     CatalogEntry entry;
     std::optional<BlobId> follows;  ///< The page before them, if there is one.
     Epoch latest_epoch;
+    BlobRef named_by;  ///< The page whose catalog has the entry.
     bool requested = false;
     bool expanded = false;     ///< Whether its earlier pages stand before it in pending_.
     std::optional<Page> page;  ///< The last of them that can be read.
@@ -61,6 +62,7 @@ class LogScan {
   void read_ahead();
   void read(const Held& subtree, const BlobRef& ref);
   void take(Subtree& subtree, Page page);
+  void take_if_same_epoch(const Held& subtree, const LabelledBlob& found, const BlobRef& later);
   void look_before(const Held& subtree, PageNumber end);
   void fail(Subtree& subtree, const Error& error);
   void expand(size_t place);

@@ -52,6 +52,8 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   state_.version = std::max(state_.version, written_page_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
+  // The configuration may have dropped retired nodes, and their numbers may be used again.
+  std::erase_if(state_.retired, [this](StorageId node) { return node.value >= state_.storage_nodes; });
   const bool is_cold_start = office.lineage.has_value();
   if (state_.ending != LogEnding::none) {
     clean_end_lapses_at_ = context_.world.now() + (is_cold_start ? 0s : clean_end_lifetime);

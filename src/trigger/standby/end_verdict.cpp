@@ -94,9 +94,13 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
 /// one that was down never hears of them. So the retired nodes together are a witness like any other.
 std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest,
                                            const Summary& all) {
+  const auto serves = [&](const auto& entry) {
+    return std::ranges::count(newest.firmly_retired, entry.first) == 0;
+  };
+  const bool has_two = std::ranges::count_if(surveys, serves) == 2;
   for (const auto& [node, survey] : surveys) {
-    if (surveys.size() - newest.firmly_retired.size() == 2 &&
-        std::ranges::count(newest.firmly_retired, node) > 0 && flaw_of(node, survey, newest, all)) {
+    if (has_two && std::ranges::count(newest.firmly_retired, node) > 0 &&
+        flaw_of(node, survey, newest, all)) {
       return fmt::format("storage-{} is retired", node);
     }
   }

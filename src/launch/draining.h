@@ -1,0 +1,17 @@
+// Only a retired node knows of the blobs whose other copy is retired or lost too. So one that still works is
+// left out of starts only once it has passed its data on.
+#pragma once
+
+#include <stop_token>
+
+#include "client/status.h"
+#include "core/config.h"
+
+namespace pluck {
+
+/// Ends the draining of the nodes that the status shows to have no copy left to make.
+void note_drained_nodes(const Config& config, const ClusterStatus& status);
+/// Does that until it is stopped. It asks for the status only while a node is draining.
+void watch_draining_nodes(const Config& config, const std::stop_token& stop);
+
+}  // namespace pluck
