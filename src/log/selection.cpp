@@ -11,6 +11,44 @@ namespace {
 /// The year 2250. It leaves room to add lengths of time to any valid window without overflow.
 constexpr DetectorTime last_time = detector_time(8'836'000'000'000'000'000);
 
+/// The weights of the modules that have not been drawn, laid end to end. Sums of blocks spare a draw the walk
+/// through thousands of them.
+class Urn {
+ public:
+  explicit Urn(std::span<const uint32_t> weights) : weights_(weights.begin(), weights.end()) {
+    for (size_t first = 0; first < weights.size(); first += block_size) {
+      const auto block = weights.subspan(first, std::min(block_size, weights.size() - first));
+      total_ += block_sums_.emplace_back(std::accumulate(block.begin(), block.end(), uint64_t{0}));
+    }
+  }
+
+  uint64_t total() const { return total_; }
+
+  /// Takes out the module whose weight covers the point.
+  ModuleId take(uint64_t point) {
+    PLUCK_CHECK(point < total_);
+    uint32_t block = 0;
+    for (; point >= block_sums_[block]; ++block) {
+      point -= block_sums_[block];
+    }
+    uint32_t module = block * block_size;
+    for (; point >= weights_[module]; ++module) {
+      point -= weights_[module];
+    }
+    const uint32_t weight = std::exchange(weights_[module], 0);
+    block_sums_[block] -= weight;
+    total_ -= weight;
+    return ModuleId{module};
+  }
+
+ private:
+  static constexpr size_t block_size = 64;
+
+  absl::InlinedVector<uint32_t, 256> weights_;
+  absl::InlinedVector<uint64_t, 4> block_sums_;
+  uint64_t total_ = 0;
+};
+
 struct Selection {
   const RunSettings& settings;
   const Decision& decision;
@@ -43,25 +81,18 @@ struct Selection {
 
   /// Draws without replacement: each draw picks a point in the weight that is left.
   Result<ModuleList> operator()(RandomModules random) const {
-    absl::InlinedVector<uint32_t, 256> weights(settings.selection.weights.begin(),
-                                               settings.selection.weights.end());
+    const std::span<const uint32_t> weights = settings.selection.weights;
     const size_t drawable = weights.size() - std::ranges::count(weights, 0U);
     if (random.count == 0 || random.count > drawable) {
       return bad_input("random.count: must be from 1 to {}, the number of modules with a weight", drawable);
     }
-    uint64_t left = std::accumulate(weights.begin(), weights.end(), uint64_t{0});
+    Urn urn(weights);
     const auto time = static_cast<uint64_t>(nanoseconds(decision.t));
     const auto name = static_cast<uint64_t>(checksum(std::as_bytes(std::span(decision.key))));
     ModuleList modules;
     for (uint32_t draw = 0; draw < random.count; ++draw) {
       const uint64_t bits = r123::Philox4x64()({{time, name, draw}}, {{settings.selection.seed}})[0];
-      auto point = static_cast<uint64_t>((__uint128_t{bits} * left) >> 64);
-      uint32_t module = 0;
-      for (; point >= weights[module]; ++module) {
-        point -= weights[module];
-      }
-      left -= std::exchange(weights[module], 0);
-      modules.emplace_back(module);
+      modules.push_back(urn.take(static_cast<uint64_t>((__uint128_t{bits} * urn.total()) >> 64)));
     }
     std::ranges::sort(modules);
     return modules;

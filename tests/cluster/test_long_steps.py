@@ -93,19 +93,16 @@ def test_a_silent_node_of_wide_striped_modules_costs_no_takeover(running):
     assert client.heard("saved")
 
 
-@open_bug(63, "large random draws depose every leader")
 def test_large_random_draws_cost_no_takeover(running):
     """Each batch is small in bytes. There are several, since one may reach the leader in parts."""
     cluster = running(detector=MANY_MODULES, settings=HOLD)
     cluster.pluck("run", "pause")
     reign = Reign(cluster)
-    with slow_leader(cluster):
-        for _ in range(3):
-            t = now()
-            client = cluster.client([decision(str(n), t, random={"count": 4000}) for n in range(200)])
-            with known_bug():
-                assert reign.outlasts(client)
-            assert len(client.heard("refused")) == 200
+    for _ in range(3):
+        t = now()
+        client = cluster.client([decision(str(n), t, random={"count": 4000}) for n in range(300)])
+        reign.assert_outlasts(client)
+        client.wait_for("refused", 300)
 
 
 @open_bug(64, "a record with millions of gaps deposes every leader")

@@ -10,6 +10,7 @@ constexpr size_t item_overhead = 256;
 constexpr size_t bytes_decoded_ahead = 2U << 20;
 constexpr size_t group_bytes = 128U << 10;
 constexpr size_t least_offloaded_bytes = 8U << 10;
+constexpr size_t modules_per_cost = 256;
 constexpr int64_t work_per_step = Budget::for_a_loop / 8;
 /// What an item costs apart from its decisions.
 constexpr uint64_t work_per_item = 16;
@@ -74,25 +75,40 @@ void Inbox::Item::decode(const Config& config) {
   is_decoded.store(true, std::memory_order_release);
 }
 
+/// A decision of a few bytes may select every module, so on a large detector fewer bytes are worth a thread.
+void Inbox::start_decoding(std::vector<std::shared_ptr<Item>> items, size_t bytes) {
+  const size_t cost = bytes * (1 + config_.detector.modules / modules_per_cost);
+  for (const std::shared_ptr<Item>& item : items) {
+    item->settings = hooks_.settings();
+    item->is_decoded.store(false, std::memory_order_relaxed);
+  }
+  world_.offload(cost < least_offloaded_bytes ? Worker::none : Worker::any,
+                 [items = std::move(items), &config = config_] {
+                   for (const std::shared_ptr<Item>& item : items) {
+                     item->decode(config);
+                   }
+                 });
+}
+
+/// Whether the item is decoded for the present settings. If they have changed, its decoding begins again.
+bool Inbox::make_ready(const std::shared_ptr<Item>& item) {
+  if (item->is_decoded.load(std::memory_order_acquire) && item->settings != hooks_.settings()) {
+    start_decoding({item}, item->message.body.size());
+  }
+  return item->is_decoded.load(std::memory_order_acquire);
+}
+
 /// Waking a thread costs as much as decoding dozens of decisions, so items go to one in large groups.
 void Inbox::decode_ahead() {
   std::vector<std::shared_ptr<Item>> group;
   size_t bytes = 0;
-  const auto hand_over = [&] {
-    const Worker worker = std::exchange(bytes, 0) < least_offloaded_bytes ? Worker::none : Worker::any;
-    world_.offload(worker, [items = std::exchange(group, {}), &config = config_] {
-      for (const std::shared_ptr<Item>& item : items) {
-        item->decode(config);
-      }
-    });
-  };
+  const auto hand_over = [&] { start_decoding(std::exchange(group, {}), std::exchange(bytes, 0)); };
   for (const auto& [turn, peer] : turns_) {
     Queue& queue = queues_.at(peer);
     const size_t most_started = bytes_decoded_ahead / turns_.size();
     const bool has_room = queue.started_bytes <= most_started / 2;
     while (has_room && queue.started < queue.items.size() && queue.started_bytes <= most_started) {
-      Item& item = *group.emplace_back(queue.items[queue.started++]);
-      item.settings = hooks_.settings();
+      const Item& item = *group.emplace_back(queue.items[queue.started++]);
       queue.started_bytes += item.message.body.size();
       bytes += item.message.body.size();
       if (bytes >= group_bytes) {
@@ -121,7 +137,7 @@ bool Inbox::take_turns() {
     const std::pair<int64_t, Peer> place = *next;
     Queue& queue = queues_.at(place.second);
     any_needs_decoding = any_needs_decoding || queue.started == 0;
-    if (!queue.items.front()->is_decoded.load(std::memory_order_acquire) || hooks_.holds(place.second)) {
+    if (!make_ready(queue.items.front()) || hooks_.holds(place.second)) {
       ++next;
     } else if (budget_.left() <= last_unit) {
       return true;
@@ -156,10 +172,7 @@ void Inbox::take_turn(Peer peer, Queue& queue) {
 
 bool Inbox::pass_on(Peer peer, Queue& queue) {
   Item& item = *queue.items.front();
-  if (item.settings != hooks_.settings()) {
-    item.settings = hooks_.settings();
-    item.decode(config_);
-  }
+  PLUCK_CHECK(item.settings == hooks_.settings());
   if (auto* candidates = std::get_if<std::vector<Candidate>>(&item.content)) {
     item.passed = hooks_.on_batch(peer, *candidates, item.passed, backlog_of(queue));
     return item.passed == candidates->size();

@@ -81,6 +81,8 @@ class Inbox {
 
   bool is_large(const Queue& queue) const;
   Backlog backlog_of(const Queue& queue) const;
+  void start_decoding(std::vector<std::shared_ptr<Item>> items, size_t bytes);
+  bool make_ready(const std::shared_ptr<Item>& item);
   void decode_ahead();
   bool take_turns();
   void take_turn(Peer peer, Queue& queue);

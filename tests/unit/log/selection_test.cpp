@@ -1,6 +1,9 @@
 #include "log/selection.h"
 
+#include <Random123/philox.h>
 #include <gmock/gmock.h>
+
+#include <numeric>
 
 namespace pluck {
 namespace {
@@ -43,6 +46,31 @@ TEST(Selection, RandomDrawsFollowTheWeights) {
   }
   EXPECT_THAT(chosen(RandomModules{3}), ElementsAre(0, 2, 4));
   EXPECT_FALSE(select_modules({.selector = RandomModules{4}}, settings, 0));
+}
+
+/// Stored runs are replayed, so the draws may never change.
+TEST(Selection, RandomDrawsOnALargeDetectorAreThoseOfAPlainWalk) {
+  RunSettings large{{1000, 1, 1, 640ns}, {{}, 0, 42}};
+  for (uint32_t module = 0; module < large.detector.modules; ++module) {
+    large.selection.weights.push_back(module / 100 == 3 ? 0 : module % 7 * 700'000'000);
+  }
+  const Decision decision{.t = detector_time(5), .selector = RandomModules{600}};
+  const auto name = static_cast<uint64_t>(checksum(std::as_bytes(std::span(decision.key))));
+  auto weights = large.selection.weights;
+  ModuleList expected;
+  for (uint64_t draw = 0; draw < 600; ++draw) {
+    const uint64_t left = std::accumulate(weights.begin(), weights.end(), uint64_t{0});
+    const uint64_t bits = r123::Philox4x64()({{5, name, draw}}, {{42}})[0];
+    auto point = static_cast<uint64_t>((__uint128_t{bits} * left) >> 64);
+    uint32_t module = 0;
+    for (; point >= weights[module]; ++module) {
+      point -= weights[module];
+    }
+    weights[module] = 0;
+    expected.emplace_back(module);
+  }
+  std::ranges::sort(expected);
+  EXPECT_EQ(select_modules(decision, large, 0).value(), expected);
 }
 
 TEST(CheckDecision, NamesTheField) {
