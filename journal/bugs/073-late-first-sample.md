@@ -1,6 +1,6 @@
 # The wait for a restarted host's first samples counts as live
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing status and monitoring.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A ring's first write counts no loss, and a wait under `link_wait_s` is no stall, so `LinkWatch` never reports it.
 
-**Fix.** Not tried yet. Suggested: report the stretch from the watch's start to a link's first sample as a loss.
+**Fix.** `LinkWatch::note_start` adds the stretch from its first look at an empty ring to the link's first sample to the losses that it reports. That raises no alarm, since every start has such a stretch.
 
-**Test.** Expected to fail: `test_livetime_accuracy.py::test_the_time_until_a_restarted_hosts_first_samples_is_dead`.
+**Test.** `test_livetime_accuracy.py::test_the_time_until_a_restarted_hosts_first_samples_is_dead`. The finder's case now gives 4.72 s missing and 4.72 s dead.
+
+**Cost.** None, by reasoning.

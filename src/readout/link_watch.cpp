@@ -61,6 +61,7 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   const Duration overdue = clock - geometry_.time_of(written);
   const Duration lag_by_steady_clock = std::max(overdue_, 0ns) + (now - last_look_);
   const Duration all_along = std::min(overdue, std::exchange(overdue_, overdue));
+  note_start(ring, written, now, clock);
   const bool has_moved = std::exchange(written_, written) != written;
   silent_for_ = has_moved ? 0ns : silent_for_ + watched;
   behind_for_ = all_along > notable_lag && !is_stalled() ? behind_for_ + watched : 0ns;
@@ -70,8 +71,9 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   early_.observe(health[LinkCount::samples_early].value(), last_look_, now);
   passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
                   last_look_, now);
-  losses_.end = without_leaps(health[LinkCount::samples_lost].value(), now - last_look_);
-  lost_until_ = std::clamp(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, SampleIndex{0},
+  const uint64_t skipped = without_leaps(health[LinkCount::samples_lost].value(), now - last_look_);
+  losses_.end = skipped + missed_start_.size();
+  lost_until_ = std::clamp(std::max(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, missed_start_.end), SampleIndex{0},
                            std::max(written, SampleIndex{0}));
   if (!told_losses_ || losses_.end < *told_losses_) {
     // An earlier process may have died before it could tell of the latest gap. A longer one was a stall.
@@ -79,7 +81,7 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
     told_losses_ = losses_.begin =
         losses_.end - std::min(losses_.end, last_gap(ring, {earliest, lost_until_}));
   }
-  lost_.observe(losses_.end, last_look_, now);
+  lost_.observe(skipped, last_look_, now);
   real_lag_ = std::clamp(std::min(overdue, lag_by_steady_clock), 0ns, longest_lag_);
   if (has_moved) {
     reported_until_ = std::max(reported_until_, now - real_lag_);
@@ -95,6 +97,19 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
     given_up_ = geometry_.sample_from(std::max(clock, geometry_.time_of(written) + silent_for_));
   } else if (given_up_ > written) {
     given_up_ = std::min(given_up_, geometry_.sample_from(clock));
+  }
+}
+
+/// A new ring counts nothing before its first sample as lost, yet the node answered all that time. A wait
+/// that became a stall has been reported as one.
+void LinkWatch::note_start(const Ring& ring, SampleIndex written, Instant now, DetectorTime clock) {
+  if (written == SampleIndex{0}) {
+    empty_since_ = empty_since_.value_or(now);
+  } else if (const std::optional<Instant> since = std::exchange(empty_since_, {}); since && !is_stalled()) {
+    const SampleIndex started = std::min(ring.started(), geometry_.sample_from(clock));
+    if (const SampleIndex awaited = geometry_.sample_from(clock - (now - *since)); awaited < started) {
+      missed_start_ = {awaited, started};
+    }
   }
 }
 

@@ -53,6 +53,7 @@ class LinkWatch {
   Duration look_interval() const { return link_wait_ / 8; }
   bool is_too_far_behind() const { return far_behind_for_ >= link_wait_; }
   bool has_gone_back_with_host() const;
+  void note_start(const Ring& ring, SampleIndex written, Instant now, DetectorTime clock);
   uint64_t without_leaps(uint64_t lost, Duration since_last_look);
   LinkProgress diagnose_stall() const;
   LinkProgress diagnose_flow() const;
@@ -71,6 +72,8 @@ class LinkWatch {
   Rise early_;   ///< Samples dropped for being ahead of the clock.
   Rise passed_;  ///< Samples dropped for being behind `written_`.
   Rise lost_;
+  std::optional<Instant> empty_since_;  ///< While the link has never written.
+  SampleRange missed_start_;  ///< What was due from then until its first sample.
   std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
   uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
   Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.

@@ -23,7 +23,6 @@ def dead_on_module_0(cluster):
     return report["length"] - report["types"][0]["modules"][0]["live"], report["length"]
 
 
-@open_bug(73, "the wait for a restarted host's first samples counts as live")
 def test_the_time_until_a_restarted_hosts_first_samples_is_dead(running):
     cluster = running(readouts=1, settings={"detector.link_wait_s": 30})
     cluster.kill("readout-0", "link-0")
@@ -35,8 +34,7 @@ def test_the_time_until_a_restarted_hosts_first_samples_is_dead(running):
     cluster.start("link-0")
     cluster.wait_until_healthy()
     dead, _ = dead_on_module_0(cluster)
-    with known_bug():
-        assert dead >= resumed - ended - SECOND // 2
+    assert dead >= resumed - ended - SECOND // 2
 
 
 @open_bug(74, "an outage is measured by the time of day")
