@@ -63,14 +63,14 @@ def test_storage_is_not_full_while_a_neighbour_saves_a_record_that_fits(configur
         assert not refused
 
 
-@open_bug(78, "a type within its share makes all others busy")
 def test_a_type_that_stays_within_its_share_leaves_the_rest_to_others(running):
     cluster = running(settings={"detector.hold_s": 4, "admission.shares.beam": 0.5})
     end = now() + 9 * SECOND
-    beam = window("beam", end - 1990 * MS, end, type="beam", send=0)
-    client = cluster.client([beam, window("other", end - 8 * SECOND, end - 7 * SECOND, send=0)])
-    client.wait_for("accepted")
-    assert client.heard("accepted")[0]["key"] == "beam"
-    results = [outcome.result for outcome in client.finish()]
-    with known_bug():
-        assert results == ["saved", "saved"]
+    client = cluster.client(
+        [
+            window("beam", end - 1990 * MS, end, type="beam", send=0),
+            window("within the rest", end - 3 * SECOND, end - 2 * SECOND, send=0),
+            window("beyond the rest", end - 4500 * MS, end - 3 * SECOND, send=0),
+        ]
+    )
+    assert [outcome.result for outcome in client.finish()] == ["saved", "saved", "busy"]

@@ -131,7 +131,8 @@ bool Admission::is_busy(ModuleId module, Asker asker) const {
   const bool is_full =
       !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin - claims_.hold_taken(module));
   return departures_.is_closed(module) || class_is_full(module, asker) || node_is_full(module, share) ||
-         (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20));
+         (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20) &&
+          !has_common_room(module, margin));
 }
 
 bool Admission::class_is_full(ModuleId module, Asker asker) const {
@@ -150,7 +151,8 @@ bool Admission::node_is_full(ModuleId module, uint32_t share) const {
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
-  const int64_t limit = has_own_room(share, module, frames.size()) ? hold_samples_ : shares_[0].hold_samples;
+  const bool is_entitled = has_own_room(share, module, frames.size()) || has_common_room(module, frames.size());
+  const int64_t limit = is_entitled ? hold_samples_ : shares_[0].hold_samples;
   return claims_.demand().fits(module, frames, limit - claims_.hold_taken(module));
 }
 
@@ -161,6 +163,16 @@ bool Admission::has_own_room(uint32_t share) const {
 
 bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) const {
   return share > 0 && shares_[share].samples[module.value] + samples <= shares_[share].hold_samples;
+}
+
+/// What a type holds within its share takes nothing from the common part. Windows count with their whole
+/// lengths, even where they overlap, so this never gives away a share.
+bool Admission::has_common_room(ModuleId module, int64_t samples) const {
+  int64_t used = shares_[0].samples[module.value] + claims_.hold_taken(module);
+  for (const Share& reserved : std::span(shares_).subspan(1)) {
+    used += std::max<int64_t>(0, reserved.samples[module.value] - reserved.hold_samples);
+  }
+  return shares_.size() > 1 && used + samples <= shares_[0].hold_samples;
 }
 
 double Admission::hold_used(ModuleId module) const {
@@ -190,11 +202,11 @@ void Admission::review_waiver() {
 
 void Admission::count(const Trigger& trigger, int64_t sign) {
   shares_[0].triggers += sign;
-  if (trigger.share == 0) {
+  if (shares_.size() == 1) {
     return;
   }
   Share& own = shares_[trigger.share];
-  own.triggers += sign;
+  own.triggers += trigger.share > 0 ? sign : 0;
   for (const ModuleId module : trigger.modules) {
     own.bytes += sign * static_cast<int64_t>(context_.config.detector.module_bytes(trigger.samples));
     own.samples[module.value] += sign * whole_frames(trigger.samples).size();

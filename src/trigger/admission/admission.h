@@ -76,7 +76,8 @@ class Admission {
     int64_t hold_samples = 0;
     int64_t max_triggers = 0;
     int64_t max_windows = 0;  ///< On one readout node.
-    // What a reserved share's unsaved triggers take, without sharing. The common part counts all triggers.
+    // What its unsaved triggers take, without sharing. The common part counts all in `triggers`, and the rest
+    // only if a share is reserved.
     int64_t triggers = 0;
     int64_t bytes = 0;
     std::vector<int64_t> samples;  ///< By module.
@@ -101,6 +102,7 @@ class Admission {
 
   void count(const Trigger& trigger, int64_t sign);
   bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
+  bool has_common_room(ModuleId module, int64_t samples) const;
   const Group& group_of(ModuleId module) const { return groups_[dispatcher_.groups().of(module)]; }
   std::optional<DeadCause> lack_of_room(Asker asker) const;
   bool class_is_full(ModuleId module, Asker asker) const;
