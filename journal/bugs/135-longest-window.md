@@ -1,6 +1,6 @@
 # A window of just over four hours makes its run unreadable
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the clients and links.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Admission counts whole frames, and readers compared the window's time with `max_hold`.
 
-**Fix.** Not tried yet. Suggested: let readers allow two frames more.
+**Fix.** Readers allow two frames more, which also mends runs that are already stored.
 
-**Test.** Expected to fail: `test_longest_window.py`.
+**Test.** `test_longest_window.py`.
+
+**Cost.** None.

@@ -17,7 +17,9 @@ bool is_possible(const RunSettings& settings) {
 }
 
 bool is_possible(const Accepted& accepted, const Geometry& detector) {
-  return check_decision(accepted.decision) && accepted.decision.window().size() <= max_hold &&
+  // Admission counts whole frames: it rounds the hold up to one, and a window's ends may lie between samples.
+  const Duration longest = max_hold + 2 * frame_samples * detector.sample_period;
+  return check_decision(accepted.decision) && accepted.decision.window().size() <= longest &&
          std::ranges::all_of(accepted.modules,
                              [&](ModuleId module) { return module.value < detector.modules; });
 }

@@ -3,7 +3,6 @@
 from checker.detector import SECOND, Detector
 from harness.client import decision, window
 from harness.cluster import json_lines
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 
 HOLD_S = 14_400  # The most that the manual allows.
@@ -11,7 +10,6 @@ DETECTOR = Detector(modules=1, links_per_module=1, channels=1, sample_period_ns=
 FRAME_NS = 64 * DETECTOR.sample_period_ns
 
 
-@open_bug(135, "a window of just over four hours makes its run unreadable")
 def test_a_run_with_the_longest_window_can_be_listed(running):
     cluster = running(detector=DETECTOR, readouts=1, settings={"detector.hold_s": HOLD_S})
     assert cluster.results(decision("before")) == ["saved"]
@@ -20,6 +18,5 @@ def test_a_run_with_the_longest_window_can_be_listed(running):
     client.wait_for("accepted")  # Saving it takes minutes.
     assert cluster.results(decision("after")) == ["saved"]
     done = cluster.pluck("list", "--run", 1, "--json", expect=None)
-    with known_bug():
-        assert (done.returncode, done.stderr) == (0, "")
+    assert (done.returncode, done.stderr) == (0, "")
     assert {"before", "after"} <= {record["key"] for record in json_lines(done)}
