@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `Inbox` decodes 2 MB of encoded bytes ahead, and each decision of 20 bytes becomes a list of 16 kB. Each link process reads the waveform into its own heap, and `check_memory` has a fixed 4 MB for it.
 
-**Fix.** Not tried yet. Suggested: count decoded bytes, or expand `"all"` only when a decision is judged. Map one checked copy of the waveform, or count its size for each link process.
+**Fix.** `check_memory` now counts the waveform for each link process. The waiting decisions are open. Suggested: expand `"all"` only when a decision is judged. Counting decoded bytes is not enough, since one batch of each client has up to 67 MB.
 
-**Test.** Expected to fail: both in `test_counted_memory.py`.
+**Test.** `test_counted_memory.py`. The one for waiting decisions is expected to fail.

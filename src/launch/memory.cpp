@@ -67,10 +67,21 @@ uint64_t left_in_cgroups(const fs::path& root) {
   return left;
 }
 
+/// A file that cannot be read counts as nothing. The link processes say what is wrong with it.
+uint64_t waveform_bytes(const Config& config) {
+  if (!config.links.are_simulated() || !config.simulation.waveform) {
+    return 0;
+  }
+  std::error_code error;
+  const uint64_t size = fs::file_size(config.simulation.waveform->path, error);
+  return error ? 0 : size;
+}
+
 /// A working allowance for one process, apart from rings.
-uint64_t process_bytes(Role role) {
+uint64_t process_bytes(const Config& config, Role role) {
   switch (role) {
     case Role::link:
+      return 4 * megabyte + waveform_bytes(config);
     case Role::readout:
       return 4 * megabyte;
     case Role::monitor:
@@ -113,7 +124,7 @@ Result<> check_memory(const Host& host) {
   for (const Node* node : host.nodes()) {
     rings += node->role == Role::readout ? ring_memory_bytes(config, node->index) : 0;
     etcd_logs += node->role == Role::etcd && !is_left_out(config, *node) ? 2 * etcd_log_file_bytes : 0;
-    processes += pid_of(config, *node) ? 0 : process_bytes(node->role);
+    processes += pid_of(config, *node) ? 0 : process_bytes(config, node->role);
   }
   const fs::path shared = shared_memory_dir(config);
   const uint64_t held = bytes_held_in(shared);

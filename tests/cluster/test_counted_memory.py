@@ -45,7 +45,6 @@ def stated_need(cluster, detector, settings):
     return float(re.search(r"need ([\d.]+) GB of memory", refusal)[1]) * 1000 * MB
 
 
-@open_bug(71, "waveforms take memory that is not counted")
 def test_a_waveform_is_shared_or_counted(configured):
     detector = Detector(links_per_module=1, channels=1, buffer_s=1)
     cluster = configured(detector=detector, readouts=detector.links)
@@ -56,5 +55,4 @@ def test_a_waveform_is_shared_or_counted(configured):
     cluster.reconfigure(detector=detector, settings=waveform)
     cluster.up()
     used = sum(memory(pid, "RssAnon") for pid in cluster.pids(*cluster.names("link")))
-    with known_bug():
-        assert used <= counted + detector.links * 16 * MB
+    assert used <= counted + detector.links * 16 * MB
