@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Each kind of alarm has one fixed advice. A frozen etcd member is `node_trouble` and not `node_silent`. `module_state` knows nothing of stalled links.
 
-**Fix.** Not tried yet. Suggested: except silent nodes in the advice and in the guide, and give the map a state for modules with a stalled link.
+**Fix.** The advice now says to stop no node that answers, and the guide says to restart the etcd node. The map is open. Suggested: give it a state for modules with a stalled link.
 
-**Test.** Expected to fail: both in `test_true_advice.py`. The guide's sentence has no test.
+**Test.** `test_true_advice.py`. The one for the map is expected to fail.

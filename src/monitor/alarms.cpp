@@ -43,7 +43,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"node_silent", warning, "Restart the node. Others do its work, unless a critical alarm says not."},
     {"node_not_ready", warning, "Give it a minute, then read its log."},
     {"node_trouble", warning, "Give the node what it says that it lacks."},
-    {"single_copies", warning, "Stop no storage node until this clears."},
+    {"single_copies", warning, "Stop no storage node that answers until this clears."},
     {"modules_busy", warning, "Lower the rate or shorten the windows on these modules."},
     {"buffer_margin", warning, "Find what holds up saving, and do not restart these readout hosts."},
     {"slow_records", warning, "Look for a hot module, a silent node or a slow disk."},

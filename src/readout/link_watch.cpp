@@ -73,8 +73,9 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
                   last_look_, now);
   const uint64_t skipped = without_leaps(health[LinkCount::samples_lost].value(), now - last_look_);
   losses_.end = skipped + missed_start_.size();
-  lost_until_ = std::clamp(std::max(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, missed_start_.end), SampleIndex{0},
-                           std::max(written, SampleIndex{0}));
+  lost_until_ =
+      std::clamp(std::max(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, missed_start_.end),
+                 SampleIndex{0}, std::max(written, SampleIndex{0}));
   if (!told_losses_ || losses_.end < *told_losses_) {
     // An earlier process may have died before it could tell of the latest gap. A longer one was a stall.
     const SampleIndex earliest = written - std::min(2 * link_wait_, buffer_) / geometry_.sample_period;

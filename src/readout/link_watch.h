@@ -73,12 +73,12 @@ class LinkWatch {
   Rise passed_;  ///< Samples dropped for being behind `written_`.
   Rise lost_;
   std::optional<Instant> empty_since_;  ///< While the link has never written.
-  SampleRange missed_start_;  ///< What was due from then until its first sample.
-  std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
-  uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
-  Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.
-  Instant reported_until_;             ///< When the sample before `written_` was due.
-  Range<uint64_t> losses_;             ///< As in LinkProgress.
+  SampleRange missed_start_;            ///< What was due from then until its first sample.
+  std::optional<uint64_t> ring_lost_;   ///< The ring's count at the last look.
+  uint64_t leapt_ = 0;                  ///< Of those, the timestamps that stood for no real time.
+  Duration real_lag_{};                 ///< `overdue_`, less a step that the host's clock has just made.
+  Instant reported_until_;              ///< When the sample before `written_` was due.
+  Range<uint64_t> losses_;              ///< As in LinkProgress.
   std::optional<uint64_t> told_losses_;
   bool has_new_losses_ = false;  ///< Whether the leader that was told last had not heard of all before.
   bool is_scattered_ = false;

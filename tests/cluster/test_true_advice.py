@@ -21,13 +21,15 @@ def test_the_map_does_not_call_a_module_live_whose_links_have_all_stalled(cluste
         assert states and "live" not in states[-5:]
 
 
-@open_bug(98, "the advice for a frozen storage node conflicts")
 def test_the_advice_for_a_frozen_storage_node_does_not_conflict(cluster):
     site = Site(cluster)
     for n in range(10):
         assert cluster.results(decision(str(n), modules="all")) == ["saved"]
     cluster.pause("storage-0")
-    eventually(lambda: {"node_silent", "single_copies"} <= site.alarms().keys(), "both alarms", 30)
-    advice = " ".join(alarm["advice"] for alarm in site.get("overview")["alarms"])
-    with known_bug():
-        assert not ("Restart the node" in advice and "Stop no storage node" in advice)
+
+    def advice_of_both_alarms():
+        advice = {alarm["kind"]: alarm["advice"] for alarm in site.get("overview")["alarms"]}
+        return {"node_silent", "single_copies"} <= advice.keys() and " ".join(advice.values())
+
+    advice = eventually(advice_of_both_alarms, "both alarms")
+    assert "Restart the node" in advice and "Stop no storage node that answers" in advice

@@ -151,7 +151,8 @@ bool Admission::node_is_full(ModuleId module, uint32_t share) const {
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
-  const bool is_entitled = has_own_room(share, module, frames.size()) || has_common_room(module, frames.size());
+  const bool is_entitled =
+      has_own_room(share, module, frames.size()) || has_common_room(module, frames.size());
   const int64_t limit = is_entitled ? hold_samples_ : shares_[0].hold_samples;
   return claims_.demand().fits(module, frames, limit - claims_.hold_taken(module));
 }
