@@ -63,6 +63,8 @@ class Disk {
   virtual void sync(const std::string& file, Done done) = 0;
   /// Gives fewer bytes if the file ends early, and none if it is not there.
   virtual void read(const std::string& file, ByteRange range, std::function<void(Result<Bytes>)> done) = 0;
+  /// Whether the last read of the file failed for lack of permission, which says nothing of its bytes.
+  virtual bool is_forbidden(const std::string& /*file*/) const { return false; }
   /// Succeeds if the file is not there. A crash may bring it back.
   virtual void remove(const std::string& file, Done done) = 0;
   /// In any order. A folder that is gone is empty.

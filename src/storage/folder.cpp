@@ -61,6 +61,7 @@ int Folder::create() {
   if (fs::create_directories(path_, error)) {
     created_ = false;
     ballast_.distrust();
+    swap_guard_.on_created();
   }
   if (error || created_) {
     return error.value();
@@ -77,6 +78,9 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
                        bool is_contested) {
   if (const int error = offset == 0 ? create() : 0) {
     return error;
+  }
+  if (offset == 0 && !swap_guard_.is_known()) {
+    return changed_error;
   }
   const OpenFile open(path_ / file, O_WRONLY | (offset == 0 ? O_CREAT : 0));
   if (!open.ok()) {
@@ -141,7 +145,17 @@ Result<> Folder::sync(const std::string& file) {
 Result<Bytes> Folder::read(const std::string& file, ByteRange range) {
   Bytes bytes;
   const int error = shortage_.outlast([&] { return try_read(file, range, bytes); });
+  if (const std::lock_guard lock(forbidden_mutex_); error == EACCES || error == EPERM) {
+    forbidden_.insert(file);
+  } else {
+    forbidden_.erase(file);
+  }
   return error == 0 ? Result<Bytes>(std::move(bytes)) : failed("read", file, error);
+}
+
+bool Folder::is_forbidden(const std::string& file) const {
+  const std::lock_guard lock(forbidden_mutex_);
+  return forbidden_.contains(file);
 }
 
 int Folder::try_read(const std::string& file, ByteRange range, Bytes& bytes) const {
@@ -176,7 +190,8 @@ Result<> Folder::remove(const std::string& file) const {
                                                                   : failed("remove", file, errno);
 }
 
-Result<std::vector<Disk::File>> Folder::list() const {
+Result<std::vector<Disk::File>> Folder::list() {
+  swap_guard_.before_listing();
   std::vector<Disk::File> files;
   std::error_code error;
   for (fs::directory_iterator entry(path_, error); entry != fs::directory_iterator();

@@ -2,10 +2,12 @@
 
 #include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "storage/ballast.h"
 #include "storage/disk.h"
 #include "storage/shortage.h"
+#include "storage/swap_guard.h"
 
 namespace pluck {
 
@@ -16,13 +18,14 @@ namespace pluck {
 /// Reads and syncs wait out a Shortage, and measure() fails meanwhile.
 class Folder {
  public:
-  explicit Folder(std::filesystem::path path) : path_(std::move(path)), ballast_(path_) {}
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)), ballast_(path_), swap_guard_(path_) {}
 
   Result<> append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, Disk::Lane lane);
   Result<> sync(const std::string& file);
   Result<Bytes> read(const std::string& file, ByteRange range);
+  bool is_forbidden(const std::string& file) const;
   Result<> remove(const std::string& file) const;
-  Result<std::vector<Disk::File>> list() const;
+  Result<std::vector<Disk::File>> list();
   /// Also replaces the ballast, once there is room.
   Result<Disk::Space> measure();
   void keep(uint64_t bytes) { ballast_.keep(bytes); }
@@ -43,7 +46,10 @@ class Folder {
   std::mutex mutex_;
   bool created_ = false;
   Ballast ballast_;
+  SwapGuard swap_guard_;
   Shortage shortage_;
+  mutable std::mutex forbidden_mutex_;  ///< Never held during a system call.
+  std::set<std::string> forbidden_;
 };
 
 }  // namespace pluck

@@ -30,6 +30,7 @@ class FolderDisk final : public Disk {
   void read(const std::string& file, ByteRange range, std::function<void(Result<Bytes>)> done) override {
     run(readers_, std::move(done), [=, this] { return folder_.read(file, range); });
   }
+  bool is_forbidden(const std::string& file) const override { return folder_.is_forbidden(file); }
   void remove(const std::string& file, Done done) override {
     run(keepers_, std::move(done), [=, this] { return folder_.remove(file); });
   }

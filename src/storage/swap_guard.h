@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <tuple>
+
+namespace pluck {
+
+/// Another folder may be put in a node's place, and must get no files before the node has seen whose it is.
+/// The node reads the stamps that one listing shows well before it asks for the next. So a new folder is let
+/// through once two listings in a row have found it. Any thread may call.
+class SwapGuard {
+ public:
+  explicit SwapGuard(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  /// Whether the folder is the one that the node has judged. The first that is seen counts as that.
+  bool is_known();
+  void before_listing();
+  /// The node has made the folder itself.
+  void on_created();
+
+ private:
+  /// The inode and its time of birth, since a new folder may get the number of one that was deleted.
+  using Identity = std::tuple<uint64_t, int64_t, uint32_t>;
+  std::optional<Identity> identify() const;
+
+  const std::filesystem::path folder_;
+  std::mutex mutex_;
+  std::optional<Identity> known_;
+  std::optional<Identity> last_listed_;
+};
+
+}  // namespace pluck
