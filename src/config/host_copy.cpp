@@ -3,8 +3,11 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <cstdio>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 
@@ -167,6 +170,17 @@ std::optional<HostCopy> linked_copy(const fs::path& file) {
     }
   }
   return std::nullopt;
+}
+
+Result<> check_copy_is_readable(const fs::path& dir, const fs::path& file) {
+  struct stat folder{};
+  const fs::path copy = copy_path(dir, file);
+  if (stat(dir.c_str(), &folder) == 0 && folder.st_uid == geteuid() && access(copy.c_str(), R_OK) != 0 &&
+      errno == EACCES) {
+    return failure("cannot read the configuration in force, {}: {}; give it to the owner of {}",
+                   copy.native(), std::strerror(EACCES), dir.native());
+  }
+  return {};
 }
 
 Result<> store_copy(const Config& config, const fs::path& file) {

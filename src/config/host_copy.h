@@ -38,6 +38,10 @@ std::filesystem::path link_beside(const std::filesystem::path& file);
 /// The copy of this very file that its link leads to, whether or not it is in force.
 std::optional<HostCopy> linked_copy(const std::filesystem::path& file);
 
+/// Fails if the user who owns `dir` may not read the copy in force, which must not be taken for none. Other
+/// users only run clients, and can go by the file.
+Result<> check_copy_is_readable(const std::filesystem::path& dir, const std::filesystem::path& file);
+
 /// Puts the configuration in force on this host.
 Result<> store_copy(const Config& config, const std::filesystem::path& file);
 /// After this the files are proposals that the next start takes up.

@@ -48,6 +48,7 @@ Result<LoadedConfig> find_config(const fs::path& file) {
   if (std::optional<HostCopy> copy = copy_in_force(config->dir, file)) {
     return LoadedConfig{std::move(copy->config), true};
   }
+  PLUCK_TRY(check_copy_is_readable(config->dir, file));
   if (const std::optional<HostCopy> copy = latest_copy(config->dir, file)) {
     config = parse_source({*text, copy->settled}, file);
     PLUCK_TRY(config);

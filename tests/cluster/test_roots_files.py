@@ -1,12 +1,19 @@
 """The service has a user of its own, and root has been at work in its folders."""
 
 import os
+import subprocess
+import time
 
 import pytest
 
 from harness.client import decision
-from harness.users import run_as_nobody
+from harness.known_bugs import known_bug, open_bug
+from harness.users import NOBODY, run_as_nobody
+from harness.waiting import PATIENCE_S, eventually
 from test_identity import SMALL
+
+# Longer than reads may fail before a node takes that for damage.
+PASSING_TROUBLE_S = 22
 
 
 def save(cluster, prefix, count):
@@ -53,3 +60,35 @@ def test_roots_apply_leaves_the_configuration_in_force(cluster):
     cluster.lose_memory()
     cluster.up()
     assert "simulation.seed" in [each["key"] for each in cluster.objects("apply", "--dry-run", expect=None)]
+
+
+def test_a_copy_in_force_that_cannot_be_read_is_not_taken_for_none(cluster):
+    cluster.kill_everything()
+    copies = list(cluster.root.glob("state/in-force/*.copy"))
+    give(0, copies)
+    copies[0].chmod(0o640)
+    assert "cannot read the configuration in force" in cluster.pluck("up", "--detach", expect=1).stderr
+    give(NOBODY, copies)
+    cluster.up()
+
+
+@open_bug(124, "files that a node may not read are called lost")
+def test_files_that_a_node_may_not_read_are_not_lost(cluster):
+    cluster.down()
+    give(0, packs(cluster))
+    cluster.up()
+    lost_after = time.monotonic() + PASSING_TROUBLE_S
+    cluster.start_run()
+    save(cluster, "later", 3)
+    assert cluster.verifies(2)
+    time.sleep(max(0, lost_after - time.monotonic()))
+
+    reader = cluster.spawn("get", "--run", 1, "1-3", stderr=subprocess.PIPE)
+    time.sleep(3)
+    status = cluster.status()
+    give(NOBODY, packs(cluster))
+    errors = reader.communicate(timeout=PATIENCE_S)[1].decode()
+    assert "Permission denied" in " ".join(status["alarms"])
+    with known_bug():
+        assert "lost" not in errors and "data_lost" not in status["alarm_kinds"]
+    eventually(lambda: cluster.verifies(1), "the files to be read again")
