@@ -81,7 +81,8 @@ void Ledger::apply(const Page& page) {
   findings_.require(header.number.value == pages_.size() + 1 && header.epoch >= last_epoch, "log only grows",
                     "page {} of epoch {} follows page {} of epoch {}", header.number, header.epoch,
                     pages_.size(), last_epoch);
-  if (allows_salvage_ && !has_salvaged_ && copies_.hosts_with(page.ref) == 1) {
+  // A salvage may take up a page that its nodes wrote and never acknowledged, so the disks are looked at.
+  if (allows_salvage_ && !has_salvaged_ && copies_.hosts_with(page.ref) >= 1) {
     salvaged_pages_.push_back(page.ref);
   } else {
     copies_.require_two(page.ref, "page");
