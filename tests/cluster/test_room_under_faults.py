@@ -1,13 +1,16 @@
 """Accepted triggers keep their room on the disks through takeovers, repair and sudden fills."""
 
 import random
+import time
 import tomllib
 
-from checker.detector import MS, Detector
-from harness.client import window
+from checker.detector import MS, SECOND, Detector
+from harness.client import decision, window
 from harness.disks import stored_bytes
+from harness.heavy import HEAVY
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
+from test_room import on_disks
 
 MIB = 1 << 20
 # A second of all modules has 12.8 MB.
@@ -59,3 +62,47 @@ def test_a_third_leader_has_room_to_store_a_record_again(configured, running, tm
     cluster.kill(cluster.leader())
     with known_bug():
         expect_it_saved(cluster, client)
+
+
+def store_without(cluster, absent, megabytes):
+    """Adds so much to each of the two other storage nodes. Returns the function that brings that one back."""
+    bring_back, other = cluster.kill(f"storage-{absent}"), (absent + 1) % 3
+    goal = stored(cluster, other) + megabytes * MIB
+    while stored(cluster, other) < goal:
+        begin = now()
+        cluster.submit(window(str(begin), begin, begin + 100 * MS, modules="all"))
+    return bring_back
+
+
+@open_bug(57, "repair takes the room of accepted triggers")
+def test_repair_leaves_accepted_triggers_their_room(running):
+    cluster = running(detector=HEAVY, settings={"cluster.storage_quota_bytes": 32 * MIB})
+    for absent in (0, 1):
+        store_without(cluster, absent, 10)()
+        cluster.wait_until_healthy()
+    store_without(cluster, 2, 10)
+    t = now() + 6 * SECOND
+    client = cluster.client([window("ahead", t, t + 120 * MS, modules="all", send=0)], timeout=15)
+    client.wait_for("accepted")
+    cluster.pluck("retire", "storage-2", "--yes")
+    with known_bug():
+        assert [outcome.result for outcome in client.finish()] == ["saved"]
+    cluster.stop_run()
+    eventually(lambda: stored(cluster) > 26 * MIB, "repair to take the room that is free again")
+
+
+@open_bug(59, "a trigger is accepted before its room is allocated")
+def test_a_trigger_that_comes_as_the_disks_are_filled_is_busy(configured, cleanup):
+    cluster, disks = on_disks(configured, cleanup, [{"megabytes": 160}] * 3, detector=HEAVY)
+    client = cluster.client(timeout=10)
+    client.feed(decision("small"))
+    client.wait_for("saved")
+    time.sleep(2)
+    resume = cluster.pause(*cluster.names("storage"))  # So that the leader cannot hear of it in time.
+    client.feed(window("large", now() - 1900 * MS, now() - 20 * MS, modules="all"))
+    for disk in disks:
+        disk.fill()
+    resume()
+    with known_bug():
+        assert [outcome.result for outcome in client.finish()] == ["saved", "busy"]
+    cluster.stop_run()

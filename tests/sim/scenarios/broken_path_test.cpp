@@ -115,11 +115,17 @@ TEST_P(Scenario, StripedModulesAreTrustedAgainAfterOneOfTheirNodesWasFrozen) {
 TEST_P(Scenario, AReadoutNodeIsHeardAgainThoughTheBuildersStallAsItComesBack) {
   Trial& trial = begin();
   const NodeId readout = trial.node(Role::readout, 0).id;
-  trial.faults.pause(readout, 800ms);
-  trial.run_for(700ms);
+  for (int job = 0; job < 4; ++job) {  // So that each builder has a connection to it.
+    answered(trial.submit(decision(module(0))));
+    trial.run_for(20ms);
+  }
+  trial.faults.cut(trial.leader().id, readout, 600ms);
+  trial.faults.pause(readout, 500ms);
+  trial.run_for(450ms);
   for (const Node& builder : trial.config.nodes_of(Role::builder)) {
     trial.faults.pause(builder.id, 4s);
   }
+  trial.run_for(500ms);
   const Attempt& attempt = trial.submit(decision(module(0)));
   EXPECT_TRUE(accepted(attempt).trigger.has_value());
   EXPECT_EQ(answered(attempt).complete, true);
