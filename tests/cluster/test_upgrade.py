@@ -8,6 +8,7 @@ from checker.records import check_record
 from harness.client import decision
 from harness.exports import comparable, exported, manifest
 from harness.folders import contents, put_in_place
+from harness.known_bugs import known_bug, open_bug
 from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSION_2, answers, install
 from harness.waiting import eventually
 
@@ -124,3 +125,27 @@ def test_after_the_upgrade_its_own_old_folder_is_taken_back_and_a_foreign_one_is
     cluster.wait_for_two_copies()
     assert_has_earlier_records(cluster)
     assert cluster.verifies(2)
+
+
+@pytest.mark.parametrize(
+    "whose",
+    [pytest.param("own", marks=open_bug(21, "the upgrade refuses a folder without pages")), "foreign"],
+)
+def test_a_folder_with_packs_and_no_page_is_adopted_if_the_log_names_their_builder(upgraded, whose):
+    cluster = upgraded
+    if whose == "foreign":
+        put_in_place(cluster, "storage-2", FOREIGN)
+    folder = cluster.folder("storage-2") / "blobs"
+    for file in folder.glob("pages-*"):
+        file.unlink()
+    before = contents(folder)
+    assert list(folder.glob("run*"))
+    cluster.up()
+
+    def refusals():
+        return [alarm for alarm in cluster.alarms_of("storage-2") if "is refused" in alarm]
+
+    eventually(lambda: refusals() or list(folder.glob("stamp-*")), "a leader's verdict")
+    with known_bug():
+        assert bool(refusals()) == (contents(folder) == before) == (whose == "foreign")
+    assert_has_earlier_records(cluster)
