@@ -23,7 +23,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       unsaved_(std::move(mandate.ledger.unsaved)),
       inherited_interim_(std::move(mandate.ledger.interim)),
       claims_(context.config, mandate.office.epoch),
-      readouts_(context, mandate.office.epoch, claims_),
+      readouts_(context, mandate.office.epoch, claims_, mandate.office.silent_readouts),
       run_clock_(context.world, mandate.run_clock, [this] { return readouts_.detector_now(); }),
       log_(context, run_clock_, mandate.office, mandate.ledger.header,
            {.detector_now = [this] { return readouts_.detector_now(); },
@@ -32,7 +32,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                   const Trigger* oldest = unsaved_.first();
                   return oldest == nullptr ? std::nullopt : std::optional(oldest->page);
                 },
-            .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); }}),
+            .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
+            .silent_readouts = [this] { return readouts_.silent_nodes(); }}),
       sessions_(context.world, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),
       dead_time_(log_, run_clock_, context.config),
@@ -68,6 +69,11 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
           {.track = std::bind_front(&Leader::track, this),
            .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
            .give_up = [this](TriggerId id, std::vector<Gap> gaps) { record(id, {}, std::move(gaps)); }}),
+      return_fetch_(
+          context.config, readouts_,
+          {.plan = [this](TriggerId id,
+                          SharedLinks only) { planner_.plan(*unsaved_.find(id), std::move(only), now_); },
+           .record = std::bind_front(&Leader::record, this)}),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
@@ -196,14 +202,17 @@ SharedLinks Leader::inherited_wait(TriggerId id) const {
 void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
                         const SharedLinks& awaited) {
   if (awaited != nullptr) {
-    log_.append_interim(id, packs, std::move(missing), awaited);
+    // It would end the claims on a node that is to be asked again.
+    if (!return_fetch_.is_outdated(missing)) {
+      log_.append_interim(id, packs, std::move(missing), awaited);
+    }
   } else if (inherited_wait(id) == nullptr) {
-    record(id, packs, std::move(missing));
+    return_fetch_.on_record(id, packs, std::move(missing));
   } else {
     InterimRecord interim = std::move(inherited_interim_.extract(id).mapped());
     interim.lists.insert(interim.lists.end(), packs.lists.begin(), packs.lists.end());
     missing.insert(missing.end(), interim.missing.begin(), interim.missing.end());
-    record(id, {packs.own, interim.lists}, std::move(missing));
+    return_fetch_.on_record(id, {packs.own, interim.lists}, std::move(missing));
   }
 }
 
@@ -256,7 +265,8 @@ void Leader::release_saved() {
   }
 }
 
-/// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit.
+/// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
+/// trigger whose record has gaps and awaits its commit gets both events at once.
 void Leader::announce_accepted() {
   if (claims_.take_return()) {
     considered_ = {};
@@ -269,7 +279,7 @@ void Leader::announce_accepted() {
     }
     budget_.spend(1 + next->modules.size());
     considered_ = next->id;
-    if (!next->is_announced && !claims_.awaits_silent_node(*next)) {
+    if (!next->is_announced && next->complete && !claims_.awaits_silent_node(*next)) {
       next->is_announced = true;
       for (const Waiter waiter : next->waiters) {
         sessions_.tell_accepted(waiter, next->id);

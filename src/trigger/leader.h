@@ -18,6 +18,7 @@
 #include "trigger/planning/dispatcher.h"
 #include "trigger/planning/planning_desk.h"
 #include "trigger/planning/waiting_room.h"
+#include "trigger/return_fetch.h"
 #include "trigger/run_control.h"
 #include "trigger/stage_meter.h"
 #include "trigger/standby/standby.h"
@@ -103,6 +104,7 @@ class Leader {
   Admission admission_;
   Judge judge_;
   Inheritance inheritance_;
+  ReturnFetch return_fetch_;
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "format/blob.h"
+#include "format/builder_messages.h"
 #include "format/codec.h"
 #include "format/lineage.h"
 
@@ -36,10 +37,21 @@ struct Office {
   /// (C1).
   bool follows_down = false;
 
-  std::string text() const { return std::string(encode(*this).text()); }
+  Since<3> version_3;
+  /// The readout nodes that the holder reaches on no route, and for how long no leader has.
+  std::vector<Unreached> silent_readouts;
+  /// While there are such nodes: the builders that do not answer the holder, and so were no route.
+  RangeSet<uint32_t> silent_builders;
+
+  /// In the oldest version that holds it, which more trigger nodes can read.
+  std::string text() const { return std::string(encode(*this, silent_readouts.empty() ? 2 : 3).text()); }
 
   static std::optional<Office> parse(const std::string& text) {
-    std::optional<Office> office = decode<Office>(std::as_bytes(std::span(text)));
+    const ByteView bytes = std::as_bytes(std::span(text));
+    std::optional<Office> office = decode<Office>(bytes, 2);
+    if (!office) {
+      office = decode<Office>(bytes, 3);
+    }
     return office && office->format == office_format ? office : std::nullopt;
   }
 };

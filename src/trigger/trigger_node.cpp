@@ -93,7 +93,7 @@ class TriggerNode : public Machine {
     if (leader_ && leader_->is_deposed()) {
       spdlog::warn("no longer the leader");
       leader_.reset();
-      standby_ = std::make_unique<Standby>(context_);
+      standby_ = std::make_unique<Standby>(context_, true);
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;

@@ -28,5 +28,15 @@ TEST(Golden, TheValueInEtcd) {
   EXPECT_EQ(read->text(), example_office().text());
 }
 
+TEST(Golden, TheValueInEtcdWithSilentNodes) {
+  Office office = example_office();
+  office.silent_readouts = {{{3, 5}, 1500ms}};
+  office.silent_builders.add({1, 2});
+  expect_golden("office.3", Bytes::copy_of(office.text()));
+  const std::optional<Office> read = Office::parse(std::string(read_golden("office.3").text()));
+  ASSERT_TRUE(read);
+  EXPECT_EQ(read->text(), office.text());
+}
+
 }  // namespace
 }  // namespace pluck

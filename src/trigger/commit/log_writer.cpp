@@ -322,6 +322,9 @@ Instant LogWriter::swap_if_due(Instant now) {
   Office desired = office_;
   desired.beat = ++started_beat_;
   desired.stalled = !context_.is_fit_to_lead();
+  desired.silent_readouts = hooks_.silent_readouts();
+  desired.silent_builders =
+      desired.silent_readouts.empty() ? RangeSet<uint32_t>{} : context_.builders.silent();
   if (written_page_ > committed_page_) {
     desired.head = uncommitted_[written_page_ - committed_page_ - 1].ref;
     desired.lineage.reset();

@@ -44,6 +44,8 @@ class LogWriter {
     /// The page that accepted the oldest unsaved trigger, if there is one.
     std::function<std::optional<PageNumber>()> oldest_unsaved_page;
     std::function<void(const Commit&)> on_commit;
+    /// As in Office.
+    std::function<std::vector<Unreached>()> silent_readouts;
   };
 
   LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,

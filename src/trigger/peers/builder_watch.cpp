@@ -29,6 +29,34 @@ bool BuilderWatch::any_answers() const {
   return std::ranges::any_of(builders_, &Builder::answers);
 }
 
+bool BuilderWatch::has_answered_for(uint32_t builder, Duration length) const {
+  return builders_[builder].answers && world_.now() - builders_[builder].answers_since >= length;
+}
+
+RangeSet<uint32_t> BuilderWatch::silent() const {
+  RangeSet<uint32_t> silent;
+  for (const Node& node : nodes_) {
+    if (!builders_[node.index].answers) {
+      silent.add({node.index, node.index + 1});
+    }
+  }
+  return silent;
+}
+
+bool BuilderWatch::reaches_any(uint32_t builder, Range<uint32_t> readouts) const {
+  RangeSet<uint32_t> left{{readouts}};
+  for (const Unreached& some : builders_[builder].unreached) {
+    left.remove(some.readouts);
+  }
+  return !left.empty();
+}
+
+void BuilderWatch::ask_about(std::span<const Unreached> readouts) {
+  for (const Unreached& some : readouts) {
+    asked_about_.add(some.readouts);
+  }
+}
+
 bool BuilderWatch::has_better_than(uint32_t builder) const {
   return !is_usable(builder) &&
          std::ranges::any_of(nodes_, [this](const Node& node) { return is_usable(node.index); });
@@ -100,7 +128,7 @@ Instant BuilderWatch::step() {
   if (now < next_round_) {
     return next_round_;
   }
-  in_doubt_ = {};
+  in_doubt_ = std::exchange(asked_about_, {});
   for (const Builder& builder : builders_) {
     for (const Unreached& some : builder.answers ? builder.unreached : std::span<const Unreached>()) {
       in_doubt_.add(some.readouts);

@@ -24,6 +24,12 @@ class BuilderWatch {
     return builders_[builder].answers && builders_[builder].can_store;
   }
 
+  bool has_answered_for(uint32_t builder, Duration length) const;
+  /// Those that do not answer.
+  RangeSet<uint32_t> silent() const;
+  /// Whether there is one of these readout nodes that it has not failed to reach.
+  bool reaches_any(uint32_t builder, Range<uint32_t> readouts) const;
+
   /// Whether its jobs would fare better elsewhere. When storage holds up all builders, they would not.
   bool has_better_than(uint32_t builder) const;
 
@@ -37,6 +43,9 @@ class BuilderWatch {
 
   /// Asks it in the next round, and not only in its turn.
   void ask_soon(uint32_t builder) { builders_[builder].is_due = true; }
+
+  /// Has the builders try these readout nodes too, in the next round.
+  void ask_about(std::span<const Unreached> readouts);
 
   void on_state(uint32_t builder, BuilderState state);
   void on_open(uint32_t builder);
@@ -59,6 +68,7 @@ class BuilderWatch {
   std::vector<Builder> builders_;
   /// A builder connects only to the readout nodes that it uses. So all are asked to try those that one lacks.
   RangeSet<uint32_t> in_doubt_;
+  RangeSet<uint32_t> asked_about_;
   Instant next_round_;
   size_t next_turn_ = 0;
 };

@@ -21,6 +21,12 @@ constexpr Duration reuse_gathering = 150ms;
 constexpr Duration first_listen = 300ms;
 /// After the failure of one host.
 constexpr Duration longest_takeover = 2s;
+/// Neighbouring nodes whose silences differ by less are reported as one range, with the shortest.
+constexpr Duration silent_together = 1s;
+/// Keeps the value in etcd small. A new leader waits afresh for the nodes that are left out.
+constexpr size_t most_silent_ranges = 256;
+/// An interim record is not worth a shorter wait for a link.
+constexpr Duration long_stall = 3s;
 
 /// No sum of these may overflow, and the ModuleWatch searches the lists.
 bool is_sensible(const Kept& kept) {
@@ -36,7 +42,8 @@ bool is_sensible(const Kept& kept) {
 
 }  // namespace
 
-ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims)
+ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims,
+                           std::span<const Unreached> silent_before)
     : context_(context),
       nodes_(context.config.nodes_of(Role::readout)),
       epoch_(epoch),
@@ -47,7 +54,14 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook
       routes_(context, claims),
       clock_(context.world, nodes_.size()),
       modules_(context.config, readouts_),
-      last_review_(context.world.now() - review_interval) {}
+      last_review_(context.world.now() - review_interval) {
+  for (const Unreached& some : silent_before) {
+    for (uint32_t index = some.readouts.begin; index < std::min<size_t>(some.readouts.end, polls_.size());
+         ++index) {
+      polls_[index].silent_before = some.lasted;
+    }
+  }
+}
 
 /// That leader may not yet have known of a node's silence, or of a link's stall.
 void ReadoutWatch::take_over(Instant led_until) {
@@ -73,6 +87,7 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
     return;
   }
   polls_[index].silence.heard();
+  polls_[index].silent_before = 0ns;
   claims_.on_kept(index, kept);
   if (answer->asked_at) {
     clock_.note(index, kept.clock, *answer->asked_at);
@@ -119,6 +134,7 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
     readout.lead = clock_.lead_of(node.index);
     review_cut_off(node.index, now);
   }
+  review_hold_ups();
   awaits_clocks_ = clock_.rests_on_guess();
   const Config& config = context_.config;
   claims_.set_endangered(
@@ -179,38 +195,81 @@ void ReadoutWatch::review_silences(Instant now) {
   }
   const bool can_judge = now >= alone_at_ + time_to_reconnect;
   bool outs_changed = false;
-  bool silences_changed = false;
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
     const Silence& silence = polls_[node.index].silence;
-    const bool stays_out = readout.is_out && readout.answered_at <= readout.silent_since;
-    const bool is_out = stays_out || (can_judge && (silence.has_lasted(context_.config.ring_length(), now) ||
-                                                    was_out_before(node.index, now)));
-    const bool was_silent = std::exchange(readout.silent_since, std::nullopt).has_value();
+    const bool is_out =
+        is_given_up(node.index) || (can_judge && (silence.has_lasted(context_.config.ring_length(), now) ||
+                                                  was_out_before(node.index, now)));
+    readout.silent_since.reset();
     if (is_out || silence.has_lasted(patience, now)) {
       readout.silent_since = silence.reaches(0ns);
       clock_.forget(node.index);
     }
-    silences_changed = silences_changed || was_silent != readout.silent_since.has_value();
     if (std::exchange(readout.is_out, is_out) != is_out) {
       spdlog::warn("records {} for {}", is_out ? "no longer wait" : "wait again", node.name);
       outs_changed = true;
     }
   }
   if (outs_changed) {
-    unreachable_ = links_of([](const ReadoutState& readout) { return readout.is_out; });
+    unreachable_ = links_of([this](uint32_t node) { return readouts_[node].is_out; });
   }
-  if (silences_changed) {
-    RangeSet<LinkId> links =
-        links_of([](const ReadoutState& readout) { return readout.silent_since.has_value(); });
+}
+
+bool ReadoutWatch::is_given_up(uint32_t readout) const {
+  const ReadoutState& state = readouts_[readout];
+  return state.is_out && state.answered_at <= state.silent_since;
+}
+
+Duration ReadoutWatch::silent_for(uint32_t readout, Instant now) const {
+  const Poll& poll = polls_[readout];
+  return poll.silent_before + (now - std::min(now, poll.silence.reaches(0ns)));
+}
+
+std::vector<Unreached> ReadoutWatch::silent_nodes() const {
+  std::vector<Unreached> ranges;
+  const Instant now = context_.world.now();
+  for (uint32_t index = 0; silent_links_ != nullptr && index < readouts_.size(); ++index) {
+    if (!readouts_[index].silent_since || !polls_[index].silence.waiting()) {
+      continue;
+    }
+    // What this leader could not tell from being cut off itself does not count for the next one either.
+    const Duration lasted = readouts_[index].is_out || alone_at_ <= polls_[index].silence.reaches(0ns)
+                                ? silent_for(index, now)
+                                : now - alone_at_;
+    if (ranges.empty() || ranges.back().readouts.end != index ||
+        std::chrono::abs(ranges.back().lasted - lasted) > silent_together) {
+      ranges.push_back({{index, index}, lasted});
+    }
+    ++ranges.back().readouts.end;
+    ranges.back().lasted = std::min(ranges.back().lasted, lasted);
+  }
+  ranges.resize(std::min(ranges.size(), most_silent_ranges));
+  return ranges;
+}
+
+void ReadoutWatch::review_hold_ups() {
+  // A link is in no trouble until it has been waited for as long as it may be.
+  const auto is_long_awaited = [](const LinkProgress& link) {
+    return !link.trouble && link.unreported >= long_stall;
+  };
+  bool has_changed = false;
+  for (const Node& node : nodes_) {
+    const ReadoutState& readout = readouts_[node.index];
+    const bool holds_up = readout.silent_since || readout.is_cut_off ||
+                          std::ranges::any_of(readout.last.links, is_long_awaited);
+    has_changed = std::exchange(polls_[node.index].holds_up, holds_up) != holds_up || has_changed;
+  }
+  if (has_changed) {
+    RangeSet<LinkId> links = links_of([this](uint32_t node) { return polls_[node].holds_up; });
     silent_links_ = links.empty() ? nullptr : std::make_shared<const RangeSet<LinkId>>(std::move(links));
   }
 }
 
-RangeSet<LinkId> ReadoutWatch::links_of(absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const {
+RangeSet<LinkId> ReadoutWatch::links_of(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const {
   RangeSet<LinkId> links;
   for (LinkId link; link.value < context_.config.detector.links(); ++link) {
-    if (is_wanted(readouts_[context_.config.readout_of(link)])) {
+    if (is_wanted(context_.config.readout_of(link))) {
       links.add({link, link + 1});
     }
   }
@@ -236,9 +295,11 @@ std::vector<uint32_t> ReadoutWatch::cut_off() const {
   return readouts;
 }
 
-/// The builders outlast a takeover, so a new leader need not wait a whole buffer again.
+/// A new leader need not wait a whole buffer again for a node that neither earlier leaders nor the builders
+/// have reached.
 bool ReadoutWatch::was_out_before(uint32_t readout, Instant now) const {
   return readouts_[readout].answers == 0 && polls_[readout].silence.has_lasted(first_listen, now) &&
+         silent_for(readout, now) >= context_.config.ring_length() &&
          context_.builders.unreached_for(readout) >= context_.config.ring_length();
 }
 

@@ -14,7 +14,9 @@ namespace pluck {
 /// from the answers what time it is, which nodes are silent, and how their links are.
 class ReadoutWatch {
  public:
-  ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims);
+  /// `silent_before` is what the last leader said of the nodes, as in Office.
+  ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims,
+               std::span<const Unreached> silent_before);
   ReadoutWatch(const ReadoutWatch&) = delete;
   ReadoutWatch& operator=(const ReadoutWatch&) = delete;
 
@@ -28,8 +30,15 @@ class ReadoutWatch {
   ModuleWatch& modules() { return modules_; }
   /// The links of nodes that have been silent for so long that records no longer wait for them.
   const RangeSet<LinkId>& unreachable() const { return unreachable_; }
-  /// The links of the silent nodes, or null. It is the same object for as long as they are the same.
+  /// Whether the node is one of those. That ends with its first answer.
+  bool is_given_up(uint32_t readout) const;
+  /// The links of the nodes that hold records up for long, or null: those that are silent, that no builder
+  /// reaches, or that have a link that is long awaited. It is the same object for as long as they are the
+  /// same.
   const SharedLinks& silent_links() const { return silent_links_; }
+  /// For Office::silent_readouts.
+  std::vector<Unreached> silent_nodes() const;
+  RangeSet<LinkId> links_of(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const;
   std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }
   /// The nodes that answer the leader, but that no builder reaches.
   std::vector<uint32_t> cut_off() const;
@@ -51,6 +60,8 @@ class ReadoutWatch {
     Silence silence;
     bool is_due = true;
     Instant cut_off_since = never;
+    Duration silent_before{};  ///< For earlier leaders, unless it has answered this one.
+    bool holds_up = false;     ///< Whether its links are in silent_links().
   };
 
   void review(const RangeSet<LinkId>& excluded);
@@ -58,7 +69,8 @@ class ReadoutWatch {
   void take_turns(Duration elapsed);
   void restart_silences(Instant now);
   void review_silences(Instant now);
-  RangeSet<LinkId> links_of(absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const;
+  void review_hold_ups();
+  Duration silent_for(uint32_t readout, Instant now) const;
   void review_cut_off(uint32_t readout, Instant now);
   bool was_out_before(uint32_t readout, Instant now) const;
 

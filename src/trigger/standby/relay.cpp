@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint32_t most_clients = 64;
 static_assert(most_clients <= most_lines);
+/// A client without a leader asks more often than this, and a leader sends heartbeats more often.
+constexpr Duration recently = 300ms;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ Relay::~Relay() {
 }
 
 void Relay::join(Peer client, const Node& leader) {
+  asked_at_ = world_.now();
   stop_waiting(client);
   for (uint32_t number = 0; number < most_clients && !other_end_.contains(client); ++number) {
     const Peer line = peer_of(leader.id, number);
@@ -33,7 +36,13 @@ void Relay::stop_waiting(Peer client) {
   std::erase_if(waiting_, [client](const auto& entry) { return entry.second == client; });
 }
 
+bool Relay::has_stranded_client() const {
+  const Instant since = world_.now() - recently;
+  return asked_at_ > since && heard_leader_at_ <= since;
+}
+
 void Relay::on_open(Peer line) {
+  heard_leader_at_ = world_.now();
   if (const auto waiting = waiting_.extract(line)) {
     spdlog::warn("relaying a client that cannot reach the leader");
     other_end_.insert({{waiting.mapped(), line}, {line, waiting.mapped()}});
@@ -46,6 +55,9 @@ bool Relay::pass_on(Peer from, const Message& message) {
   const auto found = other_end_.find(from);
   if (found == other_end_.end()) {
     return false;
+  }
+  if (from < first_accepted_peer) {
+    heard_leader_at_ = world_.now();
   }
   // The bytes pass unchanged, so both connections must speak one version.
   if (message.kind == NotLeader::kind || message.version != world_.version_of(found->second)) {

@@ -21,6 +21,9 @@ class Relay {
   void join(Peer client, const Node& leader);
   /// False if the peer is not joined to another.
   bool pass_on(Peer from, const Message& message);
+  /// Whether a client keeps asking to be joined, and the leader does not answer this node either.
+  bool has_stranded_client() const;
+
   void on_open(Peer line);
   void on_close(Peer peer);
 
@@ -28,6 +31,8 @@ class Relay {
   void stop_waiting(Peer client);
 
   World& world_;
+  Instant asked_at_ = Instant::min();
+  Instant heard_leader_at_ = Instant::min();
   std::map<Peer, Peer> waiting_;    ///< Clients, by the line that is being dialled for each.
   std::map<Peer, Peer> other_end_;  ///< Both ways.
 };

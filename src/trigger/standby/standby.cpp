@@ -15,8 +15,11 @@ constexpr Duration grace = 250ms;
 
 }  // namespace
 
-Standby::Standby(const TriggerContext& context)
-    : context_(context), follower_(context.blobs, context.config), relay_(context.world) {}
+Standby::Standby(const TriggerContext& context, bool was_deposed)
+    : context_(context),
+      follower_(context.blobs, context.config),
+      relay_(context.world),
+      challenge_(context, was_deposed) {}
 
 Instant Standby::step() {
   const Instant now = context_.world.now();
@@ -149,13 +152,10 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
 }
 
 bool Standby::leader_has_failed(const Office& office) {
-  if (office.stalled && context_.is_fit_to_lead()) {
-    stall_.expect_answer(context_.world.now());
-  } else {
-    stall_.heard();
-  }
-  return office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay ||
-         stall_.has_lasted(takeover_delay, context_.world.now());
+  const LogState& state = follower_.ledger().header.state;
+  return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted),
+                           relay_.has_stranded_client()) ||
+         office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay;
 }
 
 void Standby::claim(const Office& desired) {

@@ -9,6 +9,7 @@
 #include "format/trigger_messages.h"
 #include "trigger/admission/run_clock.h"
 #include "trigger/office.h"
+#include "trigger/standby/challenge.h"
 #include "trigger/standby/follower.h"
 #include "trigger/standby/head_search.h"
 #include "trigger/standby/relay.h"
@@ -28,7 +29,7 @@ class Standby {
     bool proposes = false;  ///< Whether the node's own configuration is to replace the log's.
   };
 
-  explicit Standby(const TriggerContext& context);
+  explicit Standby(const TriggerContext& context, bool was_deposed = false);
 
   Instant step();
   /// Something once this node has won the office.
@@ -69,6 +70,7 @@ class Standby {
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
   std::optional<std::string> refusal_;     ///< From the last search that ended.
   Relay relay_;
+  Challenge challenge_;
 
   std::optional<std::string> value_;  ///< As last seen in etcd.
   std::optional<Office> office_;      ///< The same, parsed.
@@ -76,7 +78,6 @@ class Standby {
   Instant changed_at_;
   Instant seen_at_;
   std::optional<RunClock::Handover> run_clock_;  ///< From the office.
-  Silence stall_;
   bool is_rereading_ = false;
   bool calling_ = false;
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.
