@@ -140,14 +140,16 @@ bool BlobReader::has_failed(const Search& search, StorageId node) const {
 void BlobReader::advance(uint64_t request, Search& search) {
   size_t expected = 0;
   size_t possible = 0;
-  for (const StorageId node : named_nodes(search)) {
+  const absl::InlinedVector<StorageId, 2> named = named_nodes(search);
+  const bool named_will_do = search.read || view_.find_two_apart(std::span(named));
+  for (const StorageId node : named) {
     expected += try_node(request, search, node) ? 1 : 0;
-    if (expected == search.wanted()) {
+    if (named_will_do && expected == search.wanted()) {
       return;
     }
     possible += has_failed(search, node) ? 0 : 1;
   }
-  if (possible >= search.wanted() && search.others.empty()) {
+  if (named_will_do && possible >= search.wanted() && search.others.empty()) {
     return;
   }
   search.others.resize(view_.size());
@@ -167,7 +169,9 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
 }
 
 bool BlobReader::is_over(const Search& search) const {
-  return search.good.size() >= search.wanted() ||
+  const bool has_enough =
+      search.read ? !search.good.empty() : view_.find_two_apart(std::span(search.good)).has_value();
+  return has_enough ||
          std::ranges::all_of(view_.all(), [&](StorageId node) { return is_hopeless(search, node); });
 }
 

@@ -52,7 +52,7 @@ class BlobReader {
   };
   struct Search {
     BlobRef ref;
-    /// Nothing: the nodes check their copies, and two good ones are wanted.
+    /// Nothing: the nodes check their copies, and two good ones are wanted that are apart.
     std::optional<BlobStore::Read> read;
     std::function<void(const Search&)> done;
     Duration started{};            ///< By StorageView::listened.

@@ -2,6 +2,7 @@
 
 #include "blob/blob_reader.h"
 #include "blob/blob_writer.h"
+#include "blob/holder_watch.h"
 #include "blob/page_inquiries.h"
 #include "blob/storage_view.h"
 
@@ -16,6 +17,7 @@ class RemoteBlobStore final : public BlobStore {
       : world_(world),
         view_(world, config, std::move(partners), reading.dials_on_demand),
         writer_(world, view_),
+        holders_(world, view_, [this](StorageId node) { writer_.on_doubt(node); }),
         reader_(world, view_, reading),
         inquiries_(world, view_) {}
 
@@ -55,6 +57,12 @@ class RemoteBlobStore final : public BlobStore {
   void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) override {
     reader_.find_copies(ref, std::move(done));
   }
+
+  bool are_apart(std::span<const StorageId> nodes) const override {
+    return view_.find_two_apart(nodes).has_value();
+  }
+  Instant doubted_at(StorageId node) const override { return holders_.doubted_at(node); }
+  Instant last_doubt() const override { return holders_.last_doubt(); }
 
   void find_page(const PageSearch& search, FindCallback done) override {
     inquiries_.find(search, std::move(done));
@@ -102,6 +110,7 @@ class RemoteBlobStore final : public BlobStore {
     const StorageId node = view_.node_of(peer).value();
     if (peer == view_.peer(node)) {
       view_.on_close(node);
+      holders_.on_close(node);
       reader_.on_close(node);
       // Whatever ended this one has probably left the others dead without a word.
       world_.close(large_peer_of(view_.id(node)));
@@ -118,6 +127,7 @@ class RemoteBlobStore final : public BlobStore {
   }
 
   Instant step() override {
+    holders_.step();
     // These two go first, because their callbacks may give the others more to do.
     return std::min({inquiries_.step(), reader_.step(), writer_.step(), view_.step()});
   }
@@ -137,6 +147,7 @@ class RemoteBlobStore final : public BlobStore {
   }
 
   void handle(StorageId node, StorageState state, const Bytes& /*payload*/) {
+    holders_.on_state(node, state);
     view_.on_state(node, std::move(state));
   }
   void handle(StorageId node, const PutDone& done, const Bytes& /*payload*/) { writer_.on_done(node, done); }
@@ -153,6 +164,7 @@ class RemoteBlobStore final : public BlobStore {
   World& world_;
   StorageView view_;
   BlobWriter writer_;
+  HolderWatch holders_;
   BlobReader reader_;
   PageInquiries inquiries_;
 };

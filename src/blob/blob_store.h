@@ -84,8 +84,15 @@ class BlobStore : public Machine {
     get(ref, Read{{0, ref.size}, is_intact}, std::move(done));
   }
 
-  /// Has the nodes read the blob from their disks, and lists those with a good copy, stopping at two.
+  /// Has the nodes read the blob from their disks, and lists those with a good copy, stopping at two that
+  /// are apart.
   virtual void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) = 0;
+  /// Whether two of the nodes are in different failure domains, so that their copies count as two.
+  virtual bool are_apart(std::span<const StorageId> nodes) const { return nodes.size() >= 2; }
+  /// When there was last reason to doubt that the node has all that it had acknowledged, as when it died.
+  virtual Instant doubted_at(StorageId /*node*/) const { return Instant::min(); }
+  /// The latest of those.
+  virtual Instant last_doubt() const { return Instant::min(); }
 
   using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
   /// Finds a log page whose name was only in a lost one. Fails unless all but the retired nodes answer.

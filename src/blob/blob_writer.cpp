@@ -288,6 +288,16 @@ void BlobWriter::on_close(StorageId node, Peer peer) {
   }
 }
 
+void BlobWriter::on_doubt(StorageId node) {
+  for (auto& [key, put] : puts_) {
+    auto* const copy = std::ranges::find(put.copies, node, &Copy::node);
+    if (copy != put.copies.end() && copy->progress == Progress::stored) {
+      put.copies.erase(copy);
+      waiting_.insert(key);
+    }
+  }
+}
+
 void BlobWriter::land(StorageId node, const Flight& flight, bool stored) {
   Window& window = targets_[node.value].windows[flight.put.urgency];
   window.bytes -= flight.bytes;

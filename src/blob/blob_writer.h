@@ -58,6 +58,8 @@ class BlobWriter {
 
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node, Peer peer);
+  /// What the node has acknowledged of unfinished puts no longer counts (holder_watch.h).
+  void on_doubt(StorageId node);
   Instant step();
 
  private:

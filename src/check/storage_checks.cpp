@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/mounts.h"
+#include "core/wording.h"
 #include "storage/mount_guard.h"
 
 namespace pluck {
@@ -64,6 +65,23 @@ Finding check_spare_storage(const Config& config) {
   return {"copies", Verdict::ok,
           hosts.size() == 1 ? "saving goes on without any one storage node; all copies are on one host"
                             : "saving goes on without any one storage host"};
+}
+
+Finding check_stored_copies(const ClusterStatus& status) {
+  if (!status.single_copy_blobs) {
+    return {
+        "stored", Verdict::note,
+        "it is not known whether every page and pack has two copies; replace no disk until `pluck status` "
+        "shows no single copies"};
+  }
+  if (*status.single_copy_blobs > 0) {
+    return {
+        "stored", Verdict::fault,
+        fmt::format("the storage nodes count {} without a second copy; replace no disk or host until `pluck "
+                    "status` shows no single copies",
+                    counted(*status.single_copy_blobs, "blob"))};
+  }
+  return {"stored", Verdict::ok, "every page and pack has two copies"};
 }
 
 }  // namespace pluck

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "check/finding.h"
+#include "client/status.h"
 #include "launch/host.h"
 
 namespace pluck {
@@ -10,5 +11,7 @@ namespace pluck {
 Findings check_disks(const Host& host);
 /// Says which one host, or node, saving cannot do without.
 Finding check_spare_storage(const Config& config);
+/// Says whether a running cluster could lose any one storage node now, and keep all that is saved.
+Finding check_stored_copies(const ClusterStatus& status);
 
 }  // namespace pluck

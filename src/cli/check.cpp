@@ -4,6 +4,7 @@
 #include "check/host_checks.h"
 #include "check/storage_checks.h"
 #include "cli/command_line.h"
+#include "client/client.h"
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
@@ -22,6 +23,16 @@ bool has_running_node(const Host& host) {
                              [&](const Node* node) { return pid_of(host.config(), *node).has_value(); });
 }
 
+/// Nothing if no storage node answers.
+std::optional<Finding> check_copies(const Config& config, std::span<const Sighting> sightings) {
+  const auto answers = [&](const Node& node) { return sightings[node.id.value].setup.has_value(); };
+  if (std::ranges::none_of(config.nodes_of(Role::storage), answers)) {
+    return std::nullopt;
+  }
+  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+  return check_stored_copies(client ? (*client)->status().value_or(ClusterStatus{}) : ClusterStatus{});
+}
+
 Findings check_others(const Config& config, const Result<Host>& host) {
   const bool is_up = host && has_running_node(*host);
   std::error_code error;
@@ -34,7 +45,11 @@ Findings check_others(const Config& config, const Result<Host>& host) {
     return {{"credentials", Verdict::fault, sightings.error().message}};
   }
   const std::optional<KnownConfiguration> logged = logged_configuration(config);
-  return check_cluster(config, *sightings, is_up, logged && logged->is_applied);
+  Findings findings = check_cluster(config, *sightings, is_up, logged && logged->is_applied);
+  if (const std::optional<Finding> copies = check_copies(config, *sightings)) {
+    findings.push_back(*copies);
+  }
+  return findings;
 }
 
 void print(const Finding& finding, bool json) {

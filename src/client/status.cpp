@@ -175,17 +175,18 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
 }
 
 /// With a node silent, a zero counts only once all the others have missed it and can answer for its blobs.
-/// Nobody can answer for the blobs that two silent nodes share.
+/// Nobody can answer for the blobs that two silent nodes share, unless one of them is retired and the other
+/// had moved those before it fell silent. A node that has not heard of the retirement cannot tell.
 std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& status) const {
   std::optional<uint64_t> sum;
-  std::vector<StorageId> silent;
+  size_t silent = 0;
+  RangeSet<StorageId> absent;
   std::vector<const Report*> witnesses;
   for (const Node& node : config_.nodes_of(Role::storage)) {
     const std::optional<Report>& report = reports_[node.id.value];
     if (!report || find_metric(*report, "disk_out")) {
-      if (!status.is_retired(node.id)) {
-        silent.emplace_back(node.index);
-      }
+      silent += status.is_retired(node.id) ? 0 : 1;
+      absent.add({StorageId{node.index}, StorageId{node.index + 1}});
       continue;
     }
     const std::optional<double> count = find_metric(*report, "single_copy_blobs");
@@ -197,8 +198,8 @@ std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& sta
       witnesses.push_back(&*report);
     }
   }
-  const auto covers = [&](const Report* report) { return report->covered.contains(silent.front()); };
-  const bool is_sure = silent.empty() || (silent.size() == 1 && std::ranges::all_of(witnesses, covers));
+  const auto covers = [&](const Report* report) { return (absent - report->covered).empty(); };
+  const bool is_sure = silent == 0 || (silent == 1 && std::ranges::all_of(witnesses, covers));
   return sum != 0 || is_sure ? sum : std::nullopt;
 }
 

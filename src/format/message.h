@@ -58,6 +58,7 @@ struct Report {
   std::vector<Metric> metrics;
   std::vector<std::string> alarms;  ///< In plain words.
   /// From a storage node: the others that could be gone now without its `single_copy_blobs` being too low.
+  /// Those that it knows to be retired are among them.
   RangeSet<StorageId> covered;
 };
 

@@ -79,6 +79,9 @@ struct StorageState {
   FolderIdentity folder;
   bool confirmed = false;  ///< By a leader, since the node started. Until then it puts off all packs.
   std::vector<StorageId> retired;
+  Since<3> version_3;
+  /// It grows whenever copies that the node has acknowledged may be gone. The state is then sent unasked.
+  uint64_t mishaps = 0;
 };
 
 /// The payload is the blob.
@@ -230,6 +233,9 @@ struct Compare {
   std::vector<BlobId> blobs;
   /// The receiver's incarnation, if that has shown all the blobs that the sender expects of it.
   std::optional<uint64_t> has_shown_all;
+  Since<3> version_3;
+  /// The nodes that the sender knows to be retired, if each of its blobs has a partner that counts.
+  std::optional<std::vector<StorageId>> is_settled_without;
 };
 
 struct Compared {

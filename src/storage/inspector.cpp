@@ -70,6 +70,7 @@ Instant Inspector::step(bool disk_is_busy) {
   remove_released();
   run_checks();
   add_footers();
+  void_footers();
   loaded_ = loaded_ || (listed_ && checks_.empty());
   return std::min(loaded_ && orders_.is_confirmed() ? scrub(disk_is_busy) : never,
                   listing_ ? never : next_listing_);
@@ -124,6 +125,7 @@ std::vector<Disk::File> Inspector::match(std::span<const Disk::File> files, cons
 }
 
 void Inspector::on_listed(std::span<const Disk::File> others) {
+  voided_for_.reset();
   queue_suspects();
   may_regain_copies();  // Keeps its count up to date.
 
@@ -162,6 +164,7 @@ void Inspector::load(SegmentId id, uint64_t file_size) {
   Segment& segment = *inventory_.find_segment(id);
   segment.suspect = true;
   segment.is_finished = true;
+  segment.ends_in_footer = false;
   to_check_.emplace_back(id, SegmentCheck::Mode::load);
 }
 
@@ -176,6 +179,19 @@ void Inspector::add_footers() {
   for (auto& [segment, entries] : std::exchange(due_footers_, {})) {
     if (const Segment* open = inventory_.find_segment(segment); open != nullptr && !open->damaged) {
       append_footer(disk_, inventory_, segment, std::move(entries), Disk::Lane::bulk);
+    }
+  }
+}
+
+void Inspector::void_footers() {
+  if (!orders_.is_confirmed() || voiding_ > 0 || voided_for_ == inventory_.segments_with_losses()) {
+    return;
+  }
+  voided_for_ = inventory_.segments_with_losses();
+  for (const auto& [id, segment] : inventory_.segments()) {
+    if (segment.has_lost_copies && segment.ends_in_footer) {
+      ++voiding_;
+      void_footer(disk_, inventory_, id, [this] { --voiding_; });
     }
   }
 }

@@ -53,6 +53,7 @@ class Inspector {
   bool is_released(const SegmentName& name) const;
   void remove_released();
   void add_footers();
+  void void_footers();
   void queue_suspects();
   /// Whether it is still going on.
   bool keep_going(SegmentCheck& check);
@@ -79,6 +80,9 @@ class Inspector {
   std::deque<std::pair<SegmentId, SegmentCheck::Mode>> to_check_;
   std::list<SegmentCheck> checks_;
   std::vector<SegmentCheck::DueFooter> due_footers_;  ///< They wait until the folder is confirmed.
+  /// Inventory::segments_with_losses() at the last void_footers(). Nothing once a retry is due.
+  std::optional<uint64_t> voided_for_;
+  size_t voiding_ = 0;
 
   std::optional<SegmentCheck> scrubbing_;
   std::optional<std::pair<uint64_t, Instant>> scrub_read_;  ///< The size and start of the one under way.

@@ -21,10 +21,19 @@ std::optional<StoredCopy> Segment::place_of(const BlobId& id) const {
 }
 
 void Segment::rely_on_footer(std::span<const SegmentEntry> entries) {
+  ends_in_footer = true;
   if (FooterIndex index(entries, size); !may_be_misled_by(index)) {
     footer = std::move(index);
     places.reset();
   }
+}
+
+bool Pairing::insert(const BlobId& id) {
+  const bool is_new = blobs.insert(id);
+  if (is_new && unjudged) {
+    unjudged->insert(id);
+  }
+  return is_new;
 }
 
 bool Pairing::erase(const BlobId& id) {
@@ -33,6 +42,9 @@ bool Pairing::erase(const BlobId& id) {
   }
   fresh.erase(id);
   lacking.erase(id);
+  if (unjudged) {
+    unjudged->erase(id);
+  }
   return true;
 }
 
@@ -73,7 +85,7 @@ void Inventory::add(SegmentId segment, const SegmentEntry& entry, bool fresh) {
 
   size_t partners = 0;
   for (const StorageId node : {entry.partner, entry.second_partner.value_or(self_)}) {
-    if (node != self_ && node.value < pairings_.size() && pairing(node).blobs.insert(entry.id)) {
+    if (node != self_ && node.value < pairings_.size() && pairing(node).insert(entry.id)) {
       ++partners;
       if (fresh) {
         pairing(node).fresh.emplace(entry.id, 0);
@@ -99,7 +111,9 @@ bool Inventory::note_damaged_page(LogPlace place) {
 
 void Inventory::lose(const BlobId& id) {
   if (const std::optional<SegmentId> segment = segment_of(id)) {
-    segments_.at(*segment).damaged = true;
+    Segment& holder = segments_.at(*segment);
+    holder.damaged = true;
+    segments_with_losses_ += std::exchange(holder.has_lost_copies, true) ? 0 : 1;
     drop(id);
     ++losses_;
   }
@@ -143,11 +157,11 @@ void Inventory::pair_with(const BlobId& id, StorageId partner) {
     partners.fresh.erase(id);
     partners.lacking.erase(id);
   } else if (is_page(id)) {
-    partners.blobs.insert(id);
+    partners.insert(id);
     note_partners(id, partners_of(id).size());
   } else {
     unpair(id);
-    partners.blobs.insert(id);
+    partners.insert(id);
   }
 }
 

@@ -43,6 +43,8 @@ struct Segment {
   bool suspect = false;                 ///< It may differ from what the inventory says, and must be scanned.
   bool unreadable = false;  ///< The last scan met errors, so it may hold more than the inventory says.
   bool damaged = false;     ///< It has lost something, and takes no more.
+  bool has_lost_copies = false;
+  bool ends_in_footer = false;  ///< So the next start would list its blobs without reading them.
   /// This process did not write it, or has finished it. If its file grows, something is copying it there.
   bool is_finished = false;
   uint64_t readable_bytes = 0;  ///< How far the last scan got before its first error.
@@ -61,8 +63,12 @@ struct Pairing {
   /// Those that are so new that the partner may still be writing them, and how often it has been asked.
   absl::btree_map<BlobId, uint8_t> fresh;
   BlobSet lacking;  ///< Those that it could not show.
+  /// Only if the node is in this one's failure domain: those for which repair has yet to judge whether it is
+  /// a fit partner all the same.
+  std::optional<BlobSet> unjudged;
 
-  /// Says whether the blob was there.
+  // These two say whether the set has changed.
+  bool insert(const BlobId& id);
   bool erase(const BlobId& id);
 };
 
@@ -99,6 +105,8 @@ class Inventory {
   void lose_all_but(SegmentId segment, const BlobSet& good);
   /// How many have been lost since the start.
   uint64_t losses() const { return losses_; }
+  /// From how many segments. One that has lost a copy takes no more.
+  uint64_t segments_with_losses() const { return segments_with_losses_; }
   /// Drops the segments of the runs that the orders free, and their copies. It takes some milliseconds at
   /// most, so with many blobs it must be repeated until it returns true.
   bool release(const StorageOrders& orders);
@@ -141,6 +149,7 @@ class Inventory {
   uint64_t next_segment_number_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t losses_ = 0;
+  uint64_t segments_with_losses_ = 0;
   std::vector<Pairing> pairings_;  ///< By node.
   BlobSet pages_with_one_partner_;
   Epoch highest_epoch_;

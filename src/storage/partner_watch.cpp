@@ -16,6 +16,8 @@ constexpr Duration linger = 2s;
 /// A partner that owes an answer for this long is silent.
 constexpr Duration patience = 2s;
 constexpr Duration redial_silence = 8s;
+/// Failed writes that are no further apart than this are one spell, whatever succeeds between them.
+constexpr Duration failure_memory = 10s;
 /// A new blob counts as lacking once the partner has failed to show it in this many rounds.
 constexpr uint8_t fresh_rounds = 12;
 
@@ -89,6 +91,22 @@ Duration PartnerWatch::refusal() const {
   return refuses_since_ ? world_.now() - *refuses_since_ : Duration::zero();
 }
 
+Duration PartnerWatch::failure() const {
+  return world_.now() < fails_until_ ? std::max(world_.now() - fails_since_, 1ns) : Duration::zero();
+}
+
+void PartnerWatch::note_failure() {
+  fails_since_ = world_.now() < fails_until_ ? fails_since_ : world_.now();
+  fails_until_ = world_.now() + failure_memory;
+}
+
+void PartnerWatch::vouch_under(const std::optional<std::vector<StorageId>>& terms) {
+  if (terms != terms_) {
+    terms_ = terms;
+    has_vouched_ = false;
+  }
+}
+
 void PartnerWatch::note_incarnation(uint64_t incarnation) {
   const std::optional<uint64_t> earlier = std::exchange(incarnation_, incarnation);
   if (earlier != incarnation) {
@@ -137,7 +155,7 @@ bool PartnerWatch::on_compared(const Compared& answer) {
   takes_blobs_ = answer.takes_blobs;
   refuses_since_ = takes_blobs_ ? std::nullopt : std::optional(refuses_since_.value_or(world_.now()));
   note_incarnation(answer.from->incarnation);
-  has_vouched_ = question.has_shown_all == incarnation_;
+  has_vouched_ = question.has_shown_all == incarnation_ && question.is_settled_without == terms_;
 
   for (const uint32_t place : answer.differing) {
     const InventoryDigest& digest = question.digests[place];
@@ -230,6 +248,7 @@ Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
   }
   Compare& question = asked_.emplace(Compare{self()});
   question.has_shown_all = verified_ && pairing_.lacking.empty() ? incarnation_ : std::nullopt;
+  question.is_settled_without = terms_;
   add_pass_work(question);
   if (round_is_due) {
     last_round_ = now;

@@ -29,6 +29,9 @@ class PartnerWatch {
   Duration silence() const;
   /// For how long it has said that it takes no blobs.
   Duration refusal() const;
+  /// For how long it has kept failing to store blobs that it offered to take.
+  Duration failure() const;
+  void note_failure();
   bool takes_blobs() const { return takes_blobs_ && silence() == Duration::zero(); }
   /// Whether a whole pass has been made since its incarnation last changed.
   bool is_verified() const { return verified_; }
@@ -39,13 +42,16 @@ class PartnerWatch {
   /// Dials, hangs up, wakes or falls asleep, as is due. Call it several times a second, with the number of
   /// nodes that this one shares blobs with.
   void tend(size_t partners);
+  /// What to say as Compare::is_settled_without. The partner hears of each change.
+  void vouch_under(const std::optional<std::vector<StorageId>>& terms);
 
   /// Blobs that it has twice said that it lacks. More are asked about once these are gone.
   std::deque<BlobId> to_restore;
   size_t restoring = 0;
   DiskLoad load = DiskLoad::some;  ///< As of the last blob that it was sent.
-  /// Compare::has_shown_all, from its latest question.
+  // Compare::has_shown_all and is_settled_without, from its latest question.
   std::optional<uint64_t> vouches_for;
+  std::optional<std::vector<StorageId>> is_settled_without;
 
   void note_incarnation(uint64_t incarnation);
   void on_close();
@@ -70,6 +76,7 @@ class PartnerWatch {
   bool awake_ = false;
   Instant awake_until_{};
   bool has_vouched_ = false;  ///< Whether it has answered a question with Compare::has_shown_all.
+  std::optional<std::vector<StorageId>> terms_;
 
   std::optional<Compare> asked_;
   Instant asked_at_{};
@@ -79,6 +86,8 @@ class PartnerWatch {
   bool gone_ = false;  ///< Its connection has closed, and it has not answered since.
   bool takes_blobs_ = false;
   std::optional<Instant> refuses_since_;
+  Instant fails_since_{};
+  Instant fails_until_{};
 
   std::optional<uint64_t> incarnation_;
   bool verified_ = false;

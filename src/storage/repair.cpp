@@ -12,6 +12,8 @@ constexpr Duration replace_after = 30s;
 constexpr Duration settling_time = 2s;
 constexpr Duration move_interval = 100ms;
 constexpr size_t blobs_per_move = 1024;
+/// A transfer that has had no answer for this long has failed.
+constexpr Duration longest_transfer = 30s;
 
 /// Repair has this rate whatever else goes on. Beyond it, spare_window() is the limit.
 constexpr uint64_t restore_bytes_per_second = 128U << 20;
@@ -35,7 +37,6 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
       orders_(orders),
       started_(world.now()),
       first_incarnation_(world.random()),
-      domains_(failure_domains(config, orders.current())),
       duties_(log_duties(config)),
       pace_(restore_burst),
       forecast_(forecast_period) {
@@ -44,7 +45,64 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
       partners_.try_emplace(id, world, peer_of(node), inventory.pairing(id));
     }
   }
+  review_domains();
   wake_all();
+}
+
+void Repair::review_domains() {
+  if (domains_without_ == orders_.current().retired) {
+    return;
+  }
+  domains_without_ = orders_.current().retired;
+  domains_ = failure_domains(config_, orders_.current());
+  neighbours_.clear();
+  for (const StorageId node : partners_ | std::views::keys) {
+    Pairing& pairing = inventory_.pairing(node);
+    pairing.unjudged.reset();
+    if (domains_[node.value] == domains_[inventory_.self().value]) {
+      neighbours_.push_back(node);
+      pairing.unjudged = pairing.blobs;
+    }
+  }
+}
+
+bool Repair::has_unjudged_blobs() {
+  return std::ranges::any_of(
+      neighbours_, [this](StorageId node) { return !inventory_.pairing(node).unjudged.value().empty(); });
+}
+
+void Repair::judge_neighbours() {
+  for (const StorageId node : neighbours_) {
+    BlobSet& unjudged = inventory_.pairing(node).unjudged.value();
+    for (const BlobId& id : unjudged.list({}, highest_blob_id, blobs_per_move)) {
+      unjudged.erase(id);
+      part_from_unfit_neighbours(id);
+    }
+  }
+}
+
+/// A blob that is left with no partner counts as a single copy, and gets a new one.
+void Repair::part_from_unfit_neighbours(const BlobId& id) {
+  const StorageId self = inventory_.self();
+  if (!inventory_.is_page(id)) {
+    inventory_.pair_with(id, self);
+    return;
+  }
+  const std::vector<StorageId> partners = inventory_.partners_of(id);
+  const auto elsewhere = std::ranges::find_if(partners, std::bind_front(&Repair::can_be_partner, this));
+  for (const StorageId node : neighbours_) {
+    if (inventory_.pairing(node).blobs.contains(id) &&
+        (elsewhere == partners.end() || !is_fit_third(domains_, orders_.current(), node, self, *elsewhere))) {
+      inventory_.unpair_page(id, node);
+    }
+  }
+}
+
+bool Repair::is_settled() {
+  const auto has_blobs_with_it = [this](const Node& node) {
+    return is_lost(StorageId{node.index}) && !inventory_.pairing(StorageId{node.index}).blobs.empty();
+  };
+  return !has_unjudged_blobs() && std::ranges::none_of(nodes_, has_blobs_with_it);
 }
 
 void Repair::wake_all() {
@@ -59,8 +117,10 @@ void Repair::tend_partners() {
   }
   const size_t sharing = std::ranges::count_if(
       partners_, [this](const auto& entry) { return !inventory_.pairing(entry.first).blobs.empty(); });
+  const std::optional<std::vector<StorageId>> terms = is_settled() ? domains_without_ : std::nullopt;
   awake_.clear();
   for (auto& [node, partner] : partners_) {
+    partner.vouch_under(terms);
     partner.tend(sharing);
     if (partner.is_awake()) {
       awake_.push_back(&partner);
@@ -85,16 +145,22 @@ bool Repair::can_be_partner(StorageId node) const {
   return !is_lost(node) && domains_[node.value] != domains_[inventory_.self().value];
 }
 
+bool Repair::is_given_up(StorageId node) const {
+  const PartnerWatch& partner = partners_.at(node);
+  return std::max({partner.silence(), partner.refusal(), partner.failure()}) > replace_after;
+}
+
 std::optional<uint64_t> Repair::single_copy_blobs() {
+  review_domains();
   const uint64_t count = copies_to_make();
   const bool complete = std::ranges::all_of(
       partners_, [this](const auto& entry) { return is_out(entry.first) || entry.second.is_verified(); });
-  return count > 0 || complete ? std::optional(count) : std::nullopt;
+  return count > 0 || (complete && !has_unjudged_blobs()) ? std::optional(count) : std::nullopt;
 }
 
 uint64_t Repair::covered_partners() {
-  return std::ranges::count_if(partners_, [nodes = covered()](const auto& entry) {
-    return nodes.contains(entry.first) && entry.second.silence() > Duration::zero();
+  return std::ranges::count_if(partners_, [this, nodes = covered()](const auto& entry) {
+    return nodes.contains(entry.first) && !is_lost(entry.first) && entry.second.silence() > Duration::zero();
   });
 }
 
@@ -102,8 +168,11 @@ RangeSet<StorageId> Repair::covered() {
   RangeSet<StorageId> nodes;
   const uint64_t incarnation = self().incarnation;
   for (const auto& [node, partner] : partners_) {
-    if (!is_lost(node) && partner.vouches_for == incarnation &&
-        (partner.silence() > Duration::zero() || inventory_.pairing(node).blobs.empty())) {
+    // A word from before a retirement says nothing of the blobs that it shared with the retired node.
+    const bool has_vouched = !is_lost(node) && partner.vouches_for == incarnation &&
+                             partner.is_settled_without == orders_.current().retired;
+    const bool is_counted = partner.silence() > Duration::zero() || inventory_.pairing(node).blobs.empty();
+    if (orders_.current().is_retired(node) || (has_vouched && is_counted)) {
       nodes.add({node, node + 1});
     }
   }
@@ -121,6 +190,7 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
   }
   partners_.at(asker).note_incarnation(question.from.incarnation);
   partners_.at(asker).vouches_for = question.has_shown_all;
+  partners_.at(asker).is_settled_without = question.is_settled_without;
 
   Compared answer{self(), takes_blobs};
   for (uint32_t place = 0; place < question.digests.size(); ++place) {
@@ -140,14 +210,13 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
 }
 
 bool Repair::on_message(Peer peer, const Message& message) {
-  PartnerWatch& partner = partners_.at(StorageId{index_of(peer, nodes_).value()});
+  const StorageId node{index_of(peer, nodes_).value()};
   bool sensible = true;
   const auto handle = [&]<class Body>(const Body& body) {
     if constexpr (std::same_as<Body, PutDone>) {
-      partner.load = body.load;
-      end_transfer(body.request, body.stored);
+      on_put_done(node, body);
     } else {
-      sensible = partner.on_compared(body);
+      sensible = partners_.at(node).on_compared(body);
     }
   };
   return dispatch<Compared, PutDone>(message, handle) && sensible;
@@ -166,13 +235,16 @@ void Repair::on_close(Peer peer) {
 
 Instant Repair::step(DiskLoad load) {
   load_ = load;
+  review_domains();
+  judge_neighbours();
   if (world_.now() >= next_move_) {
     next_move_ = world_.now() + move_interval;
+    end_overdue_transfers();
     find_new_partners();
     tend_partners();
     review_forecast();
   }
-  Instant next = std::min(next_move_, restore());
+  Instant next = std::min(has_unjudged_blobs() ? world_.now() : next_move_, restore());
   for (PartnerWatch* partner : awake_) {
     next = std::min(next, partner->step([this] { return self(); }));
   }
@@ -180,14 +252,13 @@ Instant Repair::step(DiskLoad load) {
 }
 
 void Repair::find_new_partners() {
-  domains_ = failure_domains(config_, orders_.current());
   if (world_.now() - started_ < settling_time) {
     return;
   }
   for (StorageId node; node.value < nodes_.size(); ++node) {
     if (is_lost(node) || partners_.at(node).silence() > replace_after) {
       move_some(node, inventory_.pairing(node).blobs);
-    } else if (partners_.at(node).refusal() > replace_after) {
+    } else if (is_given_up(node)) {
       move_some(node, inventory_.pairing(node).lacking);
     }
   }
@@ -204,11 +275,14 @@ bool Repair::has_room_for_more(StorageId node) const {
 }
 
 std::vector<StorageId> Repair::find_candidates() {
-  enum Rank : uint8_t { shares_blobs, shares_none, control, unfit };
+  enum Rank : uint8_t { shares_blobs, shares_none, control, failing, unfit };
   const auto rank_of = [this](const Node& each) {
     const StorageId node{each.index};
     if (!can_be_partner(node) || partners_.at(node).silence() > 0s || partners_.at(node).refusal() > 0s) {
       return unfit;
+    }
+    if (partners_.at(node).failure() > 0s) {
+      return failing;
     }
     if (duties_[node.value] == LogDuty::control) {
       return control;
@@ -233,8 +307,10 @@ void Repair::move_some(StorageId from, const BlobSet& blobs) {
   for (const BlobId& id : blobs.list({}, highest_blob_id, candidates.empty() ? 0 : blobs_per_move)) {
     if (from != inventory_.self() && inventory_.is_page(id)) {
       inventory_.unpair_page(id, from);
+      part_from_unfit_neighbours(id);
     } else {
-      expect_copy(id, candidates[world_.random() % candidates.size()]);
+      // By its name, so that two holders, or one that restarts, mostly pick the node that has it already.
+      expect_copy(id, candidates[(id.writer + id.serial) % candidates.size()]);
     }
   }
 }
@@ -259,7 +335,7 @@ void Repair::find_third_nodes() {
     const StorageId partner = inventory_.partners_of(id).at(0);
     const std::optional<StorageId> third = find_third(duties_, id.writer + id.serial, [&](StorageId node) {
       return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) && !is_lost(node) &&
-             std::max(partners_.at(node).silence(), partners_.at(node).refusal()) <= replace_after;
+             !is_given_up(node);
     });
     if (third) {
       partners_.at(*third).wake();
@@ -271,7 +347,12 @@ void Repair::find_third_nodes() {
 }
 
 bool Repair::has_work() {
-  return could_make_third_copies() || std::ranges::any_of(partners_, [&](const auto& entry) {
+  const bool could_move_some = !inventory_.pairing(inventory_.self()).blobs.empty() &&
+                               std::ranges::any_of(partners_, [this](const auto& entry) {
+                                 return can_be_partner(entry.first) && entry.second.takes_blobs();
+                               });
+  return has_unjudged_blobs() || could_move_some || could_make_third_copies() ||
+         std::ranges::any_of(partners_, [&](const auto& entry) {
            const auto& [node, partner] = entry;
            return !is_lost(node) && partner.takes_blobs() &&
                   (!partner.is_verified() || !inventory_.pairing(node).lacking.empty());
@@ -346,7 +427,7 @@ void Repair::locate_and_transfer(StorageId node, const BlobId& id) {
 
 void Repair::start_transfer(StorageId node, const BlobId& id, uint64_t bytes) {
   const uint64_t request = next_request_++;
-  transfers_.emplace(request, Transfer{node, id, bytes});
+  transfers_.emplace(request, Transfer{node, id, bytes, world_.now()});
   transfer_bytes_ += bytes;
   if (world_.now() >= pace_.ready_at()) {
     pace_.spend(time_for(bytes, restore_bytes_per_second), world_.now());
@@ -365,6 +446,23 @@ void Repair::start_transfer(StorageId node, const BlobId& id, uint64_t bytes) {
       end_transfer(request, StorageOutcome::no);
     }
   });
+}
+
+void Repair::on_put_done(StorageId node, const PutDone& done) {
+  PartnerWatch& partner = partners_.at(node);
+  partner.load = done.load;
+  if (done.stored == StorageOutcome::no) {
+    partner.note_failure();
+  }
+  end_transfer(done.request, done.stored);
+}
+
+/// They would otherwise keep their place in the window for ever.
+void Repair::end_overdue_transfers() {
+  while (!transfers_.empty() && world_.now() - transfers_.begin()->second.began > longest_transfer) {
+    partners_.at(transfers_.begin()->second.to).note_failure();
+    end_transfer(transfers_.begin()->first, StorageOutcome::no);
+  }
 }
 
 void Repair::end_transfer(uint64_t request, StorageOutcome outcome) {

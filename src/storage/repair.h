@@ -21,6 +21,10 @@ namespace pluck {
 /// the partner, which is how the copies of a hedged or repaired write find each other, again after each
 /// restart.
 ///
+/// A partner in the node's own failure domain is none, whenever it came to be there: hosts change, and so do
+/// the domains when nodes are retired or reinstated. It may hold only the third copy of a page, and only if
+/// there is no third domain.
+///
 /// A node talks to all others when it starts or loses something, and after that only to those that it shares
 /// blobs with. New partners are taken from among those, so their number does not grow with the cluster.
 class Repair {
@@ -35,7 +39,7 @@ class Repair {
   /// The silent partners that single_copy_blobs() fully accounts for, because this node had all that they
   /// expected of it and has lost nothing since.
   uint64_t covered_partners();
-  /// Those, and the nodes that share no blob with this one and have said so.
+  /// Those, the nodes that share no blob with this one and have said so, and the retired ones.
   RangeSet<StorageId> covered();
   /// Whether it has, or may have, copies to make that the nodes which answer could take.
   bool has_work();
@@ -58,12 +62,21 @@ class Repair {
     StorageId to;
     BlobId id;
     uint64_t bytes = 0;
+    Instant began;
   };
 
   StoragePeer self();
   bool is_lost(StorageId node) const;
   bool is_out(StorageId node) const;
   bool can_be_partner(StorageId node) const;
+  /// Whether it has been silent, or has not stored what it was offered, for so long that another must.
+  bool is_given_up(StorageId node) const;
+  /// Whether every blob has a partner that counts, if it answers.
+  bool is_settled();
+  void review_domains();
+  bool has_unjudged_blobs();
+  void judge_neighbours();
+  void part_from_unfit_neighbours(const BlobId& id);
   void wake_all();
   void tend_partners();
   void find_new_partners();
@@ -80,6 +93,8 @@ class Repair {
   Instant restore();
   void locate_and_transfer(StorageId node, const BlobId& id);
   void start_transfer(StorageId node, const BlobId& id, uint64_t bytes);
+  void on_put_done(StorageId node, const PutDone& done);
+  void end_overdue_transfers();
   void end_transfer(uint64_t request, StorageOutcome outcome);
 
   World& world_;
@@ -95,6 +110,8 @@ class Repair {
   std::vector<PartnerWatch*> awake_;  ///< As of the last tend_partners().
   uint64_t announced_losses_ = 0;
   std::vector<uint32_t> domains_;
+  std::optional<std::vector<StorageId>> domains_without_;  ///< The retired nodes that `domains_` allows for.
+  std::vector<StorageId> neighbours_;                      ///< The other nodes of this one's domain.
   std::vector<LogDuty> duties_;
   std::vector<StorageId> discounted_;
   Instant next_move_{};

@@ -6,24 +6,50 @@ namespace {
 /// Enough for the footers of most segments of large packs.
 constexpr uint64_t first_tail_bytes = 64U << 10;
 
+/// While the node itself adds to a file, a listing must not take the growth for somebody else's.
+void append_to_end(Disk& disk, Inventory& inventory, SegmentId id, const Bytes& bytes, Disk::Lane lane,
+                   std::function<void(Segment*)> done) {
+  Segment& segment = *inventory.find_segment(id);
+  const bool was_finished = std::exchange(segment.is_finished, false);
+  disk.append(segment.file, segment.size, {bytes}, lane,
+              [&inventory, id, was_finished, offset = segment.size, end = segment.size + bytes.size(),
+               done = std::move(done)](const Result<>& appended) {
+                Segment* same = inventory.find_segment(id);
+                const bool has_grown = appended && same != nullptr && same->size == offset;
+                if (same != nullptr) {
+                  same->is_finished = was_finished || has_grown;
+                }
+                if (has_grown) {
+                  inventory.resize_segment(id, end);
+                }
+                done(has_grown ? same : nullptr);
+              });
+}
+
 }  // namespace
 
 void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vector<SegmentEntry> entries,
                    Disk::Lane lane) {
   std::ranges::sort(entries, {}, [](const SegmentEntry& entry) { return std::pair(entry.id, entry.offset); });
-  const SegmentName name = inventory.segments().at(segment).name;
-  const uint64_t offset = inventory.segments().at(segment).size;
-  const Bytes footer = encode_footer(entries, offset, name.salt);
-  disk.append(name.file(), offset, {footer}, lane,
-              [&inventory, segment, offset, end = offset + footer.size(),
-               entries = std::move(entries)](const Result<>& appended) {
-                Segment* closed = inventory.find_segment(segment);
-                if (appended && closed != nullptr && closed->size == offset) {
-                  inventory.resize_segment(segment, end);
-                  closed->rely_on_footer(entries);
-                  closed->is_finished = true;
-                }
-              });
+  const Segment& open = inventory.segments().at(segment);
+  const Bytes footer = encode_footer(entries, open.size, open.name.salt);
+  append_to_end(disk, inventory, segment, footer, lane, [entries = std::move(entries)](Segment* closed) {
+    if (closed != nullptr) {
+      closed->rely_on_footer(entries);
+    }
+  });
+}
+
+void void_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::function<void()> done) {
+  static constexpr std::array<std::byte, block_bytes> zeros{};
+  // The log's lane has room even on a full disk.
+  append_to_end(disk, inventory, segment, {nullptr, zeros}, Disk::Lane::log,
+                [done = std::move(done)](Segment* voided) {
+                  if (voided != nullptr) {
+                    voided->ends_in_footer = false;
+                  }
+                  done();
+                });
 }
 
 SegmentCheck::SegmentCheck(Disk& disk, Inventory& inventory, SegmentId segment, Mode mode, bool fresh)
@@ -143,6 +169,7 @@ void SegmentCheck::finish_scan() {
       scanner_.damaged_page() && inventory_.note_damaged_page(*scanner_.damaged_page());
   if (was_cut) {
     segment.damaged = true;
+    segment.ends_in_footer = false;
     inventory_.resize_segment(id_, scanner_.size());
     if (scanner_.size() == 0) {
       inventory_.forget_segment(id_);
@@ -164,7 +191,13 @@ void SegmentCheck::fill_places(Segment& segment) const {
 void SegmentCheck::adopt(const SegmentEntry& entry) {
   // A blob is written again when its earlier copy is damaged, so of two the later is the better bet.
   const std::optional<SegmentId> holder = inventory_.segment_of(entry.id);
-  if (!holder || (mode_ == Mode::load && inventory_.find_segment(*holder)->name.number <= name_.number)) {
+  if (holder == id_ && mode_ == Mode::load) {
+    // To add it again would forget that its partner lacks it.
+    if (auto& places = inventory_.find_segment(id_)->places) {
+      (*places)[entry.id] = {id_, entry.offset, entry.size};
+    }
+  } else if (!holder ||
+             (mode_ == Mode::load && inventory_.find_segment(*holder)->name.number <= name_.number)) {
     inventory_.add(id_, entry, fresh_);
   }
 }

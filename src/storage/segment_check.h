@@ -8,6 +8,10 @@ namespace pluck {
 void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vector<SegmentEntry> entries,
                    Disk::Lane lane);
 
+/// Appends an empty block to a segment that has lost a copy which its footer lists. The footer then no longer
+/// ends the file, so the next start scans it, and does not take that copy for good.
+void void_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::function<void()> done);
+
 /// Makes the inventory agree with what one segment's file holds.
 ///
 /// It works in both directions, so a copy that was dropped over a passing read error comes back at the next

@@ -61,6 +61,7 @@ Instant SegmentWriter::step() {
   const bool reviews = now >= next_review_;
   if (reviews) {
     next_review_ = now + review_interval;
+    look_for_hangs();
   }
   Instant next = never;
   for (auto& [holds, stream] : streams_) {
@@ -82,6 +83,20 @@ Instant SegmentWriter::step() {
     }
   }
   return std::min({next, lanes_[0].next_trial, lanes_[1].next_trial});
+}
+
+void SegmentWriter::look_for_hangs() {
+  for (LaneState& lane : lanes_) {
+    lane.hangs_for.reset();
+  }
+  for (const auto& [holds, stream] : streams_) {
+    std::optional<Duration>& longest = state(holds.first ? Disk::Lane::bulk : Disk::Lane::log).hangs_for;
+    for (const OpenSegment& open : stream.open) {
+      if (const Duration waited = world_.now() - open.used_at; !open.writing.empty() && waited > hung_after) {
+        longest = std::max(longest, std::optional(waited));
+      }
+    }
+  }
 }
 
 bool SegmentWriter::is_due(const Stream& stream, Instant now) {
@@ -226,12 +241,8 @@ void SegmentWriter::try_again(Disk::Lane lane) {
 }
 
 std::optional<std::string> SegmentWriter::trouble() const {
-  for (const auto& [run, stream] : streams_) {
-    for (const OpenSegment& open : stream.open) {
-      if (const Duration waited = world_.now() - open.used_at; !open.writing.empty() && waited > hung_after) {
-        return fmt::format("a write has not finished in {:.0f} s", seconds(waited));
-      }
-    }
+  if (const std::optional<Duration> waited = std::max(lanes_[0].hangs_for, lanes_[1].hangs_for)) {
+    return fmt::format("a write has not finished in {:.0f} s", seconds(*waited));
   }
   const bool recent = failures_ > 0 && world_.now() - last_error_at_ < trouble_memory;
   return recent || lanes_[0].failing || lanes_[1].failing ? std::optional(last_error_) : std::nullopt;

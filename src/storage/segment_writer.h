@@ -38,6 +38,8 @@ class SegmentWriter {
   Instant step();
 
   bool is_failing(Disk::Lane lane) const { return state(lane).failing; }
+  /// Whether an append has been under way for seconds, as of the last step().
+  bool hangs(Disk::Lane lane) const { return state(lane).hangs_for.has_value(); }
   /// Taken, and not yet reported, with the most that each can cost beside its bytes.
   uint64_t unwritten_bytes(Disk::Lane lane) const { return state(lane).unwritten_bytes; }
   uint64_t written_bytes() const { return written_bytes_; }
@@ -71,6 +73,7 @@ class SegmentWriter {
     uint64_t unwritten_bytes = 0;
     bool failing = false;
     Instant next_trial = never;
+    std::optional<Duration> hangs_for;
   };
 
   LaneState& state(Disk::Lane lane) { return lanes_[static_cast<size_t>(lane)]; }
@@ -78,6 +81,7 @@ class SegmentWriter {
 
   /// The open segment that must be finished early to save memory, if any.
   std::optional<SegmentId> find_surplus() const;
+  void look_for_hangs();
   void close_finished(Stream& stream, Disk::Lane lane, std::optional<SegmentId> surplus);
   static bool is_due(const Stream& stream, Instant now);
   void drain(const Holds& holds, Stream& stream, Disk::Lane lane, Instant now);

@@ -8,6 +8,7 @@
 #include "storage/inspector.h"
 #include "storage/intake.h"
 #include "storage/outage_gate.h"
+#include "storage/read_health.h"
 #include "storage/read_queue.h"
 #include "storage/repair.h"
 #include "storage/segment_writer.h"
@@ -45,6 +46,7 @@ class StorageNode final : public Machine {
         reader_(disk, inventory_, locator_),
         reads_(world),
         inspector_(world, disk, inventory_, orders_),
+        read_health_(world, disk, inventory_),
         space_(world, disk, inventory_, writer_, config.storage_quota_bytes) {}
 
   void on_close(Peer peer) override {
@@ -85,7 +87,7 @@ class StorageNode final : public Machine {
     const Instant next_read = reads_.step(unwritten_bytes() > 0);
     locator_.step();
     const Instant next = std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
-                                   bookmark_.step(), next_release_});
+                                   bookmark_.step(), read_health_.step(), next_release_});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -96,13 +98,14 @@ class StorageNode final : public Machine {
       loss_alarm_until_ = world_.now() + loss_memory;
     }
     review_sharing();
-    tell_if_room_shrank();
+    tell_bad_news();
     return repairs() ? std::min(next, repair_->step(load())) : next;
   }
 
  private:
   bool is_ready() const { return orders_.is_identified() && space_.is_known(); }
-  bool repairs() const { return repair_ && orders_.is_confirmed(); }
+  /// Otherwise its partners take it for silent, and its copies for none.
+  bool repairs() const { return repair_ && orders_.is_confirmed() && !read_health_.reads_nothing(); }
   bool is_disk_busy() const { return writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes; }
   uint64_t unwritten_bytes() const {
     return writer_.unwritten_bytes(Disk::Lane::log) + writer_.unwritten_bytes(Disk::Lane::bulk);
@@ -120,7 +123,7 @@ class StorageNode final : public Machine {
   /// that judges whether the node is retired, or its folder another history's.
   bool takes(BlobKind kind, uint64_t size) const {
     const bool takes_packs = !orders_.refusal() && !orders_.current().is_retired(inventory_.self());
-    return is_ready() && !orders_.has_fault() && !sharing_.stands_back &&
+    return is_ready() && !orders_.has_fault() && !sharing_.stands_back && !read_health_.is_unfit() &&
            !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
            (kind != BlobKind::pack || (takes_packs && space_.has_room_for_pack(size)));
   }
@@ -162,14 +165,23 @@ class StorageNode final : public Machine {
   }
 
   StorageState state() const {
-    return {takes(BlobKind::page, 0), takes(BlobKind::pack, 0), space_.room(),
-            orders_.identity(),       orders_.is_confirmed(),   orders_.current().retired};
+    return {takes(BlobKind::page, 0),
+            takes(BlobKind::pack, 0),
+            space_.room(),
+            orders_.identity(),
+            orders_.is_confirmed(),
+            orders_.current().retired,
+            {},
+            mishaps()};
   }
 
+  uint64_t mishaps() const { return inventory_.segments_with_losses() + read_health_.breakdowns(); }
+
   /// The last of a disk can fill between two heartbeats, and the leader must stop accepting triggers in time.
-  void tell_if_room_shrank() {
+  /// Likewise it must stop sharing packs that may be gone.
+  void tell_bad_news() {
     const uint64_t room = space_.room().own;
-    if (room >= told_room_ - told_room_ / 8) {
+    if (std::exchange(told_mishaps_, mishaps()) == mishaps() && room >= told_room_ - told_room_ / 8) {
       told_room_ = std::max(told_room_, room);
       return;
     }
@@ -304,7 +316,9 @@ class StorageNode final : public Machine {
   }
 
   bool compare(Peer peer, const Compare& question) {
-    const bool takes_blobs = takes(BlobKind::page, 0) && takes(BlobKind::pack, 0) && space_.room().own > 0;
+    const bool hangs = writer_.hangs(Disk::Lane::log) || writer_.hangs(Disk::Lane::bulk);
+    const bool takes_blobs =
+        takes(BlobKind::page, 0) && takes(BlobKind::pack, 0) && space_.room().own > 0 && !hangs;
     const std::optional<Compared> compared = repairs() ? repair_->answer(question, takes_blobs) : Compared{};
     if (compared) {
       world_.send(peer, *compared);
@@ -335,6 +349,9 @@ class StorageNode final : public Machine {
     };
     if (const std::optional<uint64_t> single = single_copy_blobs()) {
       add("single_copy_blobs", *single);
+    }
+    if (read_health_.reads_nothing()) {
+      add("disk_out", 1);
     }
     add("covered_partners", repairs() ? repair_->covered_partners() : 0);
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
@@ -398,6 +415,7 @@ class StorageNode final : public Machine {
   CopyReader reader_;
   ReadQueue reads_;
   Inspector inspector_;
+  ReadHealth read_health_;
   SpaceWatch space_;
   SharedDisk sharing_;
   Instant gets_packs_until_{};
@@ -407,6 +425,7 @@ class StorageNode final : public Machine {
   std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
   std::set<Peer> listeners_;
   uint64_t told_room_ = 0;
+  uint64_t told_mishaps_ = 0;
   uint64_t noticed_losses_ = 0;
   Instant loss_alarm_until_{};
   DetectorTime started_at_ = world_.clock();

@@ -1,11 +1,21 @@
 #include "verify/log_audit.h"
 
+#include <fmt/ranges.h>
+
 namespace pluck {
 namespace {
 
 constexpr size_t max_checks = 256;
 /// Records share a pack only for the length of the buffer, in which far fewer than this are written.
 constexpr size_t remembered_packs = 1U << 20;
+
+std::string describe_too_few(std::vector<StorageId> copies) {
+  std::ranges::sort(copies);
+  if (copies.size() > 1) {
+    return fmt::format("good copies on one host only, on storage-{}", fmt::join(copies, " and storage-"));
+  }
+  return copies.empty() ? "no good copy" : fmt::format("only one good copy, on storage-{}", copies[0]);
+}
 
 }  // namespace
 
@@ -124,10 +134,9 @@ void LogAudit::check_copies(const Blob& blob) {
   ++checking_;
   blobs_.find_copies(blob.ref, lifetime_.guard([this, blob](const std::vector<StorageId>& copies) {
     --checking_;
-    if (copies.size() < 2) {
-      report_.faults.add(fmt::format(
-          "{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
-          copies.empty() ? "no good copy" : fmt::format("only one good copy, on storage-{}", copies[0])));
+    if (!blobs_.are_apart(copies)) {
+      report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
+                                     describe_too_few(copies)));
     }
   }));
 }

@@ -19,6 +19,15 @@ class Blob:
     data: bytes
     places: list = field(default_factory=list)  # (file, offset of the data)
 
+    def holders(self):
+        """The names of the nodes that have a copy which is not damaged."""
+        size = len(self.data)
+        return {
+            file.parent.parent.name
+            for file, start in self.places
+            if file.read_bytes()[start : start + size] == self.data
+        }
+
     def destroy(self):
         """Flips one bit in every copy."""
         self._write_middle(self.data[len(self.data) // 2] ^ 4)

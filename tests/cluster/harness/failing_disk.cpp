@@ -49,12 +49,19 @@ int sync_with(const char* name, int fd) {
 }  // namespace
 
 extern "C" ssize_t pwritev(int fd, const iovec* vectors, int count, off_t offset) {
+  size_t size = 0;
+  for (int index = 0; index < count; ++index) {
+    size += vectors[index].iov_len;
+  }
+  if (size > 4096 && is_on("large-writes-fail")) {
+    return fail(EIO);
+  }
   return is_on("read-only") ? fail(EROFS) : real<decltype(pwritev)>("pwritev")(fd, vectors, count, offset);
 }
 
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   hang_on("reads-hang");
-  return real<decltype(pread)>("pread")(fd, bytes, size, offset);
+  return is_on("reads-fail") ? fail(EIO) : real<decltype(pread)>("pread")(fd, bytes, size, offset);
 }
 
 extern "C" int fallocate(int fd, int mode, off_t offset, off_t length) {
