@@ -99,9 +99,13 @@ class Explainer {
     return links;
   }
 
-  const WrongClock* wrong_clock_of(LinkId link) const {
-    const auto found = std::ranges::find_if(
-        trace_.wrong_clocks, [&](const WrongClock& clock) { return clock.links.contains(link); });
+  /// A host that is ahead by less than the buffer only overwrites its samples sooner.
+  const WrongClock* wrong_clock_of(LinkId link, GapReason reason) const {
+    const auto found = std::ranges::find_if(trace_.wrong_clocks, [&](const WrongClock& clock) {
+      const bool only_overwrites =
+          clock.whose == WrongClock::Whose::host && 0ns < clock.offset && clock.offset <= config_.buffer;
+      return clock.links.contains(link) && (!only_overwrites || reason == GapReason::overwritten);
+    });
     return found == trace_.wrong_clocks.end() ? nullptr : &*found;
   }
 
@@ -111,7 +115,7 @@ class Explainer {
         gap.reason != GapReason::not_arrived) {
       return {};
     }
-    const WrongClock* const clock = wrong_clock_of(gap.link);
+    const WrongClock* const clock = wrong_clock_of(gap.link, gap.reason);
     if (clock != nullptr && clock->whose == WrongClock::Whose::link) {
       return fmt::format("The link's clock was {} its host's.", offset_in_words(clock->offset));
     }
@@ -130,7 +134,7 @@ class Explainer {
     }
     if (const RangeSet<LinkId> links = links_missing_for(GapReason::not_arrived); !links.empty()) {
       const LinkId first = links.ranges.front().begin;
-      return {wrong_clock_of(first) != nullptr ? "wrong_clock" : "stalled_link",
+      return {wrong_clock_of(first, GapReason::not_arrived) != nullptr ? "wrong_clock" : "stalled_link",
               fmt::format("it waited in vain for links {}.", list_ranges(links))};
     }
     if (trace_.saved->epoch != trace_.accepted.epoch) {

@@ -9,28 +9,33 @@ namespace {
 constexpr Duration probation = 1s;
 /// How much earlier than all before it a true packet may come.
 constexpr Duration ordinary_jitter = 2ms;
-/// The usual lead falls by one part in this many of the time that passes: twice as fast as NTP slews a clock.
-constexpr int64_t drift_divisor = 1000;
 
 }  // namespace
 
 LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
   const Duration slack = slack_of(packet);
   const Duration silence = packet.at - trusted_at_;
-  const bool is_on_probation = silence < probation + slack;
-  if (leap_.is_certain()) {
-    if (is_on_probation) {
+  const bool has_paused = packet.at - std::exchange(heard_at_, packet.at) > probation + slack;
+  if (leap_.is_certain() && !has_paused) {
+    if (packet.at - *leap_.shown_at < probation + slack) {
       return judge_in_leap(packet);
     }
-    leap_ = leap_before_ = {};
+    forget_leap();
+    usual_lead_.set(steady_lead(packet));
     trust(packet);
     return Verdict::new_time;
   }
-  const bool knows_pace = usual_lead_ && trusted_at_ - watched_since_ >= ordinary_pause;
-  const Duration earliness = knows_pace ? steady_lead(packet) - *usual_lead_ : 0ns;
+  if (has_paused) {
+    forget_leap();  // A silence does not show that a clock has stayed at its new time.
+  }
+  if (leap_.goes_on_behind(packet.range)) {
+    leap_.add(packet.range);
+    return Verdict::misstamped;
+  }
+  const std::optional<Duration> usual = usual_lead_.value();
+  const Duration earliness = usual ? steady_lead(packet) - *usual : 0ns;
   const bool is_early = !packet.in_sequence && earliness > slack;
-  const bool goes_on_ahead = leap_.size > 0ns && leap_.goes_on_with(packet.range);
-  if (is_on_probation && (goes_on_ahead || (is_early && packet.lead > slack))) {
+  if ((leap_.size > 0ns && leap_.goes_on_with(packet.range)) || (is_early && packet.lead > slack)) {
     return doubt(packet, earliness);
   }
   leap_before_ = std::exchange(leap_, {});
@@ -39,7 +44,7 @@ LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
     return Verdict::early;
   }
   const Duration length = length_of(packet);
-  return knows_pace && 2 * length > ordinary_pause && std::chrono::abs(earliness) < length / 2
+  return usual && 2 * length > ordinary_pause && std::chrono::abs(earliness) < length / 2
              ? Verdict::punctual
              : Verdict::plausible;
 }
@@ -47,10 +52,9 @@ LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
 /// For a packet that is ahead, while too few have been to make a leap certain.
 LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
   if (leap_.size <= 0ns || !leap_.goes_on_with(packet.range)) {
-    leap_ = {.size = earliness};
+    leap_ = {.size = earliness, .shown_at = packet.at};
   }
-  leap_.end = packet.range.end;
-  ++leap_.packets;
+  leap_.add(packet.range);
   return leap_.is_certain() || leap_.size > patience_ + slack_of(packet) ? Verdict::misstamped
                                                                          : Verdict::suspect;
 }
@@ -58,6 +62,9 @@ LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
 /// A packet of the wrong clock that was overtaken jumps back as a return would, and one that follows a loss
 /// jumps ahead. But the first stays alone, and the second comes no earlier than its fellows.
 LeapWatch::Verdict LeapWatch::judge_in_leap(const Packet& packet) {
+  if (leap_.return_packets > 0 && packet.range.end == leap_.return_end) {
+    return Verdict::undecided;  // A repeat.
+  }
   const Duration jump = (packet.range.begin - leap_.end) * geometry_.sample_period;
   const bool is_ahead = leap_.size > 0ns;
   const bool goes_on = leap_.return_packets > 0 && packet.range.begin == leap_.return_end;
@@ -68,21 +75,29 @@ LeapWatch::Verdict LeapWatch::judge_in_leap(const Packet& packet) {
   }
   leap_.return_packets = goes_on ? leap_.return_packets + 1 : 1;
   leap_.return_end = packet.range.end;
-  const Duration earliness = usual_lead_ ? steady_lead(packet) - *usual_lead_ : 0ns;
+  const Duration earliness = steady_lead(packet) - usual_lead_.value().value_or(steady_lead(packet));
   const bool is_in_time = earliness <= slack_of(packet) && (is_ahead || earliness > leap_.size / 2);
   if (leap_.return_packets <= ordinary_disorder || !is_in_time) {
     return Verdict::undecided;
   }
-  leap_ = leap_before_ = {};
+  forget_leap();
   trust(packet);
   return Verdict::returned;
 }
 
-void LeapWatch::contradicted(SampleRange range, SampleIndex front) {
-  const bool goes_on = leap_before_.size < 0ns && leap_before_.goes_on_with(range);
-  leap_ = goes_on ? leap_before_ : Leap{.size = (range.begin - front) * geometry_.sample_period};
-  leap_.end = range.end;
-  ++leap_.packets;
+void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contradicts) {
+  if (leap_before_.size < 0ns && leap_before_.goes_on_with(range)) {
+    leap_ = leap_before_;
+  } else if (contradicts || !leap_before_.shown_at) {
+    leap_ = {.size = (range.begin - front) * geometry_.sample_period, .front = front};
+  } else {
+    note_repeat();  // A straggler tells nothing either.
+    return;
+  }
+  leap_.add(range);
+  if (contradicts && !leap_.shown_at) {
+    leap_.shown_at = heard_at_;
+  }
 }
 
 Duration LeapWatch::slack_of(const Packet& packet) const {
@@ -95,13 +110,8 @@ Duration LeapWatch::steady_lead(const Packet& packet) const {
 }
 
 void LeapWatch::trust(const Packet& packet) {
-  if (usual_lead_) {
-    *usual_lead_ -= (packet.at - trusted_at_) / drift_divisor;
-  } else {
-    watched_since_ = packet.at;
-  }
   if (packet.in_sequence) {
-    usual_lead_ = std::max(usual_lead_.value_or(Duration::min()), steady_lead(packet));
+    usual_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
   }
   trusted_at_ = packet.at;
 }

@@ -14,8 +14,10 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "core/geometry.h"
+#include "link/usual_lead.h"
 
 namespace pluck {
 
@@ -50,28 +52,43 @@ class LeapWatch {
     new_time
   };
 
-  /// `patience` is how far a packet may overtake others.
-  LeapWatch(const Geometry& geometry, Duration patience) : geometry_(geometry), patience_(patience) {}
+  /// `patience` is how far a packet may overtake others. `kept` is as in UsualLead.
+  LeapWatch(const Geometry& geometry, Duration patience, SharedWord* kept)
+      : geometry_(geometry), patience_(patience), usual_lead_(kept) {}
 
   Verdict judge(const Packet& packet);
-  /// Notes that the latest packet has other values than the ring for the same samples. The link had got to
-  /// `front`.
-  void contradicted(SampleRange range, SampleIndex front);
+  /// The latest packet is for samples that the link had passed, having got to `front`. Either it contradicts
+  /// what came for them then, or nothing did.
+  void note_going_back(SampleRange range, SampleIndex front, bool contradicts);
+  /// The latest packet only repeats another, and so tells nothing.
+  void note_repeat() { leap_ = leap_before_; }
+  /// The next packets are of another sender, whose clock should be like the last one's.
+  void forget_leap() { leap_ = leap_before_ = {}; }
+  void forget_pace() { usual_lead_.set(std::nullopt); }
 
  private:
   /// Packets in a row that share a wrong clock.
   struct Leap {
-    Duration size{};  ///< Positive for one ahead.
+    Duration size{};    ///< Positive for one ahead.
+    SampleIndex front;  ///< Where the link was, for one back.
     SampleIndex end;
     int64_t packets = 0;
+    /// When the first packet came that was surely wrong. Until then they may all just be late.
+    std::optional<Instant> shown_at;
     SampleIndex return_end;  ///< Of the packets in sequence that may be the return.
     int64_t return_packets = 0;
 
-    bool is_certain() const { return packets > ordinary_disorder; }
+    bool is_certain() const { return shown_at && packets > ordinary_disorder; }
     /// It allows for a packet or two that are lost or swapped.
     bool goes_on_with(SampleRange range) const {
       return packets > 0 && std::abs(range.begin - end) < ordinary_disorder * range.size();
     }
+    /// Whether it is the latest packet of a leap back, or the next one. That may fit a hole.
+    bool goes_on_behind(SampleRange range) const {
+      return shown_at && size < 0ns && range.end <= front && (range.begin == end || range.end == end);
+    }
+    /// A repeat does not count.
+    void add(SampleRange range) { packets += std::exchange(end, range.end) == range.end ? 0 : 1; }
   };
 
   Duration length_of(const Packet& packet) const { return packet.range.size() * geometry_.sample_period; }
@@ -83,13 +100,12 @@ class LeapWatch {
 
   Geometry geometry_;
   Duration patience_;
-  /// The greatest steady_lead() of late, which is that of a packet that nothing has held up.
-  std::optional<Duration> usual_lead_;
-  Instant watched_since_;
+  UsualLead usual_lead_;
   Instant trusted_at_;
+  Instant heard_at_;
 
   Leap leap_;
-  Leap leap_before_;  ///< What the latest packet goes on with, if it turns out to be contradicted.
+  Leap leap_before_;  ///< What the latest packet goes on with, if it turns out to go back.
 };
 
 }  // namespace pluck

@@ -33,23 +33,27 @@ PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index
       clock_offset_(layout.clock_offset),
       patience_(patience),
       max_held_bytes_(bytes_in(geometry_, 3 * patience) + spare_bytes),
-      leaps_(geometry_, patience),
+      next_(ring_.written()),
+      leaps_(geometry_, patience,
+             layout.usual_leads.count > 0 ? &layout.usual_leads.in(memory)[index] : nullptr),
       scratch_(geometry_.frame_bytes()) {}
 
 void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
-  added_at_ = {moment.clock, moment.now};
-  const SampleIndex limit = writer_.limit(range, added_at_);
+  // A packet that came too early is no better for having waited. None came before the one ahead of it.
+  const Duration queued = std::min(moment.queued, std::max(moment.now - arrived_at_.steady, 0ns));
+  arrived_at_ = {moment.clock - queued, moment.now - queued};
+  added_at_ = moment.now;
+  const SampleIndex limit = writer_.limit(range, arrived_at_);
   if (range.end > limit) {
-    writer_.count_dropped(LinkCount::samples_early, range, moment.clock);
+    writer_.count_dropped(LinkCount::samples_early, range, arrived_at_.clock);
     return;
   }
   if (next_ > limit) {
     start_afresh();
   }
   using enum LeapWatch::Verdict;
-  const Duration lead = geometry_.time_of(range.end) - (moment.clock + clock_offset_) + moment.queued;
-  const LeapWatch::Verdict verdict =
-      leaps_.judge({range, lead, moment.now - moment.queued, is_in_sequence(range)});
+  const Duration lead = geometry_.time_of(range.end) - (arrived_at_.clock + clock_offset_);
+  const LeapWatch::Verdict verdict = leaps_.judge({range, lead, arrived_at_.steady, is_in_sequence(range)});
   if (verdict == undecided) {
     set_aside(range, samples);
     return;
@@ -78,7 +82,8 @@ void PacketSorter::start_afresh() {
   next_ = {};
   holes_ = {};
   latest_ = {};
-  leaps_ = {geometry_, patience_};
+  leaps_.forget_leap();
+  leaps_.forget_pace();
 }
 
 bool PacketSorter::is_in_sequence(SampleRange range) const {
@@ -86,6 +91,10 @@ bool PacketSorter::is_in_sequence(SampleRange range) const {
 }
 
 void PacketSorter::set_aside(SampleRange range, ByteView samples) {
+  if (!on_trial_.empty() && on_trial_.back().first == range) {
+    health()[LinkCount::samples_repeated].add(range.size());
+    return;
+  }
   if (!on_trial_.empty() && (on_trial_.back().first.end != range.begin || trial_bytes_ > max_held_bytes_)) {
     end_trial(false);
   }
@@ -119,22 +128,26 @@ void PacketSorter::drop_suspects() {
 void PacketSorter::sort(Arrival arrival, ByteView samples) {
   SampleRange& range = arrival.range;
   if (const SampleRange passed{range.begin, std::min(range.end, next_)}; !passed.empty()) {
-    if (!drop_passed(passed, part_of(samples, range, passed))) {
-      leaps_.contradicted(range, next_);
-    }
+    drop_passed(range, passed, part_of(samples, range, passed));
     samples = samples.subspan(passed.size() * geometry_.sample_bytes());
     range.begin = passed.end;
     if (range.empty()) {
       return;
     }
   }
-  arrival.at = added_at_.steady;
+  arrival.at = added_at_;
   arrival.samples_before = samples_brought_;
   arrival.in_sequence = is_in_sequence(range);
   arrival.distance = std::abs(range.begin - front());
-  const bool is_wanted = settle_conflicts(arrival, samples);
+  const Conflict conflict = settle_conflicts(arrival, samples);
+  const bool is_wanted = conflict == Conflict::wanted;
+  if (conflict == Conflict::repeated && !arrival.is_suspect) {
+    leaps_.note_repeat();
+  } else if (conflict == Conflict::contradicted && range.end <= furthest()) {
+    leaps_.note_going_back(range, furthest(), true);
+  }
   if (arrival.is_suspect) {
-    arrival.came_instead_of = std::ranges::max(latest_, {}, &SampleRange::end).end;
+    arrival.came_instead_of = furthest();
     has_suspects_ = true;
   } else if (std::ranges::count(latest_, range) == 0) {
     // A repeat must not give one timestamp a second vote on where the link is.
@@ -177,7 +190,7 @@ void PacketSorter::break_stream(Moment moment) {
   writer_.break_stream();
   next_ = std::max(next_, ring_.written());
   latest_ = {};
-  leaps_ = {geometry_, patience_};
+  leaps_.forget_leap();
 }
 
 ByteView PacketSorter::part_of(ByteView samples, SampleRange range, SampleRange part) const {
@@ -196,6 +209,10 @@ SampleIndex PacketSorter::front() const {
   return std::clamp(latest_[2].begin, lower, higher);
 }
 
+SampleIndex PacketSorter::furthest() const {
+  return std::max(next_, std::ranges::max(latest_, {}, &SampleRange::end).end);
+}
+
 /// Whether the link went on in sequence below it for longer than packets are ever reordered. That shows a
 /// wrong timestamp even if the true packet for its place is lost.
 bool PacketSorter::was_overtaken(const Arrival& arrival) const {
@@ -208,15 +225,18 @@ Duration PacketSorter::lone_wait(const Arrival& arrival) const {
   return std::max(patience_, ordinary_pause) + 2 * arrival.range.size() * geometry_.sample_period;
 }
 
-/// Returns whether the ring agrees with them. A repeat with other values shows a wrong timestamp, or two
-/// boards behind one address.
-bool PacketSorter::drop_passed(SampleRange range, ByteView samples) {
-  const SampleRange part = first_frame_part(range);
+/// A repeat with other values shows a wrong timestamp, or two boards behind one address.
+void PacketSorter::drop_passed(SampleRange whole, SampleRange passed, ByteView samples) {
+  const SampleRange part = first_frame_part(passed);
   const ByteView known{scratch_.data(), ring_.copy(part, scratch_.data()) * geometry_.sample_bytes()};
-  writer_.count_passed(range, added_at_.clock);
-  const bool agrees = std::ranges::equal(known, samples.first(known.size()));
-  health()[LinkCount::samples_misstamped].add(agrees ? 0 : range.size());
-  return agrees;
+  writer_.count_passed(passed, arrived_at_.clock);
+  const bool contradicts = !std::ranges::equal(known, samples.first(known.size()));
+  health()[LinkCount::samples_misstamped].add(contradicts ? passed.size() : 0);
+  if (contradicts || known.empty()) {
+    leaps_.note_going_back(whole, furthest(), contradicts);
+  } else if (passed == whole) {
+    leaps_.note_repeat();
+  }
 }
 
 /// Marks the latest packet if it lies far ahead, and came just where the one before `next` is missing.
@@ -230,9 +250,9 @@ void PacketSorter::note_stand_in(SampleRange next) {
   }
 }
 
-/// Returns whether a new packet is wanted. Of two with other values for the same samples, the more credible
+/// Of two with other values for the same samples, the more credible
 /// one is kept, or else neither.
-bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
+PacketSorter::Conflict PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
   const SampleRange range = arrival.range;
   bool is_wanted = true;
   for (auto held = first_ending_after(range.begin);
@@ -245,13 +265,13 @@ bool PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
       held = rival.beats(arrival) ? std::next(held) : discard(held);
     } else if (both == range) {
       health()[LinkCount::samples_repeated].add(range.size());
-      return false;
+      return Conflict::repeated;
     } else {
       ++held;
     }
   }
   health()[LinkCount::samples_misstamped].add(is_wanted ? 0 : range.size());
-  return is_wanted;
+  return is_wanted ? Conflict::wanted : Conflict::contradicted;
 }
 
 /// Holds the parts that no other packet has brought.
@@ -335,7 +355,7 @@ void PacketSorter::write(const Arrival& arrival, ByteView samples) {
       holes_.add({holes_.ranges[0].begin, holes_.ranges[most_holes / 2].end});
     }
   }
-  writer_.write(arrival.range.begin, samples, added_at_);
+  writer_.write(arrival.range.begin, samples, arrived_at_);
   next_ = arrival.range.end;
   last_written_ = arrival;
 }

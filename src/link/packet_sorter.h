@@ -65,11 +65,14 @@ class PacketSorter {
 
     ByteView samples() const { return std::as_bytes(std::span(bytes)); }
   };
+  /// What a new packet is, beside those that are held.
+  enum class Conflict : uint8_t { wanted, repeated, contradicted };
   using HeldPackets = std::pmr::map<SampleIndex, Held>;  ///< By their end. They do not overlap.
 
   ByteView part_of(ByteView samples, SampleRange range, SampleRange part) const;
   HeldPackets::iterator first_ending_after(SampleIndex sample);
   SampleIndex front() const;
+  SampleIndex furthest() const;
   bool was_overtaken(const Arrival& arrival) const;
   Duration lone_wait(const Arrival& arrival) const;
 
@@ -80,9 +83,9 @@ class PacketSorter {
   void sort(Arrival arrival, ByteView samples);
   void drop_suspects();
   bool has_come(SampleIndex sample) const;
-  bool drop_passed(SampleRange range, ByteView samples);
+  void drop_passed(SampleRange whole, SampleRange passed, ByteView samples);
   void note_stand_in(SampleRange next);
-  bool settle_conflicts(const Arrival& arrival, ByteView samples);
+  Conflict settle_conflicts(const Arrival& arrival, ByteView samples);
   void hold(const Arrival& arrival, ByteView samples);
   void release_ready();
   void release_first();
@@ -109,8 +112,9 @@ class PacketSorter {
   bool has_suspects_ = false;            ///< Whether some may be held.
   std::array<SampleRange, 3> latest_{};  ///< The last packets to come, the newest first.
   Instant latest_at_;
-  HostTime added_at_;  ///< Of the last packet, whatever became of it. All that is held was in time by then.
-  SampleSet holes_;    ///< What had not come when it was given up. Older ones are merged.
+  Instant added_at_;     ///< Of the last packet, whatever became of it.
+  HostTime arrived_at_;  ///< When that reached the host. All that is held was in time by then.
+  SampleSet holes_;      ///< What had not come when it was given up. Older ones are merged.
   /// Packets in sequence that the LeapWatch has not yet decided on.
   std::vector<std::pair<SampleRange, std::vector<std::byte>>> on_trial_;
   uint64_t trial_bytes_ = 0;

@@ -49,9 +49,14 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(port, 1);
   carver.carve(stamps, slots * links.size());
   carver.carve(samples, slots * links.size() * frame_bytes);
+  const bool is_udp = config.links.source == LinkSettings::Source::udp;
+  carver.carve(usual_leads, is_udp ? links.size() : 0);
   size = carver.size();
   identity = identity_of(geometry, links, slots, config.simulation.seed, config.simulation.tracks_hz,
                          config.links.are_simulated(), clock_offset);
+  if (is_udp) {
+    identity = identity_of(identity, usual_leads.count);
+  }
   if (config.simulation.waveform) {
     identity = identity_of(identity, config.simulation.waveform->checksum);
   }

@@ -69,6 +69,7 @@ struct RingLayout {
   Region<PortHealth> port;          ///< One.
   Region<SharedWord> stamps;        ///< By slot, then link.
   Region<std::byte> samples;        ///< By slot, then link.
+  Region<SharedWord> usual_leads;   ///< By link, for UDP only. See UsualLead.
 
   uint64_t size = 0;
   Checksum identity{};  ///< Covers all that the layout and the samples depend on.

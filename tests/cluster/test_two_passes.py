@@ -12,6 +12,7 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import window
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now, sleep_until
 from test_link_faults import FRAME, UDP
 from test_wrong_clocks import start_on_one_clock
@@ -104,6 +105,20 @@ def test_a_trigger_after_a_long_step_back_shares_no_samples_from_before_it(stepp
     step_back(7)
     second = save(cluster, "second", begin, begin + 20 * MS, send=begin + 7 * SECOND + 50 * MS)
     assert values_in(second) == {2}
+
+
+@open_bug(32, "two complete records of one window differ after a step back")
+def test_two_complete_records_of_one_window_are_the_same(stepping):
+    cluster, step_back = stepping(ONE_LINK)
+    time.sleep(6)
+    begin = now()
+    first = save(cluster, "first", begin, begin + 10 * MS)
+    sleep_until(begin + 2 * SECOND)
+    step_back(7)
+    second = save(cluster, "second", begin, begin + 10 * MS, send=begin + 7 * SECOND + 50 * MS)
+    assert first["complete"]
+    with known_bug():
+        assert not second["complete"] or values_in(second) == values_in(first)
 
 
 def test_a_change_of_board_leaves_a_gap_also_in_a_long_frame(running, cleanup):

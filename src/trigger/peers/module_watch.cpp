@@ -113,9 +113,7 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
     if (readout.answers > 0 && (readout.lead < -longest_lag_ || readout.lead > config_.buffer)) {
       part->clock_wrong_since = part->clock_wrong_since.value_or(now);
       note(Outage::Cause::wrong_clock, *part->clock_wrong_since);
-      for (const LinkRange links : part->links.ranges) {
-        note_wrong_clock({links, WrongClock::Whose::host, readout.lead});
-      }
+      note_wrong_host(*part);
       continue;
     }
     part->clock_wrong_since.reset();
@@ -132,6 +130,16 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
                           link.offset});
       }
     }
+    // A smaller lead comes out of the buffer, once it is more than the ring's margin.
+    if (readout.answers > 0 && readout.lead > config_.ring_length() - config_.buffer) {
+      note_wrong_host(*part);
+    }
+  }
+}
+
+void ModuleWatch::note_wrong_host(const Part& part) {
+  for (const LinkRange links : part.links.ranges) {
+    note_wrong_clock({links, WrongClock::Whose::host, readouts_[part.readout].lead});
   }
 }
 

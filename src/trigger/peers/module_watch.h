@@ -91,7 +91,7 @@ class ModuleWatch {
   /// Those that were learnt of since the last call. Excluded links do not count.
   std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
   bool is_reachable(ModuleId id) const;
-  /// The links that lose samples to a wrong clock, ascending.
+  /// The links that lose samples to a wrong clock, or have a shorter buffer for it, by module.
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }
 
  private:
@@ -117,6 +117,7 @@ class ModuleWatch {
                      const RangeSet<LinkId>& excluded);
   void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
   Instant counted_from(const Part& part) const;
+  void note_wrong_host(const Part& part);
   void note_wrong_clock(WrongClock wrong);
 
   const Config& config_;

@@ -225,11 +225,12 @@ TEST(Misstamping, ALaggingLinksLastPacketIsNotBelievedIfItLeaps) {
 }
 
 /// A link with true values and a packet each millisecond, whose packets arrive as a test says.
-struct PacedLinkTest : testing::Test {
+struct PacedLink {
   static Config detector() {
     Config config = small_detector();
     config.detector.sample_period = Duration{1ms} / frame_samples;
     config.buffer = 4s;
+    config.links.source = LinkSettings::Source::udp;
     return config;
   }
   SampleRange packets(Range<int64_t> numbers) const {
@@ -255,6 +256,7 @@ struct PacedLinkTest : testing::Test {
   PacketSorter sorter{rings.layout, rings.memory, 0, 20ms};
   Instant now;
 };
+struct PacedLinkTest : testing::Test, PacedLink {};
 
 TEST_F(PacedLinkTest, ALeadingLinkLosesNoMoreThanTheNetworkDoes) {
   send({0, 400}, 60ms);
@@ -332,6 +334,71 @@ TEST_F(PacedLinkTest, APacketThatSeemsToOvertakeDoesNotStandInForALostOne) {
   send({401, 410}, 10ms);
   send({411, 500}, 10ms);
   EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({401, 410}), packets({411, 500})}}));
+}
+
+TEST_F(PacedLinkTest, APacketThatCameTooEarlyIsDroppedHoweverLongItWasQueued) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 2400}, 500);
+  send({2400, 2800}, 0ms, 1s, 500);
+  EXPECT_EQ(frames_written(), 400);
+}
+
+TEST_F(PacedLinkTest, ASilenceServesNoProbation) {
+  send({0, 400}, 0ms);
+  send_stamped({1500, 1900}, 80);
+  send({1900, 2000}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({1900, 2000})}}));
+}
+
+TEST_F(PacedLinkTest, ANewProcessKnowsTheLinksPace) {
+  send({0, 400}, 0ms);
+  std::destroy_at(&sorter);
+  std::construct_at(&sorter, rings.layout, rings.memory, 0, 20ms);
+  send_stamped({500, 900}, 80);
+  send({900, 1000}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({900, 1000})}}));
+}
+
+TEST_F(PacedLinkTest, ANewSendersBriefLeapIsNotBelieved) {
+  send({0, 400}, 0ms);
+  sorter.break_stream({now});
+  send_stamped({700, 900}, 80);
+  send({900, 1000}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({900, 1000})}}));
+}
+
+TEST_F(PacedLinkTest, ALeapThatWasBelievedEarnsTheNextOneNoTrust) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 1900}, 60);
+  send({1900, 3200}, 0ms);
+  send_stamped({3200, 3600}, 60);
+  send({3600, 3700}, 0ms);
+  EXPECT_EQ(rings.readable(0, packets({3000, 4000})),
+            (SampleSet{{packets({3000, 3200}), packets({3600, 3700})}}));
+}
+
+TEST_F(PacedLinkTest, AStepBackIsSeenThoughAllPacketsComeTwice) {
+  for (int64_t packet = 0; packet < 900; ++packet) {
+    for (int copy = 0; copy < 2; ++copy) {
+      send_stamped({packet, packet + 1}, 400 <= packet && packet < 800 ? -7 : 0);
+    }
+  }
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({800, 900})}}));
+}
+
+/// Only a step back that begins just at the lost packet's place gives what a delay of that packet would.
+TEST(Misstamping, AStepBackIsSeenWhereverAPacketWasLostBeforeIt) {
+  for (const int64_t step : {5, 7, 30}) {
+    for (int64_t lost = 401 - step; lost < 400; ++lost) {
+      PacedLink link;
+      link.send({0, lost}, 0ms);
+      link.send({lost + 1, 400}, 0ms);
+      link.send_stamped({400, 800}, -step);
+      link.send({800, 900}, 0ms);
+      EXPECT_FALSE(link.readable().overlaps(link.packets({400, 800}))) << step << " after " << lost;
+      EXPECT_TRUE(link.readable().contains(link.packets({800, 801}).begin)) << step << " after " << lost;
+    }
+  }
 }
 
 TEST_F(PacedLinkTest, TheTimeInTheKernelsQueueHidesNoLeap) {

@@ -1,0 +1,55 @@
+// The greatest lead over the steady clock that a link's packets have had of late. That is the lead of a
+// packet that nothing has held up.
+//
+// "Of late" is the last one or two seconds in which the link sent anything. So a clock that was once ahead
+// earns no lasting trust, and a silence forgets nothing.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "core/units.h"
+#include "ring/link_health.h"
+
+namespace pluck {
+
+class UsualLead {
+ public:
+  /// `kept` takes it to the next process, unless it is null. It is 0 while nothing is known.
+  explicit UsualLead(SharedWord* kept) : kept_(kept) {
+    if (const Duration word{kept == nullptr ? 0 : kept->load()}; word != 0ns) {
+      before_ = std::clamp(word, 0ns, end_of_time.time_since_epoch());
+    }
+  }
+
+  /// Nothing, until the link has been watched for long enough that a delay would have ended.
+  std::optional<Duration> value() const { return before_ ? std::max(before_, latest_) : std::nullopt; }
+
+  void note(Duration lead, Instant at, Duration first_watch) {
+    if (!latest_) {
+      since_ = at;
+    }
+    latest_ = std::max(latest_.value_or(lead), lead);
+    if (at - since_ >= (before_ ? spell : first_watch)) {
+      set(latest_);
+    }
+  }
+  /// Forgets all else.
+  void set(std::optional<Duration> lead) {
+    before_ = lead;
+    latest_.reset();
+    if (kept_ != nullptr) {
+      kept_->store(lead.value_or(0ns).count(), std::memory_order_relaxed);
+    }
+  }
+
+ private:
+  static constexpr Duration spell = 1s;
+
+  SharedWord* kept_;
+  std::optional<Duration> before_;  ///< The greatest in the spell before this one.
+  std::optional<Duration> latest_;
+  Instant since_;
+};
+
+}  // namespace pluck
