@@ -5,6 +5,20 @@
 #include "format/page.h"
 
 namespace pluck {
+namespace {
+
+/// What a folder of version 1 without pages is known by: the writer and the run of its first pack.
+LogPosition position_of_packs(const Inventory& inventory) {
+  const std::optional<BlobId> pack = inventory.first_blob();
+  const SegmentName name =
+      pack ? inventory.segments().at(inventory.segment_of(*pack).value()).name : SegmentName{};
+  if (!name.run || name.run_id != RunId{}) {
+    return {};
+  }
+  return {.era = EraId{pack->writer}, .place = {.page = PageNumber{name.run->value}}};
+}
+
+}  // namespace
 
 void OrdersKeeper::hear(const StorageOrders& orders) {
   if (!is_identified() || fault_ || orders.lineage.eras.empty()) {
@@ -86,7 +100,7 @@ void OrdersKeeper::identify_by_contents(Inventory& inventory, CopyReader& reader
   // Packs of version 1 are deleted by their run's number alone, so they must be shown to be this cluster's.
   if (std::ranges::any_of(segments,
                           [](const Segment& each) { return each.name.run && each.name.run_id == RunId{}; })) {
-    reached_ = LogPosition{};
+    reached_ = position_of_packs(inventory);
   }
   stage_ = Stage::identified;
 }

@@ -8,7 +8,6 @@ from checker.records import check_record
 from harness.client import decision
 from harness.exports import comparable, exported, manifest
 from harness.folders import contents, put_in_place
-from harness.known_bugs import known_bug, open_bug
 from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSION_2, answers, install
 from harness.waiting import eventually
 
@@ -127,10 +126,7 @@ def test_after_the_upgrade_its_own_old_folder_is_taken_back_and_a_foreign_one_is
     assert cluster.verifies(2)
 
 
-@pytest.mark.parametrize(
-    "whose",
-    [pytest.param("own", marks=open_bug(21, "the upgrade refuses a folder without pages")), "foreign"],
-)
+@pytest.mark.parametrize("whose", ["own", "foreign"])
 def test_a_folder_with_packs_and_no_page_is_adopted_if_the_log_names_their_builder(upgraded, whose):
     cluster = upgraded
     if whose == "foreign":
@@ -146,6 +142,5 @@ def test_a_folder_with_packs_and_no_page_is_adopted_if_the_log_names_their_build
         return [alarm for alarm in cluster.alarms_of("storage-2") if "is refused" in alarm]
 
     eventually(lambda: refusals() or list(folder.glob("stamp-*")), "a leader's verdict")
-    with known_bug():
-        assert bool(refusals()) == (contents(folder) == before) == (whose == "foreign")
+    assert bool(refusals()) == (contents(folder) == before) == (whose == "foreign")
     assert_has_earlier_records(cluster)

@@ -28,6 +28,11 @@ bool supports(const PageSurvey& survey, const Lineage& lineage) {
          !went_on_without(survey, lineage);
 }
 
+/// Whether it stands for a folder of version 1 that has packs and no page.
+bool names_a_pack(const LogPosition& position) {
+  return position.place.epoch == Epoch{};
+}
+
 bool can_be_proposed(const PageSurvey& survey) {
   return !survey.folder.fault && !survey.lineage.eras.empty();
 }
@@ -156,17 +161,24 @@ Adoption::Adoption(BlobStore& blobs, const Census& census, const std::optional<P
   head_holder_ = fmt::format("storage-{}", head->ref.first_copy);
   prove(*head);
   RangeSet<PageNumber> wanted;
+  RangeSet<TriggerId> records;
   for (const LogPosition& newest : unproven_ | std::views::values) {
     const PageNumber page = newest.place.page;
-    wanted.add({page - std::min(page.value, most_uncommitted_pages), page + 1});
+    if (names_a_pack(newest)) {
+      const RunNumber run{static_cast<uint32_t>(page.value)};
+      records.add({trigger_id(run, 0), trigger_id(run + 1, 0)});
+    } else {
+      wanted.add({page - std::min(page.value, most_uncommitted_pages), page + 1});
+    }
   }
   for (const LogPosition& stamp : old_stamps_) {
     // A folder without a stamp names the page before its era's first.
     wanted.add({stamp.place.page, stamp.place.page + 2});
   }
-  if (!wanted.empty()) {
-    scan_ = std::make_unique<LogScan>(
-        blobs, head->ref, [wanted](const PageContents& each) { return wanted.overlaps(each.pages); });
+  if (!wanted.empty() || !records.empty()) {
+    scan_ = std::make_unique<LogScan>(blobs, head->ref, [wanted, records](const PageContents& each) {
+      return wanted.overlaps(each.pages) || !(records & each.saved).empty();
+    });
   }
 }
 
@@ -186,6 +198,7 @@ void Adoption::sort_out_old_stamps(const Census& census) {
 void Adoption::prove(const Page& page) {
   prove_old_stamps(page.header);
   prove_version_1(page);
+  prove_packs(page);
 }
 
 void Adoption::prove_old_stamps(const PageHeader& page) {
@@ -214,6 +227,23 @@ void Adoption::prove_version_1(const Page& page) {
   });
 }
 
+/// So does each builder's process, for its packs.
+void Adoption::prove_packs(const Page& page) {
+  if (std::ranges::none_of(unproven_ | std::views::values, names_a_pack)) {
+    return;
+  }
+  const std::vector<PackRef> packs = page.body().value_or(PageBody{}).packs;
+  std::erase_if(unproven_, [&](const auto& folder) {
+    const LogPosition& position = folder.second;
+    const auto is_its = [&](const PackRef& pack) { return EraId{pack.blob.id.writer} == position.era; };
+    if (!names_a_pack(position) || std::ranges::none_of(packs, is_its)) {
+      return false;
+    }
+    lineage_.adopted.push_back(position);
+    return true;
+  });
+}
+
 std::optional<Result<Lineage>> Adoption::poll() {
   const auto has_questions = [this] { return scan_ && (!unproven_.empty() || !old_stamps_.empty()); };
   for (std::optional<Page> page; has_questions() && (page = scan_->next());) {
@@ -222,7 +252,8 @@ std::optional<Result<Lineage>> Adoption::poll() {
   if (has_questions() && !scan_->finished()) {
     return std::nullopt;
   }
-  if (unproven_.empty()) {
+  // One folder without pages counts as an empty disk, and its node refuses it.
+  if (unproven_.empty() || (scan_ && unproven_.size() == 1 && names_a_pack(unproven_.begin()->second))) {
     return lineage_;
   }
   return failure(

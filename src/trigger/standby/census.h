@@ -32,9 +32,9 @@ Census take_census(const std::map<StorageId, std::optional<PageSurvey>>& surveys
                    const std::set<StorageId>& gone);
 
 /// Finds the lineage that a new etcd cluster continues. Folders of version 1 have no identity, and are
-/// adopted only if the newest page of each was written by a leader of the head's own chain. A stamp
-/// that is older than the listed eras is looked up in the log too. If it is not there, its node refuses the
-/// folder.
+/// adopted only if the newest page of each was written by a leader of the head's own chain. One without pages
+/// must have a pack of a builder that the log names. A stamp that is older than the listed eras is looked up
+/// in the log too. If it is not there, its node refuses the folder.
 class Adoption {
  public:
   /// `head` is the newest page on the folders that are not strangers.
@@ -48,6 +48,7 @@ class Adoption {
   void prove(const Page& page);
   void prove_old_stamps(const PageHeader& page);
   void prove_version_1(const Page& page);
+  void prove_packs(const Page& page);
 
   Lineage lineage_;
   std::map<StorageId, LogPosition> unproven_;
