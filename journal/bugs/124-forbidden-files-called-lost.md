@@ -1,6 +1,6 @@
 # Intact files that the service may not read were called lost, and then deleted
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -9,8 +9,11 @@ no storage node had a copy, and `release --accept-losses` deleted the intact fil
 
 **Cause.** Any read that failed for more than 20 s was taken for damage.
 
-**Fix.** Not finished: a folder notes which files it may not read, and the node has yet to go by that.
+**Fix.** A folder notes which files it may not read. While one of its segments is among them, a node never says that it lacks a
+blob, and goes on storing. So `export` fails without naming a loss, and `release`, which must compare those samples, refuses.
+Waiting in the read, as for a shortage of descriptors, would have taken the node out.
 
 **Test.** The last test of `tests/cluster/test_roots_files.py`.
 
-**Cost.** None.
+**Cost.** Reasoned: while any node has such a file, a real loss elsewhere is not confirmed either, and its readers fail instead of
+giving the rest.

@@ -21,6 +21,7 @@ class DiskWatch final : public Disk {
     disk_.append(file, offset, std::move(parts), lane, std::move(done));
   }
   void sync(const std::string& file, Done done) override { disk_.sync(file, std::move(done)); }
+  bool is_forbidden(const std::string& file) const override { return disk_.is_forbidden(file); }
   void remove(const std::string& file, Done done) override { disk_.remove(file, std::move(done)); }
   void list(std::function<void(Result<std::vector<File>>)> done) override { disk_.list(std::move(done)); }
   void keep(uint64_t bytes) override { disk_.keep(bytes); }

@@ -45,7 +45,12 @@ bool Inspector::may_miss_pages() const {
 bool Inspector::may_regain_copies() {
   const size_t unreadable =
       std::ranges::count_if(inventory_.segments(), [](const auto& entry) { return entry.second.unreadable; });
-  if (unreadable > std::exchange(unreadable_segments_, unreadable)) {
+  const auto is_forbidden = [this](const auto& entry) {
+    return entry.second.unreadable && disk_.is_forbidden(entry.second.file);
+  };
+  // However long a file is forbidden, that is no evidence of damage.
+  if (unreadable > std::exchange(unreadable_segments_, unreadable) ||
+      (unreadable > 0 && std::ranges::any_of(inventory_.segments(), is_forbidden))) {
     regain_until_ = world_.now() + longest_passing_trouble;
   }
   return (unreadable > 0 && world_.now() < regain_until_) || is_regaining();

@@ -7,7 +7,6 @@ import time
 import pytest
 
 from harness.client import decision
-from harness.known_bugs import known_bug, open_bug
 from harness.users import NOBODY, run_as_nobody
 from harness.waiting import PATIENCE_S, eventually
 from test_identity import SMALL
@@ -72,7 +71,6 @@ def test_a_copy_in_force_that_cannot_be_read_is_not_taken_for_none(cluster):
     cluster.up()
 
 
-@open_bug(124, "files that a node may not read are called lost")
 def test_files_that_a_node_may_not_read_are_not_lost(cluster):
     cluster.down()
     give(0, packs(cluster))
@@ -89,6 +87,5 @@ def test_files_that_a_node_may_not_read_are_not_lost(cluster):
     give(NOBODY, packs(cluster))
     errors = reader.communicate(timeout=PATIENCE_S)[1].decode()
     assert "Permission denied" in " ".join(status["alarms"])
-    with known_bug():
-        assert "lost" not in errors and "data_lost" not in status["alarm_kinds"]
+    assert "lost" not in errors and "data_lost" not in status["alarm_kinds"]
     eventually(lambda: cluster.verifies(1), "the files to be read again")
