@@ -2,10 +2,13 @@
 
 import time
 
+import pytest
+
 from checker.detector import MS, SECOND, Detector
 from harness.blobs import packs
-from harness.client import decision
-from harness.waiting import now, sleep_until
+from harness.client import decision, window
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import eventually, now, sleep_until
 from test_counting_copies import save
 
 LONG_BUFFER = Detector(buffer_s=20)
@@ -14,6 +17,14 @@ LONG_BUFFER = Detector(buffer_s=20)
 def lose(cluster, *names, pids=None):
     cluster.fail("kill", *names, pids=pids)
     cluster.wipe(*names)
+
+
+def assert_two_copies(cluster, *keys):
+    """Repair waits 30 s for a silent node, so these are the copies that the trigger was saved on."""
+    for key in keys:
+        (explained,) = cluster.objects("explain", "--key", key, expect=None)
+        samples = [blob for blob in explained["blobs"] if blob["holds"] == "samples"]
+        assert samples and all(len(blob["copies"]) >= 2 for blob in samples), samples
 
 
 def test_a_first_copy_that_goes_while_the_second_is_awaited_is_made_again(running):
@@ -32,3 +43,37 @@ def test_a_first_copy_that_goes_while_the_second_is_awaited_is_made_again(runnin
     thaw()
     client.wait_for("saved", 40)
     assert {len(pack.holders()) for pack in packs(cluster, 1) if pack.name not in old} == {2}
+
+
+@pytest.mark.parametrize("fault", ["one node dies", "one node freezes", "both disks are emptied"])
+def test_a_new_trigger_shares_no_pack_whose_copies_may_be_gone(running, fault):
+    cluster = running(detector=LONG_BUFFER, readouts=1, builders=1, storage=4)
+    t = now() - 50 * MS
+    assert cluster.results(window("first", t, t + 10 * MS)) == ["saved"]
+    holders = sorted(packs(cluster, 1)[0].holders())
+    if fault == "one node dies":
+        lose(cluster, holders[0])
+    elif fault == "one node freezes":
+        cluster.pause(holders[0])
+        time.sleep(cluster.allow(2))
+    else:
+        lose(cluster, *holders)
+        cluster.start(*holders)
+        cluster.wait_until_healthy()
+    assert cluster.results(window("second", t + MS, t + 6 * MS)) == ["saved"]
+    assert_two_copies(cluster, "second")
+
+
+@open_bug(6, "a waiting trigger is saved on a pack that has lost a copy")
+def test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again(running):
+    cluster = running(detector=LONG_BUFFER, storage=4)
+    thaw = cluster.pause("readout-1")
+    client = cluster.client([decision("k", now() + 200 * MS, modules=[0, cluster.detector.modules - 1])])
+    stored = eventually(lambda: [p for p in packs(cluster, 1) if len(p.holders()) >= 2], "the first pack")
+    time.sleep(1.5)  # Until it has an interim record.
+    lose(cluster, min(stored[0].holders()))
+    thaw()
+    (outcome,) = client.finish()
+    assert cluster.record(outcome)["complete"]
+    with known_bug():
+        assert_two_copies(cluster, "k")

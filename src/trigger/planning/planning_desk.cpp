@@ -20,6 +20,8 @@ constexpr Duration longest_interval = 10ms;
 PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget,
                            OnRecord on_record)
     : world_(context.world),
+      blobs_(context.blobs),
+      last_doubt_(blobs_.last_doubt()),
       detector_(context.config.detector),
       dispatcher_(dispatcher),
       budget_(budget),
@@ -101,6 +103,10 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
     for (const JobClass job_class : all_classes) {
       input_.has_room[group][job_class] = dispatcher_.has_room(group, job_class);
     }
+  }
+  // A pack that was stored earlier may have lost a copy, and no new record must rest on it (B2).
+  if (const Instant latest = blobs_.last_doubt(); std::exchange(last_doubt_, latest) != latest) {
+    forget_all();
   }
   input_.silent = silent_;
   input_.is_room_short = is_room_short_;

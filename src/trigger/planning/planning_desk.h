@@ -58,6 +58,8 @@ class PlanningDesk {
   void finish_round_if_done();
 
   World& world_;
+  const BlobStore& blobs_;
+  Instant last_doubt_;  ///< BlobStore::last_doubt() at the last round.
   Geometry detector_;
   Dispatcher& dispatcher_;
   Budget& budget_;

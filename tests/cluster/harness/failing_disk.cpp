@@ -61,6 +61,9 @@ extern "C" ssize_t pwritev(int fd, const iovec* vectors, int count, off_t offset
 
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   hang_on("reads-hang");
+  if (is_on("reads-are-slow")) {
+    usleep(500'000);
+  }
   return is_on("reads-fail") ? fail(EIO) : real<decltype(pread)>("pread")(fd, bytes, size, offset);
 }
 

@@ -154,12 +154,16 @@ TEST_P(Holes, ThePagesThatADeposedLeaderLeftBehindDoNotFillAHole) {
 TEST_P(Holes, NorDoTheyWhenTheHoleHasAllPagesOfItsSuccessor) {
   Trial& trial = begin_with_losses();
   write_pages_until(30);
-  const size_t last_committed = trial.ledger.pages().size();
+  const Epoch deposed = trial.office().epoch;
   trial.faults.cut_from_etcd(trial.leader().id, 5s);
   for (int count = 0; count < 10; ++count) {
     trial.submit(decision(module(0)));
     trial.run_for(20ms);
   }
+  // A swap that got no answer may have happened, so only the takeover shows which page was the last.
+  trial.await("a takeover", [&] { return trial.ledger.pages().back().header.epoch > deposed; }, 10s);
+  const size_t last_committed = std::ranges::count_if(
+      trial.ledger.pages(), [&](const auto& page) { return page.header.epoch <= deposed; });
   write_pages_until(last_committed + 4);
   trial.faults.crash(trial.leader(), 1s);
   trial.run_for(2s);
