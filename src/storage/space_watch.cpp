@@ -60,6 +60,10 @@ bool SpaceWatch::has_room_for_pack(uint64_t size) const {
          (quota_ == 0 || size + block_bytes <= quota.beyond(quota.reserve / 2));
 }
 
+bool SpaceWatch::has_room_to_restore(uint64_t size) const {
+  return size < less(room().own, to_keep_ ? to_keep_->wanted : space_.kept_bytes);
+}
+
 void SpaceWatch::on_measured(Disk::Space space) {
   const uint64_t reserve = reserve_for(space.total_bytes);
   const uint64_t left = left_of(space);

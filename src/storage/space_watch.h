@@ -25,6 +25,8 @@ class SpaceWatch {
   StorageRoom room() const;
   uint64_t kept_bytes() const { return space_.kept_bytes; }
   bool has_room_for_pack(uint64_t size) const;
+  /// Repair gets only what the leader has not asked for, and none of the reserve.
+  bool has_room_to_restore(uint64_t size) const;
   /// What is short, once less than one more reserve is left.
   std::optional<std::string> shortage() const;
   std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }

@@ -212,7 +212,8 @@ class StorageNode final : public Machine {
         (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
       world_.send(peer, PutDone{put.request, StorageOutcome::later});
     } else if (is_released(put.label) || !takes(put.label.kind, blob.size()) ||
-               blob.size() > max_blob_bytes || checksum(blob.view()) != put.checksum) {
+               lacks_room_to_restore(put, blob.size()) || blob.size() > max_blob_bytes ||
+               checksum(blob.view()) != put.checksum) {
       reply(false);
     } else {
       // A blob that is here already is written again, since the copy may have gone bad unnoticed.
@@ -224,6 +225,10 @@ class StorageNode final : public Machine {
                      is_page ? put.second_partner : std::nullopt},
                     blob, reply, put.restores);
     }
+  }
+
+  bool lacks_room_to_restore(const PutBlob& put, uint64_t size) const {
+    return put.restores && put.label.kind == BlobKind::pack && !space_.has_room_to_restore(size);
   }
 
   /// Both of the other holders send a page that this node lacks.
@@ -318,7 +323,7 @@ class StorageNode final : public Machine {
   bool compare(Peer peer, const Compare& question) {
     const bool hangs = writer_.hangs(Disk::Lane::log) || writer_.hangs(Disk::Lane::bulk);
     const bool takes_blobs =
-        takes(BlobKind::page, 0) && takes(BlobKind::pack, 0) && space_.room().own > 0 && !hangs;
+        takes(BlobKind::page, 0) && takes(BlobKind::pack, 0) && space_.has_room_to_restore(0) && !hangs;
     const std::optional<Compared> compared = repairs() ? repair_->answer(question, takes_blobs) : Compared{};
     if (compared) {
       world_.send(peer, *compared);

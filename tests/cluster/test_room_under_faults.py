@@ -74,7 +74,6 @@ def store_without(cluster, absent, megabytes):
     return bring_back
 
 
-@open_bug(57, "repair takes the room of accepted triggers")
 def test_repair_leaves_accepted_triggers_their_room(running):
     cluster = running(detector=HEAVY, settings={"cluster.storage_quota_bytes": 32 * MIB})
     for absent in (0, 1):
@@ -85,8 +84,7 @@ def test_repair_leaves_accepted_triggers_their_room(running):
     client = cluster.client([window("ahead", t, t + 120 * MS, modules="all", send=0)], timeout=15)
     client.wait_for("accepted")
     cluster.pluck("retire", "storage-2", "--yes")
-    with known_bug():
-        assert [outcome.result for outcome in client.finish()] == ["saved"]
+    assert [outcome.result for outcome in client.finish()] == ["saved"]
     cluster.stop_run()
     eventually(lambda: stored(cluster) > 26 * MIB, "repair to take the room that is free again")
 
