@@ -1,6 +1,7 @@
 // pluck apply
 #include "cli/command_line.h"
 #include "client/client.h"
+#include "client/lockout.h"
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
@@ -58,7 +59,11 @@ void update_copy(Config config, const std::filesystem::path& file) {
 Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyOptions options) {
   // A mistake in the file is told at once, and not after a wait for the leader.
   PLUCK_TRY(read_proposal(own, file));
-  const std::optional<KnownConfiguration> logged = logged_configuration(own, 10s);
+  std::optional<KnownConfiguration> logged = logged_configuration(own);
+  if (!logged) {
+    PLUCK_TRY(check_admitted(own));
+    logged = logged_configuration(own, 10s);
+  }
   if (!logged) {
     return failure(
         "no leader has answered; see `pluck status`. After `pluck down`, `pluck up` takes the file into "

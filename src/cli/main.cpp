@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "cli/command_line.h"
+#include "launch/supervisors_program.h"
 
 namespace {
 
@@ -25,5 +26,6 @@ int main(int argc, char** argv) {
   occupy_closed_streams();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("pluck"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  pluck::run_supervisors_program(argv);
   return pluck::CommandLine().run(argc, argv);
 }

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "cli/command_line.h"
+#include "client/lockout.h"
 #include "launch/host.h"
 #include "launch/retirement.h"
 
@@ -63,6 +64,7 @@ Result<> retire(const Config& config, const Node& node, bool confirmed, const st
   if (!confirmed) {
     PLUCK_TRY(confirm(node));
   }
+  PLUCK_TRY(check_admitted(config));
   PLUCK_TRY(retire_node(config, node));
   PLUCK_TRY(mark_retired(config, node, true));
   fmt::print("{0} is retired. `pluck reinstate {0}` brings in its replacement.\n", node.name);

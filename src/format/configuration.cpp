@@ -28,6 +28,14 @@ Checksum shape_of(const Config& config) {
   return checksum(shape.view());
 }
 
+Checksum addresses_of(const Config& config) {
+  Encoder addresses(summed_version);
+  for (const Node& node : config.nodes) {
+    addresses.put(node.address);
+  }
+  return checksum(addresses.view());
+}
+
 Checksum checksum_of(const ConfigSource& source) {
   return checksum(encode(source, summed_version).view());
 }

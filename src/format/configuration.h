@@ -21,6 +21,8 @@ Configured configured_by(const Config& config);
 /// Stands for all that two hosts must agree on to work together: the detector, its rings, where its samples
 /// come from, and each node's host and port.
 Checksum shape_of(const Config& config);
+/// Stands for the nodes' addresses, on which hosts must agree too. A client may know them by others.
+Checksum addresses_of(const Config& config);
 Checksum checksum_of(const ConfigSource& source);
 
 /// To any trigger node, from a program whose own configuration may be wrong. It needs no session.
@@ -36,6 +38,9 @@ struct KnownConfiguration {
   Standing standing = Standing::first_proposal;
   bool is_logged = false;  ///< Whether the leader answers from the log. A standby tells what it started with.
   bool is_applied = false;
+
+  Since<3> version_3;
+  std::optional<Checksum> addresses;  ///< Those that the leader uses, as addresses_of() gives them.
 };
 
 }  // namespace pluck

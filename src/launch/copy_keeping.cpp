@@ -17,6 +17,16 @@ bool has_many_hosts(const Config& config) {
   return std::ranges::any_of(config.nodes, is_elsewhere);
 }
 
+/// A host must also listen where the leader looks for it. The log's addresses need not be those, after a
+/// start with new ones that no clean `pluck down` went before.
+bool host_must_follow(const Config& own, const KnownConfiguration& known, const fs::path& file) {
+  if (must_follow(own, known)) {
+    return true;
+  }
+  return known.addresses && known.addresses != addresses_of(own) &&
+         config_from(known, own, file).map(addresses_of) == *known.addresses;
+}
+
 Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {
   const Result<Config> config = config_from(known, host.config(), file);
   PLUCK_TRY(config);
@@ -41,7 +51,8 @@ Result<Start> begin_start(const fs::path& dir, const fs::path& file, Duration li
   const std::optional<HostCopy> earlier =
       loaded->is_from_copy ? std::nullopt : latest_copy(config->dir, file);
   if (earlier && has_many_hosts(earlier->config)) {
-    if (const auto known = logged_configuration(earlier->config); known && must_follow(*config, *known)) {
+    if (const auto known = logged_configuration(earlier->config);
+        known && host_must_follow(*config, *known, file)) {
       config = config_from(*known, *config, file);
       PLUCK_TRY(config);
     }
@@ -82,7 +93,7 @@ std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<
     if (!known) {
       return;
     }
-    const bool differs = must_follow(own, *known);
+    const bool differs = host_must_follow(own, *known, file);
     const Result<> stored = differs ? replace_copy(host, *known, file) : mark_in_force(own, file);
     if (!stored) {
       spdlog::error("cannot take up the cluster's configuration: {}", stored.error().message);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <span>
@@ -34,7 +35,7 @@ class Errand final : public Machine {
   }
 
   Instant step() override {
-    if (is_done_(answers_) || world_.now() >= deadline_) {
+    if (is_done_(answers_) || world_.now() >= deadline_ || is_refused()) {
       world_.stop();
     } else if (world_.now() >= repeat_at_) {
       repeat_at_ = world_.now() + repeat_every;
@@ -55,6 +56,11 @@ class Errand final : public Machine {
         word_(word),
         deadline_(world.now() + limit),
         is_done_(std::move(is_done)) {}
+
+  bool is_refused() const {
+    const auto objects = [&](const Node& node) { return world_.objection_of(node.id).has_value(); };
+    return answers_.empty() && 2 * std::ranges::count_if(nodes_, objects) > std::ssize(nodes_);
+  }
 
   SocketWorld& world_;
   std::span<const Node> nodes_;

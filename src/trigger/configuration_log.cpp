@@ -27,7 +27,12 @@ ConfigurationLog::ConfigurationLog(const Config& own, LogWriter& log, const Ledg
 }
 
 KnownConfiguration ConfigurationLog::known() const {
-  return {in_force_.source, in_force_.shape, Standing::in_force, true, in_force_.is_applied};
+  return {.source = in_force_.source,
+          .shape = in_force_.shape,
+          .standing = Standing::in_force,
+          .is_logged = true,
+          .is_applied = in_force_.is_applied,
+          .addresses = addresses_of(own_)};
 }
 
 Result<> ConfigurationLog::apply(const Reconfigure& command) {
