@@ -237,7 +237,9 @@ Result<> Client::set_phase(RunPhase phase) {
       return {};
     }
     Result<Head> after = head();
-    if (!after || after->state.run == before->state.run) {
+    // If the leader has forgotten too much, the command may have taken effect after all.
+    if (!after || after->state.run == before->state.run || !is_open(before->state.phase) ||
+        !after->state.commands.remembers_all_after(before->state.commands.count)) {
       return *answer;
     }
     before = std::move(after);

@@ -37,6 +37,7 @@ bool LeaderLink::on_welcome(Peer peer, const Welcome& welcome) {
   end_session();
   leader_ = peer;
   session_ = session;
+  commands_ = welcome.commands;
   heard_at_ = world_.now();
   candidate(peer).close_at.reset();
   for (Candidate& node : candidates_) {

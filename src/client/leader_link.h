@@ -26,6 +26,12 @@ class LeaderLink {
   /// Whether there is a session whose heartbeats arrive.
   bool is_alive() const;
 
+  /// Of the client's command with this tag.
+  CommandId id_of(uint64_t tag) const { return static_cast<CommandId>(hello_.client + tag); }
+  /// How many commands were committed when the leader last said so.
+  uint64_t commands() const { return commands_; }
+  void note_commands(uint64_t commands) { commands_ = commands; }
+
   /// True if this starts a new session.
   bool on_welcome(Peer peer, const Welcome& welcome);
   void on_not_leader(Peer peer);
@@ -56,6 +62,7 @@ class LeaderLink {
   std::optional<Peer> leader_;
   std::pair<Epoch, uint64_t> session_;  ///< Its epoch and attempt.
   Instant heard_at_;
+  uint64_t commands_ = 0;
 };
 
 }  // namespace pluck

@@ -26,7 +26,8 @@ Session::Session(World& world, const Config& config, SessionListeners listeners)
 
 void Session::command(Action action, std::function<void(Result<>)> done) {
   const uint64_t tag = next_tag_++;
-  requests_[tag] = {submitter_.added(), Command{.tag = tag, .action = action}, std::move(done), nullptr};
+  requests_[tag] = {submitter_.added(), Command{.tag = tag, .action = action, .id = link_.id_of(tag)},
+                    std::move(done), nullptr};
 }
 
 void Session::ask_head(std::function<void(Head)> done, bool wants_new_page) {
@@ -100,6 +101,7 @@ void Session::handle(Peer /*peer*/, const BusyState& state) const {
 }
 
 void Session::handle(Peer /*peer*/, const CommandDone& done) {
+  link_.note_commands(done.commands);
   const auto request = requests_.extract(done.tag);
   if (request && request.mapped().on_done) {
     request.mapped().on_done(done.error ? Result<>(failure("{}", *done.error)) : Result<>());
@@ -107,6 +109,7 @@ void Session::handle(Peer /*peer*/, const CommandDone& done) {
 }
 
 void Session::handle(Peer /*peer*/, const Head& head) {
+  link_.note_commands(head.state.commands.count);
   const auto request = requests_.extract(head.tag);
   if (request && request.mapped().on_head) {
     request.mapped().on_head(head);
@@ -123,8 +126,12 @@ bool Session::send_waiting(Peer leader) {
       world_.transmit(leader, batch.kind, std::move(batch.body), {});
       next_batch_ = world_.now() + (submitter_.is_throttled() ? throttled_batch_interval : batch_interval);
     } else if (next != requests_.end()) {
+      auto* const command = std::get_if<Command>(&next->second.message);
+      if (command != nullptr && !command->repeated) {
+        command->comes_after = link_.commands();
+      }
       std::visit([&](const auto& body) { world_.send(leader, body); }, next->second.message);
-      if (auto* command = std::get_if<Command>(&next->second.message)) {
+      if (command != nullptr) {
         command->repeated = true;
       }
       first_unsent_tag_ = next->first + 1;

@@ -233,6 +233,21 @@ constexpr LogEnding last_of(LogEnding /*type*/) {
   return LogEnding::clean;
 }
 
+/// Tells a command that is sent again from a new one. It is random.
+using CommandId = uint32_t;
+inline constexpr size_t remembered_commands = 16;
+
+/// The commands that have taken effect, so that none does so twice.
+struct CommandHistory {
+  uint64_t count = 0;
+  std::vector<CommandId> latest;  ///< At most remembered_commands, oldest first.
+
+  /// Whether `latest` has all that came after the first `earlier` ones.
+  bool remembers_all_after(uint64_t earlier) const {
+    return earlier <= count && count - earlier <= latest.size();
+  }
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -259,6 +274,9 @@ struct LogState {
   RangeSet<RunNumber> skipped;    ///< Numbers that a lost tail of the log may have used.
   RangeSet<RunNumber> cut_short;  ///< Runs that had not stopped where a lost tail began.
   PageNumber configured_page;     ///< The page with the latest Configured.
+
+  Since<3> version_3;
+  CommandHistory commands;
 };
 
 struct PageHeader {

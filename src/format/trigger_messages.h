@@ -35,6 +35,9 @@ struct Hello {
 struct Welcome {
   static constexpr MessageKind kind = 71;
   Epoch epoch;
+
+  Since<3> version_3;
+  uint64_t commands = 0;  ///< CommandHistory::count, as committed.
 };
 
 struct LastPage {
@@ -127,7 +130,7 @@ struct Answers {
   std::vector<uint64_t> unknown;
 };
 
-/// Commands name the run that they mean, so that repeating one after a takeover does no harm.
+/// Commands name the run that they mean, so that one which is overtaken does no harm to another.
 struct StartRun {
   RunNumber run;  ///< One more than the latest.
 };
@@ -172,9 +175,14 @@ using Action = std::variant<StartRun, RollRun, SetPhase, SetExcluded, ReleaseRun
 struct Command {
   static constexpr MessageKind kind = 75;
   uint64_t tag = 0;
-  /// Whether an earlier session may have carried it out. If so, finding it done counts as success.
+  /// Whether an earlier session may have carried it out.
   bool repeated = false;
   Action action;
+
+  Since<3> version_3;
+  /// Without one, a repeated command succeeds if it finds its work done, by whomever.
+  std::optional<CommandId> id;
+  uint64_t comes_after = 0;  ///< This many commands had been committed before it was first sent.
 };
 
 /// Sent once the command's effect is committed.
@@ -182,6 +190,9 @@ struct CommandDone {
   static constexpr MessageKind kind = 76;
   uint64_t tag = 0;
   std::optional<std::string> error;
+
+  Since<3> version_3;
+  uint64_t commands = 0;  ///< As in Welcome.
 };
 
 struct AskHead {

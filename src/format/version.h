@@ -15,7 +15,7 @@ inline constexpr FormatVersion newest_version = 3;
 /// Pages of every version are read, but version 1's messages had no checksum and are not spoken.
 inline constexpr FormatVersion oldest_spoken_version = 2;
 /// The version in which a leader writes pages. Readers of earlier versions can follow the log up to it.
-inline constexpr FormatVersion written_page_version = 2;
+inline constexpr FormatVersion written_page_version = 3;
 
 /// A member of this type says that the members after it were added in that version. They are left out of
 /// earlier versions' bytes, and keep their default values when those are read.

@@ -10,6 +10,8 @@ namespace {
 
 using Json = nlohmann::json;
 
+/// It outlasts a takeover.
+constexpr Duration command_lifetime = 5s;
 constexpr size_t max_listed_gaps = 200;
 constexpr uint64_t picture_cache_bytes = 64U << 20;
 
@@ -168,8 +170,13 @@ Result<ClientJob> prepare_picture(Parameters& parameters) {
   return [=](Client& client) { return again_after_loss([&] { return draw(client, run, trigger, view); }); };
 }
 
+int64_t steady_ms() {
+  return std::chrono::steady_clock::now().time_since_epoch() / 1ms;
+}
+
 Result<ClientJob> prepare_control(Parameters& parameters) {
   const RunNumber run = run_in(parameters);
+  const std::optional<int64_t> given_at = parameters.integer("given_at", 0);
   PLUCK_TRY(parameters.check());
   const std::map<std::string, Action> actions{{"start", StartRun{run}},
                                               {"pause", SetPhase{run, RunPhase::paused}},
@@ -179,7 +186,13 @@ Result<ClientJob> prepare_control(Parameters& parameters) {
   if (found == actions.end()) {
     return bad_input("\"action\" must be start, pause, resume or stop");
   }
-  return [action = found->second](Client& client) {
+  return [action = found->second, given_at](Client& client) -> Result<Json> {
+    // The wait for a leader counts too.
+    PLUCK_TRY(client.head());
+    if (given_at && std::abs(steady_ms() - *given_at) > command_lifetime / 1ms) {
+      return failure("the command was held up for over {} s, and has not been carried out",
+                     seconds(command_lifetime));
+    }
     return client.command(action).map([] { return Json::object(); });
   };
 }

@@ -15,7 +15,10 @@ using ClientJob = std::function<Result<nlohmann::json>(Client&)>;
 
 Result<ClientJob> prepare_search(Parameters& parameters);
 Result<ClientJob> prepare_picture(Parameters& parameters);
-/// It names the run that it means, so a page that is out of date cannot stop another one.
+/// The monitor's own clock, which the overview tells the page.
+int64_t steady_ms();
+/// It names the run that it means, so a page that is out of date cannot stop another one. It also says when
+/// it was given, by steady_ms(), so that it cannot act when nobody expects it any more.
 Result<ClientJob> prepare_control(Parameters& parameters);
 
 }  // namespace pluck

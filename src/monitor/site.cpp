@@ -88,7 +88,9 @@ HttpResponse Site::show_status(bool as_metrics) const {
   if (as_metrics) {
     return {200, "text/plain; version=0.0.4; charset=utf-8", prometheus_text(*status, config_)};
   }
-  return json_response(overview_json(*status, monitor_.trends(), config_));
+  Json overview = overview_json(*status, monitor_.trends(), config_);
+  overview["steady_ms"] = steady_ms();
+  return json_response(overview);
 }
 
 Result<ClientJob> Site::if_readable(Result<ClientJob> job) const {

@@ -19,6 +19,13 @@ std::shared_ptr<const RunSettings> next_settings(const Config& config,
   return std::make_shared<RunSettings>(std::move(settings));
 }
 
+/// What `pluck down` sends to a cluster at rest may be repeated freely, and must cost no further page.
+bool leaves_a_trace(const Action& action, const LogState& state) {
+  const auto* set = std::get_if<SetPhase>(&action);
+  const bool stops_nothing = set != nullptr && !is_open(set->phase) && state.phase == RunPhase::stopped;
+  return !stops_nothing && !std::holds_alternative<MarkCleanEnd>(action);
+}
+
 }  // namespace
 
 RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledger& ledger, RunClock& clock,
@@ -95,8 +102,7 @@ bool RunControl::detector_has_changed() const {
 }
 
 void RunControl::on_command(Peer peer, const Command& command) {
-  const Result<> result =
-      std::visit([&](const auto& action) { return carry_out(action, command.repeated); }, command.action);
+  const Result<> result = carry_out_once(command);
   const auto* set = std::get_if<SetPhase>(&command.action);
   if (result && set != nullptr && set->phase == RunPhase::stopped) {
     stops_.push_back({peer, command.tag, set->run});
@@ -107,8 +113,36 @@ void RunControl::on_command(Peer peer, const Command& command) {
   }
 }
 
+Result<> RunControl::carry_out_once(const Command& command) {
+  const bool is_noted = command.id && leaves_a_trace(command.action, log_.state());
+  if (command.repeated && command.id) {
+    const CommandHistory& history = log_.state().commands;
+    if (std::ranges::count(history.latest, *command.id) > 0) {
+      return {};
+    }
+    if (is_noted && !history.remembers_all_after(command.comes_after)) {
+      return failure(
+          "it is not known whether the command took effect: its answer was lost, and too much has happened "
+          "since; see `pluck status`");
+    }
+  }
+  const bool may_be_done = command.repeated && !command.id;
+  PLUCK_TRY(std::visit([&](const auto& action) { return carry_out(action, may_be_done); }, command.action));
+  if (is_noted) {
+    CommandHistory& history = log_.change_state().commands;
+    ++history.count;
+    history.latest.push_back(*command.id);
+    if (history.latest.size() > remembered_commands) {
+      history.latest.erase(history.latest.begin());
+    }
+  }
+  return {};
+}
+
 void RunControl::answer(Peer peer, uint64_t tag, const Result<>& result) {
-  CommandDone done{tag, result ? std::nullopt : std::optional(result.error().message)};
+  CommandDone done{.tag = tag,
+                   .error = result ? std::nullopt : std::optional(result.error().message),
+                   .commands = log_.state().commands.count};
   replies_.push_back({peer, log_.after_commit(), [this, peer, done] { context_.world.send(peer, done); }});
 }
 

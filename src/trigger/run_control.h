@@ -64,6 +64,9 @@ class RunControl {
     Instant answer_by;
   };
 
+  /// A command that is sent again gets the answer that it would have had, and changes nothing.
+  Result<> carry_out_once(const Command& command);
+  // `repeated` is for commands that have no id.
   Result<> carry_out(StartRun start, bool repeated);
   Result<> carry_out(RollRun roll, bool repeated);
   Result<> carry_out(SetPhase set, bool repeated);

@@ -78,5 +78,7 @@ export function getPicture({run, trigger}, view, size) {
  * @param {number} run
  */
 export async function controlRun(action, run) {
-  await call('run', {action, run}, {method: 'POST'});
+  // The monitor refuses a command that reaches it long after this reading of its clock.
+  const overview = await getOverview();
+  await call('run', {action, run, given_at: overview.steady_ms}, {method: 'POST'});
 }

@@ -47,6 +47,7 @@ interface Disk {
 }
 
 interface Overview {
+  steady_ms: number;
   buffer_s: number;
   run: Run|null;
   leader: {name: string, backlog_bytes: number, dead_s: number}|null;

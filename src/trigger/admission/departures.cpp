@@ -30,7 +30,8 @@ void Departures::step() {
     const Trigger* const oldest = unsaved_.first();
     if (departure.tag && log_.has_reached(departure.mark) &&
         (oldest == nullptr || oldest->id > departure.last_accepted)) {
-      context_.world.send(departure.peer, CommandDone{*departure.tag});
+      context_.world.send(departure.peer, CommandDone{.tag = *departure.tag,
+                                                      .commands = log_.committed_state().commands.count});
       departure.tag.reset();
     }
   }

@@ -29,7 +29,7 @@ void Sessions::open(Peer peer, const Hello& hello, const BusyState& busy) {
     close(same_client->first);
   }
   sessions_[peer] = {.hello = hello, .busy = busy};
-  world_.send(peer, Welcome{log_.epoch()});
+  world_.send(peer, Welcome{.epoch = log_.epoch(), .commands = log_.committed_state().commands.count});
 }
 
 void Sessions::close(Peer peer) {
