@@ -62,6 +62,14 @@ struct KeepChanges {
   bool is_last = true;
 };
 
+/// Orders the Keeps of one history.
+struct KeepRank {
+  Epoch epoch;
+  uint64_t serial = 0;
+
+  friend auto operator<=>(const KeepRank&, const KeepRank&) = default;
+};
+
 /// The leader's claims: all that unsaved triggers up to `through` need from this node, in whole frames,
 /// ascending. It replaces the Keep before it, and is ignored unless its epoch and serial are the highest so
 /// far. The leader sends one several times a second, and claims no more of a link than fits in Config::hold.
@@ -74,6 +82,11 @@ struct Keep {
 
   Since<2> version_2;
   std::optional<KeepChanges> changes;
+
+  Since<3> version_3;
+  /// If set, a node whose claims outrank this Keep says so, unless they have just this rank. Those it drops:
+  /// they are from another history, since etcd has confirmed the leader after it heard of them.
+  std::optional<KeepRank> overrules;
 };
 
 /// A node keeps its claims in shared memory as one Keep of this version, which has no `changes`.
@@ -104,6 +117,8 @@ struct Kept {
   Since<3> version_3;
   /// Changes shortly before the node's links may use timestamps a second time, after a step of its clock.
   uint64_t reuses = 0;
+  /// The node has ignored the Keep, and only `epoch` and `serial` mean anything besides.
+  std::optional<KeepRank> outranked_by;
 };
 
 }  // namespace pluck

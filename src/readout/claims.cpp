@@ -61,6 +61,11 @@ void Claims::prepare_frames(const Keep& keep) {
   }
 }
 
+Keep Claims::start_over(Epoch epoch) {
+  counters_->first_claim = counters_->end_claim.load();
+  return replace(Keep{.epoch = epoch}).value();
+}
+
 void Claims::add(const FetchClaim& claim) {
   if (is_superseded(claim)) {
     return;

@@ -24,6 +24,9 @@ class Claims {
   /// it is too large. It must have no `changes`.
   std::optional<Keep> replace(Keep keep);
 
+  /// Drops all claims, and goes back to the beginning of that epoch. Returns the Keep before.
+  Keep start_over(Epoch epoch);
+
   /// Does nothing for a claim that is already superseded. When the queue is full, the claim is dropped and
   /// counted; a trigger is not accepted on the strength of such a claim, only on that of a Keep.
   void add(const FetchClaim& claim);

@@ -67,6 +67,9 @@ class ReadoutNode final : public Machine {
     if (!is_valid(keep)) {
       return false;
     }
+    if (keep.overrules && claims_.is_outdated(keep)) {
+      settle_rank(peer, keep);
+    }
     if (claims_.is_outdated(keep) || assembler_.is_outdated(keep)) {
       return true;
     }
@@ -81,6 +84,19 @@ class ReadoutNode final : public Machine {
     kept.reuses = reuse_mark_.reuses();
     world_.send(peer, kept);
     return true;
+  }
+
+  /// Epochs begin again after a fresh start or a restore, which this host may have run through.
+  void settle_rank(Peer peer, const Keep& keep) {
+    const KeepRank in_force{claims_.keep().epoch, claims_.keep().serial};
+    if (keep.overrules != in_force) {
+      world_.send(peer, Kept{.epoch = keep.epoch, .serial = keep.serial, .outranked_by = in_force});
+      return;
+    }
+    spdlog::warn("dropping the claims of epoch {}, which is of another history of the cluster",
+                 in_force.epoch);
+    assembler_ = {};
+    rescuer_.review(claims_.start_over(keep.epoch), world_.now(), clock());
   }
 
   void add_progress(Kept& kept) {

@@ -45,7 +45,9 @@ def lose_the_answer(path, *command):
     return process
 
 
-@pytest.mark.parametrize("first, second", [("run pause", "run resume"), ("exclude --link 0", "include --link 0")])
+@pytest.mark.parametrize(
+    "first, second", [("run pause", "run resume"), ("exclude --link 0", "include --link 0")]
+)
 def test_a_command_that_is_sent_again_does_not_undo_a_later_one(cluster, path, first, second):
     resent = lose_the_answer(path, *first.split())
     cluster.pluck(*second.split())

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "trigger/office.h"
+
 namespace pluck {
 namespace {
 
@@ -21,6 +23,46 @@ ReadoutRoutes::ReadoutRoutes(const TriggerContext& context, ClaimBook& claims)
   }
 }
 
+Keep ReadoutRoutes::next_keep(uint32_t readout) {
+  Keep keep = claims_.next_keep(readout);
+  if (routes_[readout].answered == 0) {
+    const auto rival = rivals_.find(readout);
+    keep.overrules = rival != rivals_.end() && rival->second.is_overruled ? rival->second.rank : KeepRank{};
+  }
+  return keep;
+}
+
+/// One of this leader's own Keeps may have overtaken another.
+void ReadoutRoutes::note_rival(uint32_t readout, const Kept& kept) {
+  const KeepRank rank = kept.outranked_by.value();
+  if (rank <= KeepRank{kept.epoch, routes_[readout].asked}) {
+    return;
+  }
+  if (rivals_[readout].rank != rank) {
+    rivals_[readout] = {rank};
+  }
+  if (!rivals_[readout].is_overruled && !is_confirming_) {
+    confirm_rank(kept.epoch);
+  }
+}
+
+/// A read may be out of date, and a swap that fails never is.
+void ReadoutRoutes::confirm_rank(Epoch own) {
+  const std::string no_office = "?";
+  is_confirming_ = true;
+  context_.etcd.swap(no_office, no_office,
+                     lifetime_.guard([this, own, heard = rivals_](const Register::Reply& reply) {
+                       is_confirming_ = false;
+                       const std::optional<Office> office = Office::parse(reply.value);
+                       if (!office || office->epoch != own || office->holder != context_.self.index) {
+                         return;
+                       }
+                       for (const auto& [readout, rival] : heard) {
+                         rivals_[readout] = {rival.rank, true};
+                       }
+                     }));
+}
+
 bool ReadoutRoutes::send_keep(uint32_t readout) {
   Route& route = routes_[readout];
   const Instant now = context_.world.now();
@@ -32,7 +74,7 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
                               now - route.direct->asked_at >= 2 * patience &&
                               context_.world.queued_bytes(peer) == 0;
   if ((!route.direct || may_be_ignored) && context_.world.is_open(peer)) {
-    const Keep keep = claims_.next_keep(readout);
+    const Keep keep = next_keep(readout);
     context_.world.send(peer, keep);
     route.direct = {keep.serial, now};
     route.asked = keep.serial;
@@ -51,7 +93,7 @@ bool ReadoutRoutes::send_via_builder(uint32_t readout) {
   if (!builder) {
     return false;
   }
-  const KeepVia via{readout, claims_.next_keep(readout)};
+  const KeepVia via{readout, next_keep(readout)};
   context_.world.send(peer_of(context_.builders.nodes()[*builder]), via);
   route.builder = *builder;
   route.asked = via.keep.serial;
@@ -67,10 +109,15 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
   if (question && question->serial == kept.serial) {
     answer.asked_at = std::exchange(question, std::nullopt)->asked_at;
   }
+  if (kept.outranked_by) {
+    note_rival(readout, kept);
+    return std::nullopt;
+  }
   if (kept.serial < route.answered || kept.serial > route.asked) {
     return std::nullopt;
   }
   route.answered = kept.serial;
+  rivals_.erase(readout);
   route.unanswered_since = never;
   if (!came_via_builder) {
     route.detour.reset();

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
 
+#include "core/lifetime.h"
 #include "format/readout_messages.h"
 #include "trigger/context.h"
 #include "trigger/peers/claim_book.h"
@@ -44,12 +46,25 @@ class ReadoutRoutes {
     uint64_t answered = 0;
   };
 
+  /// A node's claims that outrank this leader's are a successor's, or from before a fresh start or a restore.
+  /// There is no successor if etcd names this leader after it has heard of them, and then they are overruled.
+  struct Rival {
+    KeepRank rank;
+    bool is_overruled = false;
+  };
+
+  Keep next_keep(uint32_t readout);
+  void note_rival(uint32_t readout, const Kept& kept);
+  void confirm_rank(Epoch own);
   bool send_via_builder(uint32_t readout);
 
   TriggerContext context_;
   ClaimBook& claims_;
   std::span<const Node> nodes_;
   std::vector<Route> routes_;
+  std::map<uint32_t, Rival> rivals_;  ///< By readout node.
+  bool is_confirming_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace pluck
