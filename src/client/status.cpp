@@ -40,7 +40,7 @@ void StatusPoll::start(StatusDetail detail) {
   links_.assign(config_.nodes_of(Role::readout).size(), {});
   retired_etcd_.reset();
   started_at_ = heard_at_ = world_.now();
-  during_.begin = world_.clock();
+  during_.begin = during_.end = world_.clock();
   finished_ = false;
   awaited_ = 0;
   for (const Node& node : config_.nodes) {
@@ -96,6 +96,7 @@ bool StatusPoll::on_message(Peer peer, const Message& message) {
       (node.role == Role::trigger && dispatch<TriggerStatus>(message, [&](TriggerStatus status) {
          triggers_[node.index] = std::move(status);
        }));
+  during_.end = world_.clock();  // The wait for silent nodes would hide a clock that is ahead.
   if (!had_answered && has_answered(node)) {
     --awaited_;
     heard_at_ = world_.now();
@@ -113,7 +114,6 @@ Instant StatusPoll::step() {
     return finished_ ? never : deadline;
   }
   finished_ = true;
-  during_.end = world_.clock();
   // An answer that came late would pass for one of the next round.
   for (const Node& node : config_.nodes) {
     if (!has_answered(node) && world_.is_open(peer_of(node))) {

@@ -7,10 +7,25 @@ from harness.client import decision
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now
 from harness.web import Site
+from test_clocks import skewed
 
 
 def kinds(cluster):
     return set(cluster.status()["alarm_kinds"])
+
+
+def test_a_leader_without_etcd_is_no_leader(cluster):
+    resume = cluster.pause("etcd-0", "etcd-1")
+
+    def status_without_leader():
+        (status,) = cluster.objects("status", expect=None)
+        return status["leader"] is None and status
+
+    status = eventually(status_without_leader, "the leader to give up its title", cluster.allow(6))
+    assert "no_leader" in status["alarm_kinds"] and "busy" not in status["alarm_kinds"]
+    assert status["activity"] == "waiting for etcd"
+    resume()
+    cluster.wait_until_healthy()
 
 
 def test_a_monitor_that_is_cut_from_the_leader_raises_no_critical_alarm(running):
@@ -51,3 +66,9 @@ def test_a_run_in_which_all_is_refused_raises_an_alarm_until_a_trigger_is_accept
     eventually(is_raised_after_a_refusal, "the alarm", cluster.allow(30), every=1)
     assert cluster.results(decision("timely")) == ["saved"]
     eventually(lambda: "nothing_recorded" not in kinds(cluster), "the alarm to end", cluster.allow(8))
+
+
+def test_a_silent_node_hides_no_clock_that_is_ahead(cluster):
+    cluster.kill("builder-0", "storage-2")
+    cluster.start("builder-0", env=skewed(1.1))
+    eventually(lambda: "clock_skew" in kinds(cluster), "the alarm", cluster.allow(15))
