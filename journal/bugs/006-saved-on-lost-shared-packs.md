@@ -12,11 +12,12 @@ Status: open
 **Fix.** That case is fixed: when `HolderWatch` doubts a storage node, the planner shares nothing that it had planned until then.
 A host that dies without a word is doubted after one to two seconds, and its packs may be shared for that long.
 
-What is open is a trigger that was planned before the loss and still waits, as for a frozen readout node. Its record names the packs that
-it already has, which may have one copy until repair makes another 30 s later. The leader should plan such a trigger again, and
-keep the first record in case the samples have left the readout nodes. That was drafted, but not run.
+A trigger that was planned before the loss and still waits, as for a frozen readout node, is planned a second time (`SecondFetch`).
+Its first record is kept, and is used if the samples have left the readout nodes meanwhile, or if the disks have no room to spare.
 
-**Test.** `test_a_new_trigger_shares_no_pack_whose_copies_may_be_gone` passes. `test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again`
-is expected to fail.
+What is open is a record that is made already and awaits its commit, which takes long only while etcd or storage stalls, and those two
+cases in which the first record is used. Such a record cannot be changed, so `saved` would have to wait for repair.
 
-**Cost.** Reasoned: each such event lets the samples of overlapping windows be fetched and stored once more.
+**Test.** `tests/cluster/test_copies_when_saved.py`. Its last test, of a record that awaits its commit, is expected to fail.
+
+**Cost.** Reasoned: each such event lets the samples of overlapping windows, and of the triggers that are under way, be fetched and stored once more.

@@ -14,6 +14,8 @@ constexpr Duration review_interval = 5ms;
 constexpr Duration clock_patience = 250ms;
 /// A leader that has been held up for so long that it could have been replaced was no leader meanwhile.
 constexpr Duration longest_hold_up = 600ms;
+/// A leader that etcd has not confirmed for longer than an election takes no longer says that it leads.
+constexpr Duration longest_election = 2s;
 
 }  // namespace
 
@@ -73,7 +75,12 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
           context.config, readouts_,
           {.plan = [this](TriggerId id,
                           SharedLinks only) { planner_.plan(*unsaved_.find(id), std::move(only), now_); },
-           .record = std::bind_front(&Leader::record, this)}),
+           .record = [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
+             second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
+           }}),
+      second_fetch_(context, {.plan = [this](const Trigger& trigger) { planner_.plan(trigger, nullptr, now_); },
+                              .is_room_short = [this] { return planner_.is_room_short(); },
+                              .record = std::bind_front(&Leader::record, this)}),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
@@ -202,8 +209,8 @@ SharedLinks Leader::inherited_wait(TriggerId id) const {
 void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
                         const SharedLinks& awaited) {
   if (awaited != nullptr) {
-    // It would end the claims on a node that is to be asked again.
-    if (!return_fetch_.is_outdated(missing)) {
+    // It would end the claims on a node that is to be asked again, or have gaps that a first record lacks.
+    if (!return_fetch_.is_outdated(missing) && !second_fetch_.is_under_way(id)) {
       log_.append_interim(id, packs, std::move(missing), awaited);
     }
   } else if (inherited_wait(id) == nullptr) {
@@ -351,6 +358,7 @@ void Leader::take_decisions() {
 
 /// Decisions that have waited for the planner are taken as soon as it has caught up.
 Instant Leader::plan() {
+  second_fetch_.review();
   const bool was_full = planner_.is_full();
   const Instant due = planner_.step(readouts_.silent_links());
   return was_full && !planner_.is_full() ? now_ : due;
@@ -431,9 +439,13 @@ StageTimes Leader::stage_times() const {
 TriggerStatus Leader::status() const {
   const Config& config = context_.config;
   TriggerStatus status = counts_.status();
-  status.leading = serving_;
+  const bool has_etcd = !serving_ || now_ - log_.confirmed_at() < longest_election;
+  status.leading = serving_ && has_etcd;
   status.epoch = log_.epoch();
   status.activity = serving_ ? "leading" : "taking over";
+  if (!has_etcd) {
+    status.activity = "waiting for etcd";
+  }
   status.state = log_.committed_state();
   if (status.state->run == log_.state().run) {
     status.state->counts.refused = log_.state().counts.refused;

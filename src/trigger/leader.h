@@ -20,6 +20,7 @@
 #include "trigger/planning/waiting_room.h"
 #include "trigger/return_fetch.h"
 #include "trigger/run_control.h"
+#include "trigger/second_fetch.h"
 #include "trigger/stage_meter.h"
 #include "trigger/standby/standby.h"
 #include "trigger/status_counts.h"
@@ -105,6 +106,7 @@ class Leader {
   Judge judge_;
   Inheritance inheritance_;
   ReturnFetch return_fetch_;
+  SecondFetch second_fetch_;
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;

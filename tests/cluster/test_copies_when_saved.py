@@ -64,7 +64,6 @@ def test_a_new_trigger_shares_no_pack_whose_copies_may_be_gone(running, fault):
     assert_two_copies(cluster, "second")
 
 
-@open_bug(6, "a waiting trigger is saved on a pack that has lost a copy")
 def test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again(running):
     cluster = running(detector=LONG_BUFFER, storage=4)
     thaw = cluster.pause("readout-1")
@@ -75,5 +74,20 @@ def test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again(runni
     thaw()
     (outcome,) = client.finish()
     assert cluster.record(outcome)["complete"]
+    assert_two_copies(cluster, "k")
+
+
+@open_bug(6, "a record that awaits its commit is saved on a pack that has lost a copy")
+def test_a_pack_that_loses_a_copy_while_its_record_awaits_the_commit_gets_another_first(running):
+    cluster = running(detector=LONG_BUFFER, readouts=1, builders=1, storage=4)
+    pids = {name: node["pid"] for name, node in cluster.nodes().items()}
+    client = cluster.client([decision("k", now() + 2 * SECOND, send=0)])
+    client.wait_for("accepted")
+    thaw = cluster.fail("pause", "etcd-0", "etcd-1", pids=[pids["etcd-0"], pids["etcd-1"]])
+    stored = eventually(lambda: [p for p in packs(cluster, 1) if len(p.holders()) >= 2], "the pack")
+    time.sleep(1)  # Until the record is in a page.
+    lose(cluster, holder := min(stored[0].holders()), pids=[pids[holder]])
+    thaw()
+    client.wait_for("saved")
     with known_bug():
         assert_two_copies(cluster, "k")

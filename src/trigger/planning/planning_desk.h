@@ -30,6 +30,7 @@ class PlanningDesk {
   void note_refused(const ModuleList& modules, SampleRange samples);
   void waive_shares(bool is_waived) { input_.waives_shares = is_waived; }
   void note_room(bool is_short) { is_room_short_ = is_short; }
+  bool is_room_short() const { return is_room_short_; }
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
   /// `silent` is as in ReadoutWatch.
