@@ -127,7 +127,7 @@ the deletion comes while its readout node is dead, since that is just what `pluc
 
 ## An outage of over half the buffer in a stall
 
-This limit stands. It takes two faults, and the brief's promise is for a readout node that runs. A link cannot wait, so when
+This limit stood until the writer [came to copy too](bugs/043-outage-in-a-stall.md). It takes two faults, and the brief's promise is for a readout node that runs. A link cannot wait, so when
 nothing copies, some outage is always too long: a window may be accepted before its samples exist. The options were compared on paper.
 
 | Option | Why not |

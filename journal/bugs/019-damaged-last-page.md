@@ -17,3 +17,6 @@ from a tear by the bytes would miss a damaged header and a zeroed block.
 **Test.** In `tests/cluster/test_damaged_end.py`, expected to fail.
 
 **Cost.** None yet.
+
+[A draft](../drafts/page-notes.patch) has each node sync a page's number beside its bookmark before it acknowledges the page, which would also
+serve 45 and 83. It lacks the wait in `StorageNode::put`, and the simulator has not run on it.

@@ -13,3 +13,5 @@ Status: open
 **Test.** `test_room_under_faults.py::test_a_trigger_that_comes_as_the_disks_are_filled_is_busy`, expected to fail.
 
 **Cost.** None so far.
+
+The attempt is kept as [a patch](../drafts/wait-for-room.patch).
