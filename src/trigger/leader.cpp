@@ -75,12 +75,14 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
           context.config, readouts_,
           {.plan = [this](TriggerId id,
                           SharedLinks only) { planner_.plan(*unsaved_.find(id), std::move(only), now_); },
-           .record = [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-             second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
-           }}),
-      second_fetch_(context, {.plan = [this](const Trigger& trigger) { planner_.plan(trigger, nullptr, now_); },
-                              .is_room_short = [this] { return planner_.is_room_short(); },
-                              .record = std::bind_front(&Leader::record, this)}),
+           .record =
+               [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
+                 second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
+               }}),
+      second_fetch_(context,
+                    {.plan = [this](const Trigger& trigger) { planner_.plan(trigger, nullptr, now_); },
+                     .is_room_short = [this] { return planner_.is_room_short(); },
+                     .record = std::bind_front(&Leader::record, this)}),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),

@@ -64,7 +64,8 @@ void SecondFetch::on_record(const Trigger& trigger, RecordPacks packs, std::vect
 }
 
 void SecondFetch::conclude(TriggerId id, FirstRecord first, RecordPacks packs, std::vector<Gap> missing) {
-  if (missing.size() <= most_gaps && std::ranges::all_of(missing, [&](const Gap& gap) { return lies_within(gap, first.missing); })) {
+  if (missing.size() <= most_gaps &&
+      std::ranges::all_of(missing, [&](const Gap& gap) { return lies_within(gap, first.missing); })) {
     hooks_.record(id, packs, std::move(missing));
     return;
   }
