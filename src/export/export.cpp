@@ -97,6 +97,7 @@ class Exporter {
   /// the run, or else has a draft to replace it, before the manifest says that they are of this history.
   Result<> show_history() {
     PLUCK_TRY(check_livetime_is_no_worse());
+    PLUCK_TRY(check_livetime_was_right());
     const Manifest& manifest = folder_.manifest();
     std::set<uint64_t> uncompared;
     for (const ExportFile& file : manifest.files) {
@@ -137,6 +138,19 @@ class Exporter {
       PLUCK_TRY(start_mending(file));
     }
     return work_until([&] { return workers_.idle(); });
+  }
+
+  /// Files that lack no record are not written again, and would keep a live time that they call final.
+  Result<> check_livetime_was_right() const {
+    const Manifest& manifest = folder_.manifest();
+    if (!manifest.losses.pages.empty() && has_final_livetime(manifest) &&
+        nlohmann::json::parse(manifest.livetime) != nlohmann::json::parse(livetime_)) {
+      return failure(
+          "the files in {} were made while log pages were lost, and their live time is wrong; export "
+          "to a new folder",
+          options_.folder.native());
+    }
+    return {};
   }
 
   Result<> add_the_rest() {

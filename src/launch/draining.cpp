@@ -15,9 +15,17 @@ constexpr Duration poll_interval = 1s;
 }  // namespace
 
 void note_drained_nodes(const Config& config, const ClusterStatus& status) {
-  for (const Node& node : config.nodes_of(Role::storage)) {
+  if (!status.leader || status.single_copy_blobs != 0) {
+    return;
+  }
+  const auto is_absent = [&](const Node& node) {
     const std::optional<Report>& report = status.reports.at(node.id.value);
-    if (status.leader && status.single_copy_blobs == 0 && report && find_metric(*report, "repairing") == 0) {
+    return !report || find_metric(*report, "disk_out");
+  };
+  // Each blob of one absent node has a partner that has counted it. Two may have shared some.
+  const bool one_is_absent = std::ranges::count_if(config.nodes_of(Role::storage), is_absent) == 1;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (is_absent(node) ? one_is_absent : find_metric(*status.reports[node.id.value], "repairing") == 0) {
       mark_drained(config, node);
     }
   }

@@ -82,9 +82,10 @@ void Ledger::apply(const Page& page) {
                     "page {} of epoch {} follows page {} of epoch {}", header.number, header.epoch,
                     pages_.size(), last_epoch);
   // A salvage may take up a page that its nodes wrote and never acknowledged, so the disks are looked at.
-  if (allows_salvage_ && !has_salvaged_ && copies_.hosts_with(page.ref) >= 1) {
+  const size_t salvaged_copies = allows_salvage_ && !has_salvaged_ ? copies_.hosts_with(page.ref) : 0;
+  if (salvaged_copies == 1) {
     salvaged_pages_.push_back(page.ref);
-  } else {
+  } else if (salvaged_copies == 0) {
     copies_.require_two(page.ref, "page");
   }
   pages_.push_back({page.ref, header, loop_.elapsed(), header.epoch != last_epoch, header.state.excluded});

@@ -1,0 +1,17 @@
+# One storage host's `down` excuses old folders for a few seconds
+
+Status: open
+
+**Found by** a model that wrote none of the code, trying the fixes of cold starts, retirement and export.
+
+**How it showed.** On machines with folders of their own, one storage host went `down` with the run stopped, and the others crashed
+within a second. All folders came back old. A leader started with no alarm, and the saved records were gone. With empty folders
+the cluster began anew. A crash 6 s after the `down` was found out.
+
+**Cause.** One bookmark with `saw_down` and `follows_down` is enough if no other is further (`trigger/standby/bookmarks.cpp:77`),
+and the others move only with the next stamp. The tests of bug 12 share one `cluster.dir`, where one host's `down` ends no copy
+of the configuration, so they cannot show it.
+
+**Fix.** Not tried yet. Suggested: every node whose bookmark is at the furthest place must follow a `down`.
+
+**Test.** Expected to fail: `test_one_hosts_down.py`.

@@ -1,0 +1,41 @@
+"""An export that names no loss has the right live time in every file that calls it final."""
+
+import json
+import time
+
+import h5py
+
+from harness import blobs
+from harness.exports import listed_files, manifest
+from test_holes import cold_start_without
+from test_identity import SMALL, save
+
+
+def test_the_files_have_the_pause_once_its_page_is_back(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 2)
+    earlier = set(blobs.pages(cluster))
+    cluster.pluck("run", "pause")
+    with_pause = set(blobs.pages(cluster)) - earlier
+    time.sleep(1)
+    cluster.pluck("run", "resume")
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    blobs.wait_for_third_copies(cluster)
+    pages = blobs.pages(cluster)
+    cold_start_without(cluster, *(pages[number] for number in with_pause))
+    assert "repeat the command" in cluster.pluck("export", "--run", 1, "a", expect=1).stderr
+    cluster.down()
+    for number in with_pause:
+        pages[number].mend()
+    cluster.up()
+
+    assert "new folder" in cluster.pluck("export", "--run", 1, "a", expect=1).stderr
+    assert "lost" in manifest(cluster.root / "a")
+    cluster.pluck("export", "--run", 1, "new")
+    listed = manifest(cluster.root / "new")
+    assert "lost" not in listed and listed["livetime"]["types"][0]["dead"]["paused"] > 10**9
+    (only,) = listed_files(cluster.root / "new")
+    with h5py.File(cluster.root / "new" / only["name"]) as file:
+        livetime = json.loads(file.attrs["livetime"])
+    assert livetime["open"] or livetime == listed["livetime"]
