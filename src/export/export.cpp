@@ -63,6 +63,7 @@ class Exporter {
         workers_(options.workers) {}
 
   Result<> run() {
+    PLUCK_TRY(check_livetime_was_right());
     const bool is_whole = is_finished_ && folder_.manifest().losses.empty();
     if (is_this_history_) {
       take_over();
@@ -97,7 +98,6 @@ class Exporter {
   /// the run, or else has a draft to replace it, before the manifest says that they are of this history.
   Result<> show_history() {
     PLUCK_TRY(check_livetime_is_no_worse());
-    PLUCK_TRY(check_livetime_was_right());
     const Manifest& manifest = folder_.manifest();
     std::set<uint64_t> uncompared;
     for (const ExportFile& file : manifest.files) {
@@ -143,7 +143,7 @@ class Exporter {
   /// Files that lack no record are not written again, and would keep a live time that they call final.
   Result<> check_livetime_was_right() const {
     const Manifest& manifest = folder_.manifest();
-    if (!manifest.losses.pages.empty() && has_final_livetime(manifest) &&
+    if (!manifest.losses.pages.empty() && watch_.losses().empty() && has_final_livetime(manifest) &&
         nlohmann::json::parse(manifest.livetime) != nlohmann::json::parse(livetime_)) {
       return failure(
           "the files in {} were made while log pages were lost, and their live time is wrong; export "
