@@ -62,7 +62,11 @@ def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, step_
 
 @open_bug(75, "gaps that coincide on two readout nodes are added up")
 def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):
-    faults = [{"kind": "drop", "link": link, "length_s": 0.008, "every_s": 0.02} for link in (0, 1)]
+    """Each link process begins its drops when it starts. With unlike periods, they overlap at any phase."""
+    faults = [
+        {"kind": "drop", "link": link, "length_s": 0.4 * every_s, "every_s": every_s}
+        for link, every_s in enumerate((0.02, 0.031))
+    ]
     cluster = running(detector=Detector(modules=2), faults=faults, settings={"cluster.layout": "striped"})
     begin, end = now(), now() + 5 * SECOND
     record = cluster.record(*cluster.submit(window("a", begin, end)))
@@ -70,4 +74,4 @@ def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):
     missing = {sample for gap in gaps(record) for sample in range(gap.first, gap.first + gap.count)}
     true_share = len(missing) / len(cluster.detector.samples_in(begin, end))
     with known_bug():
-        assert abs(dead / length - true_share) <= 0.08
+        assert abs(dead / length - true_share) <= 0.06
