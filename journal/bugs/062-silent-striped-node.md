@@ -11,3 +11,5 @@ Status: open
 **Fix.** Not tried yet. Suggested: go through the modules once, and test each part once.
 
 **Test.** Expected to fail: `test_long_steps.py::test_a_silent_node_of_wide_striped_modules_costs_no_takeover`.
+
+[A draft](../drafts/silent-striped-node.patch) made the test pass once. The simulator has not run on it.
