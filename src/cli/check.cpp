@@ -9,6 +9,7 @@
 #include "config/in_force.h"
 #include "config/inquiry.h"
 #include "core/wording.h"
+#include "launch/process.h"
 #include "launch/stranded_data.h"
 #include "net/credentials.h"
 #include "output/json.h"
@@ -17,6 +18,8 @@ namespace pluck {
 namespace {
 
 constexpr std::array<std::string_view, 3> verdict_names{"ok", "note", "fault"};
+/// A healthy cluster that has just started is still making the third copies of its first pages.
+constexpr Duration repair_patience = 10s;
 
 bool has_running_node(const Host& host) {
   return std::ranges::any_of(host.nodes(),
@@ -30,7 +33,14 @@ std::optional<Finding> check_copies(const Config& config, std::span<const Sighti
     return std::nullopt;
   }
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
-  return check_stored_copies(client ? (*client)->status().value_or(ClusterStatus{}) : ClusterStatus{});
+  ClusterStatus status;
+  wait_until(
+      [&] {
+        status = client ? (*client)->status().value_or(ClusterStatus{}) : ClusterStatus{};
+        return status.single_copy_blobs.value_or(0) == 0;
+      },
+      repair_patience);
+  return check_stored_copies(status);
 }
 
 Findings check_others(const Config& config, const Result<Host>& host) {

@@ -54,7 +54,7 @@ def test_a_new_leader_has_room_to_store_a_record_again(configured, running, tmp_
     assert cluster.verifies(1)
 
 
-@open_bug(56, "a second takeover stores a record a third time")
+@open_bug(56, "a second takeover stores a record a third time", always_shows=False)
 def test_a_third_leader_has_room_to_store_a_record_again(configured, running, tmp_path):
     cluster, client, size = start_with_a_record_that_waits(configured, running, tmp_path)
     cluster.kill(cluster.leader())

@@ -124,6 +124,7 @@ def test_two_new_hosts_beside_a_retired_node_do_not_begin_again_at_run_1(running
     cluster = running(hosts=THREE_SERVERS, dirs=OWN_DIRS)
     save(cluster, "old", 2)
     cluster.pluck("retire", "storage-2", "--yes")
+    eventually(lambda: not list(cluster.root.glob("*/*.draining")), "the node to be drained")
     cluster.down()
     cluster.wipe("storage-0", "storage-1")
     for bookmark in cluster.root.glob("*/storage-[01].bookmark"):

@@ -45,7 +45,10 @@ class Blob:
 def stored_blobs(cluster):
     blobs = {}
     for file in (file for name in cluster.names("storage") for file in segment_files(cluster.folder(name))):
-        data = file.read_bytes()
+        try:
+            data = file.read_bytes()
+        except FileNotFoundError:  # Its node has just removed it.
+            continue
         for found in re.finditer(b"PLKE(?=.{68})", data, re.DOTALL):  # The file may end in a write.
             _, _, kind, offset, size, _, run, _, page, *name = HEADER.unpack_from(data, found.start())
             if offset == found.start():  # A footer repeats the headers elsewhere.

@@ -9,9 +9,9 @@ class BugShows(AssertionError):
     pass
 
 
-def open_bug(number, name):
-    """The number is that of the bug's file in journal/bugs."""
-    return pytest.mark.xfail(strict=True, raises=BugShows, reason=f"bug {number}: {name}")
+def open_bug(number, name, always_shows=True):
+    """The number is that of the bug's file in journal/bugs, which says why if it does not always show."""
+    return pytest.mark.xfail(strict=always_shows, raises=BugShows, reason=f"bug {number}: {name}")
 
 
 @contextlib.contextmanager
