@@ -120,8 +120,9 @@ class Shutdown {
     }
     // Frozen nodes may hold the samples that the run still needs.
     signal_all(running_.all, SIGCONT);
-    const Duration limit =
-        has_dead_claimant() ? std::min(options_.limit, dead_readout_limit) : options_.limit;
+    const Duration limit = !options_.force && has_dead_claimant()
+                               ? std::min(options_.limit, dead_readout_limit)
+                               : options_.limit;
     for (const Instant deadline = now() + limit;;) {
       const Result<bool> is_led = wind_down_.await(deadline);
       Result<> ended = is_led.and_then([&](bool led) { return end_readouts(led); });

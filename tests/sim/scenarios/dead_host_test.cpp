@@ -214,11 +214,14 @@ TEST_P(Scenario, AModuleIsNotBusyForTriggersThatAlsoNameOneThatIsWhollyOnTheDead
   }
   // Most of the hold is free for this one.
   EXPECT_EQ(answered(trial.submit(decision(module(3), 0s, 800ms))).complete, true);
+  Duration taken{};
   for (const Attempt* attempt : attempts) {
     if (answered(*attempt).refusal != RefusalReason::busy) {
       EXPECT_THAT(gaps_of(*attempt), Each(Field(&Gap::link, testing::Lt(LinkId{2}))));
+      taken += windows.length;
     }
   }
+  EXPECT_GE(taken, trial.config.hold / 2) << "only a full hold on the dead host may refuse them";
 }
 
 TEST_P(Scenario, ANewLeaderTakesWhatHasLeftTheOtherHostsFromInterimRecords) {

@@ -1,0 +1,44 @@
+"""Accepted triggers keep their room on the disks while a storage node restarts."""
+
+import random
+import time
+import tomllib
+
+from checker.detector import MS, SECOND, Detector
+from harness.client import window
+from harness.known_bugs import known_bug, open_bug
+from harness.waiting import now
+
+MIB = 1 << 20
+# A second of one module has 1.6 MB.
+DETECTOR = Detector(modules=2, links_per_module=1, channels=16, sample_period_ns=20_000, buffer_s=10)
+
+
+def play_overlapping_windows(configured, running, tmp_path, restarts):
+    """Eight windows with one beginning, which cover 6.4 MB together. The samples do not compress."""
+    noise = tmp_path / "noise.bin"
+    noise.write_bytes(random.Random(1).randbytes(MIB))
+    keys = tomllib.loads(configured().pluck("init", "--waveform", noise, "-").stdout)["simulation"]
+    settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
+    settings |= {"cluster.storage_quota_bytes": 32 * MIB, "detector.hold_s": 10}
+    cluster = running(detector=DETECTOR, storage=2, settings=settings)
+    begin = now() - 200 * MS
+    ends = [begin + 1900 * MS + n * 300 * MS for n in range(8)]
+    lines = [window(f"k{n}", begin, end, modules=[0], send=0) for n, end in enumerate(ends)]
+    client = cluster.client(lines, timeout=15)
+    client.wait_for("accepted", len(lines))
+    for end in ends[:restarts]:
+        time.sleep(max(0, (end + 120 * MS - now()) / SECOND))
+        cluster.kill("storage-1")()
+    return [outcome.result for outcome in client.finish()]
+
+
+def test_overlapping_windows_fit_without_restarts(configured, running, tmp_path):
+    assert set(play_overlapping_windows(configured, running, tmp_path, 0)) == {"saved"}
+
+
+@open_bug(147, "each doubt of a storage node stores shared samples again", always_shows=False)
+def test_overlapping_windows_fit_although_a_storage_node_restarts(configured, running, tmp_path):
+    results = play_overlapping_windows(configured, running, tmp_path, 7)
+    with known_bug():
+        assert set(results) == {"saved"}
