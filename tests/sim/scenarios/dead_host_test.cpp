@@ -218,7 +218,8 @@ TEST_P(Scenario, AModuleIsNotBusyForTriggersThatAlsoNameOneThatIsWhollyOnTheDead
   for (const Attempt* attempt : attempts) {
     if (answered(*attempt).refusal != RefusalReason::busy) {
       EXPECT_THAT(gaps_of(*attempt), Each(Field(&Gap::link, testing::Lt(LinkId{2}))));
-      taken += windows.length;
+      const Geometry& detector = trial.config.detector;
+      taken += whole_frames(detector.samples_in(attempt->decision.window())).size() * detector.sample_period;
     }
   }
   EXPECT_GE(taken, trial.config.hold / 2) << "only a full hold on the dead host may refuse them";
