@@ -136,6 +136,7 @@ def main() -> int:
     mutations = [m for m in table if any(word in f"{m.rule} {m.fault}" for word in arguments.words or [""])]
     if not mutations:
         parser.error("no mutation matches")
+    mutations.sort(key=lambda m: not m.file.endswith(".h"))  # Those of headers take longest to build.
     build = Build(arguments.build.resolve(), {"simulate", *(m.unit_test or "test_sim" for m in mutations)})
 
     def is_caught(mutation: Mutation) -> bool:
