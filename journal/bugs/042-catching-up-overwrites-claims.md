@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `test_last_resort.py`: the backlog, and the step ahead. `LastResort.ALinkMayRunThroughItsWholeRingAtOnce`.
 
 **Cost.** As for the next bug.
+
+Measured with all other fixes: the simulated links of `wide` take 26% more processor time, and waits are the same. See [the figures](../cost-of-the-fixes.md).

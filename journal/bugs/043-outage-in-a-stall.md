@@ -20,3 +20,5 @@ The soak no longer excuses this loss.
 **Test.** `test_last_resort.py`, `Scenario.InAStallAReadoutProcessMayBeAwayForManyBuffers`, and `last_resort_test.cpp`, which kills both sides as they race for the same frames.
 
 **Cost.** Reasoned: a few loads for each frame that a link writes, 4 bytes for each ring slot, and 32 bytes for each hold slot of a module. The rings' format is unchanged, so an outside source that was built before still works, without the last resort. While builders run, records still stop waiting for a node that is silent for the length of the ring, since it cannot be told from a lost machine.
+
+Measured with all other fixes: the simulated links of `wide` take 26% more processor time, and waits are the same. See [the figures](../cost-of-the-fixes.md).
