@@ -122,3 +122,9 @@ No time limit was changed, and no retry was added.
 - `AFloodingClientsRetriesAndReservedTypeAreNeverBusy` fails its premise with seed 1 when built with Clang, where the flood is queued and not refused. GCC's build passes.
 - `test_congestion` sizes its ports for a ratio of 2.5. The simulated noise has 5 bits, so no codec can pass 3.2.
 - `test_idle` has 48 hosts in one kernel, and may need more neighbour entries than Linux's default of 1,024. It has run only with a raised limit.
+
+## The flooding client's scenario
+
+It stopped its flood while it awaited one `accepted`. When that took 150 ms, the leader rightly raised the credit, and the next flood was queued
+and not refused. It now floods on meanwhile, and passes with 16 seeds; Clang was not tried again. While it failed, it also passed for the
+catcher of six mutations. Random seeds catch three of those, and the other three now have unit tests.

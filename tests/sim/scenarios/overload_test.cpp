@@ -162,7 +162,13 @@ TEST_P(Overload, AFloodingClientsRetriesAndReservedTypeAreNeverBusy) {
   flood.play(3500ms, 100);
   for (int round = 0; round < 10; ++round) {
     flood.play(50ms, 200);
-    const Decision fresh = accepted(trial.submit(decision(module(0), 100ms), modest_sender)).decision;
+    const Attempt& first_try = trial.submit(decision(module(0), 100ms), modest_sender);
+    // The flood must not pause, or the leader would rightly take the overload for over and raise the credit.
+    for (Duration waited{}; !first_try.trigger && waited < 1500ms; waited += tick) {
+      flood.play(tick, 200);
+    }
+    ASSERT_TRUE(first_try.trigger);
+    const Decision fresh = first_try.decision;
     flood.play(tick, 2000);
     kept.push_back(&trial.submit(fresh));
     kept.push_back(&trial.submit(old));
