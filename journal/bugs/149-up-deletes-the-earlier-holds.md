@@ -1,6 +1,6 @@
 # After an install, the `up` that `down` advises deletes the held samples of 2fe2898
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the upgrade.
 
@@ -13,7 +13,11 @@ killed cluster of 88ce916.
 (`ring/ring_files.cpp:225`) deletes other hold files without a look at their claims. The nodes of 2fe2898 do not refuse
 the new readout node.
 
-**Fix.** Not tried yet. Suggested: `up` and the readout node refuse to remove a hold file that has claims, and they and
-`down` say that the earlier program must save them.
+**Fix.** `up`, before it starts anything, and the readout node itself refuse while another file of claims beside their own has claims, or
+cannot be read. They say to start the cluster as it was, or to give `down --force`. The same holds after a change of the credentials or of the
+hold's size. Rings of another layout are likewise no longer deleted while any claims lie beside them, since a UDP link of this version
+would have removed the rings of 2fe2898.
 
-**Test.** Expected to fail: `test_up_keeps_the_holds_of_the_earlier_release.py`, which needs `PLUCK_EARLIER_BINARY`.
+**Test.** `test_up_keeps_claims.py`. Its first test needs `PLUCK_EARLIER_BINARY`, and passed with 2fe2898. The second stands in for it with a renamed file.
+
+**Cost.** A cluster that was killed with claims, and whose folder was then deleted, needs `pluck down --force` before it starts anew.

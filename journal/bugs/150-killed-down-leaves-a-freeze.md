@@ -1,6 +1,6 @@
 # A `down` that is killed in its last step leaves the readout nodes frozen, and `up` does not thaw them
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the fixes of `down`.
 
@@ -9,8 +9,9 @@ and `up` failed with "readout-0, readout-1 are not ready", with no cause. SIGTER
 
 **Cause.** Only the destructor of `FrozenReadouts` (`launch/running.cpp`) and a further `down` send SIGCONT.
 
-**Fix.** Not tried yet. Suggested: `up` sends SIGCONT to the host's readout nodes, or names a stopped process.
+**Fix.** Before the freeze `down` forks a child in a process group of its own, which thaws the nodes when its parent's end of a pipe closes.
+Having `up` thaw them was the first idea, but until somebody ran it the nodes would have stayed frozen.
 
-**Test.** Expected to fail: `test_up_thaws_what_a_killed_down_froze.py`. It watches for the freeze, which is short.
+**Test.** `test_killed_down.py`, in which a preloaded library kills `down` just after its first SIGSTOP.
 
-The test is not strict, since a busy machine can miss the freeze.
+**Cost.** One short-lived process for each `down`.

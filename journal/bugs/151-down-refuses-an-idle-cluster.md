@@ -1,6 +1,6 @@
 # `down` refuses an idle cluster if its folder is deleted and the file edited
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the fixes of `down`.
 
@@ -10,7 +10,8 @@ claims of readout-0 cannot be read with this configuration ... those samples sta
 **Cause.** `check_unclaimed` (`launch/stored_claims.cpp`) finds the Keep by the configuration's layout, and the copy of
 the configuration in force went with the folder.
 
-**Fix.** Not tried yet. Suggested: say in the manual and the message to undo the edit or give `--force`, or put the
-Keep's place at the start of the hold file.
+**Fix.** The file of claims now says where its Keep lies, in two words at a fixed place. Files of the earlier releases still need their configuration.
 
-**Test.** Expected to fail: `test_down_ends_an_idle_cluster_whose_folder_is_gone.py`.
+**Test.** `test_down_ends_an_idle_cluster_whose_folder_is_gone.py`.
+
+**Cost.** None: the words take room that was padding.

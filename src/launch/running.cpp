@@ -1,6 +1,11 @@
 #include "launch/running.h"
 
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
 
 #include "config/host_copy.h"
 #include "launch/badge.h"
@@ -104,11 +109,39 @@ FrozenReadouts::FrozenReadouts(const Running& running) {
   for (const auto& [name, pid] : running.readouts) {
     pids_.push_back(pid);
   }
+  start_thawer();
   signal_all(pids_, SIGSTOP);
+}
+
+void FrozenReadouts::start_thawer() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) {
+    return;
+  }
+  lifeline_ = ends[1];
+  thawer_ = fork();
+  if (thawer_ == 0) {
+    close(lifeline_);
+    char nothing = 0;
+    std::ignore = read(ends[0], &nothing, 1);
+    signal_all(pids_, SIGCONT);
+    _exit(0);
+  }
+  close(ends[0]);
+  if (thawer_ > 0) {
+    // So that a signal to the whole group does not end it too.
+    setpgid(thawer_, thawer_);
+  }
 }
 
 FrozenReadouts::~FrozenReadouts() {
   signal_all(pids_, SIGCONT);
+  if (lifeline_ >= 0) {
+    close(lifeline_);
+  }
+  if (thawer_ > 0) {
+    waitpid(thawer_, nullptr, 0);
+  }
   pthread_sigmask(SIG_SETMASK, &blocked_before_, nullptr);
 }
 

@@ -30,7 +30,8 @@ void signal_all(const std::vector<pid_t>& pids, int signal);
 /// A frozen process ends without doing anything more.
 Result<> end_all(std::vector<pid_t> pids);
 
-/// Keeps the readout nodes frozen while it lives. Ctrl-C waits meanwhile, so that none is left that way.
+/// Keeps the readout nodes frozen while it lives. Ctrl-C waits meanwhile, and if this process is killed,
+/// a child thaws them.
 class FrozenReadouts {
  public:
   explicit FrozenReadouts(const Running& running);
@@ -42,7 +43,11 @@ class FrozenReadouts {
   Result<> await() const;
 
  private:
+  void start_thawer();
+
   std::vector<pid_t> pids_;
+  pid_t thawer_ = -1;
+  int lifeline_ = -1;  ///< The thawer acts once this is closed.
   sigset_t blocked_before_{};
 };
 

@@ -1,13 +1,10 @@
 #include "launch/stored_claims.h"
 
 #include <absl/strings/numbers.h>
-#include <unistd.h>
 
 #include <set>
 
-#include "core/files.h"
-#include "format/readout_messages.h"
-#include "ring/layout.h"
+#include "ring/stored_keep.h"
 
 namespace pluck {
 namespace {
@@ -60,33 +57,8 @@ Result<std::vector<fs::path>> hold_files(const fs::path& folder, std::span<const
   return files;
 }
 
-/// What lies beyond the end of a file that has only just been made reads as zeros.
-bool read_at(int file, uint64_t offset, std::span<std::byte> into) {
-  return ::pread(file, into.data(), into.size(), static_cast<off_t>(offset)) >= 0;
-}
-
-/// Nothing if the file was laid out for another configuration, or is damaged.
-std::optional<Keep> read_keep(int file, const HoldLayout& layout) {
-  ClaimCounters counters{};
-  if (!read_at(file, layout.counters.offset, std::as_writable_bytes(std::span(&counters, 1)))) {
-    return std::nullopt;
-  }
-  if (counters.keeps == 0) {
-    return Keep{};
-  }
-  const Region<std::byte>& copy = layout.keeps[counters.keeps & 1];
-  const auto size = static_cast<uint64_t>(counters.keep_size[counters.keeps & 1]);
-  std::vector<std::byte> bytes(std::min(size, copy.count));
-  if (size > copy.count || !read_at(file, copy.offset, bytes)) {
-    return std::nullopt;
-  }
-  const std::optional<Keep> keep = decode<Keep>(bytes, stored_keep_version);
-  return keep && keep->epoch != Epoch{} ? keep : std::nullopt;
-}
-
 bool is_needed(const Keep& keep, SavedThrough saved) {
-  return keep.epoch >= saved.epoch && keep.through > saved.trigger &&
-         std::ranges::any_of(keep.claims, [](const ModuleRanges& claim) { return !claim.ranges.empty(); });
+  return keep.epoch >= saved.epoch && keep.through > saved.trigger && claims_samples(keep);
 }
 
 }  // namespace
@@ -108,18 +80,17 @@ Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough sa
                          std::span<const pid_t> users) {
   const Result<std::vector<fs::path>> files = hold_files(folder_of(config, readout), users);
   PLUCK_TRY(files);
+  std::optional<HoldLayout> layout;
+  if (readout < config.nodes_of(Role::readout).size()) {
+    layout.emplace(config, RingLayout(config, readout));
+  }
   for (const fs::path& path : *files) {
-    std::optional<Keep> keep;
-    PLUCK_TRY(with_file(path, "read", [&](int file) {
-      if (readout < config.nodes_of(Role::readout).size()) {
-        keep = read_keep(file, HoldLayout(config, RingLayout(config, readout)));
-      }
-      return true;
-    }));
-    if (!keep) {
+    const Result<std::optional<Keep>> keep = read_stored_keep(path, layout ? &*layout : nullptr);
+    PLUCK_TRY(keep);
+    if (!*keep) {
       return failure("the claims of readout-{} cannot be read with this configuration", readout);
     }
-    if (is_needed(*keep, saved)) {
+    if (is_needed(**keep, saved)) {
       return failure("readout-{} keeps samples of accepted triggers that are not known to be saved", readout);
     }
   }

@@ -58,6 +58,10 @@ Result<> check_node(const Config& config, const Node& node) {
   if (node.role == Role::etcd) {
     PLUCK_TRY(usable_etcd());
   }
+  if (node.role == Role::readout) {
+    const std::string cluster = load_credentials(config).value_or(Credentials{}).authority.certificate;
+    PLUCK_TRY(check_no_other_claims(config, node.index, cluster));
+  }
   if (node.role == Role::link && config.links.source == LinkSettings::Source::udp) {
     PLUCK_TRY(check_queue(config, node.index));
   }

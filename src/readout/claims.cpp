@@ -7,6 +7,7 @@ namespace pluck {
 Claims::Claims(const HoldLayout& layout, Memory memory)
     : counters_(layout.counters.in(memory).data()),
       keep_copies_{layout.keeps[0].in(memory), layout.keeps[1].in(memory)},
+      keep_offsets_{layout.keeps[0].offset, layout.keeps[1].offset},
       queue_(layout.fetch_claims.in(memory)),
       modules_(layout.modules) {
   for (size_t place = 0; place < modules_.size(); ++place) {
@@ -37,6 +38,7 @@ std::optional<Keep> Claims::replace(Keep keep) {
   }
   std::copy_n(encoded.data(), encoded.size(), keep_copies_[copy].data());
   counters_->keep_size[copy] = std::ssize(encoded);
+  counters_->keep_offset[copy] = static_cast<int64_t>(keep_offsets_[copy]);
   prepare_frames(keep);
   counters_->keeps = number;
 

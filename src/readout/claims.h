@@ -56,6 +56,7 @@ class Claims {
 
   ClaimCounters* counters_;
   std::array<Memory, 2> keep_copies_;
+  std::array<uint64_t, 2> keep_offsets_;
   std::span<FetchClaim> queue_;
   std::vector<ModuleId> modules_;
   std::vector<ClaimedFrames> frames_;  ///< By place in `modules_`.

@@ -18,7 +18,7 @@ class Carver {
   uint64_t size() const { return size_; }
 
  private:
-  uint64_t size_ = cache_line_bytes;
+  uint64_t size_ = first_region_offset;
 };
 
 template <class... Facts>

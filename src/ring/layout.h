@@ -24,6 +24,9 @@ inline constexpr uint32_t hold_memory_format = 3;
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;
 
+/// A block's first region begins here, after its identity, whatever the configuration.
+inline constexpr uint64_t first_region_offset = 64;
+
 /// An array inside a block.
 template <class T>
 struct Region {
@@ -88,7 +91,8 @@ struct ClaimCounters {
   std::array<SharedWord, 2> keep_size;  ///< By copy.
   SharedWord first_claim;               ///< This and the next only grow.
   SharedWord end_claim;
-  SharedWord reuses;  ///< As in Kept.
+  SharedWord reuses;                      ///< As in Kept.
+  std::array<SharedWord, 2> keep_offset;  ///< By copy, for readers that lack the node's configuration.
 };
 
 /// How a ring's writer and the readout node tell each other of changes to a hold area. All only grow.
@@ -111,7 +115,7 @@ struct HoldLayout {
   std::vector<ModuleId> modules;        ///< Those that the node has a link of, ascending.
   std::vector<uint32_t> module_places;  ///< By link: its module's place among them.
 
-  Region<ClaimCounters> counters;   ///< One.
+  Region<ClaimCounters> counters;   ///< One. It is the first region.
   Region<SharedWord> slots_used;    ///< By link: the node has no frame in a higher slot.
   Region<FetchClaim> fetch_claims;  ///< A circular queue.
   std::array<Region<std::byte>, 2> keeps;

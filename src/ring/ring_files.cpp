@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "core/private_folder.h"
+#include "ring/stored_keep.h"
 
 namespace pluck {
 namespace {
@@ -115,12 +116,29 @@ Result<> make_private_dirs(const fs::path& node_dir) {
   return {};
 }
 
-void remove_unused_siblings(const fs::path& path) {
+fs::path holds_path(const Config& config, uint32_t readout, const HoldLayout& layout,
+                    std::string_view cluster) {
+  return file_path(config, readout, "holds", checksum(std::as_bytes(std::span(cluster)), layout.identity));
+}
+
+/// Whether a file of claims beside `path` may name samples that an accepted trigger needs.
+bool has_claims_beside(const fs::path& path, const HoldLayout& layout) {
+  return std::ranges::any_of(sorted_entries(path.parent_path()), [&](const fs::path& other) {
+    if (other.extension() != ".holds" || other == path) {
+      return false;
+    }
+    const std::optional<Keep> keep = read_stored_keep(other, &layout).value_or(std::nullopt);
+    return !keep || claims_samples(*keep);
+  });
+}
+
+void remove_unused_siblings(const fs::path& path, const HoldLayout& holds) {
+  const bool may_be_needed = has_claims_beside(path, holds);
   std::error_code ignored;
   for (const fs::path& other : sorted_entries(path.parent_path())) {
-    if (fs::is_symlink(other, ignored)
-            ? !is_live_signpost(other)
-            : other.extension() == path.extension() && other != path && !is_locked(other, Lock::in_use)) {
+    if (fs::is_symlink(other, ignored) ? !is_live_signpost(other)
+                                       : !may_be_needed && other.extension() == path.extension() &&
+                                             other != path && !is_locked(other, Lock::in_use)) {
       fs::remove(other, ignored);
     }
   }
@@ -183,20 +201,34 @@ Result<> check_reader(const Config& config, uint32_t readout, const RingLayout& 
   return {};
 }
 
+Result<> check_no_other_claims(const Config& config, uint32_t readout, std::string_view cluster) {
+  const HoldLayout layout(config, RingLayout(config, readout));
+  if (has_claims_beside(holds_path(config, readout, layout, cluster), layout)) {
+    return failure(
+        "readout-{} has left samples of accepted triggers in shared memory, under another version of Pluck, "
+        "configuration or credentials. Run `pluck up` with those, so that they are saved, or `pluck down "
+        "--force` to lose them.",
+        readout);
+  }
+  return {};
+}
+
 Result<std::unique_ptr<SharedFile>> SharedFile::open(const Config& config, uint32_t readout,
                                                      const RingLayout& layout) {
-  return open(file_path(config, readout, "rings", layout.identity), layout.size, layout.size);
+  return open(file_path(config, readout, "rings", layout.identity), HoldLayout(config, layout), layout.size,
+              layout.size);
 }
 
 Result<std::unique_ptr<SharedFile>> SharedFile::open(const Config& config, uint32_t readout,
                                                      const HoldLayout& layout, std::string_view cluster) {
-  const Checksum name = checksum(std::as_bytes(std::span(cluster)), layout.identity);
-  return open(file_path(config, readout, "holds", name), layout.size, layout.samples.offset);
+  PLUCK_TRY(check_no_other_claims(config, readout, cluster));
+  return open(holds_path(config, readout, layout, cluster), layout, layout.size, layout.samples.offset);
 }
 
-Result<std::unique_ptr<SharedFile>> SharedFile::open(const fs::path& path, uint64_t size, uint64_t reserved) {
+Result<std::unique_ptr<SharedFile>> SharedFile::open(const fs::path& path, const HoldLayout& holds,
+                                                     uint64_t size, uint64_t reserved) {
   std::unique_ptr<SharedFile> file(new SharedFile(path));
-  PLUCK_TRY(file->open_and_mark());
+  PLUCK_TRY(file->open_and_mark(holds));
   if (::ftruncate(file->descriptor_, static_cast<off_t>(size)) != 0) {
     return system_failure("open", path);
   }
@@ -214,7 +246,7 @@ Result<> SharedFile::map(uint64_t size) {
   return {};
 }
 
-Result<> SharedFile::open_and_mark() {
+Result<> SharedFile::open_and_mark(const HoldLayout& holds) {
   PLUCK_TRY(make_private_dirs(path_.parent_path()));
   // With the folder locked, nobody removes the file between its opening and its being marked as in use.
   const int folder = ::open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -222,7 +254,7 @@ Result<> SharedFile::open_and_mark() {
   if (folder < 0 || ::flock(folder, LOCK_EX) != 0) {
     return system_failure("lock", path_.parent_path());
   }
-  remove_unused_siblings(path_);
+  remove_unused_siblings(path_, holds);
   const fs::path name = locate(path_);
   const int flags = O_RDWR | O_CLOEXEC | (name == path_ ? O_CREAT | O_NOFOLLOW : 0);
   descriptor_ = ::open(name.c_str(), flags, S_IRUSR | S_IWUSR);

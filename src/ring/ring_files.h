@@ -36,8 +36,11 @@ bool wait_for_lock(absl::FunctionRef<bool()> try_to_take);
 bool rings_exist(const Config& config, uint32_t readout, const RingLayout& layout);
 /// Fails if the readout node runs on this machine, but reads other rings than this configuration leads to.
 Result<> check_reader(const Config& config, uint32_t readout, const RingLayout& layout);
+/// Fails if the readout node has left claims in another file than it would open now. See SharedFile::open().
+Result<> check_no_other_claims(const Config& config, uint32_t readout, std::string_view cluster);
 
-/// A mapped file. Opening one removes those of other configurations that no process has open. It also
+/// A mapped file. Opening one removes those of other configurations that no process has open, unless there
+/// are claims. It also
 /// reserves its memory, since touching a hole of a full filesystem would end the process with SIGBUS.
 class SharedFile {
  public:
@@ -80,9 +83,9 @@ class SharedFile {
 
  private:
   explicit SharedFile(std::filesystem::path path) : path_(std::move(path)) {}
-  static Result<std::unique_ptr<SharedFile>> open(const std::filesystem::path& path, uint64_t size,
-                                                  uint64_t reserved);
-  Result<> open_and_mark();
+  static Result<std::unique_ptr<SharedFile>> open(const std::filesystem::path& path, const HoldLayout& holds,
+                                                  uint64_t size, uint64_t reserved);
+  Result<> open_and_mark(const HoldLayout& holds);
   Result<> reserve_first(uint64_t bytes) const;
   Result<> map(uint64_t size);
   bool is_reserved() const;

@@ -1,0 +1,17 @@
+// The Keep in a file of claims and hold areas, read without a readout node.
+#pragma once
+
+#include <filesystem>
+
+#include "format/readout_messages.h"
+#include "ring/layout.h"
+
+namespace pluck {
+
+/// Nothing if the file is damaged, or its Keep cannot be found. A file says where that lies, except those of
+/// 88ce916 and 2fe2898, which need the `layout` of their configuration.
+Result<std::optional<Keep>> read_stored_keep(const std::filesystem::path& file, const HoldLayout* layout);
+
+bool claims_samples(const Keep& keep);
+
+}  // namespace pluck
