@@ -247,12 +247,14 @@ void ModuleWatch::review_behind(ModuleId id, std::span<Part* const> parts, const
 void ModuleWatch::note_behind(const RangeSet<LinkId>& links) {
   const Geometry& detector = config_.detector;
   had_trouble_ = true;
+  // Striped, each link is a range of its own, so a module must not be visited once for each range.
+  ModuleId id;
   for (const LinkRange range : links.ranges) {
-    for (ModuleId id = detector.module_of(range.begin); id <= detector.module_of(range.end - 1); ++id) {
+    for (id = std::max(id, detector.module_of(range.begin)); id <= detector.module_of(range.end - 1); ++id) {
       Module& module = modules_.at(id.value);
       module.answerable = {};
       for (Part& part : module.parts) {
-        if (part.links.overlaps(range)) {
+        if (links.overlaps(part.links)) {
           part.stale_answers = readouts_[part.readout].answers;
           part.has_caught_up = false;
           module.behind.add(part.links);
