@@ -1,6 +1,6 @@
 # Waiting decisions and waveforms take memory that is not counted
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the trigger service, and another, testing samples.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Inbox` decodes 2 MB of encoded bytes ahead, and each decision of 20 bytes becomes a list of 16 kB. Each link process reads the waveform into its own heap, and `check_memory` has a fixed 4 MB for it.
 
-**Fix.** `check_memory` now counts the waveform for each link process. The waiting decisions are open. Suggested: expand `"all"` only when a decision is judged. Counting decoded bytes is not enough, since one batch of each client has up to 67 MB.
+**Fix.** `check_memory` counts the waveform for each link process. A decoded decision keeps its list of modules only if that takes at most 16 times its encoded bytes. Otherwise the `Judge` selects again, with the same function and settings, and frees the list after the verdict. It used to keep the lists of a whole batch, those of `sequential` too. Counting decoded bytes would not have been enough, since one batch of each client has up to 67 MB.
 
-**Test.** `test_counted_memory.py`. The one for waiting decisions is expected to fail.
+**Test.** `test_counted_memory.py`.
+
+**Cost.** Reasoned: a decision that selects more than about 100 modules in few bytes is selected twice, the second time on the leader's thread. For `"all"` that is small beside its acceptance. A random draw of thousands of modules costs that thread some tenths of a millisecond, which its budget counts.

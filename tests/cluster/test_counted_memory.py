@@ -10,7 +10,6 @@ import pytest
 
 from checker.detector import Detector
 from harness.client import decision
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_long_steps import MANY_MODULES
 
@@ -23,7 +22,6 @@ def memory(pid, field):
     return 1024 * int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
-@open_bug(71, "waiting decisions take a gigabyte")
 def test_waiting_decisions_take_little_memory_at_the_leader(running):
     """The manual allows them 85 MB, and the test as much again for all else."""
     cluster = running(detector=MANY_MODULES, settings={"detector.hold_s": 4})
@@ -33,8 +31,7 @@ def test_waiting_decisions_take_little_memory_at_the_leader(running):
     client = cluster.client([decision(str(n), t, modules="all") for n in range(200_000)])
     client.wait_for("refused", 200_000)
     growth = max(memory(pid, "VmHWM") - peak for pid, peak in zip(pids, before))
-    with known_bug():
-        assert growth <= 2 * 85 * MB
+    assert growth <= 2 * 85 * MB
 
 
 def stated_need(cluster, detector, settings):

@@ -8,6 +8,9 @@ namespace {
 
 /// More than the longest valid list of hits takes.
 constexpr size_t max_encoded_bytes = 2U << 20;
+/// So the lists of waiting decisions take at most 16 times their encoded bytes.
+constexpr size_t kept_modules_per_byte = 4;
+constexpr uint64_t work_per_draw = 4;
 
 void examine(const Decision& decision, const RunSettings& settings, const Config& config,
              Candidate& candidate) {
@@ -31,7 +34,7 @@ void examine(const Decision& decision, const RunSettings& settings, const Config
     candidate.problem = modules.error().message;
   } else if (const auto* sequential = std::get_if<SequentialModules>(&decision.selector)) {
     candidate.sequential = sequential->count;
-  } else {
+  } else if (modules->size() <= kept_modules_per_byte * candidate.encoded.size()) {
     candidate.modules = std::move(*modules);
   }
 }
@@ -53,6 +56,20 @@ std::optional<Candidate> read_candidate(Decoder& decoder, const RunSettings& set
     examine(decision, settings, config, *candidate);
   }
   return candidate;
+}
+
+uint64_t complete_selection(Candidate& candidate, const RunSettings& settings) {
+  if (candidate.validity != Candidate::Validity::valid || candidate.sequential > 0 ||
+      !candidate.modules.empty()) {
+    return 0;
+  }
+  Decoder decoder(candidate.encoded);
+  Decision decision;
+  decoder.get(decision);
+  Result<ModuleList> modules = select_modules(decision, settings, 0);
+  PLUCK_CHECK(decoder.ok() && modules.has_value());
+  candidate.modules = std::move(*modules);
+  return std::holds_alternative<RandomModules>(decision.selector) ? work_per_draw * candidate.modules.size() : 0;
 }
 
 std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,

@@ -29,6 +29,8 @@ struct Candidate {
   SampleRange samples;
   /// The count of a sequential selector, whose modules depend on the cursor, or else 0.
   uint32_t sequential = 0;
+  /// Empty for a valid decision whose list would take many times the memory of its own bytes, until
+  /// complete_selection().
   ModuleList modules;
   ByteView encoded;     ///< The decision, in the message that brought it.
   std::string problem;  ///< Unless it is valid.
@@ -39,6 +41,10 @@ uint32_t share_of(const std::string& type, const Config& config);
 
 /// Reads one decision. Nothing if the bytes are malformed.
 std::optional<Candidate> read_candidate(Decoder& decoder, const RunSettings& settings, const Config& config);
+
+/// Gives a valid candidate its modules, if it lacks them. `settings` are those that it was read with. Returns
+/// the work, in the units of a Budget.
+uint64_t complete_selection(Candidate& candidate, const RunSettings& settings);
 
 /// Reads the body of a Submit. Nothing if it is malformed.
 std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,

@@ -62,12 +62,16 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
     late_ = 0;
   }
   const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
+  const std::shared_ptr<const RunSettings> settings = runs_.settings();
   size_t i = first;
   for (; i < candidates.size() && (i == first || budget_.left() > last_unit); ++i) {
     prefetch(&candidates[std::min(i + 2 * prefetch_distance, candidates.size() - 1)]);
     keys_.prefetch(candidates[std::min(i + prefetch_distance, candidates.size() - 1)].id);
-    candidates[i].is_modest = account.count(candidates[i]);
-    judge({peer, candidates[i].tag}, candidates[i], false);
+    Candidate& candidate = candidates[i];
+    budget_.spend(complete_selection(candidate, *settings));
+    candidate.is_modest = account.count(candidate);
+    judge({peer, candidate.tag}, candidate, false);
+    candidate.modules.clear();  // The batch stays until its last decision is judged.
   }
   pass_on_refusals();
   throttle_.count_late(account, std::exchange(late_, std::nullopt).value_or(0));
@@ -109,6 +113,7 @@ void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) 
       sessions_.tell_unknown(waiter);
       return;
     }
+    budget_.spend(complete_selection(candidate, *runs_.settings()));
     judge(waiter, candidate, true);
     pass_on_refusals();
   }
