@@ -1,6 +1,6 @@
 # A standby that reads the log slowly never catches up, and counts as ready
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, following up leads.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Follower` throws its ledger away when it is over 4,096 pages behind, though building it afresh takes more pages than that. `Standby::is_ready` does not ask whether the follower has caught up.
 
-**Fix.** Not tried yet. Suggested: start afresh only if the lag exceeds what the last fresh start read, and report a standby that is far behind as not ready.
+**Fix.** A follower that is over 4,096 pages behind first finds the page at which a fresh ledger would begin, and keeps its own unless that saves pages. A standby is ready only while its ledger has all that the log had 3 s ago. Otherwise it says `catching up with the log`. One that reads more slowly than the leader writes still cannot catch up, but now says so.
 
-**Test.** Expected to fail: `test_slow_standby.py`. It shows the false readiness. The endless reading takes three minutes to show, and has no test.
+**Test.** `test_slow_standby.py` for the readiness, and `follower_test.cpp` for both.
+
+**Cost.** The search for that page reads ahead, which took about 1,400 further reads in the unit test. It is made only where the ledger used to be thrown away.

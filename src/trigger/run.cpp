@@ -1,17 +1,28 @@
 #include "trigger/run.h"
 
+#include <ctime>
+
 #include "etcd/etcd_register.h"
 #include "net/socket_world.h"
 #include "trigger/trigger_node.h"
 
 namespace pluck {
+namespace {
+
+Duration processor_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
 
 Result<> run_trigger(const Config& config, const Node& node) {
   const auto world = SocketWorld::create(config, node.id);
   PLUCK_TRY(world);
   const auto etcd = connect_etcd(**world, config, node.host);
   PLUCK_TRY(etcd);
-  (*world)->run(*make_trigger_node(**world, **etcd, config, node));
+  (*world)->run(*make_trigger_node(**world, **etcd, config, node, processor_time));
   return {};
 }
 

@@ -11,11 +11,13 @@ namespace {
 
 class TriggerNode : public Machine {
  public:
-  TriggerNode(World& world, Register& etcd, const Config& config, const Node& self)
+  TriggerNode(World& world, Register& etcd, const Config& config, const Node& self,
+              StepMeter::ProcessorTime processor_time)
       : blobs_(BlobStore::create(world, config)),
         builders_(world, config),
         context_{world, etcd, *blobs_, builders_, config, self},
         readouts_(config.nodes_of(Role::readout)),
+        step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {}
 
   void on_open(Peer peer) override {
@@ -79,6 +81,7 @@ class TriggerNode : public Machine {
   }
 
   Instant step() override {
+    step_meter_.on_round(context_.world.now());
     change_role_if_due();
     Instant due = builders_.step();
     due = std::min(due, leader_ ? leader_->step() : standby_->step());
@@ -93,7 +96,7 @@ class TriggerNode : public Machine {
     if (leader_ && leader_->is_deposed()) {
       spdlog::warn("no longer the leader");
       leader_.reset();
-      standby_ = std::make_unique<Standby>(context_, true);
+      standby_ = std::make_unique<Standby>(context_, true, step_meter_.forbearance(context_.world.now()));
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
@@ -210,6 +213,7 @@ class TriggerNode : public Machine {
   bool proposes_ = context_.config.standing != Standing::in_force;
   std::optional<RunNumber> emptied_after_;
   Instant took_office_at_;
+  StepMeter step_meter_;
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
   std::unique_ptr<Leader> leader_;
@@ -218,8 +222,8 @@ class TriggerNode : public Machine {
 }  // namespace
 
 std::unique_ptr<Machine> make_trigger_node(World& world, Register& etcd, const Config& config,
-                                           const Node& self) {
-  return std::make_unique<TriggerNode>(world, etcd, config, self);
+                                           const Node& self, StepMeter::ProcessorTime processor_time) {
+  return std::make_unique<TriggerNode>(world, etcd, config, self, std::move(processor_time));
 }
 
 }  // namespace pluck

@@ -4,11 +4,14 @@
 
 #include "net/register.h"
 #include "net/world.h"
+#include "trigger/standby/step_meter.h"
 
 namespace pluck {
 
-/// A trigger node, which is in turn a Standby and a Leader. It keeps nothing on disk.
-std::unique_ptr<Machine> make_trigger_node(World& world, Register& etcd, const Config& config,
-                                           const Node& self);
+/// A trigger node, which is in turn a Standby and a Leader. It keeps nothing on disk. By default its steps
+/// take no time, as in the simulator.
+std::unique_ptr<Machine> make_trigger_node(
+    World& world, Register& etcd, const Config& config, const Node& self,
+    StepMeter::ProcessorTime processor_time = [] { return Duration{}; });
 
 }  // namespace pluck

@@ -10,6 +10,7 @@ import pytest
 from checker.detector import MS, SECOND, US, Detector
 from harness import processes
 from harness.client import decision, window
+from harness.disks import compiled, preloading
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 
@@ -25,15 +26,18 @@ class Reign:
 
     def __init__(self, cluster):
         self._cluster = cluster
-        self._logs = list(cluster.root.glob("state/logs/trigger-*.log"))
+        self._logs = [*cluster.root.glob("state/logs/trigger-*.log"), *cluster.root.glob("trigger-*.log")]
         self._before = self._takeovers()
         assert self._before > 0
 
     def _takeovers(self):
         return sum(log.read_text().count("taking over in") for log in self._logs)
 
+    def successors(self):
+        return self._takeovers() - self._before
+
     def has_ended(self):
-        return self._takeovers() > self._before
+        return self.successors() > 0
 
     def outlasts(self, client):
         """Waits for the client's last answer, or for a takeover."""
@@ -82,15 +86,27 @@ def test_a_burst_on_wide_modules_with_excluded_links_costs_no_takeover(running):
     client.wait_for("saved")
 
 
-@open_bug(62, "a silent node of a wide striped module hangs every leader")
 def test_a_silent_node_of_wide_striped_modules_costs_no_takeover(running):
     cluster = running(detector=WIDE_MODULES, settings={**HOLD, "cluster.layout": "striped"})
     reign = Reign(cluster)
     cluster.pause("readout-1")
     client = cluster.client([decision("a", now() + SECOND, 20 * MS, 0, send=0, modules="all")])
-    with known_bug():
-        assert reign.outlasts(client)
-    assert client.heard("saved")
+    reign.assert_outlasts(client)
+    client.wait_for("saved")
+
+
+def test_a_step_that_is_slow_on_every_leader_is_left_to_finish(configured):
+    cluster = configured()
+    cluster.up()
+    for name in cluster.names("trigger"):
+        cluster.kill(name)
+        cluster.start(name, env=preloading(compiled("slow_step")))
+        cluster.wait_until_healthy()
+    cluster.start_run()
+    reign = Reign(cluster)
+    client = cluster.client([decision("slow-step")], timeout=60)
+    eventually(lambda: client.heard("saved", "refused") or reign.successors() > 6, "an answer", 60)
+    assert 1 <= reign.successors() <= 6
 
 
 def test_large_random_draws_cost_no_takeover(running):

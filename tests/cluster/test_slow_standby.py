@@ -5,7 +5,6 @@ import time
 from checker.detector import MS, Detector
 from harness.client import decision
 from harness.disks import compiled, preloading
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 
 
@@ -17,7 +16,6 @@ def write_many_pages(cluster):
         client.wait_for("saved", n + 1, every=0.002)
 
 
-@open_bug(70, "a standby that is far behind counts as ready")
 def test_a_standby_that_is_still_reading_the_log_is_not_ready(running):
     cluster = running(detector=Detector(modules=2, buffer_s=300), readouts=1)
     write_many_pages(cluster)
@@ -34,5 +32,4 @@ def test_a_standby_that_is_still_reading_the_log_is_not_ready(running):
         return
     cluster.kill(leader)
     client = cluster.client([decision("after")])
-    with known_bug():
-        eventually(lambda: client.heard("saved"), "a takeover", 3)
+    eventually(lambda: client.heard("saved"), "a takeover", 3)

@@ -69,7 +69,8 @@ uint64_t complete_selection(Candidate& candidate, const RunSettings& settings) {
   Result<ModuleList> modules = select_modules(decision, settings, 0);
   PLUCK_CHECK(decoder.ok() && modules.has_value());
   candidate.modules = std::move(*modules);
-  return std::holds_alternative<RandomModules>(decision.selector) ? work_per_draw * candidate.modules.size() : 0;
+  return std::holds_alternative<RandomModules>(decision.selector) ? work_per_draw * candidate.modules.size()
+                                                                  : 0;
 }
 
 std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,

@@ -21,7 +21,7 @@ bool lasts(Silence& reason, bool holds, Duration length, Instant now) {
 Challenge::Challenge(const TriggerContext& context, bool was_deposed)
     : context_(context), heeds_clients_from_(context.world.now() + (was_deposed ? rest_after_deposal : 0s)) {}
 
-bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_stranded_client) {
+bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_stranded_client, Duration extra) {
   const Instant now = context_.world.now();
   if (std::exchange(epoch_, office.epoch) != office.epoch) {
     stall_ = better_reach_ = stranding_ = {};
@@ -36,9 +36,9 @@ bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_strand
   // Only one side of a cut can be served, so a leader that takes other clients' triggers stays.
   const bool is_idle = std::exchange(accepted_, accepted) == accepted;
   const bool strands_clients = is_fit && is_idle && has_stranded_client && now >= heeds_clients_from_;
-  return std::max({lasts(stall_, is_fit && office.stalled, patience, now),
-                   lasts(better_reach_, reaches_more, reach_patience, now),
-                   lasts(stranding_, strands_clients, patience, now)});
+  return std::max({lasts(stall_, is_fit && office.stalled, patience + extra, now),
+                   lasts(better_reach_, reaches_more, reach_patience + extra, now),
+                   lasts(stranding_, strands_clients, patience + extra, now)});
 }
 
 /// The leader has tried all the builders that answer it. One that has only just come back to this node may be

@@ -13,8 +13,9 @@ class Challenge {
  public:
   Challenge(const TriggerContext& context, bool was_deposed);
 
-  /// `accepted` is the last trigger in the log. `has_stranded_client` is as in Relay.
-  bool is_due(const Office& office, TriggerId accepted, bool has_stranded_client);
+  /// `accepted` is the last trigger in the log. `has_stranded_client` is as in Relay. Each reason has
+  /// to last `extra` longer than usual.
+  bool is_due(const Office& office, TriggerId accepted, bool has_stranded_client, Duration extra);
 
  private:
   bool reaches_silent_node(const Office& office) const;

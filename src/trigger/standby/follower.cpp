@@ -7,8 +7,9 @@
 namespace pluck {
 namespace {
 
-/// A ledger that is more pages behind than this is quicker to build afresh.
+/// A ledger that is more pages behind than this may be quicker to build afresh.
 constexpr uint64_t max_lag = 4096;
+constexpr Duration longest_usual_lag = 3s;
 
 /// The settings that stand in for lost ones may be of a smaller detector.
 void give_up_on_absent_modules(Ledger& ledger) {
@@ -34,7 +35,7 @@ void Ledger::give_up(TriggerRange triggers) {
   }
 }
 
-bool Follower::advance_to(const std::optional<BlobRef>& head) {
+bool Follower::advance_to(const std::optional<BlobRef>& head, Instant now) {
   while (scan_) {
     std::optional<Page> page = scan_->next();
     if (!page && !scan_->finished()) {
@@ -53,16 +54,23 @@ bool Follower::advance_to(const std::optional<BlobRef>& head) {
   }
   if (ledger_.head == head) {
     error_.reset();
+    ledger_.current_at = now;
     return true;
   }
   if (!head) {
     ledger_ = {};
+    ledger_.current_at = now;
     return true;
   }
   target_ = {.ref = *head};
+  aimed_at_ = now;
   stage_ = Stage::reading_head;
   scan_ = std::make_unique<LogScan>(LogScan::OnePage{}, blobs_, *head);
   return false;
+}
+
+bool Follower::keeps_up(Instant now) const {
+  return ledger_.current_at && now < *ledger_.current_at + longest_usual_lag;
 }
 
 void Follower::scan(Stage stage, LogScan::Wanted wanted) {
@@ -76,7 +84,7 @@ Result<> Follower::take(const Page& page) {
     case Stage::reading_head:
       return on_head(page);
     case Stage::finding_start:
-      start_afresh_from(std::min(first_page_, page.header.number));
+      on_start(std::min(first_page_, page.header.number));
       return {};
     case Stage::applying:
       return apply(page);
@@ -93,24 +101,43 @@ Result<> Follower::take(const Page& page) {
 
 Result<> Follower::on_head(const Page& page) {
   target_ = page;
-  first_page_ = {};
   const PageNumber known = ledger_.header.number;
-  if (ledger_.head && known < page.header.number && page.header.number - known <= max_lag) {
-    scan(Stage::applying, [known](const PageContents& contents) { return contents.pages.end > known + 1; });
+  if (!ledger_.head || known >= page.header.number) {
+    ledger_ = {};
+  } else if (page.header.number - known <= max_lag) {
+    read_on();
     return {};
   }
-  ledger_ = {};
   first_page_ = page.header.number;
-  const DetectorTime horizon = page.header.written_at - retention_;
-  ledger_.keys.doubt({{{DetectorTime::min(), horizon}}});
   const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
-  scan(Stage::finding_start, [horizon, needed](const PageContents& contents) {
+  scan(Stage::finding_start, [horizon = horizon(), needed](const PageContents& contents) {
     return contents.pages.end > needed || contents.windows.overlaps(TimeRange{horizon, DetectorTime::max()});
   });
   return {};
 }
 
+void Follower::read_on() {
+  first_page_ = {};
+  scan(Stage::applying, [next = ledger_.header.number + 1](const PageContents& contents) {
+    return contents.pages.end > next;
+  });
+}
+
+/// A fresh ledger would need the pages from `first` on. The one in hand is kept unless that saves pages, or a
+/// standby that reads slowly would begin again for ever.
+void Follower::on_start(PageNumber first) {
+  if (ledger_.head && first <= ledger_.header.number + 1) {
+    read_on();
+  } else {
+    start_afresh_from(first);
+  }
+}
+
 void Follower::start_afresh_from(PageNumber first) {
+  const bool has_holes = ledger_.has_holes;
+  ledger_ = {};
+  ledger_.has_holes = has_holes;
+  ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
   first_page_ = first;
   scan(Stage::applying,
        [first, run_page = target_.header.state.run_page,
@@ -204,6 +231,7 @@ bool Follower::knows_settings() const {
 
 void Follower::finish() {
   scan_.reset();
+  ledger_.current_at = aimed_at_;
   const LogState& state = ledger_.header.state;
   if (ledger_.configured_page != state.configured_page) {
     ledger_.configured.reset();

@@ -20,9 +20,10 @@ struct Ledger {
   std::optional<Configured> configured;  ///< The latest, unless that is lost.
   PageNumber configured_page;
   KeyIndex keys;
-  TriggerTable unsaved;    ///< With what the log says of them.
-  InterimRecords interim;  ///< Of some of those.
-  bool has_holes = false;  ///< Pages that it needs were lost when they were sought.
+  TriggerTable unsaved;               ///< With what the log says of them.
+  InterimRecords interim;             ///< Of some of those.
+  std::optional<Instant> current_at;  ///< When the log last had nothing that this lacks.
+  bool has_holes = false;             ///< Pages that it needs were lost when they were sought.
 
   /// Drops the unsaved triggers among these, whose records may be lost. They get none, so that none gets a
   /// second (T2), and a retry of one ends in `unknown`.
@@ -38,7 +39,10 @@ class Follower {
       : blobs_(blobs), config_(config), retention_(key_retention(config)) {}
 
   /// Does what it can towards `head`. True if the ledger is there.
-  bool advance_to(const std::optional<BlobRef>& head);
+  bool advance_to(const std::optional<BlobRef>& head, Instant now);
+
+  /// Whether the ledger has all that the log had a few seconds ago.
+  bool keeps_up(Instant now) const;
 
   /// Has the next advance_to() read the log afresh. Only once the last one has returned true.
   void forget() { ledger_ = {}; }
@@ -54,7 +58,10 @@ class Follower {
   void scan(Stage stage, LogScan::Wanted wanted);
   Result<> take(const Page& page);
   Result<> on_head(const Page& page);
+  void read_on();
+  void on_start(PageNumber first);
   void start_afresh_from(PageNumber first);
+  DetectorTime horizon() const { return target_.header.written_at - retention_; }
   Result<> apply(const Page& page);
   void on_hole(const Hole& hole);
   void note_settings(const Page& page, const PageBody& body);
@@ -66,6 +73,7 @@ class Follower {
   Duration retention_;
   Ledger ledger_;
   Page target_;
+  Instant aimed_at_;  ///< When the target was the head.
   Stage stage_ = Stage::reading_head;
   /// In a fresh ledger, earlier pages are read only for the run's settings.
   PageNumber first_page_;

@@ -15,11 +15,12 @@ constexpr Duration grace = 250ms;
 
 }  // namespace
 
-Standby::Standby(const TriggerContext& context, bool was_deposed)
+Standby::Standby(const TriggerContext& context, bool was_deposed, Forbearance forbearance)
     : context_(context),
       follower_(context.blobs, context.config),
       relay_(context.world),
-      challenge_(context, was_deposed) {}
+      challenge_(context, was_deposed),
+      forbearance_(forbearance) {}
 
 Instant Standby::step() {
   const Instant now = context_.world.now();
@@ -91,7 +92,7 @@ std::optional<Office> Standby::next_claim() {
   if (office_->epoch == Epoch{0} || (search_ && search_->has_found())) {
     return claim_after_search(desired);
   }
-  const bool caught_up = follower_.advance_to(office_->head);
+  const bool caught_up = follower_.advance_to(office_->head, context_.world.now());
   if (caught_up) {
     const PageHeader& head = follower_.ledger().header;
     context_.blobs.follow({.lineage = office_->lineage.value_or(head.state.lineage),
@@ -139,7 +140,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
     refusal_ = search_->refusal();
     unknown_end_ = search_->doubt();
   }
-  if (!found || !follower_.advance_to(found->head) || must_reread()) {
+  if (!found || !follower_.advance_to(found->head, context_.world.now()) || must_reread()) {
     return std::nullopt;
   }
   emptied_after_ = found->emptied_after;
@@ -153,9 +154,10 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
 
 bool Standby::leader_has_failed(const Office& office) {
   const LogState& state = follower_.ledger().header.state;
-  return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted),
-                           relay_.has_stranded_client()) ||
-         office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay;
+  const Duration extra = forbearance_.at(context_.world.now());
+  return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
+                           extra) ||
+         office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay + extra;
 }
 
 void Standby::claim(const Office& desired) {
@@ -202,7 +204,8 @@ void Standby::on_detour(Peer client, const Detour& detour) {
 }
 
 bool Standby::is_ready() const {
-  return etcd_answers_ && another_leads() && !follower_.error() && context_.blobs.can_store(BlobKind::page);
+  return etcd_answers_ && another_leads() && !follower_.error() && follower_.keeps_up(context_.world.now()) &&
+         context_.blobs.can_store(BlobKind::page);
 }
 
 TriggerStatus Standby::status() const {
@@ -240,7 +243,11 @@ std::string Standby::activity() const {
   if (follower_.error()) {
     return fmt::format("cannot read the log: {}", follower_.error()->message);
   }
-  return context_.blobs.can_store(BlobKind::page) ? "standing by" : "waiting for two storage nodes";
+  if (!context_.blobs.can_store(BlobKind::page)) {
+    return "waiting for two storage nodes";
+  }
+  return another_leads() && !follower_.keeps_up(context_.world.now()) ? "catching up with the log"
+                                                                      : "standing by";
 }
 
 }  // namespace pluck

@@ -13,6 +13,7 @@
 #include "trigger/standby/follower.h"
 #include "trigger/standby/head_search.h"
 #include "trigger/standby/relay.h"
+#include "trigger/standby/step_meter.h"
 
 namespace pluck {
 
@@ -29,7 +30,7 @@ class Standby {
     bool proposes = false;  ///< Whether the node's own configuration is to replace the log's.
   };
 
-  explicit Standby(const TriggerContext& context, bool was_deposed = false);
+  explicit Standby(const TriggerContext& context, bool was_deposed = false, Forbearance forbearance = {});
 
   Instant step();
   /// Something once this node has won the office.
@@ -42,7 +43,7 @@ class Standby {
   void on_detour(Peer client, const Detour& detour);
   Relay& relay() { return relay_; }
 
-  /// Whether it follows a leader, and could take over.
+  /// Whether it follows a leader, and could take over at once.
   bool is_ready() const;
   /// Whether etcd shows that some leader has committed its opening pages.
   bool sees_service() const { return office_ && office_->served_at; }
@@ -71,6 +72,7 @@ class Standby {
   std::optional<std::string> refusal_;     ///< From the last search that ended.
   Relay relay_;
   Challenge challenge_;
+  Forbearance forbearance_;
 
   std::optional<std::string> value_;  ///< As last seen in etcd.
   std::optional<Office> office_;      ///< The same, parsed.

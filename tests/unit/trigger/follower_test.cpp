@@ -1,0 +1,62 @@
+#include "trigger/standby/follower.h"
+
+#include <gtest/gtest.h>
+
+#include "support/fake_log.h"
+
+namespace pluck {
+namespace {
+
+/// Each page accepts a trigger that stays unsaved, so a fresh ledger needs all of them.
+class FollowerTest : public testing::Test {
+ protected:
+  void write(uint64_t pages) {
+    for (uint64_t page = 0; page < pages; ++page) {
+      log_.write({.accepted = {FakeLog::accepted(++accepted_, samples(0, 10))}});
+    }
+  }
+
+  /// Returns how many reads it took.
+  uint64_t catch_up() {
+    const uint64_t before = log_.blobs.reads;
+    while (!follower_.advance_to(log_.head, now_) && log_.blobs.serve_round()) {
+    }
+    EXPECT_EQ(follower_.ledger().head, log_.head);
+    return log_.blobs.reads - before;
+  }
+
+  FakeLog log_;
+  Config config_{.detector = FakeLog::detector, .buffer = 70s};
+  Follower follower_{log_.blobs, config_};
+  uint64_t accepted_ = 0;
+  Instant now_{1h};
+};
+
+TEST_F(FollowerTest, ALedgerThatIsFarBehindIsKeptIfAFreshOneTakesMorePages) {
+  write(5000);
+  catch_up();
+  write(4500);
+  EXPECT_LT(catch_up(), accepted_);
+  Ledger ledger = follower_.take_ledger();
+  for (uint64_t number = 1; number <= accepted_; ++number) {
+    ASSERT_NE(ledger.unsaved.find(trigger_id(FakeLog::run, number)), nullptr);
+  }
+}
+
+TEST_F(FollowerTest, ItDoesNotKeepUpByReachingAHeadThatIsLongOutOfDate) {
+  write(10);
+  EXPECT_FALSE(follower_.keeps_up(now_));
+  const BlobRef first_head = log_.head;
+  EXPECT_FALSE(follower_.advance_to(first_head, now_));
+  write(10);
+  now_ += 30s;
+  while (follower_.ledger().head != first_head && log_.blobs.serve_round()) {
+    follower_.advance_to(log_.head, now_);
+  }
+  EXPECT_FALSE(follower_.keeps_up(now_));
+  catch_up();
+  EXPECT_TRUE(follower_.keeps_up(now_));
+}
+
+}  // namespace
+}  // namespace pluck
