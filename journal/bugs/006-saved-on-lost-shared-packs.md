@@ -1,23 +1,28 @@
 # A trigger was saved on packs that had lost their copies
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing storage.
 
 **How it showed.** A trigger was saved, and the disks with its pack were replaced. A second trigger inside the same window was then
 `saved` and complete, on that pack, with no copy at all.
 
-**Cause.** The planner shared any pack that was younger than the buffer, whatever had become of its nodes.
+**Cause.** The planner shared any pack that was younger than the buffer, whatever had become of its nodes. Nothing looked at a pack again
+between its storing and `saved`.
 
-**Fix.** That case is fixed: when `HolderWatch` doubts a storage node, the planner shares nothing that it had planned until then.
-A host that dies without a word is doubted after one to two seconds, and its packs may be shared for that long.
+**Fix.** When `HolderWatch` doubts a storage node, the planner shares nothing that it had planned until then, and a trigger
+that still waits is planned a second time (`SecondFetch`). That was the first fix. It left out a record that awaits its commit, and one whose samples
+cannot be fetched again, and it caused [147](147-storage-restarts-take-promised-room.md).
 
-A trigger that was planned before the loss and still waits, as for a frozen readout node, is planned a second time (`SecondFetch`).
-Its first record is kept, and is used if the samples have left the readout nodes meanwhile, or if the disks have no room to spare.
+Now every record passes the `SavedGate` after its commit. If a node with one of its packs has come into doubt, the `PackMender` has the nodes check
+their copies, and copies a pack that has only one. `saved` and the answer to `run stop` wait for that. Waiting for repair was rejected: it takes 30 s, and one failure may cost a trigger 2 s.
 
-What is open is a record that is made already and awaits its commit, which takes long only while etcd or storage stalls, and those two
-cases in which the first record is used. Such a record cannot be changed, so `saved` would have to wait for repair.
+The wait ends without two copies in two cases, both beyond one failure. If every node lacks a pack, the trigger is `saved` and not complete. If for 60 s
+pages can be stored but no copy can be made, since all holders are down or all other disks are full, it is `saved` with a warning in the leader's log, so that the run can be stopped and released.
 
-**Test.** `tests/cluster/test_copies_when_saved.py`. Its last test, of a record that awaits its commit, is expected to fail.
+A host that dies without a word is doubted only after one to two seconds. A retry that a new leader answers from the log is not checked.
 
-**Cost.** Reasoned: each such event lets the samples of overlapping windows, and of the triggers that are under way, be fetched and stored once more.
+**Test.** `tests/cluster/test_copies_when_saved.py`.
+
+**Cost.** Reasoned: the leader keeps each record's list of packs until its commit. After a storage node's death, the samples of the triggers that
+are under way are stored once more, and the packs of the records that await their commit pass through the leader, 8 MiB at a time.

@@ -1,6 +1,6 @@
 # Each restart of a storage node stores shared samples again, in room that was not set aside
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fixes to storage.
 
@@ -10,10 +10,11 @@ between their ends. 30 MB were stored, two triggers were not saved, and `run sto
 **Cause.** The fix of [6](006-saved-on-lost-shared-packs.md) makes the planner forget all that it could share whenever any storage node
 comes into doubt, even while room is short. Admission has set aside twice the union of the windows, but each doubt can store it once more.
 
-**Fix.** None yet. While room is short, the planner could go on sharing packs once both holders have shown that they still have them.
+**Fix.** While room is short the planner goes on sharing. A record with a pack in doubt then waits until the `PackMender` has seen two copies of it,
+which costs no room if the node has come back, and one copy if not. Its samples are fetched again only if that fails.
 
-**Test.** `test_storage_restarts_leave_triggers_their_room.py`, expected to fail.
+To forget only the doubted node's tasks would not have helped: with two nodes, those are all.
 
-**Cost.** None.
+**Test.** `test_storage_restarts_leave_triggers_their_room.py`. It now limits the bytes that are stored, so it needs fewer separate doubts to fail.
 
-The test is not strict, since on a slow machine several restarts fall into one doubt. The fix that caused this stays: without it, triggers are saved on packs that are gone.
+**Cost.** Reasoned: on nearly full disks, for about two buffers after a doubt, each new pack on that node is read back once before its record is logged.

@@ -12,6 +12,7 @@ constexpr Duration retry_interval = 50ms;
 constexpr Duration slow_memory = 2s;
 constexpr Duration hopeless_silence = 5s;
 constexpr Duration hopeless_silence_of_retired = 1s;
+constexpr Duration hopeless_silence_at_hand = 500ms;
 /// For a node that shows life, but whose disk hangs or whose index does not load.
 constexpr Duration hopeless_wait = 30s;
 /// All nodes are asked once the named ones are overdue by this factor.
@@ -60,10 +61,12 @@ void BlobReader::get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCal
   start_queued();
 }
 
-void BlobReader::find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
-  queued_.push_back({ref, std::nullopt, [done = std::move(done)](const Search& search) {
-                       done({search.good.begin(), search.good.end()});
-                     }});
+void BlobReader::find_copies(const BlobRef& ref, bool at_hand,
+                             std::function<void(std::vector<StorageId>)> done) {
+  const auto pass_on = [done = std::move(done)](const Search& search) {
+    done({search.good.begin(), search.good.end()});
+  };
+  queued_.push_back({ref, std::nullopt, pass_on, at_hand});
   start_queued();
 }
 
@@ -81,6 +84,11 @@ void BlobReader::start_queued() {
 
 bool BlobReader::is_slow(StorageId node) const {
   return !view_.is_open(node) || view_.silence(node) > delay_.patience();
+}
+
+bool BlobReader::passes_over(const Search& search, StorageId node) const {
+  return search.at_hand && (!view_.is_open(node) || view_.is_retired(node) || view_.is_stranger(node) ||
+                            view_.silence(node) >= hopeless_silence_at_hand);
 }
 
 absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) const {
@@ -102,6 +110,9 @@ absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) 
 
 bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
   using enum Attempt::State;
+  if (passes_over(search, node)) {
+    return false;
+  }
   const Instant now = world_.now();
   Attempt& attempt = search.attempt(node);
   if (attempt.state != lacking && attempt.state != damaged && attempt.state != good) {
@@ -133,7 +144,7 @@ bool BlobReader::has_failed(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.state(node);
   const Duration waited = std::max(view_.silence(node), view_.listened() - search.started);
-  return state == lacking || state == damaged ||
+  return state == lacking || state == damaged || passes_over(search, node) ||
          (state != good && waited > ample_patience * delay_.patience());
 }
 
@@ -165,7 +176,7 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
                                    : search.read && search.is_named(node) ? patience_
                                                                           : hopeless_silence;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
-         view_.listened() - search.started > hopeless_wait;
+         view_.listened() - search.started > hopeless_wait || passes_over(search, node);
 }
 
 bool BlobReader::is_over(const Search& search) const {

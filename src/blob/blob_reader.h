@@ -29,7 +29,8 @@ class BlobReader {
   BlobReader(World& world, StorageView& view, ReadSettings settings);
 
   void get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCallback done);
-  void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done);
+  /// `at_hand` is as in BlobStore::find_copies_at_hand.
+  void find_copies(const BlobRef& ref, bool at_hand, std::function<void(std::vector<StorageId>)> done);
 
   void on_found(StorageId node, const BlobFound& found, const Bytes& payload);
   void on_open();
@@ -55,6 +56,7 @@ class BlobReader {
     /// Nothing: the nodes check their copies, and two good ones are wanted that are apart.
     std::optional<BlobStore::Read> read;
     std::function<void(const Search&)> done;
+    bool at_hand = false;
     Duration started{};            ///< By StorageView::listened.
     std::array<Attempt, 2> named;  ///< At its first and second copy.
     std::vector<Attempt> others;   ///< By node, or empty until all are asked.
@@ -72,6 +74,7 @@ class BlobReader {
 
   void start_queued();
   bool is_slow(StorageId node) const;
+  bool passes_over(const Search& search, StorageId node) const;
   /// The named nodes, the more promising one first.
   absl::InlinedVector<StorageId, 2> named_nodes(const Search& search) const;
   /// Asks the node if it is time to, and says whether a good copy can be expected from it soon.

@@ -50,12 +50,21 @@ class RemoteBlobStore final : public BlobStore {
     writer_.put(ref, label, {std::move(bytes)}, {.prefer_named = true}, if_stored(std::move(done)));
   }
 
+  void add_copies(const BlobRef& ref, const BlobLabel& label, Bytes bytes, std::span<const StorageId> holders,
+                  std::function<void(std::optional<BlobRef>)> done) override {
+    writer_.put(ref, label, {std::move(bytes)}, {.holders = holders}, std::move(done));
+  }
+
   void get(const BlobRef& ref, Read read, GetCallback done) override {
     reader_.get(ref, std::move(read), std::move(done));
   }
 
   void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) override {
-    reader_.find_copies(ref, std::move(done));
+    reader_.find_copies(ref, false, std::move(done));
+  }
+
+  void find_copies_at_hand(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) override {
+    reader_.find_copies(ref, true, std::move(done));
   }
 
   bool are_apart(std::span<const StorageId> nodes) const override {

@@ -67,6 +67,13 @@ class BlobStore : public Machine {
   /// The same for a blob that already has a name, and may be down to one copy.
   virtual void put_again(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
                          std::function<void(BlobRef)> done) = 0;
+  /// Brings a pack back to two copies. Those of `holders` count, and are not written again. `done` is as for
+  /// put_pack().
+  virtual void add_copies(const BlobRef& ref, const BlobLabel& label, Bytes bytes,
+                          std::span<const StorageId> /*holders*/,
+                          std::function<void(std::optional<BlobRef>)> done) {
+    put_again(ref, label, std::move(bytes), std::move(done));
+  }
 
   using GetCallback = std::function<void(Result<Bytes>)>;
   /// Bytes that the caller can check: parts of a blob, one after another, and a test that they must pass.
@@ -87,6 +94,10 @@ class BlobStore : public Machine {
   /// Has the nodes read the blob from their disks, and lists those with a good copy, stopping at two that
   /// are apart.
   virtual void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) = 0;
+  /// The same, but it waits for no node that is down or silent, and leaves out the retired ones.
+  virtual void find_copies_at_hand(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
+    find_copies(ref, std::move(done));
+  }
   /// Whether two of the nodes are in different failure domains, so that their copies count as two.
   virtual bool are_apart(std::span<const StorageId> nodes) const { return nodes.size() >= 2; }
   /// When there was last reason to doubt that the node has all that it had acknowledged, as when it died.

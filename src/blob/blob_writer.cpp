@@ -52,8 +52,11 @@ void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Byt
   const Urgency by_size = ref.size > most_small_pack_bytes ? large_packs : small_packs;
   const Urgency packs = options.is_bulk ? bulk_packs : by_size;
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
-  puts_.emplace(
-      key, Put{ref, label, std::move(parts), options.prefer_named, std::move(done), std::move(on_third)});
+  Put& put = puts_[key] =
+      Put{ref, label, std::move(parts), options.prefer_named, std::move(done), std::move(on_third)};
+  for (const StorageId node : options.holders) {
+    put.copies.push_back({node, Progress::stored});
+  }
   waiting_.insert(key);
   // On a single host, there is no port to share, and a hedge would only add to the load.
   if (view_.has_several_hosts()) {

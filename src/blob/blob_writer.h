@@ -44,6 +44,7 @@ class BlobWriter {
   struct Options {
     bool is_bulk = false;
     bool prefer_named = false;  ///< The copies go to the nodes that the BlobRef names, if those are well.
+    std::span<const StorageId> holders;  ///< These have just shown good copies.
   };
 
   BlobWriter(World& world, StorageView& view);

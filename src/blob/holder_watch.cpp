@@ -41,8 +41,13 @@ void HolderWatch::step() {
   }
   next_review_ = world_.now() + review_interval;
   for (const StorageId node : view_.all()) {
-    if (view_.silence(node) >= longest_silence) {
-      on_close(node);
+    if (view_.silence(node) < longest_silence) {
+      continue;
+    }
+    on_close(node);
+    // One that has never answered may have packs that an earlier leader has handed down.
+    if (doubted_at(node) == Instant::min()) {
+      doubt(node);
     }
   }
 }

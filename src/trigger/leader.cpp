@@ -79,8 +79,12 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
                  second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
                }}),
-      second_fetch_(context,
-                    {.plan = [this](const Trigger& trigger) { planner_.plan(trigger, nullptr, now_); },
+      second_fetch_(context.world, mender_, budget_,
+                    {.plan =
+                         [this](TriggerId id) {
+                           planner_.forget_doubted();
+                           planner_.plan(*unsaved_.find(id), nullptr, now_);
+                         },
                      .is_room_short = [this] { return planner_.is_room_short(); },
                      .record = std::bind_front(&Leader::record, this)}),
       detector_now_(readouts_.detector_now()),
@@ -218,6 +222,10 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
   } else if (inherited_wait(id) == nullptr) {
     return_fetch_.on_record(id, packs, std::move(missing));
   } else {
+    // An earlier leader's packs are younger than the window, by any readout node's clock.
+    Trigger& trigger = *unsaved_.find(id);
+    const Duration age = std::max(0ns, detector_now_ - trigger.window.begin) + context_.config.buffer;
+    trigger.packs_since = std::min(trigger.packs_since, now_ - age);
     InterimRecord interim = std::move(inherited_interim_.extract(id).mapped());
     interim.lists.insert(interim.lists.end(), packs.lists.begin(), packs.lists.end());
     missing.insert(missing.end(), interim.missing.begin(), interim.missing.end());
@@ -227,10 +235,10 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
 
 void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
   std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
-  if (!missing.empty()) {
-    unsaved_.find(id)->complete = false;
-  }
+  Trigger& trigger = *unsaved_.find(id);
+  trigger.complete = missing.empty();
   log_.append(id, packs, std::move(missing));
+  saved_gate_.on_appended(trigger, packs);
   runs_.on_saved(run_of(id));
 }
 
@@ -239,7 +247,7 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
   if (!commit.saved.empty()) {
     stages_.count_commit(context_.world.now() - commit.since);
   }
-  to_release_.insert(to_release_.end(), commit.saved.begin(), commit.saved.end());
+  saved_gate_.on_committed(commit.saved);
   to_narrow_.insert(to_narrow_.end(), commit.interim.begin(), commit.interim.end());
 }
 
@@ -255,9 +263,13 @@ void Leader::narrow_claims() {
 void Leader::release_saved() {
   constexpr size_t most_at_once = 256;
   std::vector<Trigger*> saved;
-  while (!to_release_.empty() && !budget_.is_spent()) {
-    for (saved.clear(); !to_release_.empty() && saved.size() < most_at_once; to_release_.pop_front()) {
-      saved.push_back(unsaved_.find(to_release_.front()));
+  do {
+    saved.clear();
+    for (std::optional<SavedGate::Passed> next; saved.size() < most_at_once && (next = saved_gate_.take());) {
+      saved.push_back(unsaved_.find(next->id));
+      if (!next->is_whole) {
+        saved.back()->complete = false;
+      }
     }
     for_each_prefetched(saved, [&](const Trigger& trigger) {
       for (const Waiter waiter : trigger.waiters) {
@@ -271,7 +283,7 @@ void Leader::release_saved() {
       budget_.spend_on_trigger(trigger.modules.size());
       unsaved_.erase(trigger.id);
     });
-  }
+  } while (saved.size() == most_at_once);
 }
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
@@ -312,6 +324,7 @@ Instant Leader::step() {
   if (!serving_) {
     begin_serving();
   }
+  mender_.step();
   run_loop([this] { release_saved(); });
   run_loop([this] { narrow_claims(); });
   Instant due = readouts_.step(log_.state().excluded, log_.can_commit());
@@ -330,7 +343,9 @@ Instant Leader::step() {
   run_loop([this] { dispatcher_.hand_out(budget_); });
   due = std::min(due, plan());
   run_loop([this] { dispatcher_.hand_out(budget_); });
-  runs_.step();
+  run_loop([&] { due = std::min(due, second_fetch_.step()); });
+  run_loop([&] { due = std::min(due, saved_gate_.step()); });
+  runs_.step(unsaved_.first());
   departures_.step();
   due = std::min(due, log_.step());
   due = std::min(due, sessions_.step());
@@ -352,7 +367,7 @@ void Leader::take_decisions() {
     return;
   }
   has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;
-  if (run_clock_.is_set() && !readouts_.awaits_clocks() && to_release_.empty() && !planner_.is_full() &&
+  if (run_clock_.is_set() && !readouts_.awaits_clocks() && !saved_gate_.is_behind() && !planner_.is_full() &&
       inbox_.step()) {
     has_more_to_do_ = true;
   }
@@ -360,7 +375,6 @@ void Leader::take_decisions() {
 
 /// Decisions that have waited for the planner are taken as soon as it has caught up.
 Instant Leader::plan() {
-  second_fetch_.review();
   const bool was_full = planner_.is_full();
   const Instant due = planner_.step(readouts_.silent_links());
   return was_full && !planner_.is_full() ? now_ : due;

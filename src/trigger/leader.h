@@ -20,6 +20,7 @@
 #include "trigger/planning/waiting_room.h"
 #include "trigger/return_fetch.h"
 #include "trigger/run_control.h"
+#include "trigger/saved_gate.h"
 #include "trigger/second_fetch.h"
 #include "trigger/stage_meter.h"
 #include "trigger/standby/standby.h"
@@ -31,7 +32,7 @@ namespace pluck {
 /// A trigger node for the length of one epoch. This class is a trigger's path, and its parts do the work:
 ///
 ///     Inbox -> Judge -> accept -> WaitingRoom -> Planner -> Dispatcher -> (builder)
-///               -> on_job_done -> Planner -> record -> LogWriter -> on_commit -> Sessions
+///               -> on_job_done -> Planner -> record -> LogWriter -> on_commit -> SavedGate -> Sessions
 ///
 /// It works ahead of its commits, but says nothing to a client that is not committed. When it is deposed all
 /// of it is thrown away.
@@ -106,13 +107,14 @@ class Leader {
   Judge judge_;
   Inheritance inheritance_;
   ReturnFetch return_fetch_;
+  PackMender mender_{context_, log_, budget_};
   SecondFetch second_fetch_;
+  SavedGate saved_gate_{context_, mender_, budget_};
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;
   bool has_more_to_do_ = false;
-  std::deque<TriggerId> to_release_;                         ///< Their records are committed.
-  std::deque<std::pair<TriggerId, SharedLinks>> to_narrow_;  ///< Their interim records are.
+  std::deque<std::pair<TriggerId, SharedLinks>> to_narrow_;  ///< Their interim records are committed.
   Instant serving_since_;
   uint32_t exclusion_changes_ = 0;
   /// The clocks, as read at the start of the event in hand.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <span>
 #include <vector>
@@ -21,6 +23,19 @@ struct ListedPacks {
 struct RecordPacks {
   std::span<const PackRef* const> own;
   std::span<const ListedPacks> lists;
+};
+
+/// A copy of RecordPacks that outlasts the call.
+struct KeptPacks {
+  explicit KeptPacks(RecordPacks packs) : lists(packs.lists.begin(), packs.lists.end()) {
+    own.reserve(packs.own.size());
+    for (const PackRef* pack : packs.own) {
+      own.push_back(*pack);
+    }
+  }
+
+  absl::InlinedVector<PackRef, 2> own;
+  std::vector<ListedPacks> lists;
 };
 
 }  // namespace pluck

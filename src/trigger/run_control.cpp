@@ -157,7 +157,7 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
        }});
 }
 
-void RunControl::step() {
+void RunControl::step(const Trigger* oldest_unsaved) {
   if (restate_after_ && log_.has_reached({.page = *restate_after_})) {
     restate_start();
   }
@@ -173,8 +173,9 @@ void RunControl::step() {
     // Only after the commit, so that every client has been sent its last `saved` before this answer. A run
     // that was rolled over may outlast its successors.
     const LogState& committed = log_.committed_state();
-    const bool done =
-        has_stopped(committed, stop.run) && !committed.draining.overlaps(Range<RunNumber>{{}, stop.run});
+    const bool done = has_stopped(committed, stop.run) &&
+                      !committed.draining.overlaps(Range<RunNumber>{{}, stop.run}) &&
+                      (oldest_unsaved == nullptr || run_of(oldest_unsaved->id) > stop.run);
     if (done) {
       answer(stop.peer, stop.tag, {});
     }

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 
-#include "trigger/context.h"
-#include "trigger/record_packs.h"
+#include "trigger/pack_mender.h"
 #include "trigger/trigger.h"
 
 namespace pluck {
@@ -16,41 +16,47 @@ namespace pluck {
 /// is planned a second time if a node with one of its packs came into doubt while it waited. The PlanningDesk
 /// shares nothing from before that doubt.
 ///
+/// If the disks have no room to spare, the record waits for the PackMender instead, and the trigger is
+/// planned again only if that fails.
+///
 /// Its samples may have left the readout nodes by then, so the first record is kept, and is used if the
-/// second lacks anything that it has. It is also used if the disks have no room to spare.
+/// second lacks anything that it has. The SavedGate then sees to its copies.
 class SecondFetch {
  public:
   struct Hooks {
-    std::function<void(const Trigger&)> plan;
+    /// It must share no pack that is in doubt.
+    std::function<void(TriggerId)> plan;
     std::function<bool()> is_room_short;
     std::function<void(TriggerId, RecordPacks, std::vector<Gap>)> record;
   };
 
-  SecondFetch(const TriggerContext& context, Hooks hooks);
+  SecondFetch(World& world, PackMender& mender, Budget& budget, Hooks hooks);
 
-  /// Call it in every step.
-  void review() { doubts_of_lists_.clear(); }
+  /// Attends to the records that wait for the mender.
+  Instant step();
   /// Passes the planner's final record on, unless it has the trigger planned again.
   void on_record(const Trigger& trigger, RecordPacks packs, std::vector<Gap> missing);
   bool is_under_way(TriggerId id) const { return first_records_.contains(id); }
 
  private:
   struct FirstRecord {
-    std::vector<PackRef> packs;
-    std::vector<ListedPacks> lists;
+    KeptPacks packs;
     std::vector<Gap> missing;  ///< Merged.
+    Instant packs_since;
+    Instant made_at;
   };
 
-  Instant doubted_at(const PackRef& pack) const;
-  Instant doubted_at(const PackList& list);
-  bool is_in_doubt(RecordPacks packs, Instant since);
+  void use(TriggerId id, FirstRecord first);
   void conclude(TriggerId id, FirstRecord first, RecordPacks packs, std::vector<Gap> missing);
 
-  const BlobStore& blobs_;
+  World& world_;
+  PackMender& mender_;
+  Budget& budget_;
   Hooks hooks_;
   absl::flat_hash_map<TriggerId, FirstRecord> first_records_;
-  /// For one step, in which many records may name the same list.
-  absl::flat_hash_map<PackList, Instant> doubts_of_lists_;
+  std::deque<TriggerId> mending_;  ///< Those of them that are not planned again.
+  size_t left_in_round_ = 0;
+  Instant next_round_{};
 };
 
 }  // namespace pluck

@@ -24,12 +24,13 @@ struct Trigger {
   SampleRange samples;
   ModuleList modules;
   Cohort cohort;
-  Instant ripe_at;            ///< The later of its arrival and the end of its window.
-  uint64_t new_bytes = 0;     ///< At least those of its samples that no earlier unsaved trigger needed.
-  uint32_t share = 0;         ///< 0, or 1 + the place of its type in Config::shares.
-  bool complete = true;       ///< Until its record says otherwise.
-  bool is_announced = false;  ///< Whether its clients have been told `accepted`.
-  bool overtakes = false;     ///< Whether it goes in the reserved class, past other clients' backlog.
+  Instant ripe_at;              ///< The later of its arrival and the end of its window.
+  Instant packs_since = never;  ///< No pack of its record had been stored before then.
+  uint64_t new_bytes = 0;       ///< At least those of its samples that no earlier unsaved trigger needed.
+  uint32_t share = 0;           ///< 0, or 1 + the place of its type in Config::shares.
+  bool complete = true;         ///< Until its record says otherwise.
+  bool is_announced = false;    ///< Whether its clients have been told `accepted`.
+  bool overtakes = false;       ///< Whether it goes in the reserved class, past other clients' backlog.
   absl::InlinedVector<Waiter, 1> waiters;
 };
 

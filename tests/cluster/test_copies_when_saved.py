@@ -7,7 +7,6 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.blobs import packs
 from harness.client import decision, window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 from test_counting_copies import save
 
@@ -77,7 +76,6 @@ def test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again(runni
     assert_two_copies(cluster, "k")
 
 
-@open_bug(6, "a record that awaits its commit is saved on a pack that has lost a copy")
 def test_a_pack_that_loses_a_copy_while_its_record_awaits_the_commit_gets_another_first(running):
     cluster = running(detector=LONG_BUFFER, readouts=1, builders=1, storage=4)
     pids = {name: node["pid"] for name, node in cluster.nodes().items()}
@@ -89,5 +87,19 @@ def test_a_pack_that_loses_a_copy_while_its_record_awaits_the_commit_gets_anothe
     lose(cluster, holder := min(stored[0].holders()), pids=[pids[holder]])
     thaw()
     client.wait_for("saved")
-    with known_bug():
-        assert_two_copies(cluster, "k")
+    assert_two_copies(cluster, "k")
+
+
+def test_a_pack_that_cannot_be_fetched_again_gets_another_copy_first(running):
+    """Its link is excluded meanwhile, so a second fetch would lack it."""
+    cluster = running(detector=LONG_BUFFER, storage=4)
+    pids = {name: node["pid"] for name, node in cluster.nodes().items()}
+    thaw = cluster.pause("readout-1")
+    client = cluster.client([decision("k", now() + 200 * MS, modules=[0, cluster.detector.modules - 1])])
+    stored = eventually(lambda: [p for p in packs(cluster, 1) if len(p.holders()) >= 2], "the first pack")
+    cluster.pluck("exclude", "--link", 0)
+    lose(cluster, holder := min(stored[0].holders()), pids=[pids[holder]])
+    thaw()
+    (outcome,) = client.finish()
+    assert cluster.record(outcome)["complete"]
+    assert_two_copies(cluster, "k")

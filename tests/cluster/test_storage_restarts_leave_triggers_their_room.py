@@ -6,12 +6,13 @@ import tomllib
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
+from harness.disks import stored_bytes
 from harness.waiting import now
 
 MIB = 1 << 20
 # A second of one module has 1.6 MB.
 DETECTOR = Detector(modules=2, links_per_module=1, channels=16, sample_period_ns=20_000, buffer_s=10)
+UNION_BYTES = 6_400_000
 
 
 def play_overlapping_windows(configured, running, tmp_path, restarts):
@@ -30,15 +31,14 @@ def play_overlapping_windows(configured, running, tmp_path, restarts):
     for end in ends[:restarts]:
         time.sleep(max(0, (end + 120 * MS - now()) / SECOND))
         cluster.kill("storage-1")()
-    return [outcome.result for outcome in client.finish()]
+    assert {outcome.result for outcome in client.finish()} == {"saved"}
+    return stored_bytes(cluster.folder("storage-0"))
 
 
 def test_overlapping_windows_fit_without_restarts(configured, running, tmp_path):
-    assert set(play_overlapping_windows(configured, running, tmp_path, 0)) == {"saved"}
+    assert play_overlapping_windows(configured, running, tmp_path, 0) < 1.25 * UNION_BYTES
 
 
-@open_bug(147, "each doubt of a storage node stores shared samples again", always_shows=False)
 def test_overlapping_windows_fit_although_a_storage_node_restarts(configured, running, tmp_path):
-    results = play_overlapping_windows(configured, running, tmp_path, 7)
-    with known_bug():
-        assert set(results) == {"saved"}
+    """Admission has set aside twice the union, whether or not the disks happen to have more."""
+    assert play_overlapping_windows(configured, running, tmp_path, 7) < 2 * UNION_BYTES

@@ -22,6 +22,7 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
     : world_(context.world),
       blobs_(context.blobs),
       last_doubt_(blobs_.last_doubt()),
+      oldest_shared_(2 * Coverage::length(context.config)),
       detector_(context.config.detector),
       dispatcher_(dispatcher),
       budget_(budget),
@@ -31,7 +32,20 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       loaded_until_(last_round_),
       module_classes_(detector_.modules, JobClass::normal) {}
 
-void PlanningDesk::plan(const Trigger& trigger, SharedLinks only, Instant now) {
+void PlanningDesk::forget_doubted() {
+  if (const Instant latest = blobs_.last_doubt(); std::exchange(last_doubt_, latest) != latest) {
+    forget_all();
+  }
+}
+
+void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
+  // A pack that was stored earlier may have lost a copy (B2). To fetch its samples again is quickest, but
+  // takes room each time. So while room is short it is shared, and the PackMender checks it.
+  if (!is_room_short_) {
+    forget_doubted();
+  }
+  const bool may_share_doubted = last_doubt_ != blobs_.last_doubt();
+  trigger.packs_since = std::min(trigger.packs_since, may_share_doubted ? now - oldest_shared_ : now);
   input_since_ = std::min(input_since_, now);
   Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules,
                                           trigger.share > 0 || trigger.overtakes);
@@ -103,10 +117,6 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
     for (const JobClass job_class : all_classes) {
       input_.has_room[group][job_class] = dispatcher_.has_room(group, job_class);
     }
-  }
-  // A pack that was stored earlier may have lost a copy, and no new record must rest on it (B2).
-  if (const Instant latest = blobs_.last_doubt(); std::exchange(last_doubt_, latest) != latest) {
-    forget_all();
   }
   input_.silent = silent_;
   input_.is_room_short = is_room_short_;

@@ -23,8 +23,8 @@ class PlanningDesk {
   /// `budget` is that of the loop that calls plan().
   PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, OnRecord on_record);
 
-  /// `on_record` is called for it, now or later. `only` is as in Wish.
-  void plan(const Trigger& trigger, SharedLinks only, Instant now);
+  /// `on_record` is called for it, now or later. `only` is as in Wish. It sets Trigger::packs_since.
+  void plan(Trigger& trigger, SharedLinks only, Instant now);
   void on_progress(Progress progress);
   /// Keeps a module over its share while its triggers are refused for that.
   void note_refused(const ModuleList& modules, SampleRange samples);
@@ -33,6 +33,8 @@ class PlanningDesk {
   bool is_room_short() const { return is_room_short_; }
   /// No later trigger shares what has been planned so far.
   void forget_all() { input_.forget = true; }
+  /// The same, if any of that may be on a storage node that is in doubt.
+  void forget_doubted();
   /// `silent` is as in ReadoutWatch.
   Instant step(const SharedLinks& silent);
 
@@ -60,7 +62,8 @@ class PlanningDesk {
 
   World& world_;
   const BlobStore& blobs_;
-  Instant last_doubt_;  ///< BlobStore::last_doubt() at the last round.
+  Instant last_doubt_;  ///< Nothing is shared from before this value of BlobStore::last_doubt().
+  Duration oldest_shared_;
   Geometry detector_;
   Dispatcher& dispatcher_;
   Budget& budget_;

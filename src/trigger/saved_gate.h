@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "trigger/pack_mender.h"
+#include "trigger/trigger.h"
+
+namespace pluck {
+
+/// Says when a trigger whose record is in the log may be called `saved`: the record is committed, and none of
+/// its packs is known to lack a copy (B2).
+///
+/// A record cannot be changed once it is appended, so one whose packs come into doubt waits for the
+/// PackMender, and the others pass it. The mending begins at once and not at the commit, since a stall of
+/// etcd may end with another leader, which knows nothing of these packs.
+///
+/// The wait ends without two copies only if the mender can make none.
+class SavedGate {
+ public:
+  struct Passed {
+    TriggerId id;
+    bool is_whole = true;  ///< False if a pack is lost.
+  };
+
+  SavedGate(const TriggerContext& context, PackMender& mender, Budget& budget)
+      : world_(context.world), blobs_(context.blobs), mender_(mender), budget_(budget) {}
+
+  void on_appended(const Trigger& trigger, RecordPacks packs);
+  /// Records are committed in the order in which they were appended.
+  void on_committed(std::span<const TriggerId> triggers);
+
+  /// The next trigger that is saved. Nothing if there is none for now, or the budget is spent.
+  std::optional<Passed> take();
+  /// Whether take() has yet to look at some committed records.
+  bool is_behind() const { return committed_ > 0; }
+  /// Has the packs of uncommitted records mended. Returns when to call it and take() again.
+  Instant step();
+
+ private:
+  struct Record {
+    TriggerId id;
+    Instant packs_since;
+    KeptPacks packs;
+    Instant committed_at = never;
+  };
+
+  PackMender::Verdict judge(const Record& record);
+  /// Passes it, or withholds it.
+  std::optional<Passed> try_to_pass(Record& record);
+
+  World& world_;
+  const BlobStore& blobs_;
+  PackMender& mender_;
+  Budget& budget_;
+  std::deque<Record> appended_;
+  size_t committed_ = 0;  ///< So many of the first of those.
+  std::deque<Record> withheld_;
+  Instant next_warning_{};
+
+  // A round looks once at each record that waits.
+  Instant round_began_{};
+  size_t withheld_left_ = 0;
+  size_t next_uncommitted_ = SIZE_MAX;  ///< A place in `appended_`.
+  bool has_pending_ = false;            ///< Among the uncommitted ones.
+};
+
+}  // namespace pluck
