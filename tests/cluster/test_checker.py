@@ -7,9 +7,20 @@ import json
 import pytest
 
 from checker.detector import SECOND, Detector
-from checker.history import History, Reading, Run, any_gap, check_history
+from checker.history import History, Reading, Run, check_history, overwritten_before_accepted
 from checker.records import Gap, header
-from checker.timing import DeadTime, Excuses, Heard, LinkStart, Outage, check_dead_times, check_lateness
+from checker.timing import (
+    DeadTime,
+    Excuses,
+    Heard,
+    LinkStart,
+    Outage,
+    Silence,
+    check_accepted_awaits_its_nodes,
+    check_dead_times,
+    check_lateness,
+    not_taken_in,
+)
 from checker.transcript import Transcript
 from checker.violation import PROMISES, Findings, Violation
 
@@ -177,16 +188,77 @@ def test_damage_is_found(name):
 
 
 def test_every_promise_has_been_seen_to_fail():
-    in_test_soak_rules = {"wait"}
-    assert {promise for promise, _ in DAMAGE.values()} | in_test_soak_rules == set(PROMISES)
+    in_tests_of_their_own = {"wait", "claimed"}
+    assert {promise for promise, _ in DAMAGE.values()} | in_tests_of_their_own == set(PROMISES)
+
+
+def story_with_a_gap(reason):
+    story = Story()
+    cut_a_listed_gap(story)
+    story.missing[0]["reason"] = reason
+    story.read = copy.deepcopy(story.records)
+    story.events[1]["complete"] = story.retry_events[1]["complete"] = False
+    return story
+
+
+def any_gap(record, gap):
+    return True
 
 
 def test_a_listed_gap_passes_where_the_fault_allows_it():
-    story = Story()
-    cut_a_listed_gap(story)
-    story.read = copy.deepcopy(story.records)
-    story.events[1]["complete"] = story.retry_events[1]["complete"] = False
-    check_history(story.history(), refusals=("busy",), may_miss=any_gap)
+    check_history(story_with_a_gap("link_gap").history(), refusals=("busy",), may_miss=any_gap)
+
+
+@pytest.mark.parametrize("may_miss", [overwritten_before_accepted, any_gap])
+@pytest.mark.parametrize("first_s, retry_s, broken", [(11, 11, []), (9, 11, ["no-gap"]), (11, 9, ["no-gap"])])
+def test_no_fault_excuses_overwriting_what_a_client_was_promised(may_miss, first_s, retry_s, broken):
+    story = story_with_a_gap("overwritten")
+    for events, second in (story.events[:2], first_s), (story.retry_events, retry_s):
+        for event in events:
+            event["at"] = moment(second)
+    with Findings().collecting() as findings:
+        check_history(story.history(), refusals=("busy",), may_miss=may_miss)
+    assert [kind.split()[0] for kind, _ in findings.grouped()] == broken
+
+
+@pytest.mark.parametrize(
+    "modules, sent_s, accepted_s, saved_s, allowed",
+    [
+        ([1, 3], 3, 4, 9, False),
+        ([1, 3], 3, 4, 5, False),
+        ([2, 3], 3, 4, 9, True),
+        ([1, 3], 1.9, 4, 9, True),
+        ([1, 3], 3, 8.1, 9, True),
+        ([1, 3], 3, 4, 4.01, True),
+    ],
+)
+def test_accepted_awaits_a_silent_node_or_the_record(modules, sent_s, accepted_s, saved_s, allowed):
+    heard = Heard(*map(moment, (sent_s, accepted_s, saved_s)))
+    with Findings().collecting() as findings:
+        check_accepted_awaits_its_nodes(modules, heard, [Silence(range(4), moment(2), moment(8))], DETECTOR)
+    assert [kind for kind, _ in findings.grouped()] == ([] if allowed else ["claimed"])
+
+
+@pytest.mark.parametrize(
+    "link, reason, outage_s, allowed",
+    [
+        (3, "link_gap", (-1, 1), True),
+        (4, "link_gap", (-1, 1), False),
+        (3, "overwritten", (-1, 1), False),
+        (3, "link_gap", (2, 3), False),
+        (3, "link_gap", (-3, -2), False),
+    ],
+)
+def test_a_link_s_outage_costs_only_the_samples_of_that_time(link, reason, outage_s, allowed):
+    may_miss = not_taken_in(Outage("link", range(4), *map(moment, outage_s)), DETECTOR)
+    assert may_miss({}, Gap(link, FIRST, 10, reason)) == allowed
+
+
+@pytest.mark.parametrize("sent_s, allowed", [(1, True), (3, False)])
+def test_a_node_that_is_back_is_not_unreachable_for_a_late_decision(sent_s, allowed):
+    excuses = Excuses(DETECTOR, [Outage("readout", range(4), moment(-12), moment(1))], [])
+    heard = Heard(moment(sent_s), moment(4), moment(4))
+    assert excuses.allow(Gap(3, FIRST, 10, "readout_unreachable"), heard) == allowed
 
 
 @pytest.mark.parametrize(
@@ -194,7 +266,7 @@ def test_a_listed_gap_passes_where_the_fault_allows_it():
     [
         ("overwritten", 11, None, True),
         ("overwritten", 9, None, False),
-        ("overwritten", 9, ("readout", range(4), 8, 12), True),
+        ("overwritten", 9, ("readout", range(4), 8, 12), False),
         ("overwritten", 9, ("readout", range(3), 8, 12), False),
         ("overwritten", 7, ("readout", range(4), 8, 12), False),
         ("overwritten", 1, ("readout", range(4), 4, 11), False),
@@ -222,7 +294,7 @@ def test_a_listed_gap_passes_where_the_fault_allows_it():
 )
 def test_a_gap_needs_the_cause_that_it_names(reason, accepted_s, outage, allowed):
     outages = [Outage(*outage[:2], moment(outage[2]), moment(outage[3]))] if outage else []
-    heard = Heard(moment(accepted_s), moment(60))
+    heard = Heard(moment(0), moment(accepted_s), moment(60))
     assert Excuses(DETECTOR, outages, []).allow(Gap(3, FIRST, 10, reason), heard) == allowed
 
 
@@ -252,7 +324,7 @@ def test_an_outage_costs_no_saved_record_and_no_sample_once_it_is_over(
         LinkStart(range(3), moment(-1)),
     ]
     excuses = Excuses(DETECTOR, [Outage(role, range(4), *map(moment, outage_s))], starts)
-    assert excuses.allow(Gap(3, FIRST, 10, reason), Heard(moment(0.5), moment(saved_s))) == allowed
+    assert excuses.allow(Gap(3, FIRST, 10, reason), Heard(moment(0), moment(0.5), moment(saved_s))) == allowed
 
 
 def test_only_a_retry_may_be_accepted_late():
@@ -315,10 +387,8 @@ def test_damage_is_found_when_findings_are_collected(name):
 
 
 def test_one_violation_hides_no_other():
-    story = Story()
-    cut_a_listed_gap(story)
+    story = story_with_a_gap("link_gap")
     for damaged in story.records[1:]:
         damaged["fragments"][0]["spans"] = [span(99, FIRST, 10)]
-    story.events[1]["complete"] = story.retry_events[1]["complete"] = False
     story.read, story.verified = copy.deepcopy(story.records), False
     assert collect(story) == {"no-gap link_gap": 1, "samples": 2, "verify": 1}

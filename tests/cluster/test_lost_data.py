@@ -6,6 +6,8 @@ import time
 import pytest
 
 from checker.detector import SECOND
+from checker.history import no_gap, overwritten_before_accepted
+from checker.timing import Outage, not_taken_in
 from harness import blobs
 from harness.client import decision
 from harness.disks import segment_files, stored_bytes
@@ -38,17 +40,17 @@ def test_a_node_comes_back_with_less(cluster, victim, disk):
     with cluster.load() as load:
         lose = cluster.snapshot(name) if disk == "old" else lambda: cluster.wipe(name)
         load.run_for(1)
+        killed = now()
         recover = cluster.kill(name)
         lose()
         recover()
         cluster.wait_until_healthy()
+        outage = Outage("link", cluster.layout.links_of_readout(0), killed, now())
         load.run_for(1)
     cluster.wait_for_two_copies()
     if name == "storage-0":
         assert_readable_without_each(cluster, "storage-1", "storage-2")
-    cluster.check(
-        may_miss=lambda record, gap: name == "link-0" and gap.link in cluster.layout.links_of_readout(0)
-    )
+    cluster.check(may_miss=not_taken_in(outage, cluster.detector) if name == "link-0" else no_gap)
 
 
 def test_each_storage_disk_in_turn_is_wiped_and_restored(cluster):
@@ -78,7 +80,7 @@ def test_all_runs_come_back_from_the_storage_disks_alone(cluster, disk, storage_
         lose()
         recover()
         load.run_for(1)
-    cluster.check(refusals=["busy", "too_late"], may_miss=lambda record, gap: gap.reason == "overwritten")
+    cluster.check(refusals=["busy", "too_late"], may_miss=overwritten_before_accepted)
     assert cluster.start_run() == 3
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from checker.detector import MS, SECOND, Detector
-from checker.history import any_gap
+from checker.history import overwritten_before_accepted
 from checker.records import gaps
 from harness.client import decision, window
 from harness.waiting import now, sleep_until
@@ -83,7 +83,8 @@ def test_edges_swept_over_dropped_frames_agree_with_one_long_window(running):
     ranges += [(gap.first + d, gap.end - d) for d in offsets if 2 * d < gap.count]
     cluster.submit(*(window(f"k{n}", first * PERIOD, end * PERIOD) for n, (first, end) in enumerate(ranges)))
     model = missing_samples(whole)
-    for record in cluster.check(may_miss=any_gap).runs[run].records:
+    history = cluster.check(may_miss=lambda record, gap: (gap.link, gap.reason) == (1, "link_gap"))
+    for record in history.runs[run].records:
         wanted = cluster.detector.samples_in(record["begin"], record["end"])
         assert missing_samples(record) == {missing for missing in model if missing[1] in wanted}
 
@@ -99,7 +100,7 @@ def test_a_window_across_the_moment_the_links_started(configured):
     for gap in gaps(record):
         assert gap.first == cluster.detector.samples_in(record["begin"], record["end"]).start
         assert before_up - FRAME * PERIOD <= gap.end * PERIOD <= after_up
-    cluster.check(may_miss=any_gap)
+    cluster.check(may_miss=lambda record, gap: gap.reason == "link_gap" and gap.end * PERIOD <= after_up)
 
 
 def test_a_window_across_the_oldest_sample(running):
@@ -113,7 +114,7 @@ def test_a_window_across_the_oldest_sample(running):
         assert gap.first * PERIOD < start + PERIOD
         assert gap.end * PERIOD <= outcome.events[0]["at"] - cluster.detector.buffer_ns + PERIOD
     assert cluster.results(window("all too old", start, start + SECOND)) == ["too_late"]
-    cluster.check(refusals=["too_late"], may_miss=any_gap)
+    cluster.check(refusals=["too_late"], may_miss=overwritten_before_accepted)
 
 
 def test_a_silent_link_is_named_alone_and_its_record_closes_in_time(running):
@@ -125,7 +126,7 @@ def test_a_silent_link_is_named_alone_and_its_record_closes_in_time(running):
     with cluster.load() as load:
         load.run_for(1)
     load.assert_longest_wait()
-    cluster.check(may_miss=lambda record, gap: gap.link == 2)
+    cluster.check(may_miss=lambda record, gap: (gap.link, gap.reason) == (2, "not_arrived"))
 
 
 def test_a_link_whose_clock_jumps_back_and_far_ahead_recovers(running):

@@ -17,7 +17,7 @@ def test_the_main_job(cluster):
     with cluster.load() as load:
         load.run_for(3)
     history = cluster.check()
-    assert len(history.records()) > 500 and len(history.readings) > 0 and cluster.failed_reads == 0
+    assert len(history.records()) > 500 and len(history.readings) > 0 and not cluster.failed_reads
     history.runs[1].records[7]["fragments"].pop()
     with pytest.raises(Violation):
         check_history(history)

@@ -7,11 +7,13 @@ from checker.decisions import Decision
 from checker.detector import SECOND, Detector
 from checker.transcript import Outcome
 from checker.violation import Findings, require, separately
+from harness.cluster import FailedRead
 from soak.bulk import STATES, Answer, Answers, Traffic
 from soak.faults import Episode
 from soak.trends import Sample, find_growth, find_kept_peaks
 from soak.verdict import describe
 from soak.waits import MachineStall, Waits, check_stretch
+from soak.witnesses import check_failed_reads
 
 ORIGIN = 1_800_000_000 * SECOND
 
@@ -184,6 +186,28 @@ def test_a_witness_shows_a_backlog_only_once_the_bulk_load_has_ended(second, has
     assert judge_waits([], witnessed=[slow, refused]) == (set() if has_cause else {"reason busy"})
     earlier = Outcome(asked, moment(28), [{"event": "saved", "at": moment(28.1)}])
     assert judge_waits([], witnessed=[earlier, slow, refused]) == {"reason busy"}
+
+
+RELEASED = "pluck: run 2 has been released, so its samples are only in its exports"
+
+
+@pytest.mark.parametrize(
+    "run, began_s, ended_s, errors, has_cause",
+    [
+        (2, 49.9, 50.1, RELEASED, True),
+        (2, 49, 49.1, RELEASED, False),
+        (2, 51, 51.1, "pluck: no copy can be read", False),
+        (1, 51, 51.1, RELEASED.replace("2", "1"), False),
+        (1, 11, 41, "pluck: no leader answers", True),
+        (1, 11, 13, "pluck: no leader answers", False),
+        (1, 15, 45, "pluck: no leader answers", False),
+    ],
+)
+def test_a_failed_read_needs_a_cause(run, began_s, ended_s, errors, has_cause):
+    read = FailedRead(moment(began_s), moment(ended_s), run, errors)
+    with Findings().collecting() as findings:
+        check_failed_reads([read], {2: moment(50)}, [episode(10, 14, "kill etcd-1", "kill etcd-2")])
+    assert [kind for kind, _ in findings.grouped()] == ([] if has_cause else ["durable failed read"])
 
 
 def test_the_bulk_load_as_arrays(tmp_path):

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from .decisions import Selections
 from .detector import SECOND, Detector
-from .records import check_gaps, check_record, header
+from .records import check_gaps, check_record, had_left_the_buffer, header
 from .transcript import outcomes
 from .violation import require, separately
 
@@ -65,12 +65,16 @@ def no_gap(record, gap):
     return False
 
 
-def any_gap(record, gap):
-    return True
+def overwritten_before_accepted(record, gap):
+    """For a stall that delays the claims. check_history() itself allows no other `overwritten`."""
+    return gap.reason == "overwritten"
 
 
 def check_history(history, refusals=(), may_miss=no_gap):
-    """`refusals` are the reasons that the scenario can cause, and `may_miss` says which gaps it can."""
+    """`refusals` are the reasons that the scenario can cause, and `may_miss` says which gaps it can.
+
+    No scenario excuses `overwritten` for a sample that was in the buffer when a client heard `accepted`.
+    """
     heard = history.outcomes()
     valid = [outcome for outcome in heard if outcome.decision]
     first_accepted = _check_retries(valid)
@@ -132,6 +136,14 @@ def _check_reason(outcome, first_accepted, detector):
         require(False, "reason" if differs else "retry", accepted, outcome)
 
 
+def _keeping_what_was_claimed(may_miss, accepted_at, detector):
+    def may_miss_unclaimed(record, gap):
+        was_claimed = gap.reason == "overwritten" and not had_left_the_buffer(gap, accepted_at, detector)
+        return not was_claimed and may_miss(record, gap)
+
+    return may_miss_unclaimed
+
+
 def _check_run(number, run, detector, may_miss, first_accepted):
     for records in (run.listed, run.records):
         doubled = [trigger for trigger, times in Counter(r["trigger"] for r in records).items() if times > 1]
@@ -143,7 +155,9 @@ def _check_run(number, run, detector, may_miss, first_accepted):
         at = accepted.events[0]["at"] if accepted else record["t"]
         with separately(at):
             check_record(record, detector)
-            check_gaps(record, may_miss, at)
+            check_gaps(
+                record, _keeping_what_was_claimed(may_miss, at, detector) if accepted else may_miss, at
+            )
     with separately():
         require(not any("fragments" in record for record in run.listed), "shape", "list shows fragments")
     listed = sorted(map(header, run.listed), key=lambda record: record["trigger"])

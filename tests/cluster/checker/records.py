@@ -33,6 +33,11 @@ def gaps(record):
     ]
 
 
+def had_left_the_buffer(gap, accepted_at, detector):
+    """Whether all of its samples were older than the buffer when a client first heard `accepted`."""
+    return (gap.end - 1) * detector.sample_period_ns + detector.buffer_ns <= accepted_at
+
+
 def check_gaps(record, may_miss, accepted_at):
     """A record counts once for each reason that it wrongly gives."""
     unexcused = {gap.reason: gap for gap in gaps(record) if not may_miss(record, gap)}

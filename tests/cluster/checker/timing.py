@@ -4,18 +4,29 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from .detector import SECOND, Detector
+from .records import had_left_the_buffer
 from .violation import require, separately
 
 # For a node to start or to notice, and for the leader's idea of the time.
 SLACK = SECOND
+# The most by which a client on a busy machine stamps two events apart that came together.
+AT_ONCE = SECOND // 4
 
 
 @dataclass(frozen=True)
 class Outage:
-    """A time in which these links' samples were not taken (`link`), could not be claimed (`readout`),
+    """A time in which these links' samples were not taken (`link`), could not be fetched (`readout`),
     or were lost with all earlier ones (`power`)."""
 
     role: str
+    links: range
+    begin: int
+    end: int
+
+
+class Silence(NamedTuple):
+    """A time in which the readout node of these links surely answered nobody on another host."""
+
     links: range
     begin: int
     end: int
@@ -29,8 +40,9 @@ class LinkStart(NamedTuple):
 
 
 class Heard(NamedTuple):
-    """When a client first heard each event of a trigger."""
+    """When a trigger's decision was first sent, and when a client first heard each event."""
 
+    sent: int
     accepted: int
     saved: int
 
@@ -39,6 +51,7 @@ class _Loss(NamedTuple):
     link: int
     first: int  # the times of its first and last sample
     last: int
+    sent: int
     accepted: int
     saved: int
 
@@ -54,8 +67,8 @@ class Excuses:
     def allow(self, gap, heard):
         period = self.detector.sample_period_ns
         loss = _Loss(gap.link, gap.first * period, (gap.end - 1) * period, *heard)
-        if gap.reason == "overwritten" and loss.last + self.detector.buffer_ns <= loss.accepted:
-            return True
+        if gap.reason == "overwritten":
+            return had_left_the_buffer(gap, heard.accepted, self.detector)
         rules = self._RULES.get(gap.reason, {})
         return any(
             all(rule(self, outage, loss) for rule in rules[outage.role])
@@ -70,17 +83,14 @@ class Excuses:
         starts = (s.at for s in self.link_starts if loss.link in s.links and s.at > outage.begin)
         return loss.last <= outage.end + SLACK and all(loss.last <= at for at in starts)
 
-    def _not_claimed(self, outage, loss):
-        back = outage.end + SLACK
-        return outage.begin <= loss.accepted <= back and loss.last + self.detector.buffer_ns <= back
-
     def _unsaved_at_the_cut(self, outage, loss):
         return loss.saved >= outage.begin and loss.accepted >= outage.begin - self.detector.buffer_ns
 
     def _given_up(self, outage, loss):
         """A node is given up once it has been silent for the length of the buffer, and until it is back."""
         back = outage.end + SLACK
-        return outage.begin + self.detector.buffer_ns <= min(loss.saved, back) and loss.last <= back
+        is_long = outage.begin + self.detector.buffer_ns <= min(loss.saved, back)
+        return is_long and max(loss.last, loss.sent) <= back
 
     _NO_SAMPLES = {
         "link": (_not_taken, _before_the_link_was_back),
@@ -90,12 +100,27 @@ class Excuses:
     _RULES = {
         "link_gap": _NO_SAMPLES,
         "not_arrived": _NO_SAMPLES,
-        "overwritten": {"readout": (_not_claimed,)},
         "readout_unreachable": {
-            "readout": (_not_claimed, _given_up),
+            "readout": (_given_up,),
             "power": (_unsaved_at_the_cut, _given_up),
         },
     }
+
+
+def not_taken_in(outage, detector):
+    """A `may_miss` for the outage of a link process, which costs the same whenever a trigger came."""
+    excuses = Excuses(detector, [outage], [])
+    return lambda record, gap: excuses.allow(gap, Heard(0, 0, 0))
+
+
+def check_accepted_awaits_its_nodes(modules, heard, silences, detector):
+    """A trigger is not `accepted` while one of its readout nodes is silent, unless it is saved as well."""
+    if heard.saved - heard.accepted > AT_ONCE:
+        for silence in silences:
+            if silence.begin <= heard.sent and heard.accepted <= silence.end:
+                with separately(heard.accepted):
+                    is_spared = not any(link in silence.links for link in detector.links_of(modules))
+                    require(is_spared, "claimed", modules, heard, silence)
 
 
 @dataclass(frozen=True)

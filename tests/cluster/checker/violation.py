@@ -24,6 +24,7 @@ PROMISES = {
     "samples": "every sample is the one that its link produced at that time",
     "complete": "`complete` means that nothing is missing, in the record and in `saved`",
     "no-gap": "nothing is missing unless the fault allows it",
+    "claimed": "`accepted` comes only once the trigger's readout nodes have answered, or with `saved`",
     "immutable": "a saved record never changes",
     "durable": "a reader sees every record that was known to be saved before it began",
     "replay": "replay gives each record's window and modules",

@@ -12,6 +12,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from checker.history import History, Reading, Run, check_history, no_gap
 
@@ -28,13 +29,20 @@ BUG_REPORT = re.compile(
 )
 
 
+class FailedRead(NamedTuple):
+    began: int
+    ended: int
+    run: int
+    errors: str
+
+
 class Cluster:
     def __init__(self, root, layout, network=None):
         self.root, self.layout, self.network = root, layout, network
         self.config = root / "pluck.toml"
         self.config.write_text(layout.toml())
         self.clients, self.readings, self.runs = [], [], []
-        self.failed_reads = 0
+        self.failed_reads = []
         self.shared_memory = set()
         self._children = []
         self._probe = StallProbe(root)
@@ -140,6 +148,7 @@ class Cluster:
         command = ["get", *asked] if asked else ["list"]
         done = self.pluck(*command, "--run", run, "--json", expect=None, host=host)
         if done.returncode != 0:
+            self.failed_reads.append(FailedRead(began, now(), run, done.stderr))
             return None
         self.readings.append(Reading(began, run, json_lines(done), asked))
         return self.readings[-1]

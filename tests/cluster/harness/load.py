@@ -119,5 +119,5 @@ class Load:
             if saved := self.clients[0].heard("saved")[-30:]:
                 run = saved[-1]["run"]
                 asked = {event["trigger"] for event in saved if event["run"] == run}
-                self._cluster.failed_reads += not self._cluster.try_read(run, asked)
-                self._cluster.failed_reads += not self._cluster.try_read(run)
+                self._cluster.try_read(run, asked)
+                self._cluster.try_read(run)

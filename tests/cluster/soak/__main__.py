@@ -34,7 +34,7 @@ from .audit import Audit, check_witnesses, link_starts
 from .crew import Crew
 from .faults import Faults
 from .power import PowerFaults
-from .witnesses import Witnesses
+from .witnesses import Witnesses, check_failed_reads
 
 DETECTOR = Detector(modules=150, links_per_module=2, channels=1, sample_period_ns=10_240)
 # One builder shares a readout node's host, and copies from its rings if there are 32 channels or more.
@@ -157,22 +157,25 @@ class Soak:
 
     def _audit(self, findings: Findings) -> None:
         cluster, crew, episodes = self._cluster, self._crew, self._faults.episodes
+        silences = self._faults.silences
         excuses = Excuses(cluster.detector, self._faults.outages, list(link_starts(cluster)))
         transcripts = [client.transcript() for client in cluster.clients]
         evidence = self._traffic.origin, excuses, episodes, self._samples, transcripts, cluster.readings
         (cluster.root / "evidence.pickle").write_bytes(
-            pickle.dumps((*evidence, crew.dead_times, self._stalls))
+            pickle.dumps((*evidence, crew.dead_times, self._stalls, silences, cluster.failed_reads))
         )
         cluster.wait_until_healthy()
         cluster.stop_run()
         cluster.wait_for_two_copies()
-        known = self._traffic, self._answers, excuses, transcripts, crew.dead_times, crew.released
+        known = self._traffic, self._answers, excuses, silences, transcripts, crew.dead_times, crew.released
         history = Audit(cluster, *known).read_back(findings)
-        results = Counter(outcome.result for outcome in check_witnesses(history, excuses, crew.dead_times))
+        outcomes = check_witnesses(history, excuses, silences, crew.dead_times)
+        check_failed_reads(cluster.failed_reads, crew.released, episodes)
         self._check_waits(history)
         with separately():
             self._check_export(history)
-        print(f"witnesses: {dict(results)}, {len(history.readings)} reads, {cluster.failed_reads} failed")
+        results, failed = Counter(outcome.result for outcome in outcomes), len(cluster.failed_reads)
+        print(f"witnesses: {dict(results)}, {len(history.readings)} reads, {failed} failed")
         print(f"{len(cluster.runs)} runs, of which {len(crew.released)} were released")
 
     def _check_waits(self, history: History) -> None:

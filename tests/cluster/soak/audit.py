@@ -14,7 +14,17 @@ from checker.decisions import Selections
 from checker.detector import MS
 from checker.history import History, Run, check_history, is_record_of
 from checker.records import Gap, check_gaps, check_record, gaps, header
-from checker.timing import DeadTime, Excuses, Heard, LinkStart, check_dead_times, check_lateness, is_excused
+from checker.timing import (
+    DeadTime,
+    Excuses,
+    Heard,
+    LinkStart,
+    Silence,
+    check_accepted_awaits_its_nodes,
+    check_dead_times,
+    check_lateness,
+    is_excused,
+)
 from checker.transcript import Outcome, Transcript
 from checker.violation import Findings, require, separately
 from harness.cluster import Cluster
@@ -34,9 +44,10 @@ class Audit:
     traffic: Traffic
     answers: Answers
     excuses: Excuses
+    silences: list[Silence]
     transcripts: list[Transcript]
     dead_times: list[DeadTime]
-    released: list[int]
+    released: dict[int, int]
 
     def read_back(self, findings: Findings) -> History:
         """Checks the bulk load, and each run's numbers and selections. Returns the witnesses' history."""
@@ -62,13 +73,14 @@ class Audit:
     def _check_bulk_refusals(self) -> None:
         for reason in "no_run", "paused":
             for number in self.answers.numbers_in(reason):
-                times = self.traffic.send_time(number), self._heard(number).accepted
+                times = self._heard(number)[:2]
                 with separately(times[0], reason):
                     require(is_excused(reason, *times, self.dead_times), "reason", reason, number, times)
 
     def _heard(self, number: int) -> Heard:
         answer = self.answers[number]
-        return Heard(*(self.traffic.origin + ms * MS for ms in (answer.heard_ms, answer.saved_ms)))
+        events = (self.traffic.origin + ms * MS for ms in (answer.heard_ms, answer.saved_ms))
+        return Heard(self.traffic.send_time(number), *events)
 
     def _objects(self, *arguments: object) -> Iterator[dict]:
         process = self.cluster.spawn(*arguments, "--json", stdout=subprocess.PIPE)
@@ -139,6 +151,8 @@ class Audit:
             require((answer.run, answer.trigger) == name, "no-stray", record, answer)
             require((STATES[answer.state] == "complete") == record["complete"], "complete", record, answer)
             require(is_record_of(record, decision), "request", record, decision)
+            heard = self._heard(_number_of(record))
+            check_accepted_awaits_its_nodes(record["modules"], heard, self.silences, self.cluster.detector)
 
     def _check_bulk_gaps(self, record: dict) -> None:
         heard = self._heard(_number_of(record))
@@ -172,11 +186,13 @@ def link_starts(cluster: Cluster) -> Iterator[LinkStart]:
             yield LinkStart(cluster.layout.links_of_readout(readout), ms * MS)
 
 
-def check_witnesses(history: History, excuses: Excuses, dead_times: list[DeadTime]) -> list[Outcome]:
+def check_witnesses(
+    history: History, excuses: Excuses, silences: list[Silence], dead_times: list[DeadTime]
+) -> list[Outcome]:
     outcomes = history.outcomes()
     heard: dict[tuple[int, int], Heard] = {}
     for outcome in filter(lambda o: o.trigger, outcomes):
-        times = Heard(outcome.events[0]["at"], outcome.last["at"])
+        times = Heard(outcome.sent, outcome.events[0]["at"], outcome.last["at"])
         heard[outcome.trigger] = Heard(*map(min, times, heard.get(outcome.trigger, times)))
 
     def may_miss(record: dict, gap: Gap) -> bool:
@@ -184,6 +200,9 @@ def check_witnesses(history: History, excuses: Excuses, dead_times: list[DeadTim
         return times is not None and excuses.allow(gap, times)
 
     check_history(history, (*REFUSALS, "conflict"), may_miss)
+    for trigger, record in history.records().items():
+        if trigger in heard:
+            check_accepted_awaits_its_nodes(record["modules"], heard[trigger], silences, history.detector)
     check_dead_times(outcomes, dead_times)
     check_lateness(outcomes, history.detector)
     return outcomes

@@ -22,7 +22,7 @@ class Crew:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster, self._run_control = cluster, threading.Lock()
         self.dead_times: list[DeadTime] = []
-        self.released: list[int] = []
+        self.released: dict[int, int] = {}  # For each run, when the command was given.
 
     def roll_and_release(self) -> None:
         with self._run_control:
@@ -59,6 +59,7 @@ class Crew:
         get = "get", "--run", run, "--json", f"1-{export['records']}"
         (archive / "records.jsonl").write_text(self._cluster.pluck(*get).stdout if export["records"] else "")
         shutil.copytree(first, second)
+        began = now()
         self._cluster.pluck("release", "--run", run, "--jobs", 2, "--same-filesystem", first, second)
         shutil.rmtree(second)
-        self.released.append(run)
+        self.released[run] = began

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
-from checker.timing import Outage
+from checker.timing import Outage, Silence
 from harness.cluster import Cluster
 from harness.waiting import now
 
@@ -58,7 +58,9 @@ class Faults:
     def __init__(self, cluster: Cluster, crew: Crew, seed: int) -> None:
         self._cluster, self._crew, self._rng = cluster, crew, random.Random(seed)
         self.outages: list[Outage] = []
+        self.silences: list[Silence] = []
         self.episodes: list[Episode] = []
+        self._silent_since: dict[str, int] = {}
         self._snapshots: dict[str, Snapshot] = {}
         self._story: list[str] = []
         self._kinds: dict[Callable[[], None], int] = {
@@ -68,6 +70,8 @@ class Faults:
             self._dead_time_in_takeover: 4,
             self.no_fetching: 2,
             self._fault_in_stall: 3,
+            self._long_outage: 6,
+            self._long_outage_in_stall: 3,
         }
 
     def keep_only(self, kinds: list[str]) -> None:
@@ -88,7 +92,16 @@ class Faults:
         began = now()
         with contextlib.ExitStack() as self._recovery:
             kind()
+            self._recover()
         self.episodes.append(Episode(began, now(), self._story))
+
+    def _recover(self) -> None:
+        """Any step of it may end a silence, since one `heal` ends all cuts."""
+        self.silences += [
+            Silence(self._links_of(name), since, now()) for name, since in self._silent_since.items()
+        ]
+        self._silent_since.clear()
+        self._recovery.close()
 
     def _is_spared(self, name: str) -> bool:
         return is_spared(name)
@@ -121,7 +134,7 @@ class Faults:
             time.sleep(self._rng.choice([0, seconds]) + self._rng.uniform(0, 0.1))
             self._strike(self._leader() or self._draw_victim())
             time.sleep(self._rng.uniform(0.2, 4))
-            self._recovery.close()
+            self._recover()
         commands.result()
 
     def no_fetching(self) -> None:
@@ -137,8 +150,27 @@ class Faults:
             victim = self._rng.choice([self._leader() or "readout-1", "readout-1"])
             self._strike(victim, network_faults=())
             time.sleep(self._rng.uniform(0.2, 3))
-            self._recovery.close()
+            self._recover()
             time.sleep(self._rng.uniform(2, 5))
+
+    def _long_outage(self) -> None:
+        """For most of the buffer, which must cost an accepted trigger nothing, or for longer than it."""
+        role = self._rng.choice(["readout", "readout", "link"])
+        self._strike(self._rng.choice(self._cluster.names(role)), network_faults=("cut", "deaf", "mute"))
+        share = self._rng.choice([self._rng.uniform(0.5, 0.85), self._rng.uniform(1.1, 1.4)])
+        time.sleep(share * self._cluster.detector.buffer_s)
+
+    def _long_outage_in_stall(self) -> None:
+        """Only the rings' writer can keep claimed samples. The node is back first, so it has no excuse."""
+        for name in self._cluster.names("builder"):
+            self._strike(name, network_faults=())
+        with self._recovery.pop_all():
+            time.sleep(self._rng.uniform(1, 3))
+            self._strike("readout-1", network_faults=())
+            time.sleep(self._cluster.detector.buffer_s + self._rng.uniform(0, 3))
+            self._recover()
+            self.outages.pop()
+            time.sleep(self._rng.uniform(1, 3))
 
     def _keep_from_builders(self, readout: str) -> None:
         builders = [self._cluster.layout.host_of(name) for name in self._cluster.names("builder")]
@@ -164,11 +196,14 @@ class Faults:
         self._tell(f"{fault} {name}{' (leader)' if node['leader'] else ''}")
         if node["role"] in ("link", "readout"):
             self._recovery.callback(self._note_outage, node["role"], name, now())
+        is_total = True
         if fault in NETWORK_FAULTS:
-            self._disturb(name, fault)
+            is_total = self._disturb(name, fault)
         else:
             recover = self._cluster.fail("pause" if fault == "pause" else "kill", name, pids=[node["pid"]])
             self._recovery.callback(recover)
+        if is_total and node["role"] == "readout":
+            self._silent_since[name] = now()
         if fault in ("wipe", "roll-back"):
             self._lose_folder(name, fault)
 
@@ -183,13 +218,14 @@ class Faults:
         if fault == "roll-back":
             self._snapshots.pop(name).put_back()
 
-    def _disturb(self, host: str, fault: str) -> None:
+    def _disturb(self, host: str, fault: str) -> bool:
+        """Returns whether no other host can get an answer from it."""
         network = self._cluster.network
         if fault == "slow":
             mbit, sending = self._rng.choice([2, 10, 50]), self._rng.random() < 0.5
             self._cluster.note(f"to {mbit} Mbit/s {'out' if sending else 'in'}")
             self._recovery.callback(network.throttle(host, mbit, sending))
-            return
+            return False
         others, percent = network.others(host), self._rng.choice([1, 5, 20]) if fault == "lossy" else 100
         if self._rng.random() < 0.3:
             others = self._rng.sample(others, len(others) // 2)
@@ -200,7 +236,10 @@ class Faults:
         if fault != "deaf":
             network.drop([host], others, percent)
         self._recovery.callback(network.heal)
+        return percent == 100 and others == network.others(host)
+
+    def _links_of(self, name: str) -> range:
+        return self._cluster.layout.links_of_readout(int(name.split("-")[1]))
 
     def _note_outage(self, role: str, name: str, began: int) -> None:
-        links = self._cluster.layout.links_of_readout(int(name.split("-")[1]))
-        self.outages.append(Outage(role, links, began, now()))
+        self.outages.append(Outage(role, self._links_of(name), began, now()))

@@ -41,7 +41,7 @@ class PowerFaults(Faults):
         self._may_lose_a_disk([name for name in names if name in self._disks])
         time.sleep(self._rng.uniform(0.2, 4))
         if self._rng.random() < 0.3:
-            self._recovery.close()
+            self._recover()
             time.sleep(self._rng.uniform(0, 1.5))
             self._cut_power(self._draw_disks())
 
@@ -61,6 +61,7 @@ class PowerFaults(Faults):
         """For less than the buffer, or for more."""
         self._recovery.callback(self._note_outage, "power", "readout-1", now())
         self._cut_power([*self._cluster.layout.hosts["readout-1"], "link-1"])
+        self._silent_since["readout-1"] = now()
         for folder in self._cluster.shared_memory:
             shutil.rmtree(folder / "rings" / "1")
         time.sleep(self._rng.choice([0, self._cluster.detector.buffer_s]) + self._rng.uniform(0.2, 3))

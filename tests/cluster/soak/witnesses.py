@@ -1,10 +1,16 @@
 """Clients beside the bulk load whose whole history is kept. They retry, conflict and come late."""
 
 from checker.detector import SECOND
+from checker.violation import require, separately
+from harness.cluster import FailedRead
 from harness.load import Load, draw_decision
+
+from .faults import Episode
 
 # Beyond the buffer, so that a retry meets each of the ways in which the leader remembers a key.
 OLDEST_S = 15
+# For the leader, and for the storage nodes that hold the records.
+READER_WAITS_S = 30
 
 
 class Witnesses(Load):
@@ -43,4 +49,15 @@ class Witnesses(Load):
                 for end in len(saved), self._rng.randint(1, len(saved)):
                     run = saved[end - 1]["run"]
                     asked = {event["trigger"] for event in saved[:end][-5:] if event["run"] == run}
-                    self._cluster.failed_reads += not self._cluster.try_read(run, asked)
+                    self._cluster.try_read(run, asked)
+
+
+def check_failed_reads(reads: list[FailedRead], released: dict[int, int], episodes: list[Episode]) -> None:
+    """A read may fail only if it says that its run was released, or has waited in vain through faults."""
+    for read in reads:
+        says_released = f"run {read.run} has been released" in read.errors
+        is_released = read.run in released and released[read.run] <= read.ended
+        has_waited = read.ended - read.began >= READER_WAITS_S * SECOND
+        met_a_fault = any(begin <= read.ended and read.began <= end for begin, end, _ in episodes)
+        with separately(read.ended, "failed read"):
+            require((says_released and is_released) or (has_waited and met_a_fault), "durable", read)
