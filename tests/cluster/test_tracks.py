@@ -2,14 +2,18 @@
 
 import base64
 import subprocess
+from collections import defaultdict
 
 import numpy as np
 
-from checker.detector import Detector
+from checker.detector import MS, Detector
 from harness.cluster import json_lines
 
 DETECTOR = Detector(modules=60, links_per_module=2, channels=8, sample_period_ns=50_000, buffer_s=5)
 TRACKS_HZ = 20
+# Each module starts one track in each round, at a random time. Rounds count from the epoch.
+ROUND_S = DETECTOR.modules // TRACKS_HZ
+LONGEST_WINDOW = 13 * MS
 
 
 def pulses_of(record):
@@ -41,19 +45,31 @@ def assert_one_straight_track(record):
         assert np.abs(np.polyval(np.polyfit(wires, peaks, 1), wires) - peaks).max() < 1
 
 
+def assert_one_track_from_each_module(saved):
+    """Two rounds' time holds one whole round, and parts of its neighbours."""
+    rounds = defaultdict(list)
+    for event in saved:
+        _, number, module = event["key"].split("-")
+        rounds[int(number)].append(int(module))
+    assert max(rounds) - min(rounds) <= 2 and all(len(set(found)) == len(found) for found in rounds.values())
+    assert list(range(DETECTOR.modules)) in map(sorted, rounds.values())
+
+
 def test_each_decision_reads_one_whole_track_and_verify_knows_its_samples(running):
     cluster = running(detector=DETECTOR, settings={"simulation.tracks_hz": TRACKS_HZ})
     cluster.pluck("tracks", "--seconds", 0.1)  # So that the links have run for a while.
-    source = cluster.spawn("tracks", "--seconds", 3, stdout=subprocess.PIPE)
+    source = cluster.spawn("tracks", "--seconds", 2 * ROUND_S, stdout=subprocess.PIPE)
     events = json_lines(cluster.pluck("submit", "--origin", 0, "-", stdin=source.stdout))
     saved = [event for event in events if event["event"] == "saved"]
     assert len(events) == 1 + 2 * len(saved) and all(event["complete"] for event in saved)
-    assert 2 * TRACKS_HZ < len(saved) < 4 * TRACKS_HZ
+    assert_one_track_from_each_module(saved)
     cluster.stop_run()
 
     records = cluster.objects("get", "--run", 1, f"1-{len(saved)}")
     # The first and the last may share their windows with tracks that nobody triggered on.
-    alone = [a for a in records[3:-3] if not any(overlaps(a, b) for b in records if b is not a)]
+    times = [record["t"] for record in records]
+    inner = [a for a in records if min(times) + LONGEST_WINDOW < a["t"] < max(times) - LONGEST_WINDOW]
+    alone = [a for a in inner if not any(overlaps(a, b) for b in records if b is not a)]
     assert len(alone) > len(records) / 2
     for record in alone:
         assert_one_straight_track(record)

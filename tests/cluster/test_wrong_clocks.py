@@ -154,10 +154,13 @@ def test_one_of_two_readout_hosts_with_a_wrong_clock_costs_only_its_own_links(co
 
 @pytest.fixture
 def hardware(cleanup):
-    """Starts links that send over UDP by this process's clock and an offset."""
+    """Starts links that send over UDP by this process's clock and an offset.
+
+    The start returns a list, which gets the time by which each frame was sent late.
+    """
     stop = threading.Event()
 
-    def send(ports, offset):
+    def send(ports, offset, delays):
         period = DETECTOR.sample_period_ns
         first = (now() + offset) // period // FRAME * FRAME
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
@@ -166,26 +169,31 @@ def hardware(cleanup):
                 for link in range(DETECTOR.links):
                     sender.sendto(packet(link, first), ("127.0.0.1", ports[link // 2]))
                 first += FRAME
+                delays.append(now() + offset - first * period)
 
     def start(cluster, offset=0):
         ports = [cluster.nodes()[name]["port"] for name in cluster.names("readout")]
-        thread = threading.Thread(target=send, args=(ports, offset))
+        delays = []
+        thread = threading.Thread(target=send, args=(ports, offset, delays))
         thread.start()
         cleanup.callback(thread.join)
         cleanup.callback(stop.set)
+        return delays
 
     return start
 
 
 def test_links_on_tai_are_named_with_their_offset(running, hardware):
     cluster = running(detector=DETECTOR, settings={"links.source": "udp"})
-    hardware(cluster, TAI)
+    delays = hardware(cluster, TAI)
     assert "clock_offset_s = 37" in alarm(cluster, r"links 0, 1 is 3(7\.0|6\.9) s ahead")
     assert not any("no data" in text for text in cluster.status()["alarms"])
     assert "clock_offset_s = 37" in clock_faults(cluster)
     assert missing_links(save(cluster, decision("a"), 3)) == [0, 1]
     cause, text = why_missing(cluster, "a")
-    assert cause == "wrong_clock" and re.search(r"3(7\.0|6\.9) s ahead", text)
+    # The log keeps the lead of one packet, and one that was sent or read late is less far ahead.
+    logged_s = float(re.search(r"([\d.]+) s ahead", text)[1])
+    assert cause == "wrong_clock" and 37 - cluster.allow(0.1) - max(delays) / SECOND <= logged_s <= 37
 
 
 @pytest.mark.parametrize("source", ["udp", "simulated"])
