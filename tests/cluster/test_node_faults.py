@@ -234,7 +234,9 @@ def test_everything_is_killed_at_once(cluster, memory):
     def in_the_outage(record, gap):
         return record["begin"] < restarted and (memory == "lost" or record["end"] > killed - SECOND)
 
-    history = cluster.check(refusals=["busy", "too_late"], may_miss=in_the_outage)
+    history = cluster.check(
+        refusals=["busy", "too_late"], may_miss=in_the_outage, loses_rings=memory == "lost"
+    )
     assert list(history.runs) == [1]
 
 

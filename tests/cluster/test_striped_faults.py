@@ -73,7 +73,7 @@ def test_a_lost_host_costs_only_the_samples_of_its_own_links(striped, meanwhile)
         is_unsaved = (record["run"], record["trigger"]) not in saved
         return gap.link % DATA_HOSTS == 0 and is_unsaved and record["begin"] < back + SECOND
 
-    records = striped.check(refusals=["too_late"], may_miss=was_on_the_host).records()
+    records = striped.check(refusals=["too_late"], may_miss=was_on_the_host, loses_rings=True).records()
     assert any(not record["complete"] for record in records.values())
 
 

@@ -70,14 +70,16 @@ def overwritten_before_accepted(record, gap):
     return gap.reason == "overwritten"
 
 
-def check_history(history, refusals=(), may_miss=no_gap):
+def check_history(history, refusals=(), may_miss=no_gap, loses_rings=False):
     """`refusals` are the reasons that the scenario can cause, and `may_miss` says which gaps it can.
 
-    No scenario excuses `overwritten` for a sample that was in the buffer when a client heard `accepted`.
+    Unless it `loses_rings`, no sample may be `overwritten` that was in the buffer at its first `accepted`.
     """
     heard = history.outcomes()
     valid = [outcome for outcome in heard if outcome.decision]
     first_accepted = _check_retries(valid)
+    if not loses_rings:
+        may_miss = _keeping_what_was_claimed(may_miss, first_accepted, history.detector)
     for number, run in history.runs.items():
         _check_run(number, run, history.detector, may_miss, first_accepted)
     records = history.records()
@@ -136,10 +138,11 @@ def _check_reason(outcome, first_accepted, detector):
         require(False, "reason" if differs else "retry", accepted, outcome)
 
 
-def _keeping_what_was_claimed(may_miss, accepted_at, detector):
+def _keeping_what_was_claimed(may_miss, first_accepted, detector):
     def may_miss_unclaimed(record, gap):
-        was_claimed = gap.reason == "overwritten" and not had_left_the_buffer(gap, accepted_at, detector)
-        return not was_claimed and may_miss(record, gap)
+        accepted = first_accepted.get((record["key"], record["t"]))
+        was_claimed = accepted and not had_left_the_buffer(gap, accepted.events[0]["at"], detector)
+        return not (was_claimed and gap.reason == "overwritten") and may_miss(record, gap)
 
     return may_miss_unclaimed
 
@@ -155,9 +158,7 @@ def _check_run(number, run, detector, may_miss, first_accepted):
         at = accepted.events[0]["at"] if accepted else record["t"]
         with separately(at):
             check_record(record, detector)
-            check_gaps(
-                record, _keeping_what_was_claimed(may_miss, at, detector) if accepted else may_miss, at
-            )
+            check_gaps(record, may_miss, at)
     with separately():
         require(not any("fragments" in record for record in run.listed), "shape", "list shows fragments")
     listed = sorted(map(header, run.listed), key=lambda record: record["trigger"])

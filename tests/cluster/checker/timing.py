@@ -67,8 +67,8 @@ class Excuses:
     def allow(self, gap, heard):
         period = self.detector.sample_period_ns
         loss = _Loss(gap.link, gap.first * period, (gap.end - 1) * period, *heard)
-        if gap.reason == "overwritten":
-            return had_left_the_buffer(gap, heard.accepted, self.detector)
+        if gap.reason == "overwritten" and had_left_the_buffer(gap, heard.accepted, self.detector):
+            return True
         rules = self._RULES.get(gap.reason, {})
         return any(
             all(rule(self, outage, loss) for rule in rules[outage.role])

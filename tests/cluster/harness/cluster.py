@@ -170,14 +170,14 @@ class Cluster:
     def verifies(self, run):
         return self.pluck("verify", "--run", run, expect=None).returncode == 0
 
-    def check(self, refusals=(), may_miss=no_gap):
+    def check(self, refusals=(), may_miss=no_gap, loses_rings=False):
         """Stops the run, and checks all that has happened against every promise."""
         transcripts = [client.transcript() for client in self.clients]
         self.stop_run()
         self.wait_for_two_copies()
         runs = {run: self.read_run(run) for run in self.runs}
         history = History(self.detector, transcripts, list(self.readings), runs, self.status())
-        check_history(history, refusals, may_miss)
+        check_history(history, refusals, may_miss, loses_rings)
         self.readings += [Reading(now(), number, run.records) for number, run in runs.items()]
         return history
 

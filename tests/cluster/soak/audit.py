@@ -199,7 +199,7 @@ def check_witnesses(
         times = heard.get((record["run"], record["trigger"]))
         return times is not None and excuses.allow(gap, times)
 
-    check_history(history, (*REFUSALS, "conflict"), may_miss)
+    check_history(history, (*REFUSALS, "conflict"), may_miss, loses_rings=True)
     for trigger, record in history.records().items():
         if trigger in heard:
             check_accepted_awaits_its_nodes(record["modules"], heard[trigger], silences, history.detector)
