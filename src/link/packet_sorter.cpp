@@ -36,6 +36,7 @@ PacketSorter::PacketSorter(const RingLayout& layout, Memory memory, size_t index
       next_(ring_.written()),
       leaps_(geometry_, patience,
              layout.usual_leads.count > 0 ? &layout.usual_leads.in(memory)[index] : nullptr),
+      rivals_(geometry_),
       scratch_(geometry_.frame_bytes()) {}
 
 void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
@@ -46,10 +47,16 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
   const SampleIndex limit = writer_.limit(range, arrived_at_);
   if (range.end > limit) {
     writer_.count_dropped(LinkCount::samples_early, range, arrived_at_.clock);
+    leaps_.note_too_early(range, arrived_at_.steady);
     return;
   }
   if (next_ > limit) {
     start_afresh();
+  }
+  if (rivals_.is_contested_after(range, samples, arrived_at_.steady)) {
+    writer_.break_stream();
+    drop_misstamped(range);
+    return;
   }
   using enum LeapWatch::Verdict;
   const Duration lead = geometry_.time_of(range.end) - (arrived_at_.clock + clock_offset_);
@@ -58,12 +65,14 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
     set_aside(range, samples);
     return;
   }
-  end_trial(verdict == returned);
   if (verdict == misstamped) {
-    health()[LinkCount::samples_misstamped].add(range.size());
-    drop_suspects();
+    drop_misstamped(range);
     return;
   }
+  if (verdict == returned || verdict == new_time) {
+    give_up_before(verdict == returned && !on_trial_.empty() ? on_trial_.front().first.begin : range.begin);
+  }
+  end_trial(verdict == returned);
   if (verdict == new_time) {
     writer_.break_stream();
   }
@@ -74,6 +83,12 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
        samples);
 }
 
+void PacketSorter::drop_misstamped(SampleRange range) {
+  health()[LinkCount::samples_misstamped].add(range.size());
+  end_trial(false);
+  drop_suspects();
+}
+
 /// The link has followed its host's clock back. The writer knows which times it may use.
 void PacketSorter::start_afresh() {
   end_trial(false);
@@ -82,8 +97,8 @@ void PacketSorter::start_afresh() {
   next_ = {};
   holes_ = {};
   latest_ = {};
-  leaps_.forget_leap();
-  leaps_.forget_pace();
+  leaps_.forget_all();
+  rivals_ = RivalWatch(geometry_);
 }
 
 bool PacketSorter::is_in_sequence(SampleRange range) const {
@@ -112,6 +127,15 @@ void PacketSorter::end_trial(bool is_passed) {
   }
   on_trial_.clear();
   trial_bytes_ = 0;
+}
+
+/// After a leap, what would fill the hole is likely to be a straggler of the wrong clock.
+void PacketSorter::give_up_before(SampleIndex sample) {
+  while (!held_.empty() && held_.begin()->second.arrival.range.begin < sample) {
+    release_first();
+  }
+  holes_.add({next_, sample});
+  next_ = std::max(next_, sample);
 }
 
 /// They were the first packets of a leap.
@@ -190,7 +214,7 @@ void PacketSorter::break_stream(Moment moment) {
   writer_.break_stream();
   next_ = std::max(next_, ring_.written());
   latest_ = {};
-  leaps_.forget_leap();
+  leaps_.note_new_sender();
 }
 
 ByteView PacketSorter::part_of(ByteView samples, SampleRange range, SampleRange part) const {

@@ -4,7 +4,8 @@
 // A packet that is next goes straight to the ring. Any other is held, and the ring moves on to it only once
 // the link itself has: when most of the link's latest packets lie beyond it. So one timestamp cannot drag the
 // link ahead. A packet that is stamped too late is still held when the true one for its place comes, and
-// loses to it. A LeapWatch keeps out whole runs of packets with a wrong clock.
+// loses to it. A LeapWatch keeps out whole runs of packets with a wrong clock, and a RivalWatch those of two
+// boards.
 //
 // A hole is waited for until the packet after it has been held for `patience`, or no more can be held. It is
 // then a gap for good, since records may already list it.
@@ -17,7 +18,8 @@
 #include <string>
 #include <vector>
 
-#include "link/leap_watch.h"
+#include "link/rival_watch.h"
+#include "ring/leap_watch.h"
 #include "ring/ring_writer.h"
 
 namespace pluck {
@@ -77,9 +79,11 @@ class PacketSorter {
   Duration lone_wait(const Arrival& arrival) const;
 
   void start_afresh();
+  void drop_misstamped(SampleRange range);
   bool is_in_sequence(SampleRange range) const;
   void set_aside(SampleRange range, ByteView samples);
   void end_trial(bool is_passed);
+  void give_up_before(SampleIndex sample);
   void sort(Arrival arrival, ByteView samples);
   void drop_suspects();
   bool has_come(SampleIndex sample) const;
@@ -102,6 +106,7 @@ class PacketSorter {
 
   SampleIndex next_;  ///< The samples before this one are written or given up.
   LeapWatch leaps_;
+  RivalWatch rivals_;
   Arrival last_written_;
   int64_t samples_brought_ = 0;
   /// After a loss every packet is held for a while, and the links' threads would queue for the process's

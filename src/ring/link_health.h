@@ -30,17 +30,18 @@ class SharedPacketSource {
  public:
   void store(PacketSource source) {
     word_.store(uint64_t{source.address} << 16 | source.port, std::memory_order_relaxed);
-    board_.store(source.board, std::memory_order_relaxed);
+    board_.store(static_cast<int64_t>(source.board), std::memory_order_relaxed);
   }
   PacketSource load() const {
     const uint64_t word = word_.load(std::memory_order_relaxed);
     return {static_cast<uint32_t>(word >> 16), static_cast<uint16_t>(word),
-            board_.load(std::memory_order_relaxed)};
+            static_cast<uint64_t>(board_.load(std::memory_order_relaxed))};
   }
+  SharedWord& board_word() { return board_; }
 
  private:
   std::atomic<uint64_t> word_;
-  std::atomic<uint64_t> board_;
+  SharedWord board_;
 };
 
 struct LinkHealth {
@@ -53,6 +54,10 @@ struct LinkHealth {
     constexpr int64_t limit = INT64_MAX / 2;  // So that damaged memory cannot make a sum overflow.
     return Duration{std::clamp(dropped_offset_ns.load(std::memory_order_relaxed), -limit, limit)};
   }
+
+  /// For the UsualLead of an outside source, which has no second sender. A word of its own would shut out the
+  /// sources that were built with an earlier release.
+  SharedWord& outside_lead() { return second_sender.board_word(); }
 
   std::array<SharedCounter, link_count_names.size()> counts;
   SharedWord dropped_offset_ns;

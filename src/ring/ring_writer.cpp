@@ -27,6 +27,7 @@ RingWriter::RingWriter(const CurrentRings& rings, size_t index, const CurrentHol
   holds_ = holds;
   index_ = index;
   lease_ = std::move(lease);
+  watch_.emplace(geometry_, ring_, health().outside_lead());
 }
 
 void RingWriter::write(SampleIndex first, ByteView samples, HostTime now) {
@@ -40,6 +41,9 @@ void RingWriter::write(SampleIndex first, ByteView samples, HostTime now) {
 }
 
 void RingWriter::write(SampleRange range, HostTime now, Fill fill) {
+  if (!follow_rings() || (watch_ && !is_believed(range, now, fill))) {
+    return;
+  }
   for (SampleRange rest = admit(range, now); !rest.empty();) {
     const SampleRange part = first_frame_part(rest);
     // It must not even adjoin an earlier stretch, which is of another pass of the clock, or another sender.
@@ -54,6 +58,9 @@ void RingWriter::write(SampleRange range, HostTime now, Fill fill) {
 }
 
 void RingWriter::skip(SampleRange range, HostTime now) {
+  if (!follow_rings()) {
+    return;
+  }
   if (const SampleRange admitted = admit(range, now); !admitted.empty()) {
     count_lost(admitted);
     set_written(admitted.end);
@@ -97,14 +104,27 @@ SampleIndex RingWriter::limit(SampleRange offered, HostTime now) {
   return limit;
 }
 
-/// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
-SampleRange RingWriter::admit(SampleRange range, HostTime now) {
+/// False while there are none.
+bool RingWriter::follow_rings() {
   if (rings_ != nullptr && rings_->generation() != lease_.generation) {
     *this = RingWriter(*rings_, index_, holds_);
   }
-  if (lease_.is_released) {
-    return {};
+  return !lease_.is_released;
+}
+
+bool RingWriter::is_believed(SampleRange range, HostTime now, Fill fill) {
+  const SourceWatch::Verdict verdict =
+      watch_->judge(range, fill, limit(range, now), {now.clock + clock_offset_, now.steady});
+  if (verdict == SourceWatch::Verdict::new_time) {
+    break_stream();
+  } else if (verdict == SourceWatch::Verdict::misstamped) {
+    health()[LinkCount::samples_misstamped].add(range.size());
   }
+  return verdict != SourceWatch::Verdict::misstamped;
+}
+
+/// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
+SampleRange RingWriter::admit(SampleRange range, HostTime now) {
   const SampleIndex limit = this->limit(range, now);
   count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now.clock);
   range = range & SampleRange{SampleIndex{0}, limit};

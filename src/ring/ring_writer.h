@@ -7,6 +7,7 @@
 #include "ring/hold_writer.h"
 #include "ring/link_clock.h"
 #include "ring/ring.h"
+#include "ring/source_watch.h"
 
 namespace pluck {
 
@@ -30,7 +31,8 @@ class RingWriter {
 
   /// The writer of `layout.links[index]`, in memory that attach_block() has accepted.
   RingWriter(const RingLayout& layout, Memory memory, size_t index, const CurrentHolds* holds = nullptr);
-  /// The same, but it moves with `rings` to each new file, and drops all samples while there is none.
+  /// The same, but it moves with `rings` to each new file, and drops all samples while there is none. This is
+  /// an outside source's writer, so it also drops what a SourceWatch does not believe.
   RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds);
 
   /// Copies whole samples, of which the first has the number `first`. `now` is the host's clock.
@@ -56,6 +58,8 @@ class RingWriter {
   RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds, CurrentRings::Lease lease);
 
   SampleRange admit(SampleRange range, HostTime now);
+  bool follow_rings();
+  bool is_believed(SampleRange range, HostTime now, Fill fill);
   void count_lost(SampleRange range);
   void forget_unneeded(SampleIndex offered, SampleIndex limit);
   void begin_stretch(SampleIndex begin);
@@ -78,6 +82,7 @@ class RingWriter {
   const CurrentHolds* holds_ = nullptr;
   size_t index_ = 0;
   CurrentRings::Lease lease_;
+  std::optional<SourceWatch> watch_;
 };
 
 }  // namespace pluck

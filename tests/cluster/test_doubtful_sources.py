@@ -18,7 +18,6 @@ def records_from(cluster, begins, length):
     return [cluster.record(outcome) for outcome in outcomes]
 
 
-@open_bug(117, "two version 1 boards with one address are mixed")
 def test_no_complete_record_has_samples_of_two_boards(running):
     """Each board is the quicker for every other frame, as two boards on one clock may be."""
     boards = (0, 3)
@@ -40,11 +39,9 @@ def test_no_complete_record_has_samples_of_two_boards(running):
         time.sleep(2)  # The first second may be dropped as a wrong clock.
         records = records_from(cluster, range(now(), now() + 5 * SECOND, 250 * MS), 20 * MS)
     mixed = [record["key"] for record in records if record["complete"] and not is_of_one_board(record)]
-    with known_bug():
-        assert not mixed
+    assert not mixed
 
 
-@open_bug(117, "an outside ring writer's timestamps are believed")
 def test_a_ring_writers_brief_leaps_give_no_wrong_samples(running, cleanup):
     """See misstamping_writer.cpp."""
     detector = Detector(modules=1, links_per_module=1, channels=1, sample_period_ns=50_000)
@@ -56,8 +53,7 @@ def test_a_ring_writers_brief_leaps_give_no_wrong_samples(running, cleanup):
     records = records_from(cluster, range(first + 100 * MS, first + 6 * SECOND, 2 * SECOND), 300 * MS)
     spans = [span for record in records for span in record["fragments"][0]["spans"]]
     wrong = [span["first"] for span in spans if any(base64.b64decode(span["samples"]))]
-    with known_bug():
-        assert not wrong
+    assert not wrong
 
 
 @open_bug(118, "a lost packet costs the rest of its frame")

@@ -3,20 +3,15 @@
 import pytest
 
 from checker.detector import MS
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_brief_wrong_clocks import frames, send
 from test_link_faults import SLOW, UDP, Board, frame_at, read, wait_for_samples
 
-BUG = open_bug(146, "a clock that is half corrected is believed")
-
 
 @pytest.mark.parametrize(
     "first_ms, then_ms",
-    [
-        pytest.param(-200, -64, id="half corrected", marks=BUG),
-        pytest.param(80, -64, id="overcorrected", marks=BUG),
-    ],
+    [(-200, -64), (80, -64), (500, -64)],
+    ids=["half corrected", "overcorrected", "overcorrected from far ahead"],
 )
 def test_a_clock_that_is_still_wrong_after_a_correction_is_not_believed(running, first_ms, then_ms):
     cluster = running(detector=SLOW, settings=UDP)
@@ -27,5 +22,5 @@ def test_a_clock_that_is_still_wrong_after_a_correction_is_not_believed(running,
         shifts = {frames(begin, 300 * MS): first_ms, frames(second, 300 * MS): then_ms}
         send(board, {wrong: frame_at(ms * MS) for wrong, ms in shifts.items()})
         assert read(cluster, begin - 400 * MS, begin - 300 * MS)["complete"]
-        with known_bug():  # Reading checks every value.
-            assert not read(cluster, second + 50 * MS, second + 100 * MS)["complete"]
+        # Reading checks every value.
+        assert not read(cluster, second + 50 * MS, second + 100 * MS)["complete"]

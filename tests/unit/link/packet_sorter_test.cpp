@@ -243,11 +243,20 @@ struct PacedLink {
     for (int64_t packet = numbers.begin; packet < numbers.end; ++packet) {
       const SampleRange range = samples_of(first + packet);
       now = std::max(now, Instant{packet * 1ms - lead + queued + 10s});
-      const DetectorTime clock = rings.config.detector.time_of(samples_of(first).end) + (now - Instant{10s});
-      sorter.expire({now, clock});
+      sorter.expire({now, clock()});
       sorter.add(samples_of(first + packet + shift), true_samples(rings.config, LinkId{0}, range),
-                 {now, clock, queued});
+                 {now, clock(), queued});
     }
+  }
+  /// Other values, at once.
+  void send_rival(Range<int64_t> numbers) {
+    for (int64_t packet = numbers.begin; packet < numbers.end; ++packet) {
+      const SampleRange range = samples_of(first + packet);
+      sorter.add(range, true_samples(rings.config, LinkId{1}, range), {now, clock()});
+    }
+  }
+  DetectorTime clock() const {
+    return rings.config.detector.time_of(samples_of(first).end) + (now - Instant{10s});
   }
   uint64_t frames_written() { return sorter.health()[LinkCount::samples_written].value() / frame_samples; }
 
@@ -278,15 +287,31 @@ TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
   EXPECT_NEAR(frames_written(), 400 + 550, 5);
 }
 
-TEST_F(PacedLinkTest, FalseRepeatsBetweenTruePacketsAreNoLeap) {
+TEST_F(PacedLinkTest, FalseRepeatsNowAndThenCostNothing) {
   send({0, 400}, 0ms);
-  for (int64_t packet = 400; packet < 420; ++packet) {
-    send({packet, packet + 1}, 0ms);
-    const SampleRange range = samples_of(first + packet);
-    sorter.add(range, true_samples(rings.config, LinkId{1}, range),
-               {now, rings.config.detector.time_of(range.end)});
+  for (int64_t packet = 400; packet < 600; packet += 10) {
+    send({packet, packet + 10}, 0ms);
+    send_rival({packet + 9, packet + 10});
   }
-  EXPECT_EQ(frames_written(), 420);
+  EXPECT_EQ(frames_written(), 600);
+}
+
+TEST(TwoBoards, NeitherIsWrittenUntilOneHasBeenAloneForASecond) {
+  for (const int64_t batch : {1, 2, 10}) {
+    PacedLink link;
+    link.send({0, 400}, 0ms);
+    for (int64_t turn = 0; turn < 400 / batch; ++turn) {
+      const Range<int64_t> numbers{400 + turn * batch, 400 + (turn + 1) * batch};
+      const bool rival_is_first = turn > 4 && turn % 2 == 0;
+      link.send_rival(rival_is_first ? numbers : Range<int64_t>{});
+      link.send(numbers, 0ms);
+      link.send_rival(rival_is_first ? Range<int64_t>{} : numbers);
+    }
+    link.send({800, 2000}, 0ms);
+    EXPECT_EQ(link.readable() - SampleSet{{link.packets({400, 400 + 5 * batch})}},
+              (SampleSet{{link.packets({0, 400}), link.packets({1799, 2000})}}))
+        << batch;
+  }
 }
 
 TEST_F(PacedLinkTest, NoLossOrSwapEndsTheDoubtOfAClockThatWentBack) {

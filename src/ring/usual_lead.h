@@ -15,15 +15,20 @@ namespace pluck {
 
 class UsualLead {
  public:
-  /// `kept` takes it to the next process, unless it is null. It is 0 while nothing is known.
+  /// `kept` takes it to the next process, unless it is null. It is 0 while nothing is known, and negative
+  /// while the link has left it.
   explicit UsualLead(SharedWord* kept) : kept_(kept) {
     if (const Duration word{kept == nullptr ? 0 : kept->load()}; word != 0ns) {
-      before_ = std::clamp(word, 0ns, end_of_time.time_since_epoch());
+      const Duration most = end_of_time.time_since_epoch();
+      before_ = std::chrono::abs(std::clamp(word, -most, most));
+      is_left_ = word < 0ns;
     }
   }
 
   /// Nothing, until the link has been watched for long enough that a delay would have ended.
   std::optional<Duration> value() const { return before_ ? std::max(before_, latest_) : std::nullopt; }
+  /// Whether the link's clock has leapt away from it, and has neither returned nor been believed.
+  bool is_left() const { return is_left_; }
 
   void note(Duration lead, Instant at, Duration first_watch) {
     if (!latest_) {
@@ -35,13 +40,16 @@ class UsualLead {
     }
   }
   /// Forgets all else.
-  void set(std::optional<Duration> lead) {
+  void set(std::optional<Duration> lead, bool is_left = false) {
     before_ = lead;
     latest_.reset();
+    is_left_ = is_left;
     if (kept_ != nullptr) {
-      kept_->store(lead.value_or(0ns).count(), std::memory_order_relaxed);
+      kept_->store(lead.value_or(0ns).count() * (is_left ? -1 : 1), std::memory_order_relaxed);
     }
   }
+  /// Keeps what is known so far, or else `otherwise`, until the next set().
+  void leave(Duration otherwise) { set(std::max(before_, latest_).value_or(otherwise), true); }
 
  private:
   static constexpr Duration spell = 1s;
@@ -50,6 +58,7 @@ class UsualLead {
   std::optional<Duration> before_;  ///< The greatest in the spell before this one.
   std::optional<Duration> latest_;
   Instant since_;
+  bool is_left_ = false;
 };
 
 }  // namespace pluck

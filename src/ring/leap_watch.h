@@ -5,9 +5,8 @@
 //  - The link skips ahead, and its samples now arrive before they can have been taken. After a true loss
 //    they arrive no earlier than usual.
 //  - The link goes back, and sends other values for a run of samples that it has sent already.
-// Its packets are then dropped until it returns, which no single packet can show: it takes several in
-// sequence, that jump back by about the leap and arrive when true ones would. A clock that stays at its new
-// time is believed after a probation, since the old one may have been the wrong one.
+// Its packets are then dropped until a Probation ends: when the clock has returned, or has stayed at its new
+// time, since the old one may have been the wrong one.
 //
 // A delay only makes a packet later, so neither the network nor a pause of this process can feign a leap.
 // Arrivals are compared by the steady clock, so a step of the host's clock can neither feign nor hide one.
@@ -17,7 +16,8 @@
 #include <utility>
 
 #include "core/geometry.h"
-#include "link/usual_lead.h"
+#include "ring/probation.h"
+#include "ring/usual_lead.h"
 
 namespace pluck {
 
@@ -30,7 +30,7 @@ class LeapWatch {
  public:
   struct Packet {
     SampleRange range;
-    Duration lead;  ///< How far its end was ahead of the host's clock when it arrived.
+    Duration lead{};  ///< How far its end was ahead of the host's clock when it arrived.
     Instant at;
     bool in_sequence = false;
   };
@@ -52,57 +52,72 @@ class LeapWatch {
     new_time
   };
 
-  /// `patience` is how far a packet may overtake others. `kept` is as in UsualLead.
-  LeapWatch(const Geometry& geometry, Duration patience, SharedWord* kept)
-      : geometry_(geometry), patience_(patience), usual_lead_(kept) {}
+  /// `patience` is how far a packet may overtake others. It is nothing for a source that keeps their order,
+  /// of which one packet is proof enough. `kept` is as in UsualLead.
+  LeapWatch(const Geometry& geometry, std::optional<Duration> patience, SharedWord* kept);
 
   Verdict judge(const Packet& packet);
+  /// A packet has come that is too far ahead even to be judged.
+  void note_too_early(SampleRange range, Instant at);
   /// The latest packet is for samples that the link had passed, having got to `front`. Either it contradicts
   /// what came for them then, or nothing did.
   void note_going_back(SampleRange range, SampleIndex front, bool contradicts);
   /// The latest packet only repeats another, and so tells nothing.
   void note_repeat() { leap_ = leap_before_; }
   /// The next packets are of another sender, whose clock should be like the last one's.
-  void forget_leap() { leap_ = leap_before_ = {}; }
-  void forget_pace() { usual_lead_.set(std::nullopt); }
+  void note_new_sender();
+  /// The link has followed its host's clock back.
+  void forget_all();
 
  private:
-  /// Packets in a row that share a wrong clock.
+  /// Packets in a row that share a wrong clock, while they are too few to be certain of it.
   struct Leap {
     Duration size{};    ///< Positive for one ahead.
     SampleIndex front;  ///< Where the link was, for one back.
     SampleIndex end;
     int64_t packets = 0;
-    /// When the first packet came that was surely wrong. Until then they may all just be late.
-    std::optional<Instant> shown_at;
-    SampleIndex return_end;  ///< Of the packets in sequence that may be the return.
-    int64_t return_packets = 0;
+    bool is_shown = false;  ///< Whether one was surely wrong. Until then they may all just be late.
 
-    bool is_certain() const { return shown_at && packets > ordinary_disorder; }
     /// It allows for a packet or two that are lost or swapped.
     bool goes_on_with(SampleRange range) const {
       return packets > 0 && std::abs(range.begin - end) < ordinary_disorder * range.size();
     }
     /// Whether it is the latest packet of a leap back, or the next one. That may fit a hole.
     bool goes_on_behind(SampleRange range) const {
-      return shown_at && size < 0ns && range.end <= front && (range.begin == end || range.end == end);
+      return is_shown && size < 0ns && range.end <= front && (range.begin == end || range.end == end);
     }
     /// A repeat does not count.
     void add(SampleRange range) { packets += std::exchange(end, range.end) == range.end ? 0 : 1; }
   };
 
+  /// The usual lead when the link last skipped. A delay may have hidden that the skip was a leap.
+  struct Skip {
+    std::optional<Duration> usual;
+    Instant at;
+  };
+
   Duration length_of(const Packet& packet) const { return packet.range.size() * geometry_.sample_period; }
   Duration slack_of(const Packet& packet) const;
   Duration steady_lead(const Packet& packet) const;
-  Verdict judge_in_leap(const Packet& packet);
+  Duration earliness_of(const Packet& packet, std::optional<Duration> usual) const;
+  Verdict judge_unsuspected(const Packet& packet);
+  Verdict judge_on_probation(const Packet& packet);
   Verdict doubt(const Packet& packet, Duration earliness);
+  void note_skip(const Packet& packet, bool is_early);
+  bool shows_hidden_leap(const Packet& packet);
+  bool is_certain() const { return leap_.is_shown && leap_.packets > disorder_; }
+  void begin_probation();
   void trust(const Packet& packet);
 
   Geometry geometry_;
   Duration patience_;
+  int64_t disorder_;  ///< As ordinary_disorder, for this source.
   UsualLead usual_lead_;
-  Instant trusted_at_;
-  Instant heard_at_;
+  Probation probation_;  ///< It counts while the usual lead is left.
+  Packet trusted_{};     ///< The last one.
+  Packet latest_{};
+  Skip skip_;
+  Leap too_early_;
 
   Leap leap_;
   Leap leap_before_;  ///< What the latest packet goes on with, if it turns out to go back.

@@ -1,0 +1,185 @@
+#include "ring/leap_watch.h"
+
+#include <algorithm>
+
+namespace pluck {
+namespace {
+
+/// How much earlier than all before it a true packet may come.
+constexpr Duration ordinary_jitter = 2ms;
+/// A skip is under suspicion for once to twice this long.
+constexpr Duration skip_memory = 1s;
+
+}  // namespace
+
+LeapWatch::LeapWatch(const Geometry& geometry, std::optional<Duration> patience, SharedWord* kept)
+    : geometry_(geometry),
+      patience_(patience.value_or(0ns)),
+      disorder_(patience ? ordinary_disorder : 0),
+      usual_lead_(kept),
+      probation_(geometry.sample_period, disorder_ + 1) {}
+
+LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
+  too_early_ = {};
+  const Verdict verdict = usual_lead_.is_left() ? judge_on_probation(packet) : judge_unsuspected(packet);
+  latest_ = packet;
+  return verdict;
+}
+
+LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
+  const Duration slack = slack_of(packet);
+  const Duration silence = packet.at - trusted_.at;
+  const std::optional<Duration> usual = usual_lead_.value();
+  const Duration earliness = earliness_of(packet, usual);
+  if (leap_.goes_on_behind(packet.range)) {
+    leap_.add(packet.range);
+    if (is_certain()) {
+      begin_probation();
+    }
+    return Verdict::misstamped;
+  }
+  const bool is_early = !packet.in_sequence && earliness > slack;
+  if ((leap_.size > 0ns && leap_.goes_on_with(packet.range)) || (is_early && packet.lead > slack)) {
+    return doubt(packet, earliness);
+  }
+  // Losses have left too few contradictions, but the link goes on from them, and is late.
+  const bool stays_behind =
+      leap_.is_shown && leap_.size < 0ns && leap_.goes_on_with(packet.range) && earliness < -slack;
+  if (stays_behind || shows_hidden_leap(packet)) {
+    begin_probation();
+    return judge_on_probation(packet);
+  }
+  note_skip(packet, is_early);
+  leap_before_ = std::exchange(leap_, {});
+  trust(packet);
+  if (is_early && silence < ordinary_pause) {
+    return Verdict::early;
+  }
+  const Duration length = length_of(packet);
+  return usual && 2 * length > ordinary_pause && std::chrono::abs(earliness) < length / 2
+             ? Verdict::punctual
+             : Verdict::plausible;
+}
+
+/// For a packet that is ahead, while too few have been to make a leap certain.
+LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
+  if (leap_.size <= 0ns || !leap_.goes_on_with(packet.range)) {
+    leap_ = {.size = earliness, .is_shown = true};
+  }
+  leap_.add(packet.range);
+  if (!is_certain()) {
+    return leap_.size > patience_ + slack_of(packet) ? Verdict::misstamped : Verdict::suspect;
+  }
+  // The packet at hand may be a delayed one.
+  const Duration size = leap_.size;
+  begin_probation();
+  probation_.note_leap({packet.range, std::max(size, earliness), slack_of(packet)});
+  return Verdict::misstamped;
+}
+
+void LeapWatch::note_skip(const Packet& packet, bool is_early) {
+  const Duration skipped = (packet.range.begin - trusted_.range.end) * geometry_.sample_period;
+  const bool skips = trusted_.range.empty() || (!packet.in_sequence && skipped > slack_of(packet));
+  if (is_early) {
+    skip_ = {steady_lead(packet) - std::min(packet.lead, 0ns), packet.at};  // It may go as far as its host.
+  } else if (skips && (!skip_.usual || packet.at - skip_.at > skip_memory)) {
+    skip_ = {usual_lead_.value(), packet.at};
+  }
+}
+
+/// The packets since the skip have raised the usual lead step by step, so that is undone.
+bool LeapWatch::shows_hidden_leap(const Packet& packet) {
+  const Duration slack = slack_of(packet);
+  if (packet.lead <= slack || packet.at - skip_.at > 2 * skip_memory ||
+      earliness_of(packet, skip_.usual) <= slack) {
+    return false;
+  }
+  usual_lead_.set(skip_.usual);
+  return true;
+}
+
+void LeapWatch::begin_probation() {
+  usual_lead_.leave(steady_lead(latest_));
+  probation_.interrupt();
+  leap_ = leap_before_ = {};
+  skip_ = {};
+}
+
+LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
+  const Duration slack = slack_of(packet);
+  if (packet.at - latest_.at > Probation::length + slack) {
+    probation_.interrupt();
+  }
+  const Probation::Verdict verdict =
+      probation_.judge({packet.range, earliness_of(packet, usual_lead_.value()), slack});
+  if (verdict == Probation::Verdict::misstamped || verdict == Probation::Verdict::undecided) {
+    return verdict == Probation::Verdict::undecided ? Verdict::undecided : Verdict::misstamped;
+  }
+  const bool has_returned = verdict == Probation::Verdict::returned;
+  usual_lead_.set(has_returned ? usual_lead_.value() : steady_lead(packet));
+  skip_ = {usual_lead_.value(), packet.at};
+  trusted_ = packet;
+  return has_returned ? Verdict::returned : Verdict::new_time;
+}
+
+/// However long such packets last, they serve no probation.
+void LeapWatch::note_too_early(SampleRange range, Instant at) {
+  range = range & SampleRange{SampleIndex{0}, geometry_.sample_from(end_of_time)};
+  too_early_.add(range);
+  if (too_early_.packets > disorder_ && usual_lead_.value()) {
+    begin_probation();
+    if (!range.empty()) {
+      latest_ = {.range = range, .at = at};
+      probation_.note_leap({range, earliness_of(latest_, usual_lead_.value()), slack_of(latest_)});
+    }
+  }
+}
+
+void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contradicts) {
+  if (leap_before_.size < 0ns && leap_before_.goes_on_with(range)) {
+    leap_ = leap_before_;
+  } else if (contradicts || !leap_before_.is_shown) {
+    leap_ = {.size = (range.begin - front) * geometry_.sample_period, .front = front};
+  } else {
+    note_repeat();  // A straggler tells nothing either.
+    return;
+  }
+  leap_.add(range);
+  leap_.is_shown = leap_.is_shown || contradicts;
+  if (is_certain()) {
+    begin_probation();
+  }
+}
+
+void LeapWatch::note_new_sender() {
+  leap_ = leap_before_ = {};
+  probation_.interrupt();
+}
+
+void LeapWatch::forget_all() {
+  leap_ = leap_before_ = {};
+  skip_ = {};
+  usual_lead_.set(std::nullopt);
+}
+
+Duration LeapWatch::slack_of(const Packet& packet) const {
+  return std::max(ordinary_jitter, disorder_ * length_of(packet));
+}
+
+Duration LeapWatch::earliness_of(const Packet& packet, std::optional<Duration> usual) const {
+  return usual ? steady_lead(packet) - *usual : 0ns;
+}
+
+/// How far its end was ahead of the steady clock. Only differences of these mean anything.
+Duration LeapWatch::steady_lead(const Packet& packet) const {
+  return geometry_.time_of(packet.range.end).time_since_epoch() - packet.at.time_since_epoch();
+}
+
+void LeapWatch::trust(const Packet& packet) {
+  if (packet.in_sequence) {
+    usual_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
+  }
+  trusted_ = packet;
+}
+
+}  // namespace pluck

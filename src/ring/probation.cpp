@@ -1,0 +1,78 @@
+#include "ring/probation.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pluck {
+namespace {
+
+constexpr size_t most_seen_ranges = 64;
+constexpr Duration pace_memory = 125ms;
+
+}  // namespace
+
+Probation::Verdict Probation::judge(const Packet& packet) {
+  const bool is_repeat = run_.packets > 0 && packet.range.end == run_.end;
+  if (!is_repeat) {
+    follow_run(packet);
+    if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack) {
+      return Verdict::returned;
+    }
+    if (follow_spell(packet)) {
+      return Verdict::served;
+    }
+  }
+  return run_.may_be_true ? Verdict::undecided : Verdict::misstamped;
+}
+
+void Probation::follow_run(const Packet& packet) {
+  if (run_.packets == 0 || packet.range.begin != run_.end) {
+    const bool goes_back = spell_ && (spell_->end() - packet.range.begin) * sample_period_ > packet.slack;
+    run_ = {.may_be_true = goes_back || !is_ahead_};
+  }
+  run_.end = packet.range.end;
+  ++run_.packets;
+  if (packet.earliness > packet.slack) {
+    is_ahead_ = true;
+    run_.may_be_true = false;
+  } else if (run_.may_be_true && run_.packets >= proof_) {
+    is_ahead_ = false;
+  }
+}
+
+/// Returns whether the packet is a new one of a spell that has been served.
+bool Probation::follow_spell(const Packet& packet) {
+  const SampleRange range = packet.range;
+  const bool is_seen = spell_ && spell_->seen.contains(range.begin);
+  if (spell_) {
+    // A packet that was overtaken fills a hole, but those of a clock that has gone back come a second time.
+    spell_->seen_again = range.begin >= spell_->end() ? 0 : spell_->seen_again + (is_seen ? 1 : 0);
+    spell_->has_skipped |= (range.begin - spell_->end()) * sample_period_ > packet.slack;
+    if (!spell_->has_skipped) {
+      spell_->earliness = std::max(spell_->earliness, packet.earliness);
+    }
+  }
+  if (!spell_ || spell_->seen_again >= proof_ || packet.earliness > spell_->earliness + packet.slack) {
+    spell_ = {.seen = {{{SampleIndex{-1}, range.begin}}}, .earliness = packet.earliness};
+  } else if (is_seen) {
+    return false;
+  }
+  const bool is_served = spell_->served >= length && range.begin >= spell_->end();
+  spell_->add(packet, range.size() * sample_period_);
+  return is_served;
+}
+
+void Probation::Spell::add(const Packet& packet, Duration lasts) {
+  seen.add(packet.range);
+  if (seen.ranges.size() > most_seen_ranges) {
+    seen.add({seen.ranges.front().begin, seen.ranges[most_seen_ranges / 2].end});
+  }
+  // What seems a long delay may be a step back that a loss has hidden, so the pace follows it.
+  latest_earliness = std::max(latest_earliness, packet.earliness);
+  if ((served + lasts) / pace_memory != served / pace_memory) {
+    earliness = std::min(earliness, std::exchange(latest_earliness, Duration::min()));
+  }
+  served += lasts;
+}
+
+}  // namespace pluck

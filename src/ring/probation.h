@@ -1,0 +1,72 @@
+// Decides when a link whose clock has leapt is believed again. That takes evidence of one of two kinds.
+//
+//  - It has returned: a run of packets in sequence arrives at the link's old pace. No clock that is still
+//    behind can do that. One that is still ahead can if it is delayed, so it must also have been seen to go
+//    back.
+//  - It has kept to one new time for a second of packets. Any further step begins that second again.
+//
+// Nothing here depends on how far the clock leapt, or how often.
+#pragma once
+
+#include <optional>
+
+#include "core/geometry.h"
+
+namespace pluck {
+
+class Probation {
+ public:
+  /// What a link loses if its clock is stepped for good. It is less than the default `link_wait_s`.
+  static constexpr Duration length = 1s;
+
+  struct Packet {
+    SampleRange range;
+    Duration earliness;  ///< Against the old pace.
+    Duration slack;      ///< A step or an earliness of no more than this tells nothing.
+  };
+  enum class Verdict : uint8_t { misstamped, undecided, returned, served };
+
+  /// It takes `proof` packets in a row to show anything.
+  Probation(Duration sample_period, int64_t proof) : sample_period_(sample_period), proof_(proof) {}
+
+  Verdict judge(const Packet& packet);
+  /// The packet that began the probation, which cannot end it.
+  void note_leap(const Packet& packet) {
+    follow_run(packet);
+    follow_spell(packet);
+  }
+  /// The clock may have been set unseen since the last packet.
+  void interrupt() { *this = {sample_period_, proof_}; }
+
+ private:
+  /// The packets since the clock's last step.
+  struct Spell {
+    SampleSet seen;      ///< With all that lies before its first packet.
+    Duration earliness;  ///< Of a packet that nothing has held up.
+    Duration latest_earliness = Duration::min();
+    Duration served{};
+    /// After a skip, a greater earliness shows a step that a delay had hidden.
+    bool has_skipped = false;
+    int64_t seen_again = 0;  ///< Packets, since the last that went further than all before.
+
+    SampleIndex end() const { return seen.ranges.back().end; }
+    void add(const Packet& packet, Duration lasts);
+  };
+  /// The latest packets, as far as they are in sequence.
+  struct Run {
+    SampleIndex end;
+    int64_t packets = 0;
+    bool may_be_true = false;
+  };
+
+  void follow_run(const Packet& packet);
+  bool follow_spell(const Packet& packet);
+
+  Duration sample_period_;
+  int64_t proof_;
+  std::optional<Spell> spell_;
+  Run run_;
+  bool is_ahead_ = false;  ///< A packet has come early, and no run has gone back since.
+};
+
+}  // namespace pluck
