@@ -1,6 +1,6 @@
 # One storage host's `down` excuses old folders for a few seconds
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fixes of cold starts, retirement and export.
 
@@ -12,6 +12,10 @@ the cluster began anew. A crash 6 s after the `down` was found out.
 and the others move only with the next stamp. The tests of bug 12 share one `cluster.dir`, where one host's `down` ends no copy
 of the configuration, so they cannot show it.
 
-**Fix.** Not tried yet. Suggested: every node whose bookmark is at the furthest place must follow a `down`.
+**Fix.** Every node in service that answers must have been started after its own host's `down`. The first idea was to ask that only of
+the bookmarks that are furthest. But the host that went down may have heard the last orders alone, and would then again speak for all.
 
-**Test.** Expected to fail: `test_one_hosts_down.py`.
+**Test.** `tests/cluster/test_one_hosts_down.py`.
+
+**Cost.** Reasoned: if a storage host in service was dead during the `down`, a restore asks for `salvage`, and beginning anew needs
+the bookmarks deleted. The manual has always said every host.

@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from harness import processes
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 from test_identity import save
@@ -13,9 +12,7 @@ from test_separate_machines import machine
 
 
 @pytest.mark.parametrize("folders", ["old", "empty"])
-@pytest.mark.parametrize(
-    "end", [pytest.param("one down", marks=open_bug(145, "one storage host's down excuses a loss")), "crash"]
-)
+@pytest.mark.parametrize("end", ["one down", "crash"])
 def test_folders_that_lack_a_stopped_run_are_found_out(configured, end, folders):
     cluster = configured(hosts=THREE_SERVERS)
     options = {host: ("--host", host, "-c", machine(cluster, host)) for host in THREE_SERVERS}
@@ -50,5 +47,4 @@ def test_folders_that_lack_a_stopped_run_are_found_out(configured, end, folders)
             shutil.copytree(copy, folder)
     start()
     status = eventually(verdict, "a leader or the alarm")
-    with known_bug():
-        assert not status["leader"], (status["alarms"], cluster.pluck("list", "--run", 1, expect=None))
+    assert not status["leader"], (status["alarms"], cluster.pluck("list", "--run", 1, expect=None))

@@ -72,11 +72,15 @@ std::optional<Bookmark> furthest_bookmark(const Surveys& surveys) {
 
 bool is_replaced_on_purpose(const PageHeader* newest, const Surveys& surveys) {
   const std::optional<Bookmark> furthest = furthest_bookmark(surveys);
-  // One host's `down` ends the log too, so the word counts only where the log was last heard of, and only if
-  // that host has not run since.
+  // One host's `down` ends the log too. So the word counts only where the log was last heard of, and only if
+  // every host in service was itself stopped by `down`.
   const auto saw_last_down = [&](const std::optional<PageSurvey>& survey) {
     return survey && survey->bookmark && survey->bookmark->saw_down && survey->follows_down &&
            survey->bookmark->position() == furthest->position();
+  };
+  const auto went_down = [&](const auto& entry) {
+    const auto& [node, survey] = entry;
+    return !survey || survey->follows_down || std::ranges::count(furthest->retired, node) > 0;
   };
   const auto is_restored = [&](const auto& entry) {
     const auto& [node, survey] = entry;
@@ -84,7 +88,7 @@ bool is_replaced_on_purpose(const PageHeader* newest, const Surveys& surveys) {
         node.value < newest->state.storage_nodes && std::ranges::count(newest->firmly_retired, node) == 0;
     return !was_in_service || (survey && survey->folder.reached);
   };
-  return std::ranges::any_of(surveys | std::views::values, saw_last_down) &&
+  return std::ranges::any_of(surveys | std::views::values, saw_last_down) && std::ranges::all_of(surveys, went_down) &&
          (newest == nullptr || std::ranges::all_of(surveys, is_restored));
 }
 
