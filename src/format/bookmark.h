@@ -9,14 +9,17 @@ namespace pluck {
 /// pages that went with the folder (T11). It may lag behind the log, but is never ahead of it.
 struct Bookmark {
   Lineage lineage;
-  LogPlace committed;     ///< By a leader's word.
-  LogPlace acknowledged;  ///< The newest page that the node has synced, leaving out opening pages.
-  RunNumber run;          ///< The latest.
+  LogPlace committed;  ///< By a leader's word.
+  /// The newest page that the node has synced, leaving out opening pages. In a new era it begins at the first
+  /// `committed`.
+  LogPlace acknowledged;
+  RunNumber run;  ///< The latest.
   /// `pluck down` has ended the log since that run started, and the run has not gone on after that.
   bool saw_down = false;
 
   Since<3> version_3;
   std::vector<StorageId> retired;
+  bool is_exact = false;  ///< The node has acknowledged no page beyond `acknowledged`.
 
   LogPosition position() const { return lineage.position(committed); }
 

@@ -9,13 +9,31 @@
 
 #include "core/files.h"
 #include "format/envelope.h"
+#include "storage/page_note_file.h"
 
 namespace pluck {
 namespace {
 
+/// Its name ends as the bookmark's does, so that an operator deletes both.
+std::filesystem::path page_note_beside(std::filesystem::path bookmark) {
+  return bookmark.replace_extension(".page.bookmark");
+}
+
+template <class Value>
+std::optional<Value> read_envelope(const std::filesystem::path& path) {
+  const std::ifstream stream(path, std::ios::binary);
+  const std::string bytes = (std::ostringstream() << stream.rdbuf()).str();
+  std::optional<Value> value = open_envelope<Value>(std::as_bytes(std::span(bytes)));
+  if (stream && !value) {
+    spdlog::warn("{} is damaged, and is not used", path.native());
+  }
+  return value;
+}
+
 class BookmarkFile final : public BookmarkStore {
  public:
-  BookmarkFile(SocketWorld& world, std::filesystem::path path) : world_(world), path_(std::move(path)) {}
+  BookmarkFile(SocketWorld& world, std::filesystem::path path)
+      : world_(world), path_(std::move(path)), note_(page_note_beside(path_)) {}
 
   std::optional<Bookmark> load() override { return read_bookmark(path_); }
 
@@ -25,10 +43,18 @@ class BookmarkFile final : public BookmarkStore {
     });
   }
 
+  void note_page(LogPlace page, std::function<void(Result<>)> done) override {
+    boost::asio::post(note_writer_, [this, bytes = in_envelope(page), done = std::move(done)] {
+      world_.post([done, result = note_.write(bytes.view())] { done(result); });
+    });
+  }
+
  private:
   SocketWorld& world_;
   std::filesystem::path path_;
+  PageNoteFile note_;
   boost::asio::thread_pool writer_{1};
+  boost::asio::thread_pool note_writer_{1};  ///< Commits wait for it, so it must not queue behind the other.
 };
 
 }  // namespace
@@ -38,13 +64,7 @@ std::filesystem::path bookmark_path(const Config& config, const Node& node) {
 }
 
 std::optional<Bookmark> read_bookmark(const std::filesystem::path& path) {
-  const std::ifstream stream(path, std::ios::binary);
-  const std::string bytes = (std::ostringstream() << stream.rdbuf()).str();
-  std::optional<Bookmark> bookmark = open_envelope<Bookmark>(std::as_bytes(std::span(bytes)));
-  if (stream && !bookmark) {
-    spdlog::warn("{} is damaged, and is not used", path.native());
-  }
-  return bookmark;
+  return with_page_note(read_envelope<Bookmark>(path), read_envelope<LogPlace>(page_note_beside(path)));
 }
 
 std::unique_ptr<BookmarkStore> open_bookmark_file(SocketWorld& world, const Config& config,

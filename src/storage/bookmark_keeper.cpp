@@ -19,29 +19,44 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
   const bool run_goes_on = orders.run_is_open && world_.now() > ended_at_ + longest_shutdown;
   const bool saw_down = has_obeyed_ && current_->saw_down && current_->run == orders.latest_run &&
                         current_->lineage == orders.lineage && !run_goes_on;
+  // What the node acknowledged in another era is either behind these orders, or no part of this history.
+  const bool is_same_era = current_ && current_->position().era == orders.position().era;
+  const LogPlace acknowledged = std::max(synced_, is_same_era ? current_->acknowledged : orders.as_of);
   current_ = {.lineage = orders.lineage,
               .committed = orders.as_of,
-              .acknowledged = acknowledged_,
+              .acknowledged = acknowledged,
               .run = orders.latest_run,
               .saw_down = saw_down || orders.is_ending,
-              .retired = orders.retired};
+              .retired = orders.retired,
+              .is_exact = true};
+  note_.move_to(acknowledged);
   has_obeyed_ = true;
   is_stale_ = true;
   next_write_ = {};
 }
 
-void BookmarkKeeper::on_synced(const BlobLabel& label) {
+void BookmarkKeeper::on_synced(const BlobLabel& label, PageNoteKeeper::Done done) {
   if (label.kind != BlobKind::page) {
+    done(true);
     return;
   }
-  acknowledged_ = std::max(acknowledged_, {label.epoch, label.page});
-  if (has_obeyed_ && std::exchange(current_->acknowledged, acknowledged_) != acknowledged_) {
-    is_stale_ = true;
+  const LogPlace page{label.epoch, label.page};
+  synced_ = std::max(synced_, page);
+  if (current_ && page > current_->acknowledged) {
+    current_->acknowledged = page;
+    is_stale_ = has_obeyed_;
   }
+  note_.move_to(current_ ? current_->acknowledged : synced_);
+  note_.await(page, std::move(done));
 }
 
 Instant BookmarkKeeper::step() {
-  if (!is_stale_ || writing_) {
+  return std::min(note_.step(), store_if_due());
+}
+
+Instant BookmarkKeeper::store_if_due() {
+  // The note names no history, so an earlier one's must be gone before this one's bookmark is there.
+  if (!is_stale_ || writing_ || note_.may_be_ahead()) {
     return never;
   }
   if (world_.now() < next_write_) {

@@ -4,33 +4,41 @@
 
 #include "format/storage_messages.h"
 #include "net/world.h"
-#include "storage/bookmark_store.h"
+#include "storage/page_note_keeper.h"
 
 namespace pluck {
 
-/// Keeps the node's bookmark up with the log. No commit waits for it, and a failed write stops nothing.
+/// Keeps the node's bookmark up with the log. A commit waits only for its page's note, and a failed write
+/// of the rest stops nothing.
 ///
-/// The bookmark that the node starts with stays as it is until a leader has confirmed the folder, so a doubt
-/// that it raises outlasts restarts.
+/// The bookmark that the node starts with does not go back until a leader has confirmed the folder, so a
+/// doubt that it raises outlasts restarts.
 class BookmarkKeeper {
  public:
   BookmarkKeeper(World& world, BookmarkStore& store)
-      : world_(world), store_(store), current_(store.load()), stored_(current_) {}
+      : world_(world), store_(store), note_(world, store), current_(store.load()), stored_(current_) {}
 
   const std::optional<Bookmark>& current() const { return current_; }
   /// Whether the bookmark on the disk says that `pluck down` has ended the log.
   bool has_stored_down() const { return has_obeyed_ && stored_ && stored_->saw_down; }
 
+  /// Why the node can acknowledge no page, if it cannot.
+  std::optional<std::string> trouble() const { return note_.trouble(); }
+
   void on_obeyed(const StorageOrders& orders);
-  void on_synced(const BlobLabel& label);
+  /// May call back at once.
+  void on_synced(const BlobLabel& label, PageNoteKeeper::Done done);
   Instant step();
 
  private:
+  Instant store_if_due();
+
   World& world_;
   BookmarkStore& store_;
+  PageNoteKeeper note_;
   std::optional<Bookmark> current_;
   std::optional<Bookmark> stored_;
-  LogPlace acknowledged_;
+  LogPlace synced_;     ///< The newest page since the node started.
   Instant ended_at_{};  ///< When orders last said that the log is ending.
   bool has_obeyed_ = false;
   bool is_stale_ = false;  ///< Whether `current_` awaits a write.

@@ -125,7 +125,7 @@ class StorageNode final : public Machine {
     const bool takes_packs = !orders_.refusal() && !orders_.current().is_retired(inventory_.self());
     return is_ready() && !orders_.has_fault() && !sharing_.stands_back && !read_health_.is_unfit() &&
            !writer_.is_failing(SegmentWriter::lane_of(kind)) &&
-           (kind != BlobKind::pack || (takes_packs && space_.has_room_for_pack(size)));
+           (kind == BlobKind::pack ? takes_packs && space_.has_room_for_pack(size) : !bookmark_.trouble());
   }
   /// A reader takes a blob for lost once every node has said no (S2). A node on a wrong folder has not seen
   /// its own.
@@ -198,11 +198,18 @@ class StorageNode final : public Machine {
       if (put.restores) {
         restoring_.erase(put.id);
       }
-      if (stored) {
-        bookmark_.on_synced(put.label);
-      }
       const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
       world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise, load()});
+    };
+    const auto on_written = [this, reply, label = put.label](bool is_synced) {
+      if (is_synced) {
+        // A copy that goes while its note is written must not be acknowledged after the news of that.
+        bookmark_.on_synced(label, [this, reply, before = mishaps()](bool is_noted) {
+          reply(is_noted && mishaps() == before);
+        });
+      } else {
+        reply(false);
+      }
     };
     if (!put.restores && put.label.kind == BlobKind::pack) {
       gets_packs_until_ = world_.now() + pack_memory;
@@ -223,7 +230,7 @@ class StorageNode final : public Machine {
       }
       writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner,
                      is_page ? put.second_partner : std::nullopt},
-                    blob, reply, put.restores);
+                    blob, on_written, put.restores);
     }
   }
 
@@ -392,6 +399,9 @@ class StorageNode final : public Machine {
     }
     if (const std::optional<std::string> cause = writer_.trouble()) {
       all.push_back("writes to the disk fail: " + *cause);
+    }
+    if (const std::optional<std::string> cause = bookmark_.trouble()) {
+      all.push_back("writes to the disk fail, so it takes no log pages: " + *cause);
     }
     if (const std::optional<std::string> cause = inspector_.trouble()) {
       all.push_back("reads from the disk fail: " + *cause);

@@ -24,7 +24,6 @@ def zero(page):
             opened.write(bytes(blobs.HEADER_BYTES + len(page.data)))
 
 
-@open_bug(19, "a damaged last page unsaves its records")
 def test_a_saved_record_does_not_silently_go_with_the_last_pages(running):
     cluster = running(**SMALL)
     cluster.kill("storage-2")
@@ -47,8 +46,7 @@ def test_a_saved_record_does_not_silently_go_with_the_last_pages(running):
             zero(page)
 
     cluster.pluck("up", "--detach", "--no-restart", expect=None)
-    with known_bug():
-        assert "end of the log is unknown" in alarms(cluster)
+    assert "end of the log is unknown" in alarms(cluster)
 
 
 def salvage_beside_accepted_triggers(running):

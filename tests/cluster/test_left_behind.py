@@ -1,7 +1,6 @@
 """No start leaves saved data behind, and a node that is long gone is in nobody's way."""
 
 from harness.disks import SmallDisk
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_identity import SMALL, save
 from test_salvage import assert_takes_data, listed, start_in_doubt
@@ -76,12 +75,9 @@ def lose_one_of_the_last_two_disks(running):
     return cluster
 
 
-@open_bug(83, "an old retirement forces a salvage")
 def test_one_lost_disk_beside_an_old_retirement_needs_no_salvage(running):
     cluster = lose_one_of_the_last_two_disks(running)
-    started = cluster.pluck("up", "--detach", "--no-restart", expect=None)
-    with known_bug():
-        assert started.returncode == 0
+    cluster.up()
     assert len(listed(cluster, 1)) == 2 and assert_takes_data(cluster) == 3
 
 

@@ -100,6 +100,7 @@ def test_two_disks_wiped_under_a_running_leader_need_no_operator(cluster):
 
 def test_a_lost_tail_is_served_for_reading_and_salvaged_at_new_numbers(cluster):
     known = lose_the_tail(cluster)
+    cluster.lose_memory()  # A claim that the kill left behind would rightly hold up the `down` below.
     cluster.wipe(*TWO)
     start_in_doubt(cluster)
     assert listed(cluster, 1) == known

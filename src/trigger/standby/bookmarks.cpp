@@ -88,7 +88,8 @@ bool is_replaced_on_purpose(const PageHeader* newest, const Surveys& surveys) {
         node.value < newest->state.storage_nodes && std::ranges::count(newest->firmly_retired, node) == 0;
     return !was_in_service || (survey && survey->folder.reached);
   };
-  return std::ranges::any_of(surveys | std::views::values, saw_last_down) && std::ranges::all_of(surveys, went_down) &&
+  return std::ranges::any_of(surveys | std::views::values, saw_last_down) &&
+         std::ranges::all_of(surveys, went_down) &&
          (newest == nullptr || std::ranges::all_of(surveys, is_restored));
 }
 

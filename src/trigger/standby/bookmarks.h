@@ -21,7 +21,8 @@ std::optional<std::string> doubt_about_history(const PageHeader* newest, const S
 
 std::optional<Bookmark> furthest_bookmark(const Surveys& surveys);
 
-/// Whether `pluck down` ended the log and stopped every host, and since then every folder has been emptied, or none has.
+/// Whether `pluck down` ended the log and stopped every host, and since then every folder has been emptied,
+/// or none has.
 bool is_replaced_on_purpose(const PageHeader* newest, const Surveys& surveys);
 
 void drop_bookmarks(Surveys& surveys);

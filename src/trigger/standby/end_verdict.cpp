@@ -90,17 +90,27 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
   return has_lost_pages ? std::optional("has lost its newest pages") : std::nullopt;
 }
 
+bool is_retired(StorageId node, const PageHeader& newest) {
+  return std::ranges::count(newest.firmly_retired, node) > 0;
+}
+
+bool has_noted_no_more(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
+  return survey && survey->bookmark && survey->bookmark->is_exact &&
+         survey->bookmark->position().era == newest.state.lineage.position({}).era &&
+         !has_acknowledged_more(survey, newest) && !doubt_from(survey->bookmark->committed, newest);
+}
+
 /// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
-/// one that was down never hears of them. So the retired nodes together are a witness like any other.
+/// one that was down never hears of them. So the retired nodes together are a witness like any other, unless
+/// the bookmarks of both the others show that there were no such pages.
 std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest,
                                            const Summary& all) {
-  const auto serves = [&](const auto& entry) {
-    return std::ranges::count(newest.firmly_retired, entry.first) == 0;
-  };
-  const bool has_two = std::ranges::count_if(surveys, serves) == 2;
+  const auto serves = [&](const auto& entry) { return !is_retired(entry.first, newest); };
+  if (std::ranges::count_if(surveys, serves) != 2 || bookmarks_end_at(newest, surveys)) {
+    return std::nullopt;
+  }
   for (const auto& [node, survey] : surveys) {
-    if (has_two && std::ranges::count(newest.firmly_retired, node) > 0 &&
-        flaw_of(node, survey, newest, all)) {
+    if (is_retired(node, newest) && flaw_of(node, survey, newest, all)) {
       return fmt::format("storage-{} is retired", node);
     }
   }
@@ -108,6 +118,19 @@ std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHea
 }
 
 }  // namespace
+
+bool bookmarks_end_at(const PageHeader& newest, const Surveys& surveys) {
+  // The page may name nodes that the configuration has dropped.
+  for (StorageId node{static_cast<uint32_t>(surveys.size())}; node.value < newest.state.storage_nodes;
+       ++node) {
+    if (!is_retired(node, newest)) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(surveys, [&](const auto& entry) {
+    return is_retired(entry.first, newest) || has_noted_no_more(entry.second, newest);
+  });
+}
 
 std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys) {
   const Summary all = summarise(surveys);
@@ -127,10 +150,9 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   std::vector<std::string> flaws;
   size_t witnesses = 0;
   for (const auto& [node, survey] : surveys) {
-    const bool is_retired = std::ranges::count(newest->firmly_retired, node) > 0;
     // The first page that a new node could have is an opening page, which waits for its third copy.
     const bool is_new = members > 0 && node.value >= members && !has_successor;
-    if (is_retired || is_new) {
+    if (is_retired(node, *newest) || is_new) {
       continue;
     }
     if (const std::optional<std::string_view> flaw = flaw_of(node, survey, *newest, all)) {
