@@ -1,13 +1,15 @@
 # One record with millions of gaps deposes every leader
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, reproducing the journal's known issues.
 
 **How it showed.** 100 links dropped every second frame, and one trigger asked for 20 s of them: 15.6 million gaps. There was a takeover every 5 to 9 s, and the record was unsaved after 79 s. With half as many gaps it was saved after two takeovers.
 
-**Cause.** `LogWriter::append_gap_parts` encodes and seals all of a record's parts in one step of the leader's thread. This is from reading, not from a profile.
+**Cause.** `LogWriter::append_gap_parts` encodes and seals all of a record's parts in one step of the leader's thread. The planner also gathered and sorted the gaps on that thread, unless it happened to be under load.
 
-**Fix.** Not tried yet. Suggested: append one part in each step, within the budget.
+**Fix.** `LongRecords` appends one part in each step, one record after another, and the record counts as appended only with its last part. Once 65,536 gaps have been reported, the planner's rounds run on its own thread, until it has forgotten them. With 15.6 million gaps the longest step now took 63 ms of processor time. Two passes over a record's gaps are left on the leader's thread, so that grows with the record.
 
-**Test.** Expected to fail: `test_long_steps.py::test_a_record_with_millions_of_gaps_costs_no_takeover`. The real size needs 8 GB, so the test has a quarter of the gaps, and a leader that runs for a tenth of the time.
+**Test.** `test_long_steps.py::test_a_record_with_millions_of_gaps_costs_no_takeover`. The real size needs 8 GB, so the test has a quarter of the gaps, and a leader that runs for a tenth of the time.
+
+**Cost.** No format changes. Reasoned: other records wait while the planner's thread gathers such a record, and each round costs the waking of that thread while gaps are many.

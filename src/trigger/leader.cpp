@@ -65,7 +65,12 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
       judge_(context, keys_, log_, sessions_, throttle_, runs_, admission_, readouts_.modules(), budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
-              .on_retry = std::bind_front(&Leader::answer_retry, this)}),
+              .on_retry = std::bind_front(&Leader::answer_retry, this),
+              .can_plan =
+                  [this](const Candidate& candidate) {
+                    return waiting_room_.has_room_for(candidate.window.end, candidate.modules,
+                                                      {now_, detector_now_});
+                  }}),
       inheritance_(
           unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
           {.track = std::bind_front(&Leader::track, this),
@@ -235,10 +240,17 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
 
 void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
   std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
-  Trigger& trigger = *unsaved_.find(id);
-  trigger.complete = missing.empty();
+  unsaved_.find(id)->complete = missing.empty();
+  if (missing.size() > max_entry_gaps) {
+    long_records_.add(id, packs, std::move(missing));
+    return;
+  }
   log_.append(id, packs, std::move(missing));
-  saved_gate_.on_appended(trigger, packs);
+  on_appended(id, packs);
+}
+
+void Leader::on_appended(TriggerId id, RecordPacks packs) {
+  saved_gate_.on_appended(*unsaved_.find(id), packs);
   runs_.on_saved(run_of(id));
 }
 
@@ -337,14 +349,14 @@ Instant Leader::step() {
   if (now_ >= last_review_ + review_interval) {
     review();
   }
-  run_loop([this] { take_decisions(); });
-  run_loop([&] { due = std::min(due, waiting_room_.step({now_, detector_now_})); });
+  due = std::min(due, feed_planner());
   run_loop([this] { dispatcher_.review(budget_); });
   run_loop([this] { dispatcher_.hand_out(budget_); });
   due = std::min(due, plan());
   run_loop([this] { dispatcher_.hand_out(budget_); });
   run_loop([&] { due = std::min(due, second_fetch_.step()); });
   run_loop([&] { due = std::min(due, saved_gate_.step()); });
+  has_more_to_do_ = long_records_.step() || has_more_to_do_;
   runs_.step(unsaved_.first());
   departures_.step();
   due = std::min(due, log_.step());
@@ -356,6 +368,18 @@ void Leader::run_loop(absl::FunctionRef<void()> loop) {
   budget_ = Budget();
   loop();
   has_more_to_do_ = has_more_to_do_ || budget_.is_spent();
+}
+
+/// Whenever the planner has room, new decisions and commands get a turn, and so do the triggers that have
+/// ripened. These get several times as much, so their queue shrinks however many new ones come.
+Instant Leader::feed_planner() {
+  const bool has_room = !planner_.is_full();
+  run_loop([this] { take_decisions(); });
+  Instant due = never;
+  if (has_room) {
+    run_loop([&] { due = waiting_room_.step({now_, detector_now_}, budget_); });
+  }
+  return due;
 }
 
 /// New decisions wait until the work before them is in jobs, where admission sees it.

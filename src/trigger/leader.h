@@ -8,6 +8,7 @@
 #include "trigger/admission/dead_time_log.h"
 #include "trigger/admission/departures.h"
 #include "trigger/commit/log_writer.h"
+#include "trigger/commit/long_records.h"
 #include "trigger/configuration_log.h"
 #include "trigger/inheritance.h"
 #include "trigger/intake/inbox.h"
@@ -67,6 +68,7 @@ class Leader {
   void accept(Waiter waiter, Candidate& candidate);
   void track(Trigger& trigger);
   void record(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
+  void on_appended(TriggerId id, RecordPacks packs);
   void on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited);
   /// Null unless an earlier leader has logged an interim record of the trigger.
   SharedLinks inherited_wait(TriggerId id) const;
@@ -76,6 +78,7 @@ class Leader {
   void announce_accepted();
   /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
   void run_loop(absl::FunctionRef<void()> loop);
+  Instant feed_planner();
   void take_decisions();
   Instant plan();
   void set_run_clock();
@@ -110,6 +113,7 @@ class Leader {
   PackMender mender_{context_, log_, budget_};
   SecondFetch second_fetch_;
   SavedGate saved_gate_{context_, mender_, budget_};
+  LongRecords long_records_{log_, std::bind_front(&Leader::on_appended, this)};
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;

@@ -11,7 +11,6 @@ from checker.detector import MS, SECOND, US, Detector
 from harness import processes
 from harness.client import decision, window
 from harness.disks import compiled, preloading
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 
 pytestmark = pytest.mark.heavy
@@ -121,7 +120,6 @@ def test_large_random_draws_cost_no_takeover(running):
         client.wait_for("refused", 300)
 
 
-@open_bug(64, "a record with millions of gaps deposes every leader")
 def test_a_record_with_millions_of_gaps_costs_no_takeover(running):
     """Each of 100 links drops every second frame, which gives 3.9 million gaps."""
     detector = Detector(modules=10, links_per_module=10, channels=1, sample_period_ns=US, buffer_s=2)
@@ -131,18 +129,17 @@ def test_a_record_with_millions_of_gaps_costs_no_takeover(running):
     reign, begin = Reign(cluster), now()
     client = cluster.client([window("a", begin, begin + 5 * SECOND, send=0, modules="all")], timeout=60)
     client.wait_for("accepted")
-    with slow_leader(cluster), known_bug():
+    with slow_leader(cluster):
         assert reign.outlasts(client)
     assert client.heard("saved")
 
 
-@open_bug(65, "an announced burst shuts out commands")
 def test_commands_are_answered_when_the_window_of_an_announced_burst_ends(running):
     detector = Detector(modules=600, links_per_module=1, channels=1, sample_period_ns=100 * US, buffer_s=2)
     cluster = running(detector=detector, readouts=30)
-    _, end = announce_burst(cluster, 150_000)
+    client, end = announce_burst(cluster, 150_000)
     sleep_until(end)
     while now() < end + 3 * SECOND:
         command = cluster.spawn("run", "resume")
-        with known_bug():
-            eventually(lambda: command.poll() == 0, "the command's answer", 2)
+        eventually(lambda: command.poll() == 0, "the command's answer", 2)
+    assert any(event["reason"] == "busy" for event in client.heard("refused"))

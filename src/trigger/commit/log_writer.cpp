@@ -133,32 +133,36 @@ void LogWriter::append_interim(TriggerId trigger, RecordPacks packs, std::vector
 }
 
 PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
-  const size_t bytes = make_room_for_lists(packs, missing.size());
-  if (missing.size() > max_entry_gaps) {
-    // Readers merge these: sorting millions would take long enough for a standby to take over.
-    append_gap_parts(trigger, missing);
-    draft_bytes_ += bytes;
-  } else {
-    draft_with_room(bytes);
-    merge_gaps(missing);
-  }
+  draft_with_room(make_room_for_lists(packs, missing.size()));
+  merge_gaps(missing);
+  add_saved(trigger, packs, std::move(missing));
+  return draft_page_;
+}
 
+void LogWriter::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
+  PLUCK_CHECK(missing.size() <= max_entry_gaps);
   if (run_of(trigger) == state_.run) {
     ++state_.counts.saved;
     state_.counts.incomplete += missing.empty() ? 0 : 1;
   }
   draft_bytes_ += sizeof(PackRef) * draft_.add_saved(trigger, packs, std::move(missing));
-  return draft_page_;
 }
 
-/// Leaves at least one gap, and the last part in the draft.
-void LogWriter::append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps) {
+void LogWriter::append_gap_part(TriggerId trigger, uint32_t number, std::vector<Gap>& gaps) {
   static_assert(gap_bytes * max_entry_gaps > page_bytes && 3 * gap_bytes * max_entry_gaps < max_blob_bytes);
-  for (uint32_t number = 0; gaps.size() > max_entry_gaps; ++number) {
-    GapPart part{trigger, number, {gaps.end() - max_entry_gaps, gaps.end()}};
-    gaps.resize(gaps.size() - max_entry_gaps);
-    draft_with_room(gap_bytes * max_entry_gaps).add_event({run_of(trigger), {}, std::move(part)});
-  }
+  PLUCK_CHECK(gaps.size() > max_entry_gaps);
+  GapPart part{trigger, number, {gaps.end() - max_entry_gaps, gaps.end()}};
+  gaps.resize(gaps.size() - max_entry_gaps);
+  draft_with_room(gap_bytes * max_entry_gaps).add_event({run_of(trigger), {}, std::move(part)});
+}
+
+/// Readers merge these gaps: sorting millions would take long enough for a standby to take over.
+void LogWriter::append_with_last_part(TriggerId trigger, uint32_t number, RecordPacks packs,
+                                      std::vector<Gap> missing) {
+  const size_t bytes = make_room_for_lists(packs, missing.size());
+  append_gap_part(trigger, number, missing);
+  draft_bytes_ += bytes;
+  add_saved(trigger, packs, std::move(missing));
 }
 
 PageNumber LogWriter::append(RunEvent event) {

@@ -73,6 +73,9 @@ class LogWriter {
   PageNumber append(TriggerId trigger, const Candidate& candidate);
   PageNumber append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   PageNumber append(RunEvent event);
+  /// For LongRecords. Each moves max_entry_gaps of the gaps into a GapPart of this number.
+  void append_gap_part(TriggerId trigger, uint32_t number, std::vector<Gap>& gaps);
+  void append_with_last_part(TriggerId trigger, uint32_t number, RecordPacks packs, std::vector<Gap> missing);
   /// One with more gaps than an entry may have is left out.
   void append_interim(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
                       const SharedLinks& awaited);
@@ -107,7 +110,7 @@ class LogWriter {
   PageDraft& draft_with_room(size_t bytes);
   /// Returns the bytes of the entry.
   size_t make_room_for_lists(RecordPacks packs, size_t gaps);
-  void append_gap_parts(TriggerId trigger, std::vector<Gap>& gaps);
+  void add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   void seal();
   Instant write_next_page(Instant now);
   void store(const PageHeader& header, const Sealed& sealed);

@@ -58,9 +58,8 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
     return candidates.size();
   }
   Throttle::Account& account = throttle_.account_of(peer);
-  if (throttle_.is_late(account, backlog)) {
-    late_ = 0;
-  }
+  is_late_ = throttle_.is_late(account, backlog);
+  too_many_ = 0;
   const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
   const std::shared_ptr<const RunSettings> settings = runs_.settings();
   size_t i = first;
@@ -74,7 +73,8 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
     candidate.modules.clear();  // The batch stays until its last decision is judged.
   }
   pass_on_refusals();
-  throttle_.count_late(account, std::exchange(late_, std::nullopt).value_or(0));
+  throttle_.count_late(account, too_many_);
+  is_late_ = false;
   return i;
 }
 
@@ -164,8 +164,9 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
     return refusal;
   }
   std::optional<Refusal> refusal = admission_.check(candidate, clock);
-  if (!refusal && late_ && !admission_.has_own_room(candidate.share)) {
-    ++*late_;
+  const bool lacks_time = is_late_ || (!candidate.is_modest && !hooks_.can_plan(candidate));
+  if (!refusal && lacks_time && !admission_.has_own_room(candidate.share)) {
+    ++too_many_;
     return over_its_share();
   }
   return refusal;

@@ -22,6 +22,8 @@ class Judge {
     /// Must add the decision to the KeyIndex.
     std::function<void(Waiter, Candidate&)> on_accept;
     std::function<void(Waiter, const KeyIndex::Entry&)> on_retry;
+    /// Whether the leader will have time to plan it when its window ends.
+    std::function<bool(const Candidate&)> can_plan;
   };
 
   Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions, Throttle& throttle,
@@ -66,8 +68,8 @@ class Judge {
   Hooks hooks_;
   OldDecisions old_decisions_;
   Refused refused_;
-  /// While the batch in hand is late, how many of its decisions have been refused for that.
-  std::optional<size_t> late_;
+  bool is_late_ = false;  ///< Whether the batch in hand is.
+  size_t too_many_ = 0;   ///< How many of its decisions were refused for lack of the leader's time.
   DetectorTime now_;
   DetectorTime forgot_at_;
 };

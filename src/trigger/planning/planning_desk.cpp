@@ -8,6 +8,8 @@ constexpr size_t most_waiting_wishes = 8192;
 constexpr uint64_t most_unplanned_bytes = 16U << 20;
 /// Enough for most_waiting_wishes on a few modules each, and as many records.
 constexpr int64_t work_per_round = 4 * Budget::for_a_loop;
+/// The planner sorts this many in a few milliseconds.
+constexpr uint64_t many_gaps = 1U << 16;
 /// A round with this many wishes is worth the waking of a thread, and so are those that soon follow it.
 constexpr size_t least_offloaded_wishes = 128;
 constexpr Duration loaded_spell = 20ms;
@@ -58,7 +60,9 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
     wish.only = std::move(only);
   }
   input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
-  if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent()) {
+  input_work_ += Budget::per_trigger + std::ssize(wish.modules);
+  ++unrecorded_;
+  if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent() && !may_hold_many_gaps()) {
     start_round(world_.now())();
     budget_.spend(work_->output.work);
     finish_round_if_done();
@@ -67,6 +71,10 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
 
 void PlanningDesk::on_progress(Progress progress) {
   input_since_ = std::min(input_since_, world_.now());
+  if (!progress.gaps.empty()) {
+    gaps_ += progress.gaps.size();
+    gaps_at_ = world_.now();
+  }
   input_.progress.push_back(std::move(progress));
 }
 
@@ -78,7 +86,12 @@ void PlanningDesk::note_refused(const ModuleList& modules, SampleRange samples) 
 }
 
 bool PlanningDesk::is_full() const {
-  return is_behind_ || input_.wishes.size() > most_waiting_wishes;
+  return is_behind_ || input_.wishes.size() > most_waiting_wishes || input_work_ > work_per_round ||
+         (may_hold_many_gaps() && input_bytes_ > most_unplanned_bytes);
+}
+
+bool PlanningDesk::may_hold_many_gaps() const {
+  return gaps_ >= many_gaps;
 }
 
 Instant PlanningDesk::step(const SharedLinks& silent) {
@@ -91,7 +104,11 @@ Instant PlanningDesk::step(const SharedLinks& silent) {
     if (input_.wishes.size() >= least_offloaded_wishes || is_behind_) {
       loaded_until_ = now + loaded_spell;
     }
-    world_.offload(now < loaded_until_ ? Worker::same : Worker::none, start_round(now));
+    if (unrecorded_ == 0 && now > gaps_at_ + oldest_shared_) {
+      gaps_ = 0;
+    }
+    world_.offload(now < loaded_until_ || may_hold_many_gaps() ? Worker::same : Worker::none,
+                   start_round(now));
     finish_round_if_done();
   }
   return next_round();
@@ -125,6 +142,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   input_.forget = false;
   input_.refused_samples.clear();
   input_bytes_ = 0;
+  input_work_ = 0;
   round_input_since_ = std::exchange(input_since_, never);
   is_under_way_ = true;
   return [work = work_] {
@@ -149,6 +167,7 @@ void PlanningDesk::finish_round_if_done() {
   }
   std::vector<const PackRef*> packs;
   for (PlanningOutput::Record& record : output.records) {
+    unrecorded_ -= record.awaited == nullptr ? 1 : 0;
     packs.clear();
     for (const uint32_t place : record.packs) {
       packs.push_back(&output.packs[place]);

@@ -56,6 +56,8 @@ class PlanningDesk {
   };
 
   Instant next_round() const;
+  /// Whether the planner may hold so many gaps that one record or window of them would be a long step.
+  bool may_hold_many_gaps() const;
   /// Returns the work of the round.
   std::function<void()> start_round(Instant now);
   void finish_round_if_done();
@@ -72,6 +74,10 @@ class PlanningDesk {
   PlanningInput input_;
   SharedLinks silent_;
   uint64_t input_bytes_ = 0;
+  int64_t input_work_ = 0;   ///< Of the wishes, at least, in the units of a Budget.
+  uint64_t unrecorded_ = 0;  ///< Wishes that have no final record yet.
+  uint64_t gaps_ = 0;        ///< Those reported since the planner last held none.
+  Instant gaps_at_;          ///< When the last came.
   Instant input_since_ = never;
   Instant round_input_since_ = never;
   CoarseHistogram round_times_;

@@ -12,6 +12,7 @@ WaitingRoom::WaitingRoom(const Config& config, const ModuleWatch& modules,
                          std::function<void(Trigger&)> on_ready)
     : detector_(config.detector),
       patience_(config.longest_lag() + config.link_wait),
+      max_wait_(config.max_wait),
       modules_(modules),
       on_ready_(std::move(on_ready)) {}
 
@@ -34,30 +35,42 @@ Duration WaitingRoom::time_until_end(const Trigger& trigger, Now now) const {
 void WaitingRoom::enter(Trigger& trigger, Now now) {
   const bool is_overdue = now.steady >= deadline(trigger);
   if (const Duration wait = time_until_end(trigger, now); wait > 0ns && !is_overdue) {
-    early_.emplace_hint(early_.end(), std::pair(std::min(now.steady + wait, deadline(trigger)), trigger.id),
-                        &trigger);
+    const Instant due = std::min(now.steady + wait, deadline(trigger));
+    early_.emplace_hint(early_.end(), std::pair(due, trigger.id), &trigger);
+    work_.add(due, trigger.modules.size());
     return;
   }
   on_ready_(trigger);
 }
 
-Instant WaitingRoom::step(Now now) {
+/// A trigger that is ripe when it comes goes ahead of those that wait here.
+bool WaitingRoom::has_room_for(DetectorTime end, const ModuleList& modules, Now now) const {
+  const Duration wait = modules_.time_until(end, modules, now.detector, std::max(0ns, end - now.detector));
+  return wait == 0ns || work_.has_room_at(now.steady + wait, now.steady, max_wait_);
+}
+
+Instant WaitingRoom::step(Now now, Budget& budget) {
   if (misjudged_.empty() &&
       std::exchange(clock_changes_, modules_.clock_changes()) != modules_.clock_changes()) {
     misjudged_.swap(early_);
   }
   int left = most_for_a_step;
-  const auto take_first = [&](auto& queue) {
+  const auto may_go_on = [&] { return left > 0 && !budget.is_spent(); };
+  const auto take_first = [&](Queue& queue) {
+    const auto first = queue.extract(queue.begin());
+    const size_t modules = first.mapped()->modules.size();
     --left;
-    return queue.extract(queue.begin()).mapped();
+    budget.spend_on_trigger(modules);
+    work_.remove(first.key().first, modules);
+    return first.mapped();
   };
-  while (left > 0 && !early_.empty() && early_.begin()->first.first <= now.steady) {
+  while (may_go_on() && !early_.empty() && early_.begin()->first.first <= now.steady) {
     enter(*take_first(early_), now);
   }
-  while (left > 0 && !misjudged_.empty()) {
+  while (may_go_on() && !misjudged_.empty()) {
     enter(*take_first(misjudged_), now);
   }
-  if (left == 0) {
+  if (!may_go_on()) {
     return now.steady;
   }
   return early_.empty() ? never : early_.begin()->first.first;

@@ -3,7 +3,9 @@
 #include <functional>
 #include <map>
 
+#include "trigger/budget.h"
 #include "trigger/peers/module_watch.h"
+#include "trigger/planning/ripening_work.h"
 #include "trigger/trigger.h"
 
 namespace pluck {
@@ -27,8 +29,10 @@ class WaitingRoom {
   Instant ripe_at(const Trigger& trigger, Now now) const;
   /// Calls `on_ready` now or later.
   void enter(Trigger& trigger, Now now);
-  /// Returns when it is next due.
-  Instant step(Now now);
+  /// Whether a trigger whose window ends then would be planned within the configured wait (A1).
+  bool has_room_for(DetectorTime end, const ModuleList& modules, Now now) const;
+  /// Lets ripe triggers go while the budget lasts. Returns when it is next due.
+  Instant step(Now now, Budget& budget);
 
  private:
   using Queue = std::map<std::pair<Instant, TriggerId>, Trigger*>;
@@ -38,11 +42,13 @@ class WaitingRoom {
 
   Geometry detector_;
   Duration patience_;
+  Duration max_wait_;
   const ModuleWatch& modules_;
   std::function<void(Trigger&)> on_ready_;
   Queue early_;
   /// Early triggers whose waits were reckoned before a clock jumped.
   Queue misjudged_;
+  RipeningWork work_;  ///< Of both queues.
   uint64_t clock_changes_ = 0;
 };
 

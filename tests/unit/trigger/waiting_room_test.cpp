@@ -32,8 +32,11 @@ class WaitingRoomTest : public testing::Test {
   Duration step_at(Duration steady, std::optional<Duration> detector = std::nullopt) {
     now_ = {Instant{steady}, DetectorTime{detector.value_or(steady)}};
     modules_.review(now_.steady, {});
-    return room_.step(now_) - now_.steady;
+    Budget budget;
+    return room_.step(now_, budget) - now_.steady;
   }
+
+  bool has_room_at(Duration end) const { return room_.has_room_for(DetectorTime{end}, {first}, now_); }
 
   void set_lead(ModuleId module, Duration lead) { readouts_[module.value].lead = lead; }
 
@@ -41,8 +44,12 @@ class WaitingRoomTest : public testing::Test {
   std::vector<int64_t> take_ready() { return std::exchange(ready_, {}); }
 
  private:
-  Config config_{
-      .detector = {2, 2, 1, 1us}, .buffer = 2s, .nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}})};
+  Config config_ = [] {
+    Config config{
+        .detector = {2, 2, 1, 1us}, .buffer = 2s, .nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}})};
+    config.max_wait = 10ms;
+    return config;
+  }();
   std::vector<ReadoutState> readouts_{2};
   ModuleWatch modules_{config_, readouts_};
   std::vector<int64_t> ready_;
@@ -61,6 +68,18 @@ TEST_F(WaitingRoomTest, ATriggerGoesWhenItsLastSampleIsTaken) {
   EXPECT_EQ(take_ready(), Ends{});
   EXPECT_EQ(step_at(100us), 200us);
   EXPECT_EQ(take_ready(), Ends{101});
+}
+
+TEST_F(WaitingRoomTest, ABurstTakesTheRoomOfItsOwnMomentOnlyUntilItIsPlanned) {
+  for (int count = 0; count < 200'000 && has_room_at(5s - 1us); ++count) {
+    enter(5'000'000, first);
+  }
+  EXPECT_FALSE(has_room_at(5s - 1us));
+  EXPECT_TRUE(has_room_at(4s));
+  EXPECT_TRUE(has_room_at(6s));
+  while (step_at(5s) == 0s) {
+  }
+  EXPECT_TRUE(has_room_at(5s + 1us));
 }
 
 TEST_F(WaitingRoomTest, ALongStallEndsInShortStepsThatFollowAtOnceAndLoseNothing) {

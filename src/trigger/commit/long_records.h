@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "trigger/commit/log_writer.h"
+
+namespace pluck {
+
+/// Logs the records that have more gaps than one entry may list, a page in each step, since millions of gaps
+/// take longer to encode than a standby waits.
+///
+/// Other entries may come between a record's pages, but not the parts of another such record, which a
+/// GapCollector could not tell apart from a broken series.
+class LongRecords {
+ public:
+  /// The record's own entry has been appended.
+  using OnAppended = std::function<void(TriggerId, RecordPacks)>;
+
+  LongRecords(LogWriter& log, OnAppended on_appended) : log_(log), on_appended_(std::move(on_appended)) {}
+
+  void add(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
+  /// Appends one page. True if more are left.
+  bool step();
+
+ private:
+  struct Record {
+    TriggerId id;
+    KeptPacks packs;
+    std::vector<Gap> missing;  ///< Those that are in no part yet.
+    uint32_t parts = 0;
+  };
+
+  LogWriter& log_;
+  OnAppended on_appended_;
+  std::deque<Record> records_;
+};
+
+}  // namespace pluck
