@@ -9,6 +9,7 @@
 #include "sim/havoc.h"
 #include "sim/lost_disks.h"
 #include "sim/mishap.h"
+#include "sim/tight_room.h"
 #include "sim/workload.h"
 
 namespace pluck::sim {
@@ -45,6 +46,7 @@ void draw_surroundings(Trial& trial) {
       const bool is_beside_a_readout =
           std::ranges::count(trial.config.nodes_of(Role::readout), node.host, &Node::host) > 0;
       if (node.role == Role::readout || !is_beside_a_readout) {
+        trial.loop.trace("the clock of {} is off by {:.3f} s", node.host, seconds(detector_skew + own));
         trial.faults.skew_clock(node.host, detector_skew + own);
       }
     }
@@ -59,8 +61,8 @@ void trace_config(Trial& trial) {
       config.nodes_of(Role::builder).size(), config.nodes_of(Role::storage).size(), seconds(config.buffer),
       seconds(config.hold));
   for (const LinkFault& fault : config.simulation.faults) {
-    trial.loop.trace("link {} has a fault of kind {} at {:.3f} s for {:.3f} s", fault.link,
-                     static_cast<int>(fault.kind), seconds(fault.start), seconds(fault.length));
+    trial.loop.trace("link {} has a fault of kind {} at {:.3f} s for {:.3f} s, with an offset of {:.3f} s", fault.link,
+                     static_cast<int>(fault.kind), seconds(fault.start), seconds(fault.length), seconds(fault.offset));
   }
 }
 
@@ -79,42 +81,61 @@ void run_havoc(Trial& trial) {
   }
 }
 
+void run_last_round(Trial& trial, SimRandom& random) {
+  if (random.chance(0.2) && trial.findings.all().empty()) {
+    run_random_losses(trial);
+  } else if (random.chance(0.2) && trial.config.nodes_of(Role::storage).size() > 2 &&
+             trial.findings.all().empty()) {
+    run_two_lost_disks(trial);
+  }
+}
+
+void add_to(Outcome& outcome, const Trial& trial) {
+  std::ranges::copy(trial.findings.all(), std::back_inserter(outcome.findings));
+  outcome.digest ^= trial.loop.digest();
+  outcome.simulated += trial.loop.elapsed();
+  for (const auto& [id, trigger] : trial.ledger.triggers()) {
+    outcome.records += trigger.saved_at ? 1 : 0;
+    outcome.incomplete += trigger.missing.empty() ? 0 : 1;
+  }
+  outcome.epochs += std::ranges::count(trial.ledger.pages(), true, &LoggedPage::is_opening);
+}
+
 }  // namespace
 
-Outcome run_random_trial(uint64_t seed, std::function<void(std::string_view)> tracer) {
+Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_view)>& tracer) {
   SimRandom random(seed);
+  Outcome outcome;
+  const auto run = [&](const Config& config, const std::function<void(Trial&)>& body) {
+    Trial trial(random.next(), config);
+    trial.loop.tracer = tracer;
+    const absl::Cleanup restore = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
+    spdlog::set_default_logger(
+        std::make_shared<spdlog::logger>("sim", std::make_shared<TraceSink>(trial.loop)));
+    trace_config(trial);
+    body(trial);
+    add_to(outcome, trial);
+  };
+
   const bool is_mishap = random.chance(0.15);
   const bool loses_a_host = seed % 12 == 11;
   const Config config = loses_a_host ? random_folded_config(random)
                         : is_mishap  ? small_config({.readouts = 3, .builders = 2})
                                      : random_config(random);
-  Trial trial(random.next(), config);
-  trial.loop.tracer = std::move(tracer);
-  const absl::Cleanup restore = [logger = spdlog::default_logger()] { spdlog::set_default_logger(logger); };
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("sim", std::make_shared<TraceSink>(trial.loop)));
-
-  trace_config(trial);
-  if (loses_a_host) {
-    run_dead_host(trial);
-  } else if (is_mishap) {
-    run_mishap(trial);
-  } else {
-    run_havoc(trial);
+  run(config, [&](Trial& trial) {
+    if (loses_a_host) {
+      run_dead_host(trial);
+    } else if (is_mishap) {
+      run_mishap(trial);
+    } else {
+      run_havoc(trial);
+    }
+    run_last_round(trial, random);
+  });
+  // The disks' size is part of the configuration, so this takes a cluster of its own.
+  if (seed % 20 == 7 && outcome.findings.empty()) {
+    run(random_tight_config(random), run_tight_room);
   }
-  if (random.chance(0.2) && trial.findings.all().empty()) {
-    run_random_losses(trial);
-  } else if (random.chance(0.2) && config.nodes_of(Role::storage).size() > 2 &&
-             trial.findings.all().empty()) {
-    run_two_lost_disks(trial);
-  }
-
-  Outcome outcome{trial.findings.all(), trial.loop.digest(), trial.loop.elapsed()};
-  for (const auto& [id, trigger] : trial.ledger.triggers()) {
-    outcome.records += trigger.saved_at ? 1 : 0;
-    outcome.incomplete += trigger.missing.empty() ? 0 : 1;
-  }
-  outcome.epochs = std::ranges::count(trial.ledger.pages(), true, &LoggedPage::is_opening);
   return outcome;
 }
 

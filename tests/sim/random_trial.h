@@ -18,6 +18,6 @@ struct Outcome {
 };
 
 /// Draws a configuration, traffic and faults from the seed, runs them, and checks everything.
-Outcome run_random_trial(uint64_t seed, std::function<void(std::string_view)> tracer = nullptr);
+Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_view)>& tracer = nullptr);
 
 }  // namespace pluck::sim

@@ -1,18 +1,11 @@
 // The disks have little more room than the accepted triggers need, and their windows overlap many times over.
 // Whatever goes on meanwhile, they are all saved, and the run stops.
+#include "sim/tight_room.h"
+
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
 namespace {
-
-/// A second of one module has 0.6 MB.
-Config tight_config() {
-  Config config = small_config();
-  config.detector.channels = 15;
-  config.hold = 3s;
-  config.storage_quota_bytes = 16U << 20;
-  return config;
-}
 
 /// Windows of a second on module 0, which end in the two seconds after `from`. Returns whether any was taken.
 bool send_ahead(Trial& trial, std::string_view name, DetectorTime from) {
@@ -31,16 +24,6 @@ bool send_ahead(Trial& trial, std::string_view name, DetectorTime from) {
   return std::ranges::any_of(attempts, [](const Attempt* one) { return one->trigger.has_value(); });
 }
 
-void expect_to_stop(Trial& trial) {
-  trial.command(SetPhase{trial.ledger.state().run, RunPhase::stopped});
-  trial.await("the run to stop", [&] { return trial.answers.open_commands() == 0; });
-  EXPECT_EQ(trial.ledger.unsaved(), 0);
-  // The probe at the end needs room.
-  for (RunNumber run{1}; run <= trial.ledger.state().run; ++run) {
-    trial.command(ReleaseRun{run, trial.ledger.state().lineage.position({})});
-  }
-}
-
 TEST_P(Scenario, OnTightDisksTheSameWindowsAreTakenForOnlyAsManyRunsAsFit) {
   Trial& trial = begin(tight_config());
   const DetectorTime from = trial.loop.clock() + 7s;
@@ -52,7 +35,7 @@ TEST_P(Scenario, OnTightDisksTheSameWindowsAreTakenForOnlyAsManyRunsAsFit) {
   }
   EXPECT_GT(trial.ledger.state().run, RunNumber{2});
   EXPECT_LT(trial.ledger.state().run, RunNumber{20});
-  expect_to_stop(trial);
+  require_all_to_fit(trial);
 }
 
 TEST_P(Scenario, OnTightDisksAStalledLinkTakesNoRoom) {
@@ -61,7 +44,7 @@ TEST_P(Scenario, OnTightDisksAStalledLinkTakesNoRoom) {
       {.kind = LinkFault::Kind::stall, .link = LinkId{1}, .start = 1s, .length = 15s}};
   Trial& trial = begin(config);
   EXPECT_TRUE(send_ahead(trial, "k", trial.loop.clock() + 2s));
-  expect_to_stop(trial);
+  require_all_to_fit(trial);
   EXPECT_LE(trial.ledger.state().counts.bytes_fetched, 1'000'000);
 }
 
@@ -72,7 +55,7 @@ TEST_P(Scenario, OnTightDisksChangesOfExclusionsTakeNoRoom) {
     trial.command(SetExcluded{{LinkId{7}, LinkId{8}}, change % 2 == 0});
     trial.run_for(20ms);
   }
-  expect_to_stop(trial);
+  require_all_to_fit(trial);
   EXPECT_LE(trial.ledger.state().counts.bytes_fetched, 2'000'000);
 }
 
@@ -100,7 +83,7 @@ TEST_P(Scenario, OnTightDisksAllThatIsAcceptedIsSavedWhateverGoesOn) {
     }
     trial.run_for(random.between(0s, 600ms));
   }
-  expect_to_stop(trial);
+  require_all_to_fit(trial);
 }
 
 }  // namespace
