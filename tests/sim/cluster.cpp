@@ -13,16 +13,17 @@ namespace {
 /// What run_link() does, without threads.
 class LinkProcess final : public Machine {
  public:
-  LinkProcess(World& world, const Config& config, const RingLayout& layout, Memory memory,
+  LinkProcess(World& world, const SimLoop& loop, const Config& config, const RingLayout& layout, Memory memory,
               const CurrentHolds& holds)
-      : world_(world), links_(config, layout, memory, {0, layout.links.size()}, world.clock(), {}, &holds) {
+      : world_(world), loop_(loop), links_(config, layout, memory, {0, layout.links.size()}, world.clock(), {}, &holds) {
     PLUCK_CHECK(attach_block(memory, layout.size, layout.identity).has_value());
     layout.pace.in(memory).front() = pace.count();
   }
 
   bool on_message(Peer /*peer*/, const Message& /*message*/) override { return false; }
   Instant step() override {
-    links_.write_until({world_.clock(), world_.now()});
+    // The rings keep a reading of the steady clock for the next writer, so it must not begin anew with each.
+    links_.write_until({world_.clock(), Instant{loop_.elapsed()}});
     return world_.now() + pace;
   }
 
@@ -30,6 +31,7 @@ class LinkProcess final : public Machine {
   static constexpr Duration pace = 5ms;
 
   World& world_;
+  const SimLoop& loop_;
   SimulatedLinks links_;
 };
 
@@ -76,7 +78,7 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
         return make_boards(world, config_, node, memories_[node.index].rings,
                            *memories_[node.index].writers_holds, loop_.random());
       }
-      return std::make_unique<LinkProcess>(world, config_, RingLayout(config_, node.index),
+      return std::make_unique<LinkProcess>(world, loop_, config_, RingLayout(config_, node.index),
                                            memories_[node.index].rings, *memories_[node.index].writers_holds);
     case Role::readout:
       return make_readout_node(world, config_, node, memories_[node.index].rings, memories_[node.index].holds)
