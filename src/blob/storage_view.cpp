@@ -185,7 +185,7 @@ bool StorageView::can_store(BlobKind kind) const {
 
 std::vector<StorageId> StorageView::nodes_for_packs() const {
   const auto is_live_data_node = [this](StorageId node) {
-    return !is_control(node) && (is_usable(node, BlobKind::page) || is_awaited(node));
+    return !is_control(node) && is_usable(node, BlobKind::page);
   };
   const bool needs_control = !find_two_apart(all() | std::views::filter(is_live_data_node));
   std::vector<StorageId> nodes;

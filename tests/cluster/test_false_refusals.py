@@ -20,7 +20,6 @@ def refused_for_storage(client):
     return [event for event in client.heard("refused") if "storage" in event.get("detail", "")]
 
 
-@open_bug(77, "a storage node's death gives a false 'storage is full'")
 def test_storage_is_not_full_when_one_of_two_data_hosts_loses_its_node(running):
     """The leader awaits the node for only 0.3 s, which a busy machine may sleep through. So it dies often."""
     cluster = running(hosts=striped_hosts(2), isolated=True, settings={"cluster.layout": "striped"})
@@ -29,9 +28,7 @@ def test_storage_is_not_full_when_one_of_two_data_hosts_loses_its_node(running):
         client = steady(cluster, 3, 5 * MS)
         client.wait_for("saved", 50)
         restart = cluster.fail("kill", "storage-0", pids=pids)
-        refused = refused_for_storage(client)
-        with known_bug():
-            assert not refused
+        assert not refused_for_storage(client)
         restart()
         cluster.wait_until_healthy()
 
