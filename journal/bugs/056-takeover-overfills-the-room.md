@@ -14,6 +14,6 @@ One takeover is fixed. Several, within the saving of the same records on nearly 
 
 No multiple covers every number of takeovers. That needs either storage nodes that delete single packs, which they cannot do safely in shared segments, or a log of finished jobs that a new leader takes over. Neither was attempted. Until then such triggers keep their samples and wait for room.
 
-**Test.** `test_room_under_faults.py::test_a_new_leader_has_room_to_store_a_record_again`, and `OnTightDisksAllThatIsAcceptedIsSavedWhateverGoesOn` in the simulator. `test_a_third_leader_has_room_to_store_a_record_again` is expected to fail. It is not strict: on a slow machine a leader logs an interim record for the stalled link first, and the next one then stores nothing again.
+**Test.** `test_room_under_faults.py::test_a_new_leader_has_room_to_store_a_record_again`, and `OnTightDisksAllThatIsAcceptedIsSavedWhateverGoesOn` in the simulator. `test_a_third_leader_has_room_to_store_a_record_again` is expected to fail. Its cluster has one readout node, so no leader can log an interim record, which would spare the next one the storing.
 
 **Cost.** Availability: near the end of the disks, the unsaved triggers may take half of the room that is left, where they could take all. The disks still fill as far as before, in smaller steps.

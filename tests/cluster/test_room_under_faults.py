@@ -22,14 +22,19 @@ def stored(cluster, node=0):
 
 
 def start_with_a_record_that_waits(configured, running, tmp_path):
-    """As large a one as is accepted. It lacks only link 7, and its samples do not compress."""
+    """As large a one as is accepted. It lacks only link 7, and its samples do not compress.
+
+    With one readout node it never gets an interim record, whose packs the next leader would take over.
+    """
     noise = tmp_path / "noise.bin"
     noise.write_bytes(random.Random(1).randbytes(MIB))
     keys = tomllib.loads(configured().pluck("init", "--waveform", noise, "-").stdout)["simulation"]
     settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
     settings |= {"cluster.storage_quota_bytes": 32 * MIB, "detector.link_wait_s": 60}
     stall = {"kind": "stall", "link": 7, "start_s": 0.1, "length_s": 3600}
-    cluster = running(restart=True, detector=DETECTOR, storage=2, settings=settings, faults=[stall])
+    cluster = running(
+        restart=True, detector=DETECTOR, readouts=1, storage=2, settings=settings, faults=[stall]
+    )
     client = cluster.client(timeout=60)
     for count, length in enumerate(range(2400 * MS, 0, -200 * MS), 1):
         client.feed(window(f"k{count}", now(), now() + length, modules="all", send=0))
@@ -54,11 +59,12 @@ def test_a_new_leader_has_room_to_store_a_record_again(configured, running, tmp_
     assert cluster.verifies(1)
 
 
-@open_bug(56, "a second takeover stores a record a third time", always_shows=False)
+@open_bug(56, "a second takeover stores a record a third time")
 def test_a_third_leader_has_room_to_store_a_record_again(configured, running, tmp_path):
     cluster, client, size = start_with_a_record_that_waits(configured, running, tmp_path)
     cluster.kill(cluster.leader())
     eventually(lambda: stored(cluster) >= 2 * size, "the second leader to store it")
+    time.sleep(4)  # Longer than an interim record would take.
     cluster.kill(cluster.leader())
     with known_bug():
         expect_it_saved(cluster, client)

@@ -13,9 +13,11 @@ namespace {
 /// What run_link() does, without threads.
 class LinkProcess final : public Machine {
  public:
-  LinkProcess(World& world, const SimLoop& loop, const Config& config, const RingLayout& layout, Memory memory,
-              const CurrentHolds& holds)
-      : world_(world), loop_(loop), links_(config, layout, memory, {0, layout.links.size()}, world.clock(), {}, &holds) {
+  LinkProcess(World& world, const SimLoop& loop, const Config& config, const RingLayout& layout,
+              Memory memory, const CurrentHolds& holds)
+      : world_(world),
+        loop_(loop),
+        links_(config, layout, memory, {0, layout.links.size()}, world.clock(), {}, &holds) {
     PLUCK_CHECK(attach_block(memory, layout.size, layout.identity).has_value());
     layout.pace.in(memory).front() = pace.count();
   }

@@ -61,8 +61,9 @@ void trace_config(Trial& trial) {
       config.nodes_of(Role::builder).size(), config.nodes_of(Role::storage).size(), seconds(config.buffer),
       seconds(config.hold));
   for (const LinkFault& fault : config.simulation.faults) {
-    trial.loop.trace("link {} has a fault of kind {} at {:.3f} s for {:.3f} s, with an offset of {:.3f} s", fault.link,
-                     static_cast<int>(fault.kind), seconds(fault.start), seconds(fault.length), seconds(fault.offset));
+    trial.loop.trace("link {} has a fault of kind {} at {:.3f} s for {:.3f} s, with an offset of {:.3f} s",
+                     fault.link, static_cast<int>(fault.kind), seconds(fault.start), seconds(fault.length),
+                     seconds(fault.offset));
   }
 }
 

@@ -14,8 +14,8 @@ Config random_tight_config(SimRandom& random);
 /// releases all runs, which leaves room for Trial::settle().
 void require_all_to_fit(Trial& trial);
 
-/// Fills the disks with long and overlapping windows. Meanwhile runs are rolled, exclusions change, leaders and
-/// storage nodes fail, and a disk is emptied and refilled. The trial must not have begun.
+/// Fills the disks with long and overlapping windows. Meanwhile runs are rolled, exclusions change, leaders
+/// and storage nodes fail, and a disk is emptied and refilled. The trial must not have begun.
 void run_tight_room(Trial& trial);
 
 }  // namespace pluck::sim
