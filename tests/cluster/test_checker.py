@@ -192,6 +192,25 @@ def test_every_promise_has_been_seen_to_fail():
     assert {promise for promise, _ in DAMAGE.values()} | in_tests_of_their_own == set(PROMISES)
 
 
+@pytest.mark.parametrize(
+    "reason, overload_s, allowed",
+    [
+        ("busy", (-2, 0.5), True),
+        ("busy", (-5, -2.1), False),
+        ("busy", (1.1, 4), False),
+        ("paused", (-2, 0.5), False),
+    ],
+)
+def test_a_machine_that_stood_still_excuses_only_the_overload_of_that_time(reason, overload_s, allowed):
+    story = Story()
+    story.events[-1]["reason"] = reason
+    history = story.history()
+    history.overloads = [tuple(map(moment, overload_s))]
+    with Findings().collecting() as findings:
+        check_history(history)
+    assert [kind for kind, _ in findings.grouped()] == ([] if allowed else ["reason"])
+
+
 def story_with_a_gap(reason):
     story = Story()
     cut_a_listed_gap(story)

@@ -16,6 +16,8 @@ from .records import check_gaps, check_record, had_left_the_buffer, header
 from .transcript import outcomes
 from .violation import require, separately
 
+NORMAL_AGAIN = 2 * SECOND  # after an overload
+
 
 @dataclass
 class Reading:
@@ -46,6 +48,8 @@ class History:
     status: dict | None = None
     # If not, the runs lack other clients' records, and the caller checks numbers, selections and counts.
     is_whole: bool = True
+    # (begin, end) of each time that the test's machine itself stood still for `max_wait_s` or more.
+    overloads: list = field(default_factory=list)
 
     def outcomes(self):
         return list(self._outcomes)
@@ -90,7 +94,8 @@ def check_history(history, refusals=(), may_miss=no_gap, loses_rings=False):
     for outcome in heard:
         if outcome.last["event"] == "refused":
             with separately(outcome.sent):
-                require(outcome.result in refusals, "reason", f"only {refusals} can apply", outcome)
+                can_apply = outcome.result in refusals or _met_an_overload(outcome, history.overloads)
+                require(can_apply, "reason", f"only {refusals} can apply", outcome)
                 _check_reason(outcome, first_accepted, history.detector)
     _check_readings(history.readings, valid, records)
     if history.runs and history.is_whole:
@@ -102,6 +107,12 @@ def check_history(history, refusals=(), may_miss=no_gap, loses_rings=False):
                 count,
                 history.status,
             )
+
+
+def _met_an_overload(refused, overloads):
+    return refused.result in ("busy", "too_late") and any(
+        begin <= refused.last["at"] and refused.sent <= end + NORMAL_AGAIN for begin, end in overloads
+    )
 
 
 def _check_retries(valid):

@@ -177,6 +177,7 @@ class Cluster:
         self.wait_for_two_copies()
         runs = {run: self.read_run(run) for run in self.runs}
         history = History(self.detector, transcripts, list(self.readings), runs, self.status())
+        history.overloads = self._probe.overloads()
         check_history(history, refusals, may_miss, loses_rings)
         self.readings += [Reading(now(), number, run.records) for number, run in runs.items()]
         return history

@@ -3,8 +3,11 @@
 The rule for every limit that the product promises: it is extended by the longest time that this probe, a
 process that only sleeps 20 ms and then syncs 4 kB to the cluster's disk, lost in one round during the test.
 On an idle machine that is a few milliseconds.
+
+A single loss of `max_wait_s` or more is an overload, in which refusing is right. The probe tells when it was.
 """
 
+import json
 import os
 import select
 import subprocess
@@ -12,6 +15,7 @@ import sys
 import time
 
 ROUND_S = 0.02
+MAX_WAIT_S = 2  # the default
 
 
 class StallProbe:
@@ -20,8 +24,15 @@ class StallProbe:
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
 
     def longest_s(self):
+        return self._ask()[0]
+
+    def overloads(self):
+        """The begin and the end of each, in nanoseconds since the epoch."""
+        return self._ask()[1]
+
+    def _ask(self):
         self._process.stdin.write(b"?")
-        return float(self._process.stdout.readline())
+        return json.loads(self._process.stdout.readline())
 
     def close(self):
         self._process.communicate()
@@ -29,16 +40,20 @@ class StallProbe:
 
 def _probe(path):
     file = os.open(path, os.O_WRONLY | os.O_CREAT)
-    longest, last = 0.0, time.monotonic()
+    longest, overloads, last = 0.0, [], time.monotonic()
     while True:
         asked, _, _ = select.select([0], [], [], ROUND_S)
         os.pwrite(file, bytes(4096), 0)
         os.fdatasync(file)
-        longest, last = max(longest, time.monotonic() - last - ROUND_S), time.monotonic()
+        lost, last = time.monotonic() - last - ROUND_S, time.monotonic()
+        longest = max(longest, lost)
+        if lost >= MAX_WAIT_S:
+            end = time.time_ns()
+            overloads.append((end - round((lost + ROUND_S) * 1e9), end))
         if asked:
             if not os.read(0, 1):
                 return
-            print(longest, flush=True)
+            print(json.dumps([longest, overloads]), flush=True)
 
 
 if __name__ == "__main__":

@@ -13,12 +13,13 @@ from typing import NamedTuple
 import numpy as np
 
 from checker.detector import MS
+from checker.history import NORMAL_AGAIN
 from checker.timing import SLACK
 from checker.transcript import Outcome
 from checker.violation import require, separately
 from harness.load import LONGEST_WAIT_S
 from harness.network import CLIENTS
-from harness.stalls import StallProbe
+from harness.stalls import MAX_WAIT_S, StallProbe
 from harness.waiting import now
 
 from .faults import Episode
@@ -27,8 +28,8 @@ from .faults import Episode
 USUAL_MS = 250
 # What the manual says that the loss of such a node adds to that.
 COST_MS = {"trigger": 0, "monitor": 0, "builder": 600, "etcd": 1000}
-MAX_WAIT_MS = 2000  # the default of `max_wait_s`
-NORMAL_AGAIN_MS = 2000  # after an overload
+MAX_WAIT_MS = MAX_WAIT_S * 1000
+NORMAL_AGAIN_MS = NORMAL_AGAIN // MS
 PROBE_S = 5
 PROMISED_FAULT = re.compile(
     r"(kill|wipe|roll-back|pause|cut|deaf|mute|power|fill) "
