@@ -10,6 +10,7 @@
 
 #include "core/files.h"
 #include "core/mounts.h"
+#include "storage/bookmark_file.h"
 
 namespace pluck {
 namespace {
@@ -52,7 +53,15 @@ std::optional<fs::path> missing_mount(const fs::path& folder, const fs::path& po
   return std::nullopt;
 }
 
-/// A disk that is mounted deeper than the noted one is welcome: that is how a folder gets a disk of its own.
+/// Whether the node's folder has served a cluster, and now shows nothing of that.
+bool has_lost_its_files(const Config& config, const Node& node) {
+  std::error_code error;
+  return fs::exists(bookmark_path(config, node), error) &&
+         (!fs::exists(blob_folder(node), error) || fs::is_empty(blob_folder(node), error));
+}
+
+/// A disk that is mounted deeper than the noted one is welcome if it has the folder's files: that is how a
+/// folder gets a disk of its own. Otherwise they may be hidden beneath it, after a first start without it.
 Result<fs::path> mount_within(const std::optional<fs::path>& noted, const Config& config, const Node& node) {
   Result<fs::path> point = mount_point_of(blob_folder(node));
   if (point && noted && !lies_in(*point, *noted)) {
@@ -60,6 +69,12 @@ Result<fs::path> mount_within(const std::optional<fs::path>& noted, const Config
         "its disk is not mounted: {} was on the mount point {}, and is now on {}; mount the disk, or delete "
         "{} "
         "if the folder has really moved",
+        node.dir.native(), noted->native(), point->native(), note_file(config, node).native());
+  }
+  if (point && noted && *point != *noted && has_lost_its_files(config, node)) {
+    return failure(
+        "a disk has been mounted over its folder: {} was on the mount point {}, and is now empty and on {}; "
+        "move the files from beneath that disk onto it, or delete {} if they are really gone",
         node.dir.native(), noted->native(), point->native(), note_file(config, node).native());
   }
   if (const auto missing = point && !noted ? missing_mount(blob_folder(node), *point) : std::nullopt) {

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -57,4 +58,31 @@ def start_without_one_disk(cluster, cleanup):
     cluster.start_run()
     fill(cluster)
     cluster.check()
+    cluster.down()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_disk_that_is_mounted_after_the_first_run_does_not_hide_it(configured, cleanup):
+    cluster = configured(hosts=ONE_SERVER)
+    cleanup.enter_context(SmallDisk(cluster.root / "disk"))
+    mount = cleanup.enter_context(RemovableDisk(cluster.root / "mnt", cluster.root / "disk"))
+    mount.unmount()
+    with open(cluster.config, "a") as config:
+        config.write('storage_dirs = ["mnt/0", "mnt/1", "mnt/2"]\n')
+    cluster.up()
+    cluster.start_run()
+    fill(cluster)
+    cluster.down()
+
+    mount.mount()
+    assert "mounted over its folder" in cluster.pluck("up", "--detach", expect=1).stderr
+    assert cluster.status()["leader"] is None and list(mount.point.iterdir()) == []
+    cluster.down()
+
+    mount.unmount()
+    for folder in list(mount.point.iterdir()):
+        shutil.move(folder, cluster.root / "disk")
+    mount.mount()
+    cluster.up()
+    assert cluster.verifies(1) and cluster.start_run() == 2
     cluster.down()
