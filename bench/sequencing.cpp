@@ -13,6 +13,7 @@
 #include "model_hosts.h"
 #include "striped_config.h"
 #include "trigger/leader.h"
+#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -67,7 +68,8 @@ class Rig {
   Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays, size_t excess)
       : cluster_(delays),
         builders_(cluster_, config),
-        leader_({cluster_, cluster_, cluster_, builders_, config, config.nodes_of(Role::trigger).front()},
+        leader_({cluster_, cluster_, cluster_, builders_, old_stamps_, config,
+                 config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
         excess_(excess) {
@@ -235,6 +237,7 @@ class Rig {
 
   InstantCluster cluster_;
   BuilderWatch builders_;
+  OldStamps old_stamps_{cluster_};
   Leader leader_;
   const Config& config_;
   size_t excess_;

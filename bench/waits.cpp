@@ -11,6 +11,7 @@
 #include "model_network.h"
 #include "striped_config.h"
 #include "trigger/leader.h"
+#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -125,7 +126,8 @@ class ModelLeader final : public Machine {
         config_(config),
         cluster_({.store_ms = 5, .swap_ms = 5}),
         builders_(cluster_, config),
-        leader_({cluster_, cluster_, cluster_, builders_, config, config.nodes_of(Role::trigger).front()},
+        leader_({cluster_, cluster_, cluster_, builders_, old_stamps_, config,
+                 config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}) {
     for (const Node& builder : builders_.nodes()) {
       process_.dial(builder.id);
@@ -244,6 +246,7 @@ class ModelLeader final : public Machine {
   const Config& config_;
   InstantCluster cluster_;
   BuilderWatch builders_;
+  OldStamps old_stamps_{cluster_};
   Leader leader_;
   Duration stepped_at_{};
   std::optional<Traffic> traffic_;

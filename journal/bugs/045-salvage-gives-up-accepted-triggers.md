@@ -10,9 +10,16 @@ record, although no page was lost.
 **Cause.** A lost page may have held a trigger's record, which a client may have read. A trigger must never get a second one, so a
 salvage gave up all that were unsaved.
 
-**Fix.** Not in place. With the notes planned for bug 19, bookmarks could show that no page is missing, and the triggers could be
-saved. Without such evidence no fix is possible: what survives is the same whether or not a lost page saved them.
+**Fix.** The case as it was found is fixed. Since the fix of bug 19 a bookmark has every page that its node acknowledged. If those of all
+nodes in service end at the newest page, nothing is missing, and the salvage saves the triggers. Each standby keeps that finding for as
+long as its etcd cluster lives, so it outlasts the salvage's first leader.
 
-**Test.** In `tests/cluster/test_damaged_end.py`, expected to fail.
+What stays open is a salvage in which a bookmark is lost too, or names a later page. No fix is possible there. What survives is the
+same whether or not a lost page saved a trigger, and its samples may have been freed since. So either some triggers get no record, or
+some get a second one that differs from the one that a client has read. They get none, and a retry ends in `unknown`.
 
-**Cost.** None yet.
+**Test.** The last two tests of `tests/cluster/test_damaged_end.py`, of which the one without bookmarks is expected to fail. In the
+simulator, `ASalvageThatLosesNoPageSavesWhatWasAcceptedEvenIfItsFirstLeaderDies` and `ASalvageMakesNoRecordThatALostPageHad`. After any
+salvage that drops a committed page, the simulator takes a record for an earlier trigger as a finding.
+
+**Cost.** None beyond that of bug 19.

@@ -11,12 +11,25 @@ cluster.
 **Cause.** Two restored folders look like two disks that were rolled back, which are meant to catch up. Files were made by path,
 and a folder was judged only at the next listing.
 
-**Fix.** The second part is fixed: a node makes no file in a folder with another inode until two listings have found it, by when
-it has read the stamps. The first is open, and no fix was tried. Most folders being behind after a `down` would have to stop the
-start, and the operator would need a way to say which side is right. The packs that it deletes are of a run that was released
-against two checked copies. Not tried either: a blank folder goes to the first leader that asks, and a first start writes beneath
-a disk that is not in `/etc/fstab`.
+**Fix.** Three of four parts are fixed.
 
-**Test.** `tests/cluster/test_swapped_folders.py`: the second test is expected to fail, and the third shows the fix.
+- A node makes no file in a folder with another inode until two listings have found it, by when it has read the stamps.
+- If two folders have gone back after a clean end, and are at least half of those in service, the end of the log is unknown. The
+  operator restores the rest, or has `salvage` go on with the later history. One old folder still catches up by itself, as a
+  rolled-back disk must, also where it is one of two.
+- A first start cannot know of a disk that is neither mounted nor in `/etc/fstab`. The harm came later: once the disk was mounted it
+  hid the data, and after a `down` the cluster began anew. A node now refuses a folder that is empty and on a deeper mount point than
+  its note says, if it has a bookmark.
 
-**Cost.** Reasoned: one `statx` for each new segment. A folder that is replaced under a node takes no new file for about a second.
+Still open: a blank folder goes to the first leader that asks. That takes two clusters with one secret and one shape, of which one
+names the other's host. The other then refuses the folder with an alarm, and goes on as without that disk. Two fixes were weighed and
+not built. The node's bookmark cannot decide, since a node that was away while its own cluster began anew has just such a bookmark, and
+must start on an empty folder with no command. A comparison of the two configurations' addresses would stop first starts that work
+today: hosts may spell addresses differently until a leader has logged them, and that leader needs the blank folders.
+
+**Test.** `tests/cluster/test_swapped_folders.py`, whose last test is expected to fail, the last test of
+`tests/cluster/test_first_mount.py`, and the simulator's `ARestoreThatMissesOneFolderWaitsForAnOperator`.
+
+**Cost.** Reasoned: one `statx` for each new segment. A folder that is replaced under a node takes no new file for about a second. Two
+of three or four disks that are rolled back after a `down` need `salvage`, where they used to catch up. An empty disk that is mounted over
+a used folder needs the folder's files, or `DIR/storage-N.mount` deleted.

@@ -73,7 +73,7 @@ void explain(const UnknownEnd& end) {
       "If the disks can be brought back with their data, do that instead. The cluster then starts by "
       "itself.\n"
       "A salvage gives that up. It ends the open run where the log now ends, and its unsaved triggers get no "
-      "record.\n"
+      "record,\nunless every node's bookmark shows that no page is missing.\n"
       "The next run is run {}, since the lost part may have used the numbers before it.\n",
       end.next_run);
 }

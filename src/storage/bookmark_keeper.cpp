@@ -17,10 +17,10 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
     ended_at_ = world_.now();
   }
   const bool run_goes_on = orders.run_is_open && world_.now() > ended_at_ + longest_shutdown;
-  const bool saw_down = has_obeyed_ && current_->saw_down && current_->run == orders.latest_run &&
-                        current_->lineage == orders.lineage && !run_goes_on;
-  // What the node acknowledged in another era is either behind these orders, or no part of this history.
   const bool is_same_era = current_ && current_->position().era == orders.position().era;
+  const bool saw_down =
+      has_obeyed_ && current_->saw_down && current_->run == orders.latest_run && is_same_era && !run_goes_on;
+  // What the node acknowledged in another era is either behind these orders, or no part of this history.
   const LogPlace acknowledged = std::max(synced_, is_same_era ? current_->acknowledged : orders.as_of);
   current_ = {.lineage = orders.lineage,
               .committed = orders.as_of,

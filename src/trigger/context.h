@@ -7,6 +7,8 @@
 
 namespace pluck {
 
+class OldStamps;
+
 /// With less room than this on the disks, every trigger is refused.
 inline constexpr uint64_t least_free_bytes = 1U << 20;
 
@@ -16,6 +18,7 @@ struct TriggerContext {
   Register& etcd;
   BlobStore& blobs;
   BuilderWatch& builders;
+  OldStamps& old_stamps;
   const Config& config;
   const Node& self;
 

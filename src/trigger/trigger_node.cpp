@@ -4,6 +4,7 @@
 
 #include "core/wording.h"
 #include "trigger/leader.h"
+#include "trigger/standby/old_stamps.h"
 #include "trigger/standby/standby.h"
 
 namespace pluck {
@@ -15,7 +16,7 @@ class TriggerNode : public Machine {
               StepMeter::ProcessorTime processor_time)
       : blobs_(BlobStore::create(world, config)),
         builders_(world, config),
-        context_{world, etcd, *blobs_, builders_, config, self},
+        context_{world, etcd, *blobs_, builders_, old_stamps_, config, self},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {}
@@ -145,6 +146,9 @@ class TriggerNode : public Machine {
 
   void answer(Peer peer, TakeBack word) {
     blobs_->take_back(word.storage);
+    if (word.storage.value < context_.config.nodes_of(Role::storage).size()) {
+      old_stamps_.look_at(word.storage);
+    }
     context_.world.send(peer, status());
   }
 
@@ -206,6 +210,7 @@ class TriggerNode : public Machine {
 
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
+  OldStamps old_stamps_{*blobs_};
   TriggerContext context_;
   std::span<const Node> readouts_;
   Checksum shape_ = shape_of(context_.config);

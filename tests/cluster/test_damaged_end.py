@@ -49,7 +49,7 @@ def test_a_saved_record_does_not_silently_go_with_the_last_pages(running):
     assert "end of the log is unknown" in alarms(cluster)
 
 
-def salvage_beside_accepted_triggers(running):
+def salvage_beside_accepted_triggers(running, lose_bookmarks):
     """Returns their keys, and those of the records. Two disks are lost, and no page with them."""
     cluster = running(**SMALL)
     assert cluster.results(decision("saved")) == ["saved"]
@@ -65,14 +65,37 @@ def salvage_beside_accepted_triggers(running):
     survivor = newest.places[0][0].parents[1].name
     for name in set(cluster.names("storage")) - {survivor}:
         cluster.wipe(name)
+        if lose_bookmarks:
+            (cluster.root / "state" / f"{name}.bookmark").unlink()
     start_in_doubt(cluster)
     cluster.pluck("salvage", "--yes")
     cluster.stop_run()
     return keys, [record["key"] for record in cluster.objects("list", "--run", 1, expect=None)]
 
 
-@open_bug(45, "salvage gives up accepted triggers")
 def test_a_salvage_saves_the_accepted_triggers(running):
-    accepted, recorded = salvage_beside_accepted_triggers(running)
+    accepted, recorded = salvage_beside_accepted_triggers(running, lose_bookmarks=False)
+    assert recorded == ["saved", *accepted]
+
+
+@open_bug(45, "salvage gives up accepted triggers if the bookmarks are lost too")
+def test_a_salvage_saves_the_accepted_triggers_without_the_bookmarks(running):
+    accepted, recorded = salvage_beside_accepted_triggers(running, lose_bookmarks=True)
     with known_bug():
         assert recorded == ["saved", *accepted]
+
+
+@open_bug(113, "a retry from a lost tail counts as new")
+def test_a_retry_of_a_decision_that_only_the_lost_pages_had_ends_in_unknown(running):
+    cluster = running(**SMALL)
+    cluster.kill("storage-2")
+    lost = decision("lost")
+    assert cluster.results(lost) == ["saved"]
+    cluster.kill_everything()
+    cluster.wipe(*TWO)
+    start_in_doubt(cluster)
+    cluster.pluck("salvage", "--yes")
+    cluster.start_run()
+    results = cluster.results(lost)
+    with known_bug():
+        assert results == ["unknown"]

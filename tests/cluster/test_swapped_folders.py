@@ -1,12 +1,19 @@
 """Folders from two times, or two clusters, are not taken for one without a word."""
 
+import shutil
 import time
 
+import pytest
+
+from harness import processes
 from harness.client import decision
 from harness.folders import back_up, contents, put_in_place
 from harness.known_bugs import known_bug, open_bug
+from harness.layout import THREE_SERVERS
 from harness.stored_cluster import install
-from test_identity import GOSSIP_S, SMALL, STORAGE, back_up_all, release, save
+from harness.waiting import eventually
+from test_identity import GOSSIP_S, SMALL, STORAGE, back_up_all, release, restore, save
+from test_salvage import alarms, assert_takes_data, listed, start_in_doubt
 
 
 def test_folders_from_before_the_upgrade_do_not_pass_the_bookmarks(configured):
@@ -26,8 +33,8 @@ def test_folders_from_before_the_upgrade_do_not_pass_the_bookmarks(configured):
     assert "log_end_unknown" in cluster.status()["alarm_kinds"]
 
 
-@open_bug(115, "one folder that was not restored wins")
-def test_one_forgotten_folder_does_not_delete_the_restored_run(running):
+@pytest.mark.parametrize("meant", ["the backup", "the later history"])
+def test_one_forgotten_folder_does_not_delete_the_restored_run(running, meant):
     cluster = running(**SMALL)
     save(cluster, "key", 3)
     backups = back_up_all(cluster)
@@ -38,10 +45,18 @@ def test_one_forgotten_folder_does_not_delete_the_restored_run(running):
     packs = [file for name in STORAGE[:2] for file in cluster.folder(name).glob("blobs/run1-*")]
     assert packs
 
-    cluster.pluck("up", "--detach", "--no-restart", "--timeout", cluster.allow(10), expect=None)
+    start_in_doubt(cluster)
+    assert "restore every folder" in alarms(cluster)
     time.sleep(cluster.allow(GOSSIP_S))
-    with known_bug():
-        assert all(file.exists() for file in packs)
+    assert all(file.exists() for file in packs)
+
+    if meant == "the backup":
+        restore(cluster, {STORAGE[2]: backups[STORAGE[2]]})
+        assert len(listed(cluster, 1)) == 3 and cluster.verifies(1)
+    else:
+        cluster.pluck("salvage", "--yes")
+        assert "released" in cluster.pluck("verify", "--run", 1, expect=1).stderr
+    assert_takes_data(cluster)
 
 
 def test_a_foreign_folder_that_is_swapped_in_gets_no_files(running):
@@ -59,3 +74,25 @@ def test_a_foreign_folder_that_is_swapped_in_gets_no_files(running):
     resume()
     time.sleep(GOSSIP_S)
     assert contents(own) == before
+
+
+@open_bug(115, "a blank folder goes to the first leader that asks")
+def test_a_blank_folder_does_not_go_to_a_cluster_that_names_its_host_by_mistake(configured):
+    rest = [name for names in THREE_SERVERS.values() for name in names if name != "storage-2"]
+    hosts = {"server": rest, "store": ["storage-2"]}
+    owner, copy = configured(hosts=hosts), configured(hosts=hosts)
+    owner.pluck("credentials")
+    shutil.copytree(owner.root / "state" / "credentials", copy.root / "state" / "credentials")
+    copy.config.write_text(owner.config.read_text().replace(owner.layout.addresses()["server"], "127.0.0.9"))
+    owner.pluck("up", "--detach", "--no-restart", "--host", "store")
+
+    copy.pluck("up", "--detach", "--no-restart", "--host", "server", expect=None)
+    copy.shared_memory |= processes.shared_memory_folders(copy.processes())
+    deadline = time.monotonic() + owner.allow(20)
+
+    def stamps():
+        return list(owner.folder("storage-2").glob("blobs/stamp-*"))
+
+    eventually(lambda: stamps() or time.monotonic() > deadline, "a stamp or the deadline")
+    with known_bug():
+        assert not stamps()

@@ -45,6 +45,7 @@ void Ledger::drop_tail(size_t kept) {
   if (kept == pages_.size()) {
     return;
   }
+  const bool loses_commits = !std::ranges::all_of(std::span(pages_).subspan(kept), &LoggedPage::is_opening);
   pages_.resize(kept);
   const PageHeader last = pages_.empty() ? PageHeader{} : pages_.back().header;
   std::tie(run_, counts_, cursor_) = std::tie(last.state.run, last.state.counts, last.state.cursor);
@@ -52,6 +53,9 @@ void Ledger::drop_tail(size_t kept) {
     if (trigger.saved_in > last.number) {
       trigger.saved_at.reset();
     }
+  }
+  if (loses_commits) {
+    give_up_unsaved();  // So a record for one of them is a finding.
   }
 }
 
@@ -65,7 +69,9 @@ void Ledger::apply(const Page& page) {
   const PageHeader& header = page.header;
   if (is_salvage(header.epoch, pages_.empty() ? PageHeader{} : pages_.back().header)) {
     findings_.require(allows_salvage_, "log only grows", "epoch {} salvages unasked", header.epoch);
-    give_up_unsaved();
+    if (header.state.unsaved_from == header.number && header.contents.saved.empty()) {
+      give_up_unsaved();
+    }
     has_salvaged_ = true;
   }
   const bool is_new_epoch = pages_.empty() || header.epoch != pages_.back().header.epoch;

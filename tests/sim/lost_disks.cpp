@@ -1,5 +1,7 @@
 #include "sim/lost_disks.h"
 
+#include <set>
+
 #include "sim/workload.h"
 
 namespace pluck::sim {
@@ -72,6 +74,42 @@ void start_cold(Trial& trial) {
   trial.faults.replace_etcd(50ms);
 }
 
+void cut_power_and_rot(Trial& trial, uint64_t pages) {
+  std::set<std::string> hosts;
+  for (const Role role : {Role::trigger, Role::storage}) {
+    std::ranges::transform(trial.config.nodes_of(role), std::inserter(hosts, hosts.end()), &Node::host);
+  }
+  for (const std::string& host : hosts) {
+    trial.faults.power_off(host, 100ms);
+  }
+  trial.faults.replace_etcd(50ms);
+  // A salvage uses these numbers again, so the trial's own Loss must not take them for lost.
+  Loss rot(trial);
+  const uint64_t last = trial.ledger.pages().size();
+  for (uint64_t number = last; number > 0 && last - number < pages; --number) {
+    rot.lose_page(PageNumber{number});
+  }
+  for (Sender& sender : trial.senders) {
+    sender.restart();
+  }
+}
+
+namespace {
+
+void restart_at_random(Trial& trial) {
+  SimRandom& random = trial.loop.random();
+  trial.run_for(random.one_of<Duration>({0s, 0s, 110ms, 500ms}));
+  if (random.chance(0.6)) {
+    start_cold(trial);
+  } else if (random.chance(0.7)) {
+    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+      trial.faults.crash(node, random.between(10ms, 1s));
+    }
+  }
+}
+
+}  // namespace
+
 void run_two_lost_disks(Trial& trial) {
   SimRandom& random = trial.loop.random();
   const std::span<const Node> nodes = trial.config.nodes_of(Role::storage);
@@ -90,14 +128,11 @@ void run_two_lost_disks(Trial& trial) {
     }
     trial.run_for(length);
   }
-  wipe_disks(trial, {node_at(0), node_at(1)}, first % 2 == 0 ? Bookmarks::kept : Bookmarks::lost);
-  trial.run_for(random.one_of<Duration>({0s, 0s, 110ms, 500ms}));
-  if (random.chance(0.6)) {
-    start_cold(trial);
-  } else if (random.chance(0.7)) {
-    for (const Node& node : trial.config.nodes_of(Role::trigger)) {
-      trial.faults.crash(node, random.between(10ms, 1s));
-    }
+  if (random.chance(0.25)) {
+    cut_power_and_rot(trial, random.one_of<uint64_t>({1, 1, 2, 3}));
+  } else {
+    wipe_disks(trial, {node_at(0), node_at(1)}, first % 2 == 0 ? Bookmarks::kept : Bookmarks::lost);
+    restart_at_random(trial);
   }
   trial.run_for(200ms);
   if (Salvager salvager(trial); salvager.await_verdict()) {

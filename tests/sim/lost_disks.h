@@ -37,7 +37,10 @@ void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes, Bookmarks 
 /// Kills every trigger and storage node for a moment, and replaces etcd.
 void start_cold(Trial& trial);
 
-/// Wipes two disks of a settled trial under traffic, and salvages if need be.
+/// Cuts the power of every storage and trigger node, and damages every copy of the newest committed pages.
+void cut_power_and_rot(Trial& trial, uint64_t pages);
+
+/// Wipes two disks of a settled trial under traffic, or lets its last pages rot, and salvages if need be.
 void run_two_lost_disks(Trial& trial);
 
 }  // namespace pluck::sim

@@ -5,6 +5,7 @@
 #include "log/catalog.h"
 #include "log/reserve.h"
 #include "log/selection.h"
+#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -68,7 +69,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
 /// deposed while it waited for etcd's reply.
 void LogWriter::announce() {
   const LogState& state = committed_state_;
-  StorageOrders orders{state.lineage,
+  StorageOrders orders{context_.old_stamps.extend(state.lineage, office_.head),
                        committed_place(),
                        state.released,
                        state.retired,

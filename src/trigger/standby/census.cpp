@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "log/reserve.h"
+#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -172,8 +173,7 @@ Adoption::Adoption(BlobStore& blobs, const Census& census, const std::optional<P
     }
   }
   for (const LogPosition& stamp : old_stamps_) {
-    // A folder without a stamp names the page before its era's first.
-    wanted.add({stamp.place.page, stamp.place.page + 2});
+    wanted.add(pages_that_may_prove(stamp));
   }
   if (!wanted.empty() || !records.empty()) {
     scan_ = std::make_unique<LogScan>(blobs, head->ref, [wanted, records](const PageContents& each) {
@@ -203,7 +203,7 @@ void Adoption::prove(const Page& page) {
 
 void Adoption::prove_old_stamps(const PageHeader& page) {
   std::erase_if(old_stamps_, [&](const LogPosition& stamp) {
-    if (!page.state.lineage.includes(stamp) || stamp.place > LogPlace{page.epoch, page.number}) {
+    if (!proves(page, stamp)) {
       return false;
     }
     lineage_.adopted.push_back(stamp);

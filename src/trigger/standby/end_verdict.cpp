@@ -73,6 +73,10 @@ std::optional<std::string> doubt_from(std::optional<LogPlace> committed, const P
   return std::nullopt;
 }
 
+bool has_lost_pages(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
+  return is_behind(node, survey, newest) || has_acknowledged_more(survey, newest);
+}
+
 /// Why the node is no witness.
 std::optional<std::string_view> flaw_of(StorageId node, const std::optional<PageSurvey>& survey,
                                         const PageHeader& newest, const Summary& all) {
@@ -86,18 +90,16 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
   if (!survey->newest && !reached_by(*survey) && all.reached) {
     return "is empty";
   }
-  const bool has_lost_pages = is_behind(node, *survey, newest) || has_acknowledged_more(survey, newest);
-  return has_lost_pages ? std::optional("has lost its newest pages") : std::nullopt;
+  return has_lost_pages(node, *survey, newest) ? std::optional("has lost its newest pages") : std::nullopt;
 }
 
 bool is_retired(StorageId node, const PageHeader& newest) {
   return std::ranges::count(newest.firmly_retired, node) > 0;
 }
 
-bool has_noted_no_more(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
+bool has_exact_bookmark(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
   return survey && survey->bookmark && survey->bookmark->is_exact &&
-         survey->bookmark->position().era == newest.state.lineage.position({}).era &&
-         !has_acknowledged_more(survey, newest) && !doubt_from(survey->bookmark->committed, newest);
+         survey->bookmark->position().era == newest.state.lineage.position({}).era;
 }
 
 /// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
@@ -106,7 +108,7 @@ bool has_noted_no_more(const std::optional<PageSurvey>& survey, const PageHeader
 std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest,
                                            const Summary& all) {
   const auto serves = [&](const auto& entry) { return !is_retired(entry.first, newest); };
-  if (std::ranges::count_if(surveys, serves) != 2 || bookmarks_end_at(newest, surveys)) {
+  if (std::ranges::count_if(surveys, serves) != 2 || is_surely_whole(newest, surveys)) {
     return std::nullopt;
   }
   for (const auto& [node, survey] : surveys) {
@@ -117,9 +119,34 @@ std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHea
   return std::nullopt;
 }
 
+/// Two old folders after a clean end may be disks that were rolled back, and should catch up. But if they are
+/// half of all, they may as well be a restore that missed the others, whose releases would delete what it
+/// brought back.
+std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys,
+                                               const Summary& all) {
+  std::vector<std::string> old;
+  size_t in_service = 0;
+  for (const auto& [node, survey] : surveys) {
+    if (!is_retired(node, newest)) {
+      ++in_service;
+      if (survey && survey->newest && reached_by(*survey) < all.reached &&
+          has_lost_pages(node, *survey, newest)) {
+        old.push_back(fmt::format("storage-{}", node));
+      }
+    }
+  }
+  if (old.size() < 2 || 2 * old.size() < in_service) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the folders of {} have gone back to an earlier time, and the rest have not (to restore a backup, "
+      "restore every folder; a salvage goes on with the later history)",
+      some_of(old, max_named));
+}
+
 }  // namespace
 
-bool bookmarks_end_at(const PageHeader& newest, const Surveys& surveys) {
+bool is_surely_whole(const PageHeader& newest, const Surveys& surveys) {
   // The page may name nodes that the configuration has dropped.
   for (StorageId node{static_cast<uint32_t>(surveys.size())}; node.value < newest.state.storage_nodes;
        ++node) {
@@ -127,9 +154,14 @@ bool bookmarks_end_at(const PageHeader& newest, const Surveys& surveys) {
       return false;
     }
   }
-  return std::ranges::all_of(surveys, [&](const auto& entry) {
-    return is_retired(entry.first, newest) || has_noted_no_more(entry.second, newest);
-  });
+  const auto has_no_more = [&](const auto& entry) {
+    const auto& [node, survey] = entry;
+    return (is_retired(node, newest) || has_exact_bookmark(survey, newest)) &&
+           !has_acknowledged_more(survey, newest);
+  };
+  return std::ranges::all_of(surveys, has_no_more) && !doubt_from(summarise(surveys).reached, newest) &&
+         !doubt_from(furthest_bookmark(surveys).value_or(Bookmark{}).committed, newest) &&
+         !doubt_about_history(&newest, surveys);
 }
 
 std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys) {
@@ -141,7 +173,8 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   if (std::optional<std::string> cause = doubt_from(all.reached, *newest)) {
     return cause;
   }
-  if (has_damaged_tail(*newest, surveys)) {
+  // A page whose first copies were late is on its way to three nodes at once, and may be torn on all.
+  if (has_damaged_tail(*newest, surveys) && !is_surely_whole(*newest, surveys)) {
     return "every copy of its newest pages is damaged";
   }
 
@@ -169,7 +202,8 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
   const bool has_ended_cleanly =
       newest->state.ending == LogEnding::clean && !has_successor && !went_on && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
-    return doubt_from(bookmark.value_or(Bookmark{}).committed, *newest);
+    const std::optional<std::string> cause = doubt_from(bookmark.value_or(Bookmark{}).committed, *newest);
+    return cause ? cause : doubt_about_restore(*newest, surveys, all);
   }
   return some_of(flaws, max_named);
 }

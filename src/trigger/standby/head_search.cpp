@@ -18,6 +18,10 @@ constexpr size_t max_named_nodes = 1U << 16;
 
 }  // namespace
 
+bool HeadSearch::WholeEnd::is_behind(Epoch leader, const std::optional<BlobRef>& head) const {
+  return head && head->id == last_page && leader < epoch + reserved_epochs / 2;
+}
+
 HeadSearch::HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_head)
     : world_(context.world), blobs_(context.blobs), lost_head_(lost_head) {
   for (const Node& node : context.config.nodes_of(Role::storage)) {
@@ -45,6 +49,11 @@ Epoch HeadSearch::highest_epoch() const {
     highest = std::max(highest, survey ? survey->highest_epoch : Epoch{});
   }
   return highest;
+}
+
+Epoch HeadSearch::salvage_epoch() const {
+  const Epoch bookmarked = furthest_bookmark(surveys_).value_or(Bookmark{}).committed.epoch;
+  return std::max(highest_epoch(), bookmarked) + reserved_epochs + 1;
 }
 
 std::vector<StorageId> HeadSearch::awaited(const std::set<StorageId>& gone) const {
@@ -98,8 +107,7 @@ HeadSearch::Found HeadSearch::salvage(const UnknownEnd& end) {
   if (!end.last && lineage_.eras.empty()) {
     lineage_ = bookmark.lineage;
   }
-  const Epoch epoch = std::max(highest_epoch(), bookmark.committed.epoch) + reserved_epochs + 1;
-  return go_on(end.last ? std::optional(end.last->ref) : std::nullopt, epoch, end.next_run - 1);
+  return go_on(end.last ? std::optional(end.last->ref) : std::nullopt, salvage_epoch(), end.next_run - 1);
 }
 
 void HeadSearch::count_folders(const std::set<StorageId>& gone) {
@@ -188,6 +196,9 @@ void HeadSearch::conclude() {
     doubt_ = {.cause = *cause, .next_run = std::max(reserved, bookmarked + unbookmarked_runs) + 1};
     if (page_) {
       doubt_->last = {page_->ref, page_->header.number, page_->header.written_at, page_->header.state};
+    }
+    if (page_ && !lost_head_ && is_surely_whole(page_->header, surveys_)) {
+      whole_end_ = {page_->ref.id, salvage_epoch()};
     }
   } else if (const std::optional<LabelledBlob> head = newest()) {
     blobs_.put_again(head->ref, head->label, page_bytes_, lifetime_.guard([this](const BlobRef& ref) {

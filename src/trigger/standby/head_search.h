@@ -35,6 +35,15 @@ class HeadSearch {
     std::optional<RunNumber> emptied_after;
   };
 
+  /// A doubt in which the bookmarks show that no page is missing, so that no trigger can get a second record.
+  struct WholeEnd {
+    BlobId last_page;
+    Epoch epoch;  ///< Of the salvage that goes on from it.
+
+    /// Whether a leader in that epoch goes on from this salvage, and not from a later one.
+    bool is_behind(Epoch leader, const std::optional<BlobRef>& head) const;
+  };
+
   /// `lost_head` is the epoch of a living etcd cluster whose head no storage node has. That ends in doubt.
   HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_head);
 
@@ -44,6 +53,7 @@ class HeadSearch {
   bool has_found() const { return found_.has_value(); }
   /// Set if it has heard all and cannot tell.
   const std::optional<UnknownEnd>& doubt() const { return doubt_; }
+  const std::optional<WholeEnd>& whole_end() const { return whole_end_; }
   /// Set if it has heard all, and the folders do not belong together.
   const std::optional<std::string>& refusal() const { return refusal_; }
 
@@ -57,6 +67,7 @@ class HeadSearch {
  private:
   std::optional<LabelledBlob> newest() const;
   Epoch highest_epoch() const;
+  Epoch salvage_epoch() const;
   void read(const BlobRef& ref);
   void count_folders(const std::set<StorageId>& gone);
   void count_as_empty(StorageId stranger);
@@ -82,6 +93,7 @@ class HeadSearch {
   std::optional<Instant> concluded_at_;
   std::optional<RunNumber> emptied_after_;
   std::optional<UnknownEnd> doubt_;
+  std::optional<WholeEnd> whole_end_;
   std::optional<Found> found_;
   Lifetime lifetime_;
 };

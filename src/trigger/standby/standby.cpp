@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/reserve.h"
+#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -53,6 +54,7 @@ void Standby::observe(const Register::Reply& reply) {
   }
   if (!same_cluster) {
     context_.blobs.follow({});
+    whole_end_.reset();
   }
   if (!office || !office->run_clock) {
     run_clock_.reset();
@@ -95,9 +97,10 @@ std::optional<Office> Standby::next_claim() {
   const bool caught_up = follower_.advance_to(office_->head, context_.world.now());
   if (caught_up) {
     const PageHeader& head = follower_.ledger().header;
-    context_.blobs.follow({.lineage = office_->lineage.value_or(head.state.lineage),
-                           .as_of = {head.epoch, head.number},
-                           .retired = head.state.retired});
+    context_.blobs.follow(
+        {.lineage = context_.old_stamps.extend(office_->lineage.value_or(head.state.lineage), office_->head),
+         .as_of = {head.epoch, head.number},
+         .retired = head.state.retired});
   }
   const bool is_vacant = leader_has_failed(*office_);
   if (is_vacant && follower_.error() && follower_.error()->kind == Error::Kind::lost) {
@@ -139,6 +142,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   if (search_->refusal() || search_->doubt() || found) {
     refusal_ = search_->refusal();
     unknown_end_ = search_->doubt();
+    whole_end_ = search_->whole_end();
   }
   if (!found || !follower_.advance_to(found->head, context_.world.now()) || must_reread()) {
     return std::nullopt;
@@ -173,7 +177,7 @@ void Standby::claim(const Office& desired) {
             mandate_ = {desired, follower_.take_ledger()};
             mandate_->emptied_after = emptied_after_;
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);
-            if (is_salvage(desired.epoch, mandate_->ledger.header)) {
+            if (is_salvage(desired.epoch, mandate_->ledger.header) && may_lack_records(desired)) {
               mandate_->ledger.give_up({{}, trigger_id(mandate_->ledger.header.state.run + 1, 0)});
             }
             return;
@@ -181,6 +185,11 @@ void Standby::claim(const Office& desired) {
         }
         observe(reply);
       }));
+}
+
+/// Whether a page that is gone may have saved a trigger that the head shows as unsaved.
+bool Standby::may_lack_records(const Office& office) const {
+  return !whole_end_ || !whole_end_->is_behind(office.epoch, office.head);
 }
 
 RunClock::Handover Standby::run_clock_after(const PageHeader& head) const {

@@ -61,6 +61,7 @@ class Standby {
   void end_search();
   bool leader_has_failed(const Office& office);
   void claim(const Office& desired);
+  bool may_lack_records(const Office& office) const;
   std::string activity() const;
 
   TriggerContext context_;
@@ -70,6 +71,8 @@ class Standby {
   std::optional<RunNumber> emptied_after_;
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
   std::optional<std::string> refusal_;     ///< From the last search that ended.
+  /// From the last search in this etcd cluster. It outlasts that, in case the salvage's first leader dies.
+  std::optional<HeadSearch::WholeEnd> whole_end_;
   Relay relay_;
   Challenge challenge_;
   Forbearance forbearance_;

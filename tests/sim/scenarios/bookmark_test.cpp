@@ -215,6 +215,53 @@ TEST_P(Bookmarked, ADamagedLastPageOnTwoNodesIsNotTakenForATornWrite) {
   salvager->salvage();
 }
 
+TEST_P(Bookmarked, ALastPageThatRotsAfterAPowerCutIsNotTakenForATornWrite) {
+  start(small_config({.storage = 2}));
+  answered(trial->submit(decision()));
+  cut_power_and_rot(*trial, 1);
+  trial->run_for(200ms);
+  EXPECT_THAT(salvager->await_verdict().value_or(UnknownEnd{}).cause, HasSubstr("has lost its newest pages"));
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, ASalvageThatLosesNoPageSavesWhatWasAcceptedEvenIfItsFirstLeaderDies) {
+  start();
+  const Decision unsaved = decision(AllModules{}, 200ms);
+  accepted(trial->submit(unsaved));
+  trial->run_for(50ms);
+  wipe_disks(*trial, {first, second}, Bookmarks::kept);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("storage-0 is empty"));
+  trial->run_for(500ms);
+  trial->faults.ambush(PutBlob::kind, [this](NodeId from, NodeId /*to*/) {
+    trial->faults.crash(trial->config.node(from), 3s);
+  });
+  salvager->salvage();
+  EXPECT_TRUE(answered(trial->submit(unsaved)).complete.has_value());
+}
+
+TEST_P(Bookmarked, ASalvageMakesNoRecordThatALostPageHad) {
+  start();
+  const Decision saved = decision(AllModules{}, 200ms);
+  const Attempt& attempt = accepted(trial->submit(saved));
+  trial->run_for(50ms);
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  answered(attempt);
+  wipe_disks(*trial, {first, second}, Bookmarks::kept);
+  EXPECT_NE(doubt_at_cold_start(), "");
+  salvager->salvage();
+  EXPECT_TRUE(answered(trial->submit(saved)).is_unknown);
+}
+
+TEST_P(Bookmarked, ARestoreThatMissesOneFolderWaitsForAnOperator) {
+  start();
+  back_up();
+  carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
+  go_down();
+  restore({first, second});
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("restore every folder"));
+  salvager->salvage();
+}
+
 TEST_P(Bookmarked, ASalvageWithNoPageSkipsTheNumbersThatWereUsed) {
   start();
   for (uint32_t run = 2; run <= reserved_runs + 5; ++run) {
