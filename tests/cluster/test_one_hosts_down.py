@@ -12,8 +12,8 @@ from test_separate_machines import machine
 
 
 @pytest.mark.parametrize("folders", ["old", "empty"])
-@pytest.mark.parametrize("end", ["one down", "crash"])
-def test_folders_that_lack_a_stopped_run_are_found_out(configured, end, folders):
+@pytest.mark.parametrize("end", ["one down", "crash", "every down"])
+def test_folders_that_lack_a_stopped_run_pass_only_after_every_hosts_down(configured, end, folders):
     cluster = configured(hosts=THREE_SERVERS)
     options = {host: ("--host", host, "-c", machine(cluster, host)) for host in THREE_SERVERS}
     storage = [cluster.root / host / "state" / f"storage-{n}" for n, host in enumerate("abc")]
@@ -39,6 +39,8 @@ def test_folders_that_lack_a_stopped_run_are_found_out(configured, end, folders)
     if end == "one down":
         leader = eventually(lambda: cluster.status()["leader"], "a leader")
         cluster.pluck("down", *options["b" if leader == "trigger-0" else "a"])
+    for each in options.values() if end == "every down" else ():
+        cluster.pluck("down", *each)
     cluster.kill_everything()
 
     for folder, copy in zip(storage, old, strict=True):
@@ -47,4 +49,4 @@ def test_folders_that_lack_a_stopped_run_are_found_out(configured, end, folders)
             shutil.copytree(copy, folder)
     start()
     status = eventually(verdict, "a leader or the alarm")
-    assert not status["leader"], (status["alarms"], cluster.pluck("list", "--run", 1, expect=None))
+    assert bool(status["leader"]) == (end == "every down"), status["alarms"]
