@@ -93,6 +93,6 @@ and no bookmark, which is the first limit below. The cost of the writes, at most
 - A loss that no surviving folder or bookmark has heard of: two hosts that are lost with their system disks while the third was away, or whole
   machines rolled back. Those disks are then byte for byte what they were at the earlier end.
 - Pages of the last quarter of a second before a power cut, if both copies are then damaged or rolled back and there is no third. They are what a torn write leaves.
-  Only a further sync in every commit could tell, and that is a third copy.
+  Only a further sync in every commit could tell. [That has since been added](bugs/019-damaged-last-page.md).
 - If every folder in service is replaced by an empty one after a successful `down`, that is the documented fresh start. It gets an alarm, but goes on.
 - A page that must wait for its third copy gives up on a node that is out, or after 1 s. One failed node must not stop the log.
