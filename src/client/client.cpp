@@ -7,6 +7,7 @@
 #include "client/lockout.h"
 #include "log/reserve.h"
 #include "net/address_book.h"
+#include "core/standard_streams.h"
 
 namespace pluck {
 namespace {
@@ -74,6 +75,7 @@ class Client::Driver final : public Machine {
 };
 
 Result<std::unique_ptr<Client>> Client::connect(const Config& config, Duration patience) {
+  occupy_closed_streams();
   Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
   PLUCK_TRY(world);
   return std::unique_ptr<Client>(new Client(config, patience, std::move(*world)));

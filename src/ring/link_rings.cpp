@@ -1,9 +1,11 @@
 #include "ring/link_rings.h"
 
 #include <condition_variable>
+#include <csignal>
 #include <cstdio>
 #include <thread>
 
+#include "core/standard_streams.h"
 #include "ring/source_lock.h"
 
 namespace pluck {
@@ -11,6 +13,14 @@ namespace {
 
 /// A readout node that is only being restarted is back sooner.
 constexpr Duration unread_limit = 2s;
+
+/// So that a write of this thread's to a pipe that nobody reads does not end the source.
+void block_sigpipe() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGPIPE);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
 
 }  // namespace
 
@@ -84,6 +94,7 @@ class LinkRings::Keeper {
   }
 
   void keep(const std::stop_token& stop) {
+    block_sigpipe();
     std::condition_variable_any stopped;
     for (Instant read_at = std::chrono::steady_clock::now(); !stop.stop_requested();) {
       const Result<> verdict = follow();
@@ -130,6 +141,7 @@ Result<LinkRings> LinkRings::open(const Config& config, uint32_t readout, const 
   if (readout >= config.nodes_of(Role::readout).size()) {
     return bad_input("there is no readout-{}", readout);
   }
+  occupy_closed_streams();
   auto keeper = std::make_unique<Keeper>(config, readout, options);
   PLUCK_TRY(keeper->start());
   return LinkRings(std::move(keeper));
