@@ -174,12 +174,20 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
   }
 }
 
+/// Only a leader tells a node of a retirement. Until then it counts the retired node's copies as good.
+bool StatusPoll::covers_the_retired(const ClusterStatus& status, const Node& node, const Report& report) const {
+  return std::ranges::all_of(config_.nodes_of(Role::storage), [&](const Node& other) {
+    return other.id == node.id || !status.is_retired(other.id) || report.covered.contains(StorageId{other.index});
+  });
+}
+
 /// With a node silent, a zero counts only once all the others have missed it and can answer for its blobs.
 /// Nobody can answer for the blobs that two silent nodes share, unless one of them is retired and the other
 /// had moved those before it fell silent. A node that has not heard of the retirement cannot tell.
 std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& status) const {
   std::optional<uint64_t> sum;
   size_t silent = 0;
+  bool all_have_heard = true;
   RangeSet<StorageId> absent;
   std::vector<const Report*> witnesses;
   for (const Node& node : config_.nodes_of(Role::storage)) {
@@ -194,13 +202,14 @@ std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& sta
       return std::nullopt;
     }
     sum = sum.value_or(0) + static_cast<uint64_t>(*count);
+    all_have_heard = all_have_heard && covers_the_retired(status, node, *report);
     if (!status.is_retired(node.id)) {
       witnesses.push_back(&*report);
     }
   }
   const auto covers = [&](const Report* report) { return (absent - report->covered).empty(); };
   const bool is_sure = silent == 0 || (silent == 1 && std::ranges::all_of(witnesses, covers));
-  return sum != 0 || is_sure ? sum : std::nullopt;
+  return sum != 0 || (is_sure && all_have_heard) ? sum : std::nullopt;
 }
 
 }  // namespace pluck
