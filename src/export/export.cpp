@@ -37,6 +37,14 @@ bool has_final_livetime(const Manifest& manifest) {
   return !nlohmann::ordered_json::parse(manifest.livetime).value("open", true);
 }
 
+/// A field that only a later release writes is no difference.
+bool contradicts(const std::string& livetime, const std::string& earlier) {
+  const auto changes = nlohmann::json::diff(nlohmann::json::parse(earlier), nlohmann::json::parse(livetime));
+  return std::ranges::any_of(changes, [](const nlohmann::json& change) {
+    return change["op"] != "add" || change["path"].get<std::string>().ends_with("/-");
+  });
+}
+
 /// The first trigger that a listed file may hold: its own, unless records just before it are listed as lost.
 uint64_t earliest_trigger(const Manifest& manifest, const ExportFile& file) {
   const uint64_t gap = file.index == 0 ? 1 : manifest.files[file.index - 1].last_trigger + 1;
@@ -130,6 +138,9 @@ class Exporter {
     if (has_final_livetime(manifest) && knows_less) {
       return failure("it has the run's final live time, and the log may have lost a part of that");
     }
+    if (has_final_livetime(manifest) && contradicts(livetime_, manifest.livetime)) {
+      return failure("it has a final live time that is not this run's");
+    }
     return {};
   }
 
@@ -144,7 +155,7 @@ class Exporter {
   Result<> check_livetime_was_right() const {
     const Manifest& manifest = folder_.manifest();
     if (!manifest.losses.pages.empty() && watch_.losses().empty() && has_final_livetime(manifest) &&
-        nlohmann::json::parse(manifest.livetime) != nlohmann::json::parse(livetime_)) {
+        contradicts(livetime_, manifest.livetime)) {
       return failure(
           "the files in {} were made while log pages were lost, and their live time is wrong; export "
           "to a new folder",
