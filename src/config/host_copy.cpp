@@ -23,7 +23,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view in_force_suffix = ".copy";
 constexpr std::string_view ended_suffix = ".down";
-/// The package's cluster.dir. Its service cannot leave a link beside its file in /etc.
+/// The package's cluster.dir. Its service cannot leave a link beside its file in /etc, and leaves it here.
 constexpr std::string_view packaged_dir = "/var/lib/pluck";
 
 struct Contents {
@@ -83,10 +83,48 @@ std::optional<HostCopy> open_copy(Contents contents, const fs::path& dir, const 
   return HostCopy{std::move(*config), std::move(contents.settled)};
 }
 
-/// Where the copy may be, judging by the link, and by any line that sets a `dir`.
-std::vector<fs::path> likely_dirs(const fs::path& file, const std::string& text) {
+/// Where the file's hidden link may lie, the usual place first.
+std::array<fs::path, 2> links_of(const fs::path& file) {
+  const std::string name = fmt::format(".{}.in-force", file.filename().native());
+  return {file.parent_path() / name, fs::path(packaged_dir) / name};
+}
+
+void leave_link(const fs::path& file, const fs::path& dir) {
+  const auto make = [&](const fs::path& link) {
+    std::error_code error;
+    if (fs::read_symlink(link, error) != copies_dir(dir)) {
+      fs::remove(link, error);
+      fs::create_directory_symlink(copies_dir(dir), link, error);
+    }
+    return !error;
+  };
+  if (const auto [beside, packaged] = links_of(file); !make(beside)) {
+    make(packaged);
+  }
+}
+
+/// Where the copy may be, judging by the links.
+std::vector<fs::path> linked_dirs(const fs::path& file) {
+  std::vector<fs::path> dirs;
+  for (const fs::path& link : links_of(file)) {
+    std::error_code absent;
+    if (const fs::path copies = fs::read_symlink(link, absent); !absent) {
+      dirs.push_back(copies.parent_path());
+    }
+  }
+  dirs.emplace_back(packaged_dir);
+  return dirs;
+}
+
+fs::path link_to(const fs::path& dir, const fs::path& file) {
   std::error_code absent;
-  std::vector<fs::path> dirs{fs::read_symlink(link_beside(file), absent).parent_path(), packaged_dir};
+  const auto [beside, packaged] = links_of(file);
+  return fs::read_symlink(beside, absent) == copies_dir(dir) ? beside : packaged;
+}
+
+/// Where the copy may be, judging also by any line that sets a `dir`.
+std::vector<fs::path> likely_dirs(const fs::path& file, const std::string& text) {
+  std::vector<fs::path> dirs = linked_dirs(file);
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     const std::vector<std::string> parts = absl::StrSplit(line, absl::ByAnyChar("\"'"));
     if (parts.size() > 2 && parts[0].find("dir") != std::string_view::npos) {
@@ -155,18 +193,17 @@ std::optional<HostCopy> latest_copy(const fs::path& dir, const fs::path& file) {
   return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
 }
 
-fs::path link_beside(const fs::path& file) {
-  return file.parent_path() / fmt::format(".{}.in-force", file.filename().native());
-}
-
-std::optional<HostCopy> linked_copy(const fs::path& file) {
-  std::error_code absent;
-  const fs::path dir = fs::read_symlink(link_beside(file), absent).parent_path();
-  for (const std::string_view suffix : {in_force_suffix, ended_suffix}) {
-    std::optional<Contents> contents =
-        absent ? std::nullopt : read_contents(copy_path(dir, file).replace_extension(suffix));
-    if (contents && contents->file == full_path_of(file)) {
-      return open_copy(std::move(*contents), dir, file);
+std::optional<LinkedCopy> linked_copy(const fs::path& file) {
+  for (const fs::path& dir : linked_dirs(file)) {
+    for (const std::string_view suffix : {in_force_suffix, ended_suffix}) {
+      const fs::path path = copy_path(dir, file).replace_extension(suffix);
+      std::optional<Contents> contents = read_contents(path);
+      if (!contents || contents->file != full_path_of(file)) {
+        continue;
+      }
+      std::optional<HostCopy> copy = open_copy(std::move(*contents), dir, file);
+      const fs::path lead = dir == packaged_dir ? path : link_to(dir, file);
+      return copy ? std::optional(LinkedCopy{std::move(copy->config), lead}) : std::nullopt;
     }
   }
   return std::nullopt;
@@ -199,10 +236,7 @@ Result<> store_copy(const Config& config, const fs::path& file) {
       return written;
     }
     fs::remove(fs::path(path).replace_extension(ended_suffix), ignored);
-    if (fs::read_symlink(link_beside(file), ignored) != copies_dir(config.dir)) {
-      fs::remove(link_beside(file), ignored);
-      fs::create_directory_symlink(copies_dir(config.dir), link_beside(file), ignored);
-    }
+    leave_link(file, config.dir);
     return sync_folder_and_parents(config.dir);
   });
 }

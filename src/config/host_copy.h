@@ -33,10 +33,14 @@ std::optional<HostCopy> trace_copy_in_force(const std::filesystem::path& file, c
 /// The copy that was written last, of any file, whether or not it is in force.
 std::optional<HostCopy> latest_copy(const std::filesystem::path& dir, const std::filesystem::path& file);
 
-/// The hidden link beside the file. It leads to cluster.dir, whatever becomes of the file's text.
-std::filesystem::path link_beside(const std::filesystem::path& file);
-/// The copy of this very file that its link leads to, whether or not it is in force.
-std::optional<HostCopy> linked_copy(const std::filesystem::path& file);
+struct LinkedCopy {
+  Config config;
+  std::filesystem::path lead;  ///< Once this is deleted, the copy is not found.
+};
+
+/// The copy of this very file that its hidden link leads to, whatever has become of the file's text, and
+/// whether or not it is in force.
+std::optional<LinkedCopy> linked_copy(const std::filesystem::path& file);
 
 /// Fails if the user who owns `dir` may not read the copy in force, which must not be taken for none. Other
 /// users only run clients, and can go by the file.

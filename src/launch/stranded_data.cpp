@@ -81,15 +81,14 @@ Result<> check_still_used(const Host& host, const fs::path& config_file, const s
 }  // namespace
 
 Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) {
-  const std::optional<HostCopy> linked = linked_copy(config_file);
+  const std::optional<LinkedCopy> linked = linked_copy(config_file);
   if (linked && linked->config.dir != host.config().dir &&
       !check_still_used(host, config_file, folders_in_service(host, linked->config))) {
     return bad_input(
         "{} has this cluster's data, but {} now sets cluster.dir to {}. Change it back, or move the folder. "
-        "To "
-        "begin another cluster there, delete {}.",
+        "To begin another cluster there, delete {}.",
         linked->config.dir.native(), config_file.native(), host.config().dir.native(),
-        link_beside(config_file).native());
+        linked->lead.native());
   }
   return check_still_used(host, config_file, earlier_folders(host, config_file));
 }
