@@ -12,6 +12,9 @@ namespace pluck {
 
 Findings check_disks(const Host& host) {
   const Config& config = host.config();
+  if (const Result<> second = check_second_disk(host); !second) {
+    return {{"disks", Verdict::fault, second.error().message}};
+  }
   const MountTable mounts;
   Findings findings;
   std::map<std::string, std::vector<std::string_view>> users;

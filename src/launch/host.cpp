@@ -14,6 +14,7 @@
 #include "etcd/run.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "storage/shared_disk.h"
 
 namespace pluck {
 namespace {
@@ -174,6 +175,20 @@ std::optional<pid_t> pid_of(const Config& config, const Node& node) {
   pid_t etcd = 0;
   std::ifstream(etcd_pid_file(config, node)) >> etcd;
   return parent_of(etcd) == holder && is_alive(etcd) ? std::optional(etcd) : std::nullopt;
+}
+
+Result<> check_second_disk(const Host& host) {
+  std::vector<const Node*> in_service;
+  for (const Node& node : host.config().nodes_of(Role::storage)) {
+    if (is_marked_retired(host.config(), node)) {
+      continue;
+    }
+    if (node.host != host.name()) {
+      return {};
+    }
+    in_service.push_back(&node);
+  }
+  return check_second_disk(host.config(), in_service);
 }
 
 }  // namespace pluck

@@ -52,6 +52,8 @@ std::filesystem::path error_file(const Config& config, const Node& node);
 /// be asked before its nodes are started.
 Result<> mark_retired(const Config& config, const Node& node, bool retired);
 bool is_marked_retired(const Config& config, const Node& node);
+/// Fails if this is the only storage host, and its `storage_dirs` all lie on one disk.
+Result<> check_second_disk(const Host& host);
 /// A storage node that ran here when it was retired may have the only copies, so it is started until they are
 /// made.
 bool is_draining(const Config& config, const Node& node);

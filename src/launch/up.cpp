@@ -74,6 +74,7 @@ Result<> prepare(const Host& host) {
   const Config& config = host.config();
   PLUCK_TRY(check_private_folder(shared_memory_dir(config)));
   PLUCK_TRY(check_memory(host));
+  PLUCK_TRY(check_second_disk(host));
   for (const Node* node : host.nodes()) {
     PLUCK_TRY(check_node(config, *node));
   }

@@ -14,8 +14,7 @@ namespace pluck {
 /// What a storage node does about others that would count as a second copy, but are on its own disk.
 ///
 /// Writers know only hosts and nodes. So of the nodes on one disk only the first takes blobs, and repair
-/// finds other partners for the copies that they share. If there is no other disk they all carry on, under
-/// an alarm, since nothing could be saved otherwise.
+/// finds other partners for the copies that they share. If there is no other disk, nothing is saved.
 struct SharedDisk {
   std::vector<StorageId> false_partners;
   bool stands_back = false;  ///< It takes no blobs.
@@ -24,5 +23,8 @@ struct SharedDisk {
   static SharedDisk judge(const Config& config, const StorageOrders& orders, StorageId self,
                           std::span<const Disk::Neighbour> neighbours);
 };
+
+/// Fails if these nodes of this host are meant to have disks of their own, and all have the same.
+Result<> check_second_disk(const Config& config, std::span<const Node* const> storage_nodes);
 
 }  // namespace pluck

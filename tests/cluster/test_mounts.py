@@ -1,5 +1,8 @@
 """Disks that are not mounted, that two nodes share, or whose reads hang."""
 
+import time
+
+from harness.client import decision
 from harness.cluster import json_lines
 from harness.disks import RemovableDisk, SmallDisk, segment_files
 from harness.layout import THREE_SERVERS
@@ -10,7 +13,7 @@ from test_retire import assert_readable_without, fill
 ONE_SERVER = {"server": [name for names in THREE_SERVERS.values() for name in names]}
 
 
-def with_storage_dirs(configured, cleanup, disk_of_node):
+def lay_out_storage_dirs(configured, cleanup, disk_of_node):
     """Returns the cluster, and what is mounted on each of its storage_dirs."""
     cluster = configured(hosts=ONE_SERVER)
     for name in set(disk_of_node):
@@ -22,6 +25,11 @@ def with_storage_dirs(configured, cleanup, disk_of_node):
         mounts.append(cleanup.enter_context(RemovableDisk(cluster.root / f"mnt{node}", source)))
     with open(cluster.config, "a") as config:
         config.write('storage_dirs = ["mnt0", "mnt1", "mnt2"]\n')
+    return cluster, mounts
+
+
+def with_storage_dirs(configured, cleanup, disk_of_node):
+    cluster, mounts = lay_out_storage_dirs(configured, cleanup, disk_of_node)
     cluster.up()
     cluster.start_run()
     return cluster, mounts
@@ -93,13 +101,25 @@ def test_two_nodes_on_one_disk_count_as_one_copy(configured, cleanup):
     assert cluster.try_read(1, range(1, count + 1))
 
 
-def test_storage_dirs_that_are_all_on_one_disk_work_under_an_alarm(configured, cleanup):
-    cluster, _ = with_storage_dirs(configured, cleanup, "aaa")
-    await_alarm(cluster, "storage-2", "both copies of everything are on one disk")
-    cluster.kill("storage-0")
-    fill(cluster)
-    cluster.start("storage-0")
-    cluster.check()
+def test_storage_dirs_that_are_all_on_one_disk_are_refused(configured, cleanup):
+    cluster, _ = lay_out_storage_dirs(configured, cleanup, "aaa")
+    assert "all of storage_dirs lie on the disk" in findings(cluster, "disks", "fault")[0]
+    assert "all of storage_dirs lie on the disk" in cluster.pluck("up", "--detach", expect=1).stderr
+    assert not cluster.servers()
+
+
+def test_nothing_is_saved_on_the_one_disk_that_is_left(configured, cleanup):
+    cluster, mounts = with_storage_dirs(configured, cleanup, "aab")
+    cluster.kill("storage-2")
+    mounts[2].unmount()
+    await_alarm(cluster, "storage-1", "nothing can be saved twice")
+    client = cluster.client([decision("waits")])
+    time.sleep(3)
+    assert cluster.status()["saved"] == 0
+    mounts[2].mount()
+    cluster.start("storage-2")
+    client.finish()
+    cluster.check(refusals=["busy", "too_late"])
 
 
 def test_two_nodes_that_start_on_one_folder_count_as_one_copy(configured):
