@@ -1,6 +1,6 @@
 # On full disks a page stays at one good copy
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the project's own caveats.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** One flag, `Compared::takes_blobs`, covers packs and pages, and is false without room for packs.
 
-**Fix.** None was tried, for lack of time. Repaired pages should have a flag of their own, and a bounded part of the log's reserve, so that refilling a whole node cannot use it up.
+**Fix.** A node without room for packs still says that it takes last copies of pages, and its partners send it just the pages that no other
+partner can show. If the page's own partners are gone, any such node will do. They may use a quarter of the log's reserve, so that
+refilling a whole node cannot keep a run from being stopped. Beyond that a page still waits for room, and `single_copy_blobs` counts it.
 
-**Test.** `test_a_damaged_page_is_repaired_on_full_disks` in `test_copies_on_odd_disks.py`, which is expected to fail.
+**Test.** `test_a_damaged_page_is_repaired_on_full_disks` in `test_copies_on_odd_disks.py`.
 
-**Cost.** None so far.
+**Cost.** One more field in `Compared`. Up to a quarter of the log's reserve, again after each restart of a full node.

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "client/lockout.h"
+#include "core/standard_streams.h"
 #include "log/reserve.h"
 #include "net/address_book.h"
-#include "core/standard_streams.h"
 
 namespace pluck {
 namespace {

@@ -175,9 +175,11 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
 }
 
 /// Only a leader tells a node of a retirement. Until then it counts the retired node's copies as good.
-bool StatusPoll::covers_the_retired(const ClusterStatus& status, const Node& node, const Report& report) const {
+bool StatusPoll::covers_the_retired(const ClusterStatus& status, const Node& node,
+                                    const Report& report) const {
   return std::ranges::all_of(config_.nodes_of(Role::storage), [&](const Node& other) {
-    return other.id == node.id || !status.is_retired(other.id) || report.covered.contains(StorageId{other.index});
+    return other.id == node.id || !status.is_retired(other.id) ||
+           report.covered.contains(StorageId{other.index});
   });
 }
 

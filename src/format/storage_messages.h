@@ -244,6 +244,10 @@ struct Compared {
   bool takes_blobs = false;
   std::vector<uint32_t> differing;  ///< Places in Compare::digests, ascending.
   std::vector<uint32_t> lacking;    ///< Places in Compare::blobs, ascending.
+
+  Since<3> version_3;
+  bool takes_last_copies =
+      false;  ///< Of pages that have no other, although it may have no room for the rest.
 };
 
 }  // namespace pluck

@@ -87,8 +87,7 @@ Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) 
     return bad_input(
         "{} has this cluster's data, but {} now sets cluster.dir to {}. Change it back, or move the folder. "
         "To begin another cluster there, delete {}.",
-        linked->config.dir.native(), config_file.native(), host.config().dir.native(),
-        linked->lead.native());
+        linked->config.dir.native(), config_file.native(), host.config().dir.native(), linked->lead.native());
   }
   return check_still_used(host, config_file, earlier_folders(host, config_file));
 }

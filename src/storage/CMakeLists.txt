@@ -1,1 +1,1 @@
-pluck_library(storage pluck_blob)
+pluck_library(storage pluck_blob absl::strings)

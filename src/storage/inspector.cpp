@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <ranges>
+
 #include "storage/scrub_rate.h"
 
 namespace pluck {
@@ -27,6 +29,7 @@ Inspector::Inspector(World& world, Disk& disk, Inventory& inventory, OrdersKeepe
       disk_(disk),
       inventory_(inventory),
       orders_(orders),
+      scrub_place_(world, disk),
       scrub_pace_(scrub_burst),
       scrub_forecast_(forecast_period) {}
 
@@ -142,6 +145,7 @@ void Inspector::on_listed(std::span<const Disk::File> others) {
   if (!orders_.on_listed(others, std::ranges::any_of(others, is_new))) {
     return;
   }
+  scrub_place_.on_listed(others);
   for (const Disk::File& file : others) {
     discover(file);
   }
@@ -245,13 +249,13 @@ void Inspector::run_checks() {
 }
 
 std::optional<double> Inspector::scrub_time_left() const {
-  if (!round_end_) {
+  if (!is_in_round_) {
     return rounds_ > 0 ? std::optional(0.0) : std::nullopt;
   }
   uint64_t left = 0;
-  for (auto next = inventory_.segments().lower_bound(last_scrubbed_);
-       next != inventory_.segments().end() && next->first <= *round_end_; ++next) {
-    left += next->second.size;
+  for (const SegmentId id : to_scrub_) {
+    const auto segment = inventory_.segments().find(id);
+    left += segment == inventory_.segments().end() ? 0 : segment->second.size;
   }
   return scrub_forecast_.time_left(left - std::min(left, scrubbed_bytes_ - scrubbed_before_segment_),
                                    scrub_clock_);
@@ -287,21 +291,33 @@ Instant Inspector::scrub(bool disk_is_busy) {
 
 /// A round leaves the segments that are begun during it to the next one, or it might never get back to the
 /// old.
-bool Inspector::scrub_next_segment() {
-  const auto& segments = inventory_.segments();
-  if (!round_end_) {
-    round_end_ = segments.empty() ? SegmentId{} : segments.rbegin()->first;
+void Inspector::begin_round() {
+  is_in_round_ = true;
+  std::ranges::copy(inventory_.segments() | std::views::keys, std::back_inserter(to_scrub_));
+  if (const std::optional<SegmentId> first = rounds_ == 0 ? scrub_place_.find(inventory_) : std::nullopt) {
+    std::ranges::rotate(to_scrub_, std::ranges::find(to_scrub_, *first));
   }
-  const auto next = segments.upper_bound(last_scrubbed_);
-  if (next == segments.end() || next->first > *round_end_) {
-    last_scrubbed_ = {};
-    round_end_.reset();
+}
+
+bool Inspector::scrub_next_segment() {
+  if (is_in_round_) {
+    to_scrub_.pop_front();
+  } else {
+    begin_round();
+  }
+  while (!to_scrub_.empty() && inventory_.find_segment(to_scrub_.front()) == nullptr) {
+    to_scrub_.pop_front();
+  }
+  if (to_scrub_.empty()) {
+    is_in_round_ = false;
     ++rounds_;
     return false;
   }
-  last_scrubbed_ = next->first;
+  if (rounds_ == 0) {
+    scrub_place_.note(inventory_.find_segment(to_scrub_.front())->name);
+  }
   scrubbed_before_segment_ = scrubbed_bytes_;
-  scrubbing_.emplace(disk_, inventory_, last_scrubbed_, SegmentCheck::Mode::scan, true);
+  scrubbing_.emplace(disk_, inventory_, to_scrub_.front(), SegmentCheck::Mode::scan, true);
   return true;
 }
 

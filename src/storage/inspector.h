@@ -6,6 +6,7 @@
 #include "net/world.h"
 #include "storage/orders_keeper.h"
 #include "storage/pace.h"
+#include "storage/scrub_place.h"
 #include "storage/segment_check.h"
 
 namespace pluck {
@@ -59,6 +60,7 @@ class Inspector {
   bool keep_going(SegmentCheck& check);
   void run_checks();
   Instant scrub(bool disk_is_busy);
+  void begin_round();
   /// False at the end of a round.
   bool scrub_next_segment();
 
@@ -86,8 +88,9 @@ class Inspector {
 
   std::optional<SegmentCheck> scrubbing_;
   std::optional<std::pair<uint64_t, Instant>> scrub_read_;  ///< The size and start of the one under way.
-  SegmentId last_scrubbed_;
-  std::optional<SegmentId> round_end_;  ///< The last segment of the round that is under way.
+  ScrubPlace scrub_place_;
+  bool is_in_round_ = false;
+  std::deque<SegmentId> to_scrub_;  ///< What is left of the round, from the one in hand on.
   uint64_t rounds_ = 0;
   Instant next_scrub_round_{};
   size_t damaged_segments_ = 0;  ///< At the end of the last round.

@@ -76,6 +76,7 @@ void PartnerWatch::tend(size_t partners) {
     owes_since_ = silence() > Duration::zero() ? owes_since_ : std::nullopt;
     awake_ = false;
     takes_blobs_ = false;
+    takes_last_copies_ = false;
     refuses_since_.reset();
     forget_question();
     world_.close(peer_);
@@ -136,7 +137,7 @@ void PartnerWatch::forget_question() {
   to_restore.clear();
 }
 
-bool PartnerWatch::on_compared(const Compared& answer) {
+bool PartnerWatch::on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page) {
   if (!asked_ || !are_places_in(answer.differing, asked_->digests.size()) ||
       !are_places_in(answer.lacking, asked_->blobs.size())) {
     return false;
@@ -153,6 +154,7 @@ bool PartnerWatch::on_compared(const Compared& answer) {
   gone_ = false;
   owes_since_.reset();
   takes_blobs_ = answer.takes_blobs;
+  takes_last_copies_ = answer.takes_last_copies;
   refuses_since_ = takes_blobs_ ? std::nullopt : std::optional(refuses_since_.value_or(world_.now()));
   note_incarnation(answer.from->incarnation);
   has_vouched_ = question.has_shown_all == incarnation_ && question.is_settled_without == terms_;
@@ -163,7 +165,7 @@ bool PartnerWatch::on_compared(const Compared& answer) {
   }
   const size_t lacked = pairing_.lacking.size();
   for (uint32_t place = 0; place < question.blobs.size(); ++place) {
-    judge(question.blobs[place], std::ranges::binary_search(answer.lacking, place));
+    judge(question.blobs[place], std::ranges::binary_search(answer.lacking, place), is_last_copy_of_a_page);
   }
   making_progress_ = pairing_.lacking.size() != lacked || to_restore.size() == lacking_per_question;
   if (passing_for_ && !pass_from_ && unclear_.empty()) {
@@ -173,7 +175,7 @@ bool PartnerWatch::on_compared(const Compared& answer) {
   return true;
 }
 
-void PartnerWatch::judge(const BlobId& id, bool lacks) {
+void PartnerWatch::judge(const BlobId& id, bool lacks, BlobTest is_last_copy_of_a_page) {
   if (!pairing_.blobs.contains(id)) {
     return;
   }
@@ -184,8 +186,8 @@ void PartnerWatch::judge(const BlobId& id, bool lacks) {
   pairing_.fresh.erase(id);
   if (!lacks) {
     pairing_.lacking.erase(id);
-  } else if (!pairing_.lacking.insert(id) && takes_blobs_ && restoring == 0 &&
-             to_restore.size() < lacking_per_question) {
+  } else if (!pairing_.lacking.insert(id) && restoring == 0 && to_restore.size() < lacking_per_question &&
+             (takes_blobs_ || (takes_last_copies_ && is_last_copy_of_a_page(id)))) {
     to_restore.push_back(id);
   }
 }

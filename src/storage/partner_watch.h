@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "format/storage_messages.h"
@@ -33,6 +35,8 @@ class PartnerWatch {
   Duration failure() const;
   void note_failure();
   bool takes_blobs() const { return takes_blobs_ && silence() == Duration::zero(); }
+  /// As in Compared.
+  bool takes_last_copies() const { return takes_last_copies_ && silence() == Duration::zero(); }
   /// Whether a whole pass has been made since its incarnation last changed.
   bool is_verified() const { return verified_; }
 
@@ -55,8 +59,9 @@ class PartnerWatch {
 
   void note_incarnation(uint64_t incarnation);
   void on_close();
+  using BlobTest = absl::FunctionRef<bool(const BlobId&)>;
   /// False if the answer makes no sense.
-  bool on_compared(const Compared& answer);
+  bool on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page);
   /// `self` says who is asking.
   Instant step(const std::function<StoragePeer()>& self);
 
@@ -67,7 +72,7 @@ class PartnerWatch {
   void add_pass_work(Compare& question);
   void add_fresh(Compare& question);
   void add_lacking(Compare& question);
-  void judge(const BlobId& id, bool lacks);
+  void judge(const BlobId& id, bool lacks, BlobTest is_last_copy_of_a_page);
 
   World& world_;
   Peer peer_;
@@ -85,6 +90,7 @@ class PartnerWatch {
   std::optional<Instant> owes_since_;
   bool gone_ = false;  ///< Its connection has closed, and it has not answered since.
   bool takes_blobs_ = false;
+  bool takes_last_copies_ = false;
   std::optional<Instant> refuses_since_;
   Instant fails_since_{};
   Instant fails_until_{};

@@ -179,7 +179,7 @@ RangeSet<StorageId> Repair::covered() {
   return nodes;
 }
 
-std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs) {
+std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs, bool takes_last_copies) {
   const StorageId asker = question.from.id;
   if (!partners_.contains(asker) || question.digests.size() > max_compared_digests ||
       question.blobs.size() > max_compared_blobs) {
@@ -192,7 +192,7 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
   partners_.at(asker).vouches_for = question.has_shown_all;
   partners_.at(asker).is_settled_without = question.is_settled_without;
 
-  Compared answer{self(), takes_blobs};
+  Compared answer{.from = self(), .takes_blobs = takes_blobs, .takes_last_copies = takes_last_copies};
   for (uint32_t place = 0; place < question.digests.size(); ++place) {
     const InventoryDigest& digest = question.digests[place];
     if (digest != digest_of(inventory_.pairing(asker).blobs, digest.first, digest.last, max_digest_blobs)) {
@@ -216,7 +216,7 @@ bool Repair::on_message(Peer peer, const Message& message) {
     if constexpr (std::same_as<Body, PutDone>) {
       on_put_done(node, body);
     } else {
-      sensible = partners_.at(node).on_compared(body);
+      sensible = partners_.at(node).on_compared(body, std::bind_front(&Repair::is_last_copy_of_a_page, this));
     }
   };
   return dispatch<Compared, PutDone>(message, handle) && sensible;
@@ -304,13 +304,44 @@ std::vector<StorageId> Repair::find_candidates() {
 
 void Repair::move_some(StorageId from, const BlobSet& blobs) {
   const std::vector<StorageId> candidates = blobs.empty() ? std::vector<StorageId>{} : find_candidates();
-  for (const BlobId& id : blobs.list({}, highest_blob_id, candidates.empty() ? 0 : blobs_per_move)) {
+  if (candidates.empty()) {
+    move_last_copies(from, blobs);
+    return;
+  }
+  for (const BlobId& id : blobs.list({}, highest_blob_id, blobs_per_move)) {
     if (from != inventory_.self() && inventory_.is_page(id)) {
       inventory_.unpair_page(id, from);
       part_from_unfit_neighbours(id);
     } else {
       // By its name, so that two holders, or one that restarts, mostly pick the node that has it already.
       expect_copy(id, candidates[(id.writer + id.serial) % candidates.size()]);
+    }
+  }
+}
+
+bool Repair::is_last_copy_of_a_page(const BlobId& id) {
+  return inventory_.is_page(id) && std::ranges::all_of(inventory_.partners_of(id), [&](StorageId node) {
+           return is_out(node) || inventory_.pairing(node).lacking.contains(id);
+         });
+}
+
+/// For when no node has room for more than those.
+void Repair::move_last_copies(StorageId from, const BlobSet& blobs) {
+  if (blobs.empty()) {
+    return;
+  }
+  const auto takes = [this](StorageId node) {
+    return can_be_partner(node) && partners_.at(node).takes_last_copies() &&
+           !partners_.at(node).takes_blobs();
+  };
+  std::vector<StorageId> takers;
+  std::ranges::copy_if(partners_ | std::views::keys, std::back_inserter(takers), takes);
+  BlobId& next = next_last_copy_[from];
+  const std::vector<BlobId> ids = blobs.list(next, highest_blob_id, takers.empty() ? 0 : blobs_per_move);
+  next = ids.size() < blobs_per_move ? BlobId{} : ids.back();
+  for (const BlobId& id : ids) {
+    if (is_last_copy_of_a_page(id) && std::ranges::none_of(inventory_.partners_of(id), takes)) {
+      expect_copy(id, takers[(id.writer + id.serial) % takers.size()]);
     }
   }
 }
@@ -389,7 +420,9 @@ uint64_t Repair::spare_window(const PartnerWatch& partner) const {
 }
 
 Instant Repair::restore() {
-  const auto wants = [](const auto& partner) { return !partner.to_restore.empty() && partner.takes_blobs(); };
+  const auto wants = [](const auto& partner) {
+    return !partner.to_restore.empty() && (partner.takes_blobs() || partner.takes_last_copies());
+  };
   // What is on its way to a silent partner must not hold up the others.
   const auto is_open = [this](const auto& partner) {
     return partner.restoring == 0 ||

@@ -51,7 +51,7 @@ class Repair {
   void discount(const std::vector<StorageId>& nodes) { discounted_ = nodes; }
 
   /// Nothing if the question makes no sense.
-  std::optional<Compared> answer(const Compare& question, bool takes_blobs);
+  std::optional<Compared> answer(const Compare& question, bool takes_blobs, bool takes_last_copies);
   /// For the connections that this node dialled.
   bool on_message(Peer peer, const Message& message);
   void on_close(Peer peer);
@@ -83,6 +83,8 @@ class Repair {
   bool has_room_for_more(StorageId node) const;
   std::vector<StorageId> find_candidates();
   void move_some(StorageId from, const BlobSet& blobs);
+  bool is_last_copy_of_a_page(const BlobId& id);
+  void move_last_copies(StorageId from, const BlobSet& blobs);
   bool could_make_third_copies() const;
   void find_third_nodes();
   void expect_copy(const BlobId& id, StorageId node);
@@ -115,7 +117,8 @@ class Repair {
   std::vector<LogDuty> duties_;
   std::vector<StorageId> discounted_;
   Instant next_move_{};
-  BlobId next_for_third_;  ///< Where find_third_nodes() goes on.
+  BlobId next_for_third_;                       ///< Where find_third_nodes() goes on.
+  std::map<StorageId, BlobId> next_last_copy_;  ///< Likewise for move_last_copies().
 
   std::map<uint64_t, Transfer> transfers_;  ///< By request.
   bool locating_ = false;

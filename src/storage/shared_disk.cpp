@@ -42,7 +42,8 @@ Result<> check_second_disk(const Config& config, std::span<const Node* const> st
   const MountTable mounts;
   std::map<std::string, size_t> users;
   for (const Node* node : storage_nodes) {
-    if (const auto point = checked_mount_point(config, *node); point && is_meant_to_have_own_disk(config, *node)) {
+    if (const auto point = checked_mount_point(config, *node);
+        point && is_meant_to_have_own_disk(config, *node)) {
       for (const std::string& disk : mounts.disks_under(*point)) {
         ++users[disk];
       }
@@ -51,7 +52,8 @@ Result<> check_second_disk(const Config& config, std::span<const Node* const> st
   for (const auto& [disk, count] : users) {
     if (count > 1 && count == storage_nodes.size()) {
       return failure(
-          "all of storage_dirs lie on the disk {}, so nothing could be saved twice; mount a disk for each. To "
+          "all of storage_dirs lie on the disk {}, so nothing could be saved twice; mount a disk for each. "
+          "To "
           "try Pluck on one disk, list one folder, and move the nodes' folders into it.",
           disk);
     }

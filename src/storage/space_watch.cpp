@@ -64,6 +64,17 @@ bool SpaceWatch::has_room_to_restore(uint64_t size) const {
   return size < less(room().own, to_keep_ ? to_keep_->wanted : space_.kept_bytes);
 }
 
+/// The log has as many spare bytes as the packs.
+bool SpaceWatch::has_room_for_last_copy(uint64_t size) const {
+  const uint64_t for_log =
+      std::min(kept_for_log_ + space_.spare_bytes, quota_ == 0 ? UINT64_MAX : reserve_for(quota_) / 2);
+  return has_room_to_restore(size) || restored_in_reserve_ + size + block_bytes <= for_log / 4;
+}
+
+void SpaceWatch::note_restored_page(uint64_t size) {
+  restored_in_reserve_ = has_room_to_restore(size) ? 0 : restored_in_reserve_ + size + block_bytes;
+}
+
 void SpaceWatch::on_measured(Disk::Space space) {
   const uint64_t reserve = reserve_for(space.total_bytes);
   const uint64_t left = left_of(space);

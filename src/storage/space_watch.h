@@ -27,6 +27,9 @@ class SpaceWatch {
   bool has_room_for_pack(uint64_t size) const;
   /// Repair gets only what the leader has not asked for, and none of the reserve.
   bool has_room_to_restore(uint64_t size) const;
+  /// Pages that are down to one copy get a small part of the log's reserve as well.
+  bool has_room_for_last_copy(uint64_t size) const;
+  void note_restored_page(uint64_t size);
   /// What is short, once less than one more reserve is left.
   std::optional<std::string> shortage() const;
   std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }
@@ -60,8 +63,9 @@ class SpaceWatch {
   Disk::Space space_;
   bool is_known_ = false;
   std::optional<RoomToKeep> to_keep_;
-  uint64_t kept_for_log_ = 0;    ///< On the filesystem.
-  uint64_t written_before_ = 0;  ///< SegmentWriter::written_bytes when the space was measured.
+  uint64_t kept_for_log_ = 0;         ///< On the filesystem.
+  uint64_t restored_in_reserve_ = 0;  ///< Since repair last had room.
+  uint64_t written_before_ = 0;       ///< SegmentWriter::written_bytes when the space was measured.
   bool measuring_ = false;
   Instant next_measure_{};
 };

@@ -227,6 +227,7 @@ class StorageNode final : public Machine {
       const bool is_page = put.label.kind != BlobKind::pack;
       if (put.restores && is_page) {
         restoring_.insert(put.id);
+        space_.note_restored_page(blob.size());
       }
       writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner,
                      is_page ? put.second_partner : std::nullopt},
@@ -235,7 +236,8 @@ class StorageNode final : public Machine {
   }
 
   bool lacks_room_to_restore(const PutBlob& put, uint64_t size) const {
-    return put.restores && put.label.kind == BlobKind::pack && !space_.has_room_to_restore(size);
+    return put.restores && !(put.label.kind == BlobKind::pack ? space_.has_room_to_restore(size)
+                                                              : space_.has_room_for_last_copy(size));
   }
 
   /// Both of the other holders send a page that this node lacks.
@@ -329,9 +331,11 @@ class StorageNode final : public Machine {
 
   bool compare(Peer peer, const Compare& question) {
     const bool hangs = writer_.hangs(Disk::Lane::log) || writer_.hangs(Disk::Lane::bulk);
-    const bool takes_blobs =
-        takes(BlobKind::page, 0) && takes(BlobKind::pack, 0) && space_.has_room_to_restore(0) && !hangs;
-    const std::optional<Compared> compared = repairs() ? repair_->answer(question, takes_blobs) : Compared{};
+    const bool takes_pages = takes(BlobKind::page, 0) && !hangs;
+    const bool takes_blobs = takes_pages && takes(BlobKind::pack, 0) && space_.has_room_to_restore(0);
+    const bool takes_last_copies = takes_pages && space_.has_room_for_last_copy(0);
+    const std::optional<Compared> compared =
+        repairs() ? repair_->answer(question, takes_blobs, takes_last_copies) : Compared{};
     if (compared) {
       world_.send(peer, *compared);
     }

@@ -10,9 +10,7 @@ from harness.folders import back_up, put_in_place
 from test_identity import SMALL, STORAGE, save
 
 
-@pytest.mark.parametrize(
-    "is_restored", [False, True]
-)
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_files_and_manifest_agree_on_the_final_live_time(running, is_restored):
     cluster = running(**SMALL)
     save(cluster, "early", 3)

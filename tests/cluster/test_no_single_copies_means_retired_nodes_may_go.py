@@ -16,9 +16,7 @@ HOSTS = {
 OLD = {"storage-0", "storage-1"}
 
 
-@pytest.mark.parametrize(
-    "is_cut", [False, True]
-)
+@pytest.mark.parametrize("is_cut", [False, True])
 def test_records_outlast_the_retired_nodes(running, is_cut):
     cluster = running(hosts=HOSTS, isolated=True, detector=Detector(modules=2, buffer_s=2))
     for batch in range(40):

@@ -17,9 +17,7 @@ def bind(cleanup, source, point, *options):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
-@pytest.mark.parametrize(
-    "is_protected", [False, True]
-)
+@pytest.mark.parametrize("is_protected", [False, True])
 def test_up_refuses_to_leave_the_packages_folder_behind(configured, cleanup, is_protected):
     keep_mounts_private()
     cluster = configured(**SMALL, settings={"cluster.dir": PACKAGED_DIR})
