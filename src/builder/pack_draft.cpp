@@ -14,10 +14,7 @@ uint64_t bytes_of(const Job& job, const Geometry& detector) {
   uint64_t samples = 0;
   for (const ModuleRanges& wanted : job.wanted) {
     const LinkRange all = detector.links_of(wanted.module);
-    uint64_t links = job.only.empty() ? all.size() : 0;
-    for (const LinkRange only : job.only.ranges) {
-      links += (only & all).size();
-    }
+    const uint64_t links = job.only.empty() ? all.size() : length_of(RangeSet<LinkId>{{all}} & job.only);
     for (const SampleRange range : wanted.ranges) {
       samples += links * range.size();
     }

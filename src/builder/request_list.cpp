@@ -9,11 +9,10 @@ constexpr uint64_t enough_piece_bytes = 12U << 10;
 /// Calls `visit` with each stretch of `links`, and whether it lies in `set`.
 template <class Visit>
 void split_links(LinkRange links, const RangeSet<LinkId>& set, Visit visit) {
-  for (const LinkRange range : set.ranges) {
-    const LinkRange inside = range & links;
-    if (inside.empty()) {
-      continue;
-    }
+  // Striped, the set has a range for each link, and this is called for each link.
+  for (auto range = std::ranges::upper_bound(set.ranges, links.begin, {}, &LinkRange::end);
+       range != set.ranges.end() && range->overlaps(links); ++range) {
+    const LinkRange inside = *range & links;
     if (links.begin < inside.begin) {
       visit(LinkRange{links.begin, inside.begin}, false);
     }

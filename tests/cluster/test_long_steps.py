@@ -12,6 +12,7 @@ from harness import processes
 from harness.client import decision, window
 from harness.disks import compiled, preloading
 from harness.waiting import eventually, now, sleep_until
+from test_busy_leader import processor_seconds
 
 pytestmark = pytest.mark.heavy
 
@@ -68,6 +69,10 @@ def slow_leader(cluster):
         thread.join()
 
 
+def builders_seconds(cluster):
+    return sum(map(processor_seconds, cluster.pids(*cluster.names("builder"))))
+
+
 def announce_burst(cluster, count):
     """Triggers on all modules, sent well ahead of one window. Returns the client, and when that ends."""
     ahead = 9 * SECOND
@@ -92,6 +97,19 @@ def test_a_silent_node_of_wide_striped_modules_costs_no_takeover(running):
     client = cluster.client([decision("a", now() + SECOND, 20 * MS, 0, send=0, modules="all")])
     reign.assert_outlasts(client)
     client.wait_for("saved")
+
+
+def test_builders_keep_up_with_wide_striped_modules_that_lack_a_node(running):
+    """Each job then names 32,768 ranges of links."""
+    cluster = running(detector=WIDE_MODULES, settings={**HOLD, "cluster.layout": "striped"})
+    before, begin = builders_seconds(cluster), now()
+    resume = cluster.pause("readout-1")
+    lines = [decision(str(n), begin + n * 300 * MS, 20 * MS, 0, modules="all") for n in range(8)]
+    client = cluster.client(lines)
+    sleep_until(begin + 3 * SECOND)
+    resume()
+    client.wait_for("saved", len(lines))
+    assert builders_seconds(cluster) - before < 3
 
 
 def test_a_step_that_is_slow_on_every_leader_is_left_to_finish(configured):
