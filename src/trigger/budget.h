@@ -15,6 +15,8 @@ class Budget {
   static constexpr int64_t for_a_loop = 1 << 16;
   /// What a trigger costs apart from its modules.
   static constexpr int64_t per_trigger = 8;
+  /// A decision may have megabytes of hits.
+  static constexpr uint64_t decoded_bytes_per_unit = 64;
 
   explicit Budget(int64_t units = for_a_loop) : left_(units) {}
 

@@ -47,6 +47,7 @@ bool DecisionSearch::advance(Instant now, Duration patience, Budget& budget) {
 }
 
 void DecisionSearch::take(const Page& page, Budget& budget) {
+  budget.spend(page.encoded_body.size() / Budget::decoded_bytes_per_unit);
   const bool is_sound = page.for_each_entry(
       [&](const Accepted& accepted) {
         budget.spend(work_per_entry);

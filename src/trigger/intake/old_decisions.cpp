@@ -103,6 +103,7 @@ bool OldDecisions::advance(Queue& queue, Instant now, Duration patience) {
   for (; !queue.to_judge.empty() && !budget_.is_spent(); queue.to_judge.pop_back()) {
     const OldDecision& decision = queue.to_judge.back();
     const DecisionSearch::Absence absence = search.absence_of(decision.id);
+    budget_.spend(decision.encoded.size() / Budget::decoded_bytes_per_unit);
     const bool must_wait = absence == unreachable && keys_.find(decision.id) == nullptr;
     if (!must_wait) {
       hooks_.judge(decision.waiter, decision.encoded.view(), absence != is_new);

@@ -13,12 +13,23 @@ std::optional<Duration> find_unreached(std::span<const Unreached> unreached, uin
   return found == unreached.end() ? std::nullopt : std::optional(found->lasted);
 }
 
+std::vector<RangeSet<uint32_t>> readouts_by_module(const Config& config) {
+  std::vector<RangeSet<uint32_t>> modules;
+  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
+    RangeSet<uint32_t>& readouts = modules.emplace_back();
+    for (const LinkRun& run : runs) {
+      readouts.add({run.readout, run.readout + 1});
+    }
+  }
+  return modules;
+}
+
 }  // namespace
 
 BuilderWatch::BuilderWatch(World& world, const Config& config)
     : world_(world),
       nodes_(config.nodes_of(Role::builder)),
-      link_runs_(link_runs_by_module(config)),
+      readouts_by_module_(readouts_by_module(config)),
       builders_(nodes_.size()) {
   for (const Node& node : nodes_) {
     world_.dial(node.id);
@@ -92,12 +103,15 @@ std::vector<uint32_t> BuilderWatch::sources_in_doubt(const Job& job) const {
   if (std::ranges::all_of(builders_, [](const Builder& builder) { return builder.unreached.empty(); })) {
     return sources;
   }
+  RangeSet<uint32_t> readouts;
   for (const ModuleRanges& wanted : job.wanted) {
-    for (const LinkRun& run : link_runs_[wanted.module.value]) {
-      sources.push_back(run.readout);
+    readouts.add(readouts_by_module_[wanted.module.value]);
+  }
+  for (const Range<uint32_t> range : readouts.ranges) {
+    for (uint32_t readout = range.begin; readout < range.end; ++readout) {
+      sources.push_back(readout);
     }
   }
-  std::ranges::sort(sources);
   return sources;
 }
 

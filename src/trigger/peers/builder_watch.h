@@ -64,7 +64,7 @@ class BuilderWatch {
 
   World& world_;
   std::span<const Node> nodes_;
-  std::vector<std::vector<LinkRun>> link_runs_;
+  std::vector<RangeSet<uint32_t>> readouts_by_module_;
   std::vector<Builder> builders_;
   /// A builder connects only to the readout nodes that it uses. So all are asked to try those that one lacks.
   RangeSet<uint32_t> in_doubt_;

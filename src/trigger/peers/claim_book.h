@@ -53,6 +53,7 @@ class ClaimBook {
   int64_t hold_taken(ModuleId module) const;
   bool is_any_hold_taken() const { return !with_narrowed_.empty(); }
 
+  size_t modules_on(uint32_t readout) const { return readouts_[readout].modules.size(); }
   Keep next_keep(uint32_t index);
   /// The answer must be of this epoch.
   void on_kept(uint32_t index, const Kept& kept);

@@ -6,6 +6,8 @@ namespace pluck {
 namespace {
 
 constexpr Duration review_interval = 10ms;
+/// The Keeps of one review are for about this many modules, counted once for each of their nodes.
+constexpr size_t modules_per_review = 1U << 14;
 /// A node that has been silent for this long holds up the `accepted` of its own triggers only.
 constexpr Duration patience = 1s;
 /// The frames that may be claimed whole reach this far back, and move on in steps.
@@ -149,10 +151,22 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
       polls_[readout].is_due = true;
     }
   }
-  for (const Node& node : nodes_) {
-    if (Poll& poll = polls_[node.index]; poll.is_due || claims_.is_urgent(node.index)) {
+  send_keeps(now);
+}
+
+/// After a long step all nodes are due at once. Those that do not fit this review come first in the next.
+void ReadoutWatch::send_keeps(Instant now) {
+  size_t modules = 0;
+  for (size_t turn = 0; turn < polls_.size(); ++turn) {
+    const auto index = static_cast<uint32_t>((first_polled_ + turn) % polls_.size());
+    if (modules >= modules_per_review) {
+      first_polled_ = index;
+      return;
+    }
+    if (Poll& poll = polls_[index]; poll.is_due || claims_.is_urgent(index)) {
       poll.silence.expect_answer(now);
-      poll.is_due = !routes_.send_keep(node.index);
+      poll.is_due = !routes_.send_keep(index);
+      modules += poll.is_due ? 0 : claims_.modules_on(index);
     }
   }
 }

@@ -66,6 +66,7 @@ class ReadoutWatch {
 
   void review(const RangeSet<LinkId>& excluded);
   SampleRange recent_frames() const;
+  void send_keeps(Instant now);
   void take_turns(Duration elapsed);
   void restart_silences(Instant now);
   void review_silences(Instant now);
@@ -80,6 +81,7 @@ class ReadoutWatch {
   ClaimBook& claims_;
   KeepTurns turns_;
   std::vector<Poll> polls_;
+  uint32_t first_polled_ = 0;  ///< The node at which the next review begins to send Keeps.
   std::vector<ReadoutState> readouts_;
   ReadoutRoutes routes_;
   DetectorClock clock_;

@@ -12,8 +12,24 @@ constexpr uint64_t full_bulk_jobs_per_builder = 3;
 constexpr Duration usual_job_time = 100ms;
 /// In the units of a Budget.
 constexpr uint64_t work_per_job = 128;
+constexpr uint64_t gaps_per_work = 8;
 /// What a retry costs in a CatchUpQueue.
 constexpr Duration retry_interval = 2ms;
+
+/// In the units of a Budget. Striped, a set of links may have a range for each.
+uint64_t work_on_links(const Order& order) {
+  const Job& job = order.job;
+  return order.missing.ranges.size() + job.only.ranges.size() + job.unreachable.ranges.size() +
+         job.excluded.ranges.size();
+}
+
+uint64_t work_on_links(const JobDone& report) {
+  uint64_t work = 0;
+  for (const Part& part : report.parts) {
+    work += part.deferred.ranges.size() + part.gaps.size() / gaps_per_work;
+  }
+  return work;
+}
 
 }  // namespace
 
@@ -127,6 +143,7 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
 
 void Dispatcher::review(Budget& budget) {
   const Instant now = context_.world.now();
+  take_long_reports(budget);
   relief_.review(now);
   for (const uint32_t builder : all_builders_) {
     if (builders_[builder].jobs.empty()) {
@@ -193,6 +210,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
   }
   budget.spend(work_per_job + job.wanted.size());
   if (!std::exchange(open.was_sent, true) && !retries_.leave_out_links_behind(open.order)) {
+    budget.spend(work_on_links(open.order));
     unsent_.push_back({open.order.task});
     unsent_.back().awaited = retries_.add(remove(job.number));
     return true;
@@ -204,6 +222,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
   }
   job.relieved = relief_.relieved();
   complete_job_(job);
+  budget.spend(work_on_links(open.order));
   context_.world.send(peer_of(context_.builders.nodes()[*builder]), job);
   return true;
 }
@@ -241,6 +260,24 @@ void Dispatcher::take_back(uint32_t builder) {
 }
 
 std::optional<Progress> Dispatcher::on_done(JobDone report) {
+  if (work_on_links(report) > 0) {
+    long_reports_.push_back(std::move(report));
+    return std::nullopt;
+  }
+  return take_report(std::move(report));
+}
+
+/// A silent node makes all jobs in hand report at once.
+void Dispatcher::take_long_reports(Budget& budget) {
+  for (; !long_reports_.empty() && !budget.is_spent(); long_reports_.pop_front()) {
+    budget.spend(work_on_links(long_reports_.front()));
+    if (std::optional<Progress> progress = take_report(std::move(long_reports_.front()))) {
+      unsent_.push_back(std::move(*progress));
+    }
+  }
+}
+
+std::optional<Progress> Dispatcher::take_report(JobDone report) {
   if (!open_.contains(report.number)) {
     return std::nullopt;
   }

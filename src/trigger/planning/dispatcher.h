@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -35,9 +36,10 @@ class Dispatcher {
              std::function<void(Job&)> complete_job);
 
   void submit(Order order);
-  /// What the report adds to its task. Nothing if an earlier report has counted.
+  /// What the report adds to its task. Nothing if an earlier report has counted, or if it has deferred
+  /// links or many gaps. Such a report waits for review().
   std::optional<Progress> on_done(JobDone report);
-  /// Of the tasks that no builder was asked for, since all of their links are behind.
+  /// Of the tasks that no builder was asked for, since all of their links are behind, and of those reports.
   std::vector<Progress> take_progress() { return std::exchange(unsent_, {}); }
   void on_close(uint32_t builder) { take_back(builder); }
 
@@ -86,6 +88,8 @@ class Dispatcher {
   bool hand_out_next(uint32_t group, JobClass job_class, Budget& budget);
   void assign(Open& open, uint32_t builder);
   void unassign(Open& open);
+  void take_long_reports(Budget& budget);
+  std::optional<Progress> take_report(JobDone report);
   void take_back(uint32_t builder);
 
   TriggerContext context_;
@@ -96,6 +100,7 @@ class Dispatcher {
   Retries retries_;
   CatchUpQueue<Order> due_retries_;
   std::vector<Progress> unsent_;
+  std::deque<JobDone> long_reports_;
   absl::node_hash_map<JobNumber, Open> open_;
   std::vector<ByClass<Queue>> queues_;  ///< By group.
   std::vector<Builder> builders_;
