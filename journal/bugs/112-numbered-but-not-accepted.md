@@ -8,6 +8,16 @@ Status: open
 
 **Cause.** A trigger gets its number in the log before its claim reaches the readout node, and a numbered trigger cannot be refused. No claim could reach the node in time. The manual promises samples only from `accepted` on, but nothing bounds the wait for that.
 
-**Fix.** Not tried yet. Suggested: claim first and number afterwards, so that such a decision can still be refused. A silent readout node would then hold up its triggers' numbers. The finder saw no other way.
+**Fix.** Tried, and not kept. A number counts only once its page is committed, so the attempt held each page back until every readout node had acknowledged its claims, and sent each claim at the next review. A leader whose page had waited for half the buffer stepped down, which drops the numbers, so that the client's retry was judged afresh. One run of each, with two modules on a node each and a buffer of 3 s:
+
+| | As it is | With the attempt |
+|---|---|---|
+| The stall above | `saved`, incomplete | Refused as `too_late` |
+| Median time from a window's end to `saved` | 17.6 ms | 24.8 ms |
+| 100 triggers on the other module, while one readout node is frozen | All saved | All refused, with 4 takeovers |
+
+That closes the bug, but one sick node then stops the whole detector, which is worse. Asking only the nodes of a page's own triggers would spare that run, but not one with a single trigger on the silent node, since the log and the numbers are in order. Passing silent nodes over leaves the case above as it is. These two are reasoned.
+
+What is left to try is a stage before numbering, in which each decision has a claim of its own and later ones can overtake it. Claims, admission, the recognition of retries, the `sequential` cursor and the end of a run all go by trigger numbers today, so each would have to change. It was not built.
 
 **Test.** Expected to fail: `test_unkept_samples.py::test_a_numbered_trigger_is_complete_or_refused_after_a_stall_of_all_trigger_nodes`.
