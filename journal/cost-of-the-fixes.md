@@ -4,7 +4,8 @@
 with `make build`. The two ran in turn, three times each, with no warm-up. The tables are in that order.
 
 **Nothing was lost, refused or incomplete in any run, and the median p50 and p99 moved by about 0.5 ms at most. The one clear
-cost is that the simulated links of `wide` take 26% more processor time.** Its cause was not looked for.
+cost is that the simulated links of `wide` take 26% more processor time.** One profile of each, of later code and on a busy machine, puts it in the work for
+each write: `LinkClock`, the look at the hold areas before a slot is reused, and `write_in_frame`, which has that look. `wide` makes very many short writes.
 
 ## 20 kHz of `mixed` on `wide`
 

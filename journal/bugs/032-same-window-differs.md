@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** A timestamp is a sample's only name, and the link took two samples with that name. Each record is true, and [of one pass only](029-record-mixes-two-passes.md).
 
-**Fix.** None was built. A decision names no pass, so the records can agree only if the second is refused or lists a gap. Nothing bounded knows exactly which samples were saved, so that would hold for all of the repeated time. A host that was an hour ahead would then lose an hour of samples that cannot be taken again. A field in each record could tell the passes apart, but would leave them different. The step is not silent: it raises an alarm while the links wait, and the run's log keeps it.
+**Fix.** That case is fixed. To drop the second pass would cost an hour of samples for a step of an hour, but a record needs only one gap to be incomplete. Before its links reuse timestamps, a readout node tells the leader which, from their writers' histories, and keeps them with its claims for later leaders. A record of those times that would be complete lists one sample of one link as a `link_gap`, and `explain` names the clock. All records of the repeated time get it, since neither a node nor a new leader knows which windows were saved.
 
-**Test.** `test_two_passes.py::test_two_complete_records_of_one_window_are_the_same`, which is expected to fail.
+**What is open.** The rings are the only memory of which times were used. If the clock is set back while the cluster is down, or across a reboot, nothing marks the second pass. That needs the saved times in the log's state, which was not built. By reasoning, a record that a new leader saves before that node's first answer is not marked either.
 
-**Cost.** None.
+**Test.** `test_two_passes.py::test_two_complete_records_of_one_window_are_the_same`. The one after it, across `down` and `up`, is expected to fail. One cluster test and three scenarios demanded a complete record of the second pass, and now demand all of its samples but one.
+
+**Cost.** One sample of each record in the repeated time, and those records count as incomplete. `Kept` has a new field.

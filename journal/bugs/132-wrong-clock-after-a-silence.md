@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The probation counted from the last trusted packet, so a silence served it. A new process or sender began with no knowledge of the link's pace.
 
-**Fix.** It counts from the first doubted packet, and begins again after a silence. The usual lead outlives a change of sender, and lies in the rings' memory for the next process. Only UDP rings have that word, so outside sources need not be built again.
+**Fix.** It counts from the first doubted packet, and begins again after a silence. The usual lead outlives a change of sender, and lies in the rings' memory for the next process. Only UDP rings have that word, so the layout for outside sources is unchanged. The example writer, built with 2fe2898, passed the six cluster tests of outside sources against these nodes. It gets the later checks and the moving of claimed frames only when it is built again.
 
 **Test.** `test_brief_wrong_clocks.py::test_a_clock_that_is_briefly_ahead_when_its_link_returns_is_not_believed`. `PacedLinkTest` also has the new process and the new sender.
 

@@ -187,9 +187,9 @@ class Explainer {
                   "The decision came too late for them: they were {} old or more, and the buffer holds {}.",
                   in_words(age), in_words(config_.buffer))};
     }
-    return {"slow_readout",
-            fmt::format("The decision came in time, but {} was frozen or down when the ring overwrote them.",
-                        readouts_of(loss.links))};
+    return {"slow_readout", fmt::format("The decision came in time, but {} was frozen or down when the ring "
+                                        "overwrote them, or has lost its rings since.",
+                                        readouts_of(loss.links))};
   }
 
   const TriggerTrace& trace_;

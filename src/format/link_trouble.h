@@ -28,6 +28,8 @@ constexpr bool is_wrong_clock(LinkTrouble trouble) {
 /// A link that is further behind is named to the leader, which may have excluded it.
 inline constexpr Duration usual_link_lag = 40ms;
 
+inline constexpr size_t max_told_gaps = 32;
+
 /// A link that is in trouble, has lately lost samples, or is further behind than links usually are.
 struct LinkProgress {
   LinkId link;
@@ -43,6 +45,9 @@ struct LinkProgress {
   Range<uint64_t> losses;
   SampleIndex lost_until;     ///< Where the last of them ended.
   bool is_scattered = false;  ///< Whether those since the last answer are in several gaps.
+
+  Since<3> version_3;
+  std::vector<SampleRange> gaps;  ///< Those gaps, ascending, unless there are over max_told_gaps.
 };
 
 struct AskLinkTroubles {

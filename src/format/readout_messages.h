@@ -87,6 +87,7 @@ struct Keep {
   /// If set, a node whose claims outrank this Keep says so, unless they have just this rank. Those it drops:
   /// they are from another history, since etcd has confirmed the leader after it heard of them.
   std::optional<KeepRank> overrules;
+  Duration lead{};  ///< Of the node's clock over detector time. Zero if they agree.
 };
 
 /// A node keeps its claims in shared memory as one Keep of this version, which has no `changes`.
@@ -119,6 +120,8 @@ struct Kept {
   uint64_t reuses = 0;
   /// The node has ignored the Keep, and only `epoch` and `serial` mean anything besides.
   std::optional<KeepRank> outranked_by;
+  /// The timestamps that its links may have used a second time, ascending. They are told along with `reuses`.
+  std::vector<SampleRange> repeated;
 };
 
 }  // namespace pluck

@@ -100,6 +100,7 @@ Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough sa
 void drop_claims(const Config& config, uint32_t readout) {
   std::error_code ignored;
   for (const fs::path& file : hold_files(folder_of(config, readout), {}).value_or(std::vector<fs::path>())) {
+    erase_stored_keep(file);  // An outside source keeps claimed files alive.
     fs::remove(file, ignored);
   }
 }

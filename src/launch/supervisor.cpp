@@ -16,6 +16,7 @@
 #include "launch/process.h"
 #include "launch/process_lock.h"
 #include "launch/retirement.h"
+#include "launch/ring_keeper.h"
 
 namespace pluck {
 namespace {
@@ -43,7 +44,7 @@ void trim_log(const std::filesystem::path& log) {
 
 class Supervisor {
  public:
-  Supervisor(const Host& host, const Launcher& launcher) : host_(host), launcher_(launcher) {
+  Supervisor(const Host& host, const Launcher& launcher) : host_(host), launcher_(launcher), rings_(host) {
     for (const Node* node : host.nodes()) {
       slots_.push_back({node, lock_file(host.config(), node->name), log_file(host.config(), node->name)});
     }
@@ -53,6 +54,7 @@ class Supervisor {
 
   void step() {
     reap();
+    rings_.step(now());
     for (Slot& slot : slots_) {
       if (slot.wanted && !slot.child && now() >= slot.due && !is_left_out(host_.config(), *slot.node)) {
         start_if_dead(slot);
@@ -135,6 +137,7 @@ class Supervisor {
     if (launcher_.restart ? lock_holder(slot.lock) : living_lock_holder(slot.lock)) {
       return;
     }
+    rings_.keep_for(*slot.node);
     slot.started = now();
     const Result<pid_t> child =
         spawn({launcher_.program, "node", slot.node->name, "-c", launcher_.config_file}, slot.log);
@@ -149,6 +152,7 @@ class Supervisor {
 
   const Host& host_;
   const Launcher& launcher_;
+  RingKeeper rings_;
   std::vector<Slot> slots_;
   Instant logs_due_;
 };

@@ -30,6 +30,22 @@ uint64_t last_gap(const Ring& ring, SampleRange range) {
   return range.end - begin;
 }
 
+/// The gaps that have the last `count` missing samples before `end`. None if they are too many, or too far
+/// apart.
+std::vector<SampleRange> last_gaps(const Ring& ring, SampleIndex end, int64_t count) {
+  constexpr int64_t most_frames = 4096;
+  SampleSet gaps;
+  const SampleIndex earliest =
+      std::max(SampleIndex{0}, end - std::min(most_frames, ring.slots()) * frame_samples);
+  for (; count > 0 && end > earliest && gaps.ranges.size() <= max_told_gaps; end = start_of_frame(end - 1)) {
+    const SampleIndex begin = start_of_frame(end - 1) + ring.samples_in(frame_of(end - 1)).size();
+    const SampleRange gap{std::max(begin, end - count), end};
+    gaps.add(gap);
+    count -= gap.size();
+  }
+  return count == 0 && gaps.ranges.size() <= max_told_gaps ? gaps.ranges : std::vector<SampleRange>{};
+}
+
 }  // namespace
 
 void LinkWatch::Rise::observe(uint64_t count, Instant last_look, Instant now) {
@@ -130,12 +146,14 @@ uint64_t LinkWatch::without_leaps(uint64_t lost, Duration since_last_look) {
 }
 
 /// A new leader must not count again what its predecessor has, nor miss what was lost while nobody led.
-void LinkWatch::note_telling(Epoch leader) {
+void LinkWatch::note_telling(const Ring& ring, Epoch leader) {
   const uint64_t told = std::exchange(told_losses_, losses_.end).value_or(losses_.end);
   if (std::exchange(told_leader_, leader) != leader) {
     losses_.begin = told;
   }
   has_new_losses_ = told != losses_.end;
+  const auto untold = static_cast<int64_t>(std::min<uint64_t>(losses_.end - told, lost_until_.value));
+  told_gaps_ = last_gaps(ring, lost_until_, is_scattered_ ? untold : 0);
 }
 
 std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
@@ -146,6 +164,7 @@ std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
     progress.losses = losses_;
     progress.lost_until = lost_until_;
     progress.is_scattered = is_scattered_;
+    progress.gaps = told_gaps_;
   }
   progress.answerable = std::max(written_, given_up_);
   const bool is_behind = std::max(overdue_, progress.unreported) > usual_link_lag;

@@ -25,7 +25,7 @@ class LinkWatch {
   /// since the leader has been told.
   SampleIndex given_up() const { return given_up_; }
   /// Call it when a leader is about to be told the progress.
-  void note_telling(Epoch leader);
+  void note_telling(const Ring& ring, Epoch leader);
   /// As of the last look. Nothing for a link that is well and on time.
   std::optional<LinkProgress> progress(LinkId link) const;
 
@@ -82,6 +82,7 @@ class LinkWatch {
   std::optional<uint64_t> told_losses_;
   bool has_new_losses_ = false;  ///< Whether the leader that was told last had not heard of all before.
   bool is_scattered_ = false;
+  std::vector<SampleRange> told_gaps_;  ///< As in LinkProgress.
   Epoch told_leader_;
   SampleIndex lost_until_;
   Duration dropped_offset_{};

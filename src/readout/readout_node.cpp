@@ -22,12 +22,14 @@ class ReadoutNode final : public Machine {
         config_(config),
         is_warm_(std::move(is_warm)),
         hold_slots_(holds.slots),
+        lost_before_(rings.lost_before.in(ring_memory).front()),
         links_(config, rings, ring_memory, holds, hold_memory),
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
         rescuer_(config, claims_, links_),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
-                    holds.counters.in(hold_memory).front().reuses, world.now()),
+                    holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
+                    world.now()),
         server_(world, config, links_, rings.pace.in(ring_memory).front()) {}
 
   bool on_message(Peer peer, const Message& message) override {
@@ -56,6 +58,7 @@ class ReadoutNode final : public Machine {
     if (!server_.is_valid(fetch)) {
       return false;
     }
+    meet_cluster(fetch.last_trigger);
     for (const Piece& piece : fetch.pieces) {
       claim(fetch, piece);
     }
@@ -73,6 +76,8 @@ class ReadoutNode final : public Machine {
     if (claims_.is_outdated(keep) || assembler_.is_outdated(keep)) {
       return true;
     }
+    meet_cluster(keep.through);
+    rescuer_.note_lead(keep.lead);
     Kept kept{.epoch = keep.epoch, .serial = keep.serial};
     kept.lacks_base = !assembler_.has_base(keep, claims_.keep());
     if (!kept.lacks_base && !take(std::move(keep))) {
@@ -80,10 +85,18 @@ class ReadoutNode final : public Machine {
     }
     kept.through = claims_.keep().epoch == kept.epoch ? rescuer_.secured() : TriggerId{};
     add_progress(kept);
-    reuse_mark_.update(claims_, world_.now(), kept.clock);
+    reuse_mark_.update(claims_, links_.all(), world_.now(), kept.clock);
     kept.reuses = reuse_mark_.reuses();
+    kept.repeated = reuse_mark_.repeated().ranges;
     world_.send(peer, kept);
     return true;
+  }
+
+  /// If there were triggers before these rings, it is not the links' fault that earlier samples are missing.
+  void meet_cluster(TriggerId last_trigger) {
+    if (lost_before_.load(std::memory_order_relaxed) == 0) {
+      lost_before_ = last_trigger == TriggerId{} ? -1 : config_.detector.sample_from(clock()).value;
+    }
   }
 
   /// Epochs begin again after a fresh start or a restore, which this host may have run through.
@@ -105,7 +118,7 @@ class ReadoutNode final : public Machine {
     for (const ServedModule& module : links_.modules()) {
       SampleIndex answerable = config_.detector.sample_from(end_of_time);
       for (ServedLink& link : module.links) {
-        link.watch.note_telling(kept.epoch);
+        link.watch.note_telling(link.ring, kept.epoch);
         if (const std::optional<LinkProgress> progress = link.watch.progress(link.id)) {
           kept.links.push_back(*progress);
         } else {
@@ -245,6 +258,7 @@ class ReadoutNode final : public Machine {
   const Config& config_;
   std::function<bool()> is_warm_;
   int64_t hold_slots_;
+  SharedWord& lost_before_;
   ServedLinks links_;
   LinkLosses losses_;
   Claims claims_;

@@ -67,6 +67,22 @@ void Rescuer::review(const Keep& before, Instant now, DetectorTime clock) {
   }
 }
 
+void Rescuer::note_lead(Duration lead) {
+  lead_ = 0ns < lead && lead <= config_.buffer ? lead : 0ns;
+  must_plan_ = must_plan_ || lead_ > 0ns;
+}
+
+/// The frames that are within the buffer by detector time but not by this clock, and those that are next. If
+/// `claimed` samples leave too little room, it is the youngest of them.
+SampleRange Rescuer::beyond_ring(DetectorTime clock, int64_t claimed) const {
+  const Geometry& detector = config_.detector;
+  const int64_t room = detector.frames_in(config_.hold) * frame_samples - claimed;
+  const DetectorTime edge = std::max(clock - config_.buffer, DetectorTime{} + config_.ring_length() + lead_);
+  const SampleRange frames =
+      whole_frames(detector.samples_in({edge - lead_ - longest_sleep, edge + longest_sleep}));
+  return {std::max(frames.begin, frames.end - room), frames.end};
+}
+
 void Rescuer::expect(SampleIndex sample, Duration due_age) {
   const DetectorTime due = config_.detector.time_of(sample) + due_age + 1ns;
   next_due_ = std::min(next_due_.value_or(due), due);
@@ -135,7 +151,7 @@ bool Rescuer::is_overflowing() const {
   return std::ranges::any_of(work_, &LinkWork::overflowing);
 }
 
-void Rescuer::gather_claims(Instant now) {
+void Rescuer::gather_claims(Instant now, DetectorTime clock) {
   std::vector<std::vector<SampleRange>> kept(modules_.size());
   std::vector<std::vector<SampleRange>> fetched(modules_.size());
   const auto collect = [&](auto& lists, ModuleId module, SampleRange range) {
@@ -157,6 +173,9 @@ void Rescuer::gather_claims(Instant now) {
     wanted.early = wanted.kept - late_.in_grace(modules_[module].id, now);
     wanted.all = wanted.kept;
     wanted.all.add(union_of(std::move(fetched[module])) - wanted.kept);
+    if (lead_ > 0ns) {
+      wanted.all.add(beyond_ring(clock, length_of(wanted.all)));
+    }
     wanted.at_buffer = wanted.all - wanted.early;
     // An earlier process may have held anything.
     wanted.dropped = (before.empty() ? SampleSet{{all_frames}} : before[module].all) - wanted.all;
@@ -164,7 +183,7 @@ void Rescuer::gather_claims(Instant now) {
 }
 
 void Rescuer::plan(Instant now, DetectorTime clock) {
-  gather_claims(now);
+  gather_claims(now, clock);
   next_due_.reset();
   has_settled_ = false;
   is_cut_short_ = false;

@@ -9,6 +9,9 @@
 // Ages go by the node's clock, not by the link's progress, which also covers a link that resumes after a
 // short stall and passes over some slots. If that clock goes back, the frames that it has left behind are due
 // at once. Nearly all claims end before they are due, and cost no plan.
+//
+// A host that is ahead takes each sample early, and would overwrite it early. So its buffer is lengthened by
+// its lead, in whatever room the claims leave in the hold areas.
 #pragma once
 
 #include <deque>
@@ -26,6 +29,8 @@ class Rescuer {
 
   /// A new Keep has replaced this one.
   void review(const Keep& before, Instant now, DetectorTime clock);
+  /// As in Keep. A host that is ahead by more than the buffer counts as out.
+  void note_lead(Duration lead);
   /// A fetch's claim has been added that begins here.
   void notice(SampleIndex begin) { expect(begin, config_.buffer); }
   /// The triggers up to this one lose nothing if the process now goes away for half the buffer.
@@ -58,7 +63,8 @@ class Rescuer {
   Duration early_age() const { return config_.buffer / 2; }
   void expect(SampleIndex sample, Duration due_age);
   void watch_clock(DetectorTime clock);
-  void gather_claims(Instant now);
+  SampleRange beyond_ring(DetectorTime clock, int64_t claimed) const;
+  void gather_claims(Instant now, DetectorTime clock);
   void plan(Instant now, DetectorTime clock);
   void plan(LinkWork& work, DetectorTime clock);
   SampleSet take_due(SampleSet frames, Duration due_age, const Ring& ring, DetectorTime clock);
@@ -75,6 +81,7 @@ class Rescuer {
   std::deque<size_t> busy_;  ///< Places in `work_` with frames due, in the order of their turns.
 
   LateClaims late_;
+  Duration lead_{};
   DetectorTime last_clock_;
   SampleRange left_behind_;  ///< Frames that the rings may have, although the clock has not reached them.
   std::optional<DetectorTime> next_due_;  ///< No unsettled frame is due sooner, unless a grace ends.

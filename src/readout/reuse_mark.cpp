@@ -10,10 +10,17 @@ constexpr Duration time_to_report = 500ms;
 
 }  // namespace
 
-ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, Instant now)
-    : geometry_(config.detector), delay_(config.link_wait), word_(word), reuses_(reuses), needed_at_(now) {}
+ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
+                     std::span<SampleRange> repeated, Instant now)
+    : geometry_(config.detector),
+      delay_(config.link_wait),
+      word_(word),
+      reuses_(reuses),
+      repeated_(repeated),
+      needed_at_(now) {}
 
-void ReuseMark::update(const Claims& claims, Instant now, DetectorTime clock) {
+void ReuseMark::update(const Claims& claims, std::span<const ServedLink> links, Instant now,
+                       DetectorTime clock) {
   const SampleIndex needed = std::max(geometry_.sample_from(clock), claims.end());
   if (needed.value >= word_.load()) {
     needed_at_ = now;
@@ -21,6 +28,7 @@ void ReuseMark::update(const Claims& claims, Instant now, DetectorTime clock) {
     word_.store(needed.value);
   } else if (!fall_ && now - needed_at_ >= delay_) {
     fall_ = {now, needed};
+    note_repeats(links, needed);
     ++reuses_;
   } else if (fall_) {
     fall_->to = std::max(fall_->to, needed);
@@ -28,6 +36,24 @@ void ReuseMark::update(const Claims& claims, Instant now, DetectorTime clock) {
       word_.store(std::exchange(fall_, std::nullopt)->to.value);
     }
   }
+}
+
+SampleSet ReuseMark::repeated() const {
+  SampleSet repeated;
+  for (const SampleRange range : repeated_) {
+    repeated.add(range & SampleRange{SampleIndex{0}, geometry_.sample_from(end_of_time)});
+  }
+  return repeated;
+}
+
+void ReuseMark::note_repeats(std::span<const ServedLink> links, SampleIndex from) {
+  SampleSet all = repeated();
+  for (const ServedLink& link : links) {
+    all.add(link.ring.reusable_from(from));
+  }
+  all.coarsen(repeated_.size());
+  all.ranges.resize(repeated_.size());
+  std::ranges::copy(all.ranges, repeated_.begin());
 }
 
 }  // namespace pluck

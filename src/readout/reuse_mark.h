@@ -2,6 +2,7 @@
 
 #include "core/config.h"
 #include "readout/claims.h"
+#include "readout/served_links.h"
 
 namespace pluck {
 
@@ -12,15 +13,18 @@ namespace pluck {
 /// The mark is beyond every claim and the node's clock. It rises at once, but falls only after a delay. That
 /// lets the claims of triggers from just before a step arrive, and the leader log the step. Half a second
 /// before it falls, the count of reuses rises. The leader then stops sharing what has been fetched so far,
-/// which later samples of the same names must not be joined to.
+/// which later samples of the same names must not be joined to. It also hears which timestamps will be
+/// repeated, and makes no complete record of those.
 class ReuseMark {
  public:
-  ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, Instant now);
+  ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, std::span<SampleRange> repeated,
+            Instant now);
 
   /// Call it after each Keep, before that is answered.
-  void update(const Claims& claims, Instant now, DetectorTime clock);
+  void update(const Claims& claims, std::span<const ServedLink> links, Instant now, DetectorTime clock);
   /// As in Kept.
   uint64_t reuses() const { return static_cast<uint64_t>(reuses_.load()); }
+  SampleSet repeated() const;
 
  private:
   struct Fall {
@@ -28,10 +32,13 @@ class ReuseMark {
     SampleIndex to;  ///< Beyond all that has been needed since.
   };
 
+  void note_repeats(std::span<const ServedLink> links, SampleIndex from);
+
   Geometry geometry_;
   Duration delay_;
   SharedWord& word_;
   SharedWord& reuses_;
+  std::span<SampleRange> repeated_;
   Instant needed_at_;  ///< When the mark was last no higher than it had to be.
   std::optional<Fall> fall_;
 };

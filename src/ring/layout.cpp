@@ -41,6 +41,7 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   Carver carver;
   carver.carve(pace, 1);
   carver.carve(reuse_mark, 1);
+  lost_before = {reuse_mark.offset + sizeof(SharedWord), 1};  // Sources of earlier releases leave it alone.
   carver.carve(written, links.size());
   carver.carve(started, links.size());
   carver.carve(slot_offsets, slot_offsets_kept * links.size());
@@ -89,6 +90,7 @@ HoldLayout::HoldLayout(const Config& config, const RingLayout& rings)
   }
   carver.carve(handovers, rings.links.size());
   carver.carve(copied_to, rings.slots * rings.links.size());
+  carver.carve(repeated, WriterHistory::max_stretches);
   carver.carve(stamps, all_slots() * rings.links.size());
   carver.carve(samples, all_slots() * rings.links.size() * frame_bytes);
   size = carver.size();

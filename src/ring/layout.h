@@ -36,7 +36,7 @@ struct Region {
   std::span<T> in(Memory memory) const { return {reinterpret_cast<T*>(memory.data() + offset), count}; }
 };
 
-/// The timestamps that a link's writer has used, which only that writer reads.
+/// The timestamps that a link's writer has used.
 struct WriterHistory {
   static constexpr size_t max_stretches = 8;
   struct Version {
@@ -64,8 +64,11 @@ struct RingLayout {
 
   Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
   Region<SharedWord> reuse_mark;  ///< One: no trigger needs this sample or later ones. 0 if that is unknown.
-  Region<SharedWord> written;     ///< By link.
-  Region<SharedWord> started;     ///< By link.
+  /// One: earlier samples went with earlier rings. 0 until the node has heard of the cluster, and -1 in a new
+  /// one.
+  Region<SharedWord> lost_before;
+  Region<SharedWord> written;       ///< By link.
+  Region<SharedWord> started;       ///< By link.
   Region<SharedWord> slot_offsets;  ///< By age, the newest first, then link.
   Region<WriterHistory> history;    ///< By link.
   Region<LinkHealth> health;        ///< By link.
@@ -122,6 +125,7 @@ struct HoldLayout {
   std::array<Region<SharedWord>, 2> claimed_frames;  ///< By module. See ClaimedFrames.
   Region<Handover> handovers;                        ///< By link.
   Region<std::atomic<uint32_t>> copied_to;           ///< By the ring's slot, then link. See HoldSlots.
+  Region<SampleRange> repeated;                      ///< As in Kept, and then empty ones.
   Region<SharedWord> stamps;                         ///< By link, then slot.
   Region<std::byte> samples;                         ///< By link, then slot.
 

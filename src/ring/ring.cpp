@@ -10,6 +10,8 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       written_(&layout.written.in(memory)[index]),
       started_(&layout.started.in(memory)[index]),
       slot_offsets_(&layout.slot_offsets.in(memory)[index]),
+      lost_before_(layout.lost_before.in(memory).data()),
+      history_(&layout.history.in(memory)[index]),
       health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),
       samples_(&layout.samples.in(memory)[index * layout.frame_bytes]) {}
@@ -43,12 +45,45 @@ void Ring::plan_reading(std::span<const SampleRange> ranges, ReadAhead& ahead) c
 
 GapReason Ring::why_missing(SampleIndex sample) const {
   if (sample < started()) {
-    return GapReason::link_gap;
+    return sample.value < lost_before_->load() ? GapReason::overwritten : GapReason::link_gap;
   }
   const FrameIndex frame = frame_of(sample);
   const bool replaced = slot_of(frame).load_stamp().frame > frame;
   const bool older_than_ring = written() > samples_of(frame + slots_).begin;
-  return replaced || older_than_ring ? GapReason::overwritten : GapReason::link_gap;
+  return (replaced || older_than_ring) && !was_leapt_over(sample) ? GapReason::overwritten
+                                                                  : GapReason::link_gap;
+}
+
+/// The writer changes only the version that does not count, so a copy is whole unless the count has moved.
+std::optional<WriterHistory::Version> Ring::history() const {
+  const int64_t version = history_->version.load();
+  WriterHistory::Version current;
+  std::memcpy(&current, &history_->versions[version & 1], sizeof current);
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return history_->version.load() == version ? std::optional(current) : std::nullopt;
+}
+
+/// Whether it lies between the stretches that the link has written.
+bool Ring::was_leapt_over(SampleIndex sample) const {
+  const std::optional<WriterHistory::Version> used = history();
+  return used && sample < used->stretch_begin &&
+         std::ranges::none_of(used->earlier, [&](SampleRange stretch) { return stretch.contains(sample); });
+}
+
+/// It covers what RingWriter::forget_unneeded() forgets.
+SampleSet Ring::reusable_from(SampleIndex mark) const {
+  const SampleIndex end = written();
+  const WriterHistory::Version used = history().value_or(WriterHistory::Version{});
+  SampleSet reusable;
+  for (const SampleRange stretch : used.earlier) {
+    reusable.add(stretch);
+  }
+  const bool mark_is_unused = used.stretch_begin > mark && !reusable.contains(mark);
+  reusable.add({bounded(used.stretch_begin.value), end});
+  // After a step that is shorter than the ring, the link waits until it has passed the times that it has
+  // used.
+  const bool goes_back = mark_is_unused || end - mark > slots_ * frame_samples;
+  return reusable & SampleSet{{{goes_back ? mark : std::max(mark, end), end_}}};
 }
 
 }  // namespace pluck

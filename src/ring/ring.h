@@ -39,6 +39,10 @@ class Ring {
 
   const LinkHealth& health() const { return *health_; }
 
+  /// The first ones of the frame, as far as the ring has them.
+  SampleRange samples_in(FrameIndex frame) const {
+    return slot_of(frame).load_stamp().samples() & samples_of(frame);
+  }
   bool has(SampleIndex sample) const {
     return slot_of(frame_of(sample)).load_stamp().samples().contains(sample);
   }
@@ -62,6 +66,9 @@ class Ring {
 
   /// Why copy() did not find a sample that written() had passed before the copy began.
   GapReason why_missing(SampleIndex sample) const;
+
+  /// The timestamps that the link would use a second time if its readout node's reuse mark fell to `mark`.
+  SampleSet reusable_from(SampleIndex mark) const;
 
   /// Starts loading the beginning of what copy() will need.
   void prefetch(SampleIndex sample) const {
@@ -88,6 +95,9 @@ class Ring {
   /// Another process writes the memory, so no word of it may make this one's arithmetic overflow.
   SampleIndex bounded(int64_t word) const { return std::clamp(SampleIndex{word}, SampleIndex{0}, end_); }
 
+  std::optional<WriterHistory::Version> history() const;
+  bool was_leapt_over(SampleIndex sample) const;
+
   /// The slot that has the frame, or else the one that it would be written to.
   Slot slot_of(FrameIndex frame) const {
     const Slot slot = slot_at(frame, slot_offset(0));
@@ -112,6 +122,8 @@ class Ring {
   SharedWord* written_;
   SharedWord* started_;
   SharedWord* slot_offsets_;
+  const SharedWord* lost_before_;
+  const WriterHistory* history_;
   LinkHealth* health_;
   SharedWord* stamps_;
   std::byte* samples_;

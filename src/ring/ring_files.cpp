@@ -237,6 +237,13 @@ Result<std::unique_ptr<SharedFile>> SharedFile::open(const fs::path& path, const
   return file;
 }
 
+std::unique_ptr<SharedFile> SharedFile::find(const Config& config, uint32_t readout,
+                                             const RingLayout& layout) {
+  std::unique_ptr<SharedFile> file(new SharedFile(file_path(config, readout, "rings", layout.identity)));
+  file->descriptor_ = ::open(locate(file->path_).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  return file->descriptor_ >= 0 ? std::move(file) : nullptr;
+}
+
 Result<> SharedFile::map(uint64_t size) {
   void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
   if (address == MAP_FAILED) {
@@ -293,8 +300,12 @@ bool SharedFile::is_current() const {
   return leads_to(path_, descriptor_).value_or(false);
 }
 
+bool SharedFile::has_name() const {
+  return ::access(path_.c_str(), F_OK) == 0;
+}
+
 bool SharedFile::keep_current() const {
-  if (::access(path_.c_str(), F_OK) != 0 && make_private_dirs(path_.parent_path())) {
+  if (!has_name() && make_private_dirs(path_.parent_path())) {
     std::error_code is_there;
     fs::create_symlink(fmt::format("/proc/{}/fd/{}", ::getpid(), descriptor_),
                        fmt::format("{}.{}-{}", path_.native(), ::getpid(), descriptor_), is_there);
@@ -305,13 +316,21 @@ bool SharedFile::keep_current() const {
 }
 
 bool SharedFile::keep_with_holds() {
-  if (!holds_ || !is_locked_by_another(holds_->descriptor_, Lock::writer)) {
-    follow_holds();
-  }
+  follow_holds();
   if (holds_) {
     holds_->keep_current();
   }
   return keep_current();
+}
+
+bool SharedFile::keep_if_claimed(const HoldLayout& layout) {
+  follow_holds();
+  if (!holds_ || (has_name() && holds_->has_name())) {
+    return is_current();
+  }
+  const std::optional<Keep> keep =
+      read_stored_keep(fmt::format("/proc/self/fd/{}", holds_->descriptor_), &layout).value_or(std::nullopt);
+  return !keep || claims_samples(*keep) ? keep_with_holds() : is_current();
 }
 
 void SharedFile::offer_holds(const RingLayout& rings, CurrentHolds& holds) {
@@ -338,6 +357,9 @@ bool SharedFile::is_block_of(const HoldLayout& layout) const {
 /// The file's name depends on credentials that a source may lack, so it is known by its readout node's lock.
 /// A writer that starts while that node is dead takes the one that was left.
 void SharedFile::follow_holds() {
+  if (holds_ && is_locked_by_another(holds_->descriptor_, Lock::writer)) {
+    return;
+  }
   std::error_code ignored;
   for (const fs::path& entry : sorted_entries(path_.parent_path())) {
     const fs::path path = fs::is_symlink(entry, ignored) ? entry.parent_path() / entry.stem() : entry;

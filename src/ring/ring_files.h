@@ -51,6 +51,8 @@ class SharedFile {
   /// have epochs that make this one's look outdated.
   static Result<std::unique_ptr<SharedFile>> open(const Config& config, uint32_t readout,
                                                   const HoldLayout& layout, std::string_view cluster);
+  /// The rings, for keep_if_claimed() alone. It creates, maps and locks nothing. Null if there are none.
+  static std::unique_ptr<SharedFile> find(const Config& config, uint32_t readout, const RingLayout& layout);
   SharedFile(const SharedFile&) = delete;
   SharedFile& operator=(const SharedFile&) = delete;
   ~SharedFile();
@@ -63,6 +65,8 @@ class SharedFile {
   bool keep_current() const;
   /// For the rings' writer: the same, and also for the hold areas of the readout node that ran last.
   bool keep_with_holds();
+  /// The same while those have claims. Otherwise it leaves no signpost, and is like is_current().
+  bool keep_if_claimed(const HoldLayout& layout);
   /// Hands those hold areas to the writers, once they are ready for use. Call it as often as the above.
   void offer_holds(const RingLayout& rings, CurrentHolds& holds);
   /// Whether another process has it open.
@@ -91,6 +95,7 @@ class SharedFile {
   bool is_reserved() const;
   bool is_block_of(const HoldLayout& layout) const;
   bool populate(size_t at) const;
+  bool has_name() const;
   void follow_holds();
   void drop_holds();
 

@@ -41,7 +41,7 @@ void RingWriter::write(SampleIndex first, ByteView samples, HostTime now) {
 }
 
 void RingWriter::write(SampleRange range, HostTime now, Fill fill) {
-  if (!follow_rings() || (watch_ && !is_believed(range, now, fill))) {
+  if (!follow_rings() || (rings_ != nullptr && !is_believed(range, now, fill))) {
     return;
   }
   for (SampleRange rest = admit(range, now); !rest.empty();) {
@@ -191,7 +191,7 @@ void RingWriter::begin_stretch(SampleIndex begin) {
 }
 
 void RingWriter::store_history() {
-  const int64_t version = history_->version.load() ^ 1;
+  const int64_t version = (history_->version.load() & INT32_MAX) + 1;
   WriterHistory::Version& next = history_->versions[version & 1];
   next = {.stretch_begin = stretch_begin_};
   std::ranges::copy(earlier_.ranges, next.earlier.begin());

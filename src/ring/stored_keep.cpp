@@ -1,5 +1,6 @@
 #include "ring/stored_keep.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -48,6 +49,15 @@ Result<std::optional<Keep>> read_stored_keep(const std::filesystem::path& file, 
     return true;
   }));
   return keep;
+}
+
+void erase_stored_keep(const std::filesystem::path& file) {
+  if (const int descriptor = ::open(file.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC); descriptor >= 0) {
+    const int64_t none = 0;
+    std::ignore =
+        ::pwrite(descriptor, &none, sizeof none, first_region_offset + offsetof(ClaimCounters, keeps));
+    ::close(descriptor);
+  }
 }
 
 bool claims_samples(const Keep& keep) {

@@ -12,6 +12,9 @@ namespace pluck {
 /// 88ce916 and 2fe2898, which need the `layout` of their configuration.
 Result<std::optional<Keep>> read_stored_keep(const std::filesystem::path& file, const HoldLayout* layout);
 
+/// Makes the file say that it has no claims, also to processes that have it open. Its node must have ended.
+void erase_stored_keep(const std::filesystem::path& file);
+
 bool claims_samples(const Keep& keep);
 
 }  // namespace pluck

@@ -240,7 +240,11 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
 
 void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
   std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
-  unsaved_.find(id)->complete = missing.empty();
+  Trigger& trigger = *unsaved_.find(id);
+  if (missing.empty()) {
+    missing = readouts_.modules().gaps_for_repeats(trigger.modules, trigger.samples);
+  }
+  trigger.complete = missing.empty();
   if (missing.size() > max_entry_gaps) {
     long_records_.add(id, packs, std::move(missing));
     return;

@@ -322,7 +322,8 @@ def test_a_gap_needs_the_cause_that_it_names(reason, accepted_s, outage, allowed
     [
         ("power", "link_gap", (2, 3), 3.5, 4, True),
         ("power", "link_gap", (2, 3), 3.5, 1.9, False),
-        ("power", "overwritten", (2, 3), 3.5, 4, False),
+        ("power", "overwritten", (2, 3), 3.5, 4, True),
+        ("power", "overwritten", (2, 3), 3.5, 1.9, False),
         ("power", "readout_unreachable", (2, 14), 14.5, 13, True),
         ("power", "readout_unreachable", (2, 14), 14.5, 11, False),
         ("power", "readout_unreachable", (2, 3), 3.5, 13, False),

@@ -5,6 +5,7 @@ import time
 import pytest
 
 from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
 from harness.client import decision
 from harness.waiting import eventually, now
 from test_clocks import start_with_skews
@@ -12,12 +13,13 @@ from test_real_links import DETECTOR
 from test_wrong_clocks import HOUR, hardware, start_on_one_clock  # noqa: F401
 
 
-def first_complete(cluster, lag=0):
-    """Sends fresh decisions on all modules until one has no gap, and returns its record."""
+def first_complete(cluster, lag=0, may_lack=0):
+    """Sends fresh decisions on all modules until one lacks no more than that, and returns its record."""
 
     def attempt():
         (outcome,) = cluster.submit(decision(f"at {now()}", now() - lag - 20 * MS, modules="all"))
-        return outcome.last["event"] == "saved" and outcome.last["complete"] and cluster.record(outcome)
+        record = outcome.last["event"] == "saved" and cluster.record(outcome)
+        return record and sum(gap.count for gap in gaps(record)) <= may_lack and record
 
     return eventually(attempt, "a complete record", 20)
 
@@ -30,8 +32,8 @@ def test_links_that_follow_their_host_back_need_not_wait_for_the_used_times_to_p
     time.sleep(14)
     stepped_at = now()
     clock.set(-14)
-    # The rings kept the last 1.5 s, so an earlier window is complete only if it was taken again.
-    assert first_complete(cluster, 14 * SECOND)["end"] < stepped_at - 2 * SECOND
+    # The rings kept the last 1.5 s, so an earlier window has samples only if they were taken again.
+    assert first_complete(cluster, 14 * SECOND, may_lack=1)["end"] < stepped_at - 2 * SECOND
     cluster.stop_run()
 
 

@@ -60,7 +60,6 @@ def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, step_
         assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
 
 
-@open_bug(75, "gaps that coincide on two readout nodes are added up")
 def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):
     """Each link process begins its drops when it starts. With unlike periods, they overlap at any phase."""
     faults = [
@@ -73,5 +72,4 @@ def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):
     dead, length = dead_on_module_0(cluster)
     missing = {sample for gap in gaps(record) for sample in range(gap.first, gap.first + gap.count)}
     true_share = len(missing) / len(cluster.detector.samples_in(begin, end))
-    with known_bug():
-        assert abs(dead / length - true_share) <= 0.06
+    assert abs(dead / length - true_share) <= 0.06

@@ -32,8 +32,7 @@ def lose_first_host(cluster):
     cut_off(cluster, "data0")
     cluster.fail("kill", "data0", pids=pids)
     cluster.wipe("storage-0")
-    for file in rings:
-        file.unlink()
+    processes.lose_files(rings)
 
     def replace():
         cluster.network.heal()

@@ -4,6 +4,7 @@ import time
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
+from harness import processes
 from harness.client import decision, window
 from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
@@ -11,7 +12,7 @@ from harness.network import CLIENTS
 from harness.waiting import eventually, now, sleep_until
 from test_explain import causes, explain
 from test_held_samples import accepted
-from test_link_faults import UDP, Board, delete_rings, packet, wait_for_samples
+from test_link_faults import UDP, Board, packet, wait_for_samples
 
 SHORT_BUFFER = Detector(modules=2, sample_period_ns=50_000, buffer_s=3)
 
@@ -20,7 +21,6 @@ def reasons(record, link):
     return {gap.reason for gap in gaps(record) if gap.link == link}
 
 
-@open_bug(76, "samples that were never sent are listed as overwritten")
 def test_samples_that_a_link_never_sent_are_not_called_overwritten(running):
     cluster = running(detector=SHORT_BUFFER, settings=UDP)
     with Board(cluster) as board:
@@ -34,26 +34,25 @@ def test_samples_that_a_link_never_sent_are_not_called_overwritten(running):
         time.sleep(4)
         end_stall()
         record = cluster.record(*client.finish())
-    with known_bug():
-        assert reasons(record, 1) in ({"link_gap"}, {"not_arrived"})
+    assert reasons(record, 1) in ({"link_gap"}, {"not_arrived"})
 
 
-@open_bug(76, "samples that were lost with the rings are blamed on the link")
 def test_samples_that_were_lost_with_their_rings_are_not_blamed_on_the_link(running):
     cluster = running(readouts=1)
     end_stall = cluster.pause(*cluster.names("builder"))
     begin = now()
     client = accepted(cluster, begin, begin + 20 * MS)
+    files = processes.shared_memory_files(cluster.pids("readout-0"))
     restart = cluster.kill("readout-0", "link-0")
-    delete_rings(cluster)
+    processes.lose_files(files)
     restart()
     eventually(lambda: "readout-0" not in cluster.status()["not_answering"], "the readout node to be back")
     wait_for_samples(cluster)
     end_stall()
     record = cluster.record(*client.finish())
     assert not record["complete"]
-    with known_bug():
-        assert "link_gap" not in reasons(record, 0)
+    assert reasons(record, 0) == {"overwritten"}
+    assert causes(explain(cluster, record["key"])["missing"]) == {"slow_readout"}
 
 
 def hand_to_the_leader(client, line):

@@ -11,11 +11,13 @@ import zlib
 import pytest
 
 from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
 from harness.client import window
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now, sleep_until
+from test_clocks import start_with_skews
 from test_link_faults import FRAME, UDP
-from test_wrong_clocks import start_on_one_clock
+from test_wrong_clocks import start_on_one_clock, why_missing
 
 ONE_LINK = Detector(modules=1, links_per_module=1, channels=1, sample_period_ns=200_000, buffer_s=1)
 
@@ -107,7 +109,6 @@ def test_a_trigger_after_a_long_step_back_shares_no_samples_from_before_it(stepp
     assert values_in(second) == {2}
 
 
-@open_bug(32, "two complete records of one window differ after a step back")
 def test_two_complete_records_of_one_window_are_the_same(stepping):
     cluster, step_back = stepping(ONE_LINK)
     time.sleep(6)
@@ -117,8 +118,28 @@ def test_two_complete_records_of_one_window_are_the_same(stepping):
     step_back(7)
     second = save(cluster, "second", begin, begin + 10 * MS, send=begin + 7 * SECOND + 50 * MS)
     assert first["complete"]
+    assert not second["complete"] and values_in(second) == {2}
+    assert [gap.count for gap in gaps(second)] == [1]
+    assert why_missing(cluster, "second")[0] == "wrong_clock"
+
+
+@open_bug(
+    32, "two complete records of one window differ if the clock was set back while the cluster was down"
+)
+def test_two_complete_records_of_one_window_are_the_same_across_down_and_up(running, cleanup):
+    cluster = running(detector=ONE_LINK, readouts=1, settings=UDP)
+    link = Link(cluster, cleanup)
+    cluster.wait_until_healthy()
+    begin = now() + SECOND
+    first = save(cluster, "first", begin, begin + 10 * MS)
+    cluster.down()
+    back = (now() - begin) // SECOND + 15
+    link.source = Source(2, offset=-back * SECOND)
+    start_with_skews(cluster, dict.fromkeys(["link-0", "readout-0", *cluster.names("trigger")], -back))
+    second = save(cluster, "second", begin, begin + 10 * MS, send=begin + back * SECOND)
+    assert first["complete"] and values_in(second) == {2}
     with known_bug():
-        assert not second["complete"] or values_in(second) == values_in(first)
+        assert not second["complete"]
 
 
 def test_a_change_of_board_leaves_a_gap_also_in_a_long_frame(running, cleanup):

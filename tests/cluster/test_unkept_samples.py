@@ -1,6 +1,7 @@
 """A trigger's samples outlast stalls, and the deletion of the files that hold them."""
 
 import time
+from pathlib import Path
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
@@ -51,16 +52,33 @@ def test_an_outside_source_keeps_deleted_rings_while_the_readout_process_is_dead
     cluster = running(detector=DETECTOR, readouts=1, settings=EXTERNAL)
     cleanup.enter_context(ring_writer(cluster.config, cluster.root / "writer.txt"))
     finish = hold_a_window(cluster)
-    restart = cluster.kill("readout-0")
+    (readout,) = cluster.pids("readout-0")
+    supervisor = int(Path(f"/proc/{readout}/stat").read_text().rsplit(")", 1)[1].split()[1])
+    resume = cluster.fail("pause", "the supervisor, which would keep them too", pids=[supervisor])
+    cluster.kill("readout-0")
     delete_rings(cluster)
     time.sleep(4)
-    restart()
+    cluster.start("readout-0")
+    eventually(lambda: "readout-0" not in cluster.status()["not_answering"], "the readout node's return")
+    resume()
     record = finish()
     with known_bug():
         assert gaps(record) == []
 
 
-@open_bug(116, "deleted rings end with their two processes")
+def test_an_outside_source_lets_go_of_claims_that_down_has_given_up(running, cleanup):
+    cluster = running(detector=DETECTOR, readouts=1, settings=EXTERNAL)
+    log = cluster.root / "writer.txt"
+    cleanup.enter_context(ring_writer(cluster.config, log))
+    wait_for_samples(cluster)
+    cluster.pause(*cluster.names("builder"))
+    accepted(cluster, now(), now() + 100 * MS)
+    cluster.kill(*cluster.names("builder"))
+    cluster.pluck("down", "--timeout", 0.2, "--force")
+    time.sleep(1)
+    assert not any(folder.exists() for folder in cluster.shared_memory)
+
+
 def test_deleted_rings_outlast_the_end_of_both_their_processes(running):
     cluster = running(detector=DETECTOR, readouts=1)
     finish = hold_a_window(cluster)
@@ -68,6 +86,4 @@ def test_deleted_rings_outlast_the_end_of_both_their_processes(running):
     wait_for_signposts(cluster, cluster.pids("link-0", "readout-0"))
     time.sleep(2)
     cluster.kill("link-0", "readout-0")()
-    record = finish()
-    with known_bug():
-        assert gaps(record) == []
+    assert gaps(finish()) == []

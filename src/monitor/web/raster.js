@@ -8,7 +8,8 @@ const leastRange = 120;
 /** @type {Record<string, {colour: number[], meaning: string}>} */
 export const gapReasons = {
   link_gap: {colour: [245, 184, 74], meaning: 'the link skipped them, or had not started'},
-  overwritten: {colour: [255, 107, 114], meaning: 'they were older than the buffer'},
+  overwritten:
+      {colour: [255, 107, 114], meaning: 'they were older than the buffer, or went with their rings'},
   not_arrived: {colour: [255, 140, 200], meaning: 'the link had stalled'},
   readout_unreachable: {colour: [197, 140, 255], meaning: 'the readout node did not answer'},
   excluded: {colour: [147, 162, 184], meaning: 'an operator had excluded the link'},

@@ -66,12 +66,7 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     const Range<Instant> counted =
         account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
     for (const Skip& skip : skips) {
-      Skips& gathered = account.skips[skip.module];
-      const Range<Instant> during = skip.during & counted;
-      if (skip.is_scattered && !during.empty()) {
-        gathered.overlap += length_of(gathered.unlogged & RangeSet<Instant>{{during}});
-      }
-      gathered.unlogged.add(during);
+      account.skips[skip.module].add(skip.during & counted, skip.is_scattered);
     }
     if (!disks_stay_full) {
       update_spells(run, account, inhibits, now);
@@ -83,6 +78,21 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     } else {
       ++entry;
     }
+  }
+}
+
+void DeadTimeLog::Skips::add(Range<Instant> during, bool is_scattered) {
+  if (during.empty()) {
+    return;
+  }
+  const RangeSet<Instant> gap{{during}};
+  if (is_scattered) {
+    overlap += length_of(unlogged & gap);
+    unlogged.add(gap);
+  } else {
+    unlogged.add(gap - placed);
+    placed.add(gap);
+    placed.remove({Instant::min(), during.begin - skip_interval});
   }
 }
 
@@ -117,7 +127,7 @@ void DeadTimeLog::log_skips(RunNumber run, Account& account, Instant now, bool i
     } else if (is_closing || now >= skips.quiet_until || length >= most_unlogged) {
       const Instant end = skips.unlogged.ranges.back().end;
       log_stretch(run, account, inhibit, {end - length, end});
-      skips = {.quiet_until = now + skip_interval};
+      skips = {.quiet_until = now + skip_interval, .placed = std::move(skips.placed)};
     }
   }
   std::erase_if(account.skips, [now](const auto& entry) {

@@ -42,6 +42,11 @@ class DeadTimeLog {
     /// Scattered gaps of two links are unlikely to coincide, however their stretches overlap.
     Duration overlap{};
     Instant quiet_until;
+    /// The latest gaps whose true times are known, also logged ones, since another node may yet report the
+    /// same.
+    RangeSet<Instant> placed;
+
+    void add(Range<Instant> during, bool is_scattered);
   };
   struct Account {
     Range<Instant> span{Instant::min(), never};

@@ -25,11 +25,36 @@ auto listed_links(const ReadoutState& readout, const RangeSet<LinkId>& links,
          std::views::filter([&excluded](const LinkProgress& link) { return !excluded.contains(link.link); });
 }
 
+/// The repeated timestamps that the node's clock is going through.
+std::optional<SampleRange> repeat_of(const ReadoutState& readout, const Geometry& detector) {
+  for (const SampleRange range : readout.last.repeated) {
+    if (range.contains(detector.sample_from(readout.last.clock)) && range.begin >= SampleIndex{0} &&
+        range.end <= detector.sample_from(end_of_time)) {
+      return range;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<Outage::Cause> cause_of(std::optional<LinkTrouble> trouble) {
   if (!trouble || trouble == LinkTrouble::late || trouble == LinkTrouble::skipping) {
     return std::nullopt;
   }
   return is_wrong_clock(*trouble) ? Outage::Cause::wrong_clock : Outage::Cause::link_stalled;
+}
+
+/// Whether they make up just so many samples. They do not if an earlier answer was lost.
+bool lists_its_gaps(const LinkProgress& link, int64_t samples) {
+  if (link.gaps.size() > max_told_gaps) {
+    return false;
+  }
+  for (const SampleRange gap : link.gaps) {
+    if (gap.empty() || gap.begin < SampleIndex{0} || gap.end > link.lost_until || gap.size() > samples) {
+      return false;
+    }
+    samples -= gap.size();
+  }
+  return samples == 0;
 }
 
 }  // namespace
@@ -54,8 +79,9 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
     const RangeSet<LinkId> included = std::exchange(excluded_, excluded) - excluded;
     std::ranges::for_each(included.ranges, [&](LinkRange links) { count_from(links, now); });
   }
-  const bool has_trouble = std::ranges::any_of(readouts_, [](const ReadoutState& readout) {
-    return readout.silent_since || readout.lead != 0ns || !readout.last.links.empty();
+  const bool has_trouble = std::ranges::any_of(readouts_, [this](const ReadoutState& readout) {
+    return readout.silent_since || (!readout.last.repeated.empty() && repeat_of(readout, config_.detector)) ||
+           readout.lead != 0ns || !readout.last.links.empty();
   });
   awaited_.clear();
   if (!std::exchange(had_trouble_, has_trouble) && !has_trouble) {
@@ -130,6 +156,12 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
                           link.offset});
       }
     }
+    if (const std::optional<SampleRange> repeat = repeat_of(readout, config_.detector)) {
+      for (const LinkRange links : part->links.ranges) {
+        note_wrong_clock(
+            {links, WrongClock::Whose::host_set_back, -repeat->size() * config_.detector.sample_period});
+      }
+    }
     // A smaller lead comes out of the buffer, once it is more than the ring's margin.
     if (readout.answers > 0 && readout.lead > config_.ring_length() - config_.buffer) {
       note_wrong_host(*part);
@@ -181,6 +213,9 @@ ModuleWatch::Reports ModuleWatch::reports_of(ModuleId id) const {
 
 void ModuleWatch::note_losses(const ReadoutState& readout) {
   const Geometry& detector = config_.detector;
+  for (const SampleRange range : readout.last.repeated) {
+    repeated_.add(range);
+  }
   for (const LinkProgress& link : readout.last.links) {
     if (link.losses.empty() || link.link.value >= detector.links() ||
         !SampleRange{{}, detector.sample_from(end_of_time)}.contains(link.lost_until)) {
@@ -191,17 +226,46 @@ void ModuleWatch::note_losses(const ReadoutState& readout) {
     const uint64_t from = link.losses.begin <= known && known <= link.losses.end ? known : link.losses.begin;
     const auto samples =
         static_cast<int64_t>(std::min<uint64_t>(link.losses.end - from, link.lost_until.value));
+    if (excluded_.contains(link.link)) {
+      continue;
+    }
     // The host's clock may have gone back since the loss.
     const Instant end = readout.read_at +
                         std::min(detector.time_of(link.lost_until) - readout.last.clock, max_link_clock_lead);
-    const Instant counted = std::min(end, counted_from_[link.link.value]);
-    const Duration length = std::min<Duration>(samples * detector.sample_period, end - counted);
-    const Skip skip{detector.module_of(link.link), {end - length, end}, link.is_scattered};
-    // Links whose losses agree to the sample have the same gaps.
-    if (length > 0ns && !excluded_.contains(link.link) && (skips_.empty() || skips_.back() != skip)) {
-      skips_.push_back(skip);
+    const auto note = [&](SampleRange gap, bool is_scattered) {
+      const auto instant = [&](SampleIndex sample) {
+        return end - (link.lost_until - sample) * detector.sample_period;
+      };
+      const Skip skip{detector.module_of(link.link),
+                      {std::max(instant(gap.begin), counted_from_[link.link.value]), instant(gap.end)},
+                      is_scattered};
+      // Links whose losses agree to the sample have the same gaps.
+      if (!skip.during.empty() && (skips_.empty() || skips_.back() != skip)) {
+        skips_.push_back(skip);
+      }
+    };
+    if (lists_its_gaps(link, samples)) {
+      std::ranges::for_each(link.gaps, [&](SampleRange gap) { note(gap, false); });
+    } else {
+      note({link.lost_until - samples, link.lost_until}, link.is_scattered);
     }
   }
+}
+
+std::vector<Gap> ModuleWatch::gaps_for_repeats(const ModuleList& modules, SampleRange samples) const {
+  if (!repeated_.overlaps(samples)) {
+    return {};
+  }
+  for (const ModuleId module : modules) {
+    for (const Part& part : modules_[module.value].parts) {
+      for (const SampleRange range : readouts_[part.readout].last.repeated) {
+        if (const SampleRange both = range & samples; !both.empty()) {
+          return {Gap{part.links.ranges.front().begin, {both.begin, both.begin + 1}, GapReason::link_gap}};
+        }
+      }
+    }
+  }
+  return {};
 }
 
 void ModuleWatch::note_wrong_clock(WrongClock wrong) {

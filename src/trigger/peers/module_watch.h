@@ -35,8 +35,8 @@ struct Outage {
   Instant since;
 };
 
-/// Samples that a link of the module left out. If it left out several stretches between two
-/// answers of its node, this has their total length and the end of the last.
+/// Samples that a link of the module left out. If it left out more stretches between two
+/// answers than its node has listed, this has their total length and the end of the last.
 struct Skip {
   ModuleId module;
   Range<Instant> during;
@@ -90,6 +90,9 @@ class ModuleWatch {
   void count_from(LinkRange links, Instant from);
   /// Those that were learnt of since the last call. Excluded links do not count.
   std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
+  /// For a window with timestamps that a link has used twice, a gap of one sample. An earlier record may have
+  /// other samples for them, and two complete records of one window must not differ.
+  std::vector<Gap> gaps_for_repeats(const ModuleList& modules, SampleRange samples) const;
   bool is_reachable(ModuleId id) const;
   /// The links that lose samples to a wrong clock, or have a shorter buffer for it, by module.
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }
@@ -130,6 +133,7 @@ class ModuleWatch {
   std::vector<Instant> counted_from_;   ///< By link.
   RangeSet<LinkId> excluded_;           ///< At the last review.
   std::vector<Skip> skips_;
+  SampleSet repeated_;  ///< By any node.
   bool had_trouble_ = false;
   bool clocks_differ_ = false;
   uint64_t clock_changes_ = 0;

@@ -18,6 +18,8 @@ class ReadoutRoutes {
  public:
   ReadoutRoutes(const TriggerContext& context, ClaimBook& claims);
 
+  /// As in Keep.
+  void note_lead(uint32_t readout, Duration lead) { routes_[readout].lead = lead; }
   /// False if no route is free, and so no Keep went out.
   bool send_keep(uint32_t readout);
 
@@ -44,6 +46,7 @@ class ReadoutRoutes {
     bool needs_detour = false;
     uint64_t asked = 0;  ///< This and the next are the highest serials.
     uint64_t answered = 0;
+    Duration lead{};
   };
 
   /// A node's claims that outrank this leader's are a successor's, or from before a fresh start or a restore.

@@ -100,6 +100,7 @@ class Excuses:
     _RULES = {
         "link_gap": _NO_SAMPLES,
         "not_arrived": _NO_SAMPLES,
+        "overwritten": {"power": _NO_SAMPLES["power"]},
         "readout_unreachable": {
             "readout": (_given_up,),
             "power": (_unsaved_at_the_cut, _given_up),

@@ -1,6 +1,7 @@
 """Finds and ends the processes of one test's cluster, and no others."""
 
 import contextlib
+import mmap
 import os
 import re
 import signal
@@ -87,6 +88,15 @@ def shared_memory_folders(pids):
 def shared_memory_files(pids):
     found = (re.findall(rb"/dev/shm/\S+", _read(pid, "maps")) for pid in pids)
     return {Path(os.fsdecode(file)) for files in found for file in files}
+
+
+def lose_files(paths):
+    """As a power cut loses files in shared memory, also for a supervisor that still has them open."""
+    for path in (path for path in paths if path.stat().st_size > 0):
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+            memory.madvise(mmap.MADV_REMOVE)
+    for path in paths:
+        path.unlink()
 
 
 def listening_ports(pids):

@@ -1,6 +1,5 @@
 """Power cuts and full disks, among the other faults. Each storage node has a disk of its own."""
 
-import shutil
 import signal
 import time
 
@@ -63,7 +62,7 @@ class PowerFaults(Faults):
         self._cut_power([*self._cluster.layout.hosts["readout-1"], "link-1"])
         self._silent_since["readout-1"] = now()
         for folder in self._cluster.shared_memory:
-            shutil.rmtree(folder / "rings" / "1")
+            processes.lose_files(list((folder / "rings" / "1").iterdir()))
         time.sleep(self._rng.choice([0, self._cluster.detector.buffer_s]) + self._rng.uniform(0.2, 3))
 
     def _full_disks(self) -> None:

@@ -8,12 +8,20 @@ void set_back_readout_host(Trial& trial, Duration step) {
   trial.faults.jump_clock(trial.node(Role::readout, 0).host, -step, 24h);
 }
 
+/// It has all samples but one, so that it cannot be a second complete record of its window.
+void expect_second_pass(const Attempt& attempt, Trial& trial) {
+  ASSERT_EQ(attempt.complete, false);
+  const std::vector<Gap>& missing = trial.ledger.find(*attempt.trigger)->missing;
+  ASSERT_EQ(missing.size(), 1);
+  EXPECT_EQ(missing.front().range.size(), 1);
+}
+
 TEST_P(Scenario, LinksThatFollowTheirHostBackToUsedTimesSoonGoOn) {
   Trial& trial = begin(small_config({.readouts = 1}));
   trial.run_for(20s);
   set_back_readout_host(trial, 20s);
   trial.run_for(trial.config.link_wait + 1s);
-  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, -20s)), 300ms).complete, true);
+  expect_second_pass(answered(trial.submit(decision(AllModules{}, -20s)), 300ms), trial);
 }
 
 TEST_P(Scenario, AnUnsavedTriggerNeverGetsSamplesThatWereTakenAfterItsHostWentBack) {
@@ -28,13 +36,15 @@ TEST_P(Scenario, AnUnsavedTriggerNeverGetsSamplesThatWereTakenAfterItsHostWentBa
   set_back_readout_host(trial, 22s);
   EXPECT_EQ(answered(stalled, 25s).complete, false);
   trial.run_for(trial.config.link_wait + 3s);
-  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, -22s)), 300ms).complete, true);
+  expect_second_pass(answered(trial.submit(decision(AllModules{}, -22s)), 300ms), trial);
 }
 
 TEST_P(Scenario, TheTimesOfALeapAheadAreNotLeftOutWhenTheyReallyCome) {
   Trial& trial = begin(small_config({.readouts = 1}));
   trial.faults.jump_clock(trial.node(Role::readout, 0).host, 15s, 5s);
   trial.run_for(17s);
+  expect_second_pass(answered(trial.submit(decision()), 300ms), trial);
+  trial.run_for(4s);
   EXPECT_EQ(answered(trial.submit(decision()), 300ms).complete, true);
 }
 

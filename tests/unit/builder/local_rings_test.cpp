@@ -109,8 +109,9 @@ TEST_F(LocalRingsTest, SamplesThatLeaveTheRingMeanwhileComeFromTheHoldArea) {
 
 TEST_F(LocalRingsTest, LeaveGapsToTheNode) {
   node.run_until(300);
-  EXPECT_THAT(fetch(at(-5, 20)).outcome.part.gaps,
-              testing::ElementsAre(gap(0, -5, 0, GapReason::link_gap), gap(1, -5, 0, GapReason::link_gap)));
+  EXPECT_THAT(
+      fetch(at(-5, 20)).outcome.part.gaps,
+      testing::ElementsAre(gap(0, -5, 0, GapReason::overwritten), gap(1, -5, 0, GapReason::overwritten)));
 }
 
 TEST_F(LocalRingsTest, SamplesThatAreNotThereYetAreHandedBack) {

@@ -113,6 +113,7 @@ TEST_F(ClockStep, UsedTimestampsAreWrittenAgainOnlyFromTheReuseMarkOn) {
   write(0, at(0, 6400));
   write(0, at(640, 704));
   EXPECT_EQ(ring(0).written(), t0 + 6400);
+  EXPECT_EQ(ring(0).reusable_from(t0 + 1000), SampleSet{{at(1000, 6400)}});
   set_reuse_mark(1000);
   write(0, at(704, 1100));
   EXPECT_EQ(readable(0, at(0, 6400)), SampleSet{{at(1088, 1100)}});
@@ -122,6 +123,7 @@ TEST_F(ClockStep, AfterAStepThatIsShorterThanTheRingTheFirstSamplesStay) {
   write(0, at(0, 6400));
   set_reuse_mark(5120);
   write(0, at(5120, 5184));
+  EXPECT_TRUE(ring(0).reusable_from(t0 + 5120).empty());
   EXPECT_EQ(readable(0, at(5120, 6400)), SampleSet{{at(5120, 6400)}});
 }
 

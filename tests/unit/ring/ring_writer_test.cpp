@@ -54,6 +54,15 @@ TEST_F(RingWriterTest, TimeBeforeTheLinkStartedIsALinkGapHoweverOld) {
   EXPECT_EQ(ring(0).why_missing(t0), GapReason::overwritten);
 }
 
+TEST_F(RingWriterTest, ALongSilenceIsALinkGapHoweverOld) {
+  write(0, at(0, 100));
+  write(0, at(6400, 12800));
+  EXPECT_EQ(ring(0).why_missing(t0 + 99), GapReason::overwritten);
+  EXPECT_EQ(ring(0).why_missing(t0 + 100), GapReason::link_gap);
+  EXPECT_EQ(ring(0).why_missing(t0 + 6399), GapReason::link_gap);
+  EXPECT_EQ(ring(0).why_missing(t0 + 6400), GapReason::overwritten);
+}
+
 TEST_F(RingWriterTest, ALinkClockFarAheadChangesNothing) {
   write(0, at(0, 1024));
   write(0, at(hour, hour + 5000), time_at(1024));
