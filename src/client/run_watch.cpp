@@ -51,11 +51,14 @@ Result<Losses> RunWatch::lost_tail(uint64_t from) const {
   const RecordQuery rest{.numbers = {{{from, max_trigger_number + 1}}},
                          .unsaved = RecordQuery::Unsaved::include,
                          .with_packs = false};
-  PLUCK_TRY(client_.read_records(run_, rest, [&](const Record& record) {
+  const auto pass = [&](const Record& record) {
     from = record.number() + 1;
     return Result<>();
-  }));
-  return Losses{.records = {{{from, max_trigger_number + 1}}}};
+  };
+  Losses in_holes;
+  PLUCK_TRY(client_.read_records(run_, rest, pass, &in_holes));
+  in_holes.records.add({from, max_trigger_number + 1});
+  return Losses{.records = in_holes.records};
 }
 
 /// The run's end was in a hole, so the first page after it has to date that.
