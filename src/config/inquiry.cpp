@@ -12,15 +12,21 @@ constexpr Duration least_interval = 50ms;
 /// Hundreds of hosts may be waiting for a leader.
 constexpr Duration longest_interval = 2s;
 
-/// It has no detector, which tells the handshake not to compare settings. It has each trigger node's port on
-/// each of their hosts, since the asker may number them wrongly.
-Config inquirer_config(const Config& config) {
-  std::set<std::pair<std::string, uint16_t>> places;
+using Places = std::set<std::pair<std::string, uint16_t>>;
+
+/// Each trigger node's port on each of their hosts, since the asker may number them wrongly.
+Places places_of_trigger_nodes(const Config& config) {
+  Places places;
   for (const Node& host : config.nodes_of(Role::trigger)) {
     for (const Node& node : config.nodes_of(Role::trigger)) {
       places.emplace(host.address, node.port);
     }
   }
+  return places;
+}
+
+/// It has no detector, which tells the handshake not to compare settings.
+Config inquirer_config(const Config& config, const Places& places) {
   Config inquirer{.dir = config.dir};
   for (const auto& [address, port] : places) {
     const auto number = static_cast<uint32_t>(inquirer.nodes.size());
@@ -73,12 +79,10 @@ class Inquiry final : public Machine {
   std::optional<KnownConfiguration> answer_;
 };
 
-}  // namespace
-
-std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
-                                          const std::function<bool(const KnownConfiguration&)>& wanted,
-                                          const std::stop_token& stop) {
-  const Config inquirer = inquirer_config(config);
+std::optional<KnownConfiguration> inquire_at(const Places& places, const Config& config, Duration limit,
+                                             const std::function<bool(const KnownConfiguration&)>& wanted,
+                                             const std::stop_token& stop) {
+  const Config inquirer = inquirer_config(config, places);
   const auto world = SocketWorld::create(inquirer, std::nullopt);
   if (!world) {
     return std::nullopt;
@@ -87,6 +91,28 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
   const std::stop_callback on_stop(stop, [&] { (*world)->stop(); });
   (*world)->run(inquiry);
   return inquiry.answer();
+}
+
+}  // namespace
+
+std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
+                                          const std::function<bool(const KnownConfiguration&)>& wanted,
+                                          const std::stop_token& stop) {
+  return inquire_at(places_of_trigger_nodes(config), config, limit, wanted, stop);
+}
+
+bool is_still_in_use(const Config& config) {
+  Places places;
+  for (const Role role : {Role::readout, Role::storage}) {
+    for (const Node& node : config.nodes_of(role)) {
+      places.emplace(node.address, node.port);
+    }
+  }
+  const auto is_the_same = [shape = shape_of(config),
+                            addresses = addresses_of(config)](const KnownConfiguration& known) {
+    return known.shape == shape && known.addresses == addresses;
+  };
+  return inquire_at(places, config, inquiry_limit, is_the_same, {}).has_value();
 }
 
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit) {

@@ -22,4 +22,7 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
 /// The same, for the leader's answer.
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);
 
+/// Whether a readout or storage node answers that runs with this configuration's shape and addresses.
+bool is_still_in_use(const Config& config);
+
 }  // namespace pluck

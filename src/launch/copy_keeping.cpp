@@ -27,6 +27,13 @@ bool host_must_follow(const Config& own, const KnownConfiguration& known, const 
          config_from(known, own, file).map(addresses_of) == *known.addresses;
 }
 
+/// With no leader to ask, as when all trigger hosts restart together, the hosts that have run on decide.
+bool would_shut_out_others(const Config& proposed, const Config& earlier) {
+  const bool differs =
+      shape_of(proposed) != shape_of(earlier) || addresses_of(proposed) != addresses_of(earlier);
+  return differs && earlier.standing == Standing::in_force && is_still_in_use(earlier);
+}
+
 Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {
   const Result<Config> config = config_from(known, host.config(), file);
   PLUCK_TRY(config);
@@ -51,10 +58,12 @@ Result<Start> begin_start(const fs::path& dir, const fs::path& file, Duration li
   const std::optional<HostCopy> earlier =
       loaded->is_from_copy ? std::nullopt : latest_copy(config->dir, file);
   if (earlier && has_many_hosts(earlier->config)) {
-    if (const auto known = logged_configuration(earlier->config);
-        known && host_must_follow(*config, *known, file)) {
+    const std::optional<KnownConfiguration> known = logged_configuration(earlier->config);
+    if (known && host_must_follow(*config, *known, file)) {
       config = config_from(*known, *config, file);
       PLUCK_TRY(config);
+    } else if (!known && would_shut_out_others(*config, earlier->config)) {
+      config = earlier->config;
     }
   }
   return Start{std::move(*lock), std::move(*config)};

@@ -14,6 +14,7 @@
 
 #include "core/cores.h"
 #include "core/heap.h"
+#include "format/configuration.h"
 #include "net/connection.h"
 #include "net/connector.h"
 #include "net/credentials.h"
@@ -64,9 +65,13 @@ class AsioWorld final : public SocketWorld {
       : clock_offset_(config.links.clock_offset),
         connector_(io_, config, std::move(secret), std::bind_front(&AsioWorld::open, this)) {}
 
-  Result<> listen(NodeId self, std::vector<Setting> settings) {
+  Result<> listen(const Config& config, NodeId self) {
     is_node_ = true;
-    settings_ = std::move(settings);
+    settings_ = shared_settings(config);
+    if (config.node(self).role != Role::trigger) {
+      started_with_ = {
+          .shape = shape_of(config), .standing = config.standing, .addresses = addresses_of(config)};
+    }
     spawn(io_, keep_trimming_heap());
     return connector_.listen(self);
   }
@@ -294,6 +299,8 @@ class AsioWorld final : public SocketWorld {
       }
       if (is_node_ && message.kind == AskSetup::kind) {
         send(channel->peer, Setup{clock(), settings_});
+      } else if (started_with_ && message.kind == AskConfiguration::kind) {
+        send(channel->peer, *started_with_);
       } else if (is_node_ && message.kind == AskNetworkCounts::kind) {
         counts_.age = now() - started_at_;
         counts_.connections = channels_.size();
@@ -347,6 +354,7 @@ class AsioWorld final : public SocketWorld {
   Connector connector_;
   bool is_node_ = false;
   std::vector<Setting> settings_;
+  std::optional<KnownConfiguration> started_with_;  ///< Trigger nodes know more, and answer for themselves.
   std::mt19937_64 generator_ = seeded_generator();
   Instant started_at_ = std::chrono::steady_clock::now();
   NetworkCounts counts_{.process = generator_()};
@@ -386,7 +394,7 @@ Result<std::unique_ptr<SocketWorld>> SocketWorld::create(const Config& config, s
     return failure("cannot connect to the cluster: {}", error.code().message());
   }
   if (self) {
-    PLUCK_TRY(world->listen(*self, shared_settings(config)));
+    PLUCK_TRY(world->listen(config, *self));
   }
   return world;
 }

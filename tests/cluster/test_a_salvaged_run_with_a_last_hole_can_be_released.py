@@ -10,9 +10,7 @@ from test_identity import SMALL, save
 from test_salvage import start_in_doubt
 
 
-@pytest.mark.parametrize(
-    "lost", ["key2", "key4"]
-)
+@pytest.mark.parametrize("lost", ["key2", "key4"])
 def test_what_is_left_is_exported_and_released(running, lost):
     cluster = running(**SMALL)
     save(cluster, "key", 5)
