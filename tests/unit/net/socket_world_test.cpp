@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "format/configuration.h"
 #include "net/frame.h"
 #include "net/handshake.h"
 #include "net/send_queue.h"
@@ -139,7 +140,9 @@ TEST_F(SocketWorldTest, MessagesOfEverySizeArriveWholeAndInOrder) {
   std::vector<Message> sent{{950, pool.slice(0, max_body_bytes), pool}};
   constexpr MessageKind first = 10;  // A node's world answers some of the kinds below by itself.
   for (MessageKind kind = first; kind < first + 900; ++kind) {
-    sent.push_back({kind, some(17), some(21)});
+    if (kind != AskConfiguration::kind) {  // And this one.
+      sent.push_back({kind, some(17), some(21)});
+    }
   }
   for (const auto& [kind, body, payload, version] : sent) {
     const size_t half = payload.size() / 2;
