@@ -24,16 +24,16 @@ These are the longest rounds of any trigger node's event loop, in processor time
 |---|---|---|
 | 8 modules of 8,192 links on 2 nodes, triggers on all at 100 Hz, one node frozen | 98 ms, and the builders hung | 37 ms |
 | The same: takeover, node given up, links stalled | 42 ms, then no progress | 54, 48 and 68 ms |
-| 4,096 modules of 16 links on 16 nodes, the same faults | 164 ms, and 3 takeovers | 122 ms and none, before reports had a budget |
-| 4,096 modules and 16 shares in a stall, 12 rolls with stalled links | - | 78 ms |
+| 4,096 modules of 16 links on 16 nodes, the same faults | 164 ms, and 3 takeovers | 133 ms and none |
+| 4,096 modules and 16 shares in a stall, 62 rolls with stalled links | - | 80 ms |
 | A million unsaved triggers, a silent node, a takeover, and their saving | 150, 51 and 210 ms | - |
 | A million retries of one unsaved trigger | 23 ms | - |
 | Draws of 4,000 modules, their late retries, and old decisions of 65,536 hits | 29 ms | - |
 | One record with 15.6 million gaps | Endless takeovers | 63 ms |
 
-The 150 ms were mostly the growth of two hash tables, and the 210 ms memory going back to the system. The 122 ms are claims being spread to all nodes of 4,096 modules.
+The 150 ms were mostly the growth of two hash tables, and the 210 ms memory going back to the system. The 133 ms are mostly claims being spread to all nodes of 4,096 modules.
 
-**Not measured, and still without a budget.** Thousands of readout nodes (`ModuleWatch`'s constructor is links times nodes); hundreds of silent nodes with narrowed claims; many more than 12 draining runs; floods of status requests; thousands of modules that each wait for a retry; millions of gaps on a node that returns, which `ReturnFetch` sorts on the leader's thread; a standby that applies many full pages at once. By the fix for the kind each should cost a few takeovers at most.
+**Not measured, and still without a budget.** Thousands of readout nodes (`ModuleWatch`'s constructor is links times nodes); hundreds of silent nodes with narrowed claims; hundreds of draining runs; floods of status requests; thousands of modules that each wait for a retry; millions of gaps on a node that returns, which `ReturnFetch` sorts on the leader's thread; a standby that applies many full pages at once. By the fix for the kind each should cost a few takeovers at most.
 
 **Test.** `test_long_steps.py::test_a_step_that_is_slow_on_every_leader_is_left_to_finish`, and `step_meter_test.cpp`. The budgets of single loops have no test of their own. No test is expected to fail, since no remaining loop is known to depose a leader.
 
