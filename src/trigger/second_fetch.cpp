@@ -1,5 +1,7 @@
 #include "trigger/second_fetch.h"
 
+#include "trigger/planning/task_gaps.h"
+
 namespace pluck {
 namespace {
 
@@ -7,17 +9,35 @@ namespace {
 constexpr size_t most_gaps = 4096;
 constexpr Duration round_interval = 10ms;
 
-/// `gaps` are merged.
-bool lies_within(const Gap& gap, const std::vector<Gap>& gaps) {
-  const auto end_of = [](const Gap& each) { return std::pair(each.link, each.range.end); };
-  SampleIndex reached = gap.range.begin;
-  for (auto next = std::ranges::upper_bound(gaps, std::pair(gap.link, reached), {}, end_of);
-       reached < gap.range.end && next != gaps.end() && next->link == gap.link &&
-       next->range.begin <= reached;
-       ++next) {
-    reached = next->range.end;
+int64_t samples_in(const std::vector<Gap>& gaps) {
+  int64_t samples = 0;
+  for (const Gap& gap : gaps) {
+    samples += gap.range.empty() ? 0 : gap.range.size();
   }
-  return reached >= gap.range.end;
+  return samples;
+}
+
+/// What neither attempt got. Both are merged. The first reason stands, unless it blames a node, which may
+/// have answered since.
+std::vector<Gap> missing_in_both(const std::vector<Gap>& first, const std::vector<Gap>& second) {
+  std::vector<Gap> missing;
+  for (const Gap& gap : first) {
+    const size_t known = missing.size();
+    add_gaps(second, {gap.link, gap.link + 1}, gap.range, missing);
+    for (Gap& added : std::span(missing).subspan(known)) {
+      added.reason = gap.reason == GapReason::readout_unreachable ? added.reason : gap.reason;
+    }
+  }
+  return missing;
+}
+
+std::vector<const PackRef*> pointers_to(std::span<const PackRef> packs) {
+  std::vector<const PackRef*> pointers;
+  pointers.reserve(packs.size());
+  for (const PackRef& pack : packs) {
+    pointers.push_back(&pack);
+  }
+  return pointers;
 }
 
 }  // namespace
@@ -57,7 +77,8 @@ Instant SecondFetch::step() {
     budget_.spend_on_trigger(first.missing.size());
     const PackMender::Verdict verdict = mender_.judge(first.packs, run_of(id), first.packs_since);
     if (verdict == PackMender::Verdict::two_copies) {
-      use(id, std::move(first_records_.extract(id).mapped()));
+      FirstRecord mended = std::move(first_records_.extract(id).mapped());
+      hooks_.record(id, {pointers_to(mended.packs.own), mended.packs.lists}, std::move(mended.missing));
     } else if (verdict == PackMender::Verdict::lost || mender_.is_hopeless(first.made_at)) {
       hooks_.plan(id);
     } else {
@@ -68,21 +89,26 @@ Instant SecondFetch::step() {
 }
 
 void SecondFetch::conclude(TriggerId id, FirstRecord first, RecordPacks packs, std::vector<Gap> missing) {
-  if (missing.size() <= most_gaps &&
-      std::ranges::all_of(missing, [&](const Gap& gap) { return lies_within(gap, first.missing); })) {
+  // So that many gaps cost little, only those are sorted whose links have some in the first record too.
+  const int64_t lacked_by_second = samples_in(missing);
+  std::vector<Gap> comparable;
+  std::ranges::copy_if(missing, std::back_inserter(comparable), [&](const Gap& gap) {
+    return !gap.range.empty() && std::ranges::binary_search(first.missing, gap.link, {}, &Gap::link);
+  });
+  const bool has_no_others = samples_in(comparable) == lacked_by_second;
+  merge_gaps(comparable);
+  std::vector<Gap> in_both = missing_in_both(first.missing, comparable);
+  const int64_t lacked_by_both = samples_in(in_both);
+  if (has_no_others && samples_in(comparable) == lacked_by_both) {
     hooks_.record(id, packs, std::move(missing));
-  } else {
-    use(id, std::move(first));
+    return;
   }
-}
-
-void SecondFetch::use(TriggerId id, FirstRecord first) {
-  std::vector<const PackRef*> own;
-  own.reserve(first.packs.own.size());
-  for (const PackRef& pack : first.packs.own) {
-    own.push_back(&pack);
+  std::vector<const PackRef*> own = pointers_to(first.packs.own);
+  if (lacked_by_both < samples_in(first.missing)) {
+    own.insert(own.end(), packs.own.begin(), packs.own.end());
+    first.packs.lists.insert(first.packs.lists.end(), packs.lists.begin(), packs.lists.end());
   }
-  hooks_.record(id, {own, first.packs.lists}, std::move(first.missing));
+  hooks_.record(id, {own, first.packs.lists}, std::move(in_both));
 }
 
 }  // namespace pluck

@@ -20,7 +20,8 @@ namespace pluck {
 /// planned again only if that fails.
 ///
 /// Its samples may have left the readout nodes by then, so the first record is kept, and is used if the
-/// second lacks anything that it has. The SavedGate then sees to its copies.
+/// second lacks anything that it has, together with whatever the second adds. The SavedGate then sees to its
+/// copies.
 class SecondFetch {
  public:
   struct Hooks {
@@ -46,7 +47,6 @@ class SecondFetch {
     Instant made_at;
   };
 
-  void use(TriggerId id, FirstRecord first);
   void conclude(TriggerId id, FirstRecord first, RecordPacks packs, std::vector<Gap> missing);
 
   World& world_;

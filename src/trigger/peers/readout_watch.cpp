@@ -208,13 +208,14 @@ void ReadoutWatch::review_silences(Instant now) {
     alone_at_ = now;
   }
   const bool can_judge = now >= alone_at_ + time_to_reconnect;
+  const Duration longest_wait = context_.config.ring_length();
   bool outs_changed = false;
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
     const Silence& silence = polls_[node.index].silence;
+    const bool has_waited_in_full = silence.has_lasted(longest_wait, now) && now >= alone_at_ + longest_wait;
     const bool is_out =
-        is_given_up(node.index) || (can_judge && (silence.has_lasted(context_.config.ring_length(), now) ||
-                                                  was_out_before(node.index, now)));
+        is_given_up(node.index) || (can_judge && (has_waited_in_full || was_out_before(node.index, now)));
     readout.silent_since.reset();
     if (is_out || silence.has_lasted(patience, now)) {
       readout.silent_since = silence.reaches(0ns);
@@ -235,9 +236,14 @@ bool ReadoutWatch::is_given_up(uint32_t readout) const {
   return state.is_out && state.answered_at <= state.silent_since;
 }
 
+/// The count begins anew after a time in which this leader may have been the one cut off, unless the node had
+/// been waited for in full by then.
 Duration ReadoutWatch::silent_for(uint32_t readout, Instant now) const {
   const Poll& poll = polls_[readout];
-  return poll.silent_before + (now - std::min(now, poll.silence.reaches(0ns)));
+  const Instant since = std::min(now, poll.silence.reaches(0ns));
+  const bool was_waited_for =
+      readouts_[readout].is_out || poll.silent_before >= context_.config.ring_length();
+  return was_waited_for || alone_at_ <= since ? poll.silent_before + (now - since) : now - alone_at_;
 }
 
 std::vector<Unreached> ReadoutWatch::silent_nodes() const {
@@ -247,10 +253,7 @@ std::vector<Unreached> ReadoutWatch::silent_nodes() const {
     if (!readouts_[index].silent_since || !polls_[index].silence.waiting()) {
       continue;
     }
-    // What this leader could not tell from being cut off itself does not count for the next one either.
-    const Duration lasted = readouts_[index].is_out || alone_at_ <= polls_[index].silence.reaches(0ns)
-                                ? silent_for(index, now)
-                                : now - alone_at_;
+    const Duration lasted = silent_for(index, now);
     if (ranges.empty() || ranges.back().readouts.end != index ||
         std::chrono::abs(ranges.back().lasted - lasted) > silent_together) {
       ranges.push_back({{index, index}, lasted});
@@ -263,9 +266,10 @@ std::vector<Unreached> ReadoutWatch::silent_nodes() const {
 }
 
 void ReadoutWatch::review_hold_ups() {
-  // A link is in no trouble until it has been waited for as long as it may be.
+  // A link with any other trouble is not waited for.
   const auto is_long_awaited = [](const LinkProgress& link) {
-    return !link.trouble && link.unreported >= long_stall;
+    return (!link.trouble || link.trouble == LinkTrouble::late || link.trouble == LinkTrouble::skipping) &&
+           link.unreported >= long_stall;
   };
   bool has_changed = false;
   for (const Node& node : nodes_) {

@@ -12,11 +12,16 @@ int64_t ring_samples(const Config& config) {
   return Coverage::length(config) / config.detector.sample_period;
 }
 
+/// A window may end as long ago as the buffer is long, and begin a whole hold before that.
+int64_t reach_samples(const Config& config) {
+  return (config.ring_length() + config.hold) / config.detector.sample_period;
+}
+
 }  // namespace
 
 Coverage::Coverage(const Config& config)
     : slot_bits_(std::min<int>(31, std::bit_width<uint64_t>(ring_samples(config) / most_slots))),
-      slots_per_module_(std::min(most_slots, ring_samples(config) >> slot_bits_) + 2),
+      slots_per_module_(std::min(2 * most_slots, reach_samples(config) >> slot_bits_) + 2),
       modules_(config.detector.modules),
       rows_(slots_per_module_) {}
 

@@ -13,8 +13,9 @@ namespace pluck {
 /// Which task is fetching, or has stored, each recent sample. Forgetting is always safe: it costs a second
 /// fetch.
 ///
-/// Each module has a ring of time slots that is as long as length(), and a slot has its ranges in a
-/// short sorted list. So nothing is searched but that list, and old entries go by being written over.
+/// Each module has a ring of time slots that reaches back to the beginning of the oldest window that can be
+/// accepted, so a late window takes no place of a fresh one's. A slot has its ranges in a short sorted list.
+/// So nothing is searched but that list, and old entries go by being written over.
 ///
 /// The lists of one time share a block of memory. Each in a block of its own, they would lie scattered among
 /// what a backlog has freed, and keep it from going back to the system.
@@ -25,7 +26,7 @@ class Coverage {
     const std::shared_ptr<Task>* task = nullptr;  ///< Null if no task has it.
   };
 
-  /// As long as a link's ring, and longer than any window.
+  /// For how long a task is shared: as long as a link's ring, and longer than any window.
   static Duration length(const Config& config) { return std::max(config.ring_length(), config.hold + 500ms); }
 
   explicit Coverage(const Config& config);
