@@ -66,10 +66,17 @@ void AnswerChecker::check_command(const Action& action, const Result<>& result) 
     findings_.require(ledger_.state().run >= start->run, "answers", "run {} is said to have started",
                       start->run);
   } else if (const auto* set = std::get_if<SetPhase>(&action);
-             set != nullptr && set->phase == RunPhase::stopped && !allows_holes_) {
-    for (const auto& [trigger, logged] : ledger_.triggers()) {
-      findings_.require(logged.saved_at || run_of(trigger) > set->run, "never dropped",
-                        "run {} is said to have stopped, and {} is not saved", set->run, name_of(trigger));
+             set != nullptr && set->phase == RunPhase::stopped) {
+    check_stop(set->run);
+  }
+}
+
+void AnswerChecker::check_stop(RunNumber run) {
+  for (const auto& [trigger, logged] : ledger_.triggers()) {
+    if (!logged.saved_at && run_of(trigger) <= run) {
+      findings_.require(allows_holes_, "never dropped", "run {} is said to have stopped, and {} is not saved",
+                        run, name_of(trigger));
+      dropped_.emplace(trigger, ledger_.pages().back().header.number);
     }
   }
 }

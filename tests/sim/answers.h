@@ -21,11 +21,16 @@ class AnswerChecker {
   void check_log_against(const std::vector<const Attempt*>& attempts);
   /// A host's clock has been this far off, which moves the line between in time, too late and too early.
   void allow_clock_error(Duration error) { clock_error_ = std::max(clock_error_, abs(error)); }
-  /// Pages are lost, so a decision may end in `unknown`, and a run may stop without some records.
+  /// Pages may be lost, so a decision may end in `unknown`, and a run may stop without some records. The
+  /// caller must then find a cause for each of dropped().
   void allow_holes() { allows_holes_ = true; }
+  /// The triggers that had no record when their run was first said to have stopped, with the log's last page
+  /// at that time.
+  const std::map<TriggerId, PageNumber>& dropped() const { return dropped_; }
 
  private:
   void check_acceptance(const Attempt& attempt);
+  void check_stop(RunNumber run);
   bool is_justified(const Attempt& attempt) const;
   bool is_valid(const Decision& decision) const;
 
@@ -35,6 +40,7 @@ class AnswerChecker {
   Findings& findings_;
   Duration clock_error_{};
   bool allows_holes_ = false;
+  std::map<TriggerId, PageNumber> dropped_;
   size_t open_commands_ = 0;
   Duration last_command_done_{};
 };

@@ -132,14 +132,18 @@ void Faults::skew_clock(const std::string& host, Duration offset) {
 void Faults::jump_clock(const std::string& host, Duration offset, Duration length) {
   loop_.trace("FAULT: the clock of {} jumps by {:.3f} s for {:.3f} s", host, seconds(offset),
               seconds(length));
-  witnesses_.answers.allow_clock_error(skews_[host] + offset);
+  set_clock(host, skews_[host] + offset);
+  end_after(length, [=, this] { set_clock(host, skews_[host]); });
+}
+
+void Faults::set_clock(const std::string& host, Duration offset) {
+  witnesses_.answers.allow_clock_error(offset);
   for (const Node& node : config_.nodes_of(Role::readout)) {
     if (node.host == host) {
-      witnesses_.gaps.note_clock_jump(node.index);
+      witnesses_.gaps.note_clock(node.index, offset);
     }
   }
-  cluster_.network.set_clock_offset(host, skews_[host] + offset);
-  end_after(length, [=, this] { cluster_.network.set_clock_offset(host, skews_[host]); });
+  cluster_.network.set_clock_offset(host, offset);
 }
 
 void Faults::slow_clock(const std::string& host, double rate, Duration length) {
@@ -154,9 +158,7 @@ void Faults::slow_clock(const std::string& host, double rate, Duration length) {
 void Faults::lose_time(const std::string& host, double rate, Duration since,
                        const std::shared_ptr<bool>& is_over) {
   if (!*is_over) {
-    const Duration offset = skews_[host] - from_seconds(seconds(loop_.elapsed() - since) * (1 - rate));
-    witnesses_.answers.allow_clock_error(offset);
-    cluster_.network.set_clock_offset(host, offset);
+    set_clock(host, skews_[host] - from_seconds(seconds(loop_.elapsed() - since) * (1 - rate)));
     loop_.after(1ms, [=, this] { lose_time(host, rate, since, is_over); });
   }
 }

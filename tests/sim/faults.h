@@ -82,6 +82,7 @@ class Faults {
 
  private:
   void end_after(Duration length, std::function<void()> undo);
+  void set_clock(const std::string& host, Duration offset);
   void lose_time(const std::string& host, double rate, Duration since, const std::shared_ptr<bool>& is_over);
   void excuse(NodeId place, Duration length);
   void garble(std::vector<Message>& messages);

@@ -7,8 +7,6 @@ namespace {
 
 /// For connections to come back, and for the leader to hear that they have.
 constexpr Duration time_to_reconnect = 1500ms;
-/// At least the time between two writes of a link process.
-constexpr Duration link_turn = 10ms;
 
 }  // namespace
 
@@ -40,8 +38,8 @@ void GapChecker::note_memory_lost(uint32_t readout, Duration length) {
   readouts_[readout].memory_losses.push_back(from_now(length));
 }
 
-void GapChecker::note_clock_jump(uint32_t readout) {
-  readouts_[readout].clock_jumped_at = std::min(readouts_[readout].clock_jumped_at, loop_.elapsed());
+void GapChecker::note_clock(uint32_t readout, Duration offset) {
+  readouts_[readout].clock.set(loop_.elapsed(), offset - readouts_[readout].skew);
 }
 
 void GapChecker::check(const LoggedTrigger& trigger) const {
@@ -66,28 +64,29 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   if (gap.reason == GapReason::excluded) {
     return ledger_.was_ever(life, [&](const LoggedPage& page) { return page.excluded.contains(gap.link); });
   }
-  if (readout.clock_jumped_at < saved_at) {
-    return true;
-  }
   if (gap.reason == GapReason::readout_unreachable) {
     return std::ranges::any_of(readout.unreachable.ranges, [&](Range<Duration> outage) {
       return outage.overlaps(life) && saved_at - outage.begin >= config_.buffer &&
              outage.size() >= config_.buffer;
     });
   }
+  // The window may hold only the end of that frame.
+  const SampleIndex frame_begin = start_of_frame(gap.range.begin);
+  if (gap.reason == GapReason::link_gap && gap.range.end <= frame_begin + frame_samples &&
+      readout.clock.was_slow_at({config_.detector.time_of(frame_begin) - origin, taken.end})) {
+    return true;
+  }
+  const Duration claimed_by = std::min(saved_at, trigger.announced_at.value_or(saved_at));
+  RangeSet<Duration> explained = unwritten(gap.link, readout, saved_at);
+  explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
-    const Duration claimed_by = readout.unreachable.overlaps(life)
-                                    ? saved_at
-                                    : std::min(saved_at, trigger.announced_at.value_or(saved_at));
-    if (taken.end <= claimed_by - config_.buffer) {
-      return true;
-    }
+    const Duration lead = readout.clock.lead({std::min(taken.begin, life.begin), claimed_by + 1ns});
+    explained.add({taken.begin, claimed_by + lead - config_.buffer});
   }
-  RangeSet<Duration> unexplained{{taken}};
-  for (const Range<Duration> range : unwritten(gap.link, readout, saved_at).ranges) {
-    unexplained.remove(range);
+  if (gap.reason == GapReason::not_arrived) {
+    explained.add(readout.clock.given_up(config_, life));
   }
-  return unexplained.empty();
+  return (RangeSet<Duration>{{taken}} - explained).empty();
 }
 
 /// The times of the samples that the link never wrote, or that went with its host's memory.

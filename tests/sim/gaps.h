@@ -5,6 +5,7 @@
 // client heard that their trigger was accepted.
 #pragma once
 
+#include "sim/host_clock.h"
 #include "sim/ledger.h"
 
 namespace pluck::sim {
@@ -19,11 +20,13 @@ class GapChecker {
   void note_links_frozen(uint32_t readout, Duration length);
   void note_unreachable(uint32_t readout, Duration length);
   void note_memory_lost(uint32_t readout, Duration length);
-  void note_clock_jump(uint32_t readout);
+  /// The offset of its host's clock, which includes the skew.
+  void note_clock(uint32_t readout, Duration offset);
   /// Before its links start.
   void note_skew(uint32_t readout, Duration offset) { readouts_[readout].skew = offset; }
 
   void check(const LoggedTrigger& trigger) const;
+  bool is_excused(const LoggedTrigger& trigger, const Gap& gap) const;
 
  private:
   struct Readout {
@@ -33,11 +36,10 @@ class GapChecker {
     RangeSet<Duration> links_stopped;  ///< Dead or frozen.
     RangeSet<Duration> unreachable;
     std::vector<Range<Duration>> memory_losses;
-    Duration clock_jumped_at = Duration::max();
+    HostClock clock;
   };
 
   Range<Duration> from_now(Duration length) const { return {loop_.elapsed(), loop_.elapsed() + length}; }
-  bool is_excused(const LoggedTrigger& trigger, const Gap& gap) const;
   RangeSet<Duration> unwritten(LinkId link, const Readout& readout, Duration saved_at) const;
 
   SimLoop& loop_;

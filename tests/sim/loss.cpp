@@ -80,8 +80,35 @@ void Loss::settle() {
     if (has_lost_disks_) {
       note_what_no_disk_has();
     }
+    check_dropped();
     if (answers_retries()) {
       reads_what_is_left();
+    }
+  }
+  for (const auto& [id, trigger] : trial_.ledger.triggers()) {
+    if (trigger.saved_at) {
+      trial_.gaps.check(trigger);
+    }
+  }
+}
+
+/// Whether one of these pages is lost, and a later one of them begins an epoch.
+bool Loss::is_hidden_from_a_new_leader(Range<PageNumber> pages) const {
+  const auto lost = lost_pages_.lower_bound(pages.begin);
+  return lost != lost_pages_.end() && std::ranges::any_of(trial_.ledger.pages(), [&](const LoggedPage& page) {
+           return page.is_opening && *lost < page.header.number && page.header.number < pages.end;
+         });
+}
+
+/// A running leader knows its triggers. A new one gives up those whose decision or record a hole may hold.
+void Loss::check_dropped() {
+  for (const auto& [id, stopped_in] : trial_.answers.dropped()) {
+    if (const LoggedTrigger* trigger = trial_.ledger.find(id)) {  // Otherwise a salvage has taken it.
+      trial_.findings.require(!trigger->saved_at, "never dropped", "{} is saved after its run has stopped",
+                              name_of(id));
+      trial_.findings.require(is_hidden_from_a_new_leader({pages_of(id).accepted, stopped_in + 1}),
+                              "never dropped", "{} is given up, though no leader lacked a page since its own",
+                              name_of(id));
     }
   }
 }

@@ -47,6 +47,8 @@ class Loss final : private ReadObserver {
   bool has_its_packs(TriggerId trigger) const;
   bool carry_out(Action action);
   bool takes_a_new_run();
+  bool is_hidden_from_a_new_leader(Range<PageNumber> pages) const;
+  void check_dropped();
   bool answers_retries();
   void reads_what_is_left();
   void check_read(TriggerId trigger);

@@ -1,0 +1,80 @@
+#include "sim/host_clock.h"
+
+namespace pluck::sim {
+namespace {
+
+/// Steps back that are no longer than this make a slow clock.
+constexpr Duration longest_drift = 1ms;
+
+}  // namespace
+
+void HostClock::set(Duration now, Duration offset) {
+  Period& current = periods_.back();
+  if (offset < current.last_offset && current.last_offset - offset <= longest_drift) {
+    current.last_offset = offset;
+  } else {
+    current.moments.end = now;
+    periods_.push_back({{now, never}, offset, offset});
+  }
+}
+
+Duration HostClock::lead(Range<Duration> during) const {
+  Duration most{};
+  for (const Period& period : periods_) {
+    most = period.moments.overlaps(during) ? std::max(most, period.first_offset) : most;
+  }
+  return most;
+}
+
+RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> life) const {
+  RangeSet<Duration> stamps;
+  for (size_t index = 1; index < periods_.size(); ++index) {
+    const Period& period = periods_[index];
+    const Range<Duration> shared = period.moments & life;
+    if (!shared.empty() && -period.last_offset > config.longest_lag()) {
+      stamps.add({shared.begin + period.last_offset - link_turn, never});
+    }
+    // Links that wait after a step back are silent, and so lack what is due by the steady clock.
+    const Duration moment = period.moments.begin;
+    const Duration left_offset = periods_[index - 1].last_offset;
+    const Duration step = left_offset - period.first_offset;
+    const Range<Duration> silence{moment, std::min({moment + step, period.moments.end, life.end})};
+    if (silence.size() >= config.link_wait - link_turn) {
+      stamps.add({moment + left_offset - link_turn, silence.end + left_offset + link_turn});
+    }
+  }
+  return stamps;
+}
+
+RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_by, Duration saved_at) const {
+  const Duration blur = config.detector.sample_period * frame_samples + link_turn;
+  RangeSet<Duration> stamps;
+  Range<Duration> kept;  // From the pass of the claim. No later step may cost these.
+  for (size_t next = 1; next < periods_.size() && periods_[next].moments.begin <= saved_at; ++next) {
+    const Period& last = periods_[next - 1];
+    const Duration from = last.moments.end + last.last_offset;
+    const Duration to = last.moments.end + periods_[next].first_offset;
+    if (last.moments.contains(claimed_by)) {
+      kept = {claimed_by + last.first_offset - config.buffer, from - blur};
+    }
+    RangeSet<Duration> cost;
+    if (std::chrono::abs(to - from) > config.buffer - blur) {  // They are skipped, or come twice.
+      cost.add({std::min(from, to) - blur, std::max(from, to) + blur});
+    } else if (to < from) {  // Two passes meet here. After as short a leap ahead, the links catch up.
+      cost.add({from - blur, from + blur});
+    }
+    cost.remove(kept);
+    stamps.add(cost);
+  }
+  return stamps;
+}
+
+bool HostClock::was_slow_at(Range<Duration> stamps) const {
+  return std::ranges::any_of(periods_, [&](const Period& period) {
+    return period.last_offset < period.first_offset &&
+           stamps.overlaps({period.moments.begin + period.first_offset,
+                            period.moments.end + period.last_offset + longest_drift});
+  });
+}
+
+}  // namespace pluck::sim

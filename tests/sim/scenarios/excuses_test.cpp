@@ -1,0 +1,97 @@
+// The checkers have teeth: a fault excuses only what it can cause. Each test hands them a made-up loss.
+#include "sim/loss.h"
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+using enum GapReason;
+using testing::Contains;
+using testing::StartsWith;
+
+/// Times are moments of the trial.
+struct MadeUpGap {
+  GapReason reason = link_gap;
+  Duration taken{};
+  Duration announced{};
+  Duration saved{};
+};
+
+class Excuses : public Scenario {
+ protected:
+  /// The fault comes at 10 s.
+  Trial& begin_until_the_fault() {
+    trial_ = &begin(small_config({.readouts = 1}));
+    trial_->run_for(10s - trial_->loop.elapsed());
+    return *trial_;
+  }
+  void jump_for_5s(Duration offset) {
+    Trial& trial = begin_until_the_fault();
+    trial.faults.jump_clock(trial.node(Role::readout, 0).host, offset, 5s);
+    trial.run_for(6s);
+  }
+  bool is_excused(const MadeUpGap& gap) const {
+    const DetectorTime origin = trial_->loop.clock() - trial_->loop.elapsed();
+    const SampleIndex first = trial_->config.detector.sample_from(origin + gap.taken);
+    return trial_->gaps.is_excused(
+        {.submitted_at = gap.announced - 1s, .announced_at = gap.announced, .saved_at = gap.saved},
+        {.link = LinkId{0}, .range = {first, first + 10}, .reason = gap.reason});
+  }
+
+ private:
+  Trial* trial_ = nullptr;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Excuses, testing::Values(1), testing::PrintToStringParamName());
+
+TEST_P(Excuses, ALeapAheadCostsTheTimesThatItSkipsAndNothingThatWasClaimed) {
+  jump_for_5s(8s);
+  EXPECT_TRUE(is_excused({link_gap, 12s, 12s, 13s}));
+  EXPECT_TRUE(is_excused({overwritten, 9500ms, 11s, 12s}));
+  EXPECT_FALSE(is_excused({overwritten, 9500ms, 9600ms, 12s}));
+  EXPECT_FALSE(is_excused({link_gap, 30s, 30s, 31s}));
+  EXPECT_FALSE(is_excused({overwritten, 30s, 31s, 40s}));
+  EXPECT_FALSE(is_excused({readout_unreachable, 12s, 12s, 20s}));
+}
+
+TEST_P(Excuses, AShortStepBackCostsOnlyTheGapBetweenThePasses) {
+  jump_for_5s(-300ms);
+  EXPECT_TRUE(is_excused({link_gap, 10s, 10s, 11s}));
+  EXPECT_FALSE(is_excused({link_gap, 9800ms, 10500ms, 11s}));
+  EXPECT_FALSE(is_excused({not_arrived, 10200ms, 10200ms, 14s}));
+  EXPECT_FALSE(is_excused({link_gap, 15s, 15s, 16s}));
+}
+
+TEST_P(Excuses, ALongStepBackCostsNothingThatWasClaimed) {
+  jump_for_5s(-1h);
+  EXPECT_TRUE(is_excused({not_arrived, 12s, 12s, 13s}));
+  EXPECT_FALSE(is_excused({overwritten, 9s, 9100ms, 12s}));
+  EXPECT_FALSE(is_excused({link_gap, 9s, 9100ms, 20s}));
+  EXPECT_FALSE(is_excused({not_arrived, 20s, 20s, 21s}));
+}
+
+TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
+  Trial& trial = begin_until_the_fault();
+  trial.faults.crash(trial.node(Role::readout, 0), 1500ms);
+  EXPECT_TRUE(is_excused({overwritten, 9s, 11600ms, 14s}));
+  EXPECT_FALSE(is_excused({overwritten, 9s, 9500ms, 14s}));
+}
+
+/// Only the checker hears that the run has stopped, and the trigger gets its record later.
+TEST(Stop, MayNotComeBeforeARecordThoughAPageIsLost) {
+  spdlog::set_level(spdlog::level::off);
+  Trial trial(1, small_config());
+  trial.begin();
+  Loss loss(trial);
+  const Attempt& open =
+      trial.submit({.key = "open", .t = trial.loop.clock() + 3s, .before = 1ms, .selector = AllModules{}});
+  trial.await("acceptance", [&] { return open.trigger.has_value(); });
+  loss.lose_page(PageNumber{1});
+  trial.answers.note_command();
+  trial.answers.check_command(SetPhase{RunNumber{1}, RunPhase::stopped}, {});
+  loss.settle();
+  EXPECT_THAT(trial.findings.all(), Contains(StartsWith("never dropped")).Times(2));
+}
+
+}  // namespace
+}  // namespace pluck::sim
