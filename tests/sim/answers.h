@@ -22,11 +22,13 @@ class AnswerChecker {
   /// A host's clock has been this far off, which moves the line between in time, too late and too early.
   void allow_clock_error(Duration error) { clock_error_ = std::max(clock_error_, abs(error)); }
   /// Pages may be lost, so a decision may end in `unknown`, and a run may stop without some records. The
-  /// caller must then find a cause for each of dropped().
+  /// caller must then find a cause for each of dropped() and said_damaged().
   void allow_holes() { allows_holes_ = true; }
   /// The triggers that had no record when their run was first said to have stopped, with the log's last page
   /// at that time.
   const std::map<TriggerId, PageNumber>& dropped() const { return dropped_; }
+  /// Those that were said to be saved as incomplete, though the log lists no gap.
+  const std::set<TriggerId>& said_damaged() const { return said_damaged_; }
 
  private:
   void check_acceptance(const Attempt& attempt);
@@ -41,6 +43,7 @@ class AnswerChecker {
   Duration clock_error_{};
   bool allows_holes_ = false;
   std::map<TriggerId, PageNumber> dropped_;
+  std::set<TriggerId> said_damaged_;
   size_t open_commands_ = 0;
   Duration last_command_done_{};
 };

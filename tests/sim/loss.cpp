@@ -82,6 +82,7 @@ void Loss::settle() {
     }
     check_dropped();
     if (answers_retries()) {
+      check_said_damaged();
       reads_what_is_left();
     }
   }
@@ -140,6 +141,12 @@ void Loss::note_what_no_disk_has() {
         lost_packs_.insert(pack.blob.id);
       }
     }
+  }
+}
+
+void Loss::check_said_damaged() {
+  for (const TriggerId id : trial_.answers.said_damaged()) {
+    trial_.findings.require(trial_.ledger.find(id) == nullptr || !has_its_packs(id), "answers", "{} is said to be incomplete, though its packs are there", name_of(id));
   }
 }
 

@@ -49,6 +49,7 @@ class Loss final : private ReadObserver {
   bool takes_a_new_run();
   bool is_hidden_from_a_new_leader(Range<PageNumber> pages) const;
   void check_dropped();
+  void check_said_damaged();
   bool answers_retries();
   void reads_what_is_left();
   void check_read(TriggerId trigger);
