@@ -5,6 +5,9 @@ namespace {
 
 /// Steps back that are no longer than this make a slow clock.
 constexpr Duration longest_drift = 1ms;
+/// A ring remembers where its frames lay before only a few leaps. The return from one should cost nothing
+/// either, but may: see journal/bugs/183-return-from-a-leap.md.
+constexpr int harmless_leaps = 1;
 
 }  // namespace
 
@@ -49,6 +52,7 @@ RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> lif
 RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_by, Duration saved_at) const {
   const Duration blur = config.detector.sample_period * frame_samples + link_turn;
   RangeSet<Duration> stamps;
+  int leaps = 0;
   Range<Duration> kept;  // From the pass of the claim. No later step may cost these.
   for (size_t next = 1; next < periods_.size() && periods_[next].moments.begin <= saved_at; ++next) {
     const Period& last = periods_[next - 1];
@@ -62,6 +66,9 @@ RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_b
       cost.add({std::min(from, to) - blur, std::max(from, to) + blur});
     } else if (to < from) {  // Two passes meet here. After as short a leap ahead, the links catch up.
       cost.add({from - blur, from + blur});
+    }
+    if (std::chrono::abs(to - from) > config.buffer / 2 && ++leaps > harmless_leaps) {
+      cost.add({-never, std::max(from, to)});
     }
     cost.remove(kept);
     stamps.add(cost);

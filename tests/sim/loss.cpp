@@ -146,7 +146,8 @@ void Loss::note_what_no_disk_has() {
 
 void Loss::check_said_damaged() {
   for (const TriggerId id : trial_.answers.said_damaged()) {
-    trial_.findings.require(trial_.ledger.find(id) == nullptr || !has_its_packs(id), "answers", "{} is said to be incomplete, though its packs are there", name_of(id));
+    trial_.findings.require(trial_.ledger.find(id) == nullptr || !has_its_packs(id), "answers",
+                            "{} is said to be incomplete, though its packs are there", name_of(id));
   }
 }
 
