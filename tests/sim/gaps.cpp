@@ -78,6 +78,10 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   }
   const Duration claimed_by = std::min(saved_at, trigger.announced_at.value_or(saved_at));
   RangeSet<Duration> explained = unwritten(gap.link, readout, saved_at);
+  RangeSet<Duration> troubles = explained;
+  troubles.add(readout.links_stopped);
+  troubles.add(readout.unreachable);
+  explained.add(readout.clock.confused(config_, troubles, claimed_by, saved_at));
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
     const Duration lead = readout.clock.lead({std::min(taken.begin, life.begin), claimed_by + 1ns});
@@ -105,7 +109,9 @@ RangeSet<Duration> GapChecker::unwritten(LinkId link, const Readout& readout, Du
   for (const LinkFault& fault : config_.simulation.faults) {
     const Duration after = frame + (fault.kind == LinkFault::Kind::clock_jump ? max_link_clock_lead : 0ns);
     for (const Duration start : fault.link == link ? readout.link_starts : std::vector<Duration>{}) {
-      times.add({start + fault.start - frame, start + fault.start + fault.length + after});
+      const Range<Duration> offsets = readout.clock.offsets_at(start);  // The fault counts from its stamp.
+      const Duration begin = start + fault.start;
+      times.add({begin + offsets.begin - frame, begin + offsets.end + fault.length + after});
     }
   }
   return times;

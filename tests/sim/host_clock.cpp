@@ -5,9 +5,6 @@ namespace {
 
 /// Steps back that are no longer than this make a slow clock.
 constexpr Duration longest_drift = 1ms;
-/// A ring remembers where its frames lay before only a few leaps. The return from one should cost nothing
-/// either, but may: see journal/bugs/183-return-from-a-leap.md.
-constexpr int harmless_leaps = 1;
 
 }  // namespace
 
@@ -52,7 +49,6 @@ RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> lif
 RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_by, Duration saved_at) const {
   const Duration blur = config.detector.sample_period * frame_samples + link_turn;
   RangeSet<Duration> stamps;
-  int leaps = 0;
   Range<Duration> kept;  // From the pass of the claim. No later step may cost these.
   for (size_t next = 1; next < periods_.size() && periods_[next].moments.begin <= saved_at; ++next) {
     const Period& last = periods_[next - 1];
@@ -67,13 +63,56 @@ RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_b
     } else if (to < from) {  // Two passes meet here. After as short a leap ahead, the links catch up.
       cost.add({from - blur, from + blur});
     }
-    if (std::chrono::abs(to - from) > config.buffer / 2 && ++leaps > harmless_leaps) {
-      cost.add({-never, std::max(from, to)});
+    // This stands for an open bug, journal/bugs/183-return-from-a-leap.md, and goes when that is fixed.
+    if (last.last_offset > 0ns && from - to > config.buffer) {
+      cost.add({to - config.ring_length() - last.moments.size(), to});
     }
     cost.remove(kept);
     stamps.add(cost);
   }
   return stamps;
+}
+
+RangeSet<Duration> HostClock::spells(const Config& config) const {
+  const Duration settling = config.ring_length() + config.link_wait + 1s;
+  RangeSet<Duration> moments;
+  for (const Period& period : periods_) {
+    if (period.is_wrong()) {
+      moments.add({period.moments.begin, period.moments.end + settling});
+    }
+  }
+  return moments;
+}
+
+RangeSet<Duration> HostClock::confused(const Config& config, const RangeSet<Duration>& troubles,
+                                       Duration claimed_by, Duration saved_at) const {
+  RangeSet<Duration> stamps;
+  for (const Range<Duration> spell : spells(config).ranges) {
+    Range<Duration> near{spell.begin - config.ring_length(), spell.end};
+    const bool met_trouble = troubles.overlaps(near);
+    int settings = 0;
+    for (const Period& period : periods_) {
+      if (spell.contains(period.moments.begin) && period.is_wrong()) {
+        ++settings;
+        near = {std::min(near.begin, spell.begin + period.last_offset - config.ring_length()),
+                std::max(near.end, spell.end + period.first_offset)};
+      }
+    }
+    if (spell.begin <= saved_at && (settings > 1 || met_trouble)) {
+      RangeSet<Duration> cost{{near}};
+      if (claimed_by < spell.begin) {
+        cost.remove({claimed_by - config.buffer, spell.begin - config.link_wait - link_turn});
+      }
+      stamps.add(cost);
+    }
+  }
+  return stamps;
+}
+
+Range<Duration> HostClock::offsets_at(Duration moment) const {
+  const auto period =
+      std::ranges::find_if(periods_, [&](const Period& each) { return each.moments.contains(moment); });
+  return {period->last_offset, period->first_offset};
 }
 
 bool HostClock::was_slow_at(Range<Duration> stamps) const {

@@ -24,6 +24,12 @@ class HostClock {
   RangeSet<Duration> given_up(const Config& config, Range<Duration> life) const;
   /// The stamps that its steps may have cost a trigger that had its claim and its record at these moments.
   RangeSet<Duration> disturbed(const Config& config, Duration claimed_by, Duration saved_at) const;
+  /// The manual says what one wrong setting costs. Where it met another, or one of the host's other
+  /// `troubles`, all stamps near it may be lost, but for those that were claimed and written before.
+  RangeSet<Duration> confused(const Config& config, const RangeSet<Duration>& troubles, Duration claimed_by,
+                              Duration saved_at) const;
+  /// The least and the most that it was ahead in the period of this moment.
+  Range<Duration> offsets_at(Duration moment) const;
   /// A slow clock is made of tiny steps back. A link that follows one loses the rest of a frame.
   bool was_slow_at(Range<Duration> stamps) const;
 
@@ -35,7 +41,12 @@ class HostClock {
     Range<Duration> moments;
     Duration first_offset{};
     Duration last_offset{};
+
+    bool is_wrong() const { return first_offset != 0ns || last_offset != 0ns; }
   };
+
+  /// The moments in which it was wrong, and some time for the links to settle after each.
+  RangeSet<Duration> spells(const Config& config) const;
 
   std::vector<Period> periods_{{.moments = {-never, never}}};
 };

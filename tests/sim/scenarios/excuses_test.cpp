@@ -70,6 +70,17 @@ TEST_P(Excuses, ALongStepBackCostsNothingThatWasClaimed) {
   EXPECT_FALSE(is_excused({not_arrived, 20s, 20s, 21s}));
 }
 
+TEST_P(Excuses, TwoStepsAtOnceCostOnlyUnclaimedSamplesNearThem) {
+  Trial& trial = begin_until_the_fault();
+  for (const Duration offset : {-300ms, 200ms}) {
+    trial.faults.jump_clock(trial.node(Role::readout, 0).host, offset, 1s);
+    trial.run_for(2s);
+  }
+  EXPECT_TRUE(is_excused({link_gap, 11s, 11s, 12s}));
+  EXPECT_FALSE(is_excused({link_gap, 7800ms, 8s, 12s}));
+  EXPECT_FALSE(is_excused({link_gap, 25s, 25s, 26s}));
+}
+
 TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
   Trial& trial = begin_until_the_fault();
   trial.faults.crash(trial.node(Role::readout, 0), 1500ms);
