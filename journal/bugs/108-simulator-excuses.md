@@ -19,13 +19,17 @@ record, and not of `accepted`. And the rounds with lost blobs or disks checked n
 | Steps back, and the links wait for `link_wait_s` or more | `not_arrived`, for the times that fell due meanwhile |
 | Is behind by more than the longest lag | `not_arrived`, for times that it has not reached |
 | Is slow | One `link_gap` within a frame, since a simulated slow clock is made of tiny steps back |
+| Is wrong twice in a row, or while its links or node have another fault | Any sample near that time. The manual gives the cost of one wrong setting only. |
 
 No step after `accepted` excuses a sample that had been taken before that step and was in the buffer at `accepted`.
 
 A trigger that has no record at `stop` must never get one later, and a page since its own must be lost, with a takeover after that page.
 
-The first draft lacked the fourth row and the last, and seeds 734 and 208 failed. It also refused `link_gap` for samples that were overwritten
-before their claim and then skipped in a second pass. The manual allows all three, so no bug of the product showed in 2,000 seeds and the scenarios.
+The first draft had only the rows for single steps, and about one seed in 2,000 failed. One failure was a bug of the product,
+[183](183-return-from-a-leap.md). The others were losses that the manual allows, and gave the fourth row and the last two. Among them: a ring remembers where its frames lay
+before three leaps only, so two leaps and returns within its length cost older samples that were not claimed, and those are listed as `link_gap`.
+
+One rule was too strict. `saved` may say that a record is incomplete if one of its packs is lost, and now passes just then.
 
 **Test.** `tests/sim/scenarios/excuses_test.cpp` hands the checkers made-up losses.
 

@@ -179,6 +179,9 @@ void RingWriter::forget_unneeded(SampleIndex offered, SampleIndex limit) {
   earlier_.remove(forgotten);
   stretch_begin_ = std::min(stretch_begin_, forgotten.begin);
   store_history();
+  if (goes_back) {  // The ring may still have young frames from before a leap ahead.
+    give_next_slot_to(frame_of(forgotten.begin));
+  }
   set_written(std::min(written, forgotten.begin));
 }
 

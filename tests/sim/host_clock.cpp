@@ -63,10 +63,6 @@ RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_b
     } else if (to < from) {  // Two passes meet here. After as short a leap ahead, the links catch up.
       cost.add({from - blur, from + blur});
     }
-    // This stands for an open bug, journal/bugs/183-return-from-a-leap.md, and goes when that is fixed.
-    if (last.last_offset > 0ns && from - to > config.buffer) {
-      cost.add({to - config.ring_length() - last.moments.size(), to});
-    }
     cost.remove(kept);
     stamps.add(cost);
   }
