@@ -42,6 +42,8 @@ Found by reading, and never seen to fail:
 
 ## What is still left to chance
 
+The first and the last of these have since been [dealt with](bugs/111-tests-left-to-chance.md).
+
 - The tracks test depends on the time of day. By calculation its count leaves its bounds once in about 10,000 runs.
 - libFuzzer has a fixed seed, but that its runs repeat exactly has not been shown.
 - A stall of a second or more makes `busy` or `too_late` the right answer, and tests that allow neither then fail.
@@ -126,5 +128,5 @@ No time limit was changed, and no retry was added.
 ## The flooding client's scenario
 
 It stopped its flood while it awaited one `accepted`. When that took 150 ms, the leader rightly raised the credit, and the next flood was queued
-and not refused. It now floods on meanwhile, and passes with 16 seeds; Clang was not tried again. While it failed, it also passed for the
+and not refused. It now floods on meanwhile, and passes with 16 seeds; it was later seen to pass under Clang too. While it failed, it also passed for the
 catcher of six mutations. Random seeds catch three of those, and the other three now have unit tests.
