@@ -19,6 +19,7 @@ class CurrentBlock {
     std::shared_ptr<const void> owner;  ///< Keeps `memory` mapped.
     bool is_released = false;           ///< Nobody can read `memory` any more, so it should not be touched.
     uint64_t generation = 0;
+    std::shared_ptr<const Layout> layout;  ///< That of `memory`, or null if it is the configured one.
   };
 
   explicit CurrentBlock(Layout layout) : layout_(std::move(layout)) {}

@@ -16,8 +16,8 @@ void HoldWriter::follow() {
   if (holds_ == nullptr || holds_->generation() == (area_ ? area_->lease.generation : 0)) {
     return;
   }
-  const HoldLayout& layout = holds_->layout();
   CurrentHolds::Lease lease = holds_->lease();
+  const HoldLayout& layout = lease.layout ? *lease.layout : holds_->layout();
   const Memory memory = lease.memory;
   area_.emplace(std::move(lease), ClaimedFrames(layout, memory, layout.module_places[index_]),
                 HoldSlots(layout, memory, index_), std::nullopt);

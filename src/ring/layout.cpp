@@ -65,7 +65,22 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
 
 // A window as long as Config::hold may begin anywhere in a frame, and so touch one more.
 HoldLayout::HoldLayout(const Config& config, const RingLayout& rings)
-    : slots(config.detector.frames_in(config.hold) + 1), frame_bytes(rings.frame_bytes) {
+    : HoldLayout(config.detector.frames_in(config.hold) + 1, rings) {}
+
+HoldLayout HoldLayout::of_size(uint64_t bytes, const RingLayout& rings) {
+  int64_t least = 1;
+  for (auto most = static_cast<int64_t>(bytes / rings.frame_bytes); least < most;) {
+    if (const int64_t middle = least + (most - least) / 2; HoldLayout(middle, rings).size < bytes) {
+      least = middle + 1;
+    } else {
+      most = middle;
+    }
+  }
+  return {least, rings};
+}
+
+HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
+    : slots(frames), frame_bytes(rings.frame_bytes) {
   for (const LinkId link : rings.links) {
     if (const ModuleId module = rings.geometry.module_of(link); modules.empty() || modules.back() != module) {
       modules.push_back(module);

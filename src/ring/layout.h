@@ -109,6 +109,9 @@ struct Handover {
 /// The claims and hold areas of one readout node. Most of it is never touched unless the cluster stalls.
 struct HoldLayout {
   HoldLayout(const Config& config, const RingLayout& rings);
+  HoldLayout(int64_t frames, const RingLayout& rings);
+  /// The one of this size, whatever `hold_s` it was made with. If there is none, it is the next larger.
+  static HoldLayout of_size(uint64_t bytes, const RingLayout& rings);
 
   /// With one for a copy that a frozen process has not finished, and one for a frame that both have copied.
   int64_t all_slots() const { return slots + 2; }

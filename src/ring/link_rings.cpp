@@ -77,10 +77,10 @@ class LinkRings::Keeper {
     return {};
   }
 
-  /// Rings that have lost their name and all their other users were ended by `pluck down`, and their memory
-  /// is needed for the next ones.
+  /// Rings that have lost their name, their claims and all their other users were ended by `pluck down`, and
+  /// their memory is needed for the next ones.
   Result<> follow() {
-    if (file_ && !(file_->is_shared() ? file_->keep_with_holds() : file_->is_current())) {
+    if (file_ && !(file_->is_shared() ? file_->keep_with_holds() : file_->keep_if_claimed(holds_.layout()))) {
       rings_.replace({.memory = file_->memory(), .owner = file_, .is_released = true});
       std::exchange(file_, nullptr)->release();
     }

@@ -334,10 +334,14 @@ bool SharedFile::keep_if_claimed(const HoldLayout& layout) {
 }
 
 void SharedFile::offer_holds(const RingLayout& rings, CurrentHolds& holds) {
-  const HoldLayout& layout = holds.layout();
-  if (holds_ && holds_->memory_.empty() && holds_->is_block_of(layout) && holds_->is_reserved() &&
-      holds_->map(layout.size)) {
-    holds.replace({holds_->memory_, holds_});
+  struct stat status{};
+  if (holds_ && holds_->memory_.empty() && ::fstat(holds_->descriptor_, &status) == 0) {
+    // An outside source may have been started with another `hold_s` than its readout node has now.
+    const auto layout =
+        std::make_shared<const HoldLayout>(HoldLayout::of_size(static_cast<uint64_t>(status.st_size), rings));
+    if (holds_->is_block_of(*layout) && holds_->is_reserved() && holds_->map(layout->size)) {
+      holds.replace({.memory = holds_->memory_, .owner = holds_, .layout = layout});
+    }
   }
   if (holds_ && outruns_cold_memory(rings)) {
     size_t& at = holds_->populated_;

@@ -47,7 +47,6 @@ def hold_a_window(cluster):
     return finish
 
 
-@open_bug(116, "an outside source lets go of deleted rings")
 def test_an_outside_source_keeps_deleted_rings_while_the_readout_process_is_dead(running, cleanup):
     cluster = running(detector=DETECTOR, readouts=1, settings=EXTERNAL)
     cleanup.enter_context(ring_writer(cluster.config, cluster.root / "writer.txt"))
@@ -61,9 +60,7 @@ def test_an_outside_source_keeps_deleted_rings_while_the_readout_process_is_dead
     cluster.start("readout-0")
     eventually(lambda: "readout-0" not in cluster.status()["not_answering"], "the readout node's return")
     resume()
-    record = finish()
-    with known_bug():
-        assert gaps(record) == []
+    assert gaps(finish()) == []
 
 
 def test_an_outside_source_lets_go_of_claims_that_down_has_given_up(running, cleanup):
