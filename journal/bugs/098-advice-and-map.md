@@ -1,6 +1,6 @@
 # The page gives conflicting advice, and calls stalled modules live
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, using the web page in a browser.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Each kind of alarm has one fixed advice. A frozen etcd member is `node_trouble` and not `node_silent`. `module_state` knows nothing of stalled links.
 
-**Fix.** The advice now says to stop no node that answers, and the guide says to restart the etcd node. The map is open. Suggested: give it a state for modules with a stalled link.
+**Fix.** The advice says to stop no node that answers, and the guide says to restart the etcd node. The leader's status names the modules that have an outage, and the map shows them as stalled.
 
-**Test.** `test_true_advice.py`. The one for the map is expected to fail.
+**Test.** `test_true_advice.py`.
+
+**Cost.** One more field for each module in the leader's status.

@@ -232,6 +232,9 @@ struct ModuleStatus {
   Duration margin{};
   bool busy = false;
   bool reachable = true;
+
+  Since<3> version_3;
+  bool stalled = false;  ///< A link that is not excluded delivers nothing.
 };
 
 /// What a trigger node knows right now. It is not confirmed by etcd, so it may be out of date.

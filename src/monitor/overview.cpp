@@ -74,6 +74,9 @@ std::string_view module_state(const ClusterStatus& status, ModuleId id, const Ge
   if (module.busy || status.trigger->busy) {
     return "busy";
   }
+  if (module.stalled) {
+    return "stalled";
+  }
   return state != nullptr && state->excluded.overlaps(detector.links_of(id)) ? "excluded" : "live";
 }
 

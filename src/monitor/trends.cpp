@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 namespace pluck {
 namespace {
@@ -86,7 +87,11 @@ std::optional<double> Activity::wait_quantile(double part) const {
 void Trends::add(Instant now, const ClusterStatus& status) {
   read_disks(now, status);
   const std::optional<Instant> before = std::exchange(last_at_, now);
+  if (status.trigger) {
+    judge_silent_polls(status);
+  }
   Activity step = take_step(now - before.value_or(now), status);
+  silent_polls_ = status.trigger ? 0 : silent_polls_ + 1;
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
   nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
   if (before) {
@@ -102,13 +107,36 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   }
 }
 
+/// While no trigger node answered, this node may have been the one that was cut off. The time was dead unless
+/// the same leader is still in office.
+void Trends::judge_silent_polls(const ClusterStatus& status) {
+  const bool has_led_on = last_leader_ && last_leader_->epoch == status.trigger->epoch &&
+                          (status.leader || is_leader_unheard(status, config_));
+  if (has_led_on || !last_state_) {
+    return;
+  }
+  const auto judge = [is_running = last_state_->phase == RunPhase::running](Activity& step) {
+    step.dead = is_running ? step.length : 0ns;
+    step.unheard = 0ns;
+  };
+  for (HistoryPoint& point : history_ | std::views::reverse | std::views::take(silent_polls_)) {
+    judge(point.activity);
+  }
+  std::ranges::for_each(recent_ | std::views::reverse | std::views::take(silent_polls_), judge);
+}
+
 Activity Trends::take_step(Duration length, const ClusterStatus& status) {
   Activity step{.length = length};
-  const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
-  const std::optional<Epoch> epoch = status.trigger ? std::optional(status.trigger->epoch) : std::nullopt;
+  const LogState* const state = log_state(status);
+  const LogState* const known = last_state_ ? &*last_state_ : state;
+  if (!status.trigger || known == nullptr) {
+    step.unheard = length;
+    return step;
+  }
+  const bool was_running = known->phase == RunPhase::running;
+  const std::optional<Epoch> epoch = status.trigger->epoch;
   const bool is_unheard = is_leader_unheard(status, config_);
   const std::optional<Epoch> missed = std::exchange(unheard_epoch_, is_unheard ? epoch : std::nullopt);
-  const LogState* const state = log_state(status);
   if (state != nullptr && (status.leader || is_unheard)) {
     step.counts = take_counts(*state, status.leader.has_value());
   }

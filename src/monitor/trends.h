@@ -34,8 +34,9 @@ bool is_leader_unheard(const ClusterStatus& status, const Config& config);
 struct Activity {
   Duration length{};
   RunCounts counts;
-  Duration dead{};     ///< While a run was going, and the cluster was busy everywhere or had no leader.
-  Duration unheard{};  ///< While there was a leader that did not answer, so that `dead` is not known.
+  Duration dead{};  ///< While a run was going, and the cluster was busy everywhere or had no leader.
+  Duration
+      unheard{};  ///< While there may have been a leader that did not answer, so that `dead` is not known.
   std::vector<uint64_t> waits;
   std::vector<uint64_t> module_triggers;
   std::vector<uint64_t> module_bytes;
@@ -74,6 +75,7 @@ class Trends {
     double free = 0;
   };
 
+  void judge_silent_polls(const ClusterStatus& status);
   Activity take_step(Duration length, const ClusterStatus& status);
   RunCounts take_counts(const LogState& state, bool is_leaders);
   void take_tallies(Activity& step, const TriggerStatus& leader);
@@ -85,6 +87,7 @@ class Trends {
   std::optional<LogState> last_state_;
   std::optional<TriggerStatus> last_leader_;
   std::optional<Epoch> unheard_epoch_;  ///< If the last poll did not hear the leader.
+  int64_t silent_polls_ = 0;            ///< The latest ones, which no trigger node has answered.
   Duration nothing_accepted_for_{};     ///< In a running run.
   std::deque<HistoryPoint> history_;
   std::deque<Activity> recent_;

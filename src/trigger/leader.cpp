@@ -506,6 +506,7 @@ TriggerStatus Leader::status() const {
     module.hold_used = admission_.hold_used(id);
     module.busy = admission_.is_busy(id);
     module.reachable = readouts_.modules().is_reachable(id);
+    module.stalled = readouts_.modules().outage_of(id).has_value();
   }
   return status;
 }

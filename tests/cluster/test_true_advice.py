@@ -3,12 +3,10 @@
 import time
 
 from harness.client import decision
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from harness.web import Site
 
 
-@open_bug(98, "the map calls modules live whose links have all stalled")
 def test_the_map_does_not_call_a_module_live_whose_links_have_all_stalled(cluster):
     site = Site(cluster)
     cluster.pause("link-0")
@@ -17,8 +15,7 @@ def test_the_map_does_not_call_a_module_live_whose_links_have_all_stalled(cluste
     for _ in range(10):
         time.sleep(0.3)
         states += [module["state"] for module in site.get("overview")["modules"][:1]]
-    with known_bug():
-        assert states and "live" not in states[-5:]
+    assert states and "live" not in states[-5:]
 
 
 def test_the_advice_for_a_frozen_storage_node_does_not_conflict(cluster):

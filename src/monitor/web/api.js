@@ -61,16 +61,17 @@ export function findRecords(filters, signal) {
  * @param {SavedRecord} record
  * @param {View|null} view
  * @param {{rows: number, columns: number}} size
+ * @param {AbortSignal} signal
  * @returns {Promise<Picture>}
  */
-export function getPicture({run, trigger}, view, size) {
+export function getPicture({run, trigger}, view, size, signal) {
   const bounds = view && {
     first_wire: view.wires[0],
     end_wire: view.wires[1],
     first_sample: view.samples[0],
     end_sample: view.samples[1],
   };
-  return call('picture', {run, trigger, ...size, ...bounds});
+  return call('picture', {run, trigger, ...size, ...bounds}, {signal});
 }
 
 /**

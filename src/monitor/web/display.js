@@ -13,6 +13,8 @@ const canvas = find('picture', HTMLCanvasElement);
 const axes = find('axes', SVGSVGElement);
 
 let requests = 0;
+/** As for searches, only the last request keeps its connection. */
+let underWay = new AbortController();
 /** @type {Raster|null} */
 let shown = null;
 /** @type {Point|null} */
@@ -111,7 +113,9 @@ export async function showRecord(record, view = null) {
     setText('record-facts', '');
   }
   const size = {rows: canvas.clientHeight || 1, columns: canvas.clientWidth || 1};
-  const answer = await getPicture(record, view, size).catch(messageOf);
+  underWay.abort();
+  underWay = new AbortController();
+  const answer = await getPicture(record, view, size, underWay.signal).catch(messageOf);
   if (serial !== requests) {
     return;
   }

@@ -32,7 +32,7 @@ interface Run {
 }
 
 interface ModuleStatus {
-  state: 'live'|'busy'|'unreachable'|'excluded';
+  state: 'live'|'busy'|'stalled'|'unreachable'|'excluded';
   triggers_hz: number;
   bytes_per_s: number;
   margin_s: number;

@@ -75,6 +75,21 @@ TEST_F(TrendsTest, ALeaderThatOnlyTheMonitorMissesIsNoDeadTime) {
   EXPECT_EQ(last().dead_ratio(), 1) << "it was dead after all";
 }
 
+TEST_F(TrendsTest, TimeWithoutAnyAnswerIsDeadOnlyIfTheLeaderHasChanged) {
+  for (const bool has_changed : {false, true}) {
+    poll();
+    const ClusterStatus before = status;
+    status.leader.reset();
+    status.trigger.reset();
+    poll();
+    EXPECT_EQ(last().dead_ratio(), std::nullopt);
+    status = before;
+    leader().epoch = leader().epoch + (has_changed ? 1 : 0);
+    poll();
+    EXPECT_EQ(trends.recent().dead > 0ns, has_changed);
+  }
+}
+
 TEST_F(TrendsTest, AYoungLeadersGapsCountAtTheFirstPoll) {
   leader().incomplete = 7;
   leader().led_for = 2s;
