@@ -111,8 +111,10 @@ class Exporter {
     for (const ExportFile& file : manifest.files) {
       const auto compare = [&](const FileTask& task, SharedProgress& /*progress*/) -> Result<std::string> {
         SharedProgress unreported;
-        return check_intact(task) ? compare_with_storage(task, unreported).map([] { return std::string(); })
-                                  : "uncompared";
+        const LostData lost = task.file.losses.empty() ? LostData::told_as_missing : LostData::may_be_back;
+        return check_intact(task)
+                   ? compare_with_storage(task, unreported, lost).map([] { return std::string(); })
+                   : "uncompared";
       };
       PLUCK_TRY(start(file, compare, [&uncompared, index = file.index](const std::string& text) {
         if (!text.empty()) {
@@ -132,16 +134,16 @@ class Exporter {
   /// The manifest's cannot be kept, since it may be another history's, and may be the only right one.
   Result<> check_livetime_is_no_worse() const {
     const Manifest& manifest = folder_.manifest();
+    if (!has_final_livetime(manifest) || !contradicts(livetime_, manifest.livetime)) {
+      return {};
+    }
     const bool knows_less = !(watch_.losses().pages - manifest.losses.pages).empty() ||
                             (watch_.is_cut_short() && !manifest.losses.has_open_end()) ||
                             !is_placed(watch_.run().head_place);
-    if (has_final_livetime(manifest) && knows_less) {
+    if (knows_less) {
       return failure("it has the run's final live time, and the log may have lost a part of that");
     }
-    if (has_final_livetime(manifest) && contradicts(livetime_, manifest.livetime)) {
-      return failure("it has a final live time that is not this run's");
-    }
-    return {};
+    return failure("it has a final live time that is not this run's");
   }
 
   Result<> mend_listed() {

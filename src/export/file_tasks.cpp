@@ -22,7 +22,7 @@ RecordQuery query_of(const FileTask& task) {
 }
 
 void describe_file(const FileTask& task, LostData lost, ObjectTree& tree) {
-  const bool knows_start = !task.run.start_is_lost || lost == LostData::told_as_missing;
+  const bool knows_start = !task.run.start_is_lost || lost != LostData::left_open;
   tree.attribute("format_version", export_format);
   tree.attribute("run", int64_t{task.run.number.value});
   if (knows_start) {
@@ -48,8 +48,14 @@ Losses of_records_alone(Losses losses) {
   return {.records = std::move(losses.records), .damaged = std::move(losses.damaged)};
 }
 
-Result<Losses> tell_records(const FileTask& task, Client& client, ObjectTree& tree, RecordLayout& layout) {
-  RecordScan scan(client.blobs(), task.run, query_of(task));
+Result<Losses> tell_records(const FileTask& task, Client& client, LostData lost, ObjectTree& tree,
+                            RecordLayout& layout) {
+  RecordQuery query = query_of(task);
+  if (lost == LostData::may_be_back) {
+    query.numbers = query.numbers - task.file.losses.records;
+    query.numbers.add({0, 1});  // No trigger has it, and it keeps an empty set from meaning all.
+  }
+  RecordScan scan(client.blobs(), task.run, std::move(query));
   const auto reader = SampleReader::create(client.blobs(), task.run.settings.detector, cache_bytes);
   const auto feed = [&] {
     for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
@@ -88,9 +94,11 @@ Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, 
   PLUCK_TRY(client);
   describe_file(task, lost, tree);
   RecordLayout layout(tree, task.run.settings.detector, lost, progress);
-  const Result<Losses> losses = tell_records(task, **client, tree, layout);
+  const Result<Losses> losses = tell_records(task, **client, lost, tree, layout);
   PLUCK_TRY(losses);
-  const uint64_t unchecked = lost == LostData::left_open ? count_lost(task.file, *losses) : 0;
+  Losses with_tail = task.lost_tail;
+  with_tail.add(*losses);
+  const uint64_t unchecked = lost == LostData::left_open ? count_lost(task.file, with_tail) : 0;
   if (task.file.records < layout.records() || task.file.records > layout.records() + unchecked) {
     return miscounted(task, layout.records());
   }
@@ -141,7 +149,14 @@ Result<ExportFile> recount(const FileTask& task, uint64_t from) {
   return file;
 }
 
-/// Whether the cluster has all that the file has, and more.
+/// Losses name whole records, so only a comparison finds samples that are back in one that still lacks
+/// others.
+bool lacks_stored_samples(const FileTask& task) {
+  SharedProgress unreported;
+  return !task.file.losses.damaged.empty() && !compare_with_storage(task, unreported, LostData::left_open);
+}
+
+/// Whether the cluster has more than the file, and has lost nothing of a record that is whole in the file.
 Result<bool> has_regained(const FileTask& task, uint64_t from) {
   if (task.file.losses.empty() && from == task.file.first_trigger) {
     return false;
@@ -152,7 +167,7 @@ Result<bool> has_regained(const FileTask& task, uint64_t from) {
     return false;
   }
   return recount(task, from).map([&](const ExportFile& file) {
-    return exceeds(task.file.losses, *now) || file.records > task.file.records;
+    return exceeds(task.file.losses, *now) || file.records > task.file.records || lacks_stored_samples(task);
   });
 }
 
@@ -221,7 +236,10 @@ Result<> check_intact(const FileTask& task) {
 }
 
 Result<> compare_with_storage(const FileTask& task, SharedProgress& progress, LostData lost) {
-  return again_after_loss([&] { return tell_file(task, lost, *ObjectTree::comparer(task.path), progress); })
+  return again_after_loss([&] {
+           return tell_file(task, lost, *ObjectTree::comparer(task.path, lost == LostData::may_be_back),
+                            progress);
+         })
       .map([](const Losses&) {});
 }
 

@@ -13,8 +13,9 @@ struct FileTask {
   const RecordQuery& selection;
   const ExportFile& file;
   std::filesystem::path path;
+  Losses lost_tail;  ///< What a salvage has given up of the run, and a file from before that may have.
 
-  FileTask with(const ExportFile& entry) const { return {config, run, selection, entry, path}; }
+  FileTask with(const ExportFile& entry) const { return {config, run, selection, entry, path, lost_tail}; }
 };
 
 struct Draft {
@@ -37,8 +38,8 @@ struct Mending {
   bool must_compare = false;  ///< Nothing has shown yet that the file is of this history.
 };
 
-/// For a listed file. Leaves a draft if the file is damaged or gone, or if the cluster has all that the file
-/// has, and more.
+/// For a listed file. Leaves a draft if the file is damaged or gone, or if the cluster has more for it and
+/// has lost nothing of its whole records.
 Result<std::optional<Draft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
                                   SharedProgress& progress);
 

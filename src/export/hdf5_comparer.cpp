@@ -7,7 +7,7 @@ namespace {
 
 class Hdf5Comparer final : public Hdf5Tree {
  public:
-  explicit Hdf5Comparer(const std::filesystem::path& file) {
+  Hdf5Comparer(const std::filesystem::path& file, bool may_lack) : may_lack_(may_lack) {
     enter(file, H5Fopen(file.c_str(), H5F_ACC_RDONLY, file_access()));
   }
 
@@ -26,7 +26,9 @@ class Hdf5Comparer final : public Hdf5Tree {
   }
 
   void attribute(const char* name, const AttributeValue& value) override {
-    if (!failed() && !has_attribute(name, value)) {
+    const bool is_open =
+        may_lack_ && (std::strcmp(name, "complete") == 0 || std::strcmp(name, "missing") == 0);
+    if (!failed() && !is_open && !has_attribute(name, value)) {
       fail(fmt::format("its attribute {} is not that of the stored run", name));
     }
   }
@@ -40,7 +42,7 @@ class Hdf5Comparer final : public Hdf5Tree {
     const RowSpaces spaces = select_rows(first, values);
     checked(
         H5Dread(current(), H5T_STD_U16LE, *spaces.memory, *spaces.file, H5P_DEFAULT, room(values.size())));
-    if (std::memcmp(found_.data(), values.data(), values.size()) != 0) {
+    if (std::memcmp(found_.data(), values.data(), values.size()) != 0 && !(may_lack_ && only_lacks(values))) {
       fail("its samples differ from the stored ones");
     }
   }
@@ -54,6 +56,17 @@ class Hdf5Comparer final : public Hdf5Tree {
   std::byte* room(size_t bytes) {
     found_.resize(std::max(found_.size(), bytes));
     return found_.data();
+  }
+
+  /// Whether the values that were read differ from these only where they are missing.
+  bool only_lacks(ByteView values) const {
+    for (size_t at = 0; at < values.size(); at += sizeof missing_value) {
+      if (std::memcmp(&found_[at], &values[at], sizeof missing_value) != 0 &&
+          std::memcmp(&found_[at], &missing_value, sizeof missing_value) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void expect_members(uint64_t members) {
@@ -93,13 +106,14 @@ class Hdf5Comparer final : public Hdf5Tree {
     return is_equal;
   }
 
+  bool may_lack_;
   std::vector<std::byte> found_;
 };
 
 }  // namespace
 
-std::unique_ptr<ObjectTree> ObjectTree::comparer(const std::filesystem::path& file) {
-  return std::make_unique<Hdf5Comparer>(file);
+std::unique_ptr<ObjectTree> ObjectTree::comparer(const std::filesystem::path& file, bool may_lack) {
+  return std::make_unique<Hdf5Comparer>(file, may_lack);
 }
 
 }  // namespace pluck

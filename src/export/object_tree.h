@@ -38,7 +38,8 @@ struct Shape {
 class ObjectTree {
  public:
   static std::unique_ptr<ObjectTree> writer(const std::filesystem::path& file);
-  static std::unique_ptr<ObjectTree> comparer(const std::filesystem::path& file);
+  /// With `may_lack`, the file's missing samples stand for any.
+  static std::unique_ptr<ObjectTree> comparer(const std::filesystem::path& file, bool may_lack = false);
   virtual ~ObjectTree() = default;
 
   virtual void enter_group(const std::string& name, uint64_t members) = 0;

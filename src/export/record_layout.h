@@ -11,7 +11,9 @@ namespace pluck {
 /// What a tree is told of the data that the cluster has lost.
 enum class LostData : uint8_t {
   told_as_missing,
-  left_open  ///< For a comparison with a file that may have been written before the loss.
+  left_open,   ///< For a comparison with a file that may have been written before the loss.
+  may_be_back  ///< As `told_as_missing`, for a comparison with a file that may lack more than the cluster now
+               ///< does.
 };
 
 /// How records lie in an HDF5 file: a group for each, and in it a dataset for each link.

@@ -221,7 +221,10 @@ bool has_twin(const ExportFile& file, const Copy& other) {
 
 /// The progress is that of the first copy.
 Result<Progress> compare_files(const Config& config, const ReleaseOptions& options, Client& client,
-                               const RunInfo& run, std::span<const Copy> copies) {
+                               const RunWatch& watch, std::span<const Copy> copies) {
+  const RunInfo& run = watch.run();
+  const Result<Losses> tail = watch.lost_tail(1);
+  PLUCK_TRY(tail);
   Workers workers(options.workers);
   const auto work_until = [&](bool (Workers::*done)() const) {
     Result<> result;
@@ -236,7 +239,8 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   for (const Copy& copy : copies) {
     const bool is_first = &copy == &copies.front();
     for (const ExportFile& file : copy.manifest.files) {
-      const FileTask task{config, run, everything, file, copy.folder / file_name(run.number, file.index)};
+      const FileTask task{config, run, everything, file, copy.folder / file_name(run.number, file.index),
+                          *tail};
       const auto compare = [&](SharedProgress& progress) -> Result<std::string> {
         PLUCK_TRY(check_intact(task));
         if (SharedProgress unreported; is_first || !has_twin(file, copies.front())) {
@@ -275,7 +279,7 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
   if (!options.same_filesystem) {
     PLUCK_TRY(check_disks_differ(copies[0], copies[1]));
   }
-  Result<Progress> checked = compare_files(config, options, client, run, copies);
+  Result<Progress> checked = compare_files(config, options, client, watch, copies);
   PLUCK_TRY(checked);
   for (const Copy& copy : copies) {
     if (states_of(copy.folder, copy.manifest) != copy.files) {
