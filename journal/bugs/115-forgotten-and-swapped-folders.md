@@ -31,5 +31,8 @@ today: hosts may spell addresses differently until a leader has logged them, and
 `tests/cluster/test_first_mount.py`, and the simulator's `ARestoreThatMissesOneFolderWaitsForAnOperator`.
 
 **Cost.** Reasoned: one `statx` for each new segment. A folder that is replaced under a node takes no new file for about a second. Two
-of three or four disks that are rolled back after a `down` need `salvage`, where they used to catch up. An empty disk that is mounted over
+of three or four disks that are rolled back after a `down` need `salvage`, where they used to catch up. That includes two disks that come back together
+after the cluster has gone on with blank ones: at a start they look just like a restore that missed the third. The salvage then loses
+nothing but 1,000 run numbers, and putting them back one at a time avoids it.
+An empty disk that is mounted over
 a used folder needs the folder's files, or `DIR/storage-N.mount` deleted.
