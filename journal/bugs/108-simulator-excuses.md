@@ -34,3 +34,8 @@ One rule was too strict. `saved` may say that a record is incomplete if one of i
 **Test.** `tests/sim/scenarios/excuses_test.cpp` hands the checkers made-up losses.
 
 **Cost.** None. Still wide: after a long step back, a later trigger may lack any of the repeated times, though the links go on sooner.
+
+**The mutations.** Since 2fe2898 ten mutations moved from the simulator to unit tests, and two became one when their two conditions became one key.
+Those eleven are caught by unit tests that pass without them. One entry is looser than it was: "a record uses a pack of another run" also
+mixes up triggers that want only some links, and a scenario of that kind catches it first. With only the run left out of the key,
+`PlannerTest.ALongWindowIsFetchedAgainForAnotherRun` fails, so the rule is still tested.
