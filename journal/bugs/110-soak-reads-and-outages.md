@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** a model that wrote none of the code, checking the soak against the manual.
 
-**How it showed.** By reading. 2fe2898 passed the soak, though it loses accepted samples in a long outage ([43](043-outage-in-a-stall.md)).
+**How it showed.** By reading. No episode could show that 2fe2898 loses accepted samples in a long outage ([43](043-outage-in-a-stall.md)).
 The rule for `busy` had also been changed after seed 680370 failed, and had not run since.
 
 **Cause.** Failed reads were only counted. No readout process was away for over 5 s.
