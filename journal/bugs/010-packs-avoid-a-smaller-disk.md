@@ -1,6 +1,6 @@
 # A smaller disk gets no packs
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the project's own caveats.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** `StorageView::is_much_fuller` passes over a node with under a quarter of the median room, however empty it is.
 
-**Fix.** None was tried, for lack of time. Nodes should report their capacity, and be passed over only once most of it is used.
+**Fix.** Nodes report their capacity, and one is passed over only if it also has under a quarter of that free.
 
-**Test.** `test_an_empty_disk_gets_packs_although_it_is_smaller` in `test_copies_on_odd_disks.py`, which is expected to fail.
+**Test.** `test_an_empty_disk_gets_packs_although_it_is_smaller` in `test_copies_on_odd_disks.py`.
 
-**Cost.** None so far.
+**Cost.** A new field in the storage nodes' state. Reasoned: a small disk reaches three quarters full sooner than the others.

@@ -105,7 +105,8 @@ class RemoteBlobStore final : public BlobStore {
     return view_.free_bytes();
   }
 
-  void keep_room(uint64_t bytes) override { view_.keep_room(bytes); }
+  void keep_room(uint64_t bytes, uint64_t promised) override { view_.keep_room(bytes, promised); }
+  uint64_t allocated_bytes() const override { return view_.allocated_bytes(); }
 
   void on_open(Peer peer) override {
     if (const StorageId node = view_.node_of(peer).value(); peer == view_.peer(node)) {

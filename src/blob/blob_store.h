@@ -132,7 +132,10 @@ class BlobStore : public Machine {
   /// How many more bytes of packs fit, twice, on the nodes that answer. Room for the log is set aside.
   virtual uint64_t free_bytes() const = 0;
   /// Has the nodes allocate that room for so many bytes, for as long as they are given orders.
-  virtual void keep_room(uint64_t /*bytes*/) {}
+  /// Repair is to leave room for `promised` bytes too, though that is not allocated.
+  virtual void keep_room(uint64_t /*bytes*/, uint64_t /*promised*/) {}
+  /// The part of free_bytes() that the nodes have allocated, as far as their filesystems can.
+  virtual uint64_t allocated_bytes() const { return free_bytes(); }
 };
 
 }  // namespace pluck

@@ -109,7 +109,7 @@ bool StorageView::is_awaited(StorageId node) const {
 }
 
 bool StorageView::is_much_fuller(StorageId node) const {
-  return room(node) < median_room_ / room_ratio;
+  return room(node) < std::min(median_room_, links_[node.value].state.capacity) / room_ratio;
 }
 
 bool StorageView::is_much_emptier(StorageId node) const {
@@ -213,14 +213,21 @@ std::vector<NodeRoom> StorageView::rooms_of(std::span<const StorageId> nodes) co
   return rooms;
 }
 
-uint64_t StorageView::free_bytes() const {
-  if (!free_bytes_) {
-    free_bytes_ = assured_room(rooms_of(nodes_for_packs()));
+const StorageView::Assured& StorageView::assured() const {
+  if (!assured_) {
+    const std::vector<StorageId> nodes = nodes_for_packs();
+    std::vector<NodeRoom> rooms = rooms_of(nodes);
+    const uint64_t free = assured_room(rooms);
+    for (size_t place = 0; place < nodes.size(); ++place) {
+      rooms[place].bytes = std::min(rooms[place].bytes, links_[nodes[place].value].state.allocated_for);
+    }
+    assured_ = {free, assured_room(rooms)};
   }
-  return *free_bytes_;
+  return *assured_;
 }
 
-void StorageView::keep_room(uint64_t bytes) {
+void StorageView::keep_room(uint64_t bytes, uint64_t promised) {
+  promised_bytes_ = promised;
   const bool has_changed = std::exchange(bytes_to_keep_, bytes) != bytes;
   const uint64_t wanted_before = to_keep_.front().wanted;
   if (has_changed || (bytes > 0 && world_.now() >= next_keeping_review_)) {
@@ -239,7 +246,9 @@ void StorageView::keep_room(uint64_t bytes) {
 void StorageView::review_keeping() {
   next_keeping_review_ = world_.now() + keeping_review_interval;
   const std::vector<StorageId> nodes = nodes_for_packs();
-  const uint64_t wanted = room_to_keep(rooms_of(nodes), bytes_to_keep_);
+  const std::vector<NodeRoom> rooms = rooms_of(nodes);
+  const uint64_t wanted = room_to_keep(rooms, bytes_to_keep_);
+  const uint64_t promised = room_to_keep(rooms, promised_bytes_);
   struct Pool {
     uint64_t users = 0;
     uint64_t kept = 0;
@@ -255,7 +264,8 @@ void StorageView::review_keeping() {
   // Control nodes keep room too, for the pages with those triggers' records.
   for (const StorageId node : all_) {
     const Pool& pool = pools[filesystem_of(node)];
-    to_keep_[node.value] = {wanted, pool.users > 1 ? (pool.kept + pool.shared) / pool.users : UINT64_MAX};
+    to_keep_[node.value] = {
+        wanted, pool.users > 1 ? (pool.kept + pool.shared) / pool.users : UINT64_MAX, {}, promised};
   }
 }
 
@@ -272,7 +282,7 @@ bool StorageView::would_leave_its_history(const StorageOrders& orders) const {
 void StorageView::follow(const StorageOrders& orders) {
   gives_orders_until_ = {};
   if (!history_.followed() || !orders.say_the_same_as(*history_.followed())) {
-    free_bytes_.reset();
+    assured_.reset();
   }
   history_.follow(orders);
   review_domains();
@@ -357,7 +367,7 @@ void StorageView::on_open(StorageId node) {
 void StorageView::on_close(StorageId node) {
   Link& link = links_[node.value];
   link = {.needed_until = link.needed_until, .silent_since = link.silent_since.value_or(listened())};
-  free_bytes_.reset();
+  assured_.reset();
   if (std::ranges::none_of(links_, &Link::open)) {
     history_.doubt();
   }
@@ -369,7 +379,7 @@ void StorageView::on_any_message(StorageId node) {
 
 void StorageView::on_state(StorageId node, StorageState state) {
   Link& link = links_[node.value];
-  free_bytes_.reset();
+  assured_.reset();
   history_.hear(state);
   review_domains();
   link.state = std::move(state);
@@ -419,7 +429,7 @@ Instant StorageView::step() {
     listened_ = listened();
     last_round_ = world_.now();
     ++rounds_;
-    free_bytes_.reset();
+    assured_.reset();
     review_room();
     if (partners_) {
       review_partners();

@@ -59,6 +59,7 @@ class StorageView {
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
   bool takes(StorageId node, BlobKind kind) const;
   uint64_t room(StorageId node) const { return links_[node.value].state.room.own; }
+  /// Whether it has far less room than the others, and most of its disk is used.
   bool is_much_fuller(StorageId node) const;
   bool is_much_emptier(StorageId node) const;
   /// Whether it has had too little time to answer for the first time, or again after its connection closed.
@@ -75,9 +76,10 @@ class StorageView {
 
   bool can_store(BlobKind kind) const;
   /// Control nodes count only while packs have no two other hosts to go to, full or not.
-  uint64_t free_bytes() const;
+  uint64_t free_bytes() const { return assured().free; }
+  uint64_t allocated_bytes() const { return assured().allocated; }
   /// As BlobStore::keep_room. Call it many times a second.
-  void keep_room(uint64_t bytes);
+  void keep_room(uint64_t bytes, uint64_t promised);
 
   /// Sends heartbeats to the nodes in use from now on, as a writer needs.
   void watch_closely() const { closely_ = true; }
@@ -117,12 +119,18 @@ class StorageView {
     std::optional<LogPlace> first_new_page;
   };
 
+  struct Assured {
+    uint64_t free = 0;
+    uint64_t allocated = 0;
+  };
+
   /// A host, and StorageRoom::filesystem.
   using FilesystemName = std::pair<std::string_view, uint64_t>;
 
   std::vector<StorageId> nodes_for_packs() const;
   FilesystemName filesystem_of(StorageId node) const;
   std::vector<NodeRoom> rooms_of(std::span<const StorageId> nodes) const;
+  const Assured& assured() const;
   void review_keeping();
   void review_domains();
   void review_room();
@@ -151,6 +159,7 @@ class StorageView {
   uint64_t median_room_ = 0;
   std::vector<Link> links_;
   uint64_t bytes_to_keep_ = 0;
+  uint64_t promised_bytes_ = 0;
   std::vector<RoomToKeep> to_keep_;  ///< By node.
   Instant next_keeping_review_{};
   KnownHistory history_;
@@ -166,7 +175,7 @@ class StorageView {
   uint64_t rounds_ = 0;
   Duration listened_{};  ///< At the last round.
   mutable bool closely_ = false;
-  mutable std::optional<uint64_t> free_bytes_;  ///< Kept until the next round, or until there is news.
+  mutable std::optional<Assured> assured_;  ///< Kept until the next round, or until there is news.
 };
 
 }  // namespace pluck

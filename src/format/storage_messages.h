@@ -53,9 +53,11 @@ struct FolderIdentity {
 struct RoomToKeep {
   uint64_t wanted = 0;
   uint64_t most = 0;  ///< Its share of a filesystem that other nodes use too. It limits only the growth.
+  Since<3> version_3;
+  uint64_t promised = 0;  ///< Repair leaves this much free, or `wanted` if that is more.
 };
 
-/// A heartbeat, which is answered at once.
+/// A heartbeat. It is answered at once, or within 50 ms if it asks for more room to be allocated.
 struct AskStorage {
   static constexpr MessageKind kind = 40;
   std::optional<StorageOrders> orders;  ///< From a leader, to a node that does not have them yet.
@@ -82,6 +84,10 @@ struct StorageState {
   Since<3> version_3;
   /// It grows whenever copies that the node has acknowledged may be gone. The state is then sent unasked.
   uint64_t mishaps = 0;
+  uint64_t capacity = 0;  ///< Of its filesystem, or its quota if that is less.
+  /// The RoomToKeep::wanted that the node had acted on when it measured `room`. It is sent unasked to the
+  /// leader, if it was too late for the answer.
+  uint64_t allocated_for = 0;
 };
 
 /// The payload is the blob.

@@ -4,6 +4,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration measure_interval = 250ms;
+constexpr Duration longest_allocation = 500ms;
 constexpr uint64_t largest_reserve_bytes = 512U << 20;
 /// For the segments that are open at once, whatever their size.
 constexpr uint64_t reserved_inodes = 16;
@@ -61,7 +62,8 @@ bool SpaceWatch::has_room_for_pack(uint64_t size) const {
 }
 
 bool SpaceWatch::has_room_to_restore(uint64_t size) const {
-  return size < less(room().own, to_keep_ ? to_keep_->wanted : space_.kept_bytes);
+  return size <
+         less(room().own, to_keep_ ? std::max(to_keep_->wanted, to_keep_->promised) : space_.kept_bytes);
 }
 
 /// The log has as many spare bytes as the packs.
@@ -117,11 +119,21 @@ std::optional<std::string> SpaceWatch::shortage() const {
   return std::nullopt;
 }
 
-void SpaceWatch::keep(RoomToKeep room) {
+bool SpaceWatch::keep(RoomToKeep room) {
+  const bool is_more = room.wanted > to_keep_.value_or(RoomToKeep{}).wanted;
+  if (is_more) {
+    asked_at_ = world_.now();
+  }
   if (!to_keep_ || to_keep_->wanted != room.wanted) {
     next_measure_ = {};
   }
   to_keep_ = room;
+  measured_for_ = std::min(measured_for_, room.wanted);
+  return is_more;
+}
+
+uint64_t SpaceWatch::allocated_for() const {
+  return to_keep_ && world_.now() >= asked_at_ + longest_allocation ? to_keep_->wanted : measured_for_;
 }
 
 uint64_t SpaceWatch::choose_kept_bytes() const {
@@ -152,8 +164,10 @@ Instant SpaceWatch::step() {
     if (const uint64_t kept = choose_kept_bytes(); kept != space_.kept_bytes) {
       disk_.keep(kept);
     }
-    disk_.measure([this, before = writer_.written_bytes()](const Result<Disk::Space>& space) {
+    const uint64_t wanted = to_keep_.value_or(RoomToKeep{}).wanted;
+    disk_.measure([this, wanted, before = writer_.written_bytes()](const Result<Disk::Space>& space) {
       measuring_ = false;
+      measured_for_ = wanted;
       written_before_ = before;
       on_measured(space.value_or(Disk::Space{}));
     });

@@ -34,7 +34,16 @@ class SpaceWatch {
   std::optional<std::string> shortage() const;
   std::span<const Disk::Neighbour> neighbours() const { return space_.neighbours; }
 
-  void keep(RoomToKeep room);
+  uint64_t capacity() const {
+    return quota_ == 0 ? space_.total_bytes : std::min(quota_, space_.total_bytes);
+  }
+
+  /// Returns whether more is wanted than before.
+  bool keep(RoomToKeep room);
+  /// As in StorageState. The node has allocated what it could of that, or has been at it for a while: a full
+  /// filesystem says no at once, and the samples of a trigger that waits may be overwritten.
+  uint64_t allocated_for() const;
+  bool is_allocating() const { return to_keep_ && allocated_for() < to_keep_->wanted; }
   Instant step();
 
  private:
@@ -63,6 +72,8 @@ class SpaceWatch {
   Disk::Space space_;
   bool is_known_ = false;
   std::optional<RoomToKeep> to_keep_;
+  uint64_t measured_for_ = 0;         ///< What was wanted when the last measurement began.
+  Instant asked_at_{};                ///< For more than that.
   uint64_t kept_for_log_ = 0;         ///< On the filesystem.
   uint64_t restored_in_reserve_ = 0;  ///< Since repair last had room.
   uint64_t written_before_ = 0;       ///< SegmentWriter::written_bytes when the space was measured.

@@ -24,6 +24,8 @@ constexpr uint64_t max_unwritten_bytes = 256U << 20;
 constexpr uint64_t max_unsent_bytes = 64U << 20;
 constexpr uint64_t busy_disk_bytes = 1U << 20;
 constexpr Duration pack_memory = 2s;
+/// Well before the leader would take the node for a slow one.
+constexpr Duration longest_answer_delay = 50ms;
 constexpr Duration release_pause = 5ms;
 constexpr Duration loss_memory = 10s;
 constexpr Duration sharing_review_interval = 250ms;
@@ -51,6 +53,9 @@ class StorageNode final : public Machine {
 
   void on_close(Peer peer) override {
     listeners_.erase(peer);
+    if (allocation_asker_ && allocation_asker_->first == peer) {
+      allocation_asker_.reset();
+    }
     intake_.on_close(peer);
     reads_.on_close(peer);
     if (peer < first_accepted_peer) {
@@ -86,8 +91,9 @@ class StorageNode final : public Machine {
     }
     const Instant next_read = reads_.step(unwritten_bytes() > 0);
     locator_.step();
-    const Instant next = std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(),
-                                   bookmark_.step(), read_health_.step(), next_release_});
+    const Instant next =
+        std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(), bookmark_.step(),
+                  read_health_.step(), next_release_, report_allocation()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -157,11 +163,30 @@ class StorageNode final : public Machine {
     if (ask.orders) {
       orders_.hear(*ask.orders);
     }
-    if (ask.keep && !orders_.refusal()) {
-      space_.keep(*ask.keep);
-    }
     listeners_.insert(peer);
+    if (ask.keep && !orders_.refusal() && space_.keep(*ask.keep) && !allocation_asker_) {
+      allocation_asker_ = {peer, world_.now() + longest_answer_delay};
+      return;
+    }
     world_.send(peer, state());
+  }
+
+  /// Triggers wait for this. One message usually does for it and the answer, which counts with many nodes.
+  Instant report_allocation() {
+    if (!allocation_asker_) {
+      return never;
+    }
+    auto& [peer, answer_by] = *allocation_asker_;
+    const bool is_done = !space_.is_allocating();
+    if (is_done || world_.now() >= answer_by) {
+      world_.send(peer, state());
+      answer_by = never;
+    }
+    if (is_done) {
+      allocation_asker_.reset();
+      return never;
+    }
+    return std::min(answer_by, world_.now() + longest_answer_delay);
   }
 
   StorageState state() const {
@@ -172,7 +197,9 @@ class StorageNode final : public Machine {
             orders_.is_confirmed(),
             orders_.current().retired,
             {},
-            mishaps()};
+            mishaps(),
+            space_.capacity(),
+            space_.allocated_for()};
   }
 
   uint64_t mishaps() const { return inventory_.segments_with_losses() + read_health_.breakdowns(); }
@@ -443,6 +470,8 @@ class StorageNode final : public Machine {
   std::optional<Repair> repair_;  ///< Once its folder has been confirmed.
   std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
   std::set<Peer> listeners_;
+  /// The leader that awaits an allocation, and when its heartbeat must be answered.
+  std::optional<std::pair<Peer, Instant>> allocation_asker_;
   uint64_t told_room_ = 0;
   uint64_t told_mishaps_ = 0;
   uint64_t noticed_losses_ = 0;

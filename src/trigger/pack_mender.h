@@ -33,7 +33,7 @@ class PackMender {
   /// Call it in every step, before the others.
   void step();
   /// Whether a node with one of the packs has come into doubt since then, and the pack has not been shown
-  /// twice after that. None of the packs was stored before `since`.
+  /// twice after that. `since` is Trigger::packs_since.
   bool is_in_doubt(RecordPacks packs, Instant since);
   Verdict judge(const KeptPacks& packs, RunNumber run, Instant since);
   /// Whether a wait that began then should end. Pages can be stored, yet no pack has been mended for long, as

@@ -25,7 +25,7 @@ struct Trigger {
   ModuleList modules;
   Cohort cohort;
   Instant ripe_at;              ///< The later of its arrival and the end of its window.
-  Instant packs_since = never;  ///< No pack of its record had been stored before then.
+  Instant packs_since = never;  ///< No earlier doubt of a storage node concerns its packs.
   uint64_t new_bytes = 0;       ///< At least those of its samples that no earlier unsaved trigger needed.
   uint32_t share = 0;           ///< 0, or 1 + the place of its type in Config::shares.
   bool complete = true;         ///< Until its record says otherwise.

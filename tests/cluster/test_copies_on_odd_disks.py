@@ -5,7 +5,6 @@ import time
 from harness.blobs import packs, page_with, wait_for_third_copies
 from harness.client import decision
 from harness.disks import FailingDisk, SmallDisk, segment_files
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import HOST_FOR_EACH_NODE
 from harness.waiting import eventually
 from harness.web import Site
@@ -64,7 +63,6 @@ def test_the_scrub_reaches_the_last_file_of_a_node_that_keeps_restarting(running
         assert any(is_found_in_a_short_life() for _ in range(5))
 
 
-@open_bug(10, "a smaller disk gets no packs")
 def test_an_empty_disk_gets_packs_although_it_is_smaller(configured, cleanup):
     cluster = configured(hosts=HOST_FOR_EACH_NODE)
     for name, megabytes in {"storage-0": 16384, "storage-1": 16384, "storage-2": 3072}.items():
@@ -74,5 +72,4 @@ def test_an_empty_disk_gets_packs_although_it_is_smaller(configured, cleanup):
     time.sleep(1)
     save(cluster, "k", 80)
     stored = packs(cluster, 1)
-    with known_bug():
-        assert sum("storage-2" in pack.holders() for pack in stored) > 0.3 * len(stored)
+    assert sum("storage-2" in pack.holders() for pack in stored) > 0.3 * len(stored)

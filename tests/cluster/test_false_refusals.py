@@ -5,7 +5,6 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
 from harness.disks import SmallDisk
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import striped_hosts
 from harness.waiting import now
 
@@ -34,7 +33,6 @@ def test_storage_is_not_full_when_one_of_two_data_hosts_loses_its_node(running):
 
 
 @pytest.mark.heavy
-@open_bug(77, "a neighbour's claim gives a false 'storage is full'")
 def test_storage_is_not_full_while_a_neighbour_saves_a_record_that_fits(configured, cleanup, tmp_path):
     """The record has 154 MB, and the disk 1,200."""
     disk = tmp_path / "disk"
@@ -55,9 +53,7 @@ def test_storage_is_not_full_while_a_neighbour_saves_a_record_that_fits(configur
     cluster = start_on_the_disk(Detector())
     begin = now()
     neighbour.client([window("large", begin, begin + 6 * SECOND, send=0)]).wait_for("accepted")
-    refused = refused_for_storage(steady(cluster, 8, 100 * MS))
-    with known_bug():
-        assert not refused
+    assert not refused_for_storage(steady(cluster, 8, 100 * MS))
 
 
 def test_a_type_that_stays_within_its_share_leaves_the_rest_to_others(running):

@@ -95,7 +95,6 @@ def test_repair_leaves_accepted_triggers_their_room(running):
     eventually(lambda: stored(cluster) > 26 * MIB, "repair to take the room that is free again")
 
 
-@open_bug(59, "a trigger is accepted before its room is allocated")
 def test_a_trigger_that_comes_as_the_disks_are_filled_is_busy(configured, cleanup):
     cluster, disks = on_disks(configured, cleanup, [{"megabytes": 160}] * 3, detector=HEAVY)
     client = cluster.client(timeout=10)
@@ -107,6 +106,5 @@ def test_a_trigger_that_comes_as_the_disks_are_filled_is_busy(configured, cleanu
     for disk in disks:
         disk.fill()
     resume()
-    with known_bug():
-        assert [outcome.result for outcome in client.finish()] == ["saved", "busy"]
+    assert [outcome.result for outcome in client.finish()] == ["saved", "busy"]
     cluster.stop_run()

@@ -60,7 +60,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
                    fmt::format("the window is longer than the {:.3g} s that can be kept",
                                seconds(config.detector.sample_period * longest))};
   }
-  const uint64_t bytes = config.detector.module_bytes(samples) * modules.size();
+  const uint64_t bytes = bytes_of(candidate);
   if (bytes > max_record_bytes) {
     return Refusal{RefusalReason::too_large,
                    fmt::format("a record has at most {} GiB", max_record_bytes >> 30)};
@@ -77,6 +77,9 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   }
   if (!disks_.admit(bytes)) {
     return busy("storage has no room for this record");
+  }
+  if (disks_.is_allocation_late(bytes)) {
+    return busy("backlog is full");
   }
   const bool all_have_room = !any_class_is_full_ && !claims_.is_any_hold_taken() &&
                              claims_.windows() < shares_[0].max_windows &&

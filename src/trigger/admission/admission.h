@@ -42,6 +42,12 @@ class Admission {
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
 
+  /// For the size of a candidate that has passed check(): whether it must wait for the storage nodes to
+  /// allocate its room, and then be checked again.
+  bool awaits_room(uint64_t bytes) { return disks_.awaits_allocation(bytes); }
+  uint64_t bytes_of(const Candidate& candidate) const {
+    return context_.config.detector.module_bytes(candidate.samples) * candidate.modules.size();
+  }
   /// For a candidate that has passed check(): whether it should go in the reserved class, though its type
   /// has no share.
   bool overtakes(const Candidate& candidate) const;

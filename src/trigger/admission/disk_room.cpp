@@ -5,6 +5,10 @@ namespace {
 
 /// Two earlier classes may each overtake a job, and store its samples again.
 constexpr uint64_t overtaking_copies = all_classes.size() - 1;
+/// Each node's fixed ballast has more than this for packs, so a run's first small triggers do not wait.
+constexpr uint64_t always_allocated = 256U << 10;
+/// A node that works reports sooner, however slowly it allocates.
+constexpr Duration least_allocation_wait = 1s;
 /// A client that holds back while the cluster is busy must get another chance for its smaller triggers.
 constexpr Duration refusal_memory = 10s;
 
@@ -22,6 +26,8 @@ DiskRoom::DiskRoom(const TriggerContext& context, const ClaimBook& claims)
 void DiskRoom::add(const Trigger& trigger) {
   samples_[trigger.cohort] += samples_of(trigger);
   last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size();
+  need_bound_ +=
+      samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
 }
 
 void DiskRoom::remove(const Trigger& trigger) {
@@ -48,8 +54,28 @@ bool DiskRoom::need_fits(uint64_t bytes) const {
   return claims_.demand().total_fits(for_each_cohort - claims_.narrowed_size()) || need() <= bytes;
 }
 
-bool DiskRoom::has_room_for(uint64_t bytes) const {
-  return bytes <= free_bytes_ / copies && need_fits(free_bytes_ / copies - bytes);
+bool DiskRoom::is_allocated_for(uint64_t bytes) {
+  const uint64_t allocated = std::max(always_allocated, std::min(claim_.to_allocate(), allocated_bytes_));
+  if (need_bound_ + bytes > allocated) {
+    need_bound_ = need();
+  }
+  return need_bound_ + bytes <= allocated;
+}
+
+bool DiskRoom::awaits_allocation(uint64_t bytes) {
+  if (is_allocated_for(bytes)) {
+    return false;
+  }
+  note_room();
+  if (is_allocated_for(bytes) || is_late_ || !has_room_for(bytes)) {
+    return false;
+  }
+  awaited_since_ = std::min(awaited_since_, context_.world.now());
+  if (bytes > awaited_bytes_) {
+    awaited_bytes_ = bytes;
+    review_claim();
+  }
+  return true;
 }
 
 bool DiskRoom::is_short() const {
@@ -57,6 +83,9 @@ bool DiskRoom::is_short() const {
 }
 
 bool DiskRoom::admit(uint64_t bytes) {
+  if (!is_allocated_for(bytes)) {
+    note_room();  // So that awaits_allocation() learns nothing that would have changed this answer.
+  }
   if (has_room_for(bytes)) {
     return true;
   }
@@ -66,18 +95,36 @@ bool DiskRoom::admit(uint64_t bytes) {
 }
 
 bool DiskRoom::refuses_all_that_come() const {
-  return refuses_large() && context_.world.now() < refused_at_ + refusal_memory &&
+  return refused_bytes_ && context_.world.now() < refused_at_ + refusal_memory &&
          (last_taken_bytes_ == 0 || !has_room_for(last_taken_bytes_));
 }
 
-void DiskRoom::review(bool run_is_open) {
-  // While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
+/// While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
+void DiskRoom::note_room() {
   if (context_.blobs.can_store(BlobKind::page)) {
     free_bytes_ = context_.blobs.free_bytes();
+    allocated_bytes_ = context_.blobs.allocated_bytes();
   }
-  const RoomClaim::Need need{[this](uint64_t bytes) { return need_fits(bytes); },
-                             [this] { return this->need(); }};
-  context_.blobs.keep_room(claim_.review(need, run_is_open, context_.world.now()));
+}
+
+void DiskRoom::review_claim() {
+  const RoomClaim::Need need{[this](uint64_t bytes) { return fit_with(awaited_bytes_, bytes); },
+                             [this] { return this->need() + awaited_bytes_; }};
+  const uint64_t claim = claim_.review(need, run_is_open_, context_.world.now());
+  context_.blobs.keep_room(claim_.to_allocate(), claim);
+}
+
+void DiskRoom::review(bool run_is_open) {
+  run_is_open_ = run_is_open;
+  note_room();
+  if (awaited_since_ != never &&
+      (!run_is_open || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {
+    awaited_bytes_ = 0;
+    awaited_since_ = never;
+  }
+  is_late_ =
+      awaited_since_ <= context_.world.now() - std::max(context_.config.max_wait, least_allocation_wait);
+  review_claim();
   if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
     refused_bytes_.reset();
   }

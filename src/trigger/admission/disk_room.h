@@ -16,6 +16,9 @@ namespace pluck {
 /// Each Cohort stores the union of its windows. That is no more than the union of all unsaved windows, and no
 /// more than the sum of its own. A new leader, or the builder that takes a silent one's job, stores samples
 /// again beside packs that no record will name. So there must be room for all of it twice.
+///
+/// Something else may fill the disks at any moment. So a trigger also waits until the nodes have allocated
+/// its room, which they have nearly always done in advance.
 class DiskRoom {
  public:
   DiskRoom(const TriggerContext& context, const ClaimBook& claims);
@@ -28,12 +31,16 @@ class DiskRoom {
 
   /// Whether a record of this size fits. If not, that counts as dead time until it would.
   bool admit(uint64_t bytes);
+  /// Whether a record of this size fits, but has to wait until its room is allocated. It then asks for that.
+  bool awaits_allocation(uint64_t bytes);
+  /// Whether it should be refused instead, since the nodes have been asked for long.
+  bool is_allocation_late(uint64_t bytes) { return is_late_ && !is_allocated_for(bytes); }
   /// Whether every trigger is refused.
   bool is_full() const { return !has_room_for(least_free_bytes / copies); }
   /// Whether triggers are being refused, and none like those that were taken before would fit.
   bool refuses_all_that_come() const;
   /// Whether a record that was refused still does not fit.
-  bool refuses_large() const { return refused_bytes_.has_value(); }
+  bool refuses_large() const { return refused_bytes_ || is_late_; }
   /// Whether there is no room to store samples again just so that a trigger need not wait.
   bool is_short() const;
 
@@ -44,7 +51,12 @@ class DiskRoom {
   /// Whether the unsaved triggers need at most this many bytes.
   bool need_fits(uint64_t bytes) const;
   uint64_t need() const;
-  bool has_room_for(uint64_t bytes) const;
+  /// Whether they and a further record need at most `room`.
+  bool fit_with(uint64_t bytes, uint64_t room) const { return bytes <= room && need_fits(room - bytes); }
+  bool has_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
+  bool is_allocated_for(uint64_t bytes);
+  void note_room();
+  void review_claim();
 
   TriggerContext context_;
   const ClaimBook& claims_;
@@ -52,6 +64,12 @@ class DiskRoom {
   RoomClaim claim_;
   std::map<Cohort, int64_t> samples_;  ///< Of the unsaved triggers, over all modules and without sharing.
   uint64_t free_bytes_ = 0;
+  uint64_t allocated_bytes_ = 0;
+  uint64_t need_bound_ = 0;  ///< What need() last gave, and what the triggers since then may have added.
+  bool run_is_open_ = false;
+  uint64_t awaited_bytes_ = 0;  ///< The largest record whose room is being allocated.
+  Instant awaited_since_ = never;
+  bool is_late_ = false;  ///< Whether that has taken too long.
 
   uint64_t last_taken_bytes_ = 0;
   std::optional<uint64_t> refused_bytes_;  ///< The smallest record that was refused, until it fits.

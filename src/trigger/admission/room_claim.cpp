@@ -7,6 +7,7 @@ namespace pluck {
 namespace {
 
 constexpr uint64_t least_claim = 8U << 20;
+constexpr uint64_t allocated_margin = 32U << 20;
 /// The exact need costs a microsecond for each module, so a need that fits the claim is only sampled.
 constexpr Duration look_interval = 100ms;
 constexpr Duration peak_memory = 5s;
@@ -34,6 +35,10 @@ uint64_t RoomClaim::review(const Need& need, bool run_is_open, Instant now) {
     }
   }
   return claim_;
+}
+
+uint64_t RoomClaim::to_allocate() const {
+  return std::min(claim_, claim_ / 2 + allocated_margin);
 }
 
 }  // namespace pluck

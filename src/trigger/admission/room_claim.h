@@ -6,11 +6,10 @@
 
 namespace pluck {
 
-/// Says how much disk room the storage nodes are to allocate for the unsaved triggers (S4).
+/// Says how much disk room the storage nodes are to set aside for the unsaved triggers (S4).
 ///
-/// The claim is at least twice their need, so that the nodes have the room before the triggers that need it
-/// are accepted, unless the need doubles at once. It changes seldom, since each change is a message to every
-/// node.
+/// The claim is at least twice their need, so a trigger has to wait for its room only if the need leaps. It
+/// changes seldom, since each change is a message to every node.
 class RoomClaim {
  public:
   /// What the unsaved triggers need, in bytes.
@@ -21,6 +20,10 @@ class RoomClaim {
 
   /// Returns the claim, in bytes of packs.
   uint64_t review(const Need& need, bool run_is_open, Instant now);
+  /// The part of it that the nodes are to allocate, which is more than the need. Every node may have to
+  /// allocate all of that, and other users of its filesystem go without, so it is little more if the need is
+  /// large.
+  uint64_t to_allocate() const;
 
  private:
   uint64_t claim_ = 0;

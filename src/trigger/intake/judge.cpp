@@ -42,6 +42,7 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
 
 bool Judge::step(DetectorTime now) {
   now_ = now;
+  std::erase_if(awaiting_room_, [this](const auto& entry) { return !sessions_.is_open(entry.first); });
   const Budget others = std::exchange(budget_, Budget(work_on_old_decisions));
   old_decisions_.finish_searches_if_ready(world_.now());
   if (!old_decisions_.is_searching() && std::chrono::abs(now - forgot_at_) >= forgetting_interval) {
@@ -52,8 +53,15 @@ bool Judge::step(DetectorTime now) {
   return std::exchange(budget_, others).is_spent();
 }
 
+bool Judge::holds(Peer peer) const {
+  const auto awaiting = awaiting_room_.find(peer);
+  return old_decisions_.has_enough_of(peer) ||
+         (awaiting != awaiting_room_.end() && admission_.awaits_room(awaiting->second));
+}
+
 size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog) {
-  if (!sessions_.expect_answers(peer, first == 0 ? candidates.size() : 0)) {
+  const bool has_waited = awaiting_room_.erase(peer) > 0;
+  if (!sessions_.expect_answers(peer, first == 0 && !has_waited ? candidates.size() : 0)) {
     sessions_.close(peer);
     return candidates.size();
   }
@@ -68,8 +76,13 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
     keys_.prefetch(candidates[std::min(i + prefetch_distance, candidates.size() - 1)].id);
     Candidate& candidate = candidates[i];
     budget_.spend(complete_selection(candidate, *settings));
-    candidate.is_modest = account.count(candidate);
-    judge({peer, candidate.tag}, candidate, false);
+    if (i > first || !has_waited) {
+      candidate.is_modest = account.count(candidate);
+    }
+    if (!judge({peer, candidate.tag}, candidate, false)) {
+      awaiting_room_[peer] = admission_.bytes_of(candidate);
+      break;
+    }
     candidate.modules.clear();  // The batch stays until its last decision is judged.
   }
   pass_on_refusals();
@@ -119,10 +132,10 @@ void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) 
   }
 }
 
-void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
+bool Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
   if (candidate.validity == Candidate::Validity::malformed) {
     refuse(waiter, {RefusalReason::invalid, candidate.problem});
-    return;
+    return true;
   }
   if (candidate.sequential > 0) {
     candidate.modules = sequential_modules(candidate.sequential, config_.detector, log_.state().cursor);
@@ -137,10 +150,13 @@ void Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
     }
   } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr)) {
     refuse(waiter, *refusal);
+  } else if (!log_was_searched && admission_.awaits_room(admission_.bytes_of(candidate))) {
+    return false;
   } else {
     budget_.spend_on_trigger(candidate.modules.size());
     hooks_.on_accept(waiter, candidate);
   }
+  return true;
 }
 
 /// In their order of precedence.

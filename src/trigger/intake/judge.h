@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -33,8 +34,9 @@ class Judge {
   /// Sets the time for the batches that follow, and attends to the decisions that wait for the log, with
   /// a small budget of their own. True if they have used it up.
   bool step(DetectorTime now);
-  /// Whether the session has so many decisions waiting for the log that its further ones must wait too.
-  bool holds(Peer peer) const { return old_decisions_.has_enough_of(peer); }
+  /// Whether the session's decisions must wait: it has many that wait for the log, or its next one waits for
+  /// its room on the disks to be allocated.
+  bool holds(Peer peer) const;
   /// Judges one turn's worth, from `first` on. Returns where to go on.
   size_t on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog);
   void on_excess(Peer peer, const Excess& excess);
@@ -48,7 +50,8 @@ class Judge {
   };
 
   void on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost);
-  void judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
+  /// False if it has to wait for its room. One that the log was searched for never does.
+  bool judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
   std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
   std::optional<Refusal> refusal_by_phase() const;
   void refuse(Waiter waiter, const Refusal& refusal);
@@ -68,8 +71,9 @@ class Judge {
   Hooks hooks_;
   OldDecisions old_decisions_;
   Refused refused_;
-  bool is_late_ = false;  ///< Whether the batch in hand is.
-  size_t too_many_ = 0;   ///< How many of its decisions were refused for lack of the leader's time.
+  std::map<Peer, uint64_t> awaiting_room_;  ///< With the size of the record.
+  bool is_late_ = false;                    ///< Whether the batch in hand is.
+  size_t too_many_ = 0;  ///< How many of its decisions were refused for lack of the leader's time.
   DetectorTime now_;
   DetectorTime forgot_at_;
 };

@@ -10,7 +10,7 @@ namespace {
 constexpr uint64_t mebibyte = 1U << 20;
 
 void keep_room(SimulatedStorage& storage, uint64_t bytes) {
-  storage.leader->blobs->keep_room(bytes);
+  storage.leader->blobs->keep_room(bytes, bytes);
   storage.leader->world.wake();
   storage.loop.run_for(10ms);
 }
