@@ -212,6 +212,9 @@ TEST_F(Placement, AMuchFullerNodeIsSparedEvenIfItIsLocal) {
     storage.disks[node].conditions.capacity = node == 0 ? 100U << 20 : 1U << 30;
   }
   storage.loop.run_for(2s);
+  EXPECT_EQ(write(100)[0], 100) << "it is only smaller";
+  storage.disks[0].files["something else"].bytes.resize(68U << 20);
+  storage.loop.run_for(2s);
   EXPECT_EQ(write(100)[0], 0);
 }
 
