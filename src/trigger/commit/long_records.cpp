@@ -5,12 +5,14 @@ namespace pluck {
 void LongRecords::add(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
   PLUCK_CHECK(missing.size() > max_entry_gaps);
   records_.push_back({id, KeptPacks(packs), std::move(missing)});
+  next_page_at_ = log_.after_confirmation();
 }
 
 bool LongRecords::step() {
-  if (records_.empty()) {
+  if (records_.empty() || !log_.has_reached(next_page_at_)) {
     return false;
   }
+  next_page_at_ = log_.after_confirmation();
   Record& record = records_.front();
   if (record.missing.size() > 2 * max_entry_gaps) {
     log_.append_gap_part(record.id, record.parts++, record.missing);

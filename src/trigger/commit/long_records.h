@@ -7,7 +7,7 @@
 
 namespace pluck {
 
-/// Logs the records that have more gaps than one entry may list, a page in each step, since millions of gaps
+/// Logs the records that have more gaps than one entry may list, a page for each write to etcd, since millions of gaps
 /// take longer to encode than a standby waits.
 ///
 /// Other entries may come between a record's pages, but not the parts of another such record, which a
@@ -20,7 +20,7 @@ class LongRecords {
   LongRecords(LogWriter& log, OnAppended on_appended) : log_(log), on_appended_(std::move(on_appended)) {}
 
   void add(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
-  /// Appends one page. True if more are left.
+  /// Appends one page, if that is due. True if it has, and more are left.
   bool step();
 
  private:
@@ -34,6 +34,7 @@ class LongRecords {
   LogWriter& log_;
   OnAppended on_appended_;
   std::deque<Record> records_;
+  LogWriter::Mark next_page_at_;
 };
 
 }  // namespace pluck
