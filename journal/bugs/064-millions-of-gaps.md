@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `LogWriter::append_gap_parts` encodes and seals all of a record's parts in one step of the leader's thread. The planner also gathered and sorted the gaps on that thread, unless it happened to be under load.
 
-**Fix.** `LongRecords` appends one part for each write to etcd, one record after another, and the record counts as appended only with its last part. With one part in each step the test still failed once in four runs on a crowded machine. Once 65,536 gaps have been reported, the planner's rounds run on its own thread, until it has forgotten them. With 15.6 million gaps the longest step now took 63 ms of processor time. Two passes over a record's gaps are left on the leader's thread, so that grows with the record.
+**Fix.** `LongRecords` appends one part for each write to etcd, one record after another, and the record counts as appended only with its last part. With one part in each step the test still failed once in four runs on a crowded machine. Once 65,536 gaps have been reported, the planner's rounds run on its own thread, until it has forgotten them. With 15.6 million gaps the longest step now took 63 ms of processor time. The gaps' memory is freed on another thread too. One pass over a record's gaps is left on the leader's thread, so that grows with the record.
 
 **Test.** `test_long_steps.py::test_a_record_with_millions_of_gaps_costs_no_takeover`. The real size needs 8 GB, so the test has a quarter of the gaps, and a leader that runs for a tenth of the time.
 

@@ -239,7 +239,10 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
 }
 
 void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-  std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
+  // Only a window without samples has empty gaps, and one for each link at most.
+  if (missing.size() <= max_entry_gaps) {
+    std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
+  }
   Trigger& trigger = *unsaved_.find(id);
   if (missing.empty()) {
     missing = readouts_.modules().gaps_for_repeats(trigger.modules, trigger.samples);

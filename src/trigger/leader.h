@@ -113,7 +113,7 @@ class Leader {
   PackMender mender_{context_, log_, budget_};
   SecondFetch second_fetch_;
   SavedGate saved_gate_{context_, mender_, budget_};
-  LongRecords long_records_{log_, std::bind_front(&Leader::on_appended, this)};
+  LongRecords long_records_{context_.world, log_, std::bind_front(&Leader::on_appended, this)};
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;

@@ -24,7 +24,11 @@ bool LongRecords::step() {
     own.push_back(&pack);
   }
   const RecordPacks packs{own, record.packs.lists};
-  log_.append_with_last_part(record.id, record.parts, packs, std::move(record.missing));
+  log_.append_with_last_part(record.id, record.parts, packs, record.missing);
+  // The vector still has the memory of all the gaps, which takes long to give back.
+  world_.offload(Worker::any, [spent = std::make_shared<std::vector<Gap>>(std::move(record.missing))] {
+    *spent = std::vector<Gap>();
+  });
   on_appended_(record.id, packs);
   records_.pop_front();
   return !records_.empty();

@@ -17,7 +17,7 @@ class LongRecords {
   /// The record's own entry has been appended.
   using OnAppended = std::function<void(TriggerId, RecordPacks)>;
 
-  LongRecords(LogWriter& log, OnAppended on_appended) : log_(log), on_appended_(std::move(on_appended)) {}
+  LongRecords(World& world, LogWriter& log, OnAppended on_appended) : world_(world), log_(log), on_appended_(std::move(on_appended)) {}
 
   void add(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
   /// Appends one page, if that is due. True if it has, and more are left.
@@ -31,6 +31,7 @@ class LongRecords {
     uint32_t parts = 0;
   };
 
+  World& world_;
   LogWriter& log_;
   OnAppended on_appended_;
   std::deque<Record> records_;
