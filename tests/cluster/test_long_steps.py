@@ -1,14 +1,10 @@
 """No step of the leader is so long that it is deposed, or that it stops answering."""
 
-import contextlib
-import signal
-import threading
-import time
+import shutil
 
 import pytest
 
 from checker.detector import MS, SECOND, US, Detector
-from harness import processes
 from harness.client import decision, window
 from harness.disks import compiled, preloading
 from harness.waiting import eventually, now, sleep_until
@@ -49,24 +45,20 @@ class Reign:
         assert self.outlasts(client) or self._cluster.allow(0) > 0.5
 
 
-@contextlib.contextmanager
-def slow_leader(cluster):
-    """It runs for 5 ms of every 50, so a step that is too long on some machines is so on all."""
-    pids, ended = cluster.pids(cluster.leader()), threading.Event()
+def restart_trigger_nodes(cluster, env):
+    for name in cluster.names("trigger"):
+        cluster.kill(name)
+        cluster.start(name, env=env)
+        cluster.wait_until_healthy()
 
-    def hold_back():
-        while not ended.wait(0.005):
-            processes.send(pids, signal.SIGSTOP)
-            time.sleep(0.045)
-            processes.send(pids, signal.SIGCONT)
 
-    thread = threading.Thread(target=hold_back)
-    thread.start()
-    try:
-        yield
-    finally:
-        ended.set()
-        thread.join()
+def slow_down_leader(cluster):
+    """Its steps take ten times as long, so a step that is too long on some machines is so on all."""
+    restart_trigger_nodes(
+        cluster, {**preloading(compiled("slow_thread")), "SLOW_THREAD_SWITCHES": str(cluster.root)}
+    )
+    (pid,) = cluster.pids(cluster.leader())
+    (cluster.root / str(pid)).touch()
 
 
 def builders_seconds(cluster):
@@ -115,10 +107,7 @@ def test_builders_keep_up_with_wide_striped_modules_that_lack_a_node(running):
 def test_a_step_that_is_slow_on_every_leader_is_left_to_finish(configured):
     cluster = configured()
     cluster.up()
-    for name in cluster.names("trigger"):
-        cluster.kill(name)
-        cluster.start(name, env=preloading(compiled("slow_step")))
-        cluster.wait_until_healthy()
+    restart_trigger_nodes(cluster, preloading(compiled("slow_step")))
     cluster.start_run()
     reign = Reign(cluster)
     client = cluster.client([decision("slow-step")], timeout=60)
@@ -138,18 +127,20 @@ def test_large_random_draws_cost_no_takeover(running):
         client.wait_for("refused", 300)
 
 
-def test_a_record_with_millions_of_gaps_costs_no_takeover(running):
+def test_a_record_with_millions_of_gaps_costs_no_takeover(running, cleanup):
     """Each of 100 links drops every second frame, which gives 3.9 million gaps."""
     detector = Detector(modules=10, links_per_module=10, channels=1, sample_period_ns=US, buffer_s=2)
     faults = [{"kind": "drop", "link": n, "length_s": 1e-9, "every_s": 128e-6} for n in range(100)]
     settings = {"detector.hold_s": 6, "admission.max_wait_s": 60}
     cluster = running(detector=detector, readouts=4, faults=faults, settings=settings)
+    for name in cluster.names("storage"):  # They take gigabytes, so not even a failure keeps them.
+        cleanup.callback(shutil.rmtree, cluster.folder(name), ignore_errors=True)
+    slow_down_leader(cluster)
     reign, begin = Reign(cluster), now()
     client = cluster.client([window("a", begin, begin + 5 * SECOND, send=0, modules="all")], timeout=60)
     client.wait_for("accepted")
-    with slow_leader(cluster):
-        assert reign.outlasts(client)
-    assert client.heard("saved")
+    assert reign.outlasts(client)
+    client.wait_for("saved")
 
 
 def test_commands_are_answered_when_the_window_of_an_announced_burst_ends(running):

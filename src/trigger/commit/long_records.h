@@ -7,8 +7,8 @@
 
 namespace pluck {
 
-/// Logs the records that have more gaps than one entry may list, a page for each write to etcd, since millions of gaps
-/// take longer to encode than a standby waits.
+/// Logs the records that have more gaps than one entry may list, a page for each write to etcd, since
+/// millions of gaps take longer to encode than a standby waits.
 ///
 /// Other entries may come between a record's pages, but not the parts of another such record, which a
 /// GapCollector could not tell apart from a broken series.
@@ -17,7 +17,8 @@ class LongRecords {
   /// The record's own entry has been appended.
   using OnAppended = std::function<void(TriggerId, RecordPacks)>;
 
-  LongRecords(World& world, LogWriter& log, OnAppended on_appended) : world_(world), log_(log), on_appended_(std::move(on_appended)) {}
+  LongRecords(World& world, LogWriter& log, OnAppended on_appended)
+      : world_(world), log_(log), on_appended_(std::move(on_appended)) {}
 
   void add(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
   /// Appends one page, if that is due. True if it has, and more are left.
