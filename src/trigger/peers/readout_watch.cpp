@@ -134,6 +134,7 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
     ReadoutState& readout = readouts_[node.index];
     claims_.pass_over(node.index, readout.silent_since.has_value());
     readout.lead = clock_.lead_of(node.index);
+    routes_.note_lead(node.index, readout.lead);
     review_cut_off(node.index, now);
   }
   review_hold_ups();
