@@ -62,7 +62,7 @@ Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyO
   std::optional<KnownConfiguration> logged = logged_configuration(own);
   if (!logged) {
     PLUCK_TRY(check_admitted(own));
-    logged = logged_configuration(own, 10s);
+    logged = relayed_configuration(own, 10s);
   }
   if (!logged) {
     return failure(

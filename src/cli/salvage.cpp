@@ -30,8 +30,18 @@ std::string activity_of(const Answers& answers) {
                          : answers.begin()->second.activity;
 }
 
+/// This host may be cut off from the leader alone.
+bool is_led(const Config& config) {
+  const Result<ClusterStatus> status = Client::connect(config).and_then(
+      [](const std::unique_ptr<Client>& client) { return client->status(); });
+  return status && has_leader(config, *status);
+}
+
 /// Nothing if a trigger node leads.
 Result<std::optional<UnknownEnd>> find_unknown_end(const Config& config) {
+  if (is_led(config)) {
+    return std::nullopt;
+  }
   const auto doubts = [](const TriggerStatus& status) { return status.unknown_end.has_value(); };
   // A standby may be a moment behind the one that has just taken over, so all get time to answer.
   const Instant earliest = std::chrono::steady_clock::now() + 300ms;

@@ -24,6 +24,14 @@ const LogState* log_state(const ClusterStatus& status) {
   return status.trigger && status.trigger->state ? &*status.trigger->state : nullptr;
 }
 
+/// A standby is ready only while it follows a leader and could take over at once.
+bool has_leader(const Config& config, const ClusterStatus& status) {
+  return status.leader || std::ranges::any_of(config.nodes_of(Role::trigger), [&](const Node& node) {
+           const std::optional<Report>& report = status.reports.at(node.id.value);
+           return report && report->ready;
+         });
+}
+
 std::optional<double> find_metric(const Report& report, std::string_view name) {
   const auto found = std::ranges::find(report.metrics, name, &Metric::name);
   return found != report.metrics.end() ? std::optional(found->value) : std::nullopt;

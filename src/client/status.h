@@ -40,6 +40,8 @@ struct ClusterStatus {
 
 /// Null if no trigger node knows it.
 const LogState* log_state(const ClusterStatus& status);
+/// Whether some node leads, also if only a standby reaches it.
+bool has_leader(const Config& config, const ClusterStatus& status);
 std::optional<double> find_metric(const Report& report, std::string_view name);
 
 /// Asks every node how it is. It needs no leader, and does not wait long for silent nodes. It dials the same

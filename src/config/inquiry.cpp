@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/trigger_messages.h"
 #include "net/socket_world.h"
 
 namespace pluck {
@@ -39,8 +40,13 @@ Config inquirer_config(const Config& config, const Places& places) {
 class Inquiry final : public Machine {
  public:
   Inquiry(SocketWorld& world, const Config& config, AskConfiguration ask, Duration limit,
-          const std::function<bool(const KnownConfiguration&)>& wanted)
-      : world_(world), config_(config), ask_(ask), limit_(limit), wanted_(wanted) {}
+          const std::function<bool(const KnownConfiguration&)>& wanted, Detour detour)
+      : world_(world),
+        config_(config),
+        ask_(ask),
+        limit_(limit),
+        wanted_(wanted),
+        detour_(std::move(detour)) {}
 
   const std::optional<KnownConfiguration>& answer() const { return answer_; }
 
@@ -62,6 +68,9 @@ class Inquiry final : public Machine {
       next_round_ = now + std::clamp((now - began_) / 16, least_interval, longest_interval);
       for (const Node& node : config_.nodes) {
         world_.dial_once(peer_of(node));
+        if (!detour_.unreachable.empty()) {
+          world_.send(peer_of(node), detour_);
+        }
         world_.send(peer_of(node), ask_);
       }
     }
@@ -74,6 +83,7 @@ class Inquiry final : public Machine {
   AskConfiguration ask_;
   Duration limit_;
   const std::function<bool(const KnownConfiguration&)>& wanted_;
+  Detour detour_;
   Instant began_ = world_.now();
   Instant next_round_;
   std::optional<KnownConfiguration> answer_;
@@ -81,13 +91,13 @@ class Inquiry final : public Machine {
 
 std::optional<KnownConfiguration> inquire_at(const Places& places, const Config& config, Duration limit,
                                              const std::function<bool(const KnownConfiguration&)>& wanted,
-                                             const std::stop_token& stop) {
+                                             const std::stop_token& stop, Detour detour = {}) {
   const Config inquirer = inquirer_config(config, places);
   const auto world = SocketWorld::create(inquirer, std::nullopt);
   if (!world) {
     return std::nullopt;
   }
-  Inquiry inquiry(**world, inquirer, {shape_of(config)}, limit, wanted);
+  Inquiry inquiry(**world, inquirer, {shape_of(config)}, limit, wanted, std::move(detour));
   const std::stop_callback on_stop(stop, [&] { (*world)->stop(); });
   (*world)->run(inquiry);
   return inquiry.answer();
@@ -117,6 +127,15 @@ bool is_still_in_use(const Config& config) {
 
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit) {
   return inquire(config, limit, &KnownConfiguration::is_logged);
+}
+
+std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit) {
+  Detour detour;
+  for (const Node& node : config.nodes_of(Role::trigger)) {
+    detour.unreachable.push_back(node.index);
+  }
+  return inquire_at(places_of_trigger_nodes(config), config, limit, &KnownConfiguration::is_logged, {},
+                    std::move(detour));
 }
 
 }  // namespace pluck

@@ -25,4 +25,7 @@ std::optional<KnownConfiguration> logged_configuration(const Config& config, Dur
 /// Whether a readout or storage node answers that runs with this configuration's shape and addresses.
 bool is_still_in_use(const Config& config);
 
+/// The leader's answer, for an asker that has just had none. The standbys are asked to relay the question.
+std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit);
+
 }  // namespace pluck

@@ -104,7 +104,7 @@ Result<> retire_storage(const Config& config, const Node& node, Client& client, 
     return failure("that would leave fewer than two storage nodes; add one to the configuration first");
   }
   PLUCK_TRY(check_can_spare(config, node, status));
-  if (!status.leader) {
+  if (!has_leader(config, status)) {
     PLUCK_TRY(check_log_is_known_without(config, node, status));
     PLUCK_TRY(go_on_without(config, StorageId{node.index}));
   }

@@ -68,6 +68,9 @@ class TriggerNode : public Machine {
         }
       });
     }
+    if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
+      return true;
+    }
     if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
             message, [&](auto body) { answer(peer, body); })) {
       return true;
