@@ -87,8 +87,14 @@ bool BlobReader::is_slow(StorageId node) const {
 }
 
 bool BlobReader::passes_over(const Search& search, StorageId node) const {
-  return search.at_hand && (!view_.is_open(node) || view_.is_retired(node) || view_.is_stranger(node) ||
-                            view_.silence(node) >= hopeless_silence_at_hand);
+  if (!search.at_hand) {
+    return false;
+  }
+  // A node whose reads fail or hang still answers, but never with its copy.
+  const bool keeps_others_waiting = !search.good.empty() && search.state(node) != Attempt::State::good &&
+                                    view_.listened() - search.started >= hopeless_silence_at_hand;
+  return !view_.is_open(node) || view_.is_retired(node) || view_.is_stranger(node) ||
+         view_.silence(node) >= hopeless_silence_at_hand || keeps_others_waiting;
 }
 
 absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) const {

@@ -40,6 +40,18 @@ TEST(DiskOutage, ALongQueueOfReadsThatMovesIsNone) {
   }
 }
 
+TEST(DiskOutage, TheSearchForCopiesAtHandDoesNotWaitForADiskWhoseReadsHang) {
+  SimulatedStorage storage("ab");
+  const SimulatedStorage::Blob& blob = storage.put(pack_of(1));
+  storage.disks[0].conditions.reads_hang = true;
+  std::optional<std::vector<StorageId>> found;
+  storage.client->blobs->find_copies_at_hand(*blob.ref,
+                                             [&](std::vector<StorageId> nodes) { found = std::move(nodes); });
+  storage.client->world.wake();
+  storage.loop.run_for(1s);
+  EXPECT_EQ(found, std::vector{StorageId{1}});
+}
+
 TEST(DiskOutage, ANodeTakesBlobsAgainAsSoonAsItsDiskIsBack) {
   SimulatedStorage storage("ab");
   storage.disks[0].conditions.unmounted = true;
