@@ -23,7 +23,7 @@ No systemd ran there, so the units and the maintainer scripts' `systemctl` lines
 |---|---|
 | The echo test of `SocketWorld` always failed: it sent kind 3, which had become a message that the world answers itself | It sends the same 900 messages under other kinds |
 | In a script's background job, SIGINT is ignored, and a test of Ctrl-C waited for ever | The tests set the handler themselves |
-| `test_the_scrub_finds_damage_that_no_reader_has_touched` failed once: 4 s after the damage, `verify` found a pack with one good copy | Open. The test takes 3 s without growth for the end of the repair; whether the scrub was late or missed the pack is not known. |
+| `test_the_scrub_finds_damage_that_no_reader_has_touched` failed once: 4 s after the damage, `verify` found a pack with one good copy | The scrub now goes round again soon after finding damage, and [eight more tries](bugs/122-scrub-left-one-copy.md) did not show it |
 | The package had no notices for HDF5 and the other compiled-in libraries | It has `copyright`. Pluck itself still states no licence. |
 | On 2 to 7 cores, `make test` had one worker for 352 cluster tests | One for each core, up to 8 |
 | Interrupting `live-demo` could leave its `submit` looking for a leader for ever | Fixed |

@@ -52,7 +52,7 @@ class Foreground {
   Result<> run(LaunchLock& lock, Duration limit) {
     PLUCK_TRY(supervise_host(host_));
     lock.release();
-    const Result<> ready = wait_until_ready(host_, limit, [&] { return is_over({}); });
+    const Result<> ready = wait_until_ready(host_, launcher_.config_file, limit, [&] { return is_over({}); });
     if (ready) {
       announce(host_);
     } else if (!is_over({})) {
@@ -134,7 +134,7 @@ Result<> bring_up(const Config& found, const std::string& host_name, const Launc
   }
   PLUCK_TRY(start_supervisor(*host, launcher));
   start->lock.release();
-  return wait_until_ready(*host, limit, [&] { return !stays_supervised(*host); }).map([&] {
+  return wait_until_ready(*host, launcher.config_file, limit, [&] { return !stays_supervised(*host); }).map([&] {
     announce(*host);
   });
 }

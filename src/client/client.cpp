@@ -288,6 +288,9 @@ Result<RunInfo> Client::find_run(RunNumber run) {
   RunLookup lookup(blobs(), *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
+  if (*answer) {
+    (*answer)->is_cut_short = now->state.cut_short.contains(run);
+  }
   return std::move(*answer);
 }
 

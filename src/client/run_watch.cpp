@@ -30,7 +30,7 @@ Result<> RunWatch::refresh() {
     return failure("run {} was being read while the end of the log was unknown, and may have changed since",
                    run_.number);
   }
-  is_cut_short_ = head->state.cut_short.contains(run_.number);
+  run_.is_cut_short = head->state.cut_short.contains(run_.number);
   run_.head = head->page;
   run_.lineage = head->state.lineage;
   run_.head_place = head->place;
@@ -44,8 +44,8 @@ Result<> RunWatch::refresh() {
   return {};
 }
 
-Result<Losses> RunWatch::lost_tail(uint64_t from) const {
-  if (!is_cut_short_) {
+Result<Losses> RunWatch::lost_tail(uint64_t from, const RangeSet<uint64_t>& among) const {
+  if (!run_.is_cut_short) {
     return Losses{};
   }
   const RecordQuery rest{.numbers = {{{from, max_trigger_number + 1}}},
@@ -58,7 +58,7 @@ Result<Losses> RunWatch::lost_tail(uint64_t from) const {
   Losses in_holes;
   PLUCK_TRY(client_.read_records(run_, rest, pass, &in_holes));
   in_holes.records.add({from, max_trigger_number + 1});
-  return Losses{.records = in_holes.records};
+  return Losses{.records = among.empty() ? in_holes.records : in_holes.records & among};
 }
 
 /// The run's end was in a hole, so the first page after it has to date that.

@@ -26,10 +26,10 @@ class RunWatch {
   /// What livetime() has had to do without.
   const Losses& losses() const { return losses_; }
   /// Whether a salvage ended the run where the log that was left did.
-  bool is_cut_short() const { return is_cut_short_; }
+  bool is_cut_short() const { return run_.is_cut_short; }
   /// The numbers after the last trigger of a run that was cut short, or else nothing. The search for that
-  /// trigger starts at `from`, and the run has all numbers before that.
-  Result<Losses> lost_tail(uint64_t from) const;
+  /// trigger starts at `from`, and the run has all numbers before that. If `among` has any, it gives only of those.
+  Result<Losses> lost_tail(uint64_t from, const RangeSet<uint64_t>& among = {}) const;
 
  private:
   RunWatch(Client& client, RunInfo run);
@@ -42,7 +42,6 @@ class RunWatch {
   Losses losses_;
   PageNumber next_page_;
   DetectorTime as_of_;
-  bool is_cut_short_ = false;
 };
 
 }  // namespace pluck

@@ -186,10 +186,7 @@ class Exporter {
 
   Result<> note_lost_tail() {
     PLUCK_TRY(folder_.has_drafts() && watch_.is_cut_short() ? folder_.commit(livetime_, false) : Result<>());
-    return watch_.lost_tail(folder_.manifest().next_trigger()).map([&](Losses tail) {
-      if (!options_.selection.numbers.empty()) {
-        tail.records = tail.records & options_.selection.numbers;
-      }
+    return watch_.lost_tail(folder_.manifest().next_trigger(), options_.selection.numbers).map([&](const Losses& tail) {
       folder_.note(tail);
     });
   }

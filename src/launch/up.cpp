@@ -9,9 +9,11 @@
 #include <thread>
 
 #include "client/client.h"
+#include "config/host_copy.h"
 #include "core/private_folder.h"
 #include "core/wording.h"
 #include "etcd/etcd_program.h"
+#include "format/configuration.h"
 #include "launch/copy_keeping.h"
 #include "launch/memory.h"
 #include "launch/ports.h"
@@ -28,6 +30,7 @@ namespace {
 
 /// Long enough for the supervisor to have tried a node several times.
 constexpr Duration failing_limit = 2s;
+constexpr Duration copy_check_period = 500ms;
 constexpr size_t max_nodes_named = 5;
 
 Result<> make_folder(const std::filesystem::path& folder) {
@@ -136,6 +139,58 @@ std::string describe_wait(const std::vector<const Node*>& unready, const Cluster
   return fmt::to_string(fmt::join(reasons, ", "));
 }
 
+Result<> await_nodes(const Host& host, Instant started_at, Duration limit, const std::function<bool()>& cancelled) {
+  const Config& config = host.config();
+  const auto client = Client::connect(config);
+  PLUCK_TRY(client);
+  std::map<NodeId, Instant> failing_since;
+  Instant end_known_at = std::chrono::steady_clock::now();
+  for (; !cancelled(); std::this_thread::sleep_for(30ms)) {
+    const Result<ClusterStatus> status = (*client)->status();
+    PLUCK_TRY(status);
+    std::vector<const Node*> unready = host.nodes();
+    std::erase_if(unready, [&](const Node* node) { return is_ready(host, *node, *status); });
+    if (unready.empty() && (status->leader || !host.is_whole_cluster())) {
+      if (status->refusal) {
+        spdlog::warn("{}", status->refusal->message);
+      }
+      return {};
+    }
+    const Instant now = std::chrono::steady_clock::now();
+    const auto is_trigger = [](const Node* node) { return node->role == Role::trigger; };
+    if (!status->trigger || !status->trigger->unknown_end) {
+      end_known_at = now;
+    } else if (now - end_known_at > 1s && std::ranges::all_of(unready, is_trigger)) {
+      return failure(
+          "the end of the log is unknown: {}\nThe nodes are running, and records can be read; see `pluck "
+          "salvage`.",
+          status->trigger->unknown_end->cause);
+    }
+    for (const Node* node : unready) {
+      const std::string error = last_error_of(config, *node);
+      if (!error.empty() && now - failing_since.try_emplace(node->id, now).first->second > failing_limit) {
+        return failure("{} cannot start: {}\nThe other nodes are running; `pluck down` stops them.{}",
+                       node->name, error, advice_on(*node));
+      }
+    }
+    if (now - started_at > limit) {
+      return failure(
+          "after {} s, {}\nThe logs are in {}. The nodes are left running; `pluck down` stops them.",
+          seconds(limit), describe_wait(unready, *status), log_dir(config).native());
+    }
+  }
+  return failure("stopped before the nodes were ready");
+}
+
+/// The copy in force, if the supervisor has had to take up the cluster's configuration instead of this one.
+std::optional<Config> replacement_of(const Config& config, const std::filesystem::path& file) {
+  std::optional<HostCopy> copy = copy_in_force(config.dir, file);
+  if (!copy || (copy->config.source.text == config.source.text && addresses_of(copy->config) == addresses_of(config))) {
+    return std::nullopt;
+  }
+  return std::move(copy->config);
+}
+
 }  // namespace
 
 Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
@@ -172,48 +227,27 @@ Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   return pid;
 }
 
-Result<> wait_until_ready(const Host& host, Duration limit, const std::function<bool()>& cancelled) {
-  const Config& config = host.config();
-  const auto client = Client::connect(config);
-  PLUCK_TRY(client);
+Result<> wait_until_ready(const Host& host, const std::filesystem::path& config_file, Duration limit,
+                          const std::function<bool()>& cancelled) {
   const Instant started_at = std::chrono::steady_clock::now();
-  std::map<NodeId, Instant> failing_since;
-  Instant end_known_at = started_at;
-  for (; !cancelled(); std::this_thread::sleep_for(30ms)) {
-    const Result<ClusterStatus> status = (*client)->status();
-    PLUCK_TRY(status);
-    std::vector<const Node*> unready = host.nodes();
-    std::erase_if(unready, [&](const Node* node) { return is_ready(host, *node, *status); });
-    if (unready.empty() && (status->leader || !host.is_whole_cluster())) {
-      if (status->refusal) {
-        spdlog::warn("{}", status->refusal->message);
+  for (Config config = host.config();;) {
+    std::optional<Config> next;
+    Instant look_at = started_at;
+    const auto is_over = [&] {
+      if (const Instant now = std::chrono::steady_clock::now(); now >= look_at) {
+        look_at = now + copy_check_period;
+        next = replacement_of(config, config_file);
       }
-      return {};
+      return next || cancelled();
+    };
+    Result<> ready = Host::find(config, host.name()).and_then([&](const Host& present) {
+      return await_nodes(present, started_at, limit, is_over);
+    });
+    if (!next) {
+      return ready;
     }
-    const Instant now = std::chrono::steady_clock::now();
-    const auto is_trigger = [](const Node* node) { return node->role == Role::trigger; };
-    if (!status->trigger || !status->trigger->unknown_end) {
-      end_known_at = now;
-    } else if (now - end_known_at > 1s && std::ranges::all_of(unready, is_trigger)) {
-      return failure(
-          "the end of the log is unknown: {}\nThe nodes are running, and records can be read; see `pluck "
-          "salvage`.",
-          status->trigger->unknown_end->cause);
-    }
-    for (const Node* node : unready) {
-      const std::string error = last_error_of(config, *node);
-      if (!error.empty() && now - failing_since.try_emplace(node->id, now).first->second > failing_limit) {
-        return failure("{} cannot start: {}\nThe other nodes are running; `pluck down` stops them.{}",
-                       node->name, error, advice_on(*node));
-      }
-    }
-    if (now - started_at > limit) {
-      return failure(
-          "after {} s, {}\nThe logs are in {}. The nodes are left running; `pluck down` stops them.",
-          seconds(limit), describe_wait(unready, *status), log_dir(config).native());
-    }
+    config = std::move(*next);
   }
-  return failure("stopped before the nodes were ready");
 }
 
 bool stays_supervised(const Host& host) {

@@ -1,9 +1,12 @@
 #include "net/address_book.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <atomic>
 #include <boost/asio/ip/udp.hpp>
 #include <fstream>
+#include <functional>
 #include <thread>
 
 #include "core/files.h"
@@ -69,6 +72,26 @@ Result<Addresses> ask_resolver(const std::string& host) {
   return addresses;
 }
 
+/// False if no thread can be had. The thread is born detached: in glibc, detaching one races with its end.
+bool run_detached(std::function<void()> work) {
+  using Work = std::function<void()>;
+  const auto run = [](void* given) -> void* {
+    (*std::unique_ptr<Work>(static_cast<Work*>(given)))();
+    return nullptr;
+  };
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+  auto owned = std::make_unique<Work>(std::move(work));
+  pthread_t thread{};
+  const bool has_started = pthread_create(&thread, &attributes, run, owned.get()) == 0;
+  pthread_attr_destroy(&attributes);
+  if (has_started) {
+    std::ignore = owned.release();
+  }
+  return has_started;
+}
+
 Async<> find_into(AddressBook& book, std::string host, Result<Addresses>& found) {
   found = co_await book.find(std::move(host));
 }
@@ -121,14 +144,19 @@ void AddressBook::refresh(const std::string& host, Entry& entry) {
     ++look_ups_under_way;
     entry.pending = std::make_shared<LookUp>();
     // A look-up cannot be interrupted, and no process should have to wait for one in order to end.
-    std::thread([look_up = entry.pending, host, file = folder_ / host] {
+    const bool has_started = run_detached([look_up = entry.pending, host, file = folder_ / host] {
       look_up->found = ask_resolver(host);
       if (look_up->found) {
         remember(file, *look_up->found);
       }
       look_up->is_done.store(true, std::memory_order_release);
       --look_ups_under_way;
-    }).detach();
+    });
+    if (!has_started) {
+      entry.pending->found = failure("no thread could be started for the look-up");
+      entry.pending->is_done = true;
+      --look_ups_under_way;
+    }
   }
 }
 

@@ -82,6 +82,14 @@ ModuleList modules_from(const py::handle& values) {
   return modules;
 }
 
+/// A decision may be submitted again, and must then be the same.
+py::object lasting(py::object values, const char* field) {
+  if (PyIter_Check(values.ptr()) != 0) {
+    wrong_type(field, "a list that can be read again", values);
+  }
+  return values;
+}
+
 /// Decision and Hit are named tuples, whose fields are fastest to reach by their place.
 class DecisionReader {
  public:
@@ -117,12 +125,12 @@ class DecisionReader {
     if (py::isinstance(value, activity_)) {
       return activity_from(value);
     }
-    return ListedModules{modules_from(value)};
+    return ListedModules{modules_from(lasting(py::reinterpret_borrow<py::object>(value), "modules"))};
   }
 
   ActiveModules activity_from(const py::handle& value) const {
     ActiveModules active{.neighbours = integer_from<uint32_t>(value.attr("neighbours"), "neighbours")};
-    for_each_in(value.attr("hits"), "hits", [&](py::handle hit) {
+    for_each_in(lasting(value.attr("hits"), "hits"), "hits", [&](py::handle hit) {
       const py::tuple fields = tuple_from(hit, hit_, "a hit", "a pluck.Hit");
       active.hits.push_back({LinkId{integer_from<uint32_t>(fields[0], "a hit's link")},
                              time_from(fields[1], "a hit's t"),

@@ -1,5 +1,7 @@
 // pluck._native, which python/pluck/_native.pyi describes.
 #include <pybind11/stl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 
 #include "config/load.h"
 #include "python/from_python.h"
@@ -106,6 +108,8 @@ void bind_submitter(py::module_& module) {
 }  // namespace pluck
 
 PYBIND11_MODULE(_native, module) {
+  // Standard output is for the program's own results.
+  spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   pybind11::register_local_exception_translator(pluck::translate);
   module.attr("MAX_LISTED") = pluck::max_listed;
   pluck::bind_target(module);

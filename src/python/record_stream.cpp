@@ -24,6 +24,7 @@ RecordStream::RecordStream(SharedTarget target, RunNumber run, RecordQuery query
       client_(interruptible_client(*target_)),
       watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, run))) : std::nullopt),
       run_(watch_ ? watch_->run() : or_raise(client_->find_run(run))),
+      numbers_(query.numbers),
       scan_(client_->blobs(), run_, for_stream(std::move(query), options)) {
   if (options.with_samples) {
     or_raise(check_not_released(run_));
@@ -39,11 +40,21 @@ std::vector<StreamedRecord> RecordStream::next_batch() {
   }
   if (batch_.empty()) {
     losses_.add(scan_.take_losses());
+    note_lost_tail();
     or_raise(losses_.check(run_.number));
   } else if (options_.with_samples) {
     or_raise(again_after_loss([this] { return read_samples(); }));
   }
   return std::exchange(batch_, {});
+}
+
+void RecordStream::note_lost_tail() {
+  if (!watch_ && run_.is_cut_short) {
+    watch_.emplace(or_raise(RunWatch::open(*client_, run_.number)));
+  }
+  if (watch_) {
+    losses_.add(or_raise(watch_->lost_tail(1, numbers_)));
+  }
 }
 
 void RecordStream::gather() {

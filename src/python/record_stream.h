@@ -35,6 +35,7 @@ class RecordStream final : private SampleSink {
 
  private:
   void gather();
+  void note_lost_tail();
   Result<> read_samples();
   void await_later_head();
   std::vector<Record> prepare(Record record) override;
@@ -46,6 +47,7 @@ class RecordStream final : private SampleSink {
   std::unique_ptr<Client> client_;
   std::optional<RunWatch> watch_;
   RunInfo run_;
+  RangeSet<uint64_t> numbers_;  ///< Those that were asked for. Empty for all.
   RecordScan scan_;
   std::unique_ptr<SampleReader> reader_;
   std::vector<StreamedRecord> batch_;

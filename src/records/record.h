@@ -25,6 +25,7 @@ struct RunInfo {
   RunId id;
   Lineage lineage;  ///< Of the head.
   LogPlace head_place;
+  bool is_cut_short = false;  ///< Whether a salvage ended it where the log that was left did.
 
   LogPosition position() const { return lineage.position(head_place); }
 };
