@@ -56,10 +56,11 @@ class Scratch {
 
   Result<> await_ready() const {
     // The rest of the message is advice for a cluster that stays up.
-    return wait_until_ready(*host_, folder_ / "pluck.toml", default_start_limit, [] { return false; }).map_error([](Error error) {
-      error.message = error.message.substr(0, error.message.find('\n'));
-      return error;
-    });
+    return wait_until_ready(*host_, folder_ / "pluck.toml", default_start_limit, [] { return false; })
+        .map_error([](Error error) {
+          error.message = error.message.substr(0, error.message.find('\n'));
+          return error;
+        });
   }
 
   void remove() const {

@@ -134,9 +134,8 @@ Result<> bring_up(const Config& found, const std::string& host_name, const Launc
   }
   PLUCK_TRY(start_supervisor(*host, launcher));
   start->lock.release();
-  return wait_until_ready(*host, launcher.config_file, limit, [&] { return !stays_supervised(*host); }).map([&] {
-    announce(*host);
-  });
+  return wait_until_ready(*host, launcher.config_file, limit, [&] { return !stays_supervised(*host); })
+      .map([&] { announce(*host); });
 }
 
 void describe_up(CommandLine& line) {

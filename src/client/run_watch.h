@@ -28,7 +28,8 @@ class RunWatch {
   /// Whether a salvage ended the run where the log that was left did.
   bool is_cut_short() const { return run_.is_cut_short; }
   /// The numbers after the last trigger of a run that was cut short, or else nothing. The search for that
-  /// trigger starts at `from`, and the run has all numbers before that. If `among` has any, it gives only of those.
+  /// trigger starts at `from`, and the run has all numbers before that. If `among` has any, it gives only of
+  /// those.
   Result<Losses> lost_tail(uint64_t from, const RangeSet<uint64_t>& among = {}) const;
 
  private:

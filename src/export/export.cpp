@@ -186,9 +186,8 @@ class Exporter {
 
   Result<> note_lost_tail() {
     PLUCK_TRY(folder_.has_drafts() && watch_.is_cut_short() ? folder_.commit(livetime_, false) : Result<>());
-    return watch_.lost_tail(folder_.manifest().next_trigger(), options_.selection.numbers).map([&](const Losses& tail) {
-      folder_.note(tail);
-    });
+    return watch_.lost_tail(folder_.manifest().next_trigger(), options_.selection.numbers)
+        .map([&](const Losses& tail) { folder_.note(tail); });
   }
 
   Result<> take_records(RecordScan& scan) {

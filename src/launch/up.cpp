@@ -139,7 +139,8 @@ std::string describe_wait(const std::vector<const Node*>& unready, const Cluster
   return fmt::to_string(fmt::join(reasons, ", "));
 }
 
-Result<> await_nodes(const Host& host, Instant started_at, Duration limit, const std::function<bool()>& cancelled) {
+Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
+                     const std::function<bool()>& cancelled) {
   const Config& config = host.config();
   const auto client = Client::connect(config);
   PLUCK_TRY(client);
@@ -185,7 +186,8 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit, const
 /// The copy in force, if the supervisor has had to take up the cluster's configuration instead of this one.
 std::optional<Config> replacement_of(const Config& config, const std::filesystem::path& file) {
   std::optional<HostCopy> copy = copy_in_force(config.dir, file);
-  if (!copy || (copy->config.source.text == config.source.text && addresses_of(copy->config) == addresses_of(config))) {
+  if (!copy || (copy->config.source.text == config.source.text &&
+                addresses_of(copy->config) == addresses_of(config))) {
     return std::nullopt;
   }
   return std::move(copy->config);

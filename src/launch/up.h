@@ -17,7 +17,8 @@ Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher);
 /// Returns once the host's nodes are ready and, if it is the only host, a leader answers. Nodes that depend
 /// on other hosts need only answer. It fails early if a node keeps giving up, or once `cancelled` says so.
 /// If the host's copy of `config_file` is replaced meanwhile, it goes by the new one.
-Result<> wait_until_ready(const Host& host, const std::filesystem::path& config_file, Duration limit, const std::function<bool()>& cancelled);
+Result<> wait_until_ready(const Host& host, const std::filesystem::path& config_file, Duration limit,
+                          const std::function<bool()>& cancelled);
 
 /// Whether the host has a supervisor. Another `up` leaves it without one for a moment, and `down` for good.
 bool stays_supervised(const Host& host);

@@ -11,9 +11,7 @@ from harness.layout import THREE_SERVERS
 from test_separate_machines import machine
 
 
-@pytest.mark.parametrize(
-    "is_changed", [False, True]
-)
+@pytest.mark.parametrize("is_changed", [False, True])
 def test_a_host_that_crashed_comes_back(configured, is_changed):
     cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=3))
     files = {host: machine(cluster, host) for host in THREE_SERVERS}

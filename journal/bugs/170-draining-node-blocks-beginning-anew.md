@@ -1,0 +1,18 @@
+# A retired node that still has copies to make keeps the cluster from beginning anew
+
+Status: open
+
+**Found by** a model that wrote none of the code, testing the operator's tools.
+
+**How it showed.** The two other disks were full, so a retired node could not hand over its packs. After `down` both folders in
+service were emptied, as the manual says. `up` failed with `log_end_unknown`, and offered a salvage of the old log. At 2fe2898 the
+next run was run 1.
+
+**Cause.** Since the fix of bug 25, `NAME.draining` has `up` start the retired node (`is_left_out`, `launch/host.cpp:164`). Its
+folder then is the only one with a history, and `begins_anew_without` (`launch/retirement.cpp:143`) is false for a node that
+answers.
+
+**Fix.** Not tried yet. Suggested: leave a draining node out when every folder in service is empty after a `down`, or have the
+manual say to empty its folder too.
+
+**Test.** Expected to fail: `test_beginning_anew_leaves_out_a_draining_node.py`.
