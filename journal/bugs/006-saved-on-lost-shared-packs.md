@@ -17,8 +17,8 @@ cannot be fetched again, and it caused [147](147-storage-restarts-take-promised-
 Now every record passes the `SavedGate` after its commit. If a node with one of its packs has come into doubt, the `PackMender` has the nodes check
 their copies, and copies a pack that has only one. `saved` and the answer to `run stop` wait for that. Waiting for repair was rejected: it takes 30 s, and one failure may cost a trigger 2 s.
 
-The wait ends without two copies in two cases, both beyond one failure. If every node lacks a pack, the trigger is `saved` and not complete. If for 60 s
-pages can be stored but no copy can be made, since all holders are down or all other disks are full, it is `saved` with a warning in the leader's log, so that the run can be stopped and released.
+If every node lacks a pack, which takes two failures, the trigger is `saved` and not complete. A first version also gave up after 60 s in which no copy
+could be made, so that the run could be stopped. That said `saved` without evidence, so the wait now lasts until a holder is back or retired, or there is room.
 
 A host that dies without a word is doubted only after one to two seconds. A retry that a new leader answers from the log is not checked.
 

@@ -15,11 +15,9 @@ void SavedGate::on_appended(const Trigger& trigger, RecordPacks packs) {
 }
 
 void SavedGate::on_committed(std::span<const TriggerId> triggers) {
-  const Instant now = world_.now();
   for (const TriggerId id : triggers) {
-    Record& record = appended_.at(committed_++);
-    PLUCK_CHECK(record.id == id);
-    record.committed_at = now;
+    PLUCK_CHECK(appended_.at(committed_).id == id);
+    ++committed_;
   }
 }
 
@@ -30,13 +28,13 @@ PackMender::Verdict SavedGate::judge(const Record& record) {
 
 std::optional<SavedGate::Passed> SavedGate::try_to_pass(Record& record) {
   const PackMender::Verdict verdict = judge(record);
-  if (verdict == PackMender::Verdict::pending && !mender_.is_hopeless(record.committed_at)) {
+  if (verdict == PackMender::Verdict::pending) {
     withheld_.push_back(std::move(record));
     return std::nullopt;
   }
-  if (verdict != PackMender::Verdict::two_copies && world_.now() >= next_warning_) {
+  if (verdict == PackMender::Verdict::lost && world_.now() >= next_warning_) {
     next_warning_ = world_.now() + 1s;
-    spdlog::warn("a record of run {} has a pack that lacks a copy, and none can be made", run_of(record.id));
+    spdlog::warn("a record of run {} has a pack of which no node has a copy", run_of(record.id));
   }
   return Passed{record.id, verdict != PackMender::Verdict::lost};
 }

@@ -15,7 +15,7 @@ namespace pluck {
 /// PackMender, and the others pass it. The mending begins at once and not at the commit, since a stall of
 /// etcd may end with another leader, which knows nothing of these packs.
 ///
-/// The wait ends without two copies only if the mender can make none.
+/// The wait ends without two copies only if a pack is lost.
 class SavedGate {
  public:
   struct Passed {
@@ -42,7 +42,6 @@ class SavedGate {
     TriggerId id;
     Instant packs_since;
     KeptPacks packs;
-    Instant committed_at = never;
   };
 
   PackMender::Verdict judge(const Record& record);

@@ -76,17 +76,34 @@ def test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again(runni
     assert_two_copies(cluster, "k")
 
 
-def test_a_pack_that_loses_a_copy_while_its_record_awaits_the_commit_gets_another_first(running):
+def kill_holders_before_the_commit(running, count):
     cluster = running(detector=LONG_BUFFER, readouts=1, builders=1, storage=4)
     pids = {name: node["pid"] for name, node in cluster.nodes().items()}
-    client = cluster.client([decision("k", now() + 2 * SECOND, send=0)])
+    client = cluster.client([decision("k", now() + 2 * SECOND, send=0)], timeout=120)
     client.wait_for("accepted")
     thaw = cluster.fail("pause", "etcd-0", "etcd-1", pids=[pids["etcd-0"], pids["etcd-1"]])
     stored = eventually(lambda: [p for p in packs(cluster, 1) if len(p.holders()) >= 2], "the pack")
     time.sleep(1)  # Until the record is in a page.
-    lose(cluster, holder := min(stored[0].holders()), pids=[pids[holder]])
+    holders = sorted(stored[0].holders())[:count]
+    cluster.fail("kill", *holders, pids=[pids[name] for name in holders])
+    return cluster, client, holders, thaw
+
+
+def test_a_pack_that_loses_a_copy_while_its_record_awaits_the_commit_gets_another_first(running):
+    cluster, client, holders, thaw = kill_holders_before_the_commit(running, 1)
+    cluster.wipe(*holders)
     thaw()
     client.wait_for("saved")
+    assert_two_copies(cluster, "k")
+
+
+def test_a_record_is_not_called_saved_however_long_both_its_copies_are_out_of_reach(running):
+    cluster, client, holders, thaw = kill_holders_before_the_commit(running, 2)
+    thaw()
+    time.sleep(65)
+    if not client.heard("saved"):  # A new leader would have fetched it again.
+        cluster.start(holders[0])
+        client.wait_for("saved")
     assert_two_copies(cluster, "k")
 
 
