@@ -28,7 +28,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
       departures_(departures),
       size_limit_(context.config.detector, dispatcher.groups()),
       gauge_(context.world, dispatcher, context.builders.nodes().size()),
-      disks_(context, claims),
+      disks_(context, claims, job_interval(context.config, dispatcher.groups())),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
       groups_(dispatcher.groups().size()) {
   const Config& config = context.config;
@@ -43,7 +43,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
                        .hold_samples = part_of(hold_samples_, share),
                        .max_triggers = part_of(max_unsaved, share),
                        .max_windows = part_of(max_claimed_windows, share),
-                       .samples = std::vector<int64_t>(config.detector.modules)});
+                       .demand = Demand(config.shares.empty() ? 0 : config.detector.modules)});
   }
 }
 
@@ -154,8 +154,8 @@ bool Admission::node_is_full(ModuleId module, uint32_t share) const {
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
-  const bool is_entitled =
-      has_own_room(share, module, frames.size()) || has_common_room(module, frames.size());
+  const int64_t growth = shares_.size() > 1 ? shares_[share].demand.growth(module, frames) : 0;
+  const bool is_entitled = has_own_room(share, module, growth) || has_common_room(module, growth);
   const int64_t limit = is_entitled ? hold_samples_ : shares_[0].hold_samples;
   return claims_.demand().fits(module, frames, limit - claims_.hold_taken(module));
 }
@@ -166,17 +166,20 @@ bool Admission::has_own_room(uint32_t share) const {
 }
 
 bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) const {
-  return share > 0 && shares_[share].samples[module.value] + samples <= shares_[share].hold_samples;
+  return share > 0 && shares_[share].demand.fits(module, {}, shares_[share].hold_samples - samples);
 }
 
-/// What a type holds within its share takes nothing from the common part. Windows count with their whole
-/// lengths, even where they overlap, so this never gives away a share.
+/// What a type holds within its share takes nothing from the common part. Windows that overlap count once
+/// within each share, so this never gives away a share.
 bool Admission::has_common_room(ModuleId module, int64_t samples) const {
-  int64_t used = shares_[0].samples[module.value] + claims_.hold_taken(module);
-  for (const Share& reserved : std::span(shares_).subspan(1)) {
-    used += std::max<int64_t>(0, reserved.samples[module.value] - reserved.hold_samples);
+  if (shares_.size() == 1) {
+    return false;
   }
-  return shares_.size() > 1 && used + samples <= shares_[0].hold_samples;
+  int64_t used = shares_[0].demand.size(module) + claims_.hold_taken(module);
+  for (const Share& reserved : std::span(shares_).subspan(1)) {
+    used += std::max<int64_t>(0, reserved.demand.size(module) - reserved.hold_samples);
+  }
+  return used + samples <= shares_[0].hold_samples;
 }
 
 double Admission::hold_used(ModuleId module) const {
@@ -211,9 +214,12 @@ void Admission::count(const Trigger& trigger, int64_t sign) {
   }
   Share& own = shares_[trigger.share];
   own.triggers += trigger.share > 0 ? sign : 0;
-  for (const ModuleId module : trigger.modules) {
-    own.bytes += sign * static_cast<int64_t>(context_.config.detector.module_bytes(trigger.samples));
-    own.samples[module.value] += sign * whole_frames(trigger.samples).size();
+  own.bytes += sign * static_cast<int64_t>(context_.config.detector.module_bytes(trigger.samples) *
+                                           trigger.modules.size());
+  if (sign > 0) {
+    own.demand.add(whole_frames(trigger.samples), trigger.modules);
+  } else {
+    own.demand.remove(whole_frames(trigger.samples), trigger.modules);
   }
 }
 
@@ -234,6 +240,7 @@ void Admission::review(bool is_throttling) {
   review_groups();
   review_waiver();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
+    shares_[share].demand.total_size();  // This frees what it has noted of saved triggers.
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
   }

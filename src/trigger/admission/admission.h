@@ -82,11 +82,11 @@ class Admission {
     int64_t hold_samples = 0;
     int64_t max_triggers = 0;
     int64_t max_windows = 0;  ///< On one readout node.
-    // What its unsaved triggers take, without sharing. The common part counts all in `triggers`, and the rest
-    // only if a share is reserved.
+    // What its unsaved triggers take. The common part counts all in `triggers`, and the rest only if a share
+    // is reserved.
     int64_t triggers = 0;
-    int64_t bytes = 0;
-    std::vector<int64_t> samples;  ///< By module.
+    int64_t bytes = 0;  ///< Without sharing.
+    Demand demand;
     /// The latest window that a module had no room for, until it has.
     std::map<ModuleId, SampleRange> turned_away;
   };

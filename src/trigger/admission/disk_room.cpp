@@ -18,16 +18,18 @@ int64_t samples_of(const Trigger& trigger) {
 
 }  // namespace
 
-DiskRoom::DiskRoom(const TriggerContext& context, const ClaimBook& claims)
+DiskRoom::DiskRoom(const TriggerContext& context, const ClaimBook& claims, Duration job_interval)
     : context_(context),
       claims_(claims),
-      sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})) {}
+      sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
+      overhead_(context.config, job_interval) {}
 
 void DiskRoom::add(const Trigger& trigger) {
   samples_[trigger.cohort] += samples_of(trigger);
   last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size();
   need_bound_ +=
       samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
+  need_bound_ += overhead_.add(trigger, context_.world.now());
 }
 
 void DiskRoom::remove(const Trigger& trigger) {
@@ -44,13 +46,16 @@ uint64_t DiskRoom::need() const {
   for (const auto& [cohort, own] : samples_) {
     samples += std::min(own, all);
   }
-  return static_cast<uint64_t>(samples) * sample_bytes_;
+  return static_cast<uint64_t>(samples) * sample_bytes_ + overhead_.bytes();
 }
 
 /// The exact need costs a microsecond for each module, and a bound nearly always settles the question.
 bool DiskRoom::need_fits(uint64_t bytes) const {
-  const auto for_each_cohort =
-      static_cast<int64_t>(bytes / sample_bytes_ / std::max<size_t>(1, samples_.size()));
+  if (bytes < overhead_.bytes()) {
+    return false;
+  }
+  const auto for_each_cohort = static_cast<int64_t>((bytes - overhead_.bytes()) / sample_bytes_ /
+                                                    std::max<size_t>(1, samples_.size()));
   return claims_.demand().total_fits(for_each_cohort - claims_.narrowed_size()) || need() <= bytes;
 }
 
@@ -116,6 +121,7 @@ void DiskRoom::review_claim() {
 
 void DiskRoom::review(bool run_is_open) {
   run_is_open_ = run_is_open;
+  overhead_.forget_ripe(context_.world.now());
   note_room();
   if (awaited_since_ != never &&
       (!run_is_open || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {

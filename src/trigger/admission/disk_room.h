@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "trigger/admission/overhead.h"
 #include "trigger/admission/room_claim.h"
 #include "trigger/context.h"
 #include "trigger/peers/claim_book.h"
@@ -21,7 +22,7 @@ namespace pluck {
 /// its room, which they have nearly always done in advance.
 class DiskRoom {
  public:
-  DiskRoom(const TriggerContext& context, const ClaimBook& claims);
+  DiskRoom(const TriggerContext& context, const ClaimBook& claims, Duration job_interval);
 
   /// A trigger counts from add() until its record is committed.
   void add(const Trigger& trigger);
@@ -62,6 +63,7 @@ class DiskRoom {
   const ClaimBook& claims_;
   uint64_t sample_bytes_;  ///< For one module.
   RoomClaim claim_;
+  Overhead overhead_;
   std::map<Cohort, int64_t> samples_;  ///< Of the unsaved triggers, over all modules and without sharing.
   uint64_t free_bytes_ = 0;
   uint64_t allocated_bytes_ = 0;

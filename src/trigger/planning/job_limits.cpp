@@ -7,6 +7,10 @@
 namespace pluck {
 namespace {
 
+/// Between hosts each job costs the leader packets, and each of its parts a pack and two syncs.
+constexpr Duration job_interval_between_hosts = 10ms;
+/// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
+constexpr Duration job_interval_per_node = 30us;
 constexpr uint64_t gathered_part_bytes = 3U << 20;
 
 /// Hosts without a builder make one part together.
@@ -41,6 +45,14 @@ std::vector<uint64_t> most_gathered_bytes(const Config& config, const ReadoutGro
                               parts > 1 ? std::min(max_job_bytes, parts * gathered_part_bytes) : 0));
   }
   return limits;
+}
+
+Duration job_interval(const Config& config, const ReadoutGroups& groups) {
+  const std::span<const Node> readouts = config.nodes_of(Role::readout);
+  const auto nodes_on_first_host = std::ranges::count(readouts, groups[0].hosts.front(), &Node::host);
+  return std::max(job_interval_per_node * nodes_on_first_host, nodes_on_first_host < std::ssize(readouts)
+                                                                   ? job_interval_between_hosts
+                                                                   : shortest_job_interval);
 }
 
 }  // namespace pluck

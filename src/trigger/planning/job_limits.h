@@ -25,6 +25,9 @@ inline uint64_t most_job_bytes(const ReadoutGroup& group, uint64_t part_bytes = 
 /// each part a pack, so where hosts share the modules a job has room for a whole tick of heavy load.
 std::vector<uint64_t> most_gathered_bytes(const Config& config, const ReadoutGroups& groups);
 
+/// How often each group hands out a job of each class that has work.
+Duration job_interval(const Config& config, const ReadoutGroups& groups);
+
 /// Tells the large triggers, whose work is bulk. One on many modules is in the jobs of all groups, so it is
 /// large as soon as it would be a good part of each.
 class SizeLimit {

@@ -4,20 +4,8 @@ namespace pluck {
 namespace {
 
 constexpr uint64_t job_fragments = 1U << 17;
-/// Between hosts each job costs the leader packets, and each of its parts a pack and two syncs.
-constexpr Duration job_interval_between_hosts = 10ms;
-/// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
-constexpr Duration job_interval_per_node = 30us;
 /// Admission sees a job's age only once it is sealed.
 constexpr Duration longest_open = 100ms;
-
-Duration job_interval(const Config& config, const ReadoutGroups& groups) {
-  const std::span<const Node> readouts = config.nodes_of(Role::readout);
-  const auto nodes_on_first_host = std::ranges::count(readouts, groups[0].hosts.front(), &Node::host);
-  return std::max(job_interval_per_node * nodes_on_first_host, nodes_on_first_host < std::ssize(readouts)
-                                                                   ? job_interval_between_hosts
-                                                                   : shortest_job_interval);
-}
 
 bool is_idle(const Lanes::Lane& lane) {
   return lane.coverage.empty() && std::ranges::none_of(lane.open, [](const ByClass<Lanes::OpenJob>& jobs) {
