@@ -1,6 +1,6 @@
 # `explain` blames the client for a storage stall, and misses waits for etcd
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, checking recorded histories, and another, testing the clients.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `explain` takes a page's `written_at` both for the arrival of its decisions and for the saving of its records. That is stamped when the page's write begins: after any wait for the page before, and before the wait for the commit.
 
-**Fix.** Not tried yet. Suggested: also stamp a page with when its draft began, and with the last committed page. Date a record by the first page that shows its commit.
+**Fix.** A page that had to wait lists when its decisions arrived, to 0.1 s. A page with triggers whose commit took over 0.1 s is named in the next one, which the catalog finds as it finds events. `explain` dates a decision by its arrival and a record by its commit, and has the new cause `slow_log`. Dating a record by the first page that shows its commit would be wrong whenever that page has itself waited. A leader that dies between a slow commit and the next takes that note with it, and the delay is then not shown.
 
-**Test.** Expected to fail: `test_a_timely_decision_that_waits_for_storage_is_not_called_late` and `test_a_wait_for_etcd_is_shown_as_a_delay`, in `test_true_reasons.py`.
+**Test.** `test_a_timely_decision_that_waits_for_storage_is_not_called_late` and `test_a_wait_for_etcd_is_shown_as_a_delay`, in `test_true_reasons.py`. The second now saves one more trigger before it asks, so that the page with the note is committed.
+
+**Cost.** Reasoned: two bytes in each page, one comparison for each accepted decision, and at most one more page after a slow commit. `explain` reads the pages with events among the next 4,000.

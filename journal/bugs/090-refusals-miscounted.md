@@ -1,6 +1,6 @@
 # Refusals are counted many times, or forgotten
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing status and monitoring.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `Judge` counts a refusal at once, but `Sessions` holds it until etcd confirms the leader. The client hears nothing, and sends its decisions again. And the count reaches the log only with the next page, of which full disks get none.
 
-**Fix.** Not tried yet. Suggested: count in `Sessions::release_refusals`, and carry the count in the value in etcd.
+**Fix.** `Sessions` counts a refusal when it holds it, and takes it off the count if the session ends before it is told. `status` leaves out those that are held, so its count never falls. Counting only on release would give the refusals at a roll to the wrong run. The value in etcd has the count whenever the head page's is out of date. A refusal is told only after a swap that has counted it, so a new leader inherits all that were told, and at most the few more that its predecessor still held.
 
-**Test.** Expected to fail: the first two in `test_refusal_counts.py`.
+**Test.** The first two in `test_refusal_counts.py`, and `Golden.TheValueInEtcdKeepsACountOfRefusals`.
+
+**Cost.** Reasoned: a few bytes in etcd. While they are there, the value is of version 3, as the pages are.

@@ -1,6 +1,6 @@
 # `run_state()` lacks refusals that a client has been told
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the clients and links.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A refusal asks for no page, and `Head` has the committed state.
 
-**Fix.** Not tried yet. Suggested: put the leader's present count into `Head`, if the run is the same.
+**Fix.** `Head` has the same count as `status`: the refusals that have been told by now.
 
-**Test.** Expected to fail: `test_refusal_counts.py::test_run_state_has_every_refusal_that_was_told`.
+**Test.** `test_refusal_counts.py::test_run_state_has_every_refusal_that_was_told`.
+
+**Cost.** None.

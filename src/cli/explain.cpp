@@ -56,8 +56,8 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   Json json = Json::parse(header.begin(), header.end());
   json["complete"] = trace.saved ? json["complete"] : Json();
   json["selection"] = explanation.selection;
-  json["accepted_at"] = nanoseconds(trace.accepted.written_at);
-  json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->written_at)) : Json();
+  json["accepted_at"] = nanoseconds(trace.arrived_at);
+  json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->committed_at())) : Json();
   json["lost"] = trace.record.lost;
   json["released"] = run.released;
   json["delays"] = json["missing"] = json["blobs"] = Json::array();
@@ -98,13 +98,13 @@ void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
 }
 
 void print_timings(const TriggerTrace& trace, const Explanation& explanation) {
-  const auto describe = [&](const TriggerTrace::Entry& entry) {
-    const Duration since = entry.written_at - trace.record.window().end;
+  const auto describe = [&](const TriggerTrace::Entry& entry, DetectorTime at) {
+    const Duration since = at - trace.record.window().end;
     return fmt::format("{} {} the window's end, in page {} of epoch {}", in_words(std::chrono::abs(since)),
                        since < 0ns ? "before" : "after", entry.page, entry.epoch);
   };
-  print_row("Accepted", describe(trace.accepted));
-  print_row("Saved", trace.saved ? describe(*trace.saved)
+  print_row("Accepted", describe(trace.accepted, trace.arrived_at));
+  print_row("Saved", trace.saved ? describe(*trace.saved, trace.saved->committed_at())
                      : trace.record.lost
                          ? "unknown, since a log page that may have held the record is lost"
                          : "not yet. Unless its window lies ahead, `pluck status` shows what it waits for.");

@@ -6,16 +6,13 @@
 #include "core/bytes.h"
 
 namespace pluck {
-namespace {
 
-uint32_t deal(LinkId link, const Config& config, uint64_t readouts) {
-  if (config.layout == LinkLayout::striped) {
+uint32_t deal(LinkId link, const Geometry& detector, LinkLayout layout, uint64_t readouts) {
+  if (layout == LinkLayout::striped) {
     return link.value % readouts;
   }
-  return link.value * readouts / config.detector.links();
+  return link.value * readouts / detector.links();
 }
-
-}  // namespace
 
 std::string_view name_of(Role role) {
   constexpr std::array names{"link", "readout", "trigger", "etcd", "builder", "storage", "monitor"};
@@ -33,14 +30,14 @@ std::optional<NodeId> Config::find_node(std::string_view name) const {
 }
 
 uint32_t Config::readout_of(LinkId link) const {
-  return deal(link, *this, nodes_of(Role::readout).size());
+  return deal(link, detector, layout, nodes_of(Role::readout).size());
 }
 
 std::vector<LinkId> Config::links_of_readout(uint32_t readout) const {
   const size_t readouts = nodes_of(Role::readout).size();
   std::vector<LinkId> served;
   for (LinkId link; link.value < detector.links(); ++link) {
-    if (deal(link, *this, readouts) == readout) {
+    if (deal(link, detector, layout, readouts) == readout) {
       served.push_back(link);
     }
   }

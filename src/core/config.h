@@ -51,6 +51,11 @@ enum class LinkLayout : uint8_t {
   by_module,  ///< In blocks of consecutive links.
   striped     ///< Link L goes to node L modulo the number of nodes.
 };
+constexpr LinkLayout last_of(LinkLayout /*type*/) {
+  return LinkLayout::striped;
+}
+/// The index of the readout node that serves a link, if there are so many of them.
+uint32_t deal(LinkId link, const Geometry& detector, LinkLayout layout, uint64_t readouts);
 
 /// What selection depends on, apart from the decision and the geometry. Each run logs its own.
 struct SelectionSettings {

@@ -44,17 +44,26 @@ struct SelectionWords {
   }
 };
 
+/// With no nodes if they are not known.
+ReadoutSetup readout_setup(const TriggerTrace& trace, const RunSettings& settings, const Config& config) {
+  if (trace.readout.nodes > 0) {
+    return trace.readout;
+  }
+  const size_t nodes = config.detector == settings.detector ? config.nodes_of(Role::readout).size() : 0;
+  return {config.buffer, config.layout, static_cast<uint32_t>(nodes)};
+}
+
 class Explainer {
  public:
   Explainer(const TriggerTrace& trace, const RunSettings& settings, const Config& config)
-      : trace_(trace), settings_(settings), config_(config) {}
+      : trace_(trace), settings_(settings), readout_(readout_setup(trace, settings, config)) {}
 
   Explanation explain() const {
     const Accepted& accepted = trace_.record.accepted;
     const DetectorTime end = trace_.record.window().end;
     Explanation explanation{
         .selection = std::visit(SelectionWords{accepted, settings_}, accepted.decision.selector),
-        .lateness = trace_.accepted.written_at - end,
+        .lateness = trace_.arrived_at - end,
         .losses = losses()};
     if (explanation.lateness > notable_delay) {
       explanation.delays.push_back(
@@ -63,7 +72,7 @@ class Explainer {
                        in_words(explanation.lateness))});
     }
     if (trace_.saved) {
-      explanation.saving = trace_.saved->written_at - std::max(trace_.accepted.written_at, end);
+      explanation.saving = trace_.saved->committed_at() - due_at();
       if (*explanation.saving > notable_delay) {
         Conclusion slow = why_slow();
         slow.text = fmt::format("Saving took {}: {}", in_words(*explanation.saving), slow.text);
@@ -74,15 +83,19 @@ class Explainer {
   }
 
  private:
+  /// From then on, only the cluster is to blame for a wait.
+  DetectorTime due_at() const { return std::max(trace_.arrived_at, trace_.record.window().end); }
+
   /// Such as "readout-2" or "readout nodes 0-3".
   std::string readouts_of(const RangeSet<LinkId>& links) const {
-    if (config_.detector != settings_.detector) {
+    if (readout_.nodes == 0) {
       return "the readout nodes of that time";
     }
     RangeSet<uint32_t> readouts;
     for (const LinkRange range : links.ranges) {
       for (LinkId link = range.begin; link < range.end; ++link) {
-        readouts.add({config_.readout_of(link), config_.readout_of(link) + 1});
+        const uint32_t readout = deal(link, settings_.detector, readout_.layout, readout_.nodes);
+        readouts.add({readout, readout + 1});
       }
     }
     const bool is_one = readouts.ranges.size() == 1 && readouts.ranges.front().size() == 1;
@@ -103,7 +116,7 @@ class Explainer {
   const WrongClock* wrong_clock_of(LinkId link, GapReason reason) const {
     const auto found = std::ranges::find_if(trace_.wrong_clocks, [&](const WrongClock& clock) {
       const bool only_overwrites =
-          clock.whose == WrongClock::Whose::host && 0ns < clock.offset && clock.offset <= config_.buffer;
+          clock.whose == WrongClock::Whose::host && 0ns < clock.offset && clock.offset <= readout_.buffer;
       return clock.links.contains(link) && (!only_overwrites || reason == GapReason::overwritten);
     });
     return found == trace_.wrong_clocks.end() ? nullptr : &*found;
@@ -139,6 +152,10 @@ class Explainer {
     }
     if (trace_.saved->epoch != trace_.accepted.epoch) {
       return {"takeover", "its leader failed, and the next one finished it."};
+    }
+    const Duration for_log = std::max(trace_.accepted.committed_at() - due_at(), trace_.saved->commit_took);
+    if (2 * for_log >= trace_.saved->committed_at() - due_at()) {
+      return {"slow_log", "the log waited for storage nodes or for etcd."};
     }
     RangeSet<LinkId> links;
     for (const ModuleId module : trace_.record.accepted.modules) {
@@ -180,12 +197,12 @@ class Explainer {
       case GapReason::overwritten:
         break;
     }
-    const Duration age = trace_.accepted.written_at - settings_.detector.time_of(loss.range.end - 1);
-    if (age > config_.buffer) {
+    const Duration age = trace_.arrived_at - settings_.detector.time_of(loss.range.end - 1);
+    if (age > readout_.buffer) {
       return {"late_trigger",
               fmt::format(
                   "The decision came too late for them: they were {} old or more, and the buffer holds {}.",
-                  in_words(age), in_words(config_.buffer))};
+                  in_words(age), in_words(readout_.buffer))};
     }
     return {"slow_readout", fmt::format("The decision came in time, but {} was frozen or down when the ring "
                                         "overwrote them, or has lost its rings since.",
@@ -194,7 +211,7 @@ class Explainer {
 
   const TriggerTrace& trace_;
   const RunSettings& settings_;
-  const Config& config_;
+  ReadoutSetup readout_;
 };
 
 }  // namespace

@@ -27,13 +27,13 @@ struct Loss {
 
 struct Explanation {
   std::string selection;
-  Duration lateness{};  ///< From the window's end to the decision's page. Negative if it was early.
-  std::optional<Duration> saving;  ///< From the later of those two to the record's page.
+  Duration lateness{};  ///< From the window's end to the decision's arrival. Negative if it was early.
+  std::optional<Duration> saving;  ///< From the later of those two to the record's commit.
   std::vector<Conclusion> delays;
   std::vector<Loss> losses;
 };
 
-/// Runs do not log the buffer's length or who serves which link, so those are taken from `config`.
+/// Pages before version 3 lack the buffer's length and who serves which link. Those then come from `config`.
 Explanation explain_trigger(const TriggerTrace& trace, const RunSettings& settings, const Config& config);
 
 /// Such as "1.25 s" or "310 us".

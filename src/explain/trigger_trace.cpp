@@ -8,12 +8,19 @@ constexpr size_t checks_at_once = 4;
 /// The leader may log a wrong clock this much later than the first record that it has cost samples.
 constexpr Duration time_to_log_clock = 1500ms;
 constexpr uint64_t pages_to_log_clock = 2000;
+/// Pages come fast for only the first seconds of a stall, and then one a second.
+constexpr uint64_t pages_to_log_commit = 4000;
 
 void note_entries(TriggerTrace& trace, const Page& page, const PageBody& body) {
   const TriggerId trigger = trace.record.accepted.trigger;
   const TriggerTrace::Entry entry{page.header.number, page.header.epoch, page.header.written_at};
   if (std::ranges::count(body.accepted, trigger, &Accepted::trigger) > 0) {
     trace.accepted = entry;
+    trace.readout = page.header.state.readout;
+    trace.arrived_at = entry.written_at;
+    for (const DecisionsWait& arrival : page.header.arrivals) {
+      trace.arrived_at = arrival.first <= trigger ? entry.written_at - arrival.waited : trace.arrived_at;
+    }
     trace.blobs.push_back({TriggerTrace::Blob::Holds::decision, page.ref});
   }
   if (std::ranges::count(body.saved, trigger, &Saved::trigger) > 0) {
@@ -28,6 +35,24 @@ Result<> find_entries(Client& client, const RunInfo& run, TriggerTrace& trace) {
   };
   return client.read_pages(run, run.first_page, has_entry, std::bind_front(note_entries, std::ref(trace)),
                            [](const Hole& /*hole*/) {});
+}
+
+/// A page cannot know when it will be committed, so a later one tells.
+Result<> find_slow_commits(Client& client, const RunInfo& run, TriggerTrace& trace) {
+  const auto find = [&](TriggerTrace::Entry& entry) {
+    const auto may_tell = [&](const PageContents& pages) {
+      return entry.commit_took == 0ns && pages.events.contains(run.number) &&
+             pages.pages.begin <= entry.page + pages_to_log_commit;
+    };
+    const auto note = [&](const Page& page, const PageBody& /*body*/) {
+      for (const SlowCommit& commit : page.header.slow_commits) {
+        entry.commit_took = commit.page == entry.page ? commit.took : entry.commit_took;
+      }
+    };
+    return client.read_pages(run, entry.page, may_tell, note, [](const Hole& /*hole*/) {});
+  };
+  PLUCK_TRY(find(trace.accepted));
+  return trace.saved ? find(*trace.saved) : Result<>{};
 }
 
 /// A wrong clock matters if it was logged between the window and the record, by the times or by the order of
@@ -77,6 +102,7 @@ void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {
 Result<TriggerTrace> trace_trigger(Client& client, const RunInfo& run, Record record) {
   TriggerTrace trace{std::move(record)};
   PLUCK_TRY(find_entries(client, run, trace));
+  PLUCK_TRY(find_slow_commits(client, run, trace));
   if (!trace.record.missing.empty()) {
     PLUCK_TRY(find_wrong_clocks(client, run, trace));
   }

@@ -14,6 +14,9 @@ struct TriggerTrace {
     PageNumber page;
     Epoch epoch;
     DetectorTime written_at;
+    Duration commit_took{};  ///< Zero unless it was slow.
+
+    DetectorTime committed_at() const { return written_at + commit_took; }
   };
   struct Blob {
     enum class Holds : uint8_t { decision, record, samples };
@@ -23,6 +26,8 @@ struct TriggerTrace {
   };
 
   Record record;
+  DetectorTime arrived_at;  ///< At the leader, to about 0.1 s.
+  ReadoutSetup readout;     ///< Of that time.
   Entry accepted;
   std::optional<Entry> saved;
   std::vector<WrongClock> wrong_clocks;  ///< Those of its time, if it has gaps.

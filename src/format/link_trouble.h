@@ -29,6 +29,7 @@ constexpr bool is_wrong_clock(LinkTrouble trouble) {
 inline constexpr Duration usual_link_lag = 40ms;
 
 inline constexpr size_t max_told_gaps = 32;
+inline constexpr size_t max_retold_gaps = 4;
 
 /// A link that is in trouble, has lately lost samples, or is further behind than links usually are.
 struct LinkProgress {
@@ -48,6 +49,9 @@ struct LinkProgress {
 
   Since<3> version_3;
   std::vector<SampleRange> gaps;  ///< Those gaps, ascending, unless there are over max_told_gaps.
+  /// For a new leader: the last long gaps that earlier ones were told of, and may have died with. They are
+  /// given as times from now, so they are negative.
+  std::vector<Range<Duration>> retold;
 };
 
 struct AskLinkTroubles {

@@ -248,6 +248,19 @@ struct CommandHistory {
   }
 };
 
+/// When a host booted, by the run clock.
+struct Boot {
+  uint64_t id = 0;  ///< As in Uptime.
+  DetectorTime at;
+};
+
+/// What explains a record's gaps, and may change even within a run.
+struct ReadoutSetup {
+  Duration buffer{};
+  LinkLayout layout = LinkLayout::by_module;
+  uint32_t nodes = 0;  ///< 0 if none of this is known.
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -277,19 +290,38 @@ struct LogState {
 
   Since<3> version_3;
   CommandHistory commands;
+  std::vector<Boot> boots;  ///< Of a few hosts, by which the next leader can measure an outage.
+  ReadoutSetup readout;
+};
+
+/// The decisions from this trigger on, up to the next such entry, came this long before their page's time.
+struct DecisionsWait {
+  TriggerId first;
+  Duration waited{};
+};
+
+/// An earlier page with triggers was committed this long after its time.
+struct SlowCommit {
+  PageNumber page;
+  Duration took{};
 };
 
 struct PageHeader {
   FormatVersion format = written_page_version;
   Epoch epoch;
   PageNumber number;
-  DetectorTime written_at;
+  DetectorTime written_at;  ///< When its write began.
   LogState state;
   /// The nodes of `state.retired` whose retirement was committed before this page was written. Neither this
   /// page nor a later one is on them.
   std::vector<StorageId> firmly_retired;
   PageContents contents;              ///< Of this page alone.
   std::vector<CatalogEntry> catalog;  ///< All earlier pages, oldest first.
+
+  Since<3> version_3;
+  std::vector<DecisionsWait> arrivals;  ///< Ascending. Empty unless the page had to wait.
+  /// Those since the last page. They count as events of their triggers' runs in `contents`.
+  std::vector<SlowCommit> slow_commits;
 };
 
 /// A page as it is stored: its header, then its body, which is decoded only by those who need it.

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "core/uptime.h"
 #include "format/link_trouble.h"
 #include "format/message.h"
 #include "format/pack.h"
@@ -122,6 +123,7 @@ struct Kept {
   std::optional<KeepRank> outranked_by;
   /// The timestamps that its links may have used a second time, ascending. They are told along with `reuses`.
   std::vector<SampleRange> repeated;
+  Uptime uptime;  ///< When `clock` was read.
 };
 
 }  // namespace pluck

@@ -78,6 +78,7 @@ class AsioWorld final : public SocketWorld {
 
   Instant now() const override { return std::chrono::steady_clock::now(); }
   DetectorTime clock() const override { return detector_now(clock_offset_); }
+  Uptime uptime() const override { return read_uptime(); }
   uint64_t random() override { return generator_(); }
   asio::io_context& io() override { return io_; }
   std::optional<Error> refusal() const override { return connector_.refusal(); }

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "core/config.h"
+#include "core/uptime.h"
 #include "format/message.h"
 #include "net/tcp_counters.h"
 
@@ -56,6 +57,7 @@ class World {
   virtual Instant now() const = 0;
   /// Detector time by the host's clock, which may be wrong and may jump. Measure waits and lengths by now().
   virtual DetectorTime clock() const = 0;
+  virtual Uptime uptime() const { return {}; }
   virtual uint64_t random() = 0;
 
   /// Keeps the connection open from now on, dialling again whenever it closes. May be repeated.

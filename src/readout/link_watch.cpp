@@ -9,6 +9,11 @@ namespace {
 constexpr Duration notable_lag = 500ms;
 /// A link counts as skipping for this long after a loss. The leader has a node look more often.
 constexpr Duration after_a_loss = 300ms;
+/// A leader logs such a gap at once and in its true place, so it does no harm if the next one logs it too.
+constexpr Duration long_gap = 100ms;
+/// A leader that still asks this long after a gap has committed it, or has logged nothing since.
+constexpr Duration long_gap_memory = 60s;
+constexpr Duration retelling_time = 1s;
 
 /// A few probes are enough: where nearly all samples are missing, one gap is a good description.
 bool has_some(const Ring& ring, SampleRange range) {
@@ -101,7 +106,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   lost_.observe(skipped, last_look_, now);
   real_lag_ = std::clamp(std::min(overdue, lag_by_steady_clock), 0ns, longest_lag_);
   if (has_moved) {
-    reported_until_ = std::max(reported_until_, now - real_lag_);
+    // Earlier rings have answered for the time before these.
+    reported_until_ = std::max({reported_until_, now - real_lag_, empty_since_.value_or(Instant::min())});
   }
   const auto untold =
       static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
@@ -118,11 +124,16 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
 }
 
 /// A new ring counts nothing before its first sample as lost, yet the node answered all that time. A wait
-/// that became a stall has been reported as one.
+/// that a leader knows as a stall needs no second report. An earlier process may have begun the wait, and may
+/// even have seen its end.
 void LinkWatch::note_start(const Ring& ring, SampleIndex written, Instant now, DetectorTime clock) {
+  if (written_ < SampleIndex{0}) {
+    empty_since_ = std::clamp(ring.served_since(), now - longest_lag_ - link_wait_, now);
+  }
   if (written == SampleIndex{0}) {
     empty_since_ = empty_since_.value_or(now);
-  } else if (const std::optional<Instant> since = std::exchange(empty_since_, {}); since && !is_stalled()) {
+  } else if (const std::optional<Instant> since = std::exchange(empty_since_, {});
+             since && !has_told_of_stall_) {
     const SampleIndex started = std::min(ring.started(), geometry_.sample_from(clock));
     if (const SampleIndex awaited = geometry_.sample_from(clock - (now - *since)); awaited < started) {
       missed_start_ = {awaited, started};
@@ -150,10 +161,34 @@ void LinkWatch::note_telling(const Ring& ring, Epoch leader) {
   const uint64_t told = std::exchange(told_losses_, losses_.end).value_or(losses_.end);
   if (std::exchange(told_leader_, leader) != leader) {
     losses_.begin = told;
+    retold_ = long_gaps_;
+    retold_until_ = last_look_ + retelling_time;
+  } else if (last_look_ >= retold_until_) {
+    retold_.clear();
+    std::erase_if(long_gaps_, [this](Range<Instant> gap) { return gap.end < last_look_ - long_gap_memory; });
   }
+  has_told_of_stall_ = is_stalled();
   has_new_losses_ = told != losses_.end;
   const auto untold = static_cast<int64_t>(std::min<uint64_t>(losses_.end - told, lost_until_.value));
   told_gaps_ = last_gaps(ring, lost_until_, is_scattered_ ? untold : 0);
+  if (!is_scattered_) {
+    remember_if_long({lost_until_ - untold, lost_until_});
+  }
+  for (const SampleRange gap : told_gaps_) {
+    remember_if_long(gap);
+  }
+}
+
+void LinkWatch::remember_if_long(SampleRange gap) {
+  const Duration length = gap.size() * geometry_.sample_period;
+  if (length < long_gap) {
+    return;
+  }
+  if (long_gaps_.size() == max_retold_gaps) {
+    long_gaps_.erase(long_gaps_.begin());
+  }
+  const Instant end = last_look_ - std::max(0ns, overdue_ + (written_ - gap.end) * geometry_.sample_period);
+  long_gaps_.push_back({end - length, end});
 }
 
 std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
@@ -166,9 +201,13 @@ std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
     progress.is_scattered = is_scattered_;
     progress.gaps = told_gaps_;
   }
+  for (const Range<Instant> gap : retold_) {
+    progress.retold.push_back({gap.begin - last_look_, gap.end - last_look_});
+  }
   progress.answerable = std::max(written_, given_up_);
   const bool is_behind = std::max(overdue_, progress.unreported) > usual_link_lag;
-  return progress.trouble || has_new_losses_ || is_behind ? std::optional(progress) : std::nullopt;
+  const bool has_news = has_new_losses_ || !retold_.empty();
+  return progress.trouble || has_news || is_behind ? std::optional(progress) : std::nullopt;
 }
 
 /// It sends the samples of the host's time, and they are dropped.

@@ -54,6 +54,7 @@ class LinkWatch {
   bool is_too_far_behind() const { return far_behind_for_ >= link_wait_; }
   bool has_gone_back_with_host() const;
   void note_start(const Ring& ring, SampleIndex written, Instant now, DetectorTime clock);
+  void remember_if_long(SampleRange gap);
   uint64_t without_leaps(uint64_t lost, Duration since_last_look);
   LinkProgress diagnose_stall() const;
   LinkProgress diagnose_flow() const;
@@ -73,16 +74,20 @@ class LinkWatch {
   Rise passed_;  ///< Samples dropped for being behind `written_`.
   Rise lost_;
   std::optional<Instant> empty_since_;  ///< While the link has never written.
-  SampleRange missed_start_;            ///< What was due from then until its first sample.
-  std::optional<uint64_t> ring_lost_;   ///< The ring's count at the last look.
-  uint64_t leapt_ = 0;                  ///< Of those, the timestamps that stood for no real time.
-  Duration real_lag_{};                 ///< `overdue_`, less a step that the host's clock has just made.
-  Instant reported_until_;              ///< When the sample before `written_` was due.
-  Range<uint64_t> losses_;              ///< As in LinkProgress.
+  bool has_told_of_stall_ = false;
+  SampleRange missed_start_;           ///< What was due from then until its first sample.
+  std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
+  uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
+  Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.
+  Instant reported_until_;             ///< When the sample before `written_` was due.
+  Range<uint64_t> losses_;             ///< As in LinkProgress.
   std::optional<uint64_t> told_losses_;
   bool has_new_losses_ = false;  ///< Whether the leader that was told last had not heard of all before.
   bool is_scattered_ = false;
-  std::vector<SampleRange> told_gaps_;  ///< As in LinkProgress.
+  std::vector<SampleRange> told_gaps_;     ///< As in LinkProgress.
+  std::vector<Range<Instant>> long_gaps_;  ///< The last few that were told.
+  std::vector<Range<Instant>> retold_;     ///< Those that earlier leaders were told of.
+  Instant retold_until_;
   Epoch told_leader_;
   SampleIndex lost_until_;
   Duration dropped_offset_{};

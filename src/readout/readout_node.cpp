@@ -30,7 +30,11 @@ class ReadoutNode final : public Machine {
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
                     holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
                     world.now()),
-        server_(world, config, links_, rings.pace.in(ring_memory).front()) {}
+        server_(world, config, links_, rings.pace.in(ring_memory).front()) {
+    if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
+      since = world.now().time_since_epoch().count();
+    }
+  }
 
   bool on_message(Peer peer, const Message& message) override {
     bool valid = false;
@@ -115,6 +119,7 @@ class ReadoutNode final : public Machine {
   void add_progress(Kept& kept) {
     watch_links();
     kept.clock = clock();
+    kept.uptime = world_.uptime();
     for (const ServedModule& module : links_.modules()) {
       SampleIndex answerable = config_.detector.sample_from(end_of_time);
       for (ServedLink& link : module.links) {

@@ -67,6 +67,7 @@ struct RingLayout {
   /// One: earlier samples went with earlier rings. 0 until the node has heard of the cluster, and -1 in a new
   /// one.
   Region<SharedWord> lost_before;
+  Region<SharedWord> served_since;  ///< One: by a readout node, in nanoseconds of the steady clock.
   Region<SharedWord> written;       ///< By link.
   Region<SharedWord> started;       ///< By link.
   Region<SharedWord> slot_offsets;  ///< By age, the newest first, then link.

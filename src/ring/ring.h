@@ -36,6 +36,8 @@ class Ring {
   SampleIndex written() const { return bounded(written_->load(std::memory_order_acquire)); }
   /// The first sample that the link ever wrote or skipped.
   SampleIndex started() const { return bounded(started_->load(std::memory_order_acquire)); }
+  /// When a readout node first served these rings.
+  Instant served_since() const { return Instant{Duration{served_since_->load(std::memory_order_relaxed)}}; }
 
   const LinkHealth& health() const { return *health_; }
 
@@ -123,6 +125,7 @@ class Ring {
   SharedWord* started_;
   SharedWord* slot_offsets_;
   const SharedWord* lost_before_;
+  const SharedWord* served_since_;
   const WriterHistory* history_;
   LinkHealth* health_;
   SharedWord* stamps_;

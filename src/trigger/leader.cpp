@@ -26,7 +26,9 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       inherited_interim_(std::move(mandate.ledger.interim)),
       claims_(context.config, mandate.office.epoch),
       readouts_(context, mandate.office.epoch, claims_, mandate.office.silent_readouts),
-      run_clock_(context.world, mandate.run_clock, [this] { return readouts_.detector_now(); }),
+      run_clock_(
+          context.world, mandate.run_clock, [this] { return readouts_.detector_now(); },
+          readouts_.modules().readouts()),
       log_(context, run_clock_, mandate.office, mandate.ledger.header,
            {.detector_now = [this] { return readouts_.detector_now(); },
             .oldest_unsaved_page =
@@ -493,10 +495,7 @@ TriggerStatus Leader::status() const {
   if (!has_etcd) {
     status.activity = "waiting for etcd";
   }
-  status.state = log_.committed_state();
-  if (status.state->run == log_.state().run) {
-    status.state->counts.refused = log_.state().counts.refused;
-  }
+  status.state = log_.told_state();
   status.busy = serving_ ? admission_.busy_everywhere() : std::nullopt;
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();

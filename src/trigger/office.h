@@ -12,6 +12,11 @@ namespace pluck {
 
 inline constexpr uint32_t office_format = 2;
 
+struct RefusalCount {
+  RunNumber run;
+  uint64_t count = 0;
+};
+
 /// The value in etcd: who leads, and where the log ends. Every write swaps the whole value, so it is
 /// conditional on the token, the epoch and the head at once.
 struct Office {
@@ -42,16 +47,26 @@ struct Office {
   std::vector<Unreached> silent_readouts;
   /// While there are such nodes: the builders that do not answer the holder, and so were no route.
   RangeSet<uint32_t> silent_builders;
+  /// If the count in `head` is out of date. Refusals are worth no page, and full disks get no idle ones.
+  std::optional<RefusalCount> refusals;
 
   /// In the oldest version that holds it, which more trigger nodes can read.
-  std::string text() const { return std::string(encode(*this, silent_readouts.empty() ? 2 : 3).text()); }
+  std::string text() const {
+    const FormatVersion version = silent_readouts.empty() && !refusals ? 2 : 3;
+    std::string text(encode(*this, version).text());
+    if (version == 3 && !refusals) {
+      text.pop_back();  // Version 3 may end before `refusals`.
+    }
+    return text;
+  }
 
   static std::optional<Office> parse(const std::string& text) {
-    const ByteView bytes = std::as_bytes(std::span(text));
-    std::optional<Office> office = decode<Office>(bytes, 2);
-    if (!office) {
-      office = decode<Office>(bytes, 3);
-    }
+    const auto read = [](const std::string& whole, FormatVersion version) {
+      return decode<Office>(std::as_bytes(std::span(whole)), version);
+    };
+    std::optional<Office> office = read(text, 2);
+    office = office ? office : read(text, 3);
+    office = office ? office : read(text + '\0', 3);
     return office && office->format == office_format ? office : std::nullopt;
   }
 };

@@ -152,7 +152,7 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
   }
   replies_.push_back(
       {peer, ask.wants_new_page ? log_.after_commit() : log_.after_confirmation(), [this, peer, ask] {
-         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.committed_state(), clock_.now(),
+         context_.world.send(peer, Head{ask.tag, log_.head().value(), log_.told_state(), clock_.now(),
                                         log_.committed_place()});
        }});
 }

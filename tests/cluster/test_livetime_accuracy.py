@@ -8,7 +8,6 @@ from checker.detector import SECOND, Detector
 from checker.records import gaps
 from harness import processes
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_link_faults import delete_rings
 from test_livetime import bracket, livetime
@@ -37,7 +36,6 @@ def test_the_time_until_a_restarted_hosts_first_samples_is_dead(running):
     assert dead >= resumed - ended - SECOND // 2
 
 
-@open_bug(74, "an outage is measured by the time of day")
 @pytest.mark.parametrize("step_s", [3600, -60])
 def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, step_s):
     cluster = configured()
@@ -56,8 +54,7 @@ def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, step_
     cluster.wait_until_healthy()
     stopped = bracket(cluster.stop_run)
     length = livetime(cluster)["length"]
-    with known_bug():
-        assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
+    assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
 
 
 def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):

@@ -5,7 +5,6 @@ import time
 from checker.detector import SECOND
 from harness.client import decision
 from harness.heavy import HEAVY, QUOTA, play, use_up_quota
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_python import pluck  # noqa: F401
 
@@ -14,7 +13,6 @@ def refusals_told(cluster):
     return sum(len(client.heard("refused")) for client in cluster.clients)
 
 
-@open_bug(90, "refusals are counted many times while etcd is away")
 def test_a_refusal_that_waits_for_etcd_is_counted_once(cluster):
     cluster.pluck("run", "pause")
     client = cluster.client()
@@ -29,11 +27,9 @@ def test_a_refusal_that_waits_for_etcd_is_counted_once(cluster):
     client.finish()
     cluster.stop_run()
     counted = cluster.status()["refused"]
-    with known_bug():
-        assert counted == refusals_told(cluster)
+    assert counted == refusals_told(cluster)
 
 
-@open_bug(90, "refusals are forgotten at a takeover on full disks")
 def test_a_takeover_on_full_disks_keeps_the_count_of_refusals(running):
     cluster = running(detector=HEAVY, settings={"cluster.storage_quota_bytes": QUOTA})
     use_up_quota(cluster)
@@ -42,16 +38,13 @@ def test_a_takeover_on_full_disks_keeps_the_count_of_refusals(running):
     cluster.kill(cluster.leader())
     cluster.stop_run()
     counted = cluster.status()["refused"]
-    with known_bug():
-        assert counted >= refusals_told(cluster)
+    assert counted >= refusals_told(cluster)
 
 
-@open_bug(136, "run_state() lacks refusals that were told")
 def test_run_state_has_every_refusal_that_was_told(cluster, pluck):  # noqa: F811
     daq = pluck.Cluster(cluster.config)
     for told in range(1, 21):
         (outcome,) = daq.submit([pluck.Decision("old", now() - 60 * SECOND, 1, 1, [0])])
         assert outcome.reason == "too_late"
         counted = daq.run_state().refused
-        with known_bug():
-            assert counted >= told
+        assert counted >= told

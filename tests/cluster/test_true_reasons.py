@@ -62,7 +62,6 @@ def hand_to_the_leader(client, line):
     client.wait_for("refused", refused + 1)
 
 
-@open_bug(80, "a storage stall is blamed on the client")
 def test_a_timely_decision_that_waits_for_storage_is_not_called_late(running):
     cluster = running(settings={"admission.max_wait_s": 60})
     client = cluster.client()
@@ -77,11 +76,9 @@ def test_a_timely_decision_that_waits_for_storage_is_not_called_late(running):
     end_stall()
     client.wait_for("saved", 3)
     delays = explain(cluster, "timely")["delays"]
-    with known_bug():
-        assert delays and "late_trigger" not in causes(delays)
+    assert delays and "late_trigger" not in causes(delays)
 
 
-@open_bug(80, "a wait for etcd is not explained")
 def test_a_wait_for_etcd_is_shown_as_a_delay(cluster):
     """A real delay of another kind would hide the bug, so there are many triggers and three stalls."""
     etcd = cluster.pids("etcd-0", "etcd-1")
@@ -95,10 +92,11 @@ def test_a_wait_for_etcd_is_shown_as_a_delay(cluster):
         time.sleep(2.5)
         end_stall()
         client.finish()
+        # Only a later page can tell of a slow commit.
+        assert cluster.results(decision(f"after {begin}")) == ["saved"]
         slow = [event["key"] for event in client.heard("saved") if event["at"] > int(event["key"]) + SECOND]
         unexplained = [key for key in slow if not explain(cluster, key)["delays"]]
-        with known_bug():
-            assert not unexplained
+        assert not unexplained
 
 
 @open_bug(85, "an excluded link's fragment is part samples")

@@ -38,5 +38,14 @@ TEST(Golden, TheValueInEtcdWithSilentNodes) {
   EXPECT_EQ(read->text(), office.text());
 }
 
+TEST(Golden, TheValueInEtcdKeepsACountOfRefusals) {
+  Office office = example_office();
+  office.refusals = {RunNumber{12}, 594};
+  const std::optional<Office> read = Office::parse(office.text());
+  ASSERT_TRUE(read && read->refusals);
+  EXPECT_EQ(read->refusals->run, RunNumber{12});
+  EXPECT_EQ(read->refusals->count, 594U);
+}
+
 }  // namespace
 }  // namespace pluck

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration skip_interval = 1s;
 /// They are logged sooner once they add up to this, which bounds what a dying leader takes with it.
 constexpr Duration most_unlogged = 100ms;
+/// A gap that ended this long before the log did is in it.
+constexpr Duration longest_report = 1s;
 
 }  // namespace
 
@@ -41,6 +43,7 @@ void DeadTimeLog::end_run(RunNumber run, DetectorTime at) {
 
 void DeadTimeLog::take_over(DetectorTime leaderless_since) {
   const DetectorTime time = clock_.now();
+  leaderless_since_ = Instant{leaderless_since - clock_.at(Instant{})};
   // An inherited run ended before its leader did. Readers leave out what is logged beyond its true end.
   for (auto& [run, account] : accounts_) {
     account.origin = clock_.at(Instant{});
@@ -66,7 +69,12 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     const Range<Instant> counted =
         account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
     for (const Skip& skip : skips) {
-      account.skips[skip.module].add(skip.during & counted, skip.is_scattered);
+      if (!skip.is_retold) {
+        account.skips[skip.module].add(skip.during & counted, skip.is_scattered);
+      } else if (skip.during.end > leaderless_since_ - longest_report) {
+        // In its true place, where readers count it once, however often it is logged.
+        log_stretch(run, account, {DeadCause::link, skip.module}, skip.during & counted);
+      }
     }
     if (!disks_stay_full) {
       update_spells(run, account, inhibits, now);

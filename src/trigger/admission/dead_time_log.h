@@ -71,6 +71,7 @@ class DeadTimeLog {
   uint32_t modules_;
   /// After this long, a link has delivered a sample or has been given up.
   Duration longest_wait_;
+  Instant leaderless_since_;  ///< At the takeover.
   std::vector<std::string> shared_types_;
   std::map<RunNumber, Account> accounts_;
 };

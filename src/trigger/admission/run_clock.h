@@ -2,8 +2,12 @@
 
 #include <functional>
 #include <optional>
+#include <span>
+#include <vector>
 
+#include "format/page.h"
 #include "net/world.h"
+#include "trigger/peers/module_watch.h"
 
 namespace pluck {
 
@@ -11,7 +15,8 @@ namespace pluck {
 /// hosts' clocks. It shows the detector time at a run's start, and from then on follows the steady clock.
 ///
 /// Steady clocks of two hosts cannot be compared, so a new leader has to work out how long nobody led. It
-/// takes that from the detector time, within what it has seen for itself.
+/// takes that from the uptime of a host that its predecessor knew, or else from the detector time, and keeps
+/// within what it has seen for itself.
 class RunClock {
  public:
   /// What a new leader knows of its predecessor's clock.
@@ -20,14 +25,19 @@ class RunClock {
     Instant read_before;
     std::optional<Instant> read_after;  ///< Known if this node was watching then.
     Duration lead{};                    ///< Over the detector time.
+    std::vector<Boot> boots;
   };
 
-  RunClock(const World& world, const Handover& handover, std::function<DetectorTime()> detector_now);
+  /// `readouts` must outlive the clock.
+  RunClock(const World& world, const Handover& handover, std::function<DetectorTime()> detector_now,
+           std::span<const ReadoutState> readouts);
 
   /// Until it is set, it shows the earliest time that is possible.
   DetectorTime now() const { return at(world_.now()); }
   DetectorTime at(Instant instant) const { return DetectorTime{instant.time_since_epoch() + offset_}; }
   Duration lead() const { return now() - detector_now_(); }
+  /// Of this host and the first readout hosts, `most` in all.
+  std::vector<Boot> boots(size_t most) const;
 
   bool is_set() const { return is_set_; }
   /// Call it once, as soon as the detector time is known.
@@ -37,9 +47,13 @@ class RunClock {
   DetectorTime begin_run(DetectorTime end);
 
  private:
+  /// How far this clock is behind its predecessor's.
+  Duration lag() const;
+
   const World& world_;
   Handover handover_;
   std::function<DetectorTime()> detector_now_;
+  std::span<const ReadoutState> readouts_;
   Duration offset_;
   bool is_set_ = false;
 };

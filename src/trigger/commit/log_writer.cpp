@@ -24,9 +24,23 @@ constexpr Duration out_of_touch_after = 500ms;
 constexpr Duration stalled_after = 1s;
 /// A cluster that goes on after a clean end takes it back, before a node that holds it can drop out unseen.
 constexpr Duration clean_end_lifetime = 10s;
+/// Shorter waits for a page, or for its commit, are not logged.
+constexpr Duration notable_wait = 100ms;
+constexpr size_t boots_logged = 3;
 constexpr size_t page_bytes = 4U << 20;
 constexpr size_t gap_bytes = 24;
 constexpr size_t max_uncommitted_bytes = 256U << 20;
+
+std::vector<DecisionsWait> as_of(Instant written_at,
+                                 std::span<const std::pair<TriggerId, Instant>> arrivals) {
+  std::vector<DecisionsWait> waits;
+  if (!arrivals.empty() && written_at - arrivals.front().second >= notable_wait) {
+    for (const auto& [first, at] : arrivals) {
+      waits.push_back({first, written_at - at});
+    }
+  }
+  return waits;
+}
 
 }  // namespace
 
@@ -53,6 +67,11 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   state_.version = std::max(state_.version, written_page_version);
   state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
+  state_.readout = {context.config.buffer, context.config.layout,
+                    static_cast<uint32_t>(context.config.nodes_of(Role::readout).size())};
+  if (office.refusals && office.refusals->run == state_.run) {
+    state_.counts.refused = office.refusals->count;
+  }
   // The configuration may have dropped retired nodes, and their numbers may be used again.
   std::erase_if(state_.retired, [this](StorageId node) { return node.value >= state_.storage_nodes; });
   const bool is_cold_start = office.lineage.has_value();
@@ -106,9 +125,38 @@ LogState& LogWriter::change_state() {
   return state_;
 }
 
+void LogWriter::count_refusals(uint64_t count) {
+  if (held_refusals_.run != state_.run) {
+    held_refusals_ = {state_.run};
+  }
+  held_refusals_.count += count;
+  new_refusals_ += count;
+  state_.counts.refused += count;
+}
+
+void LogWriter::settle_refusals(RefusalCount refusals, bool were_told) {
+  const auto [run, count] = refusals;
+  if (run == state_.run && count > 0) {
+    PLUCK_CHECK(held_refusals_.run == run && count <= held_refusals_.count);
+    held_refusals_.count -= count;
+    state_.counts.refused -= were_told ? 0 : count;
+  }
+}
+
+LogState LogWriter::told_state() const {
+  LogState told = committed_state_;
+  if (told.run == state_.run) {
+    told.counts.refused = state_.counts.refused - (held_refusals_.run == told.run ? held_refusals_.count : 0);
+  }
+  return told;
+}
+
 PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
   draft_with_room(16 + candidate.encoded.size() + 2 * candidate.modules.size())
       .add_accepted(trigger, candidate, state_.cursor);
+  if (arrivals_.empty() || stepped_at_ - arrivals_.back().second >= notable_wait) {
+    arrivals_.emplace_back(trigger, context_.world.now());
+  }
   last_accepted_ = trigger;
   ++state_.counts.accepted;
   if (candidate.sequential > 0) {
@@ -221,15 +269,19 @@ void LogWriter::seal() {
   if (run_clock_.is_set()) {
     state_.accounted_until = run_clock_.now();
     state_.run_clock_lead = run_clock_.lead();
+    state_.boots = run_clock_.boots(boots_logged);
   }
   state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
   PageDraft::Finished page = draft_.finish(draft_page_);
+  page.contents.events.add(std::exchange(slowed_runs_, {}));
   uncommitted_bytes_ += page.events.size() + page.entries.size();
   uncommitted_.push_back(
       {std::move(page.contents),
        page.events,
        page.entries,
-       {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_, std::move(page.interim)}});
+       {last_accepted_, std::move(page.saved), state_, draft_page_, draft_since_, std::move(page.interim)},
+       std::exchange(arrivals_, {}),
+       std::exchange(slow_commits_, {})});
   draft_bytes_ = 0;
   draft_since_ = never;
   ++draft_page_;
@@ -237,6 +289,7 @@ void LogWriter::seal() {
 
 Instant LogWriter::step() {
   const Instant now = context_.world.now();
+  stepped_at_ = now;
   const Instant page_due = write_next_page(now);
   return std::min(page_due, swap_if_due(now));
 }
@@ -267,7 +320,8 @@ Instant LogWriter::write_next_page(Instant now) {
     draft_with_room(0);
     seal();
   }
-  const Sealed& sealed = uncommitted_[number - committed_page_ - 1];
+  Sealed& sealed = uncommitted_[number - committed_page_ - 1];
+  sealed.written_at = now;
   firmly_retired_ = firmly_retired(sealed.commit.state);
   const PageHeader header{.format = sealed.commit.state.version,
                           .epoch = epoch(),
@@ -276,7 +330,9 @@ Instant LogWriter::write_next_page(Instant now) {
                           .state = sealed.commit.state,
                           .firmly_retired = firmly_retired_,
                           .contents = sealed.contents,
-                          .catalog = std::move(catalog_)};
+                          .catalog = std::move(catalog_),
+                          .arrivals = as_of(now, sealed.arrivals),
+                          .slow_commits = sealed.slow_commits};
   last_write_ = now;
   store(header, sealed);
   return never;
@@ -335,6 +391,7 @@ Instant LogWriter::swap_if_due(Instant now) {
     desired.lineage.reset();
   }
   date(desired);
+  add_refusals(desired);
   swapping_ = true;
   last_swap_ = now;
   context_.etcd.swap(
@@ -343,11 +400,24 @@ Instant LogWriter::swap_if_due(Instant now) {
   return never;
 }
 
+const LogState& LogWriter::written_state() const {
+  return written_page_ > committed_page_ ? uncommitted_[written_page_ - committed_page_ - 1].commit.state
+                                         : committed_state_;
+}
+
+/// A refusal is told only after a swap that began later, so the next leader inherits all that were.
+void LogWriter::add_refusals(Office& desired) const {
+  const LogState& written = written_state();
+  if (written.run == state_.run && written.counts.refused != state_.counts.refused) {
+    desired.refusals = {state_.run, state_.counts.refused};
+  } else if (written.run == state_.run || written_page_ > committed_page_) {
+    desired.refusals.reset();
+  }
+}
+
 /// What is not in the pages that the swap commits may be lost with this leader, dead time too.
 void LogWriter::date(Office& desired) const {
-  const LogState& written = written_page_ > committed_page_
-                                ? uncommitted_[written_page_ - committed_page_ - 1].commit.state
-                                : committed_state_;
+  const LogState& written = written_state();
   // A run may begin with a step of the clock, which must not be applied to the run before it.
   if (!run_clock_.is_set() || written.run != state_.run) {
     return;
@@ -376,6 +446,21 @@ void LogWriter::on_swap(const Office& desired, const Register::Reply& reply) {
   }
 }
 
+/// Only pages with triggers count, so the page that tells of one leads to no further page.
+void LogWriter::note_if_slow(const Sealed& committed) {
+  const Duration took = context_.world.now() - committed.written_at;
+  const RangeSet<TriggerId>& saved = committed.contents.saved;
+  if (took < notable_wait || (committed.arrivals.empty() && saved.empty())) {
+    return;
+  }
+  const TriggerId last = committed.commit.last_accepted;
+  const TriggerId first = std::min(saved.empty() ? last : saved.ranges.front().begin,
+                                   committed.arrivals.empty() ? last : committed.arrivals.front().first);
+  draft_with_room(0);
+  slow_commits_.push_back({committed.commit.page, took});
+  slowed_runs_.add({run_of(first), run_of(last) + 1});
+}
+
 void LogWriter::adopt(const Office& office) {
   const std::optional<BlobRef> old_head = std::exchange(office_, office).head;
   confirmed_beat_ = office.beat;
@@ -388,6 +473,7 @@ void LogWriter::adopt(const Office& office) {
     reached = sealed.ref;
     committed_page_ = sealed.commit.page;
     committed_state_ = sealed.commit.state;
+    note_if_slow(sealed);
     hooks_.on_commit(sealed.commit);
   }
   announce();

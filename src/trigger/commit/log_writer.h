@@ -66,8 +66,15 @@ class LogWriter {
   /// The state with all that has been appended. Changes to it go into the next page.
   const LogState& state() const { return state_; }
   LogState& change_state();
-  /// This alone is not worth a page, which on full disks would use up the room that is kept for the log.
-  void count_refusals(uint64_t count) { state_.counts.refused += count; }
+  /// Counts refusals for the latest run. This alone is not worth a page, which on full disks would use up the
+  /// room that is kept for the log. They wait to be settled, and those that were never told then count no
+  /// more.
+  void count_refusals(uint64_t count);
+  /// Those that were counted since the last call. The caller must settle them.
+  RefusalCount take_new_refusals() { return {state_.run, std::exchange(new_refusals_, 0)}; }
+  void settle_refusals(RefusalCount refusals, bool were_told);
+  /// The committed state, but with the refusals that clients have been told by now.
+  LogState told_state() const;
 
   // Each returns the page that will hold the entry.
   PageNumber append(TriggerId trigger, const Candidate& candidate);
@@ -104,6 +111,9 @@ class LogWriter {
     Bytes events;
     Bytes entries;
     Commit commit;
+    std::vector<std::pair<TriggerId, Instant>> arrivals;
+    std::vector<SlowCommit> slow_commits;
+    Instant written_at;
     std::optional<BlobRef> ref;  ///< Once it is on two storage nodes.
   };
 
@@ -118,6 +128,9 @@ class LogWriter {
   Instant swap_if_due(Instant now);
   void on_swap(const Office& desired, const Register::Reply& reply);
   void date(Office& desired) const;
+  void add_refusals(Office& desired) const;
+  const LogState& written_state() const;
+  void note_if_slow(const Sealed& committed);
   void adopt(const Office& office);
   void announce();
   std::vector<StorageId> firmly_retired(const LogState& state) const;
@@ -127,10 +140,15 @@ class LogWriter {
   Hooks hooks_;
 
   LogState state_;
+  RefusalCount held_refusals_;
+  uint64_t new_refusals_ = 0;
   TriggerId last_accepted_;
   PageDraft draft_;
   size_t draft_bytes_ = 0;  ///< An upper bound.
   Instant draft_since_ = never;
+  std::vector<std::pair<TriggerId, Instant>> arrivals_;  ///< Of the draft's first decision, and some others.
+  std::vector<SlowCommit> slow_commits_;                 ///< For the draft.
+  RangeSet<RunNumber> slowed_runs_;                      ///< Those with triggers in these commits.
   PageNumber draft_page_;
   std::deque<Sealed> uncommitted_;
   size_t uncommitted_bytes_ = 0;
@@ -142,6 +160,7 @@ class LogWriter {
   ThirdCopyWait third_copy_;
   bool writing_ = false;
   Instant last_write_;
+  Instant stepped_at_;  ///< Saves reading the clock for each decision.
   Instant clean_end_lapses_at_ = never;
   PageNumber marked_page_;  ///< By the last mark_end().
 

@@ -30,10 +30,24 @@ void Sessions::open(Peer peer, const Hello& hello, const BusyState& busy) {
   }
   sessions_[peer] = {.hello = hello, .busy = busy};
   world_.send(peer, Welcome{.epoch = log_.epoch(), .commands = log_.committed_state().commands.count});
+  // No heartbeat will follow, and the client would take the last state that it had for the present one.
+  if (hello.wants_busy_state && log_.is_out_of_touch()) {
+    world_.send(peer, BusyState{busy.at, busy.phase, DeadCause::leaderless});
+  }
 }
 
 void Sessions::close(Peer peer) {
   world_.close(peer);
+  on_close(peer);
+}
+
+/// The client will ask again, and be counted again.
+void Sessions::on_close(Peer peer) {
+  if (const Session* session = find(peer)) {
+    for (const HeldRefusals& held : session->held) {
+      log_.settle_refusals(held.counted, false);
+    }
+  }
   sessions_.erase(peer);
 }
 
@@ -78,15 +92,19 @@ void Sessions::tell_unknown(Waiter waiter) {
 
 void Sessions::refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal,
                       LogWriter::Mark mark) {
+  const RefusalCount counted = log_.take_new_refusals();
   Session* session = find(peer);
   if (session == nullptr) {
+    log_.settle_refusals(counted, false);
     return;
   }
   std::vector<HeldRefusals>& held = session->held;
-  if (held.empty() || held.back().mark != mark || held.back().answer.reason != refusal.reason ||
-      held.back().answer.detail != refusal.detail || held.back().answer.tags.size() >= answers_per_message) {
-    held.push_back({mark, {refusal.reason, refusal.detail}});
+  if (held.empty() || held.back().mark != mark || held.back().counted.run != counted.run ||
+      held.back().answer.reason != refusal.reason || held.back().answer.detail != refusal.detail ||
+      held.back().answer.tags.size() >= answers_per_message) {
+    held.push_back({mark, {refusal.reason, refusal.detail}, {counted.run}});
   }
+  held.back().counted.count += counted.count;
   std::vector<uint64_t>& refused = held.back().answer.tags;
   refused.insert(refused.end(), tags.begin(), tags.end());
 }
@@ -141,6 +159,7 @@ void Sessions::release_refusals(Peer peer, Session& session) {
       session.held.push_back(std::move(held));
       continue;
     }
+    log_.settle_refusals(held.counted, true);
     session.unanswered -= held.answer.tags.size();
     gathered += held.answer.tags.size();
     session.answers.refused.push_back(std::move(held.answer));

@@ -23,14 +23,14 @@ struct Refusal {
 /// dropped: its client asks again.
 class Sessions {
  public:
-  Sessions(World& world, const LogWriter& log) : world_(world), log_(log) {}
+  Sessions(World& world, LogWriter& log) : world_(world), log_(log) {}
   /// Closes them all, so that no session outlives its epoch.
   ~Sessions();
   Sessions(const Sessions&) = delete;
   Sessions& operator=(const Sessions&) = delete;
 
   void open(Peer peer, const Hello& hello, const BusyState& busy);
-  void on_close(Peer peer) { sessions_.erase(peer); }
+  void on_close(Peer peer);
   void close(Peer peer);
   bool is_open(Peer peer) const { return sessions_.contains(peer); }
 
@@ -42,7 +42,7 @@ class Sessions {
   void tell_accepted(Waiter waiter, TriggerId trigger);
   void tell_saved(Waiter waiter, TriggerId trigger, bool complete);
   void tell_unknown(Waiter waiter);
-  /// The refusal is sent once the log has reached the mark (T1).
+  /// The refusal is sent once the log has reached the mark (T1). It settles what the log has just counted.
   void refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, LogWriter::Mark mark);
 
   void publish(absl::FunctionRef<const BusyState&(Peer)> state_of);
@@ -52,6 +52,7 @@ class Sessions {
   struct HeldRefusals {
     LogWriter::Mark mark;
     RefusedAnswer answer;
+    RefusalCount counted;
   };
   struct Session {
     Hello hello;
@@ -67,7 +68,7 @@ class Sessions {
   void send_answers(Peer peer, Session& session);
 
   World& world_;
-  const LogWriter& log_;
+  LogWriter& log_;
   absl::btree_map<Peer, Session> sessions_;
 };
 

@@ -64,7 +64,8 @@ ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> rea
       longest_lag_(config.longest_lag()),
       readouts_(readouts),
       known_losses_(config.detector.links()),
-      counted_from_(config.detector.links()) {
+      counted_from_(config.detector.links()),
+      was_retold_(config.detector.links()) {
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     std::vector<Part>& parts = modules_.emplace_back().parts;
     for (const LinkRun& run : runs) {
@@ -217,6 +218,7 @@ void ModuleWatch::note_losses(const ReadoutState& readout) {
     repeated_.add(range);
   }
   for (const LinkProgress& link : readout.last.links) {
+    note_retold(readout, link);
     if (link.losses.empty() || link.link.value >= detector.links() ||
         !SampleRange{{}, detector.sample_from(end_of_time)}.contains(link.lost_until)) {
       continue;
@@ -248,6 +250,22 @@ void ModuleWatch::note_losses(const ReadoutState& readout) {
       std::ranges::for_each(link.gaps, [&](SampleRange gap) { note(gap, false); });
     } else {
       note({link.lost_until - samples, link.lost_until}, link.is_scattered);
+    }
+  }
+}
+
+/// The node repeats them for a while, in case an answer is lost.
+void ModuleWatch::note_retold(const ReadoutState& readout, const LinkProgress& link) {
+  if (link.retold.empty() || link.retold.size() > max_retold_gaps || link.link.value >= was_retold_.size() ||
+      was_retold_[link.link.value] || excluded_.contains(link.link)) {
+    return;
+  }
+  was_retold_[link.link.value] = true;
+  for (const Range<Duration> gap : link.retold) {
+    if (-end_of_time.time_since_epoch() / 2 < gap.begin && gap.begin < gap.end && gap.end <= 0ns) {
+      skips_.push_back({.module = config_.detector.module_of(link.link),
+                        .during = {readout.read_at + gap.begin, readout.read_at + gap.end},
+                        .is_retold = true});
     }
   }
 }

@@ -41,6 +41,7 @@ struct Skip {
   ModuleId module;
   Range<Instant> during;
   bool is_scattered = false;  ///< Whether there were several.
+  bool is_retold = false;     ///< Whether an earlier leader may have logged it.
 
   friend bool operator==(const Skip&, const Skip&) = default;
 };
@@ -58,6 +59,8 @@ class ModuleWatch {
 
   /// `readouts` must outlive the watch.
   ModuleWatch(const Config& config, std::span<const ReadoutState> readouts);
+
+  std::span<const ReadoutState> readouts() const { return readouts_; }
 
   /// Brings all answers below up to date. It costs next to nothing while all is well.
   void review(Instant now, const RangeSet<LinkId>& excluded);
@@ -120,6 +123,7 @@ class ModuleWatch {
                      const RangeSet<LinkId>& excluded);
   void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
   Instant counted_from(const Part& part) const;
+  void note_retold(const ReadoutState& readout, const LinkProgress& link);
   void note_wrong_host(const Part& part);
   void note_wrong_clock(WrongClock wrong);
 
@@ -131,6 +135,7 @@ class ModuleWatch {
   std::vector<WrongClock> wrong_clocks_;
   std::vector<uint64_t> known_losses_;  ///< By link.
   std::vector<Instant> counted_from_;   ///< By link.
+  std::vector<bool> was_retold_;        ///< By link.
   RangeSet<LinkId> excluded_;           ///< At the last review.
   std::vector<Skip> skips_;
   SampleSet repeated_;  ///< By any node.

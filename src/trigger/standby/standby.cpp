@@ -196,6 +196,7 @@ RunClock::Handover Standby::run_clock_after(const PageHeader& head) const {
   RunClock::Handover handover = run_clock_.value_or(
       RunClock::Handover{head.state.accounted_until.value_or(head.written_at), context_.world.now()});
   handover.lead = head.state.run_clock_lead;
+  handover.boots = head.state.boots;
   return handover;
 }
 
