@@ -70,6 +70,9 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
              outage.size() >= config_.buffer;
     });
   }
+  if (gap.reason == GapReason::overwritten && has_lost_interim(trigger, gap.link)) {
+    return true;
+  }
   // The window may hold only the end of that frame.
   const SampleIndex frame_begin = start_of_frame(gap.range.begin);
   if (gap.reason == GapReason::link_gap && gap.range.end <= frame_begin + frame_samples &&
@@ -91,6 +94,20 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
     explained.add(readout.clock.given_up(config_, life));
   }
   return (RangeSet<Duration>{{taken}} - explained).empty();
+}
+
+/// An interim record ends the claims on the links that it has. If its page is lost, a later leader can only
+/// fetch them again.
+bool GapChecker::has_lost_interim(const LoggedTrigger& trigger, LinkId link) const {
+  return std::ranges::any_of(trigger.interim, [&](const auto& entry) {
+    const auto& [page, awaited] = entry;
+    const auto lost = lost_pages_.find(page);
+    const auto epoch_of = [this](PageNumber number) {
+      return ledger_.pages().at(number.value - 1).header.epoch;
+    };
+    return lost != lost_pages_.end() && lost->second < trigger.saved_at && !awaited.contains(link) &&
+           epoch_of(page) < epoch_of(trigger.saved_in.value());
+  });
 }
 
 /// The times of the samples that the link never wrote, or that went with its host's memory.

@@ -25,6 +25,9 @@ class GapChecker {
   /// Before its links start.
   void note_skew(uint32_t readout, Duration offset) { readouts_[readout].skew = offset; }
 
+  /// Every copy of it.
+  void note_page_lost(PageNumber page) { lost_pages_.emplace(page, loop_.elapsed()); }
+
   void check(const LoggedTrigger& trigger) const;
   bool is_excused(const LoggedTrigger& trigger, const Gap& gap) const;
 
@@ -40,6 +43,7 @@ class GapChecker {
   };
 
   Range<Duration> from_now(Duration length) const { return {loop_.elapsed(), loop_.elapsed() + length}; }
+  bool has_lost_interim(const LoggedTrigger& trigger, LinkId link) const;
   RangeSet<Duration> unwritten(LinkId link, const Readout& readout, Duration saved_at) const;
 
   SimLoop& loop_;
@@ -47,6 +51,7 @@ class GapChecker {
   const Ledger& ledger_;
   Findings& findings_;
   std::vector<Readout> readouts_;
+  std::map<PageNumber, Duration> lost_pages_;  ///< With the time of each loss.
 };
 
 }  // namespace pluck::sim

@@ -124,6 +124,13 @@ void Ledger::apply(const Page& page) {
     apply(saved, body);
   }
   check_state(header.state);
+  for (const Interim& interim : body.interim) {
+    for (const Saved& record : interim.records) {
+      if (const auto found = triggers_.find(record.trigger); found != triggers_.end()) {
+        found->second.interim[header.number] = interim.awaited;
+      }
+    }
+  }
 }
 
 void Ledger::apply(const Accepted& accepted) {

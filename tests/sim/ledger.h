@@ -25,6 +25,7 @@ struct LoggedTrigger {
   std::optional<PageNumber> saved_in;
   std::vector<Gap> missing;
   std::vector<PackRef> packs;
+  std::map<PageNumber, RangeSet<LinkId>> interim;  ///< The links that each interim record awaits.
 };
 
 struct LoggedPage {

@@ -17,6 +17,7 @@ Range<PageNumber> Loss::losable_pages() const {
 void Loss::lose_page(PageNumber number) {
   trial_.loop.trace("FAULT every copy of page {} is lost", number);
   lost_pages_.insert(number);
+  trial_.gaps.note_page_lost(number);
   destroy(trial_.ledger.pages().at(number.value - 1).ref);
 }
 
