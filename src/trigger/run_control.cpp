@@ -45,7 +45,10 @@ RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledg
 
 /// Any later trigger of the open run may have been numbered already, so the run ends where the log does.
 void RunControl::skip_lost_tail(const PageHeader& last) {
-  stop(last.state.accounted_until.value_or(last.written_at));
+  // Whether it has unsaved triggers is known only to settle_inheritance().
+  if (is_open()) {
+    begin_stopping(last.state.accounted_until.value_or(last.written_at));
+  }
   LogState& state = log_.change_state();
   state.cut_short.add(last.state.draining);
   if (last.state.phase != RunPhase::stopped) {
@@ -275,14 +278,19 @@ void RunControl::stop() {
   stop(clock_.now());
 }
 
+void RunControl::begin_stopping(DetectorTime at) {
+  const RunNumber run = log_.state().run;
+  change_phase(run, RunPhase::stopping, at);
+  if (restatement_) {
+    restate_start();
+  }
+  dead_time_.end_run(run, at);
+}
+
 void RunControl::stop(DetectorTime at) {
   const RunNumber run = log_.state().run;
   if (is_open()) {
-    change_phase(run, RunPhase::stopping, at);
-    if (restatement_) {
-      restate_start();
-    }
-    dead_time_.end_run(run, at);
+    begin_stopping(at);
     if (!unsaved_.contains(run) && dead_time_.is_final(run)) {
       change_phase(run, RunPhase::stopped, at);
     }

@@ -81,6 +81,7 @@ class RunControl {
   void skip_lost_tail(const PageHeader& last);
   Result<> check_reserved(RunNumber run);
   Result<> start(RunNumber run, DetectorTime at);
+  void begin_stopping(DetectorTime at);
   void stop(DetectorTime at);
   void finish_runs();
   void change_phase(RunNumber run, RunPhase phase, DetectorTime at);

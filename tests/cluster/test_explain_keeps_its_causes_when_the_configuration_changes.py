@@ -9,7 +9,6 @@ from harness.client import window
 from harness.waiting import now
 
 
-
 @pytest.mark.parametrize("new_buffer_s", [2, 10])
 def test_explain_keeps_its_causes_when_the_configuration_changes(running, new_buffer_s):
     cluster = running(detector=Detector(buffer_s=2))

@@ -237,6 +237,10 @@ TEST_P(Bookmarked, ASalvageThatLosesNoPageSavesWhatWasAcceptedEvenIfItsFirstLead
   });
   salvager->salvage();
   EXPECT_TRUE(answered(trial->submit(unsaved)).complete.has_value());
+  const LoggedTrigger* logged = trial->ledger.find(unsaved);
+  ASSERT_TRUE(logged != nullptr && logged->saved_in);
+  const PageNumber saved_in = *logged->saved_in;
+  EXPECT_EQ(trial->ledger.pages().at(saved_in.value - 2).header.state.phase, RunPhase::stopping);
 }
 
 TEST_P(Bookmarked, ASalvageMakesNoRecordThatALostPageHad) {
