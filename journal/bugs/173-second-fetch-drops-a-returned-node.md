@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** `SecondFetch::conclude` (`trigger/second_fetch.cpp`) takes one attempt whole. If the second lacks anything that the first has, the first is logged. That passed `ReturnFetch` when it was made, and is not checked again. Meanwhile `Trigger::complete` is still true, so `accepted` goes out.
 
-**Fix.** Where each attempt has something that the other lacks, the record names the packs of both, and lists only what neither got. Where the first blamed a node, the second's reason is listed, since that has just passed `ReturnFetch`.
+**Fix.** Where each attempt has something that the other lacks, the record names the packs of both, and lists only what neither got. Where the first blamed a node, the second's reason is listed, since that has just passed `ReturnFetch`. The same loss showed where the disks had no room for a second fetch, and the record waited for the `PackMender`. Such a record now goes back to `ReturnFetch` if a node that it blames has returned.
 
 **Test.** `test_second_fetch_keeps_a_returned_nodes_samples.py`.
 

@@ -93,11 +93,20 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                            planner_.plan(*unsaved_.find(id), nullptr, now_);
                          },
                      .is_room_short = [this] { return planner_.is_room_short(); },
-                     .record = std::bind_front(&Leader::record, this)}),
+                     .record = std::bind_front(&Leader::record, this),
+                     .record_mended =
+                         [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
+                           if (return_fetch_.is_outdated(missing)) {
+                             return_fetch_.on_record(id, packs, std::move(missing));
+                           } else {
+                             record(id, packs, std::move(missing));
+                           }
+                         }}),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
       counts_(context.config.detector) {
+  admission_.inherit(mandate.ledger.last_accepted_bytes);
   if (runs_.detector_has_changed()) {
     inherited_interim_.clear();
   }

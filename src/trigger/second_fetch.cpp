@@ -78,7 +78,8 @@ Instant SecondFetch::step() {
     const PackMender::Verdict verdict = mender_.judge(first.packs, run_of(id), first.packs_since);
     if (verdict == PackMender::Verdict::two_copies) {
       FirstRecord mended = std::move(first_records_.extract(id).mapped());
-      hooks_.record(id, {pointers_to(mended.packs.own), mended.packs.lists}, std::move(mended.missing));
+      hooks_.record_mended(id, {pointers_to(mended.packs.own), mended.packs.lists},
+                           std::move(mended.missing));
     } else if (verdict == PackMender::Verdict::lost || mender_.is_hopeless(first.made_at)) {
       hooks_.plan(id);
     } else {

@@ -29,6 +29,8 @@ class SecondFetch {
     std::function<void(TriggerId)> plan;
     std::function<bool()> is_room_short;
     std::function<void(TriggerId, RecordPacks, std::vector<Gap>)> record;
+    /// For one that has waited for the mender. A node that it lists as unreachable may be back by now.
+    std::function<void(TriggerId, RecordPacks, std::vector<Gap>)> record_mended;
   };
 
   SecondFetch(World& world, PackMender& mender, Budget& budget, Hooks hooks);

@@ -2,9 +2,11 @@
 
 import time
 
-from checker.detector import Detector
+from checker.detector import MS, Detector
 from checker.records import gaps
-from harness.client import decision
+from harness.client import decision, window
+from harness.heavy import QUOTA
+from harness.waiting import now
 from test_reach import give_up_readout_0
 
 
@@ -44,3 +46,32 @@ def test_a_second_fetch_that_gets_everything_is_used(running):
 def test_a_second_fetch_that_lacks_another_node_keeps_those_of_the_returned_one(running):
     missing = missing_links(running, readout_1_stays_away=True)
     assert not missing & {0, 1}
+
+
+def test_a_record_that_waits_for_its_packs_to_be_mended_gets_the_samples_of_the_returned_node(running):
+    """It has 5.8 MB, which leaves the disks no room to spare for a second fetch."""
+    settings = {"detector.link_wait_s": 60, "cluster.storage_quota_bytes": QUOTA}
+    cluster = running(readouts=4, storage=4, detector=Detector(channels=16, buffer_s=12), settings=settings)
+    link_pids = cluster.pids("link-2")
+    first, others = ("storage-0", "storage-1"), ("storage-2", "storage-3")
+    first_pids = cluster.pids(*first)
+    client = cluster.client(timeout=60)
+    restart_others = cluster.fail("kill", *others, pids=cluster.pids(*others))
+    restart_readout_0 = give_up_readout_0(cluster)
+
+    # The trigger waits for link-2 while both copies of its other packs go out of reach.
+    resume_link = cluster.fail("pause", "link-2", pids=link_pids)
+    client.feed(window("k", now() - 500 * MS, now() + 100 * MS, modules=[0, 2, 4]))
+    time.sleep(1.2)
+    restart_first = cluster.fail("kill", *first, pids=first_pids)
+    restart_others()
+    time.sleep(1)
+    resume_link()
+    time.sleep(2)
+
+    assert not client.heard("accepted")
+    restart_readout_0()
+    client.wait_for("accepted")
+    assert not client.heard("saved")
+    restart_first()
+    assert not gaps(cluster.record(*client.finish()))

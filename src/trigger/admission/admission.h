@@ -54,6 +54,8 @@ class Admission {
   /// Whether the share is a reserved one that is not used up.
   bool has_own_room(uint32_t share) const;
 
+  /// As in DiskRoom.
+  void inherit(uint64_t last_taken_bytes) { disks_.inherit(last_taken_bytes); }
   /// A trigger counts from add() until its record is committed.
   void add(const Trigger& trigger);
   void remove(const Trigger& trigger);

@@ -24,6 +24,9 @@ class DiskRoom {
  public:
   DiskRoom(const TriggerContext& context, const ClaimBook& claims, Duration job_interval);
 
+  /// The size of the last record that earlier leaders accepted, or 0 if that is not known.
+  void inherit(uint64_t last_taken_bytes) { last_taken_bytes_ = last_taken_bytes; }
+
   /// A trigger counts from add() until its record is committed.
   void add(const Trigger& trigger);
   void remove(const Trigger& trigger);
