@@ -1,6 +1,6 @@
 # `verify` says that packs have only one good copy when it cannot reach the other
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, checking a record of clients' requests.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** The audit counts the copies that it could read, and does not tell a node that lacks a copy from one that did not answer.
 
-**Fix.** Not tried yet. Suggested: name the nodes that did not answer, and say that the copies could not be checked.
+**Fix.** A check of copies now also gives the nodes in service that did not answer. `verify` names them, says that the copies
+could not be checked, and still fails.
 
-**Test.** Expected to fail: `test_true_reasons.py::test_verify_does_not_deny_a_copy_that_it_cannot_reach`.
+**Test.** `test_true_reasons.py::test_verify_does_not_deny_a_copy_that_it_cannot_reach`.
+
+**Cost.** None.

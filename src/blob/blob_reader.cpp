@@ -34,7 +34,7 @@ BlobReader::Attempt::State BlobReader::Search::state(StorageId node) const {
 BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings)
     : world_(world),
       view_(view),
-      patience_(std::max(settings.patience, hopeless_silence)),
+      patience_(settings.patience),
       yields_(settings.yields_to_writes),
       recent_(settings.remembered_bytes),
       slow_until_(view.size()),
@@ -57,7 +57,7 @@ void BlobReader::get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCal
     }
     done(search.bytes);
   };
-  queued_.push_back({ref, std::move(read), pass_on});
+  queued_.push_back({ref, std::move(read), pass_on, false, patience_});
   start_queued();
 }
 
@@ -67,6 +67,23 @@ void BlobReader::find_copies(const BlobRef& ref, bool at_hand,
     done({search.good.begin(), search.good.end()});
   };
   queued_.push_back({ref, std::nullopt, pass_on, at_hand});
+  start_queued();
+}
+
+void BlobReader::check_copies(const BlobRef& ref, Duration patience, std::function<void(BlobStore::Copies)> done) {
+  const auto pass_on = [this, done = std::move(done)](const Search& search) {
+    using enum Attempt::State;
+    BlobStore::Copies copies{.good = {search.good.begin(), search.good.end()}};
+    if (!view_.find_two_apart(std::span(search.good))) {
+      for (const StorageId node : view_.all()) {
+        if (const Attempt::State state = search.state(node); state != good && state != lacking && !view_.is_retired(node)) {
+          copies.unheard.push_back(node);
+        }
+      }
+    }
+    done(std::move(copies));
+  };
+  queued_.push_back({ref, std::nullopt, pass_on, false, patience});
   start_queued();
 }
 
@@ -179,7 +196,7 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.state(node);
   const Duration longest_silence = view_.is_retired(node)                 ? hopeless_silence_of_retired
-                                   : search.read && search.is_named(node) ? patience_
+                                   : search.is_named(node) ? std::max(search.patience, hopeless_silence)
                                                                           : hopeless_silence;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
          view_.listened() - search.started > hopeless_wait || passes_over(search, node);

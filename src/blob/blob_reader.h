@@ -31,6 +31,7 @@ class BlobReader {
   void get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCallback done);
   /// `at_hand` is as in BlobStore::find_copies_at_hand.
   void find_copies(const BlobRef& ref, bool at_hand, std::function<void(std::vector<StorageId>)> done);
+  void check_copies(const BlobRef& ref, Duration patience, std::function<void(BlobStore::Copies)> done);
 
   void on_found(StorageId node, const BlobFound& found, const Bytes& payload);
   void on_open();
@@ -57,6 +58,7 @@ class BlobReader {
     std::optional<BlobStore::Read> read;
     std::function<void(const Search&)> done;
     bool at_hand = false;
+    Duration patience{};  ///< With a named node that is silent, if longer than with any other.
     Duration started{};            ///< By StorageView::listened.
     std::array<Attempt, 2> named;  ///< At its first and second copy.
     std::vector<Attempt> others;   ///< By node, or empty until all are asked.

@@ -67,6 +67,10 @@ class RemoteBlobStore final : public BlobStore {
     reader_.find_copies(ref, true, std::move(done));
   }
 
+  void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) override {
+    reader_.check_copies(ref, patience, std::move(done));
+  }
+
   bool are_apart(std::span<const StorageId> nodes) const override {
     return view_.find_two_apart(nodes).has_value();
   }

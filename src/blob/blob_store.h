@@ -98,6 +98,15 @@ class BlobStore : public Machine {
   virtual void find_copies_at_hand(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
     find_copies(ref, std::move(done));
   }
+  struct Copies {
+    std::vector<StorageId> good;
+    std::vector<StorageId> unheard;  ///< If those are too few: the nodes in service that gave no answer.
+  };
+  /// As find_copies, for a report. It bears with the silence of a node that the blob's name gives for
+  /// `patience`, if that is longer than usual.
+  virtual void check_copies(const BlobRef& ref, Duration /*patience*/, std::function<void(Copies)> done) {
+    find_copies(ref, [done = std::move(done)](std::vector<StorageId> good) { done({std::move(good), {}}); });
+  }
   /// Whether two of the nodes are in different failure domains, so that their copies count as two.
   virtual bool are_apart(std::span<const StorageId> nodes) const { return nodes.size() >= 2; }
   /// When there was last reason to doubt that the node has all that it had acknowledged, as when it died.

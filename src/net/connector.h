@@ -49,6 +49,7 @@ class Connector {
   AddressBook addresses_;
   std::set<Peer> dialled_;  ///< Open, or being dialled.
   std::set<Peer> kept_open_;
+  std::set<NodeId> has_missed_;  ///< The latest dial to them has not connected.
   std::map<NodeId, std::string> refusals_;
   int64_t dialling_ = 0;
   Strangers strangers_;

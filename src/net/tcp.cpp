@@ -10,6 +10,8 @@ namespace {
 
 /// Well under TCP's own second. Records go without a readout host that is back until it has been dialled.
 constexpr Duration connect_limit = 500ms;
+/// For a path with long queues. The kernel gives up soon after, at `dialler_patience`.
+constexpr Duration patient_connect_limit = 2s;
 constexpr Duration accept_retry = 50ms;
 constexpr int socket_flags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
@@ -100,12 +102,12 @@ Deadline::Deadline(Tcp::socket& socket, Duration limit) : timer_(socket.get_exec
   timer_.async_wait(lifetime_.guard([&socket](ErrorCode) { hang_up(socket); }));
 }
 
-Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint) {
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient) {
   if (open_socket(socket, endpoint.protocol())) {
     co_return false;
   }
   tune(socket.native_handle(), dialler_patience);
-  const Deadline deadline(socket, connect_limit);
+  const Deadline deadline(socket, is_patient ? patient_connect_limit : connect_limit);
   ErrorCode error;
   co_await socket.async_connect(endpoint, noting(error));
   // Dialling a local port on which nobody listens can connect a socket to itself.

@@ -50,7 +50,7 @@ class Deadline {
 };
 
 /// One attempt, of half a second at most, with a socket that is not open.
-Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint);
+Async<bool> connect_to(Tcp::socket& socket, Tcp::endpoint endpoint, bool is_patient = false);
 Result<Tcp::acceptor> listen_at(asio::io_context& io, const Tcp::endpoint& endpoint);
 /// Waits out errors, such as a lack of file descriptors.
 Async<Tcp::socket> accept_next(Tcp::acceptor& acceptor);

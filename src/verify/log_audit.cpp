@@ -6,11 +6,19 @@ namespace pluck {
 namespace {
 
 constexpr size_t max_checks = 256;
+/// Over a link whose queue many readers have filled, dialling a node takes several seconds.
+constexpr Duration check_patience = 15s;
 /// Records share a pack only for the length of the buffer, in which far fewer than this are written.
 constexpr size_t remembered_packs = 1U << 20;
 
-std::string describe_too_few(std::vector<StorageId> copies) {
+std::string describe_too_few(BlobStore::Copies found) {
+  std::vector<StorageId>& copies = found.good;
   std::ranges::sort(copies);
+  if (!found.unheard.empty()) {
+    return fmt::format("copies that could not be checked: no answer came from storage-{}{}",
+                       fmt::join(found.unheard, ", storage-"),
+                       copies.empty() ? "" : fmt::format(", and storage-{} has a good one", copies[0]));
+  }
   if (copies.size() > 1) {
     return fmt::format("good copies on one host only, on storage-{}", fmt::join(copies, " and storage-"));
   }
@@ -132,9 +140,9 @@ bool LogAudit::is_new_pack(const BlobId& id) {
 
 void LogAudit::check_copies(const Blob& blob) {
   ++checking_;
-  blobs_.find_copies(blob.ref, lifetime_.guard([this, blob](const std::vector<StorageId>& copies) {
+  blobs_.check_copies(blob.ref, check_patience, lifetime_.guard([this, blob](const BlobStore::Copies& copies) {
     --checking_;
-    if (!blobs_.are_apart(copies)) {
+    if (!blobs_.are_apart(copies.good)) {
       report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
                                      describe_too_few(copies)));
     }
