@@ -156,6 +156,10 @@ struct ReleaseRun {
 struct SetRetired {
   StorageId storage;
   bool retired = false;
+
+  Since<3> version_3;
+  /// Those that were retired when the client found that the rest can do without this one.
+  std::optional<std::vector<StorageId>> beside;
 };
 /// Announces the log's end. Given again with no page in between, it marks that end as clean.
 struct MarkCleanEnd {};
@@ -258,6 +262,8 @@ struct TriggerStatus {
   Since<3> version_3;
   uint64_t incomplete = 0;  ///< Records with gaps that this leader has saved, of any run.
   Duration led_for{};
+  /// From a standby that has found a page: the nodes without which it cannot tell where the log ends.
+  std::vector<StorageId> awaited;
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

@@ -130,8 +130,7 @@ Result<> mark_retired(const Config& config, const Node& node, bool retired) {
   const std::filesystem::path file = retirement_file(config, node);
   std::error_code ignored;
   if (retired && node.role == Role::storage && pid_of(config, node)) {
-    PLUCK_TRY(replace_file(draining_file(config, node),
-                           fmt::format("`pluck up` starts {} until its data has been copied.\n", node.name)));
+    PLUCK_TRY(mark_draining(config, node));
   } else {
     mark_drained(config, node);
   }
@@ -155,6 +154,11 @@ bool is_marked_retired(const Config& config, const Node& node) {
 bool is_draining(const Config& config, const Node& node) {
   std::error_code ignored;
   return node.role == Role::storage && std::filesystem::exists(draining_file(config, node), ignored);
+}
+
+Result<> mark_draining(const Config& config, const Node& node) {
+  return replace_file(draining_file(config, node),
+                      fmt::format("`pluck up` starts {} until its data has been copied.\n", node.name));
 }
 
 void mark_drained(const Config& config, const Node& node) {

@@ -104,11 +104,14 @@ Result<> retire_storage(const Config& config, const Node& node, Client& client, 
     return failure("that would leave fewer than two storage nodes; add one to the configuration first");
   }
   PLUCK_TRY(check_can_spare(config, node, status));
+  SetRetired command{StorageId{node.index}, true};
   if (!has_leader(config, status)) {
     PLUCK_TRY(check_log_is_known_without(config, node, status));
-    PLUCK_TRY(go_on_without(config, StorageId{node.index}));
+    PLUCK_TRY(go_on_without(config, command.storage));
+  } else if (status.trigger && status.trigger->state) {
+    command.beside = status.trigger->state->retired;
   }
-  return client.command(SetRetired{StorageId{node.index}, true});
+  return client.command(command);
 }
 
 Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus& status) {
@@ -167,6 +170,35 @@ bool was_retired_at_the_end(const Host& host, const Node& node, const ClusterSta
   return latest ? std::ranges::count(latest->retired, StorageId{node.index}) > 0 : node.host == host.name();
 }
 
+/// This host's nodes that are left out, if the log has them in service and the start waits for no others.
+std::vector<const Node*> awaited_in_vain(const Host& host, const ClusterStatus& status) {
+  if (!status.trigger) {
+    return {};
+  }
+  const std::span<const Node> storage = host.config().nodes_of(Role::storage);
+  std::vector<const Node*> own;
+  for (const StorageId id : status.trigger->awaited) {
+    // Another node may yet bring the page with the retirement.
+    if (id.value >= storage.size() || !is_left_out(host.config(), storage[id.value])) {
+      return {};
+    }
+    if (storage[id.value].host == host.name()) {
+      own.push_back(&storage[id.value]);
+    }
+  }
+  return own;
+}
+
+/// Only a leader can tell a stale note from a retirement that was committed just before a crash.
+void drop_stale_notes(const Config& config, std::span<const Node* const> nodes, const ClusterStatus& status) {
+  for (const Node* node : nodes) {
+    if (status.trigger && status.trigger->state && !status.is_retired(node->id) &&
+        mark_retired(config, *node, false)) {
+      spdlog::warn("the log has {} in service, so its note is removed", node->name);
+    }
+  }
+}
+
 }  // namespace
 
 Result<> retire_node(const Config& config, const Node& node) {
@@ -202,10 +234,21 @@ void repeat_retirements(const Host& host, const std::stop_token& stop) {
     return;
   }
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
+  std::vector<const Node*> started;
   for (; client && !stop.stop_requested(); std::this_thread::sleep_for(repeat_interval)) {
     const Result<ClusterStatus> status = (*client)->status();
-    if (!status || status->leader) {
+    if (!status) {
       return;
+    }
+    if (status->leader) {
+      drop_stale_notes(config, started, *status);
+      return;
+    }
+    for (const Node* node : awaited_in_vain(host, *status)) {
+      if (mark_draining(config, *node)) {
+        spdlog::warn("starting {} although it is noted as retired, since the cluster waits for it", node->name);
+        started.push_back(node);
+      }
     }
     std::vector<std::jthread> errands;  // The first leader may be waiting for several nodes.
     for (const Node& node : config.nodes) {

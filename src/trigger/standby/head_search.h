@@ -63,6 +63,7 @@ class HeadSearch {
 
   /// The nodes that it is waiting for.
   std::vector<StorageId> awaited(const std::set<StorageId>& gone) const;
+  bool has_page() const { return page_.has_value(); }
 
  private:
   std::optional<LabelledBlob> newest() const;
