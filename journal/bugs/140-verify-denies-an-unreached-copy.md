@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** The audit counts the copies that it could read, and does not tell a node that lacks a copy from one that did not answer.
 
 **Fix.** A check of copies now also gives the nodes in service that did not answer. `verify` names them, says that the copies
-could not be checked, and still fails.
+could not be checked, and still fails. `explain` names them too.
 
 **Test.** `test_true_reasons.py::test_verify_does_not_deny_a_copy_that_it_cannot_reach`.
 

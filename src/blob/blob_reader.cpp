@@ -70,13 +70,15 @@ void BlobReader::find_copies(const BlobRef& ref, bool at_hand,
   start_queued();
 }
 
-void BlobReader::check_copies(const BlobRef& ref, Duration patience, std::function<void(BlobStore::Copies)> done) {
+void BlobReader::check_copies(const BlobRef& ref, Duration patience,
+                              std::function<void(BlobStore::Copies)> done) {
   const auto pass_on = [this, done = std::move(done)](const Search& search) {
     using enum Attempt::State;
     BlobStore::Copies copies{.good = {search.good.begin(), search.good.end()}};
     if (!view_.find_two_apart(std::span(search.good))) {
       for (const StorageId node : view_.all()) {
-        if (const Attempt::State state = search.state(node); state != good && state != lacking && !view_.is_retired(node)) {
+        if (const Attempt::State state = search.state(node);
+            state != good && state != lacking && !view_.is_retired(node)) {
           copies.unheard.push_back(node);
         }
       }
@@ -195,9 +197,9 @@ void BlobReader::advance(uint64_t request, Search& search) {
 bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   using enum Attempt::State;
   const Attempt::State state = search.state(node);
-  const Duration longest_silence = view_.is_retired(node)                 ? hopeless_silence_of_retired
+  const Duration longest_silence = view_.is_retired(node)  ? hopeless_silence_of_retired
                                    : search.is_named(node) ? std::max(search.patience, hopeless_silence)
-                                                                          : hopeless_silence;
+                                                           : hopeless_silence;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
          view_.listened() - search.started > hopeless_wait || passes_over(search, node);
 }

@@ -58,7 +58,7 @@ class BlobReader {
     std::optional<BlobStore::Read> read;
     std::function<void(const Search&)> done;
     bool at_hand = false;
-    Duration patience{};  ///< With a named node that is silent, if longer than with any other.
+    Duration patience{};           ///< With a named node that is silent, if longer than with any other.
     Duration started{};            ///< By StorageView::listened.
     std::array<Attempt, 2> named;  ///< At its first and second copy.
     std::vector<Attempt> others;   ///< By node, or empty until all are asked.

@@ -28,9 +28,9 @@ std::string_view name_of(TriggerTrace::Blob::Holds holds) {
   return names.at(static_cast<size_t>(holds));
 }
 
-std::vector<std::string> holders_of(const TriggerTrace::Blob& blob) {
+std::vector<std::string> names_of(const std::vector<StorageId>& nodes) {
   std::vector<std::string> names;
-  std::ranges::transform(blob.copies, std::back_inserter(names),
+  std::ranges::transform(nodes, std::back_inserter(names),
                          [](StorageId node) { return fmt::format("storage-{}", node); });
   return names;
 }
@@ -69,7 +69,10 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   }
   for (const TriggerTrace::Blob& blob : trace.blobs) {
     json["blobs"].push_back(
-        {{"holds", name_of(blob.holds)}, {"bytes", blob.ref.size}, {"copies", holders_of(blob)}});
+        {{"holds", name_of(blob.holds)}, {"bytes", blob.ref.size}, {"copies", names_of(blob.copies)}});
+    if (!blob.unheard.empty()) {
+      json["blobs"].back()["unanswered"] = names_of(blob.unheard);
+    }
   }
   fmt::print("{}\n", json.dump());
 }
@@ -124,17 +127,24 @@ void print_losses(std::span<const Loss> losses) {
   }
 }
 
+std::string describe_copies(const TriggerTrace::Blob& blob) {
+  const std::vector<std::string> holders = names_of(blob.copies);
+  const std::string found = holders.empty() ? "no node that answers has a good copy"
+                                            : fmt::format("on {}", fmt::join(holders, " and "));
+  if (!blob.unheard.empty()) {
+    return fmt::format("{}; no answer came from {}", found, fmt::join(names_of(blob.unheard), ", "));
+  }
+  return holders.size() == 1 ? "only " + found : found;
+}
+
 void print_copies(const TriggerTrace& trace, const RunInfo& run) {
-  std::map<std::pair<TriggerTrace::Blob::Holds, std::vector<std::string>>, size_t> alike;
+  std::map<std::pair<TriggerTrace::Blob::Holds, std::string>, size_t> alike;
   for (const TriggerTrace::Blob& blob : trace.blobs) {
-    ++alike[{blob.holds, holders_of(blob)}];
+    ++alike[{blob.holds, describe_copies(blob)}];
   }
   std::string_view label = "Copies";
   for (const auto& [kind, count] : alike) {
-    const auto& [holds, holders] = kind;
-    const std::string where = holders.empty()       ? "no node that answers has a good copy"
-                              : holders.size() == 1 ? "only on " + holders.front()
-                                                    : fmt::format("on {}", fmt::join(holders, " and "));
+    const auto& [holds, where] = kind;
     print_row(
         std::exchange(label, ""),
         fmt::format("{}{}: {}", name_of(holds), count > 1 ? fmt::format(" ({} packs)", count) : "", where));

@@ -87,9 +87,10 @@ void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {
   size_t answered = 0;
   client.work_until([&] {
     for (; asked < std::min(blobs.size(), answered + checks_at_once); ++asked) {
-      client.blobs().find_copies(blobs[asked].ref, [&, place = asked](std::vector<StorageId> copies) {
-        std::ranges::sort(copies);
-        blobs[place].copies = std::move(copies);
+      client.blobs().check_copies(blobs[asked].ref, 0s, [&, place = asked](BlobStore::Copies copies) {
+        std::ranges::sort(copies.good);
+        blobs[place].copies = std::move(copies.good);
+        blobs[place].unheard = std::move(copies.unheard);
         ++answered;
       });
     }

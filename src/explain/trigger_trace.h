@@ -22,7 +22,8 @@ struct TriggerTrace {
     enum class Holds : uint8_t { decision, record, samples };
     Holds holds = Holds::samples;
     BlobRef ref;
-    std::vector<StorageId> copies;  ///< Those who have just read a good one from their disks. Two at most.
+    std::vector<StorageId> copies;   ///< Those who have just read a good one from their disks. Two at most.
+    std::vector<StorageId> unheard;  ///< If those are too few, the nodes that did not answer.
   };
 
   Record record;

@@ -246,7 +246,8 @@ void repeat_retirements(const Host& host, const std::stop_token& stop) {
     }
     for (const Node* node : awaited_in_vain(host, *status)) {
       if (mark_draining(config, *node)) {
-        spdlog::warn("starting {} although it is noted as retired, since the cluster waits for it", node->name);
+        spdlog::warn("starting {} although it is noted as retired, since the cluster waits for it",
+                     node->name);
         started.push_back(node);
       }
     }

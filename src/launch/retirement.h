@@ -19,7 +19,8 @@ Result<> reinstate_node(const Config& config, const Node& node);
 
 /// A cluster that begins on empty folders has forgotten who is retired, and would wait for nodes that this
 /// machine does not start. This tells it again, of those that were still retired when the log ended. If a log
-/// goes on that has such a node in service, the node is started instead. It returns once a trigger node leads.
+/// goes on that has such a node in service, the node is started instead. It returns once a trigger node
+/// leads.
 void repeat_retirements(const Host& host, const std::stop_token& stop);
 
 }  // namespace pluck

@@ -21,7 +21,8 @@ class AddressBook {
 
   explicit AddressBook(const Config& config) : folder_(config.dir / "addresses") {}
 
-  /// One attempt for each address of the host, of half a second at most or two if `is_patient`, with a socket that is not open.
+  /// One attempt for each address of the host, of half a second at most or two if `is_patient`, with a socket
+  /// that is not open.
   Async<bool> connect(Tcp::socket& socket, std::string host, uint16_t port, bool is_patient = false);
   /// It waits for a look-up only if it knows no address. `host` may be an IP address.
   Async<Result<Addresses>> find(std::string host);

@@ -101,7 +101,8 @@ Async<> Connector::keep_dialling(Peer peer, bool pause_first) {
     // Readers may have filled the queues on the way. All others need a healed path back in use at once.
     const bool is_patient = !self_ && !kept_open_.contains(peer) && has_missed_.contains(node);
     has_missed_.insert(node);
-    if (co_await addresses_.connect(socket, config_.node(node).address, config_.node(node).port, is_patient)) {
+    if (co_await addresses_.connect(socket, config_.node(node).address, config_.node(node).port,
+                                    is_patient)) {
       has_missed_.erase(node);
       outcome = co_await handshake_.perform(socket, Side::dialler, node);
     }

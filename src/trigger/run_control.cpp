@@ -386,7 +386,10 @@ Result<> RunControl::carry_out(SetRetired set, bool /*repeated*/) {
     return failure("there is no storage-{}", set.storage);
   }
   std::vector<StorageId> retired = log_.state().retired;
-  std::erase(retired, set.storage);
+  const bool was_retired = std::erase(retired, set.storage) > 0;
+  if (!was_retired && set.beside && !std::ranges::is_permutation(retired, *set.beside)) {
+    return failure("another node has been retired or reinstated meanwhile; repeat the command");
+  }
   if (set.retired) {
     retired.push_back(set.storage);
   }

@@ -140,13 +140,14 @@ bool LogAudit::is_new_pack(const BlobId& id) {
 
 void LogAudit::check_copies(const Blob& blob) {
   ++checking_;
-  blobs_.check_copies(blob.ref, check_patience, lifetime_.guard([this, blob](const BlobStore::Copies& copies) {
-    --checking_;
-    if (!blobs_.are_apart(copies.good)) {
-      report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
-                                     describe_too_few(copies)));
-    }
-  }));
+  blobs_.check_copies(
+      blob.ref, check_patience, lifetime_.guard([this, blob](const BlobStore::Copies& copies) {
+        --checking_;
+        if (!blobs_.are_apart(copies.good)) {
+          report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
+                                         describe_too_few(copies)));
+        }
+      }));
 }
 
 void LogAudit::check_totals() {

@@ -6,9 +6,7 @@ from harness.waiting import eventually
 from test_identity import SMALL, save
 
 
-@pytest.mark.parametrize(
-    "has_note", [False, True]
-)
+@pytest.mark.parametrize("has_note", [False, True])
 def test_the_cluster_starts(running, has_note):
     cluster = running(**SMALL, storage=4)
     save(cluster, "kept", 3)

@@ -115,7 +115,6 @@ def test_an_excluded_links_fragment_is_wholly_excluded_though_a_part_was_fetched
         assert record["fragments"][0]["spans"] == []
 
 
-@open_bug(140, "verify takes a copy that it cannot reach for a missing one")
 def test_verify_does_not_deny_a_copy_that_it_cannot_reach(running):
     cluster = running(hosts=THREE_SERVERS, isolated=True)
     for n in range(10):
@@ -125,5 +124,6 @@ def test_verify_does_not_deny_a_copy_that_it_cannot_reach(running):
     (holder, _) = next(b["copies"] for b in explain(cluster, "0")["blobs"] if b["holds"] == "samples")
     cluster.network.split([CLIENTS], [cluster.layout.host_of(holder)])
     done = cluster.pluck("verify", "--run", 1, expect=1)
-    with known_bug():
-        assert "only one good copy" not in done.stdout + done.stderr
+    assert "only one good copy" not in done.stdout + done.stderr
+    assert f"no answer came from {holder}" in done.stdout + done.stderr
+    assert any(blob.get("unanswered") == [holder] for blob in explain(cluster, "0")["blobs"])

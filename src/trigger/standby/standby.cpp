@@ -224,6 +224,9 @@ TriggerStatus Standby::status() const {
     status.state = follower_.ledger().header.state;
   }
   status.unknown_end = unknown_end();
+  if (search_ && search_->has_page()) {
+    status.awaited = search_->awaited(consent_.gone);
+  }
   if (!status.state && unknown_end_ && unknown_end_->last) {
     status.state = unknown_end_->last->state;
   }
