@@ -23,6 +23,9 @@ from checker.timing import (
 )
 from checker.transcript import Transcript
 from checker.violation import PROMISES, Findings, Violation
+from harness.stalls import busy_after_s
+from soak.faults import Episode
+from soak.waits import MachineStall
 
 DETECTOR = Detector(modules=4, sample_period_ns=1000)
 T = 1_800_000_000 * SECOND
@@ -192,20 +195,26 @@ def test_every_promise_has_been_seen_to_fail():
     assert {promise for promise, _ in DAMAGE.values()} | in_tests_of_their_own == set(PROMISES)
 
 
+@pytest.mark.filterwarnings("ignore:a stall of")
 @pytest.mark.parametrize(
-    "reason, overload_s, allowed",
+    "reason, overload_s, answered_s, settings, allowed",
     [
-        ("busy", (-2, 0.5), True),
-        ("busy", (-5, -2.1), False),
-        ("busy", (1.1, 4), False),
-        ("paused", (-2, 0.5), False),
+        ("busy", (-2, 0.5), 1, {}, True),
+        ("busy", (-5, -2.1), 1, {}, False),
+        ("busy", (1.1, 4), 1, {}, False),
+        ("paused", (-2, 0.5), 1, {}, False),
+        ("busy", (-2, 0.5), 60, {}, False),
+        ("busy", (-2, 0.5), 1, {"admission.max_wait_s": 600}, False),
+        ("busy", (-2, 0.5), 1, {"admission.max_wait_s": 600, "detector.hold_s": 1}, True),
     ],
 )
-def test_a_machine_that_stood_still_excuses_only_the_overload_of_that_time(reason, overload_s, allowed):
+def test_a_machine_that_stood_still_excuses_only_the_overload_of_that_time(
+    reason, overload_s, answered_s, settings, allowed
+):
     story = Story()
-    story.events[-1]["reason"] = reason
+    story.events[-1].update(reason=reason, at=moment(answered_s))
     history = story.history()
-    history.overloads = [tuple(map(moment, overload_s))]
+    history.overloads, history.busy_after_s = [tuple(map(moment, overload_s))], busy_after_s(settings)
     with Findings().collecting() as findings:
         check_history(history)
     assert [kind for kind, _ in findings.grouped()] == ([] if allowed else ["reason"])
@@ -281,6 +290,30 @@ def test_a_node_that_is_back_is_not_unreachable_for_a_late_decision(sent_s, allo
 
 
 @pytest.mark.parametrize(
+    "back_s, saved_s, episodes_s, lost_ms, allowed",
+    [
+        (9.1, 10.1, [], 0, False),
+        (9.1, 10.1, [], 450, True),
+        (8.9, 10.1, [], 5000, False),
+        (9.6, 10.1, [], 0, True),
+        (12, 17, [], 0, True),
+        (12, 72, [], 0, False),
+        (12, 20, [], 3000, True),
+        (12, 32, [(0, 12), (16, 30)], 0, True),
+        (12, 72, [(0, 12), (16, 30), (33, 70)], 0, False),
+    ],
+)
+def test_a_node_is_given_up_only_in_an_outage_as_long_as_the_buffer(
+    back_s, saved_s, episodes_s, lost_ms, allowed
+):
+    outage = Outage("readout", range(4), moment(0), moment(back_s))
+    episodes = [Episode(moment(begin), moment(end), []) for begin, end in episodes_s]
+    excuses = Excuses(DETECTOR, [outage], [], episodes, [MachineStall(moment(9), moment(14), lost_ms)])
+    heard = Heard(moment(-1), moment(-0.9), moment(saved_s))
+    assert excuses.allow(Gap(3, FIRST, 10, "readout_unreachable"), heard) == allowed
+
+
+@pytest.mark.parametrize(
     "reason, accepted_s, outage, allowed",
     [
         ("overwritten", 11, None, True),
@@ -313,7 +346,7 @@ def test_a_node_that_is_back_is_not_unreachable_for_a_late_decision(sent_s, allo
 )
 def test_a_gap_needs_the_cause_that_it_names(reason, accepted_s, outage, allowed):
     outages = [Outage(*outage[:2], moment(outage[2]), moment(outage[3]))] if outage else []
-    heard = Heard(moment(0), moment(accepted_s), moment(60))
+    heard = Heard(moment(0), moment(accepted_s), moment(15))
     assert Excuses(DETECTOR, outages, []).allow(Gap(3, FIRST, 10, reason), heard) == allowed
 
 

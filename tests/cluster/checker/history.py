@@ -6,6 +6,8 @@ heard before the second can have been sent, so no race between clients is taken 
 
 import functools
 import itertools
+import math
+import warnings
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -48,8 +50,10 @@ class History:
     status: dict | None = None
     # If not, the runs lack other clients' records, and the caller checks numbers, selections and counts.
     is_whole: bool = True
-    # (begin, end) of each time that the test's machine itself stood still for `max_wait_s` or more.
+    # (begin, end) of each time that the test's machine itself stood still for 2 s or more.
     overloads: list = field(default_factory=list)
+    # No shorter one can fill the backlog or the hold areas.
+    busy_after_s: float = 0
 
     def outcomes(self):
         return list(self._outcomes)
@@ -94,7 +98,7 @@ def check_history(history, refusals=(), may_miss=no_gap, loses_rings=False):
     for outcome in heard:
         if outcome.last["event"] == "refused":
             with separately(outcome.sent):
-                can_apply = outcome.result in refusals or _met_an_overload(outcome, history.overloads)
+                can_apply = outcome.result in refusals or _met_an_overload(outcome, history)
                 require(can_apply, "reason", f"only {refusals} can apply", outcome)
                 _check_reason(outcome, first_accepted, history.detector)
     _check_readings(history.readings, valid, records)
@@ -109,10 +113,16 @@ def check_history(history, refusals=(), may_miss=no_gap, loses_rings=False):
             )
 
 
-def _met_an_overload(refused, overloads):
-    return refused.result in ("busy", "too_late") and any(
-        begin <= refused.last["at"] and refused.sent <= end + NORMAL_AGAIN for begin, end in overloads
-    )
+def _met_an_overload(refused, history):
+    """It warns, since the probe also stands still if it is Pluck that blocks the disk."""
+    least = {"busy": history.busy_after_s * SECOND, "too_late": 0}.get(refused.result, math.inf)
+    for begin, end in history.overloads:
+        last_sent = end + NORMAL_AGAIN
+        is_in_time = refused.sent <= last_sent and begin <= refused.last["at"] <= last_sent + (end - begin)
+        if is_in_time and end - begin >= least:
+            warnings.warn(f"a stall of {(end - begin) / SECOND:.1f} s excuses `{refused.result}`")
+            return True
+    return False
 
 
 def _check_retries(valid):

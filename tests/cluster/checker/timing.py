@@ -1,9 +1,9 @@
 """The promises that depend on when things happened. The nodes' clocks must agree with the clients'."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from .detector import SECOND, Detector
+from .detector import MS, SECOND, Detector
 from .records import had_left_the_buffer
 from .violation import require, separately
 
@@ -11,6 +11,8 @@ from .violation import require, separately
 SLACK = SECOND
 # The most by which a client on a busy machine stamps two events apart that came together.
 AT_ONCE = SECOND // 4
+# For the records that were decided during a fault to be saved once it is over.
+CATCH_UP = 5 * SECOND
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,8 @@ class Excuses:
     detector: Detector
     outages: list
     link_starts: list
+    episodes: list = field(default_factory=list)  # of faults, each with `begin` and `end`
+    stalls: list = field(default_factory=list)  # of the machine, each with `lost_ms` as well
 
     def allow(self, gap, heard):
         period = self.detector.sample_period_ns
@@ -89,8 +93,19 @@ class Excuses:
     def _given_up(self, outage, loss):
         """A node is given up once it has been silent for the length of the buffer, and until it is back."""
         back = outage.end + SLACK
-        is_long = outage.begin + self.detector.buffer_ns <= min(loss.saved, back)
-        return is_long and max(loss.last, loss.sent) <= back
+        # The leader asks twice a second. Only a slow machine needs the rest of the slack.
+        noticed = min(back, outage.end + SLACK // 2 + self._lost_between(outage.end, back))
+        is_long = outage.begin + self.detector.buffer_ns <= min(loss.saved, noticed)
+        return is_long and max(loss.last, loss.sent) <= back and self._saved_soon_after(back, loss)
+
+    def _saved_soon_after(self, back, loss):
+        """A fault that begins before the backlog is gone may hold it up, and so may the machine."""
+        due = back + CATCH_UP + self._lost_between(back, loss.saved)
+        calm = max([back, *(episode.end for episode in self.episodes if episode.begin <= due)])
+        return loss.saved <= due + (calm - back)
+
+    def _lost_between(self, begin, end):
+        return sum(stall.lost_ms * MS for stall in self.stalls if stall.begin <= end and begin <= stall.end)
 
     _NO_SAMPLES = {
         "link": (_not_taken, _before_the_link_was_back),

@@ -19,7 +19,7 @@ from checker.history import History, Reading, Run, check_history, no_gap
 from . import processes
 from .client import Client
 from .load import Load
-from .stalls import StallProbe
+from .stalls import StallProbe, busy_after_s
 from .waiting import PATIENCE_S, eventually, now
 
 BINARY = Path(os.environ.get("PLUCK_BINARY", Path(__file__).parents[3] / "build" / "pluck")).resolve()
@@ -178,6 +178,7 @@ class Cluster:
         runs = {run: self.read_run(run) for run in self.runs}
         history = History(self.detector, transcripts, list(self.readings), runs, self.status())
         history.overloads = self._probe.overloads()
+        history.busy_after_s = busy_after_s(self.layout.settings)
         check_history(history, refusals, may_miss, loses_rings)
         self.readings += [Reading(now(), number, run.records) for number, run in runs.items()]
         return history

@@ -18,6 +18,12 @@ ROUND_S = 0.02
 MAX_WAIT_S = 2  # the default
 
 
+def busy_after_s(settings):
+    """The shortest stall that can cause `busy`: by the wait, or by filling small hold areas."""
+    wait_s = settings.get("admission.max_wait_s", MAX_WAIT_S)
+    return min(wait_s, settings.get("detector.hold_s", wait_s))
+
+
 class StallProbe:
     def __init__(self, folder):
         command = [sys.executable, "-I", __file__, str(folder / "stall-probe")]

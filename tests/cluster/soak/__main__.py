@@ -158,7 +158,8 @@ class Soak:
     def _audit(self, findings: Findings) -> None:
         cluster, crew, episodes = self._cluster, self._crew, self._faults.episodes
         silences = self._faults.silences
-        excuses = Excuses(cluster.detector, self._faults.outages, list(link_starts(cluster)))
+        starts = list(link_starts(cluster))
+        excuses = Excuses(cluster.detector, self._faults.outages, starts, episodes, self._stalls)
         transcripts = [client.transcript() for client in cluster.clients]
         evidence = self._traffic.origin, excuses, episodes, self._samples, transcripts, cluster.readings
         (cluster.root / "evidence.pickle").write_bytes(
