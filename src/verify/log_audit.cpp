@@ -14,13 +14,15 @@ constexpr size_t remembered_packs = 1U << 20;
 std::string describe_too_few(BlobStore::Copies found) {
   std::vector<StorageId>& copies = found.good;
   std::ranges::sort(copies);
+  if (copies.size() > 1) {
+    return fmt::format("good copies on one host only, on storage-{}{}{}", fmt::join(copies, " and storage-"),
+                       found.unheard.empty() ? "" : ", unless there is one on the silent storage-",
+                       fmt::join(found.unheard, " or storage-"));
+  }
   if (!found.unheard.empty()) {
     return fmt::format("copies that could not be checked: no answer came from storage-{}{}",
                        fmt::join(found.unheard, ", storage-"),
                        copies.empty() ? "" : fmt::format(", and storage-{} has a good one", copies[0]));
-  }
-  if (copies.size() > 1) {
-    return fmt::format("good copies on one host only, on storage-{}", fmt::join(copies, " and storage-"));
   }
   return copies.empty() ? "no good copy" : fmt::format("only one good copy, on storage-{}", copies[0]);
 }
