@@ -58,6 +58,10 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
     drop_misstamped(range);
     return;
   }
+  if (leaps_.note_if_too_late(range, next_, ring_)) {
+    writer_.count_passed(range, arrived_at_.clock);
+    return;
+  }
   using enum LeapWatch::Verdict;
   const Duration lead = geometry_.time_of(range.end) - (arrived_at_.clock + clock_offset_);
   const LeapWatch::Verdict verdict = leaps_.judge({range, lead, arrived_at_.steady, is_in_sequence(range)});

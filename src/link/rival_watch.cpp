@@ -20,31 +20,57 @@ constexpr size_t printed_bytes = 128;
 }  // namespace
 
 RivalWatch::RivalWatch(const Geometry& geometry)
-    : prints_(
+    : sample_bytes_(geometry.sample_bytes()),
+      prints_(
           std::bit_ceil(static_cast<size_t>(std::min(geometry.frames_in(contest_memory) + 2, most_prints)))) {
 }
 
 bool RivalWatch::is_contested_after(SampleRange range, ByteView samples, Instant now) {
-  if (range.begin == start_of_frame(range.begin) && contradicts(frame_of(range.begin), samples)) {
-    note_contradiction(range, now);
+  brought_ += range.size();
+  Contradiction strongest = Contradiction::none;
+  for (SampleIndex first = start_of_frame(range.begin + (frame_samples - 1)); first < range.end;
+       first = first + frame_samples) {
+    const ByteView rest = samples.subspan((first - range.begin) * sample_bytes_);
+    strongest = std::max(strongest, take_print(frame_of(first), rest, std::max(range.size(), frame_samples)));
+  }
+  if (strongest != Contradiction::none) {
+    note_contradiction(range, strongest, now);
   }
   furthest_ = std::max(furthest_, range.end);
   return now < contested_until_;
 }
 
-bool RivalWatch::contradicts(FrameIndex frame, ByteView samples) {
+/// A rival sends a frame at about the same time as the other board, or else contradicts packet after packet.
+RivalWatch::Contradiction RivalWatch::take_print(FrameIndex frame, ByteView samples, int64_t packet_size) {
   const ByteView printed = samples.first(std::min(samples.size(), printed_bytes));
-  const Print print{frame, static_cast<uint32_t>(printed.size()), static_cast<uint32_t>(checksum(printed))};
-  const Print before = std::exchange(prints_[static_cast<size_t>(frame.value) & (prints_.size() - 1)], print);
-  return before.frame == frame && before.bytes == print.bytes && before.hash != print.hash;
+  Print& print = print_of(frame);
+  const Print before = std::exchange(print, {frame, brought_, static_cast<uint32_t>(checksum(printed)),
+                                             static_cast<uint16_t>(printed.size())});
+  if (before.frame != frame || before.bytes != print.bytes) {
+    return Contradiction::none;
+  }
+  if (before.hash == print.hash) {
+    print.run = before.run;
+    return Contradiction::none;
+  }
+  const Print& previous = print_of(frame - 1);
+  print.run = static_cast<uint16_t>(std::min(previous.frame == frame - 1 ? previous.run + 1 : 1, UINT16_MAX));
+  const bool came_together = brought_ - before.brought <= 2 * ordinary_disorder * packet_size;
+  return came_together || print.run * frame_samples >= 2 * packet_size ? Contradiction::like_a_rival
+                                                                       : Contradiction::lone;
 }
 
-void RivalWatch::note_contradiction(SampleRange range, Instant now) {
+/// A lone one keeps the count of turns going, since a rival loses packets too, but adds nothing to it.
+void RivalWatch::note_contradiction(SampleRange range, Contradiction contradiction, Instant now) {
   const int64_t step = range.begin - std::exchange(contradicted_, range.begin);
-  const bool has_gone_on = std::exchange(furthest_then_, furthest_) < furthest_;
   if (std::abs(step) > ordinary_disorder * std::max(range.size(), frame_samples)) {
     turns_ = 0;
-  } else if (has_gone_on && step != 0) {
+    furthest_then_ = furthest_;
+  }
+  if (contradiction == Contradiction::lone) {
+    return;
+  }
+  if (std::exchange(furthest_then_, furthest_) < furthest_ && step != 0) {
     turns_ = std::min(turns_ + 1, turns_of_a_contest);
   }
   if (turns_ == turns_of_a_contest) {

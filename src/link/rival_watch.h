@@ -1,9 +1,9 @@
 // Notices two boards that send as one link and one sender, which only their values can tell apart.
 //
 // Each frame then comes twice, with different values, while the link keeps going on to new frames. A clock
-// that has gone back contradicts too, but brings nothing new meanwhile, and stray timestamps are not in
-// sequence. Which board is the right one cannot be known, so neither is used until one has been alone for a
-// second.
+// that has gone back contradicts too, but brings nothing new meanwhile. Stray timestamps contradict single
+// packets, which came long before or after them. Which board is the right one cannot be known, so neither is
+// used until one has been alone for a second.
 //
 // It keeps its own fingerprints of the latest frames, since the ring gets nothing during a contest.
 #pragma once
@@ -23,16 +23,25 @@ class RivalWatch {
   bool is_contested_after(SampleRange range, ByteView samples, Instant now);
 
  private:
-  /// Of the last packet that began with this frame.
+  /// Of the last packet in which this frame began.
   struct Print {
     FrameIndex frame{-1};
-    uint32_t bytes = 0;
+    int64_t brought = 0;  ///< As `brought_`, after that packet.
     uint32_t hash = 0;
+    uint16_t bytes = 0;
+    uint16_t run = 0;  ///< How many frames in a row have been contradicted, up to this one.
   };
+  /// From the weakest to the strongest.
+  enum class Contradiction : uint8_t { none, lone, like_a_rival };
 
-  bool contradicts(FrameIndex frame, ByteView samples);
-  void note_contradiction(SampleRange range, Instant now);
+  Print& print_of(FrameIndex frame) {
+    return prints_[static_cast<size_t>(frame.value) & (prints_.size() - 1)];
+  }
+  Contradiction take_print(FrameIndex frame, ByteView samples, int64_t packet_size);
+  void note_contradiction(SampleRange range, Contradiction contradiction, Instant now);
 
+  uint64_t sample_bytes_;
+  int64_t brought_ = 0;        ///< The samples of all packets so far.
   std::vector<Print> prints_;  ///< By frame, going round.
   SampleIndex furthest_;
   SampleIndex contradicted_;  ///< Where the last contradicted packet began,

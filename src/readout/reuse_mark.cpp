@@ -8,6 +8,17 @@ namespace {
 /// After `link_wait` the node knows why its links are silent, and this is time for the leader to hear it.
 constexpr Duration time_to_report = 500ms;
 
+/// A link that is silent may yet go on at its own time, and one that writes beyond the mark has done so.
+bool may_need_a_fall(std::span<const ServedLink> links, SampleIndex mark) {
+  return std::ranges::any_of(links, [mark](const ServedLink& link) {
+    if (link.watch.is_writing()) {
+      return link.ring.written() < mark;
+    }
+    const std::optional<LinkProgress> progress = link.watch.progress(link.id);
+    return !progress || progress->trouble != LinkTrouble::stalled;
+  });
+}
+
 }  // namespace
 
 ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
@@ -26,7 +37,7 @@ void ReuseMark::update(const Claims& claims, std::span<const ServedLink> links, 
     needed_at_ = now;
     fall_.reset();
     word_.store(needed.value);
-  } else if (!fall_ && now - needed_at_ >= delay_) {
+  } else if (!fall_ && now - needed_at_ >= delay_ && may_need_a_fall(links, SampleIndex{word_.load()})) {
     fall_ = {now, needed};
     note_repeats(links, needed);
     ++reuses_;

@@ -14,7 +14,7 @@ namespace pluck {
 /// lets the claims of triggers from just before a step arrive, and the leader log the step. Half a second
 /// before it falls, the count of reuses rises. The leader then stops sharing what has been fetched so far,
 /// which later samples of the same names must not be joined to. It also hears which timestamps will be
-/// repeated, and makes no complete record of those.
+/// repeated, and makes no complete record of those. So it does not fall while no link has gone back.
 class ReuseMark {
  public:
   ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, std::span<SampleRange> repeated,

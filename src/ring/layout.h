@@ -19,7 +19,7 @@ namespace pluck {
 /// Raise it with any change to what the rings' block holds. Outside sources must then be built again.
 inline constexpr uint32_t shared_memory_format = 2;
 /// The same for the block of claims and hold areas.
-inline constexpr uint32_t hold_memory_format = 3;
+inline constexpr uint32_t hold_memory_format = 4;
 
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;

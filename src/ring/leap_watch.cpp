@@ -9,6 +9,10 @@ namespace {
 constexpr Duration ordinary_jitter = 2ms;
 /// A skip is under suspicion for once to twice this long.
 constexpr Duration skip_memory = 1s;
+/// The pace from before a delay is remembered for once to twice this long.
+constexpr Duration delay_memory = 30s;
+/// No network lets packets overtake a run of others by more.
+constexpr Duration longest_reordering = 1s;
 
 }  // namespace
 
@@ -17,10 +21,11 @@ LeapWatch::LeapWatch(const Geometry& geometry, std::optional<Duration> patience,
       patience_(patience.value_or(0ns)),
       disorder_(patience ? ordinary_disorder : 0),
       usual_lead_(kept),
+      best_lead_(nullptr, delay_memory),
       probation_(geometry.sample_period, disorder_ + 1) {}
 
 LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
-  too_early_ = {};
+  out_of_reach_ = {};
   const Verdict verdict = usual_lead_.is_left() ? judge_on_probation(packet) : judge_unsuspected(packet);
   latest_ = packet;
   return verdict;
@@ -80,10 +85,15 @@ LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
 void LeapWatch::note_skip(const Packet& packet, bool is_early) {
   const Duration skipped = (packet.range.begin - trusted_.range.end) * geometry_.sample_period;
   const bool skips = trusted_.range.empty() || (!packet.in_sequence && skipped > slack_of(packet));
+  if (skipped > 0ns && steady_lead(packet) < steady_lead(trusted_) - slack_of(packet)) {
+    best_lead_.set(std::nullopt);  // The loss may have hidden a step back.
+    skip_.best.reset();
+  }
   if (is_early) {
-    skip_ = {steady_lead(packet) - std::min(packet.lead, 0ns), packet.at};  // It may go as far as its host.
+    // It may go as far as its host.
+    skip_ = {steady_lead(packet) - std::min(packet.lead, 0ns), packet.at, best_lead_.value()};
   } else if (skips && (!skip_.usual || packet.at - skip_.at > skip_memory)) {
-    skip_ = {usual_lead_.value(), packet.at};
+    skip_ = {usual_lead_.value(), packet.at, best_lead_.value()};
   }
 }
 
@@ -91,7 +101,8 @@ void LeapWatch::note_skip(const Packet& packet, bool is_early) {
 bool LeapWatch::shows_hidden_leap(const Packet& packet) {
   const Duration slack = slack_of(packet);
   if (packet.lead <= slack || packet.at - skip_.at > 2 * skip_memory ||
-      earliness_of(packet, skip_.usual) <= slack) {
+      earliness_of(packet, skip_.usual) <= slack ||
+      (skip_.best && earliness_of(packet, skip_.best) <= slack)) {
     return false;
   }
   usual_lead_.set(skip_.usual);
@@ -100,6 +111,7 @@ bool LeapWatch::shows_hidden_leap(const Packet& packet) {
 
 void LeapWatch::begin_probation() {
   usual_lead_.leave(steady_lead(latest_));
+  best_lead_.set(std::nullopt);
   probation_.interrupt();
   leap_ = leap_before_ = {};
   skip_ = {};
@@ -110,23 +122,40 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   if (packet.at - latest_.at > Probation::length + slack) {
     probation_.interrupt();
   }
-  const Probation::Verdict verdict =
-      probation_.judge({packet.range, earliness_of(packet, usual_lead_.value()), slack});
+  const Duration earliness = earliness_of(packet, usual_lead_.value());
+  const Probation::Verdict verdict = probation_.judge({packet.range, earliness, slack});
   if (verdict == Probation::Verdict::misstamped || verdict == Probation::Verdict::undecided) {
     return verdict == Probation::Verdict::undecided ? Verdict::undecided : Verdict::misstamped;
   }
   const bool has_returned = verdict == Probation::Verdict::returned;
   usual_lead_.set(has_returned ? usual_lead_.value() : steady_lead(packet));
-  skip_ = {usual_lead_.value(), packet.at};
+  best_lead_.set(has_returned ? usual_lead_.value()
+                              : steady_lead(packet) - earliness + probation_.best_earliness());
+  skip_ = {usual_lead_.value(), packet.at, best_lead_.value()};
   trusted_ = packet;
   return has_returned ? Verdict::returned : Verdict::new_time;
 }
 
-/// However long such packets last, they serve no probation.
+/// However long packets that are out of reach last, they serve no probation.
+bool LeapWatch::shows_far_leap(SampleRange range) {
+  out_of_reach_.add(range);
+  return out_of_reach_.packets > disorder_ && usual_lead_.value();
+}
+
+bool LeapWatch::note_if_too_late(SampleRange range, SampleIndex front, const Ring& ring) {
+  if (range.end >= front || (front - range.end) * geometry_.sample_period <= longest_reordering ||
+      ring.has(range.begin)) {
+    return false;
+  }
+  if (shows_far_leap(range)) {
+    begin_probation();
+  }
+  return true;
+}
+
 void LeapWatch::note_too_early(SampleRange range, Instant at) {
   range = range & SampleRange{SampleIndex{0}, geometry_.sample_from(end_of_time)};
-  too_early_.add(range);
-  if (too_early_.packets > disorder_ && usual_lead_.value()) {
+  if (shows_far_leap(range)) {
     begin_probation();
     if (!range.empty()) {
       latest_ = {.range = range, .at = at};
@@ -152,6 +181,8 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
 }
 
 void LeapWatch::note_new_sender() {
+  best_lead_.set(std::nullopt);
+  skip_.best.reset();
   leap_ = leap_before_ = {};
   probation_.interrupt();
 }
@@ -160,6 +191,7 @@ void LeapWatch::forget_all() {
   leap_ = leap_before_ = {};
   skip_ = {};
   usual_lead_.set(std::nullopt);
+  best_lead_.set(std::nullopt);
 }
 
 Duration LeapWatch::slack_of(const Packet& packet) const {
@@ -178,6 +210,7 @@ Duration LeapWatch::steady_lead(const Packet& packet) const {
 void LeapWatch::trust(const Packet& packet) {
   if (packet.in_sequence) {
     usual_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
+    best_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
   }
   trusted_ = packet;
 }

@@ -17,6 +17,7 @@
 
 #include "core/geometry.h"
 #include "ring/probation.h"
+#include "ring/ring.h"
 #include "ring/usual_lead.h"
 
 namespace pluck {
@@ -59,6 +60,9 @@ class LeapWatch {
   Verdict judge(const Packet& packet);
   /// A packet has come that is too far ahead even to be judged.
   void note_too_early(SampleRange range, Instant at);
+  /// Whether a packet lies further behind `front` than any reordering, where the ring cannot contradict it.
+  /// It is then not to be judged, and a run of such packets shows a leap back.
+  bool note_if_too_late(SampleRange range, SampleIndex front, const Ring& ring);
   /// The latest packet is for samples that the link had passed, having got to `front`. Either it contradicts
   /// what came for them then, or nothing did.
   void note_going_back(SampleRange range, SampleIndex front, bool contradicts);
@@ -94,6 +98,7 @@ class LeapWatch {
   struct Skip {
     std::optional<Duration> usual;
     Instant at;
+    std::optional<Duration> best;  ///< The best lead then. Up to that, the end of a delay explains a packet.
   };
 
   Duration length_of(const Packet& packet) const { return packet.range.size() * geometry_.sample_period; }
@@ -106,6 +111,7 @@ class LeapWatch {
   void note_skip(const Packet& packet, bool is_early);
   bool shows_hidden_leap(const Packet& packet);
   bool is_certain() const { return leap_.is_shown && leap_.packets > disorder_; }
+  bool shows_far_leap(SampleRange range);
   void begin_probation();
   void trust(const Packet& packet);
 
@@ -113,11 +119,12 @@ class LeapWatch {
   Duration patience_;
   int64_t disorder_;  ///< As ordinary_disorder, for this source.
   UsualLead usual_lead_;
+  UsualLead best_lead_;  ///< It outlasts a long delay, but nothing that may be a step of the clock.
   Probation probation_;  ///< It counts while the usual lead is left.
   Packet trusted_{};     ///< The last one.
   Packet latest_{};
   Skip skip_;
-  Leap too_early_;
+  Leap out_of_reach_;  ///< Too early or too late to be judged.
 
   Leap leap_;
   Leap leap_before_;  ///< What the latest packet goes on with, if it turns out to go back.

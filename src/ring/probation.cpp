@@ -50,10 +50,17 @@ bool Probation::follow_spell(const Packet& packet) {
     spell_->has_skipped |= (range.begin - spell_->end()) * sample_period_ > packet.slack;
     if (!spell_->has_skipped) {
       spell_->earliness = std::max(spell_->earliness, packet.earliness);
+      spell_->best_earliness = std::max(spell_->best_earliness, packet.earliness);
     }
   }
   if (!spell_ || spell_->seen_again >= proof_ || packet.earliness > spell_->earliness + packet.slack) {
-    spell_ = {.seen = {{{SampleIndex{-1}, range.begin}}}, .earliness = packet.earliness};
+    const bool has_varying_delay =
+        spell_ && spell_->seen_again < proof_ &&
+        (spell_->has_varying_delay || packet.earliness <= spell_->best_earliness + packet.slack);
+    spell_ = {.seen = {{{SampleIndex{-1}, range.begin}}},
+              .earliness = packet.earliness,
+              .best_earliness = packet.earliness,
+              .has_varying_delay = has_varying_delay};
   } else if (is_seen) {
     return false;
   }
@@ -69,7 +76,7 @@ void Probation::Spell::add(const Packet& packet, Duration lasts) {
   }
   // What seems a long delay may be a step back that a loss has hidden, so the pace follows it.
   latest_earliness = std::max(latest_earliness, packet.earliness);
-  if ((served + lasts) / pace_memory != served / pace_memory) {
+  if (!has_varying_delay && (served + lasts) / pace_memory != served / pace_memory) {
     earliness = std::min(earliness, std::exchange(latest_earliness, Duration::min()));
   }
   served += lasts;

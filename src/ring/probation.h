@@ -35,14 +35,20 @@ class Probation {
     follow_run(packet);
     follow_spell(packet);
   }
+  /// Of the least delayed packet at the new time, once that has been served.
+  Duration best_earliness() const { return spell_ ? spell_->best_earliness : 0ns; }
   /// The clock may have been set unseen since the last packet.
   void interrupt() { *this = {sample_period_, proof_}; }
 
  private:
   /// The packets since the clock's last step.
   struct Spell {
-    SampleSet seen;      ///< With all that lies before its first packet.
-    Duration earliness;  ///< Of a packet that nothing has held up.
+    SampleSet seen;           ///< With all that lies before its first packet.
+    Duration earliness;       ///< Of a packet that nothing has held up.
+    Duration best_earliness;  ///< The same, but it never follows a delay.
+    /// The link has come back from a delay to a pace that it had before. It may do so for ever, so its delays
+    /// are no longer taken for steps back.
+    bool has_varying_delay = false;
     Duration latest_earliness = Duration::min();
     Duration served{};
     /// After a skip, a greater earliness shows a step that a delay had hidden.

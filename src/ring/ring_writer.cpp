@@ -1,5 +1,8 @@
 #include "ring/ring_writer.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace pluck {
 
 RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index, const CurrentHolds* holds)
@@ -201,7 +204,7 @@ void RingWriter::store_history() {
   history_->version.store(version);
 }
 
-/// The oldest offset is replaced first, so a reader that goes from the newest to the oldest misses no other.
+/// Older offsets are replaced first, so a reader that goes from the newest to the oldest misses none in use.
 void RingWriter::give_next_slot_to(FrameIndex frame) {
   const SampleIndex written = ring_.written();
   if (written == SampleIndex{0}) {
@@ -210,10 +213,39 @@ void RingWriter::give_next_slot_to(FrameIndex frame) {
   const int64_t slots = ring_.slots();
   const auto leap = static_cast<uint64_t>((frame_of(written - 1) + 1 - frame) % slots + slots);
   const uint64_t offset = (ring_.slot_offset(0) + leap) % slots;
-  for (size_t age = slot_offsets_kept; age-- > 0;) {
+  for (size_t age = vacate_an_offset() + 1; age-- > 0;) {
     const auto newer = static_cast<int64_t>(age == 0 ? offset : ring_.slot_offset(age - 1));
     ring_.slot_offsets_[age * ring_.links_].store(newer, std::memory_order_release);
   }
+}
+
+/// The age of an offset that no reader needs. If all lead to frames, the oldest one's are given up, as if
+/// they were overwritten.
+size_t RingWriter::vacate_an_offset() {
+  constexpr size_t oldest = slot_offsets_kept - 1;
+  const auto slots = std::views::iota(int64_t{0}, ring_.slots()) | std::views::transform([&](int64_t place) {
+                       return ring_.slot_at(FrameIndex{place}, 0);
+                     });
+  for (size_t age = slot_offsets_kept; age-- > 0;) {
+    const uint64_t offset = ring_.slot_offset(age);
+    if ((age > 0 && offset == ring_.slot_offset(age - 1)) ||
+        std::ranges::none_of(slots, [&](Ring::Slot slot) { return is_found_under(offset, slot); })) {
+      return age;
+    }
+  }
+  for (const Ring::Slot slot : slots) {
+    if (is_found_under(ring_.slot_offset(oldest), slot)) {
+      hold_.keep_if_claimed(slot.place, slot.load_stamp(), slot.samples);
+      slot.stamp->store(Stamp{}.word(), std::memory_order_release);
+    }
+  }
+  return oldest;
+}
+
+/// Whether the slot has samples, to which this offset leads a reader.
+bool RingWriter::is_found_under(uint64_t offset, Ring::Slot slot) const {
+  const Stamp stamp = slot.load_stamp();
+  return stamp.count > 0 && ring_.slot_at(stamp.frame, offset).place == slot.place;
 }
 
 void RingWriter::write_in_frame(SampleRange part, Fill fill) {

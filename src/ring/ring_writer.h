@@ -65,6 +65,8 @@ class RingWriter {
   void begin_stretch(SampleIndex begin);
   void store_history();
   void give_next_slot_to(FrameIndex frame);
+  size_t vacate_an_offset();
+  bool is_found_under(uint64_t offset, Ring::Slot slot) const;
   void write_in_frame(SampleRange part, Fill fill);
   void set_written(SampleIndex end);
 

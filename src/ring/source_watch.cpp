@@ -24,13 +24,17 @@ SourceWatch::Verdict SourceWatch::judge(SampleRange range, Fill fill, SampleInde
     next_ = {};
     leaps_.forget_all();
   }
+  if (leaps_.note_if_too_late(range, next_, ring_)) {
+    return Verdict::believed;  // The writer has passed it.
+  }
   using enum LeapWatch::Verdict;
   const LeapWatch::Verdict verdict =
       leaps_.judge({range, geometry_.time_of(range.end) - now.clock, now.steady, range.begin == next_});
   if (verdict == misstamped || verdict == undecided) {
     return Verdict::misstamped;
   }
-  if (contradicts_ring({range.begin, std::min(range.end, next_)}, fill)) {
+  // A new time must break the stream, even while it lies behind, where the writer drops its samples.
+  if (verdict != new_time && contradicts_ring({range.begin, std::min(range.end, next_)}, fill)) {
     leaps_.note_going_back(range, next_, true);
     return Verdict::misstamped;
   }

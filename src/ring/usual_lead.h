@@ -16,8 +16,8 @@ namespace pluck {
 class UsualLead {
  public:
   /// `kept` takes it to the next process, unless it is null. It is 0 while nothing is known, and negative
-  /// while the link has left it.
-  explicit UsualLead(SharedWord* kept) : kept_(kept) {
+  /// while the link has left it. A longer `spell` makes "of late" as much longer.
+  explicit UsualLead(SharedWord* kept, Duration spell = 1s) : kept_(kept), spell_(spell) {
     if (const Duration word{kept == nullptr ? 0 : kept->load()}; word != 0ns) {
       const Duration most = end_of_time.time_since_epoch();
       before_ = std::chrono::abs(std::clamp(word, -most, most));
@@ -35,7 +35,7 @@ class UsualLead {
       since_ = at;
     }
     latest_ = std::max(latest_.value_or(lead), lead);
-    if (at - since_ >= (before_ ? spell : first_watch)) {
+    if (at - since_ >= (before_ ? spell_ : first_watch)) {
       set(latest_);
     }
   }
@@ -52,9 +52,8 @@ class UsualLead {
   void leave(Duration otherwise) { set(std::max(before_, latest_).value_or(otherwise), true); }
 
  private:
-  static constexpr Duration spell = 1s;
-
   SharedWord* kept_;
+  Duration spell_;
   std::optional<Duration> before_;  ///< The greatest in the spell before this one.
   std::optional<Duration> latest_;
   Instant since_;

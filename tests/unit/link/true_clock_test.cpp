@@ -331,5 +331,82 @@ TEST(TrueClock, NoPieceOfAnOutsideSourceIsKeptUnderATimeThatWasShownToBeWrong) {
   try_stories(LinkSettings::Source::external);
 }
 
+/// A link that is ahead of its host, on a network whose queue fills, overflows and empties again and again.
+/// Its clock is true, or is stepped once and for good. Soon after that, every packet that comes must be kept.
+testing::AssertionResult outlasts_a_varying_delay(uint64_t seed, LinkSettings::Source source) {
+  std::mt19937_64 random(seed);
+  const auto between = [&](int64_t least, int64_t most) {
+    return least + static_cast<int64_t>(random() % static_cast<uint64_t>(most - least + 1));
+  };
+  const int64_t lead = between(0, 40);
+  const int64_t step = seed % 2 == 0 ? 0 : between(10, 50);
+  const int64_t delay = between(5, 60);
+  const int64_t longest = between(0, 1) == 0 ? 500 : 3 * second;
+  constexpr int64_t end = 12 * second;
+  Receiver receiver(source);
+  Range<int64_t> delayed;
+  Range<int64_t> lost;
+  std::vector<int64_t> expected;
+  for (int64_t number = 0, arrival = 0; number < end + second / 2; ++number) {
+    if (number >= std::max(second, delayed.end + 2 * delay)) {
+      delayed.begin = number + between(100, 400);
+      delayed.end = delayed.begin + between(200, longest);
+      lost.begin = between(delayed.begin + 10, delayed.end - 100);
+      lost.end = lost.begin + between(0, 30);
+    }
+    arrival = std::max(arrival, number + (delayed.contains(number) ? delay : 0));
+    if (!lost.contains(number)) {
+      receiver.take(number + (number >= second ? step : 0), number, arrival - lead);
+      if (number < end && (step == 0 || number >= second + calm)) {
+        expected.push_back(number);
+      }
+    }
+  }
+  for (const int64_t number : expected) {
+    if (receiver.number_under(number + step) != number) {
+      return testing::AssertionFailure() << "seed " << seed << ": " << number << " is missing";
+    }
+  }
+  return testing::AssertionSuccess();
+}
+
+TEST(TrueClock, AVaryingDelayCostsNoPackets) {
+  constexpr uint64_t stories = 100;
+  const uint64_t first = GTEST_FLAG_GET(random_seed) * stories;
+  for (uint64_t seed = first; seed < first + stories; ++seed) {
+    EXPECT_TRUE(outlasts_a_varying_delay(seed, LinkSettings::Source::udp));
+    EXPECT_TRUE(outlasts_a_varying_delay(seed, LinkSettings::Source::external));
+  }
+}
+
+TEST(TrueClock, AClockFromBeyondTheRingIsBelievedOnlyWhenItIsRight) {
+  for (const auto source : {LinkSettings::Source::udp, LinkSettings::Source::external}) {
+    for (const int64_t far_for : {int64_t{300}, 3 * second}) {
+      Receiver receiver(source);
+      const Range<int64_t> far{second, second + far_for};
+      const Range<int64_t> near{far.end, far.end + 300};
+      for (int64_t number = 0; number < near.end + 100; ++number) {
+        const int64_t error = far.contains(number) ? -3600 * second : near.contains(number) ? -64 : 0;
+        receiver.take(number + error, number, number);
+      }
+      for (int64_t stamp = 0; stamp < near.end + 50; ++stamp) {
+        const bool was_sent = stamp < far.begin || stamp >= near.end;
+        ASSERT_EQ(receiver.number_under(stamp), was_sent ? std::optional(stamp) : std::nullopt) << stamp;
+      }
+    }
+  }
+}
+
+TEST(TrueClock, AnOutsideSourceThatGoesBackForGoodLeavesAGapBetweenItsPasses) {
+  constexpr int64_t step = 3 * second;
+  Receiver receiver(LinkSettings::Source::external);
+  for (int64_t number = 0; number < 2 * step; ++number) {
+    receiver.take(number < step ? number : number - 3 * second / 2, number, number);
+  }
+  EXPECT_EQ(receiver.number_under(step - 1), step - 1);
+  EXPECT_EQ(receiver.number_under(step), std::nullopt);
+  EXPECT_EQ(receiver.number_under(step + 1), step + 1 + 3 * second / 2);
+}
+
 }  // namespace
 }  // namespace pluck
