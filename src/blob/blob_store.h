@@ -145,6 +145,8 @@ class BlobStore : public Machine {
   virtual void keep_room(uint64_t /*bytes*/, uint64_t /*promised*/) {}
   /// The part of free_bytes() that the nodes have allocated, as far as their filesystems can.
   virtual uint64_t allocated_bytes() const { return free_bytes(); }
+  /// Whether every node that is not retired has owed an answer for this long.
+  virtual bool are_all_silent(Duration /*length*/) const { return false; }
 };
 
 }  // namespace pluck

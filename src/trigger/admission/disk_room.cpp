@@ -7,8 +7,10 @@ namespace {
 constexpr uint64_t overtaking_copies = all_classes.size() - 1;
 /// Each node's fixed ballast has more than this for packs, so a run's first small triggers do not wait.
 constexpr uint64_t always_allocated = 256U << 10;
-/// A node that works reports sooner, however slowly it allocates.
-constexpr Duration least_allocation_wait = 1s;
+/// A waiting trigger has no claim yet, so this is less than the rings' margin. A full disk says so at once.
+/// After that a trigger goes by what the nodes that answer have said, and is refused if none does.
+constexpr Duration longest_allocation_wait = 300ms;
+constexpr Duration least_silence = longest_allocation_wait / 2;
 /// A client that holds back while the cluster is busy must get another chance for its smaller triggers.
 constexpr Duration refusal_memory = 10s;
 
@@ -72,7 +74,8 @@ bool DiskRoom::awaits_allocation(uint64_t bytes) {
     return false;
   }
   note_room();
-  if (is_allocated_for(bytes) || is_late_ || !has_room_for(bytes)) {
+  const bool has_waited = awaited_since_ <= context_.world.now() - longest_allocation_wait && !context_.blobs.are_all_silent(least_silence);
+  if (is_allocated_for(bytes) || is_late_ || has_waited || !has_room_for(bytes)) {
     return false;
   }
   awaited_since_ = std::min(awaited_since_, context_.world.now());
@@ -129,7 +132,7 @@ void DiskRoom::review(bool run_is_open) {
     awaited_since_ = never;
   }
   is_late_ =
-      awaited_since_ <= context_.world.now() - std::max(context_.config.max_wait, least_allocation_wait);
+      awaited_since_ <= context_.world.now() - longest_allocation_wait && context_.blobs.are_all_silent(least_silence);
   review_claim();
   if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
     refused_bytes_.reset();
