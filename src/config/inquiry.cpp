@@ -111,16 +111,19 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
   return inquire_at(places_of_trigger_nodes(config), config, limit, wanted, stop);
 }
 
-bool is_still_in_use(const Config& config) {
+bool is_still_in_use(const Config& config, const Config& proposed) {
   Places places;
-  for (const Role role : {Role::readout, Role::storage}) {
+  for (const Role role : {Role::readout, Role::storage, Role::trigger}) {
     for (const Node& node : config.nodes_of(role)) {
       places.emplace(node.address, node.port);
     }
   }
-  const auto is_the_same = [shape = shape_of(config),
-                            addresses = addresses_of(config)](const KnownConfiguration& known) {
-    return known.shape == shape && known.addresses == addresses;
+  const Checksum shape = shape_of(config);
+  const Checksum addresses = addresses_of(config);
+  // A standby does not tell its addresses.
+  const bool shape_tells = shape != shape_of(proposed);
+  const auto is_the_same = [&](const KnownConfiguration& known) {
+    return known.shape == shape && (known.addresses ? known.addresses == addresses : shape_tells);
   };
   return inquire_at(places, config, inquiry_limit, is_the_same, {}).has_value();
 }

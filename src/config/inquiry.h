@@ -22,8 +22,8 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
 /// The same, for the leader's answer.
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);
 
-/// Whether a readout or storage node answers that runs with this configuration's shape and addresses.
-bool is_still_in_use(const Config& config);
+/// Whether a node answers that runs with this configuration's shape and addresses, and not with the proposed.
+bool is_still_in_use(const Config& config, const Config& proposed);
 
 /// The leader's answer, for an asker that has just had none. The standbys are asked to relay the question.
 std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit);

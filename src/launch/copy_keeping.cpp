@@ -31,7 +31,7 @@ bool host_must_follow(const Config& own, const KnownConfiguration& known, const 
 bool would_shut_out_others(const Config& proposed, const Config& earlier) {
   const bool differs =
       shape_of(proposed) != shape_of(earlier) || addresses_of(proposed) != addresses_of(earlier);
-  return differs && earlier.standing == Standing::in_force && is_still_in_use(earlier);
+  return differs && earlier.standing == Standing::in_force && is_still_in_use(earlier, proposed);
 }
 
 Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {

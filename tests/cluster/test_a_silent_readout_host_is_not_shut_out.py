@@ -1,0 +1,62 @@
+"""A readout host that is silent for a moment while the servers start is not shut out by an edit."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from checker.detector import SECOND, Detector
+from harness.client import decision
+from harness.known_bugs import known_bug, open_bug
+from harness.layout import THREE_SERVERS
+from harness.waiting import eventually, now
+from test_separate_machines import machine
+
+
+@pytest.mark.parametrize(
+    "is_silent", [False, pytest.param(True, marks=open_bug(200, "a silent readout host is shut out"))]
+)
+def test_accepted_triggers_keep_their_samples(configured, is_silent):
+    cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=6))
+    files = {host: machine(cluster, host) for host in THREE_SERVERS}
+
+    def on_each(hosts, *command):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda host: cluster.pluck(*command, "--host", host, "-c", files[host]), hosts))
+
+    on_each(THREE_SERVERS, "up", "--detach")
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    for file in files.values():  # Ahead of a planned restart.
+        file.write_text(file.read_text().replace("buffer_s = 6", "buffer_s = 7"))
+
+    client, stop = cluster.client(), threading.Event()
+
+    def feed():
+        while not stop.wait(0.05):
+            client.feed(decision(f"key{now()}", now() + SECOND, send=now()))
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(feed)
+        try:
+            client.wait_for("saved")
+            on_each("abc", "down", "--keep-run")  # As stopping pluck.service does.
+        finally:
+            stop.set()
+    accepted = {event["trigger"] for event in client.heard("accepted")}
+    assert len(accepted) > len(client.heard("saved"))
+    commands = {pid: Path(f"/proc/{pid}/cmdline").read_bytes() for pid in cluster.servers()}
+    readouts = [pid for pid, command in commands.items() if b"readout-" in command]
+    resume = cluster.fail("pause", "readouts", pids=readouts) if is_silent else lambda: None
+    on_each("abc", "up", "--detach")  # About 2.5 s, which is less than half the buffer.
+    resume()
+
+    def records():
+        listed = cluster.objects("list", "--run", 1, "-c", files["a"])
+        found = [record for record in listed if record["trigger"] in accepted]
+        return len(found) == len(accepted) and found
+
+    incomplete = [each["trigger"] for each in eventually(records, "the records") if not each["complete"]]
+    with known_bug():
+        assert incomplete == []
