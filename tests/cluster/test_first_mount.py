@@ -68,7 +68,7 @@ def test_a_disk_that_is_mounted_after_the_first_run_does_not_hide_it(configured,
     mount = cleanup.enter_context(RemovableDisk(cluster.root / "mnt", cluster.root / "disk"))
     mount.unmount()
     with open(cluster.config, "a") as config:
-        config.write('storage_dirs = ["mnt/0", "mnt/1", "mnt/2"]\n')
+        config.write('storage_dirs = ["mnt/all", "mnt/all", "mnt/all"]\n')
     cluster.up()
     cluster.start_run()
     fill(cluster)
