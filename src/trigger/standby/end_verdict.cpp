@@ -42,14 +42,16 @@ bool has_acknowledged_more(const std::optional<PageSurvey>& survey, const PageHe
   return survey && survey->bookmark && survey->bookmark->acknowledged > LogPlace{newest.epoch, newest.number};
 }
 
-/// Whether the newest page names the node as a holder of a later page than any that it knows of.
-bool is_behind(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
-  const PageNumber known =
-      std::max(survey.custody.highest_page, reached_by(survey).value_or(LogPlace{}).page);
+/// Whether the newest page names the node as a holder of a later page than that.
+bool has_held_more(StorageId node, PageNumber known, const PageHeader& newest) {
   return std::ranges::any_of(newest.catalog, [&](const CatalogEntry& entry) {
     const bool held_it = node == entry.last_page.first_copy || node == entry.last_page.second_copy;
     return held_it && entry.contents.pages.end - 1 > known;
   });
+}
+
+PageNumber known_to(const PageSurvey& survey) {
+  return std::max(survey.custody.highest_page, reached_by(survey).value_or(LogPlace{}).page);
 }
 
 /// A power cut can tear the two copies of the page that is being written. A third copy, or the page after
@@ -74,7 +76,7 @@ std::optional<std::string> doubt_from(std::optional<LogPlace> committed, const P
 }
 
 bool has_lost_pages(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
-  return is_behind(node, survey, newest) || has_acknowledged_more(survey, newest);
+  return has_held_more(node, known_to(survey), newest) || has_acknowledged_more(survey, newest);
 }
 
 /// Why the node is no witness.
@@ -97,9 +99,11 @@ bool is_retired(StorageId node, const PageHeader& newest) {
   return std::ranges::count(newest.firmly_retired, node) > 0;
 }
 
-bool has_exact_bookmark(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
+/// A bookmark often shares its folder's disk, and goes back with it.
+bool has_exact_bookmark(StorageId node, const std::optional<PageSurvey>& survey, const PageHeader& newest) {
   return survey && survey->bookmark && survey->bookmark->is_exact &&
-         survey->bookmark->position().era == newest.state.lineage.position({}).era;
+         survey->bookmark->position().era == newest.state.lineage.position({}).era &&
+         !has_held_more(node, std::max(survey->bookmark->acknowledged, survey->bookmark->committed).page, newest);
 }
 
 /// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
@@ -119,18 +123,24 @@ std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHea
   return std::nullopt;
 }
 
+bool is_behind_its_bookmark(const PageSurvey& survey) {
+  return survey.bookmark && survey.bookmark->acknowledged.page > known_to(survey);
+}
+
+}  // namespace
+
 /// Two old folders after a clean end may be disks that were rolled back, and should catch up. But if they are
 /// half of all, they may as well be a restore that missed the others, whose releases would delete what it
 /// brought back.
-std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys,
-                                               const Summary& all) {
+std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys) {
+  const Summary all = summarise(surveys);
   std::vector<std::string> old;
   size_t in_service = 0;
   for (const auto& [node, survey] : surveys) {
     if (!is_retired(node, newest)) {
       ++in_service;
       if (survey && survey->newest && reached_by(*survey) < all.reached &&
-          has_lost_pages(node, *survey, newest)) {
+          (has_lost_pages(node, *survey, newest) || is_behind_its_bookmark(*survey))) {
         old.push_back(fmt::format("storage-{}", node));
       }
     }
@@ -144,8 +154,6 @@ std::optional<std::string> doubt_about_restore(const PageHeader& newest, const S
       some_of(old, max_named));
 }
 
-}  // namespace
-
 bool is_surely_whole(const PageHeader& newest, const Surveys& surveys) {
   // The page may name nodes that the configuration has dropped.
   for (StorageId node{static_cast<uint32_t>(surveys.size())}; node.value < newest.state.storage_nodes;
@@ -156,7 +164,7 @@ bool is_surely_whole(const PageHeader& newest, const Surveys& surveys) {
   }
   const auto has_no_more = [&](const auto& entry) {
     const auto& [node, survey] = entry;
-    return (is_retired(node, newest) || has_exact_bookmark(survey, newest)) &&
+    return (is_retired(node, newest) || has_exact_bookmark(node, survey, newest)) &&
            !has_acknowledged_more(survey, newest);
   };
   return std::ranges::all_of(surveys, has_no_more) && !doubt_from(summarise(surveys).reached, newest) &&
@@ -203,7 +211,7 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
       newest->state.ending == LogEnding::clean && !has_successor && !went_on && witnesses > 0;
   if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
     const std::optional<std::string> cause = doubt_from(bookmark.value_or(Bookmark{}).committed, *newest);
-    return cause ? cause : doubt_about_restore(*newest, surveys, all);
+    return cause ? cause : doubt_about_restore(*newest, surveys);
   }
   return some_of(flaws, max_named);
 }

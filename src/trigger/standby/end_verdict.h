@@ -24,6 +24,9 @@ using Surveys = std::map<StorageId, std::optional<PageSurvey>>;
 /// a page.
 std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys);
 
+/// The part of that which notices a restore of only some folders.
+std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys);
+
 /// Whether the bookmarks show that no page beyond `newest` was committed, whatever has become of the folders,
 /// and no stamp or bookmark says otherwise.
 bool is_surely_whole(const PageHeader& newest, const Surveys& surveys);

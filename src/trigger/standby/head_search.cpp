@@ -177,6 +177,8 @@ void HeadSearch::review_bookmarks(const PageHeader* newest) {
     spdlog::warn(
         "every folder was restored after `pluck down`: the log had reached run {}, and is now at run {}",
         bookmark.run, newest->state.run);
+  } else if (doubt_about_restore(*newest, surveys_)) {
+    return;  // Some folders have gone back and others have not, which only the bookmarks may show.
   }
   drop_bookmarks(surveys_);
 }
