@@ -56,7 +56,8 @@ StorageRoom SpaceWatch::room() const {
 
 bool SpaceWatch::has_room_for_pack(uint64_t size) const {
   const Budget quota = quota_budget();
-  const uint64_t left = left_of(space_) - kept_for_log_ + space_.spare_bytes;
+  // The log's part comes out of the free bytes alone, since those that are kept are promised to triggers.
+  const uint64_t left = less(space_.free_bytes, kept_for_log_) + space_.kept_bytes + space_.spare_bytes;
   return size + block_bytes + unmeasured_bytes() <= left &&
          (quota_ == 0 || size + block_bytes <= quota.beyond(quota.reserve / 2));
 }

@@ -37,9 +37,7 @@ def recorded_in_the_end(cluster):
     return [record["key"] for record in cluster.objects("list", "--run", 1, expect=None)]
 
 
-@pytest.mark.parametrize(
-    "takeover", [False, True]
-)
+@pytest.mark.parametrize("takeover", [False, True])
 def test_they_outlast_a_takeover(running, takeover):
     cluster, bring_back = salvaged_without_a_builder(running)
     if takeover:

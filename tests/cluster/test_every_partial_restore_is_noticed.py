@@ -8,9 +8,7 @@ from harness.folders import put_in_place
 from test_identity import GOSSIP_S, SMALL, STORAGE, back_up_all, release, save
 
 
-@pytest.mark.parametrize(
-    "was_away", [False, True]
-)
+@pytest.mark.parametrize("was_away", [False, True])
 def test_the_restored_run_is_not_deleted(running, was_away):
     cluster = running(**SMALL)
     save(cluster, "key", 3)

@@ -17,9 +17,7 @@ HOSTS = {
 }
 
 
-@pytest.mark.parametrize(
-    "is_early", [False, True]
-)
+@pytest.mark.parametrize("is_early", [False, True])
 def test_a_leader_starts(configured, is_early):
     cluster = configured(hosts=HOSTS, detector=Detector(modules=2, buffer_s=3))
     files = {host: machine(cluster, host) for host in HOSTS}

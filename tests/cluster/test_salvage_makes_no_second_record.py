@@ -8,9 +8,7 @@ from test_identity import SMALL, save
 from test_salvage import TWO, start_in_doubt
 
 
-@pytest.mark.parametrize(
-    "with_bookmarks", [False, True]
-)
+@pytest.mark.parametrize("with_bookmarks", [False, True])
 def test_a_trigger_whose_record_was_read_gets_no_other(running, with_bookmarks):
     cluster = running(**SMALL)
     state = cluster.root / "state"
@@ -41,9 +39,7 @@ def test_a_trigger_whose_record_was_read_gets_no_other(running, with_bookmarks):
     assert [each for each in records if each["key"] == "victim" and not each["complete"]] == []
 
 
-@pytest.mark.parametrize(
-    "with_bookmarks", [False, True]
-)
+@pytest.mark.parametrize("with_bookmarks", [False, True])
 def test_records_that_a_reinstated_node_took_do_not_go_silently(running, with_bookmarks):
     cluster = running(**SMALL)
     state = cluster.root / "state"

@@ -74,7 +74,8 @@ bool DiskRoom::awaits_allocation(uint64_t bytes) {
     return false;
   }
   note_room();
-  const bool has_waited = awaited_since_ <= context_.world.now() - longest_allocation_wait && !context_.blobs.are_all_silent(least_silence);
+  const bool has_waited = awaited_since_ <= context_.world.now() - longest_allocation_wait &&
+                          !context_.blobs.are_all_silent(least_silence);
   if (is_allocated_for(bytes) || is_late_ || has_waited || !has_room_for(bytes)) {
     return false;
   }
@@ -131,8 +132,8 @@ void DiskRoom::review(bool run_is_open) {
     awaited_bytes_ = 0;
     awaited_since_ = never;
   }
-  is_late_ =
-      awaited_since_ <= context_.world.now() - longest_allocation_wait && context_.blobs.are_all_silent(least_silence);
+  is_late_ = awaited_since_ <= context_.world.now() - longest_allocation_wait &&
+             context_.blobs.are_all_silent(least_silence);
   review_claim();
   if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
     refused_bytes_.reset();

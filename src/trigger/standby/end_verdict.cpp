@@ -103,7 +103,8 @@ bool is_retired(StorageId node, const PageHeader& newest) {
 bool has_exact_bookmark(StorageId node, const std::optional<PageSurvey>& survey, const PageHeader& newest) {
   return survey && survey->bookmark && survey->bookmark->is_exact &&
          survey->bookmark->position().era == newest.state.lineage.position({}).era &&
-         !has_held_more(node, std::max(survey->bookmark->acknowledged, survey->bookmark->committed).page, newest);
+         !has_held_more(node, std::max(survey->bookmark->acknowledged, survey->bookmark->committed).page,
+                        newest);
 }
 
 /// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
