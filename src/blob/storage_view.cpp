@@ -247,7 +247,10 @@ void StorageView::review_keeping() {
   next_keeping_review_ = world_.now() + keeping_review_interval;
   const std::vector<StorageId> nodes = nodes_for_packs();
   const std::vector<NodeRoom> rooms = rooms_of(nodes);
-  const uint64_t wanted = room_to_keep(rooms, bytes_to_keep_);
+  // When something else takes the room, the nodes must hold on to what they have allocated.
+  const uint64_t least =
+      assured_room(rooms) < bytes_to_keep_ ? std::min(to_keep_.front().wanted, bytes_to_keep_) : 0;
+  const uint64_t wanted = std::max(least, room_to_keep(rooms, bytes_to_keep_));
   const uint64_t promised = room_to_keep(rooms, promised_bytes_);
   struct Pool {
     uint64_t users = 0;
