@@ -14,6 +14,11 @@ constexpr Duration delay_memory = 30s;
 /// No network lets packets overtake a run of others by more.
 constexpr Duration longest_reordering = 1s;
 
+/// A true packet may be sent as soon as its last sample is taken, which is a whole sample before its end.
+bool is_ahead_of_host(const LeapWatch::Packet& packet, Duration slack, const Geometry& geometry) {
+  return packet.lead > std::max(slack, geometry.sample_period);
+}
+
 }  // namespace
 
 LeapWatch::LeapWatch(const Geometry& geometry, std::optional<Duration> patience, SharedWord* kept)
@@ -44,7 +49,8 @@ LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
     return Verdict::misstamped;
   }
   const bool is_early = !packet.in_sequence && earliness > slack;
-  if ((leap_.size > 0ns && leap_.goes_on_with(packet.range)) || (is_early && packet.lead > slack)) {
+  if ((leap_.size > 0ns && leap_.goes_on_with(packet.range)) ||
+      (is_early && is_ahead_of_host(packet, slack, geometry_))) {
     return doubt(packet, earliness);
   }
   // Losses have left too few contradictions, but the link goes on from them, and is late.
@@ -100,7 +106,7 @@ void LeapWatch::note_skip(const Packet& packet, bool is_early) {
 /// The packets since the skip have raised the usual lead step by step, so that is undone.
 bool LeapWatch::shows_hidden_leap(const Packet& packet) {
   const Duration slack = slack_of(packet);
-  if (packet.lead <= slack || packet.at - skip_.at > 2 * skip_memory ||
+  if (!is_ahead_of_host(packet, slack, geometry_) || packet.at - skip_.at > 2 * skip_memory ||
       earliness_of(packet, skip_.usual) <= slack ||
       (skip_.best && earliness_of(packet, skip_.best) <= slack)) {
     return false;

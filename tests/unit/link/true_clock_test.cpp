@@ -397,6 +397,28 @@ TEST(TrueClock, AClockFromBeyondTheRingIsBelievedOnlyWhenItIsRight) {
   }
 }
 
+/// A sample is given as soon as it is taken, so a piece's end is up to a whole sample ahead of the clock.
+TEST(TrueClock, AnOutsideSourceWithSlowSamplesLosesNoneOfThemAfterARestart) {
+  Config config = detector(LinkSettings::Source::external);
+  config.detector.sample_period = 10ms;
+  HeapRings rings(config);
+  CurrentRings current(rings.layout);
+  current.replace({rings.memory});
+  SampleIndex next = samples_of(FrameIndex{2'000'000'000}).begin;
+  const auto run = [&](Duration delay) {
+    RingWriter writer(current, 0, nullptr);
+    const SampleRange all{next, next + 3 * frame_samples};
+    for (; next < all.end; ++next) {
+      writer.write(next, true_samples(config, LinkId{0}, {next, next + 1}),
+                   never_set(config.detector.time_of(next) + delay));
+    }
+    EXPECT_EQ(rings.readable(0, all), SampleSet{{all}});
+    next = next + frame_samples;
+  };
+  run(9ms);
+  run(1ms);
+}
+
 TEST(TrueClock, AnOutsideSourceThatGoesBackForGoodLeavesAGapBetweenItsPasses) {
   constexpr int64_t step = 3 * second;
   Receiver receiver(LinkSettings::Source::external);
