@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A contradiction counts towards a contest only if the two packets came within six of each other, or if it makes two packets' worth of contradicted frames in a row. Any other keeps the count going, since a rival loses packets too. To demand that no frame between go uncontradicted would have let a rival with losses be mixed in.
 
-**Test.** `test_stray_timestamps_are_no_second_board.py`.
+**Test.** `test_stray_timestamps_are_no_second_board.py`. With `send-links --mtu 1500`, 7 s now lack 3.2% of their samples at `--misstamp 0.03` and 9.6% at 0.1, and 3.2% and 9.7% before the fix of 117.
 
 **Cost.** Reasoned: up to 96 kB for each link, from 64. Strays that are within a few packets of their place, or that come in pairs, can still make a contest. A rival that is far from the other board and sends no two packets in a row is treated as strays.
