@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** As for the next bug.
 
-Measured with all other fixes: the simulated links of `wide` take 26% more processor time, and waits are the same. See [the figures](../cost-of-the-fixes.md).
+Measured with all other fixes: the simulated links of `wide` take more processor time. See [the figures](../cost-of-the-fixes.md).

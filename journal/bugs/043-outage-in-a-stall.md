@@ -21,4 +21,4 @@ The soak no longer excuses this loss.
 
 **Cost.** Reasoned: a few loads for each frame that a link writes, 4 bytes for each ring slot, and 32 bytes for each hold slot of a module. The rings' format is unchanged, so an outside source that was built before still works, without the last resort. While builders run, records still stop waiting for a node that is silent for the length of the ring, since it cannot be told from a lost machine.
 
-Measured with all other fixes: the simulated links of `wide` take 26% more processor time, and waits are the same. See [the figures](../cost-of-the-fixes.md).
+Measured with all other fixes: the simulated links of `wide` take more processor time. See [the figures](../cost-of-the-fixes.md).

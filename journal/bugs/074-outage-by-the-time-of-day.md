@@ -1,6 +1,6 @@
 # A clock step in an outage changes the run's length
 
-Status: fixed
+Status: open
 
 **Found by** a model that wrote none of the code, reproducing the journal's known issues.
 
@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Each page says when the leader's host and up to two readout hosts booted, by the run clock. A new leader that runs on one of them, or hears from one, in the same boot, measures the outage by that host's uptime. That is `CLOCK_BOOTTIME`, since the steady clock stands still while a host is suspended. If all of those hosts have rebooted, nothing but the time of day is left, and a step in that outage still changes the length. `livetime` does not mark such a length; the manual names the case.
 
-**Test.** `test_livetime_accuracy.py::test_a_clock_step_in_an_outage_leaves_the_runs_length_true`. All its nodes share one boot, so no test shows the measuring by a readout host, and the simulator's hosts have no uptime.
+**Test.** `test_livetime_accuracy.py::test_a_clock_step_in_an_outage_leaves_the_runs_length_true`. Its case with a reboot is expected to fail. All its nodes share one boot, so no test shows the measuring by a readout host, and the simulator's hosts have no uptime.
 
 **Cost.** Reasoned: up to 60 bytes in each page, and about 17 in each answer of a readout node.

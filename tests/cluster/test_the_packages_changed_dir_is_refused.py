@@ -1,19 +1,13 @@
 """The package's service cannot write beside its file, and must not leave the records behind for that."""
 
 import os
-import subprocess
 
 import pytest
 
-from harness.disks import keep_mounts_private
+from harness.disks import bind, keep_mounts_private
 from test_identity import SMALL, save
 
 PACKAGED_DIR = "/var/lib/pluck"
-
-
-def bind(cleanup, source, point, *options):
-    subprocess.run(["mount", "--bind", *options, source, point], check=True)
-    cleanup.callback(subprocess.run, ["umount", "--lazy", point], check=True)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")

@@ -91,6 +91,11 @@ class RemovableDisk:
         subprocess.run(["umount", "--lazy", self.point], check=True)
 
 
+def bind(cleanup, source, point, *options):
+    subprocess.run(["mount", "--bind", *options, source, point], check=True)
+    cleanup.callback(subprocess.run, ["umount", "--lazy", point], check=True)
+
+
 def keep_mounts_private():
     """For this thread and all that it starts. A disk that another namespace holds never mounts afresh."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
