@@ -19,7 +19,7 @@ record, and not of `accepted`. And the rounds with lost blobs or disks checked n
 | Steps back, and the links wait for `link_wait_s` or more | `not_arrived`, for the times that fell due meanwhile |
 | Is behind by more than the longest lag | `not_arrived`, for times that it has not reached |
 | Is slow | One `link_gap` within a frame, since a simulated slow clock is made of tiny steps back |
-| Is wrong twice in a row, or while its links or node have another fault | Any sample near that time. The manual gives the cost of one wrong setting only. |
+| Is wrong twice in a row, or while its links or node have another fault | Any sample near that time. That is no promise of the manual; see below. |
 
 No step after `accepted` excuses a sample that had been taken before that step and was in the buffer at `accepted`.
 
@@ -33,7 +33,18 @@ One rule was too strict. `saved` may say that a record is incomplete if one of i
 
 **Test.** `tests/sim/scenarios/excuses_test.cpp` hands the checkers made-up losses.
 
-**Cost.** None. Still wide: after a long step back, a later trigger may lack any of the repeated times, though the links go on sooner.
+**Cost.** None.
+
+**Left.** The simulator excuses more than [the manual](../../docs/clocks.md) allows, so it does not show that the manual holds in these cases:
+
+- Two wrong settings in a row, or one beside another fault of its links or node, excuse a gap with any reason but `excluded` and `readout_unreachable`. That reaches from
+  a ring's length before the first until a ring's length, `link_wait_s` and 1 s after the clock is right, and further by its offsets. Only samples that were
+  claimed and written before are safe. The manual makes no such exception.
+- One step excuses those same reasons, and a long step back all of the repeated times. The manual allows gaps while the links wait, and then one sample.
+- A clock's whole lead excuses `overwritten`, though a node with room now keeps its whole buffer. So the fix of
+  [53](053-host-ahead-by-less-than-the-buffer.md) rests on `test_host_ahead.py`.
+- An answer "incomplete" is judged at the end of the round. A false one passes if the pack is lost later, or if a salvage takes the trigger.
+  Nothing requires "incomplete" when a pack is lost.
 
 **The mutations.** Since 2fe2898 ten mutations moved from the simulator to unit tests, and two became one when their two conditions became one key.
 Those eleven are caught by unit tests that pass without them. One entry is looser than it was: "a record uses a pack of another run" also

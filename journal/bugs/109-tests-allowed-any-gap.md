@@ -17,3 +17,5 @@ allows. Only a test that destroys rings can turn that off, with `loses_rings`. A
 `test_a_link_s_outage_costs_only_the_samples_of_that_time`.
 
 **Cost.** None.
+
+**Second review.** Another reader found these rules stricter than before, and no hole in them.

@@ -29,3 +29,5 @@ The peaks in the stall were 258 and 305 MB. That looks like no leak, but the cau
 judged on a quiet machine. No limit was changed.
 
 **Cost.** None.
+
+**Second review.** Another reader found the rule for reads and the new episodes stricter than before. The holes in the excuse for a long outage are in [107](107-accepted-in-an-outage.md).

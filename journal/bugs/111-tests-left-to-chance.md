@@ -17,3 +17,10 @@ Status: fixed
 **Test.** Those, and `test_a_machine_that_stood_still_excuses_only_the_overload_of_that_time`.
 
 **Cost.** The tracks test takes 3 s longer. A stall can still fail a test that compares its answers itself, or that adds a shorter stall to a fault of its own.
+
+**Second review.** A stall excused a refusal at any later time, and `busy` even where `max_wait_s` was 600. Now the answer must come within 2 s and the
+stall's length of its end, and for `busy` the stall must reach `max_wait_s` or a `hold_s` that the test has set.
+
+**Left.** The probe syncs on the cluster's disk, so a build that blocks that disk for 2 s excuses its own refusals. Counting only the probe's sleep would fail sound
+builds on a busy disk, so each use of the excuse gives a warning instead. The TAI test still adds the sender's delay to the probe's loss, so after a stall of 1 s a
+logged lead that is 2 s short passes. The larger of the two would be no true bound: one packet can be sent late and then read late.
