@@ -143,7 +143,12 @@ class Exporter {
     if (knows_less) {
       return failure("it has the run's final live time, and the log may have lost a part of that");
     }
-    return failure("it has a final live time that is not this run's");
+    // Two histories stop a run at different times. The rest may differ from one release to the next.
+    const auto length_in = [](const std::string& text) { return nlohmann::json::parse(text).at("length"); };
+    if (length_in(livetime_) != length_in(manifest.livetime)) {
+      return failure("it has a final live time that is not this run's");
+    }
+    return {};
   }
 
   Result<> mend_listed() {

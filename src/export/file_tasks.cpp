@@ -156,14 +156,20 @@ bool lacks_stored_samples(const FileTask& task) {
   return !task.file.losses.damaged.empty() && !compare_with_storage(task, unreported, LostData::left_open);
 }
 
-/// Whether the cluster has more than the file, and has lost nothing of a record that is whole in the file.
+/// Likewise for samples that the file has and the cluster has lost since, of a record that lacked others.
+bool has_lost_samples(const FileTask& task, const Losses& now) {
+  SharedProgress unreported;
+  return !now.damaged.empty() && !compare_with_storage(task, unreported, LostData::may_be_back);
+}
+
+/// Whether the cluster has all that the file has, and more.
 Result<bool> has_regained(const FileTask& task, uint64_t from) {
   if (task.file.losses.empty() && from == task.file.first_trigger) {
     return false;
   }
   const Result<Losses> now = present_losses(task);
   PLUCK_TRY(now);
-  if (exceeds(*now, task.file.losses)) {
+  if (exceeds(*now, task.file.losses) || has_lost_samples(task, *now)) {
     return false;
   }
   return recount(task, from).map([&](const ExportFile& file) {
