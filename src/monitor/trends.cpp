@@ -38,6 +38,13 @@ void add_tallies(Activity& step, TriggerStatus before, const TriggerStatus& afte
   step.counts.incomplete = std::max(step.counts.incomplete, rise(before.incomplete, after.incomplete));
 }
 
+/// Whether too few trigger nodes have answered to tell if one leads. One alone may share this node's host.
+bool is_silent(const ClusterStatus& status, const Config& config) {
+  const auto has_answered = [&](const Node& node) { return status.reports.at(node.id.value).has_value(); };
+  return !status.trigger || (!status.leader && !is_leader_unheard(status, config) &&
+                             std::ranges::count_if(config.nodes_of(Role::trigger), has_answered) < 2);
+}
+
 }  // namespace
 
 double wait_limit_seconds(size_t bucket) {
@@ -87,11 +94,11 @@ std::optional<double> Activity::wait_quantile(double part) const {
 void Trends::add(Instant now, const ClusterStatus& status) {
   read_disks(now, status);
   const std::optional<Instant> before = std::exchange(last_at_, now);
-  if (status.trigger) {
+  if (!is_silent(status, config_)) {
     judge_silent_polls(status);
   }
   Activity step = take_step(now - before.value_or(now), status);
-  silent_polls_ = status.trigger ? 0 : silent_polls_ + 1;
+  silent_polls_ = is_silent(status, config_) ? silent_polls_ + 1 : 0;
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
   nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
   if (before) {
@@ -107,7 +114,7 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   }
 }
 
-/// While no trigger node answered, this node may have been the one that was cut off. The time was dead unless
+/// While too few trigger nodes answered, this node may have been the one that was cut off. The time was dead unless
 /// the same leader is still in office.
 void Trends::judge_silent_polls(const ClusterStatus& status) {
   const bool has_led_on = last_leader_ && last_leader_->epoch == status.trigger->epoch &&
@@ -129,7 +136,7 @@ Activity Trends::take_step(Duration length, const ClusterStatus& status) {
   Activity step{.length = length};
   const LogState* const state = log_state(status);
   const LogState* const known = last_state_ ? &*last_state_ : state;
-  if (!status.trigger || known == nullptr) {
+  if (is_silent(status, config_) || known == nullptr) {
     step.unheard = length;
     return step;
   }

@@ -87,7 +87,7 @@ class Trends {
   std::optional<LogState> last_state_;
   std::optional<TriggerStatus> last_leader_;
   std::optional<Epoch> unheard_epoch_;  ///< If the last poll did not hear the leader.
-  int64_t silent_polls_ = 0;            ///< The latest ones, which no trigger node has answered.
+  int64_t silent_polls_ = 0;            ///< The latest ones, which too few trigger nodes have answered.
   Duration nothing_accepted_for_{};     ///< In a running run.
   std::deque<HistoryPoint> history_;
   std::deque<Activity> recent_;
