@@ -114,8 +114,8 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   }
 }
 
-/// While too few trigger nodes answered, this node may have been the one that was cut off. The time was dead unless
-/// the same leader is still in office.
+/// While too few trigger nodes answered, this node may have been the one that was cut off. The time was dead
+/// unless the same leader is still in office.
 void Trends::judge_silent_polls(const ClusterStatus& status) {
   const bool has_led_on = last_leader_ && last_leader_->epoch == status.trigger->epoch &&
                           (status.leader || is_leader_unheard(status, config_));

@@ -9,6 +9,7 @@ from harness.waiting import eventually
 
 HOSTS = {**THREE_SERVERS, "c": [*THREE_SERVERS["c"], "monitor-0"], "detector": ["readout-0", "readout-1"]}
 
+
 @pytest.mark.parametrize("cut_host", ["b", "c"])
 def test_the_same_leader_means_no_dead_time(running, cut_host):
     cluster = running(hosts=HOSTS, isolated=True)

@@ -70,7 +70,7 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
         account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
     for (const Skip& skip : skips) {
       if (!skip.is_retold) {
-        account.skips[skip.module].add(skip.during & counted, skip.is_scattered);
+        add_skip(run, account, skip, skip.during & counted);
       } else if (skip.during.end > leaderless_since_ - longest_report) {
         // In its true place, where readers count it once, however often it is logged.
         log_stretch(run, account, {DeadCause::link, skip.module}, skip.during & counted);
@@ -86,6 +86,19 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     } else {
       ++entry;
     }
+  }
+}
+
+/// What is left of a long gap beside those that are placed would be logged as one stretch, on top of them.
+void DeadTimeLog::add_skip(RunNumber run, Account& account, const Skip& skip, Range<Instant> during) {
+  Skips& skips = account.skips[skip.module];
+  const bool is_long = !skip.is_scattered && !during.empty() && during.size() >= most_unlogged;
+  if (is_long && (RangeSet<Instant>{{during}} - skips.placed).ranges.size() > 1) {
+    log_stretch(run, account, {DeadCause::link, skip.module}, during);
+    skips.unlogged.remove(during);
+    skips.placed.add(during);
+  } else {
+    skips.add(during, skip.is_scattered);
   }
 }
 

@@ -59,6 +59,7 @@ class DeadTimeLog {
     Instant instant_of(DetectorTime time) const { return Instant{time - origin}; }
   };
 
+  void add_skip(RunNumber run, Account& account, const Skip& skip, Range<Instant> during);
   void update_spells(RunNumber run, Account& account, const Inhibits& inhibits, Instant now);
   void log_skips(RunNumber run, Account& account, Instant now, bool is_closing);
   bool has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const;
