@@ -257,11 +257,24 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   return work_until(&Workers::idle).map([&] { return workers.progress(); });
 }
 
+/// The check of a large run takes long, and what a file lacks may have come back meanwhile.
+Result<> check_still_lost(const Config& config, ReleaseOptions options, Client& client, const RunWatch& watch,
+                          std::vector<Copy> copies) {
+  for (Copy& copy : copies) {
+    std::erase_if(copy.manifest.files, [](const ExportFile& file) { return file.losses.empty(); });
+  }
+  options.on_progress = [](const Progress& /*progress*/) {};
+  return compare_files(config, options, client, watch, copies).map([](const Progress& /*progress*/) {});
+}
+
 Result<Progress> check_copies(const Config& config, const ReleaseOptions& options, Client& client,
                               const RunWatch& watch) {
   const RunInfo& run = watch.run();
   if (run.open) {
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
+  }
+  if (!options.dry_run && !is_placed(run.head_place)) {
+    return failure("the end of the log is unknown; bring the disks back or run `pluck salvage`, and repeat this");
   }
   std::vector<Copy> copies;
   for (const fs::path& folder : options.copies) {
@@ -281,6 +294,7 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
   }
   Result<Progress> checked = compare_files(config, options, client, watch, copies);
   PLUCK_TRY(checked);
+  PLUCK_TRY(check_still_lost(config, options, client, watch, copies));
   for (const Copy& copy : copies) {
     if (states_of(copy.folder, copy.manifest) != copy.files) {
       return failure("the files in {} changed while they were checked", copy.folder.native());
