@@ -13,7 +13,7 @@ record, and not of `accepted`. And the rounds with lost blobs or disks checked n
 
 | The clock | May cost |
 |---|---|
-| Is ahead | `overwritten`, for what its lead had pushed out of the buffer at `accepted` |
+| Is ahead | `overwritten`, for what its lead had pushed out of the buffer at `accepted`, unless its node surely knew the lead and had the room |
 | Steps by more than the buffer, either way | The times that it skips or repeats |
 | Steps back by less | About a frame, where the passes meet |
 | Steps back, and the links wait for `link_wait_s` or more | `not_arrived`, for the times that fell due meanwhile |
@@ -29,7 +29,8 @@ The first draft had only the rows for single steps, and about one seed in 2,000 
 [183](183-return-from-a-leap.md). The others were losses that the manual allows, and gave the fourth row and the last two. Among them: a ring remembers where its frames lay
 before three leaps only, so two leaps and returns within its length cost older samples that were not claimed, and those are listed as `link_gap`.
 
-One rule was too strict. `saved` may say that a record is incomplete if one of its packs is lost, and now passes just then.
+One rule was too strict. `saved` may say that a record is incomplete if one of its packs is lost, and passes just then. The pack must have been
+lost by the time of the answer.
 
 **Test.** `tests/sim/scenarios/excuses_test.cpp` hands the checkers made-up losses.
 
@@ -41,9 +42,10 @@ One rule was too strict. `saved` may say that a record is incomplete if one of i
   a ring's length before the first until a ring's length, `link_wait_s` and 1 s after the clock is right, and further by its offsets. Only samples that were
   claimed and written before are safe. The manual makes no such exception.
 - One step excuses those same reasons, and a long step back all of the repeated times. The manual allows gaps while the links wait, and then one sample.
-- A clock's whole lead excuses `overwritten`, though a node with room now keeps its whole buffer. So the fix of
-  [53](053-host-ahead-by-less-than-the-buffer.md) rests on `test_host_ahead.py`.
-- An answer "incomplete" is judged at the end of the round. A false one passes if the pack is lost later, or if a salvage takes the trigger.
+- A lead excuses nothing only if it is steady and 0.2 s from both zero and the buffer, there are three readout nodes or more, the others' clocks are right,
+  none is unreachable, one leader stays at work, and `hold_s` has room for all open windows. Few random trials are that calm, so the fix of
+  [53](053-host-ahead-by-less-than-the-buffer.md) still rests on `test_host_ahead.py`.
+- Where disks are wiped, the time of a pack's loss is not known, so a false "incomplete" before the wipe passes. So does one for a trigger that a salvage takes.
   Nothing requires "incomplete" when a pack is lost.
 
 **The mutations.** Since 2fe2898 ten mutations moved from the simulator to unit tests, and two became one when their two conditions became one key.

@@ -51,7 +51,7 @@ void AnswerChecker::check_acceptance(const Attempt& attempt) {
   }
   ledger_.note_announced(*attempt.trigger);
   if (allows_holes_ && attempt.complete == false && logged->saved_at && logged->missing.empty()) {
-    said_damaged_.insert(*attempt.trigger);
+    said_damaged_.emplace(*attempt.trigger, loop_.elapsed());
   } else if (attempt.complete) {
     findings_.require(logged->saved_at && *attempt.complete == logged->missing.empty(), "answers",
                       "{} is said to be saved as {}, and the log says otherwise", key, name);

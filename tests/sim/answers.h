@@ -27,8 +27,9 @@ class AnswerChecker {
   /// The triggers that had no record when their run was first said to have stopped, with the log's last page
   /// at that time.
   const std::map<TriggerId, PageNumber>& dropped() const { return dropped_; }
-  /// Those that were said to be saved as incomplete, though the log lists no gap.
-  const std::set<TriggerId>& said_damaged() const { return said_damaged_; }
+  /// Those that were said to be saved as incomplete, though the log lists no gap, and when that was first
+  /// said.
+  const std::map<TriggerId, Duration>& said_damaged() const { return said_damaged_; }
 
  private:
   void check_acceptance(const Attempt& attempt);
@@ -43,7 +44,7 @@ class AnswerChecker {
   Duration clock_error_{};
   bool allows_holes_ = false;
   std::map<TriggerId, PageNumber> dropped_;
-  std::set<TriggerId> said_damaged_;
+  std::map<TriggerId, Duration> said_damaged_;
   size_t open_commands_ = 0;
   Duration last_command_done_{};
 };

@@ -7,6 +7,12 @@ namespace {
 
 /// For connections to come back, and for the leader to hear that they have.
 constexpr Duration time_to_reconnect = 1500ms;
+/// For the leader to measure a clock's lead and to tell its node.
+constexpr Duration time_to_tell_lead = 1s;
+/// Clocks that are closer than this may count as equal.
+constexpr Duration least_lead = 200ms;
+/// What a hold area needs beside the lead and the claims.
+constexpr Duration room_beside_lead = 500ms;
 
 }  // namespace
 
@@ -87,13 +93,59 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   explained.add(readout.clock.confused(config_, troubles, claimed_by, saved_at));
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
-    const Duration lead = readout.clock.lead({std::min(taken.begin, life.begin), claimed_by + 1ns});
-    explained.add({taken.begin, claimed_by + lead - config_.buffer});
+    explained.add(
+        {taken.begin, claimed_by + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
   if (gap.reason == GapReason::not_arrived) {
     explained.add(readout.clock.given_up(config_, life));
   }
   return (RangeSet<Duration>{{taken}} - explained).empty();
+}
+
+/// By how much the host's clock may have shortened the buffer for a sample. A node that knows its lead makes
+/// up for it, if it has the room.
+Duration GapChecker::lead_that_costs(const Readout& readout, Duration taken,
+                                     const LoggedTrigger& trigger) const {
+  const Duration saved_at = *trigger.saved_at;
+  const Duration claimed_by = std::min(saved_at, trigger.announced_at.value_or(saved_at));
+  const Duration lead = readout.clock.lead({std::min(taken, trigger.submitted_at), claimed_by + 1ns});
+  if (lead < least_lead || lead > config_.buffer - least_lead) {
+    return lead;
+  }
+  const Duration left_buffer = std::min(taken + config_.buffer - lead, claimed_by);
+  const Range<Duration> during{left_buffer - time_to_tell_lead, saved_at + 1ns};
+  const bool is_steady = readout.clock.offsets_at(during.begin).begin == lead &&
+                         readout.clock.offsets_at(claimed_by).begin == lead;
+  const bool is_kept = is_steady && knew_its_lead(readout, during) &&
+                       most_claimed(during) + lead + room_beside_lead <= config_.hold;
+  return is_kept ? 0ns : lead;
+}
+
+/// That is certain if one leader was at work, and the other nodes gave it the right time by a majority.
+bool GapChecker::knew_its_lead(const Readout& readout, Range<Duration> during) const {
+  const auto is_sound = [&](const Readout& each) {
+    return abs(each.skew) < least_lead / 4 && !each.unreachable.overlaps(during) &&
+           (&each == &readout || each.clock.was_right(during));
+  };
+  const auto has_page = [this](Range<Duration> moments, bool is_opening) {
+    return std::ranges::any_of(ledger_.pages(), [&](const LoggedPage& page) {
+      return page.is_opening == is_opening && moments.contains(page.committed_at);
+    });
+  };
+  return readouts_.size() >= 3 && std::ranges::all_of(readouts_, is_sound) && !has_page(during, true) &&
+         has_page({during.begin + time_to_tell_lead / 2, during.begin + time_to_tell_lead}, false);
+}
+
+/// At most, on any link.
+Duration GapChecker::most_claimed(Range<Duration> during) const {
+  const Duration frame = config_.detector.sample_period * frame_samples;
+  Duration sum{};
+  for (const auto& [id, trigger] : ledger_.triggers()) {
+    if (during.overlaps({trigger.submitted_at, trigger.saved_at.value_or(during.end) + time_to_reconnect})) {
+      sum += trigger.accepted.decision.before + trigger.accepted.decision.after + 2 * frame;
+    }
+  }
+  return sum;
 }
 
 /// An interim record ends the claims on the links that it has. If its page is lost, a later leader can only

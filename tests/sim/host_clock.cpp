@@ -26,6 +26,11 @@ Duration HostClock::lead(Range<Duration> during) const {
   return most;
 }
 
+bool HostClock::was_right(Range<Duration> during) const {
+  return std::ranges::none_of(
+      periods_, [&](const Period& period) { return period.is_wrong() && period.moments.overlaps(during); });
+}
+
 RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> life) const {
   RangeSet<Duration> stamps;
   for (size_t index = 1; index < periods_.size(); ++index) {

@@ -20,6 +20,7 @@ class HostClock {
 
   /// The most that it was ahead between the two moments, and never less than zero.
   Duration lead(Range<Duration> during) const;
+  bool was_right(Range<Duration> during) const;
   /// The stamps still to come that a trigger, which was open between the two moments, need not wait for.
   RangeSet<Duration> given_up(const Config& config, Range<Duration> life) const;
   /// The stamps that its steps may have cost a trigger that had its claim and its record at these moments.

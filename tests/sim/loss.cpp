@@ -23,7 +23,7 @@ void Loss::lose_page(PageNumber number) {
 
 void Loss::lose_pack(const BlobRef& pack) {
   trial_.loop.trace("FAULT every copy of pack {:x}-{} is lost", pack.id.writer, pack.id.serial);
-  lost_packs_.insert(pack.id);
+  lost_packs_.emplace(pack.id, trial_.loop.elapsed());
   destroy(pack);
 }
 
@@ -66,9 +66,11 @@ bool Loss::has_both_pages(TriggerId trigger) {
   return pages.saved && !lost_pages_.contains(pages.accepted) && !lost_pages_.contains(*pages.saved);
 }
 
-bool Loss::has_its_packs(TriggerId trigger) const {
-  return std::ranges::none_of(trial_.ledger.find(trigger)->packs,
-                              [this](const PackRef& pack) { return lost_packs_.contains(pack.blob.id); });
+bool Loss::had_its_packs(TriggerId trigger, Duration at) const {
+  return std::ranges::none_of(trial_.ledger.find(trigger)->packs, [&](const PackRef& pack) {
+    const auto lost = lost_packs_.find(pack.blob.id);
+    return lost != lost_packs_.end() && lost->second <= at;
+  });
 }
 
 void Loss::settle() {
@@ -139,16 +141,16 @@ void Loss::note_what_no_disk_has() {
   for (const auto& [id, trigger] : trial_.ledger.triggers()) {
     for (const PackRef& pack : trigger.packs) {
       if (!left.contains(pack.blob.id)) {
-        lost_packs_.insert(pack.blob.id);
+        lost_packs_[pack.blob.id] = 0ns;
       }
     }
   }
 }
 
 void Loss::check_said_damaged() {
-  for (const TriggerId id : trial_.answers.said_damaged()) {
-    trial_.findings.require(trial_.ledger.find(id) == nullptr || !has_its_packs(id), "answers",
-                            "{} is said to be incomplete, though its packs are there", name_of(id));
+  for (const auto& [id, said_at] : trial_.answers.said_damaged()) {
+    trial_.findings.require(trial_.ledger.find(id) == nullptr || !had_its_packs(id, said_at), "answers",
+                            "{} is said to be incomplete, while its packs are there", name_of(id));
   }
 }
 
@@ -217,8 +219,8 @@ void Loss::check_read(TriggerId trigger) {
   if (is_read) {
     findings.require(read_[trigger] == named.damaged.contains(number_of(trigger)), "holes",
                      "the lost samples of {} and the reader's list disagree", name);
-    findings.require(!read_[trigger] || !has_its_packs(trigger), "holes", "{} lacks samples without cause",
-                     name);
+    findings.require(!read_[trigger] || !had_its_packs(trigger, trial_.loop.elapsed()), "holes",
+                     "{} lacks samples without cause", name);
   }
 }
 

@@ -44,7 +44,7 @@ class Loss final : private ReadObserver {
   void note_what_no_disk_has();
   void destroy(const BlobRef& blob);
   bool has_both_pages(TriggerId trigger);
-  bool has_its_packs(TriggerId trigger) const;
+  bool had_its_packs(TriggerId trigger, Duration at) const;
   bool carry_out(Action action);
   bool takes_a_new_run();
   bool is_hidden_from_a_new_leader(Range<PageNumber> pages) const;
@@ -63,7 +63,7 @@ class Loss final : private ReadObserver {
 
   Trial& trial_;
   std::set<PageNumber> lost_pages_;
-  std::set<BlobId> lost_packs_;
+  std::map<BlobId, Duration> lost_packs_;  ///< With the time of each loss, or zero if it is not known.
   std::map<TriggerId, Pages> pages_;
   bool has_lost_disks_ = false;
   size_t indexed_pages_ = 0;

@@ -20,8 +20,8 @@ struct MadeUpGap {
 class Excuses : public Scenario {
  protected:
   /// The fault comes at 10 s.
-  Trial& begin_until_the_fault() {
-    trial_ = &begin(small_config({.readouts = 1}));
+  Trial& begin_until_the_fault(Config config = small_config({.readouts = 1})) {
+    trial_ = &begin(std::move(config));
     trial_->run_for(10s - trial_->loop.elapsed());
     return *trial_;
   }
@@ -52,6 +52,18 @@ TEST_P(Excuses, ALeapAheadCostsTheTimesThatItSkipsAndNothingThatWasClaimed) {
   EXPECT_FALSE(is_excused({link_gap, 30s, 30s, 31s}));
   EXPECT_FALSE(is_excused({overwritten, 30s, 31s, 40s}));
   EXPECT_FALSE(is_excused({readout_unreachable, 12s, 12s, 20s}));
+}
+
+TEST_P(Excuses, ASmallLeadCostsNothingOnceItsNodeKnowsIt) {
+  Trial& trial = begin_until_the_fault(small_config({.readouts = 3}));
+  const Duration buffer = trial.config.buffer;
+  trial.faults.jump_clock(trial.node(Role::readout, 0).host, 600ms, 5s);
+  for (int number = 0; number < 30; ++number) {
+    trial.submit({.key = "steady", .t = trial.loop.clock(), .before = 1ms, .selector = AllModules{}});
+    trial.run_for(200ms);
+  }
+  EXPECT_TRUE(is_excused({overwritten, 10500ms - buffer, 10200ms, 10400ms}));
+  EXPECT_FALSE(is_excused({overwritten, 13300ms - buffer, 13s, 13200ms}));
 }
 
 TEST_P(Excuses, AShortStepBackCostsOnlyTheGapBetweenThePasses) {
@@ -102,6 +114,23 @@ TEST(Stop, MayNotComeBeforeARecordThoughAPageIsLost) {
   trial.answers.check_command(SetPhase{RunNumber{1}, RunPhase::stopped}, {});
   loss.settle();
   EXPECT_THAT(trial.findings.all(), Contains(StartsWith("never dropped")).Times(2));
+}
+
+TEST(Incomplete, MayNotBeSaidBeforeThePackIsLost) {
+  spdlog::set_level(spdlog::level::off);
+  Trial trial(1, small_config());
+  trial.begin();
+  Loss loss(trial);
+  const Attempt& saved =
+      trial.submit({.key = "whole", .t = trial.loop.clock(), .before = 1ms, .selector = AllModules{}});
+  ASSERT_TRUE(trial.await("the record", [&] { return saved.complete.has_value(); }));
+  Attempt made_up = saved;
+  made_up.complete = false;
+  trial.answers.check(made_up);
+  trial.run_for(1s);
+  loss.lose_pack(trial.ledger.find(saved.trigger.value())->packs.front().blob);
+  loss.settle();
+  EXPECT_THAT(trial.findings.all(), testing::ElementsAre(StartsWith("answers")));
 }
 
 }  // namespace
