@@ -14,4 +14,4 @@ looks again when a readout node with the old shape turns up.
 **Fix.** None yet. Suggested: Tell a refused connection (down) from no answer, and keep the last copy or wait on the latter. Or
 take no edit after `down --keep-run` with an unpaused run.
 
-**Test.** `tests/cluster/test_a_silent_readout_host_is_not_shut_out.py`.
+**Test.** `tests/cluster/test_servers_that_reboot_together_apply_no_edit.py`.

@@ -274,7 +274,8 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
   }
   if (!options.dry_run && !is_placed(run.head_place)) {
-    return failure("the end of the log is unknown; bring the disks back or run `pluck salvage`, and repeat this");
+    return failure(
+        "the end of the log is unknown; bring the disks back or run `pluck salvage`, and repeat this");
   }
   std::vector<Copy> copies;
   for (const fs::path& folder : options.copies) {

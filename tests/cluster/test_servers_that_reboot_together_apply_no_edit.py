@@ -2,19 +2,23 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from checker.detector import SECOND, Detector
 from harness.client import decision
+from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now
 from test_separate_machines import machine
 
 
-@pytest.mark.parametrize("is_edited", [False, True])
-def test_accepted_triggers_keep_their_samples(configured, is_edited):
-    cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=3))
+@pytest.mark.parametrize(
+    "is_silent", [False, pytest.param(True, marks=open_bug(200, "a silent readout host is shut out"))]
+)
+def test_accepted_triggers_keep_their_samples(configured, is_silent):
+    cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=6))
     files = {host: machine(cluster, host) for host in THREE_SERVERS}
 
     def on_each(hosts, *command):
@@ -24,8 +28,8 @@ def test_accepted_triggers_keep_their_samples(configured, is_edited):
     on_each(THREE_SERVERS, "up", "--detach")
     cluster.wait_until_healthy()
     cluster.start_run()
-    for file in files.values() if is_edited else ():  # Ahead of a planned restart.
-        file.write_text(file.read_text().replace("buffer_s = 3", "buffer_s = 4"))
+    for file in files.values():  # Ahead of a planned restart.
+        file.write_text(file.read_text().replace("buffer_s = 6", "buffer_s = 7"))
 
     client, stop = cluster.client(), threading.Event()
 
@@ -41,8 +45,14 @@ def test_accepted_triggers_keep_their_samples(configured, is_edited):
         finally:
             stop.set()
     accepted = {event["trigger"] for event in client.heard("accepted")}
-    assert len(accepted) > len(client.heard("saved"))
-    on_each("abc", "up", "--detach")
+    commands = {pid: Path(f"/proc/{pid}/cmdline").read_bytes() for pid in cluster.servers()}
+    readouts = [pid for pid, command in commands.items() if b"readout-" in command]
+    resume = cluster.fail("pause", "readouts", pids=readouts) if is_silent else lambda: None
+    on_each("abc", "up", "--detach")  # About 2.5 s, which is less than half the buffer.
+    resume()
+    # `down` usually leaves the last of those triggers unsaved. This one always needs the readout host.
+    later = cluster.client([decision("later", now() + SECOND)], env={"PLUCK_CONFIG": str(files["a"])})
+    (outcome,) = later.finish()
 
     def records():
         listed = cluster.objects("list", "--run", 1, "-c", files["a"])
@@ -50,4 +60,5 @@ def test_accepted_triggers_keep_their_samples(configured, is_edited):
         return len(found) == len(accepted) and found
 
     incomplete = [each["trigger"] for each in eventually(records, "the records") if not each["complete"]]
-    assert incomplete == []
+    with known_bug():
+        assert incomplete == [] and outcome.result == "saved" and outcome.last["complete"]
