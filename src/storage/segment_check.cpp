@@ -150,7 +150,8 @@ void SegmentCheck::finish_scan() {
   const std::vector<SegmentEntry>& entries = scanner_.entries();
   const bool was_cut = scanner_.size() < size_;
   const bool has_grown = !was_cut && segment.size > size_;
-  if (segment.footer && !has_grown && (mode_ == Mode::open || segment.may_be_misled_by(*segment.footer))) {
+  // A footer that has led to a bad copy would lead there again, though the scan has found a good one.
+  if (segment.footer && !has_grown && (mode_ == Mode::open || segment.damaged)) {
     fill_places(segment);
   }
   segment.suspect = false;
