@@ -1,6 +1,6 @@
 # Servers that restart together still take up an edit if the readout host is silent for a moment
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fixes of salvage, restores and `up`.
 
@@ -11,7 +11,10 @@ without their held samples.
 **Cause.** `would_shut_out_others` (`launch/copy_keeping.cpp:31`) asks once, for 0.75 s, and takes silence for a `down`. Nothing
 looks again when a readout node with the old shape turns up.
 
-**Fix.** None yet. Suggested: Tell a refused connection (down) from no answer, and keep the last copy or wait on the latter. Or
-take no edit after `down --keep-run` with an unpaused run.
+**Fix.** `down --keep-run`, which stopping the service on one host of many also does, leaves a note beside the host's copy. After it an
+edit is taken only if every readout host refuses a connection, at its old or its new address, or if some node already runs with the edit.
+Waiting on every silence was rejected: after a plain `down`, a dead host could then never be dropped from the file.
 
 **Test.** `tests/cluster/test_servers_that_reboot_together_apply_no_edit.py`.
+
+**Cost.** Reasoned: such a start takes up to 2.75 s longer. While a readout host is switched off, an edit needs a `down` without `--keep-run`.

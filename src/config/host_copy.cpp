@@ -48,6 +48,11 @@ fs::path copy_path(const fs::path& dir, const fs::path& file) {
   return copies_dir(dir) / file.filename().concat(in_force_suffix);
 }
 
+/// It is empty, so it needs no room on the disk.
+fs::path kept_run_note(const fs::path& dir) {
+  return copies_dir(dir) / "run-kept";
+}
+
 std::vector<fs::path> all_copies(const fs::path& dir) {
   std::error_code absent;
   std::vector<fs::path> copies{fs::directory_iterator(copies_dir(dir), absent), fs::directory_iterator()};
@@ -241,11 +246,17 @@ Result<> store_copy(const Config& config, const fs::path& file) {
   });
 }
 
-Result<> end_copies(const fs::path& dir) {
+Result<> end_copies(const fs::path& dir, bool keeps_run) {
   if (all_copies(dir).empty()) {
     return {};
   }
   return with_copies_locked(dir, [&]() -> Result<> {
+    if (std::error_code ignored; !keeps_run) {
+      fs::remove(kept_run_note(dir), ignored);
+    } else if (!std::ofstream(kept_run_note(dir))) {
+      spdlog::warn("cannot create {}, so the next `pluck up` may take up an edit",
+                   kept_run_note(dir).native());
+    }
     for (const fs::path& copy : all_copies(dir)) {
       std::error_code error;
       if (fs::rename(copy, fs::path(copy).replace_extension(ended_suffix), error); error) {
@@ -254,6 +265,11 @@ Result<> end_copies(const fs::path& dir) {
     }
     return sync_path(copies_dir(dir));
   });
+}
+
+bool was_run_kept(const fs::path& dir) {
+  std::error_code ignored;
+  return fs::exists(kept_run_note(dir), ignored);
 }
 
 }  // namespace pluck

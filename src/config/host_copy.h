@@ -49,6 +49,8 @@ Result<> check_copy_is_readable(const std::filesystem::path& dir, const std::fil
 /// Puts the configuration in force on this host.
 Result<> store_copy(const Config& config, const std::filesystem::path& file);
 /// After this the files are proposals that the next start takes up.
-Result<> end_copies(const std::filesystem::path& dir);
+Result<> end_copies(const std::filesystem::path& dir, bool keeps_run = false);
+/// Whether the last `pluck down` was to leave the run going, as before a reboot.
+bool was_run_kept(const std::filesystem::path& dir);
 
 }  // namespace pluck

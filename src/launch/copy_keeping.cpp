@@ -5,6 +5,7 @@
 #include "config/host_copy.h"
 #include "config/in_force.h"
 #include "config/inquiry.h"
+#include "launch/ports.h"
 #include "launch/stranded_data.h"
 
 namespace pluck {
@@ -27,11 +28,47 @@ bool host_must_follow(const Config& own, const KnownConfiguration& known, const 
          config_from(known, own, file).map(addresses_of) == *known.addresses;
 }
 
+/// Those that are not seen to be down, at their earlier address or at the proposed one.
+std::set<std::string> readout_hosts_that_may_run(const Config& proposed, const Config& earlier) {
+  std::set<std::string> hosts;
+  std::vector<Node> asked;
+  for (const Node& node : earlier.nodes_of(Role::readout)) {
+    if (hosts.insert(node.host).second) {
+      asked.push_back(node);
+      const auto moved = std::ranges::find(proposed.nodes, node.host, &Node::host);
+      if (moved != proposed.nodes.end() && moved->address != node.address) {
+        asked.emplace_back(node).address = moved->address;
+      }
+    }
+  }
+  for (const std::string& host : hosts_that_refuse(earlier, asked)) {
+    hosts.erase(host);
+  }
+  return hosts;
+}
+
+/// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. A host that runs
+/// with the proposal has ruled that out, and this one must not differ from it.
+bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
+  if (!was_run_kept(earlier.dir)) {
+    return false;
+  }
+  const std::set<std::string> hosts = readout_hosts_that_may_run(proposed, earlier);
+  // NOLINTNEXTLINE(readability-suspicious-call-argument): it is the proposal that is looked for.
+  if (hosts.empty() || is_still_in_use(proposed, earlier)) {
+    return false;
+  }
+  spdlog::warn("the run was kept and the host {} may still be in it, so the file's changes wait",
+               *hosts.begin());
+  return true;
+}
+
 /// With no leader to ask, as when all trigger hosts restart together, the hosts that have run on decide.
 bool would_shut_out_others(const Config& proposed, const Config& earlier) {
   const bool differs =
       shape_of(proposed) != shape_of(earlier) || addresses_of(proposed) != addresses_of(earlier);
-  return differs && earlier.standing == Standing::in_force && is_still_in_use(earlier, proposed);
+  return differs && earlier.standing == Standing::in_force &&
+         (is_still_in_use(earlier, proposed) || may_shut_out_silent_hosts(proposed, earlier));
 }
 
 Result<> replace_copy(const Host& host, const KnownConfiguration& known, const fs::path& file) {

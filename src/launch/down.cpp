@@ -222,7 +222,7 @@ class Shutdown {
       }
     }
     PLUCK_TRY(free_shared_memory(config));
-    return end_copies(config.dir);
+    return end_copies(config.dir, !options_.stop_run);
   }
 
   const Host& host_;
