@@ -14,9 +14,11 @@ pauses the command in place of a long check. 2fe2898 does the same; until the fi
 (`trigger/run_control.cpp:363`) takes that position for one that the lineage includes. A pack that returns during the check
 under a running leader is deleted too (seen twice), since nothing looks at the losses again.
 
-**Fix.** `release` refuses while the end of the log is unknown. And after its check it compares once more the files that list losses. Data that returns during
-that second look, or records that return between two files, can still go with the run, as can any that returns after the release.
+**Fix.** `release` refuses while the end of the log is unknown. After its check it looks once more at the files that list losses, and at the
+numbers between the files. That alone was the first fix, and only moved the gap into the second look. So storage nodes now count the blobs that they
+find in files, and a look counts only if no node has started, found a blob or regained its disk from before it until after it. The release is sent at
+once after that, and is then what the operator asked for: `--accept-losses` is the word that nothing will come back later.
 
 **Test.** `test_release_keeps_samples_that_return_during_its_check.py`.
 
-**Cost.** Files with losses are compared twice.
+**Cost.** With `--accept-losses`, files with losses are compared two to four times. One more metric, `found_blobs_total`.

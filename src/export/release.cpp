@@ -19,6 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int most_looks = 3;
+
 /// Which file a name leads to, through any links, and when that last changed.
 struct FileState {
   std::pair<dev_t, ino_t> identity;
@@ -257,14 +259,49 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   return work_until(&Workers::idle).map([&] { return workers.progress(); });
 }
 
-/// The check of a large run takes long, and what a file lacks may have come back meanwhile.
+/// Figures of the storage nodes, of which one changes whenever lost data comes back.
+Result<std::vector<std::optional<double>>> signs_of_returns(const Config& config, Client& client) {
+  return client.status().map([&](const ClusterStatus& status) {
+    std::vector<std::optional<double>> signs;
+    for (const Node& node : config.nodes_of(Role::storage)) {
+      const Report report = status.reports.at(node.id.value).value_or(Report{});
+      for (const std::string_view name : {"start_time_seconds", "found_blobs_total", "disk_out"}) {
+        signs.push_back(find_metric(report, name));
+      }
+    }
+    return signs;
+  });
+}
+
 Result<> check_still_lost(const Config& config, ReleaseOptions options, Client& client, const RunWatch& watch,
                           std::vector<Copy> copies) {
   for (Copy& copy : copies) {
+    PLUCK_TRY(check_covers_run(client, watch.run(), copy));
     std::erase_if(copy.manifest.files, [](const ExportFile& file) { return file.losses.empty(); });
   }
   options.on_progress = [](const Progress& /*progress*/) {};
   return compare_files(config, options, client, watch, copies).map([](const Progress& /*progress*/) {});
+}
+
+/// The check of a large run takes long, and what the copies lack may have come back meanwhile. It may also do
+/// so during a second look, so only a look counts during which no storage node has regained anything.
+Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& options, Client& client,
+                               const RunWatch& watch, const std::vector<Copy>& copies) {
+  if (!options.accept_losses) {
+    return {};
+  }
+  auto before = signs_of_returns(config, client);
+  PLUCK_TRY(before);
+  for (int look = 0; look < most_looks; ++look) {
+    PLUCK_TRY(check_still_lost(config, options, client, watch, copies));
+    auto after = signs_of_returns(config, client);
+    PLUCK_TRY(after);
+    if (*after == *before) {
+      return {};
+    }
+    before = std::move(after);
+  }
+  return failure("storage nodes keep coming, going or finding data; repeat this once they are steady");
 }
 
 Result<Progress> check_copies(const Config& config, const ReleaseOptions& options, Client& client,
@@ -295,7 +332,7 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
   }
   Result<Progress> checked = compare_files(config, options, client, watch, copies);
   PLUCK_TRY(checked);
-  PLUCK_TRY(check_still_lost(config, options, client, watch, copies));
+  PLUCK_TRY(check_nothing_is_back(config, options, client, watch, copies));
   for (const Copy& copy : copies) {
     if (states_of(copy.folder, copy.manifest) != copy.files) {
       return failure("the files in {} changed while they were checked", copy.folder.native());

@@ -115,6 +115,9 @@ class Inventory {
   void lose_all_but(SegmentId segment, const BlobSet& good);
   /// How many have been lost since the start.
   uint64_t losses() const { return losses_; }
+  /// How many that it lacked have turned up in files, at the start or later.
+  uint64_t finds() const { return finds_; }
+  void count_find() { ++finds_; }
   /// From how many segments. One that has lost a copy takes no more.
   uint64_t segments_with_losses() const { return segments_with_losses_; }
   /// Drops the segments of the runs that the orders free, and their copies. It takes some milliseconds at
@@ -159,6 +162,7 @@ class Inventory {
   uint64_t next_segment_number_ = 0;
   uint64_t stored_bytes_ = 0;
   uint64_t losses_ = 0;
+  uint64_t finds_ = 0;
   uint64_t segments_with_losses_ = 0;
   std::vector<Pairing> pairings_;  ///< By node.
   BlobSet pages_with_one_partner_;

@@ -200,6 +200,9 @@ void SegmentCheck::adopt(const SegmentEntry& entry) {
   } else if (!holder ||
              (mode_ == Mode::load && inventory_.find_segment(*holder)->name.number <= name_.number)) {
     inventory_.add(id_, entry, fresh_);
+    if (!holder) {
+      inventory_.count_find();
+    }
   }
 }
 

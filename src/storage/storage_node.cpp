@@ -418,6 +418,7 @@ class StorageNode final : public Machine {
       all.push_back({"repair_left_seconds", *left});
     }
     add("damaged_blobs_total", inventory_.losses());
+    add("found_blobs_total", inventory_.finds());
     add("restored_blobs_total", repair_ ? repair_->restored_blobs() : 0);
     return all;
   }

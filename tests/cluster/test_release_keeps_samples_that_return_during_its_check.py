@@ -1,5 +1,6 @@
 """A check that was made while the end of the log was unknown releases nothing once the disks are back."""
 
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -7,8 +8,9 @@ from pathlib import Path
 import pytest
 
 from harness import blobs
+from harness.disks import compiled, preloading
 from harness.waiting import PATIENCE_S, eventually
-from test_holes import cold_start_without
+from test_holes import cold_start_without, take_run
 from test_identity import SMALL, save
 from test_salvage import TWO, start_in_doubt
 
@@ -73,6 +75,44 @@ def test_a_pack_that_returns_under_a_leader_stays(running):
     pack.mend()
     restart()
     cluster.wait_until_healthy()
+    eventually(lambda: cluster.verifies(1), "the run to be whole")
+    release.send_signal(signal.SIGCONT)
+    assert release.wait(PATIENCE_S) == 1 and cluster.verifies(1)
+
+
+def held_before_worker(cluster, number):
+    """Each look has a worker for each copy's file, and only the first of those reads the cluster."""
+    env = {**preloading(compiled("stop_at_fork")), "STOP_AT_FORK": str(number)}
+    release = cluster.spawn(*RELEASE, "--jobs", 1, env=env)
+    assert os.WIFSTOPPED(os.waitpid(release.pid, os.WUNTRACED)[1])
+    return release
+
+
+@pytest.mark.parametrize("what", ["pack", "pack in a copied file", "last record"])
+def test_what_returns_after_its_last_comparison_stays(running, what):
+    cluster = running(**SMALL)
+    take_run(cluster, 3)
+    lost = blobs.page_with(cluster, "key-003") if what == "last record" else blobs.packs(cluster, 1)[0]
+    files = {file: file.read_bytes() for file, _ in lost.places}
+    if what == "pack in a copied file":
+        cluster.down()
+        for file in files:
+            file.unlink()
+        cluster.up()
+    else:
+        cold_start_without(cluster, lost)
+    cluster.pluck("export", "--run", 1, "a", expect=1)
+    shutil.copytree(cluster.root / "a", cluster.root / "b")
+    release = held_before_worker(cluster, 2 if what == "last record" else 4)
+
+    if what == "pack in a copied file":
+        for file, contents in files.items():
+            file.write_bytes(contents)
+    else:
+        restart = cluster.kill(*cluster.names("storage"))
+        lost.mend()
+        restart()
+        cluster.wait_until_healthy()
     eventually(lambda: cluster.verifies(1), "the run to be whole")
     release.send_signal(signal.SIGCONT)
     assert release.wait(PATIENCE_S) == 1 and cluster.verifies(1)
