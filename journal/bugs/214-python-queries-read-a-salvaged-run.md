@@ -1,6 +1,6 @@
 # Each Python query reads the whole log of a run that a salvage cut short
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fixes of the tools.
 
@@ -11,6 +11,9 @@ a minute.
 **Cause.** `RecordStream::note_lost_tail` (`python/record_stream.cpp:51`) calls `lost_tail(1, ...)`, which reads every record
 from trigger 1, whatever was asked for.
 
-**Suggested fix.** Start the search after the last record that the stream gave, and skip it if no asked number lies beyond that.
+**Fix.** The search starts after the triggers that the run's last page with an event had counted. The query's own scan names what is lost among
+those. Starting after the last record given, as was suggested, would still read the rest of the run for a query by key or time.
 
 **Test.** `test_python_finds_one_record_of_a_salvaged_run_at_once.py`.
+
+**Cost.** None.

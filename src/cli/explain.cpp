@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/terminal.h"
+#include "client/run_watch.h"
 #include "explain/explanation.h"
 #include "output/record_json.h"
 
@@ -200,6 +201,10 @@ Result<std::vector<Record>> find_triggers(Client& client, const RunInfo& run, co
       &losses));
   if (found.empty() && !losses.records.empty()) {
     return found;
+  }
+  if (found.empty() && (run.is_cut_short || !is_placed(run.head_place))) {
+    return loss("what is left of run {} has no such trigger, but it may have been lost with the end of the log",
+                run.number);
   }
   if (found.empty() && query.key) {
     return failure(

@@ -47,6 +47,14 @@ Result<> RunWatch::refresh() {
   return {};
 }
 
+Result<> RunWatch::check_can_follow() const {
+  if (has_stopped() || is_placed(run_.head_place)) {
+    return {};
+  }
+  return failure("run {} cannot be followed further, since the end of the log is unknown; see `pluck salvage`",
+                 run_.number);
+}
+
 Result<Losses> RunWatch::lost_tail(uint64_t from, const RangeSet<uint64_t>& among) const {
   if (!run_.is_cut_short) {
     return Losses{};
@@ -80,6 +88,9 @@ Result<> RunWatch::read_events() {
   };
   const auto on_page = [&](const Page& page, const PageBody& body) {
     next_page_ = page.header.number + 1;
+    if (page.header.state.run == run_.number) {
+      least_triggers_ = page.header.state.counts.accepted;
+    }
     std::ranges::for_each(body.events, [&](const RunEvent& event) { history_.add(event); });
   };
   return client_.read_pages(run_, next_page_, has_events, on_page, [this](const Hole& hole) {

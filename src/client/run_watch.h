@@ -27,6 +27,10 @@ class RunWatch {
   const Losses& losses() const { return losses_; }
   /// Whether a salvage ended the run where the log that was left did.
   bool is_cut_short() const { return run_.is_cut_short; }
+  /// The run has at least this many triggers, by the pages that have its events.
+  uint64_t least_triggers() const { return least_triggers_; }
+  /// Fails if waiting for the run's end is in vain: refresh() accepts no head after one without a place.
+  Result<> check_can_follow() const;
   /// The numbers after the last trigger of a run that was cut short, or else nothing. The search for that
   /// trigger starts at `from`, and the run has all numbers before that. If `among` has any, it gives only of
   /// those.
@@ -42,6 +46,7 @@ class RunWatch {
   RunHistory history_;
   Losses losses_;
   PageNumber next_page_;
+  uint64_t least_triggers_ = 0;
   DetectorTime as_of_;
 };
 

@@ -178,7 +178,7 @@ class Exporter {
     RecordScan scan(client_.blobs(), watch_.run(),
                     from_trigger(folder_.manifest().next_trigger(), options_.selection));
     PLUCK_TRY(take_records(scan));
-    while (options_.follow && !watch_.has_stopped()) {
+    while (options_.follow && !watch_.has_stopped() && watch_.check_can_follow()) {
       PLUCK_TRY(follow(scan));
     }
     // A run with no selected record still gets a file, for its configuration and live time.
@@ -186,7 +186,8 @@ class Exporter {
       PLUCK_TRY(start_writing(cutter_.cut()));
     }
     PLUCK_TRY(work_until([&] { return workers_.idle(); }));
-    return note_lost_tail();
+    PLUCK_TRY(note_lost_tail());
+    return options_.follow ? watch_.check_can_follow() : Result<>();
   }
 
   Result<> note_lost_tail() {

@@ -53,7 +53,8 @@ void RecordStream::note_lost_tail() {
     watch_.emplace(or_raise(RunWatch::open(*client_, run_.number)));
   }
   if (watch_) {
-    losses_.add(or_raise(watch_->lost_tail(1, numbers_)));
+    // The scan has noted what is lost among the earlier triggers.
+    losses_.add(or_raise(watch_->lost_tail(watch_->least_triggers() + 1, numbers_)));
   }
 }
 
@@ -73,6 +74,7 @@ void RecordStream::gather() {
 }
 
 void RecordStream::await_later_head() {
+  or_raise(watch_->check_can_follow());
   const Instant ask_at = deadline_after(ask_for_head_every);
   client_->work_until([&] { return std::chrono::steady_clock::now() >= ask_at; });
   or_raise(watch_->refresh());

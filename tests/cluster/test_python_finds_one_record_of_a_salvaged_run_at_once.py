@@ -8,14 +8,12 @@ import pytest
 
 from harness.client import decision
 from harness.cluster import BINARY
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import PATIENCE_S, now
 from test_identity import SMALL
 from test_salvage import TWO, start_in_doubt
 
 pytestmark = pytest.mark.heavy
 
-BUG = open_bug(214, "each Python query reads all of a salvaged run")
 # CPU time, so that a busy machine makes no difference.
 SCRIPT = """
 import pluck, time
@@ -33,7 +31,7 @@ def cost_of_queries(cluster):
     return float(subprocess.check_output(command, env=environment, timeout=PATIENCE_S))
 
 
-@pytest.mark.parametrize("is_salvaged", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_salvaged", [False, True])
 def test_one_trigger_costs_what_it_did(running, is_salvaged):
     cluster = running(**SMALL)
     file = cluster.root / "decisions"
@@ -52,5 +50,4 @@ def test_one_trigger_costs_what_it_did(running, is_salvaged):
         cluster.up()
     cluster.wait_until_healthy()
     after = cost_of_queries(cluster)
-    with known_bug():
-        assert after < 4 * before
+    assert after < 4 * before
