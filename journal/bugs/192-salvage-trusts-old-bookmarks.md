@@ -17,7 +17,7 @@ storage-0 came back old with its bookmark, and storage-2 empty. The cluster star
 It does not see that the bookmark is older than a page which the log names that node as holding.
 
 **Fix.** A bookmark proves nothing if the newest page names its node as a holder of a later page than the bookmark knows of. That is the same sign by which an old folder
-is told. A bookmark that went back to just where the surviving log ends still passes, like any loss that nothing has heard of.
+is told. Disks that all go back to just where the surviving log ends are bug 231.
 
 **Test.** `test_salvage_makes_no_second_record.py`.
 

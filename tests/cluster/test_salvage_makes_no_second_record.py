@@ -4,6 +4,7 @@ import pytest
 
 from harness import blobs
 from harness.client import decision
+from harness.known_bugs import known_bug, open_bug
 from test_identity import SMALL, save
 from test_salvage import TWO, start_in_doubt
 
@@ -63,3 +64,28 @@ def test_records_that_a_reinstated_node_took_do_not_go_silently(running, with_bo
     cluster.pluck("up", "--detach", "--no-restart", expect=None)
     kinds = cluster.status()["alarm_kinds"]
     assert "log_end_unknown" in kinds
+
+
+@open_bug(231, "disks that all go back to one moment pass for a power cut")
+def test_a_trigger_gets_no_other_record_if_all_that_heard_of_the_first_go_back(running):
+    cluster = running(**SMALL)
+    resume = cluster.pause("builder-0")
+    client = cluster.client([decision("victim")])
+    client.wait_for("accepted")
+    cluster.kill("storage-2")
+    state = cluster.root / "state"
+    bookmarks = {file: file.read_bytes() for name in TWO for file in state.glob(f"{name}*.bookmark")}
+    roll_back = cluster.snapshot(*TWO)
+    resume()
+    assert cluster.record(*client.finish())["complete"]
+    cluster.kill_everything()
+    cluster.lose_memory()
+
+    roll_back()
+    for file, old in bookmarks.items():
+        file.write_bytes(old)
+    cluster.up()
+    cluster.stop_run()
+    records = cluster.objects("list", "--run", 1, expect=None)
+    with known_bug():
+        assert [each for each in records if not each["complete"]] == []
