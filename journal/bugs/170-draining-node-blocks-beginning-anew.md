@@ -1,6 +1,6 @@
 # A retired node that still has copies to make keeps the cluster from beginning anew
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -12,7 +12,10 @@ next run was run 1.
 folder then is the only one with a history, and `begins_anew_without` (`launch/retirement.cpp:143`) is false for a node that
 answers.
 
-**Fix.** Not tried yet. Suggested: leave a draining node out when every folder in service is empty after a `down`, or have the
-manual say to empty its folder too.
+**Fix.** The supervisor ends a draining node and removes its note if every folder in service is empty, and the bookmarks show a `down` with
+the node retired, or are all deleted. The start then goes on as beside any retired node, and `up` waits for that. The node's folder is left as it is. Deciding this in the
+search for the log's end was rejected: the new cluster would have had the node in service, on a folder that it refuses.
 
-**Test.** Expected to fail: `test_beginning_anew_leaves_out_a_draining_node.py`.
+**Test.** `test_beginning_anew_leaves_out_a_draining_node.py`.
+
+**Cost.** None.

@@ -11,6 +11,7 @@
 #include "launch/memory.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
+#include "launch/up.h"
 #include "link/link_port.h"
 #include "storage/mount_guard.h"
 
@@ -119,6 +120,9 @@ Findings check_host(const Host& host) {
   }
   findings.push_back(finding_of("memory", check_memory(host), "the nodes fit, and their rings fit /dev/shm"));
   findings.push_back(finding_of("folders", check_folders(host), "each node's can be written"));
+  if (const Result<> claims = check_left_claims(host); !claims) {
+    findings.push_back({"memory", Verdict::fault, claims.error().message});
+  }
   std::ranges::move(check_disks(host), std::back_inserter(findings));
   std::ranges::move(check_links(host), std::back_inserter(findings));
   if (std::ranges::any_of(host.nodes(), [](const Node* node) { return node->role == Role::etcd; })) {

@@ -203,8 +203,9 @@ Result<std::vector<Record>> find_triggers(Client& client, const RunInfo& run, co
     return found;
   }
   if (found.empty() && (run.is_cut_short || !is_placed(run.head_place))) {
-    return loss("what is left of run {} has no such trigger, but it may have been lost with the end of the log",
-                run.number);
+    return loss(
+        "what is left of run {} has no such trigger, but it may have been lost with the end of the log",
+        run.number);
   }
   if (found.empty() && query.key) {
     return failure(

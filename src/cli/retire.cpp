@@ -5,6 +5,7 @@
 
 #include "cli/command_line.h"
 #include "client/lockout.h"
+#include "launch/draining.h"
 #include "launch/host.h"
 #include "launch/retirement.h"
 
@@ -67,6 +68,7 @@ Result<> retire(const Config& config, const Node& node, bool confirmed, const st
   PLUCK_TRY(check_admitted(config));
   PLUCK_TRY(retire_node(config, node));
   PLUCK_TRY(mark_retired(config, node, true));
+  PLUCK_TRY(note_if_sick(config, node));
   fmt::print("{0} is retired. `pluck reinstate {0}` brings in its replacement.\n", node.name);
   if (node.role == Role::storage) {
     fmt::print("Every record has two copies again once `pluck status` shows no single copies.\n");

@@ -51,8 +51,9 @@ Result<> RunWatch::check_can_follow() const {
   if (has_stopped() || is_placed(run_.head_place)) {
     return {};
   }
-  return failure("run {} cannot be followed further, since the end of the log is unknown; see `pluck salvage`",
-                 run_.number);
+  return failure(
+      "run {} cannot be followed further, since the end of the log is unknown; see `pluck salvage`",
+      run_.number);
 }
 
 Result<Losses> RunWatch::lost_tail(uint64_t from, const RangeSet<uint64_t>& among) const {

@@ -12,20 +12,38 @@ namespace {
 /// Also the time that the storage nodes get to hear of a retirement before their counts are believed.
 constexpr Duration poll_interval = 1s;
 
+bool is_absent(const ClusterStatus& status, const Node& node) {
+  const std::optional<Report>& report = status.reports.at(node.id.value);
+  return !report || find_metric(*report, "disk_out");
+}
+
+Result<ClusterStatus> status_of(const Config& config) {
+  return Client::connect(config).and_then(
+      [](const std::unique_ptr<Client>& client) { return client->status(); });
+}
+
 }  // namespace
+
+Result<> note_if_sick(const Config& config, const Node& node) {
+  if (!is_draining(config, node)) {
+    return {};
+  }
+  return status_of(config).and_then([&](const ClusterStatus& status) {
+    return is_absent(status, node) ? mark_draining(config, node, true) : Result<>();
+  });
+}
 
 void note_drained_nodes(const Config& config, const ClusterStatus& status) {
   if (!status.leader || status.single_copy_blobs != 0) {
     return;
   }
-  const auto is_absent = [&](const Node& node) {
-    const std::optional<Report>& report = status.reports.at(node.id.value);
-    return !report || find_metric(*report, "disk_out");
-  };
-  // Each blob of one absent node has a partner that has counted it. Two may have shared some.
-  const bool one_is_absent = std::ranges::count_if(config.nodes_of(Role::storage), is_absent) == 1;
+  // An absent node's partners count its blobs, unless they have lost theirs or are absent too. So only a node
+  // that an operator has given up in that state is left without its own word.
+  const bool one_is_absent = std::ranges::count_if(config.nodes_of(Role::storage),
+                                                   std::bind_front(is_absent, std::cref(status))) == 1;
   for (const Node& node : config.nodes_of(Role::storage)) {
-    if (is_absent(node) ? one_is_absent : find_metric(*status.reports[node.id.value], "repairing") == 0) {
+    if (is_absent(status, node) ? one_is_absent && was_retired_sick(config, node)
+                                : find_metric(*status.reports[node.id.value], "repairing") == 0) {
       mark_drained(config, node);
     }
   }
@@ -42,8 +60,7 @@ void watch_draining_nodes(const Config& config, const std::stop_token& stop) {
     if (!is_needed || stop.stop_requested()) {
       continue;
     }
-    const Result<ClusterStatus> status = Client::connect(config).and_then(
-        [](const std::unique_ptr<Client>& client) { return client->status(); });
+    const Result<ClusterStatus> status = status_of(config);
     if (status) {
       note_drained_nodes(config, *status);
     }

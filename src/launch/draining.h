@@ -9,6 +9,9 @@
 
 namespace pluck {
 
+/// For a node that an operator has just retired. If it is not at work, its word is not waited for.
+Result<> note_if_sick(const Config& config, const Node& node);
+
 /// Ends the draining of the nodes that the status shows to have no copy left to make.
 void note_drained_nodes(const Config& config, const ClusterStatus& status);
 /// Does that until it is stopped. It asks for the status only while a node is draining.

@@ -19,6 +19,8 @@
 namespace pluck {
 namespace {
 
+constexpr std::string_view sick_line = "It was not at work when it was retired.";
+
 std::string machine_name() {
   std::array<char, 256> name{};
   gethostname(name.data(), name.size() - 1);
@@ -156,9 +158,16 @@ bool is_draining(const Config& config, const Node& node) {
   return node.role == Role::storage && std::filesystem::exists(draining_file(config, node), ignored);
 }
 
-Result<> mark_draining(const Config& config, const Node& node) {
+Result<> mark_draining(const Config& config, const Node& node, bool is_sick) {
   return replace_file(draining_file(config, node),
-                      fmt::format("`pluck up` starts {} until its data has been copied.\n", node.name));
+                      fmt::format("{}`pluck up` starts {} until its data has been copied.\n",
+                                  is_sick ? fmt::format("{}\n", sick_line) : "", node.name));
+}
+
+bool was_retired_sick(const Config& config, const Node& node) {
+  std::string line;
+  std::getline(std::ifstream(draining_file(config, node)), line);
+  return line == sick_line;
 }
 
 void mark_drained(const Config& config, const Node& node) {

@@ -57,7 +57,9 @@ Result<> check_second_disk(const Host& host);
 /// A storage node that ran here when it was retired may have the only copies, so it is started until they are
 /// made.
 bool is_draining(const Config& config, const Node& node);
-Result<> mark_draining(const Config& config, const Node& node);
+/// `is_sick`: it was silent, or its disk was out, when the operator gave it up.
+Result<> mark_draining(const Config& config, const Node& node, bool is_sick = false);
+bool was_retired_sick(const Config& config, const Node& node);
 void mark_drained(const Config& config, const Node& node);
 /// Whether `up` neither starts the node nor waits for it.
 bool is_left_out(const Config& config, const Node& node);

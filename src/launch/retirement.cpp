@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <map>
 #include <ranges>
 #include <thread>
@@ -142,15 +143,68 @@ Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus
   return {};
 }
 
-/// Whether the log, and with it the node's retirement, is gone from the other storage nodes.
-bool begins_anew_without(const Config& config, const Node& node, const ClusterStatus& status) {
+/// Whether the log, and with it every retirement, is gone from the storage nodes that are in service.
+bool are_the_others_empty(const Config& config, const ClusterStatus& status) {
   return std::ranges::all_of(config.nodes_of(Role::storage), [&](const Node& other) {
     const std::optional<Report>& report = status.reports.at(other.id.value);
-    if (other.id == node.id || (!report && is_marked_retired(config, other))) {
-      return !report;
-    }
-    return report && report->ready && find_metric(*report, "stored_blobs") == 0;
+    return is_marked_retired(config, other) ||
+           (report && report->ready && find_metric(*report, "stored_blobs") == 0);
   });
+}
+
+bool begins_anew_without(const Config& config, const Node& node, const ClusterStatus& status) {
+  return !status.reports.at(node.id.value) && are_the_others_empty(config, status);
+}
+
+/// Of the nodes that are not noted as retired.
+Result<Surveys> survey_in_service(const Config& config, const Node& node, const ClusterStatus& status) {
+  return survey_others(config, node, status).map([&](Surveys surveys) {
+    std::erase_if(surveys, [&](const auto& entry) {
+      return is_marked_retired(config, config.nodes_of(Role::storage)[entry.first]);
+    });
+    return surveys;
+  });
+}
+
+std::optional<Bookmark> latest_bookmark(const Surveys& surveys) {
+  std::optional<Bookmark> latest;
+  for (const Surveyed& survey : surveys | std::views::values) {
+    if (survey.bookmark && (!latest || survey.bookmark->committed > latest->committed)) {
+      latest = survey.bookmark;
+    }
+  }
+  return latest;
+}
+
+/// Whether the folders in service were emptied as the manual says, with the node retired: after `pluck down`,
+/// or along with all bookmarks. Otherwise they may be lost, and the node's log is all that is left.
+bool was_left_on_purpose(const Config& config, const Node& node, const ClusterStatus& status) {
+  if (node.role != Role::storage || !is_marked_retired(config, node) ||
+      !are_the_others_empty(config, status)) {
+    return false;
+  }
+  const Result<Surveys> surveys = survey_in_service(config, node, status);
+  if (!surveys) {
+    return false;
+  }
+  const std::optional<Bookmark> latest = latest_bookmark(*surveys);
+  if (!latest) {
+    return !read_bookmark(bookmark_path(config, node));
+  }
+  return latest->saw_down && std::ranges::count(latest->retired, StorageId{node.index}) > 0 &&
+         std::ranges::all_of(*surveys | std::views::values, &Surveyed::follows_down);
+}
+
+void end_needless_draining(const Host& host, const ClusterStatus& status) {
+  for (const Node* node : host.nodes()) {
+    const std::optional<pid_t> pid =
+        node->role == Role::storage ? pid_of(host.config(), *node) : std::nullopt;
+    if (pid && was_left_on_purpose(host.config(), *node, status)) {
+      spdlog::info("the cluster begins anew, so the data of {} is not copied any more", node->name);
+      mark_drained(host.config(), *node);
+      kill(*pid, SIGKILL);
+    }
+  }
 }
 
 /// A note outlasts a `reinstate` on another machine, so the latest bookmark must bear it out. Where an
@@ -161,12 +215,7 @@ bool was_retired_at_the_end(const Host& host, const Node& node, const ClusterSta
   if (!surveys) {
     return false;
   }
-  std::optional<Bookmark> latest;
-  for (const Surveyed& survey : *surveys | std::views::values) {
-    if (survey.bookmark && (!latest || survey.bookmark->committed > latest->committed)) {
-      latest = survey.bookmark;
-    }
-  }
+  const std::optional<Bookmark> latest = latest_bookmark(*surveys);
   return latest ? std::ranges::count(latest->retired, StorageId{node.index}) > 0 : node.host == host.name();
 }
 
@@ -227,6 +276,11 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   });
 }
 
+bool is_beginning_anew(const Host& host, const ClusterStatus& status) {
+  return std::ranges::any_of(
+      host.nodes(), [&](const Node* node) { return was_left_on_purpose(host.config(), *node, status); });
+}
+
 void repeat_retirements(const Host& host, const std::stop_token& stop) {
   const Config& config = host.config();
   const auto is_marked = [&](const Node& node) { return is_marked_retired(config, node); };
@@ -251,6 +305,7 @@ void repeat_retirements(const Host& host, const std::stop_token& stop) {
         started.push_back(node);
       }
     }
+    end_needless_draining(host, *status);
     std::vector<std::jthread> errands;  // The first leader may be waiting for several nodes.
     for (const Node& node : config.nodes) {
       if (is_marked(node) && !status->is_retired(node.id) &&

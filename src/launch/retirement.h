@@ -4,6 +4,7 @@
 
 #include <stop_token>
 
+#include "client/status.h"
 #include "core/config.h"
 #include "core/result.h"
 #include "launch/host.h"
@@ -16,6 +17,10 @@ Result<> retire_node(const Config& config, const Node& node);
 /// Has the cluster use the node again, whatever its disk holds, and even if nothing can be committed
 /// without it.
 Result<> reinstate_node(const Config& config, const Node& node);
+
+/// Whether the end of the log is in doubt only over the folder of a retired node of this host, while an
+/// operator has emptied all the others. repeat_retirements() then ends that node, and the doubt with it.
+bool is_beginning_anew(const Host& host, const ClusterStatus& status);
 
 /// A cluster that begins on empty folders has forgotten who is retired, and would wait for nodes that this
 /// machine does not start. This tells it again, of those that were still retired when the log ended. If a log

@@ -19,6 +19,7 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "launch/retirement.h"
 #include "launch/systemd.h"
 #include "link/link_port.h"
 #include "net/credentials.h"
@@ -61,10 +62,6 @@ Result<> check_node(const Config& config, const Node& node) {
   if (node.role == Role::etcd) {
     PLUCK_TRY(usable_etcd());
   }
-  if (node.role == Role::readout) {
-    const std::string cluster = load_credentials(config).value_or(Credentials{}).authority.certificate;
-    PLUCK_TRY(check_no_other_claims(config, node.index, cluster));
-  }
   if (node.role == Role::link && config.links.source == LinkSettings::Source::udp) {
     PLUCK_TRY(check_queue(config, node.index));
   }
@@ -81,6 +78,7 @@ Result<> prepare(const Host& host) {
   for (const Node* node : host.nodes()) {
     PLUCK_TRY(check_node(config, *node));
   }
+  PLUCK_TRY(check_left_claims(host));
   PLUCK_TRY(make_folder(log_dir(config)));
   for (const Node* node : host.nodes()) {
     std::error_code ignored;
@@ -159,7 +157,7 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
     }
     const Instant now = std::chrono::steady_clock::now();
     const auto is_trigger = [](const Node* node) { return node->role == Role::trigger; };
-    if (!status->trigger || !status->trigger->unknown_end) {
+    if (!status->trigger || !status->trigger->unknown_end || is_beginning_anew(host, *status)) {
       end_known_at = now;
     } else if (now - end_known_at > 1s && std::ranges::all_of(unready, is_trigger)) {
       return failure(
@@ -194,6 +192,17 @@ std::optional<Config> replacement_of(const Config& config, const std::filesystem
 }
 
 }  // namespace
+
+Result<> check_left_claims(const Host& host) {
+  const Config& config = host.config();
+  const std::string cluster = load_credentials(config).value_or(Credentials{}).authority.certificate;
+  for (const Node* node : host.nodes()) {
+    if (node->role == Role::readout && !lock_holder(lock_file(config, node->name))) {
+      PLUCK_TRY(check_no_other_claims(config, node->index, cluster));
+    }
+  }
+  return {};
+}
 
 Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   const Config& config = host.config();

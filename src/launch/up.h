@@ -9,6 +9,10 @@ namespace pluck {
 
 inline constexpr Duration default_start_limit = 180s;
 
+/// Fails if one of the host's readout nodes is not running, and has left claims that this program would not
+/// take up.
+Result<> check_left_claims(const Host& host);
+
 /// Checks memory, ports and etcd, makes the credentials, puts the configuration in force, and starts a
 /// supervisor, which starts the nodes that are not running. It takes over from the host's present supervisor,
 /// unless that is attached: a service manager would end all nodes with it. Returns the one in charge.

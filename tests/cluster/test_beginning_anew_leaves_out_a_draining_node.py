@@ -5,16 +5,13 @@ import shutil
 import pytest
 
 from harness.disks import SmallDisk
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_identity import SMALL, save
 
 IN_SERVICE = ("storage-0", "storage-1")
 
 
-@pytest.mark.parametrize(
-    "are_full", [False, pytest.param(True, marks=open_bug(170, "a draining node blocks beginning anew"))]
-)
+@pytest.mark.parametrize("are_full", [False, True])
 def test_the_next_run_is_run_1(configured, cleanup, are_full):
     cluster = configured(**SMALL)
     disks = [cleanup.enter_context(SmallDisk(cluster.folder(name), 64)) for name in IN_SERVICE]
@@ -37,6 +34,5 @@ def test_the_next_run_is_run_1(configured, cleanup, are_full):
             disk.free()
 
     started = cluster.pluck("up", "--detach", "--timeout", 20, expect=None)
-    with known_bug():
-        assert "end of the log is unknown" not in started.stderr
+    assert started.returncode == 0, started.stderr
     assert cluster.start_run() == 1

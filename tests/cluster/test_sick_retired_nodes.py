@@ -1,7 +1,10 @@
 """A node that is retired because it is sick is in nobody's way once the others have made their copies."""
 
+import time
+
 import pytest
 
+from harness import blobs
 from harness.disks import RemovableDisk, SmallDisk
 from harness.waiting import eventually
 from test_identity import SMALL, save
@@ -52,3 +55,29 @@ def test_a_node_that_hung_when_it_was_retired_is_not_needed_again(running, then)
     started = start(cluster)
     assert started.returncode == 0, started.stderr
     assert cluster.start_run() == (2 if then == "drop it" else 1)
+
+
+def test_a_node_that_falls_silent_later_may_still_have_the_only_copies(configured, cleanup):
+    cluster = configured(**SMALL)
+    in_service = ("storage-0", "storage-1")
+    disks = [cleanup.enter_context(SmallDisk(cluster.folder(name), 64)) for name in in_service]
+    cluster.up()
+    cluster.start_run()
+    save(cluster, "kept", 20)
+    cluster.stop_run()
+    for disk in disks:
+        disk.fill()
+    eventually(lambda: all(map(cluster.alarms_of, in_service)), "the disks to be full")
+    cluster.pluck("retire", "storage-2", "--yes")
+    cluster.kill("storage-2")
+    for pack in blobs.packs(cluster, 1):
+        if "storage-2" in pack.holders():
+            pack.places = [each for each in pack.places if cluster.folder("storage-2") not in each[0].parents]
+            pack.destroy()
+    for disk in disks:
+        disk.free()
+    cluster.wait_for_two_copies()
+    time.sleep(4)  # The supervisor looks every two seconds or so.
+    cluster.down()
+    cluster.up()
+    assert cluster.verifies(1)

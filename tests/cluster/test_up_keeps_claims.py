@@ -27,6 +27,7 @@ def check_that_up_refuses(cluster):
     assert "pluck up" in cluster.pluck("down", "--timeout", 1, expect=1).stderr
     for command in (["up", "--detach"], ["node", "readout-0"]):
         assert "readout-0 has left samples" in cluster.pluck(*command, expect=1).stderr
+    assert "readout-0 has left samples" in cluster.pluck("check", expect=1).stdout
 
 
 @pytest.mark.skipif(not EARLIER, reason="PLUCK_EARLIER_BINARY must name a build of 2fe2898")
