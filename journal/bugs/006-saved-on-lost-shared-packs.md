@@ -20,7 +20,8 @@ their copies, and copies a pack that has only one. `saved` and the answer to `ru
 If every node lacks a pack, which takes two failures, the trigger is `saved` and not complete. A first version also gave up after 60 s in which no copy
 could be made, so that the run could be stopped. That said `saved` without evidence, so the wait now lasts until a holder is back or retired, or there is room.
 
-A host that dies without a word is doubted only after one to two seconds. A retry that a new leader answers from the log is not checked.
+A host that dies without a word is doubted only after one to two seconds. What a new leader inherits is in [221](221-new-leader-says-saved-unchecked.md) and
+[222](222-interim-record-trusted-by-a-new-process.md).
 
 **Test.** `tests/cluster/test_copies_when_saved.py`.
 

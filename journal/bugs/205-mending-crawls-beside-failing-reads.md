@@ -1,6 +1,6 @@
-# Beside a disk that fails its reads, packs are mended at 16 MB/s
+# Beside a disk that fails its reads, packs were mended at 16 MB/s
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fixes to the leader.
 
@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** The fix of [188](188-saved-waits-for-a-disk-that-fails-reads.md) waits half a second for that node in each search (`BlobReader::passes_over`), and `PackMender` has only 8 MiB or 64 packs under way. So the wait grows with the record, until the node has given its copies up.
 
-**Fix.** None yet. Suggested: pass over at once a node that says it takes no pages, as an unfit one does, or that has lately kept a search waiting.
+**Fix.** Once a node has kept one such search waiting in vain, the others do not wait for it for 2 s, if another node has shown its copy. Then it gets
+half a second again, so a node that was only slow is heard in the end, also where there is no room for a further copy.
 
-**Test.** `test_failing_reads_hold_up_no_large_record.py`, expected to fail.
+**Test.** `tests/cluster/test_failing_reads_hold_up_no_large_record.py`.
 
-**Cost.** None.
+**Cost.** Reasoned: one slow read may cost needless third copies of the packs that are in doubt, for 2 s.

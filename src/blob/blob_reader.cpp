@@ -38,6 +38,7 @@ BlobReader::BlobReader(World& world, StorageView& view, ReadSettings settings)
       yields_(settings.yields_to_writes),
       recent_(settings.remembered_bytes),
       slow_until_(view.size()),
+      not_at_hand_until_(view.size()),
       delay_(least_patience) {}
 
 void BlobReader::get(const BlobRef& ref, BlobStore::Read read, BlobStore::GetCallback done) {
@@ -105,13 +106,22 @@ bool BlobReader::is_slow(StorageId node) const {
   return !view_.is_open(node) || view_.silence(node) > delay_.patience();
 }
 
+/// A node whose reads fail or hang still answers, but never with its copy.
+bool BlobReader::has_waited_in_vain(const Search& search, StorageId node) const {
+  using enum Attempt::State;
+  const Attempt::State state = search.state(node);
+  return (state == asked || state == put_off) &&
+         view_.listened() - search.started >= hopeless_silence_at_hand;
+}
+
 bool BlobReader::passes_over(const Search& search, StorageId node) const {
   if (!search.at_hand) {
     return false;
   }
-  // A node whose reads fail or hang still answers, but never with its copy.
-  const bool keeps_others_waiting = !search.good.empty() && search.state(node) != Attempt::State::good &&
-                                    view_.listened() - search.started >= hopeless_silence_at_hand;
+  const bool is_overdue = view_.listened() - search.started >= hopeless_silence_at_hand ||
+                          world_.now() < not_at_hand_until_[node.value];
+  const bool keeps_others_waiting =
+      !search.good.empty() && search.state(node) != Attempt::State::good && is_overdue;
   return !view_.is_open(node) || view_.is_retired(node) || view_.is_stranger(node) ||
          view_.silence(node) >= hopeless_silence_at_hand || keeps_others_waiting;
 }
@@ -291,6 +301,11 @@ void BlobReader::finish(uint64_t request) {
   const auto entry = active_.extract(request);
   const Search& search = entry.mapped();
   active_bytes_ -= search.cost();
+  for (const StorageId node : search.at_hand ? view_.all() : std::span<const StorageId>()) {
+    if (has_waited_in_vain(search, node)) {
+      not_at_hand_until_[node.value] = world_.now() + slow_memory;
+    }
+  }
   start_queued();
   search.done(search);
 }

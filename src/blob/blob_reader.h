@@ -76,6 +76,7 @@ class BlobReader {
 
   void start_queued();
   bool is_slow(StorageId node) const;
+  bool has_waited_in_vain(const Search& search, StorageId node) const;
   bool passes_over(const Search& search, StorageId node) const;
   /// The named nodes, the more promising one first.
   absl::InlinedVector<StorageId, 2> named_nodes(const Search& search) const;
@@ -104,6 +105,8 @@ class BlobReader {
   uint64_t active_bytes_ = 0;
   uint64_t next_request_ = 1;
   std::vector<Instant> slow_until_;  ///< By node.
+  /// By node: until then a search at hand does not wait for it, since it has kept one waiting in vain.
+  std::vector<Instant> not_at_hand_until_;
   TypicalDelay delay_;
   Instant next_check_{};
 };

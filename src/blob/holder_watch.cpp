@@ -13,7 +13,8 @@ HolderWatch::HolderWatch(World& world, const StorageView& view, std::function<vo
     : world_(world),
       view_(view),
       on_doubt_(std::move(on_doubt)),
-      holders_(view.size()),
+      began_at_(world.now()),
+      holders_(view.size(), {std::nullopt, began_at_}),
       domains_(view.domains().begin(), view.domains().end()) {}
 
 void HolderWatch::doubt(StorageId node) {
@@ -23,7 +24,9 @@ void HolderWatch::doubt(StorageId node) {
 
 void HolderWatch::on_state(StorageId node, const StorageState& state) {
   const std::optional<uint64_t> earlier = std::exchange(holders_[node.value].mishaps, state.mishaps);
-  if (earlier && *earlier != state.mishaps) {
+  if (!earlier) {
+    last_doubt_ = holders_[node.value].doubted_at = world_.now();
+  } else if (*earlier != state.mishaps) {
     doubt(node);
   }
 }
@@ -46,7 +49,7 @@ void HolderWatch::step() {
     }
     on_close(node);
     // One that has never answered may have packs that an earlier leader has handed down.
-    if (doubted_at(node) == Instant::min()) {
+    if (doubted_at(node) == began_at_) {
       doubt(node);
     }
   }

@@ -8,7 +8,8 @@
 namespace pluck {
 
 /// Notices when a storage node's earlier acknowledgements stop being evidence of copies (B2): its connection
-/// closes, it falls silent, it reports damage, or it is retired or comes to share a failure domain.
+/// closes, it falls silent, it reports damage, or it is retired or comes to share a failure domain. Nothing
+/// is known of what happened to it before this process began, or while it was not heard.
 ///
 /// The copies may well be there still. Whoever has the samples at hand stores them again, and repair sees to
 /// the rest.
@@ -31,7 +32,7 @@ class HolderWatch {
   struct Holder {
     /// From its latest state. Nothing while it is closed or silent.
     std::optional<uint64_t> mishaps;
-    Instant doubted_at = Instant::min();
+    Instant doubted_at;
   };
 
   void doubt(StorageId node);
@@ -40,10 +41,11 @@ class HolderWatch {
   World& world_;
   const StorageView& view_;
   std::function<void(StorageId)> on_doubt_;
+  Instant began_at_;
   std::vector<Holder> holders_;
   std::vector<StorageId> retired_;
   std::vector<uint32_t> domains_;
-  Instant last_doubt_ = Instant::min();
+  Instant last_doubt_ = began_at_;
   Instant next_review_{};
 };
 

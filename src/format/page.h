@@ -322,6 +322,8 @@ struct PageHeader {
   std::vector<DecisionsWait> arrivals;  ///< Ascending. Empty unless the page had to wait.
   /// Those since the last page. They count as events of their triggers' runs in `contents`.
   std::vector<SlowCommit> slow_commits;
+  /// The earlier pages that may have a record which no leader has called `saved` yet.
+  RangeSet<PageNumber> ungated;
 };
 
 /// A page as it is stored: its header, then its body, which is decoded only by those who need it.

@@ -16,24 +16,30 @@ PackList packs_at(const PageBody& body, std::span<const uint32_t> places) {
 
 }  // namespace
 
+std::vector<ListedPacks> PagePacks::of(const Saved& entry) {
+  std::vector<ListedPacks> packs;
+  for (const auto [list, count] : entry.lists) {
+    lists_.resize(body_.pack_lists.size());
+    if (lists_[list] == nullptr) {
+      lists_[list] = packs_at(body_, body_.pack_lists[list]);
+    }
+    packs.push_back({lists_[list], count});
+  }
+  if (!entry.packs.empty()) {
+    packs.push_back({packs_at(body_, entry.packs), static_cast<uint32_t>(entry.packs.size())});
+  }
+  return packs;
+}
+
 InterimRecords interim_records_of(const PageBody& body, SharedLinks& awaited) {
   InterimRecords records;
-  std::vector<PackList> lists(body.interim.empty() ? 0 : body.pack_lists.size());
+  PagePacks packs(body);
   for (const Interim& interim : body.interim) {
     if (awaited == nullptr || *awaited != interim.awaited) {
       awaited = std::make_shared<const RangeSet<LinkId>>(interim.awaited);
     }
     for (const Saved& entry : interim.records) {
-      InterimRecord& record = records[entry.trigger] = {awaited, {}, entry.missing};
-      for (const auto [list, count] : entry.lists) {
-        if (lists[list] == nullptr) {
-          lists[list] = packs_at(body, body.pack_lists[list]);
-        }
-        record.lists.push_back({lists[list], count});
-      }
-      if (!entry.packs.empty()) {
-        record.lists.push_back({packs_at(body, entry.packs), static_cast<uint32_t>(entry.packs.size())});
-      }
+      records[entry.trigger] = {awaited, packs.of(entry), entry.missing};
     }
   }
   return records;

@@ -32,6 +32,18 @@ struct InterimRecord {
 
 using InterimRecords = absl::flat_hash_map<TriggerId, InterimRecord>;
 
+/// Gives the packs that a page's entries name. Entries that share a list in the page share it here too.
+class PagePacks {
+ public:
+  explicit PagePacks(const PageBody& body) : body_(body) {}
+
+  std::vector<ListedPacks> of(const Saved& entry);
+
+ private:
+  const PageBody& body_;
+  std::vector<PackList> lists_;
+};
+
 /// Those of a page. If they await the same links as `awaited` they share it, and otherwise they replace it.
 InterimRecords interim_records_of(const PageBody& body, SharedLinks& awaited);
 

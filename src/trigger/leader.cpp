@@ -36,6 +36,12 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                   const Trigger* oldest = unsaved_.first();
                   return oldest == nullptr ? std::nullopt : std::optional(oldest->page);
                 },
+            .ungated_pages =
+                [this] {
+                  RangeSet<PageNumber> pages = saved_gate_.pages();
+                  pages.add(inherited_records_.unread_pages());
+                  return pages;
+                },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
             .silent_readouts = [this] { return readouts_.silent_nodes(); }}),
       sessions_(context.world, log_),
@@ -102,6 +108,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                              record(id, packs, std::move(missing));
                            }
                          }}),
+      inherited_records_(std::move(mandate.ledger.ungated), saved_gate_, sessions_,
+                         std::bind_front(&Leader::inherited_packs_since, this)),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
@@ -170,7 +178,7 @@ void Leader::on_command(Peer peer, const Command& command) {
 void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
   Trigger* trigger = unsaved_.find(known.trigger);
   if (trigger == nullptr) {
-    sessions_.tell_saved(waiter, known.trigger, known.incomplete == 0);
+    inherited_records_.tell_saved(waiter, known.trigger, known.incomplete == 0);
     return;
   }
   auto& waiters = trigger->waiters;
@@ -228,6 +236,17 @@ SharedLinks Leader::inherited_wait(TriggerId id) const {
   return found == inherited_interim_.end() ? nullptr : found->second.awaited;
 }
 
+/// The packs are younger than the window, by any readout node's clock.
+Instant Leader::inherited_packs_since(DetectorTime begin) const {
+  return now_ - std::max(0ns, detector_now_ - begin) - context_.config.buffer;
+}
+
+std::optional<TriggerId> Leader::oldest_not_called_saved() {
+  const std::optional<TriggerId> inherited = inherited_records_.first();
+  const Trigger* own = unsaved_.first();
+  return own == nullptr ? inherited : std::min(own->id, inherited.value_or(own->id));
+}
+
 void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
                         const SharedLinks& awaited) {
   if (awaited != nullptr) {
@@ -238,10 +257,8 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
   } else if (inherited_wait(id) == nullptr) {
     return_fetch_.on_record(id, packs, std::move(missing));
   } else {
-    // An earlier leader's packs are younger than the window, by any readout node's clock.
     Trigger& trigger = *unsaved_.find(id);
-    const Duration age = std::max(0ns, detector_now_ - trigger.window.begin) + context_.config.buffer;
-    trigger.packs_since = std::min(trigger.packs_since, now_ - age);
+    trigger.packs_since = std::min(trigger.packs_since, inherited_packs_since(trigger.window.begin));
     InterimRecord interim = std::move(inherited_interim_.extract(id).mapped());
     interim.lists.insert(interim.lists.end(), packs.lists.begin(), packs.lists.end());
     missing.insert(missing.end(), interim.missing.begin(), interim.missing.end());
@@ -277,7 +294,7 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
   if (!commit.saved.empty()) {
     stages_.count_commit(context_.world.now() - commit.since);
   }
-  saved_gate_.on_committed(commit.saved);
+  saved_gate_.on_committed(commit.page, commit.saved);
   to_narrow_.insert(to_narrow_.end(), commit.interim.begin(), commit.interim.end());
 }
 
@@ -296,9 +313,11 @@ void Leader::release_saved() {
   do {
     saved.clear();
     for (std::optional<SavedGate::Passed> next; saved.size() < most_at_once && (next = saved_gate_.take());) {
-      saved.push_back(unsaved_.find(next->id));
-      if (!next->is_whole) {
-        saved.back()->complete = false;
+      if (Trigger* trigger = unsaved_.find(next->id)) {
+        trigger->complete = trigger->complete && next->is_whole;
+        saved.push_back(trigger);
+      } else {
+        inherited_records_.on_passed(*next);
       }
     }
     for_each_prefetched(saved, [&](const Trigger& trigger) {
@@ -375,7 +394,7 @@ Instant Leader::step() {
   run_loop([&] { due = std::min(due, second_fetch_.step()); });
   run_loop([&] { due = std::min(due, saved_gate_.step()); });
   has_more_to_do_ = long_records_.step() || has_more_to_do_;
-  runs_.step(unsaved_.first());
+  runs_.step(oldest_not_called_saved());
   departures_.step();
   due = std::min(due, log_.step());
   due = std::min(due, sessions_.step());
@@ -405,7 +424,10 @@ void Leader::take_decisions() {
   if (!planner_.is_full()) {
     inheritance_.resume_more();
   }
-  if (!inheritance_.is_resumed()) {
+  if (run_clock_.is_set()) {
+    inherited_records_.read_more(context_.blobs, budget_);
+  }
+  if (!inheritance_.is_resumed() || !inherited_records_.is_read()) {
     return;
   }
   has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;

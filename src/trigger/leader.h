@@ -11,6 +11,7 @@
 #include "trigger/commit/long_records.h"
 #include "trigger/configuration_log.h"
 #include "trigger/inheritance.h"
+#include "trigger/inherited_records.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
 #include "trigger/intake/sessions.h"
@@ -72,6 +73,9 @@ class Leader {
   void on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited);
   /// Null unless an earlier leader has logged an interim record of the trigger.
   SharedLinks inherited_wait(TriggerId id) const;
+  /// Trigger::packs_since for an earlier leader's packs of a window that began then.
+  Instant inherited_packs_since(DetectorTime begin) const;
+  std::optional<TriggerId> oldest_not_called_saved();
   void narrow_claims();
   void on_commit(const LogWriter::Commit& commit);
   void release_saved();
@@ -113,6 +117,7 @@ class Leader {
   PackMender mender_{context_, log_, budget_};
   SecondFetch second_fetch_;
   SavedGate saved_gate_{context_, mender_, budget_};
+  InheritedRecords inherited_records_;
   LongRecords long_records_{context_.world, log_, std::bind_front(&Leader::on_appended, this)};
   WrongClockLog wrong_clock_log_{log_};
 

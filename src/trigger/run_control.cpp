@@ -160,7 +160,7 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
        }});
 }
 
-void RunControl::step(const Trigger* oldest_unsaved) {
+void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
   if (restate_after_ && log_.has_reached({.page = *restate_after_})) {
     restate_start();
   }
@@ -178,7 +178,7 @@ void RunControl::step(const Trigger* oldest_unsaved) {
     const LogState& committed = log_.committed_state();
     const bool done = has_stopped(committed, stop.run) &&
                       !committed.draining.overlaps(Range<RunNumber>{{}, stop.run}) &&
-                      (oldest_unsaved == nullptr || run_of(oldest_unsaved->id) > stop.run);
+                      (!oldest_unsaved || run_of(*oldest_unsaved) > stop.run);
     if (done) {
       answer(stop.peer, stop.tag, {});
     }

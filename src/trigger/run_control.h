@@ -42,8 +42,8 @@ class RunControl {
   /// Call it straight after appending the record.
   void on_saved(RunNumber run);
 
-  /// `oldest_unsaved` is null if the clients of all triggers have been told `saved`.
-  void step(const Trigger* oldest_unsaved);
+  /// `oldest_unsaved` is nothing if the clients of all triggers have been told `saved`.
+  void step(std::optional<TriggerId> oldest_unsaved);
 
  private:
   struct Reply {

@@ -14,11 +14,27 @@ void SavedGate::on_appended(const Trigger& trigger, RecordPacks packs) {
   has_pending_ = has_pending_ || blobs_.last_doubt() >= trigger.packs_since;
 }
 
-void SavedGate::on_committed(std::span<const TriggerId> triggers) {
+void SavedGate::on_committed(PageNumber page, std::span<const TriggerId> triggers) {
   for (const TriggerId id : triggers) {
     PLUCK_CHECK(appended_.at(committed_).id == id);
-    ++committed_;
+    appended_[committed_++].page = page;
   }
+  if (!triggers.empty()) {
+    left_in_page_[page] = triggers.size();
+  }
+}
+
+void SavedGate::inherit(PageNumber page, TriggerId id, Instant packs_since, RecordPacks packs) {
+  withheld_.push_back({id, packs_since, KeptPacks(packs), page});
+  ++left_in_page_[page];
+}
+
+RangeSet<PageNumber> SavedGate::pages() const {
+  RangeSet<PageNumber> pages;
+  for (const auto& [page, left] : left_in_page_) {
+    pages.add({page, page + 1});
+  }
+  return pages;
 }
 
 PackMender::Verdict SavedGate::judge(const Record& record) {
@@ -35,6 +51,9 @@ std::optional<SavedGate::Passed> SavedGate::try_to_pass(Record& record) {
   if (verdict == PackMender::Verdict::lost && world_.now() >= next_warning_) {
     next_warning_ = world_.now() + 1s;
     spdlog::warn("a record of run {} has a pack of which no node has a copy", run_of(record.id));
+  }
+  if (--left_in_page_.at(record.page) == 0) {
+    left_in_page_.erase(record.page);
   }
   return Passed{record.id, verdict != PackMender::Verdict::lost};
 }

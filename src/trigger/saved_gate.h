@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "trigger/pack_mender.h"
@@ -13,7 +14,7 @@ namespace pluck {
 ///
 /// A record cannot be changed once it is appended, so one whose packs come into doubt waits for the
 /// PackMender, and the others pass it. The mending begins at once and not at the commit, since a stall of
-/// etcd may end with another leader, which knows nothing of these packs.
+/// etcd may end with another leader, which would have to begin it then.
 ///
 /// The wait ends without two copies only if a pack is lost.
 class SavedGate {
@@ -28,7 +29,11 @@ class SavedGate {
 
   void on_appended(const Trigger& trigger, RecordPacks packs);
   /// Records are committed in the order in which they were appended.
-  void on_committed(std::span<const TriggerId> triggers);
+  void on_committed(PageNumber page, std::span<const TriggerId> triggers);
+  /// For a record that an earlier leader has committed.
+  void inherit(PageNumber page, TriggerId id, Instant packs_since, RecordPacks packs);
+  /// Those of the committed records that have yet to pass.
+  RangeSet<PageNumber> pages() const;
 
   /// The next trigger that is saved. Nothing if there is none for now, or the budget is spent.
   std::optional<Passed> take();
@@ -42,6 +47,7 @@ class SavedGate {
     TriggerId id;
     Instant packs_since;
     KeptPacks packs;
+    PageNumber page{};  ///< Once it is committed.
   };
 
   PackMender::Verdict judge(const Record& record);
@@ -55,6 +61,7 @@ class SavedGate {
   std::deque<Record> appended_;
   size_t committed_ = 0;  ///< So many of the first of those.
   std::deque<Record> withheld_;
+  std::map<PageNumber, size_t> left_in_page_;
   Instant next_warning_{};
 
   // A round looks once at each record that waits.

@@ -7,7 +7,6 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
 from harness.disks import FailingDisk
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 
 pytestmark = pytest.mark.heavy
@@ -15,10 +14,9 @@ pytestmark = pytest.mark.heavy
 # A second of all modules has 38 MB.
 DETECTOR = Detector(modules=4, links_per_module=1, channels=96, buffer_s=10)
 SETTINGS = {"detector.hold_s": 10, "cluster.storage_quota_bytes": 900 << 20}
-IS_SLOW = open_bug(205, "beside a disk that fails its reads, packs are mended at 16 MB/s")
 
 
-@pytest.mark.parametrize("fails", [False, pytest.param(True, marks=IS_SLOW)])
+@pytest.mark.parametrize("fails", [False, True])
 def test_a_record_that_shares_its_packs_is_saved_within_two_seconds(running, cleanup, fails):
     """Room is short, so the second record shares the first one's packs although a node is in doubt."""
     cluster = running(detector=DETECTOR, settings=SETTINGS)
@@ -44,5 +42,4 @@ def test_a_record_that_shares_its_packs_is_saved_within_two_seconds(running, cle
             (cluster.root / "reads-hang").touch()
     (second,) = client.finish()
     assert second.result == "saved"
-    with known_bug():
-        assert second.wait <= cluster.allow(2) * SECOND
+    assert second.wait <= cluster.allow(2) * SECOND

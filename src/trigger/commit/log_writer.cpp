@@ -323,6 +323,8 @@ Instant LogWriter::write_next_page(Instant now) {
   Sealed& sealed = uncommitted_[number - committed_page_ - 1];
   sealed.written_at = now;
   firmly_retired_ = firmly_retired(sealed.commit.state);
+  RangeSet<PageNumber> ungated = hooks_.ungated_pages();
+  ungated.add({committed_page_ + 1, number});
   const PageHeader header{.format = sealed.commit.state.version,
                           .epoch = epoch(),
                           .number = number,
@@ -332,7 +334,8 @@ Instant LogWriter::write_next_page(Instant now) {
                           .contents = sealed.contents,
                           .catalog = std::move(catalog_),
                           .arrivals = as_of(now, sealed.arrivals),
-                          .slow_commits = sealed.slow_commits};
+                          .slow_commits = sealed.slow_commits,
+                          .ungated = std::move(ungated)};
   last_write_ = now;
   store(header, sealed);
   return never;

@@ -43,6 +43,8 @@ class LogWriter {
     std::function<DetectorTime()> detector_now;
     /// The page that accepted the oldest unsaved trigger, if there is one.
     std::function<std::optional<PageNumber>()> oldest_unsaved_page;
+    /// PageHeader::ungated, as far as those pages are committed.
+    std::function<RangeSet<PageNumber>()> ungated_pages;
     std::function<void(const Commit&)> on_commit;
     /// As in Office.
     std::function<std::vector<Unreached>()> silent_readouts;

@@ -140,10 +140,10 @@ void Follower::start_afresh_from(PageNumber first) {
   ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
   first_page_ = first;
   scan(Stage::applying,
-       [first, run_page = target_.header.state.run_page,
+       [first, ungated = target_.header.ungated, run_page = target_.header.state.run_page,
         configured_page = target_.header.state.configured_page](const PageContents& contents) {
-         return contents.pages.end > first || contents.pages.contains(run_page) ||
-                contents.pages.contains(configured_page);
+         return contents.pages.end > first || ungated.overlaps(contents.pages) ||
+                contents.pages.contains(run_page) || contents.pages.contains(configured_page);
        });
 }
 
@@ -152,6 +152,7 @@ Result<> Follower::apply(const Page& page) {
   PLUCK_TRY(body);
   note_settings(page, *body);
   if (page.header.number < first_page_) {
+    apply_records(page, body->saved);
     return {};
   }
   if (!std::exchange(follows_hole_, false) && ledger_.head &&
@@ -174,13 +175,7 @@ Result<> Follower::apply(const Page& page) {
       ledger_.interim[trigger] = std::move(record);
     }
   }
-  for (const Saved& saved : body->saved) {
-    if (const Trigger* trigger = ledger_.unsaved.find(saved.trigger)) {
-      ledger_.keys.mark_saved(trigger->decision, saved.missing.empty());
-      ledger_.unsaved.erase(saved.trigger);
-      ledger_.interim.erase(saved.trigger);
-    }
-  }
+  apply_records(page, body->saved);
   ledger_.keys.forget(page.header.written_at, retention_);
   ledger_.head = page.ref;
   ledger_.header = page.header;
@@ -196,6 +191,27 @@ Result<> Follower::apply(const Page& page) {
          });
   }
   return {};
+}
+
+void Follower::apply_records(const Page& page, std::span<const Saved> records) {
+  std::optional<DetectorTime> earliest_window = DetectorTime::max();
+  for (const Saved& saved : records) {
+    const Trigger* trigger = ledger_.unsaved.find(saved.trigger);
+    if (trigger == nullptr) {
+      earliest_window.reset();
+      continue;
+    }
+    earliest_window = std::min(earliest_window, std::optional(trigger->window.begin));
+    ledger_.keys.mark_saved(trigger->decision, saved.missing.empty());
+    ledger_.unsaved.erase(saved.trigger);
+    ledger_.interim.erase(saved.trigger);
+  }
+  if (!records.empty()) {
+    ledger_.ungated[page.header.number] = {page, earliest_window};
+  }
+  std::erase_if(ledger_.ungated, [this](const auto& entry) {
+    return entry.first != target_.header.number && !target_.header.ungated.contains(entry.first);
+  });
 }
 
 void Follower::on_hole(const Hole& hole) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -9,6 +10,13 @@
 #include "trigger/trigger_table.h"
 
 namespace pluck {
+
+/// A page with records that may not have been called `saved` yet.
+struct UngatedPage {
+  Page page;
+  std::optional<DetectorTime> earliest_window;  ///< When the first of their windows began, if that is known.
+};
+using UngatedPages = std::map<PageNumber, UngatedPage>;
 
 /// All that a leader needs to know of the log up to some page.
 struct Ledger {
@@ -22,6 +30,7 @@ struct Ledger {
   KeyIndex keys;
   TriggerTable unsaved;               ///< With what the log says of them.
   InterimRecords interim;             ///< Of some of those.
+  UngatedPages ungated;               ///< The head, and those of its PageHeader::ungated.
   uint64_t last_accepted_bytes = 0;   ///< The size of that record, or 0 if the pages read accept none.
   std::optional<Instant> current_at;  ///< When the log last had nothing that this lacks.
   bool has_holes = false;             ///< Pages that it needs were lost when they were sought.
@@ -64,6 +73,7 @@ class Follower {
   void start_afresh_from(PageNumber first);
   DetectorTime horizon() const { return target_.header.written_at - retention_; }
   Result<> apply(const Page& page);
+  void apply_records(const Page& page, std::span<const Saved> records);
   void on_hole(const Hole& hole);
   void note_settings(const Page& page, const PageBody& body);
   bool knows_settings() const;

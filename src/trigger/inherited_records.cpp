@@ -1,0 +1,61 @@
+#include "trigger/inherited_records.h"
+
+namespace pluck {
+
+void InheritedRecords::read_more(const BlobStore& blobs, Budget& budget) {
+  for (; !unread_.empty() && !budget.is_spent(); unread_.erase(unread_.begin())) {
+    const auto& [page, earliest_window] = unread_.begin()->second;
+    const Instant since = earliest_window ? packs_since_(*earliest_window) : Instant::min() + 1ns;
+    if (blobs.last_doubt() < since) {
+      continue;
+    }
+    budget.spend(page.encoded_body.size() / Budget::decoded_bytes_per_unit);
+    const PageBody body = page.body().value();  // The follower has decoded it before.
+    PagePacks packs(body);
+    for (const Saved& record : body.saved) {
+      budget.spend_on_trigger(record.packs.size());
+      if (in_gate_.try_emplace(record.trigger).second) {
+        gate_.inherit(page.header.number, record.trigger, since, {{}, packs.of(record)});
+      }
+    }
+  }
+}
+
+RangeSet<PageNumber> InheritedRecords::unread_pages() const {
+  RangeSet<PageNumber> pages;
+  for (const auto& [number, page] : unread_) {
+    pages.add({number, number + 1});
+  }
+  return pages;
+}
+
+void InheritedRecords::tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps) {
+  PLUCK_CHECK(is_read());
+  const auto found = in_gate_.find(id);
+  if (found == in_gate_.end()) {
+    sessions_.tell_saved(waiter, id, has_no_gaps && !with_lost_packs_.contains(id));
+    return;
+  }
+  std::vector<Retry>& retries = found->second;
+  if (!retries.empty() && !sessions_.is_open(retries.back().waiter.session)) {
+    retries.pop_back();
+  }
+  retries.push_back({waiter, has_no_gaps});
+}
+
+void InheritedRecords::on_passed(SavedGate::Passed passed) {
+  if (!passed.is_whole) {
+    with_lost_packs_.insert(passed.id);
+  }
+  const auto entry = in_gate_.extract(passed.id);
+  PLUCK_CHECK(!entry.empty());
+  for (const Retry& retry : entry.mapped()) {
+    sessions_.tell_saved(retry.waiter, passed.id, retry.has_no_gaps && passed.is_whole);
+  }
+}
+
+std::optional<TriggerId> InheritedRecords::first() const {
+  return in_gate_.empty() ? std::nullopt : std::optional(in_gate_.begin()->first);
+}
+
+}  // namespace pluck
