@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** `DiskRoom::need` (`trigger/admission/disk_room.cpp`) counts samples only. Each job's pack and each page of the log is written in whole blocks of 4 KiB, which is about 1 MB a second on each node however little is in them, and triggers may be sent 10 s ahead.
 
-**Fix.** `Overhead` adds to the need a block for a page, and one for each readout host's pack, for each tick of the job interval in which an accepted trigger is yet to ripen, and 128 bytes for each such trigger. Ripe triggers are left out: they are stored at once, or gather into few jobs during a stall, so counting them would refuse triggers for nothing. A least size for the reserve was rejected, since no size suits every number of hosts.
+**Fix.** `Overhead` adds to the need a block for a page, and one for each readout host's pack, for each tick of the job interval in which an accepted trigger is yet to ripen, and 128 bytes for each such trigger. Ripe triggers were left out, which was [a mistake](216-late-link-overfills-the-room.md). A least size for the reserve was rejected, since no size suits every number of hosts.
 
 **Test.** `test_room_for_many_small_records.py`.
 
-**Cost.** Reasoned: a look-up in a map for each trigger that is sent ahead of its window. On small disks such triggers are `busy` sooner. Triggers that are ripe and wait for a lagging link are still stored one by one, uncounted, out of half of the reserve.
+**Cost.** Reasoned: a look-up in a map for each trigger that is sent ahead of its window. On small disks such triggers are `busy` sooner.

@@ -4,7 +4,6 @@ import time
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 
 LAG = {"kind": "clock_jump", "link": 0, "length_s": 1000, "offset_s": -8}
@@ -28,8 +27,5 @@ def test_triggers_on_a_timely_link_have_room(running):
     assert count_unsaved(running, []) == 0
 
 
-@open_bug(216, "triggers that wait for a late link overfill the room")
 def test_triggers_on_a_late_link_have_room(running):
-    unsaved = count_unsaved(running, [LAG])
-    with known_bug():
-        assert unsaved == 0
+    assert count_unsaved(running, [LAG]) == 0

@@ -31,10 +31,11 @@ void DiskRoom::add(const Trigger& trigger) {
   last_taken_bytes_ = context_.config.detector.module_bytes(trigger.samples) * trigger.modules.size();
   need_bound_ +=
       samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
-  need_bound_ += overhead_.add(trigger, context_.world.now());
+  need_bound_ += overhead_.add(trigger);
 }
 
 void DiskRoom::remove(const Trigger& trigger) {
+  overhead_.remove(trigger);
   int64_t& samples = samples_[trigger.cohort];
   samples -= samples_of(trigger);
   if (samples == 0) {
@@ -125,7 +126,6 @@ void DiskRoom::review_claim() {
 
 void DiskRoom::review(bool run_is_open) {
   run_is_open_ = run_is_open;
-  overhead_.forget_ripe(context_.world.now());
   note_room();
   if (awaited_since_ != never &&
       (!run_is_open || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {

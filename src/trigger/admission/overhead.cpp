@@ -26,25 +26,27 @@ Overhead::Overhead(const Config& config, Duration job_interval)
       most_packs_(readout_hosts(config)) {}
 
 /// One page has the records.
-uint64_t Overhead::Tick::bytes() const {
-  return triggers == 0 ? 0 : (packs + 1) * padding_bytes + triggers * entry_bytes;
+uint64_t Overhead::bytes_of(Tick tick) const {
+  const uint64_t packs = std::min(most_packs_, tick.modules * links_per_module_);
+  return tick.triggers == 0 ? 0 : (packs + 1) * padding_bytes + tick.triggers * entry_bytes;
 }
 
-uint64_t Overhead::add(const Trigger& trigger, Instant now) {
-  if (tick_of(trigger.ripe_at) <= tick_of(now)) {
-    return 0;
-  }
-  Tick& tick = ticks_[tick_of(trigger.ripe_at)];
-  const uint64_t before = tick.bytes();
-  ++tick.triggers;
-  tick.packs = std::min(most_packs_, tick.packs + trigger.modules.size() * links_per_module_);
-  bytes_ += tick.bytes() - before;
-  return tick.bytes() - before;
+uint64_t Overhead::add(const Trigger& trigger) {
+  Tick& tick = ticks_[tick_of(trigger)];
+  const Tick before = std::exchange(tick, {tick.triggers + 1, tick.modules + trigger.modules.size()});
+  const uint64_t growth = bytes_of(tick) - bytes_of(before);
+  bytes_ += growth;
+  return growth;
 }
 
-void Overhead::forget_ripe(Instant now) {
-  for (; !ticks_.empty() && ticks_.begin()->first < tick_of(now); ticks_.erase(ticks_.begin())) {
-    bytes_ -= ticks_.begin()->second.bytes();
+void Overhead::remove(const Trigger& trigger) {
+  const auto found = ticks_.find(tick_of(trigger));
+  PLUCK_CHECK(found != ticks_.end());
+  Tick& tick = found->second;
+  const Tick before = std::exchange(tick, {tick.triggers - 1, tick.modules - trigger.modules.size()});
+  bytes_ -= bytes_of(before) - bytes_of(tick);
+  if (tick.triggers == 0) {
+    ticks_.erase(found);
   }
 }
 
