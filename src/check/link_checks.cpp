@@ -64,12 +64,13 @@ Finding check_mtu(const Geometry& geometry, const Interface& interface) {
   if (frame_packet <= interface.mtu) {
     return {"links", Verdict::ok, "a packet of one frame fits the MTU, and needs no IP fragments"};
   }
-  return {"links", Verdict::note,
-          fmt::format(
-              "a packet of one frame has {} bytes and the MTU of {} is {}, so it comes in IP fragments, and "
-              "a little loss can silence all links for 30 s; send version 2 packets of {} samples, or "
-              "raise the MTU",
-              frame_packet, interface.name, interface.mtu, samples_fitting_mtu(geometry, interface.mtu))};
+  return {
+      "links", Verdict::note,
+      fmt::format(
+          "a packet of one frame has {} bytes and the MTU of {} is {}, so it comes in IP fragments, and "
+          "a little loss can silence all links for net.ipv4.ipfrag_time (30 s, or 1 s with Pluck's package); "
+          "send version 2 packets of {} samples, or raise the MTU",
+          frame_packet, interface.name, interface.mtu, samples_fitting_mtu(geometry, interface.mtu))};
 }
 
 }  // namespace

@@ -2,8 +2,7 @@
 //
 // It has fixed little-endian fields and Ethernet's checksum, since hardware has to produce it. Version 1
 // carries whole frames. Version 2 carries any number of samples, so that it can fit one Ethernet frame, and
-// names its board. A ring cannot hold the rest of a frame whose start is missing, so its loss costs that rest
-// too.
+// names its board.
 #pragma once
 
 #include <optional>

@@ -341,7 +341,7 @@ void PacketSorter::release_ready() {
   }
 }
 
-/// The ring cannot say, since it also lacks what came after a loss in the same frame.
+/// The ring cannot say, since it also lacks what its writer has dropped.
 bool PacketSorter::has_come(SampleIndex sample) const {
   return sample < next_ && !holes_.contains(sample);
 }

@@ -27,11 +27,17 @@ std::optional<int64_t> HoldArea::copy(SampleRange part, std::byte* out) {
   if (found == slot_of_.end()) {
     return std::nullopt;
   }
-  const SampleRange held = stamp_of(found->second).samples();
-  const int64_t count = (part & held).size();
-  std::memcpy(out, slots_.samples_in(found->second) + (part.begin - held.begin) * sample_bytes_,
+  const Stamp held = stamp_of(found->second);
+  const int64_t count = held.leading(part);
+  std::memcpy(out, slots_.samples_in(found->second) + (part.begin - held.samples().begin) * sample_bytes_,
               count * sample_bytes_);
   return count;
+}
+
+FrameBits HoldArea::samples_in(FrameIndex frame) {
+  adopt_all();
+  const auto found = slot_of_.find(frame);
+  return found == slot_of_.end() ? 0 : stamp_of(found->second).present(frame);
 }
 
 bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
@@ -46,9 +52,9 @@ bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
   };
   const std::optional<Slot> slot = is_full() ? std::nullopt : take_free_slot();
   if (!slot) {
-    return !ring.has(samples.begin) && is_lost();
+    return ring.samples_in(frame) == 0 && is_lost();
   }
-  const Stamp stamp{frame, ring.copy(samples, slots_.samples_in(*slot))};
+  const Stamp stamp = ring.extend_copy({frame}, slots_.samples_in(*slot));
   if (stamp.count == 0 && is_lost()) {
     set_free(*slot);
     return true;
@@ -60,11 +66,8 @@ bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
 
 /// Adds what the link has written of the slot's frame since it was rescued.
 void HoldArea::complete(Slot slot, const Ring& ring) {
-  Stamp stamp = stamp_of(slot);
-  const SampleRange rest{stamp.samples().end, samples_of(stamp.frame).end};
-  if (!rest.empty()) {
-    stamp.count += ring.copy(rest, slots_.samples_in(slot) + stamp.count * sample_bytes_);
-    publish(slot, stamp, ring);
+  if (const Stamp stamp = stamp_of(slot); stamp.count < frame_samples) {
+    publish(slot, ring.extend_copy(stamp, slots_.samples_in(slot)), ring);
   }
 }
 
@@ -72,6 +75,7 @@ void HoldArea::publish(Slot slot, Stamp stamp, const Ring& ring) {
   if (stamp.count > 0) {
     slots_.note_copy(ring.place_of(stamp.frame), slot);
   }
+  stamp.store_holes(slots_.holes(slot));
   slots_.word(slot).store(stamp.word(), std::memory_order_release);
 }
 

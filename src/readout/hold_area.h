@@ -26,6 +26,8 @@ class HoldArea {
   /// Like Ring::copy, but nothing if the frame is not held. What a held frame lacks, the link had not
   /// written. Look in the ring first: a frame that the writer moves meanwhile is then found here.
   std::optional<int64_t> copy(SampleRange part, std::byte* out);
+  /// Those of the frame that are held.
+  FrameBits samples_in(FrameIndex frame);
 
   /// Holds what the ring has of a frame that the link has reached, or the fact that the link skipped it. A
   /// frame that is already lost takes no slot. False if it needs a slot and there is none.
@@ -41,7 +43,7 @@ class HoldArea {
  private:
   using Slot = HoldSlots::Slot;
 
-  Stamp stamp_of(Slot slot) const { return Stamp::from_word(slots_.word(slot)); }
+  Stamp stamp_of(Slot slot) const { return Stamp::load(slots_.word(slot), slots_.holes(slot)); }
   bool awaits_adoption() const { return slots_.handover().adopted != slots_.handover().written; }
   void adopt_all();
   void adopt(Slot slot);

@@ -26,11 +26,20 @@ bool has_some(const Ring& ring, SampleRange range) {
   return false;
 }
 
-/// How many samples are missing at the end of the range, in whole frames.
+/// Where the gap that ends at `end` begins, but no earlier than the frame of its last sample.
+SampleIndex start_of_gap(const Ring& ring, SampleIndex end) {
+  const SampleIndex first = start_of_frame(end - 1);
+  return first + std::bit_width(ring.samples_in(frame_of(first)) & bits_of({first, end}));
+}
+
+/// How many samples are missing at the end of the range, which is widened to whole frames.
 uint64_t last_gap(const Ring& ring, SampleRange range) {
   SampleIndex begin = range.end;
-  while (begin > std::max(range.begin, SampleIndex{0}) && !ring.has(begin - 1)) {
-    begin = begin - frame_samples;
+  while (begin > std::max(range.begin, SampleIndex{0})) {
+    const SampleIndex earlier = start_of_gap(ring, begin);
+    if (std::exchange(begin, earlier) == earlier) {
+      break;
+    }
   }
   return range.end - begin;
 }
@@ -42,11 +51,13 @@ std::vector<SampleRange> last_gaps(const Ring& ring, SampleIndex end, int64_t co
   SampleSet gaps;
   const SampleIndex earliest =
       std::max(SampleIndex{0}, end - std::min(most_frames, ring.slots()) * frame_samples);
-  for (; count > 0 && end > earliest && gaps.ranges.size() <= max_told_gaps; end = start_of_frame(end - 1)) {
-    const SampleIndex begin = start_of_frame(end - 1) + ring.samples_in(frame_of(end - 1)).size();
+  while (count > 0 && end > earliest && gaps.ranges.size() <= max_told_gaps) {
+    const SampleIndex first = start_of_frame(end - 1);
+    const SampleIndex begin = start_of_gap(ring, end);
     const SampleRange gap{std::max(begin, end - count), end};
     gaps.add(gap);
     count -= gap.size();
+    end = first + std::bit_width(bits_of({first, begin}) & ~ring.samples_in(frame_of(first)));
   }
   return count == 0 && gaps.ranges.size() <= max_told_gaps ? gaps.ranges : std::vector<SampleRange>{};
 }

@@ -11,21 +11,35 @@ class RangeReader {
   RangeReader(ServedLink& link, std::vector<Gap>& gaps)
       : link_(link), written_(link.ring.written()), gaps_(gaps), earlier_gaps_(gaps.size()) {}
 
-  /// Returns how many samples of `part`, which lies in one frame, it has copied.
-  int64_t read(SampleRange part, std::byte* out) {
+  struct Done {
+    int64_t copied = 0;
+    SampleIndex until;  ///< The samples before this one are copied or listed as gaps.
+  };
+
+  /// Reads `part`, which lies in one frame, up to the end of its first gap.
+  Done read(SampleRange part, std::byte* out) {
     const int64_t count = link_.ring.copy(part, out);
-    return count == part.size() ? count : read_incomplete(part, count, out);
+    return count == part.size() ? Done{count, part.end} : read_incomplete(part, count, out);
   }
 
  private:
-  [[gnu::noinline]] int64_t read_incomplete(SampleRange part, int64_t in_ring, std::byte* out) {
+  [[gnu::noinline]] Done read_incomplete(SampleRange part, int64_t in_ring, std::byte* out) {
     const std::optional<int64_t> held = link_.hold.copy(part, out);
     const int64_t count = std::max(in_ring, held.value_or(0));
     const SampleIndex missing = part.begin + count;
     const GapReason reason = held ? GapReason::link_gap : link_.ring.why_missing(missing);
-    add_gap({missing, std::min(part.end, written_)}, reason);
-    add_gap({std::max(missing, written_), part.end}, GapReason::not_arrived);
-    return count;
+    const SampleIndex end = first_present({missing + 1, part.end});
+    add_gap({missing, std::min(end, written_)}, reason);
+    add_gap({std::max(missing, written_), end}, GapReason::not_arrived);
+    return {count, end};
+  }
+
+  /// Or else the end of `part`.
+  SampleIndex first_present(SampleRange part) {
+    const FrameIndex frame = frame_of(part.end - 1);
+    const FrameBits in_ring = link_.ring.samples_in(frame);
+    const FrameBits present = (in_ring | link_.hold.samples_in(frame)) & bits_of(part);
+    return present == 0 ? part.end : samples_of(frame).begin + std::countr_zero(present);
   }
 
   void add_gap(SampleRange range, GapReason reason) {
@@ -53,8 +67,9 @@ std::byte* ServedLink::read(SampleRange range, std::byte* out, std::vector<Gap>&
   RangeReader reader(*this, gaps);
   while (!range.empty()) {
     const SampleRange part = first_frame_part(range);
-    out += reader.read(part, out) * ring.sample_bytes();
-    range.begin = part.end;
+    const RangeReader::Done done = reader.read(part, out);
+    out += done.copied * ring.sample_bytes();
+    range.begin = done.until;
   }
   return out;
 }

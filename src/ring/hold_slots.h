@@ -30,12 +30,15 @@ class HoldSlots {
       : frame_bytes_(layout.frame_bytes),
         links_(layout.slots_used.count),
         words_(layout.stamps.in(memory).subspan(index * layout.all_slots(), layout.all_slots())),
+        holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index * words_.size()] : nullptr),
         samples_(&layout.samples.in(memory)[index * words_.size() * frame_bytes_]),
         copied_to_(&layout.copied_to.in(memory)[index]),
         handover_(&layout.handovers.in(memory)[index]) {}
 
   uint64_t size() const { return words_.size(); }
   SharedWord& word(Slot slot) const { return words_[slot]; }
+  /// Its stamp's second word, or null.
+  std::atomic<FrameBits>* holes(Slot slot) const { return holes_ == nullptr ? nullptr : holes_ + slot; }
   std::byte* samples_in(Slot slot) const { return samples_ + slot * frame_bytes_; }
   Handover& handover() const { return *handover_; }
   /// The slot at one of the Handover's positions.
@@ -60,6 +63,7 @@ class HoldSlots {
   uint64_t frame_bytes_;
   uint64_t links_;
   std::span<SharedWord> words_;
+  std::atomic<FrameBits>* holes_;
   std::byte* samples_;
   std::atomic<Slot>* copied_to_;
   Handover* handover_;

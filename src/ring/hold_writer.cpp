@@ -37,6 +37,7 @@ void HoldWriter::copy(Area& area, Stamp stamp, ByteView samples) {
     // A link has one writer at a time, so one that was filling this slot has died.
     if (slots.word(slot) == HoldSlots::writer_fills || slots.try_take(slot, HoldSlots::writer_fills)) {
       std::memcpy(slots.samples_in(slot), samples.data(), samples.size());
+      stamp.store_holes(slots.holes(slot));
       slots.word(slot).store(-stamp.word(), std::memory_order_release);
       handover.written.store(position + 1, std::memory_order_release);
       return;

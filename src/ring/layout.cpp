@@ -53,11 +53,12 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(samples, slots * links.size() * frame_bytes);
   const bool is_udp = config.links.source == LinkSettings::Source::udp;
   carver.carve(usual_leads, is_udp ? links.size() : 0);
+  carver.carve(holes, is_udp ? stamps.count : 0);
   size = carver.size();
   identity = identity_of(geometry, links, slots, config.simulation.seed, config.simulation.tracks_hz,
                          config.links.are_simulated(), clock_offset);
   if (is_udp) {
-    identity = identity_of(identity, usual_leads.count);
+    identity = identity_of(identity, usual_leads.count, holes.count);
   }
   if (config.simulation.waveform) {
     identity = identity_of(identity, config.simulation.waveform->checksum);
@@ -108,6 +109,7 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   carver.carve(copied_to, rings.slots * rings.links.size());
   carver.carve(repeated, WriterHistory::max_stretches);
   carver.carve(stamps, all_slots() * rings.links.size());
+  carver.carve(holes, rings.holes.count > 0 ? stamps.count : 0);
   carver.carve(samples, all_slots() * rings.links.size() * frame_bytes);
   size = carver.size();
   identity = identity_of(rings.identity, slots, hold_memory_format);

@@ -12,6 +12,7 @@
 #include "core/bytes.h"
 #include "core/config.h"
 #include "core/result.h"
+#include "ring/frame.h"
 #include "ring/link_health.h"
 
 namespace pluck {
@@ -77,6 +78,8 @@ struct RingLayout {
   Region<SharedWord> stamps;        ///< By slot, then link.
   Region<std::byte> samples;        ///< By slot, then link.
   Region<SharedWord> usual_leads;   ///< By link, for UDP only. See UsualLead.
+  /// As `stamps`, for UDP only: outside sources that were built with an earlier release lack it. See Stamp.
+  Region<std::atomic<FrameBits>> holes;
 
   uint64_t size = 0;
   Checksum identity{};  ///< Covers all that the layout and the samples depend on.
@@ -131,6 +134,7 @@ struct HoldLayout {
   Region<std::atomic<uint32_t>> copied_to;           ///< By the ring's slot, then link. See HoldSlots.
   Region<SampleRange> repeated;                      ///< As in Kept, and then empty ones.
   Region<SharedWord> stamps;                         ///< By link, then slot.
+  Region<std::atomic<FrameBits>> holes;              ///< As `stamps`, if the rings have them.
   Region<std::byte> samples;                         ///< By link, then slot.
 
   uint64_t size = 0;

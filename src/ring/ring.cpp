@@ -15,7 +15,23 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       history_(&layout.history.in(memory)[index]),
       health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),
-      samples_(&layout.samples.in(memory)[index * layout.frame_bytes]) {}
+      samples_(&layout.samples.in(memory)[index * layout.frame_bytes]),
+      holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index] : nullptr) {}
+
+Stamp Ring::extend_copy(Stamp copied, std::byte* out) const {
+  const Slot slot = slot_of(copied.frame);
+  const Stamp stamp = slot.load_stamp();
+  if (stamp.frame != copied.frame || stamp.count <= copied.count) {
+    return copied;
+  }
+  const uint64_t offset = copied.count * sample_bytes_;
+  std::memcpy(out + offset, slot.samples + offset, (stamp.count - copied.count) * sample_bytes_);
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (slot.load_stamp().frame != copied.frame) {
+    return copied;
+  }
+  return {stamp.frame, stamp.count, copied.holes | (stamp.holes & ~bits_of(copied.samples()))};
+}
 
 std::optional<Ring::Slot> Ring::earlier_slot_of(FrameIndex frame) const {
   for (size_t age = 1; age < slot_offsets_kept; ++age) {

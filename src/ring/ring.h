@@ -41,23 +41,21 @@ class Ring {
 
   const LinkHealth& health() const { return *health_; }
 
-  /// The first ones of the frame, as far as the ring has them.
-  SampleRange samples_in(FrameIndex frame) const {
-    return slot_of(frame).load_stamp().samples() & samples_of(frame);
-  }
+  /// Those of the frame that the ring has.
+  FrameBits samples_in(FrameIndex frame) const { return slot_of(frame).load_stamp().present(frame); }
   bool has(SampleIndex sample) const {
-    return slot_of(frame_of(sample)).load_stamp().samples().contains(sample);
+    return slot_of(frame_of(sample)).load_stamp().leading({sample, sample + 1}) > 0;
   }
 
   /// The number of the slot that has the frame, or would have it.
   uint64_t place_of(FrameIndex frame) const { return slot_of(frame).place; }
 
-  /// Copies the samples that are there of `part`, which lies in one frame. They are the first ones, and their
-  /// number is returned. The rest of the part's room in `out` may be spoiled.
+  /// Copies `part`, which lies in one frame, up to the first sample that is not there, and returns how many
+  /// that were. The rest of the part's room in `out` may be spoiled.
   int64_t copy(SampleRange part, std::byte* out) const {
     const FrameIndex frame = frame_of(part.begin);
     const Slot slot = slot_of(frame);
-    const int64_t count = (part & slot.load_stamp().samples()).size();
+    const int64_t count = slot.load_stamp().leading(part);
     if (count == 0) {
       return 0;
     }
@@ -65,6 +63,10 @@ class Ring {
     std::atomic_thread_fence(std::memory_order_acquire);
     return slot.load_stamp().frame == frame ? count : 0;
   }
+
+  /// Adds to the copy of a frame at `out`, which has the stamp `copied`, all that the ring has beyond that.
+  /// Returns its new stamp. The room beyond that may be spoiled.
+  Stamp extend_copy(Stamp copied, std::byte* out) const;
 
   /// Why copy() did not find a sample that written() had passed before the copy began.
   GapReason why_missing(SampleIndex sample) const;
@@ -90,8 +92,9 @@ class Ring {
     SharedWord* stamp;
     std::byte* samples;
     uint64_t place;
+    std::atomic<FrameBits>* holes;
 
-    Stamp load_stamp() const { return Stamp::from_word(stamp->load(std::memory_order_acquire)); }
+    Stamp load_stamp() const { return Stamp::load(*stamp, holes); }
   };
 
   /// Another process writes the memory, so no word of it may make this one's arithmetic overflow.
@@ -108,7 +111,8 @@ class Ring {
   std::optional<Slot> earlier_slot_of(FrameIndex frame) const;
   Slot slot_at(FrameIndex frame, uint64_t offset) const {
     const uint64_t place = (static_cast<uint64_t>(frame.value) + offset) % slots_;
-    return {stamps_ + place * links_, samples_ + place * links_ * frame_samples * sample_bytes_, place};
+    return {stamps_ + place * links_, samples_ + place * links_ * frame_samples * sample_bytes_, place,
+            holes_ == nullptr ? nullptr : holes_ + place * links_};
   }
   uint64_t slot_offset(size_t age) const {
     return static_cast<uint64_t>(slot_offsets_[age * links_].load(std::memory_order_acquire));
@@ -130,6 +134,7 @@ class Ring {
   LinkHealth* health_;
   SharedWord* stamps_;
   std::byte* samples_;
+  std::atomic<FrameBits>* holes_;  ///< Null if its frames can have none.
 };
 
 }  // namespace pluck

@@ -4,6 +4,17 @@
 #include <ranges>
 
 namespace pluck {
+namespace {
+
+/// Each hole is a gap in a message, whose size is bounded by way of the bytes of samples that it is about.
+/// Packets of 8 samples, and those of 32 channels, never reach the limit.
+bool has_too_many_holes(Stamp stamp, const Geometry& geometry) {
+  constexpr uint32_t always_allowed = 4;
+  const int holes = std::popcount(stamp.holes & ~(stamp.holes << 1));
+  return std::cmp_greater_equal(holes, std::max<uint32_t>(always_allowed, geometry.channels));
+}
+
+}  // namespace
 
 RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index, const CurrentHolds* holds)
     : ring_(layout, memory, index),
@@ -259,11 +270,12 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
     std::atomic_thread_fence(std::memory_order_release);
   }
   // The stamp may be ahead of `written`, if the previous writer died between the two.
-  const SampleRange fresh{stamp.samples().end, part.end};
+  const SampleRange hole{stamp.samples().end, part.begin};
+  const SampleRange fresh{std::max(hole.begin, part.begin), part.end};
   if (fresh.empty()) {
     return;
   }
-  if (fresh.begin < part.begin) {
+  if (!hole.empty() && (slot.holes == nullptr || has_too_many_holes(stamp, geometry_))) {
     // A link that starts within a frame has lost nothing.
     if (frame != frame_of(ring_.started())) {
       count_lost(part);
@@ -272,7 +284,9 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
   }
   health()[LinkCount::samples_written].add(fresh.size());
   fill(fresh, {slot.samples + ring_.offset_in_frame(fresh.begin), fresh.size() * ring_.sample_bytes()});
-  stamp.count += fresh.size();
+  stamp.count += hole.size() + fresh.size();
+  stamp.holes |= bits_of(hole);
+  stamp.store_holes(slot.holes);
   slot.stamp->store(stamp.word(), std::memory_order_release);
 }
 

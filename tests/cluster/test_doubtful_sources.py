@@ -8,7 +8,6 @@ from checker.detector import MS, SECOND, Detector
 from checker.records import Gap, gaps
 from harness.client import window
 from harness.cluster import BINARY
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_link_faults import EXTERNAL, FRAME, SLOW, UDP, Board, frame_at, packet, read, wait_for_samples
 
@@ -56,7 +55,6 @@ def test_a_ring_writers_brief_leaps_give_no_wrong_samples(running, cleanup):
     assert not wrong
 
 
-@open_bug(118, "a lost packet costs the rest of its frame")
 def test_a_lost_packet_costs_only_its_own_samples(running):
     cluster = running(detector=SLOW, settings=UDP)
     count, lost = 8, None
@@ -70,5 +68,4 @@ def test_a_lost_packet_costs_only_its_own_samples(running):
         lost = frame_at(now() + SECOND)
         begin = lost * SLOW.sample_period_ns - 50 * MS
         record = read(cluster, begin, begin + 100 * MS)
-    with known_bug():
-        assert gaps(record) == [Gap(0, lost, count, "link_gap")]
+    assert gaps(record) == [Gap(0, lost, count, "link_gap")]

@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 import zlib
+from pathlib import Path
 
 import pytest
 
@@ -19,6 +20,7 @@ from checker.records import Gap, check_record, gaps
 from harness import processes
 from harness.client import window
 from harness.cluster import BINARY
+from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now, sleep_until
 from harness.web import Site
@@ -276,6 +278,21 @@ def test_fragments_are_named_before_and_while_they_silence_the_links(on_ethernet
     assert "links_fragmented" in cluster.status()["alarm_kinds"]
     lose_packets_briefly(cluster)
     wait_for_alarm(cluster, "IP fragments", "link 0")
+
+
+@pytest.mark.parametrize(
+    "is_packaged", [True, pytest.param(False, marks=open_bug(244, "lost fragments silence an untuned host"))]
+)
+def test_lost_fragments_cost_only_their_own_packets(on_ethernet, is_packaged):
+    cluster = on_ethernet("--mtu", 9000)
+    lines = (Path(__file__).parents[2] / "packaging" / "30-pluck.conf").read_text().splitlines()
+    for name, value in (line.split(" = ") for line in lines if is_packaged and line.startswith("net.ipv4.")):
+        setting = ["tee", "/proc/sys/" + name.replace(".", "/")]  # Each namespace has its own.
+        subprocess.run(cluster.network.enter("detector") + setting, input=value, text=True, check=True)
+    lose_packets_briefly(cluster)
+    record = read(cluster, now() + 200 * MS, now() + 300 * MS)
+    with known_bug():
+        assert record["complete"]
 
 
 @contextlib.contextmanager

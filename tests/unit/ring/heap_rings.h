@@ -53,7 +53,7 @@ struct HeapRings {
       const std::vector<std::byte> expected = true_samples(config, LinkId{link}, there);
       PLUCK_CHECK(std::equal(expected.begin(), expected.end(), bytes.begin()));
       found.add(there);
-      range.begin = part.end;
+      range.begin = std::min(there.end + 1, part.end);
     }
     return found;
   }
