@@ -27,19 +27,26 @@ def packets_a_second(cluster):
     return {host: (after[host][1] - sent) / (after[host][0] - then) for host, (then, sent) in before.items()}
 
 
+def busiest(rates):
+    return max(rate for host, rate in rates.items() if host.startswith("data"))
+
+
 def idle_cost(running, count):
-    """The busiest data host's packets a second, once the cluster has worked and come to rest."""
+    """The busiest data host's packets a second: soon after the cluster has worked, and when it is at rest."""
     cluster = striped_cluster(running, count)
     with cluster.load() as load:
         load.run_for(3)
     # Storage nodes greet all others when they start, and hang up on strangers a few seconds later.
     time.sleep(6)
-    rates = packets_a_second(cluster)
+    soon = busiest(packets_a_second(cluster))
+    # A builder that has stood in for another keeps its connections to that group's readout nodes for 30 s.
+    time.sleep(24)
+    at_rest = busiest(packets_a_second(cluster))
     cluster.down()
-    return max(rate for host, rate in rates.items() if host.startswith("data"))
+    return soon, at_rest
 
 
 def test_an_idle_host_sends_little_and_no_more_in_a_larger_cluster(running):
-    small, large = idle_cost(running, 15), idle_cost(running, 45)
-    assert small < MOST_PACKETS_A_SECOND
+    (small_soon, small), (_, large) = idle_cost(running, 15), idle_cost(running, 45)
+    assert max(small_soon, small) < MOST_PACKETS_A_SECOND
     assert large < 1.15 * small
