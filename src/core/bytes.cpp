@@ -46,9 +46,17 @@ size_t total_size(std::span<const Bytes> parts) {
   return total;
 }
 
+bool has_fast_crc() {
+#ifdef __x86_64__
+  return __builtin_cpu_supports("pclmul");
+#else
+  return true;
+#endif
+}
+
 Checksum checksum(ByteView bytes, Checksum so_far) {
   const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
-  const Checksum sum{crc64_ecma_refl(static_cast<uint64_t>(so_far), data, bytes.size())};
+  const Checksum sum{(has_fast_crc() ? crc64_ecma_refl : crc64_ecma_refl_base)(static_cast<uint64_t>(so_far), data, bytes.size())};
   clear_upper_vector_halves();
   return sum;
 }

@@ -63,6 +63,9 @@ class Buffer {
 
 size_t total_size(std::span<const Bytes> parts);
 
+/// Without it, call only the `_base` CRCs of ISA-L, which takes SSE4.2 to imply carry-less multiplication.
+bool has_fast_crc();
+
 /// A CRC-64. `checksum(b, checksum(a))` is the checksum of a followed by b.
 enum class Checksum : uint64_t {};
 Checksum checksum(ByteView bytes, Checksum so_far = {});

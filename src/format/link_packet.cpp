@@ -12,8 +12,9 @@ static_assert(std::endian::native == std::endian::little);
 
 /// Of all but the datagram's last four bytes.
 uint32_t crc_of(ByteView datagram) {
-  return crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(datagram.data()),
-                         datagram.size() - sizeof(uint32_t));
+  const auto* data = reinterpret_cast<const unsigned char*>(datagram.data());
+  const size_t size = datagram.size() - sizeof(uint32_t);
+  return has_fast_crc() ? crc32_gzip_refl(0, data, size) : crc32_gzip_refl_base(0, const_cast<unsigned char*>(data), size);
 }
 
 template <class T>
