@@ -123,3 +123,4 @@ def test_a_queue_that_is_too_short_for_the_rate_is_refused(configured, command):
     )
     assert done.returncode == 1 and "sysctl -w net.core.rmem_max=67108864" in done.stdout + done.stderr
     assert not cluster.processes()
+    cluster.down()  # Frees the rings, which a node that is started by hand leaves.
