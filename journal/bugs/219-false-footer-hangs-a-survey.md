@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** After a scan, a segment that has lost a copy is located by what the scan found, and no longer by its footer.
 
-**Test.** The fuzz target `segment`. Its failing input passes with the fix, and is not kept.
+**Test.** `Locating.GoesByTheScanWhereASealedFooterMisplacesAPage`, and the fuzz target `segment`.
 
 **Cost.** A damaged segment's places stay in memory.

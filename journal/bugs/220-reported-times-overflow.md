@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The leader added up reported times unchecked.
 
-**Fix.** It limits each to an hour. A builder adds the two times of a peer's part in the same way (`builder/batches.cpp`), which is not yet guarded.
+**Fix.** It limits each to an hour. So does a builder, which adds the two times of a peer's part in the same way.
 
 **Test.** The fuzz target `cluster`. Its failing input is not kept.
 

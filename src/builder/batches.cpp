@@ -142,6 +142,7 @@ bool Batches::receive(uint32_t helper, PartDone done) {
     return false;
   }
   part.helper_owes = false;
+  done.outcome.part.limit_times();
   settle(done.request, std::move(done.outcome));
   return true;
 }

@@ -56,7 +56,8 @@ bool has_fast_crc() {
 
 Checksum checksum(ByteView bytes, Checksum so_far) {
   const auto* data = reinterpret_cast<const unsigned char*>(bytes.data());
-  const Checksum sum{(has_fast_crc() ? crc64_ecma_refl : crc64_ecma_refl_base)(static_cast<uint64_t>(so_far), data, bytes.size())};
+  const Checksum sum{(has_fast_crc() ? crc64_ecma_refl : crc64_ecma_refl_base)(static_cast<uint64_t>(so_far),
+                                                                               data, bytes.size())};
   clear_upper_vector_halves();
   return sum;
 }

@@ -1,6 +1,7 @@
 // What the leader and builders say to each other.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -73,6 +74,13 @@ struct Part {
   Duration fetch_time{};  ///< From its arrival at that builder until the pack was compressed.
   Duration store_time{};  ///< From then until both copies were synced.
   bool was_late = false;  ///< Whether it took far longer than the other parts of its batch.
+
+  /// For a part that a peer has reported, so that no sum of such times overflows.
+  void limit_times() {
+    for (Duration* time : {&fetch_time, &store_time}) {
+      *time = std::clamp<Duration>(*time, 0ns, 1h);
+    }
+  }
 };
 
 struct JobDone {

@@ -14,7 +14,8 @@ static_assert(std::endian::native == std::endian::little);
 uint32_t crc_of(ByteView datagram) {
   const auto* data = reinterpret_cast<const unsigned char*>(datagram.data());
   const size_t size = datagram.size() - sizeof(uint32_t);
-  return has_fast_crc() ? crc32_gzip_refl(0, data, size) : crc32_gzip_refl_base(0, const_cast<unsigned char*>(data), size);
+  return has_fast_crc() ? crc32_gzip_refl(0, data, size)
+                        : crc32_gzip_refl_base(0, const_cast<unsigned char*>(data), size);
 }
 
 template <class T>

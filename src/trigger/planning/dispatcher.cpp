@@ -283,11 +283,7 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   }
   const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
-  // Their sums must not overflow, whatever a builder reports.
-  for (Part& part : report.parts) {
-    part.fetch_time = std::clamp<Duration>(part.fetch_time, 0ns, 1h);
-    part.store_time = std::clamp<Duration>(part.store_time, 0ns, 1h);
-  }
+  std::ranges::for_each(report.parts, &Part::limit_times);
   stages_.count_relieved(order.job.relieved);
   stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
   // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the

@@ -285,6 +285,30 @@ TEST(Locating, AFooterThatGoesBadLosesNoBlob) {
   EXPECT_EQ(storage.metric(0, "damaged_blobs_total"), 0);
 }
 
+TEST(Locating, GoesByTheScanWhereASealedFooterMisplacesAPage) {
+  SimulatedStorage storage("ab");
+  storage.put(page_at(1, 1));
+  const Blob& newest = storage.put(page_at(1, 2));
+  storage.loop.run_for(70s);
+  storage.world(1).crash();
+  int misplaced = 0;
+  storage.restart(0, [&](SimDisk& disk) {
+    for (auto& [name, file] : disk.files) {
+      const auto segment = SegmentName::parse(name);
+      auto entries = segment ? decode_footer(file.bytes, file.bytes.size(), segment->salt) : std::nullopt;
+      if (!entries || entries->size() != 2) {
+        continue;
+      }
+      std::swap(entries->front().offset, entries->back().offset);
+      const Bytes footer = encode_footer(*entries, file.bytes.size() - block_bytes, segment->salt);
+      std::ranges::copy(footer.view(), file.bytes.end() - block_bytes);
+      ++misplaced;
+    }
+  });
+  ASSERT_EQ(misplaced, 1);
+  EXPECT_EQ(storage.survey(StorageId{0}).newest.value().ref.id, newest.ref->id);
+}
+
 TEST(Locating, FindsTheGoodOneOfTwoCopiesInAClosedSegment) {
   SimulatedStorage storage("ab");
   const Blob& blob = storage.put(page_at(1, 1));
