@@ -1,8 +1,10 @@
 #include "ring/link_rings.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <condition_variable>
 #include <csignal>
-#include <cstdio>
 #include <thread>
 
 #include "core/standard_streams.h"
@@ -114,13 +116,16 @@ class LinkRings::Keeper {
     }
   }
 
-  /// It does not throw if standard error is closed, as fmt::print would.
+  /// This thread must not wait for a full pipe, nor for stdio's lock, which the source may hold while it does.
+  /// A later round tries again.
   void say(const std::string& trouble) {
-    if (trouble != std::exchange(said_, trouble)) {
+    pollfd errors{.fd = STDERR_FILENO, .events = POLLOUT};
+    if (trouble != said_ && ::poll(&errors, 1, 0) > 0) {
+      said_ = trouble;
       const std::string line = trouble.empty()
                                    ? fmt::format("pluck: {} reads these samples now\n", node().name)
                                    : fmt::format("pluck: error: nobody reads these samples: {}\n", trouble);
-      std::fputs(line.c_str(), stderr);
+      std::ignore = ::write(errors.fd, line.data(), line.size());
     }
   }
 
