@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_two_boards_out_of_step_are_not_mixed.py`.
 
-**Cost.** Reasoned: a CRC of 128 bytes for each frame, not each packet. Boards that agree in those bytes of every frame are still missed.
+**Cost.** Reasoned: a CRC of 128 bytes for each frame, not each packet. Boards that agreed in those bytes were [still missed](266-boards-that-agree-at-first.md).

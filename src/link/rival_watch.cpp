@@ -15,9 +15,12 @@ constexpr int turns_of_a_contest = 3;
 /// back.
 constexpr int64_t most_prints = 4096;
 /// A frame of one channel.
-constexpr size_t printed_bytes = 128;
+constexpr size_t start_bytes = 128;
 
 }  // namespace
+
+RivalWatch::Hash::Hash(ByteView samples)
+    : value(static_cast<uint32_t>(checksum(samples))), bytes(static_cast<uint32_t>(samples.size())) {}
 
 RivalWatch::RivalWatch(const Geometry& geometry)
     : sample_bytes_(geometry.sample_bytes()),
@@ -42,14 +45,13 @@ bool RivalWatch::is_contested_after(SampleRange range, ByteView samples, Instant
 
 /// A rival sends a frame at about the same time as the other board, or else contradicts packet after packet.
 RivalWatch::Contradiction RivalWatch::take_print(FrameIndex frame, ByteView samples, int64_t packet_size) {
-  const ByteView printed = samples.first(std::min(samples.size(), printed_bytes));
+  const auto hash_of = [samples](size_t most) { return Hash(samples.first(std::min(samples.size(), most))); };
   Print& print = print_of(frame);
-  const Print before = std::exchange(print, {frame, brought_, static_cast<uint32_t>(checksum(printed)),
-                                             static_cast<uint16_t>(printed.size())});
-  if (before.frame != frame || before.bytes != print.bytes) {
+  const Print before = std::exchange(print, {frame, brought_, hash_of(start_bytes), hash_of(frame_samples * sample_bytes_)});
+  if (before.frame != frame || before.start.bytes != print.start.bytes) {
     return Contradiction::none;
   }
-  if (before.hash == print.hash) {
+  if (!before.start.contradicts(print.start) && !before.whole.contradicts(print.whole)) {
     print.run = before.run;
     return Contradiction::none;
   }
@@ -62,8 +64,9 @@ RivalWatch::Contradiction RivalWatch::take_print(FrameIndex frame, ByteView samp
 
 /// A lone one keeps the count of turns going, since a rival loses packets too, but adds nothing to it.
 void RivalWatch::note_contradiction(SampleRange range, Contradiction contradiction, Instant now) {
-  const int64_t step = range.begin - std::exchange(contradicted_, range.begin);
-  if (std::abs(step) > ordinary_disorder * std::max(range.size(), frame_samples)) {
+  const SampleRange last = std::exchange(contradicted_, range);
+  const int64_t step = range.begin - last.begin;
+  if (std::abs(step) > ordinary_disorder * std::max({range.size(), last.size(), frame_samples})) {
     turns_ = 0;
     furthest_then_ = furthest_;
   }

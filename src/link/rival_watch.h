@@ -23,12 +23,20 @@ class RivalWatch {
   bool is_contested_after(SampleRange range, ByteView samples, Instant now);
 
  private:
+  struct Hash {
+    Hash() = default;
+    explicit Hash(ByteView samples);
+    bool contradicts(Hash other) const { return bytes == other.bytes && value != other.value; }
+
+    uint32_t value = 0;
+    uint32_t bytes = 0;
+  };
   /// Of the last packet in which this frame began.
   struct Print {
     FrameIndex frame{-1};
     int64_t brought = 0;  ///< As `brought_`, after that packet.
-    uint32_t hash = 0;
-    uint16_t bytes = 0;
+    Hash start;           ///< It can be compared with a packet of another length.
+    Hash whole;           ///< As much of the frame as the packet had.
     uint16_t run = 0;  ///< How many frames in a row have been contradicted, up to this one.
   };
   /// From the weakest to the strongest.
@@ -44,7 +52,7 @@ class RivalWatch {
   int64_t brought_ = 0;        ///< The samples of all packets so far.
   std::vector<Print> prints_;  ///< By frame, going round.
   SampleIndex furthest_;
-  SampleIndex contradicted_;  ///< Where the last contradicted packet began,
+  SampleRange contradicted_;  ///< The last packet that was,
   SampleIndex furthest_then_;
   int turns_ = 0;  ///< and how often the link has gone on between those in sequence with it.
   Instant contested_until_;
