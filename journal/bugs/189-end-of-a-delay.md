@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** `LeapWatch::shows_hidden_leap` holds each packet for up to 2 s after any skip against the pace from before it, which a delay of a second or two has lowered. Its only other test is that the packet is ahead of the host's clock, as all packets of such a link are. Outside sources run the same code.
 
-**Fix.** `LeapWatch` also remembers the link's best pace of the last 30 to 60 s, and a packet that is no earlier than that shows no hidden leap. It forgets that pace at whatever may be a step of the clock: a probation, a new sender, or a loss after which the link is later than before. A packet that itself skips ahead is judged as it was. The size of the skip could not serve, since a loss may be longer than the delay.
+**Fix.** `LeapWatch` also remembers the link's best pace of the last 30 to 60 s, and a packet that is no earlier than that shows no hidden leap. It forgets that pace at whatever may be a step of the clock: a probation, a new sender, or a loss after which the link is later than before. The size of the skip could not serve, since a loss may be longer than the delay.
+
+If the delay ends with the loss itself, the first three packets are dropped as strays, and the fourth is believed if none was earlier than the best pace. That does not hold for a minute after a new time was believed: the randomized test showed that a probation's best pace may be from before a hidden step back.
 
 **Test.** `test_the_end_of_a_delay_is_no_leap.py`, and `TrueClock.AVaryingDelayCostsNoPackets`. The randomized test had only asked that no wrong sample be kept, and that the calm end be whole. Its rule is unchanged, and it passes 24,000 more stories.
 
-**Cost.** Reasoned: a clock that was slewed back within that minute may leap ahead by as much under a delay, which gives the same packets as a loss. The end of a delay still costs a second if the delay outlasted that memory or the link process, or if it began or ended with the very loss.
+**Cost.** Reasoned: a clock that was slewed back within that minute may leap ahead by as much under a delay, which gives the same packets as a loss. Where the best pace is forgotten, the end of a delay [still costs a second](246-end-of-a-forgotten-delay.md).

@@ -346,11 +346,20 @@ bool PacketSorter::has_come(SampleIndex sample) const {
   return sample < next_ && !holes_.contains(sample);
 }
 
+/// If the packet whose turn it took has never come, it is that packet. A suspect may also have changed places
+/// with others on its way.
+bool PacketSorter::may_stand_in(const Arrival& arrival) const {
+  if (!arrival.came_instead_of) {
+    return false;
+  }
+  const SampleIndex due = *arrival.came_instead_of;
+  const SampleRange near{due - ordinary_disorder * arrival.range.size(), arrival.range.begin};
+  return !has_come(due) || (arrival.is_suspect && (next_ < near.end || holes_.overlaps(near)));
+}
+
 void PacketSorter::release_first() {
   const auto first = held_.begin();
-  const std::optional<SampleIndex> absent = first->second.arrival.came_instead_of;
-  // If the packet whose turn it took has never come, it is that packet.
-  if (was_overtaken(first->second.arrival) || (absent && !has_come(*absent))) {
+  if (was_overtaken(first->second.arrival) || may_stand_in(first->second.arrival)) {
     discard(first);
     return;
   }

@@ -87,6 +87,7 @@ class PacketSorter {
   void sort(Arrival arrival, ByteView samples);
   void drop_suspects();
   bool has_come(SampleIndex sample) const;
+  bool may_stand_in(const Arrival& arrival) const;
   void drop_passed(SampleRange whole, SampleRange passed, ByteView samples);
   void note_stand_in(SampleRange next);
   Conflict settle_conflicts(const Arrival& arrival, ByteView samples);

@@ -47,7 +47,8 @@ bool RivalWatch::is_contested_after(SampleRange range, ByteView samples, Instant
 RivalWatch::Contradiction RivalWatch::take_print(FrameIndex frame, ByteView samples, int64_t packet_size) {
   const auto hash_of = [samples](size_t most) { return Hash(samples.first(std::min(samples.size(), most))); };
   Print& print = print_of(frame);
-  const Print before = std::exchange(print, {frame, brought_, hash_of(start_bytes), hash_of(frame_samples * sample_bytes_)});
+  const Print before =
+      std::exchange(print, {frame, brought_, hash_of(start_bytes), hash_of(frame_samples * sample_bytes_)});
   if (before.frame != frame || before.start.bytes != print.start.bytes) {
     return Contradiction::none;
   }

@@ -37,7 +37,7 @@ class RivalWatch {
     int64_t brought = 0;  ///< As `brought_`, after that packet.
     Hash start;           ///< It can be compared with a packet of another length.
     Hash whole;           ///< As much of the frame as the packet had.
-    uint16_t run = 0;  ///< How many frames in a row have been contradicted, up to this one.
+    uint16_t run = 0;     ///< How many frames in a row have been contradicted, up to this one.
   };
   /// From the weakest to the strongest.
   enum class Contradiction : uint8_t { none, lone, like_a_rival };

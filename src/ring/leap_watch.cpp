@@ -31,9 +31,21 @@ LeapWatch::LeapWatch(const Geometry& geometry, std::optional<Duration> patience,
 
 LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
   out_of_reach_ = {};
+  end_interlude(packet);
   const Verdict verdict = usual_lead_.is_left() ? judge_on_probation(packet) : judge_unsuspected(packet);
   latest_ = packet;
   return verdict;
+}
+
+/// If the link goes on where it was and no later, the packets in between took none of its time. They were
+/// only late, and its clock has not been away.
+void LeapWatch::end_interlude(const Packet& packet) {
+  const std::optional<Interlude> interlude = std::exchange(interlude_, std::nullopt);
+  if (interlude && packet.in_sequence && steady_lead(packet) >= steady_lead(trusted_) - slack_of(packet)) {
+    usual_lead_.set(usual_lead_.value());
+    best_lead_.set(interlude->best);
+    skip_ = interlude->skip;
+  }
 }
 
 LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
@@ -49,8 +61,9 @@ LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
     return Verdict::misstamped;
   }
   const bool is_early = !packet.in_sequence && earliness > slack;
-  if ((leap_.size > 0ns && leap_.goes_on_with(packet.range)) ||
-      (is_early && is_ahead_of_host(packet, slack, geometry_))) {
+  const bool is_doubtful =
+      leap_.goes_on_ahead(packet.range) || (is_early && is_ahead_of_host(packet, slack, geometry_));
+  if (is_doubtful && !ends_a_delay(packet, earliness)) {
     return doubt(packet, earliness);
   }
   // Losses have left too few contradictions, but the link goes on from them, and is late.
@@ -72,14 +85,26 @@ LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
              : Verdict::plausible;
 }
 
+/// Whether it would make a leap certain, but the link has only come back to the pace that it had before a
+/// delay.
+bool LeapWatch::ends_a_delay(const Packet& packet, Duration earliness) const {
+  const Leap leap = leap_.goes_on_ahead(packet.range) ? leap_ : Leap{};
+  const std::optional<Duration> usual = usual_lead_.value();
+  const std::optional<Duration> best = best_lead_.value();
+  return leap.packets >= disorder_ && usual && best && packet.at >= best_is_sure_at_ &&
+         *usual + std::max(leap.size, earliness) - *best <= slack_of(packet);
+}
+
 /// For a packet that is ahead, while too few have been to make a leap certain.
 LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
-  if (leap_.size <= 0ns || !leap_.goes_on_with(packet.range)) {
+  if (!leap_.goes_on_ahead(packet.range)) {
     leap_ = {.size = earliness, .is_shown = true};
   }
   leap_.add(packet.range);
   if (!is_certain()) {
-    return leap_.size > patience_ + slack_of(packet) ? Verdict::misstamped : Verdict::suspect;
+    const bool link_is_ahead = packet.lead > earliness;
+    return link_is_ahead && leap_.size <= patience_ + slack_of(packet) ? Verdict::suspect
+                                                                       : Verdict::misstamped;
   }
   // The packet at hand may be a delayed one.
   const Duration size = leap_.size;
@@ -119,6 +144,7 @@ void LeapWatch::begin_probation() {
   usual_lead_.leave(steady_lead(latest_));
   best_lead_.set(std::nullopt);
   probation_.interrupt();
+  interlude_.reset();
   leap_ = leap_before_ = {};
   skip_ = {};
 }
@@ -138,6 +164,8 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   best_lead_.set(has_returned ? usual_lead_.value()
                               : steady_lead(packet) - earliness + probation_.best_earliness());
   skip_ = {usual_lead_.value(), packet.at, best_lead_.value()};
+  // What the probation took for a delay may have been a step back that a loss hid.
+  best_is_sure_at_ = has_returned ? best_is_sure_at_ : packet.at + 2 * delay_memory;
   trusted_ = packet;
   return has_returned ? Verdict::returned : Verdict::new_time;
 }
@@ -154,7 +182,10 @@ bool LeapWatch::note_if_too_late(SampleRange range, SampleIndex front, const Rin
     return false;
   }
   if (shows_far_leap(range)) {
+    const bool is_calm = !usual_lead_.is_left() && leap_.packets == 0;
+    const auto interlude = is_calm ? Interlude{best_lead_.value(), skip_} : interlude_;
     begin_probation();
+    interlude_ = interlude;
   }
   return true;
 }
@@ -189,6 +220,7 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
 void LeapWatch::note_new_sender() {
   best_lead_.set(std::nullopt);
   skip_.best.reset();
+  interlude_.reset();
   leap_ = leap_before_ = {};
   probation_.interrupt();
 }
@@ -196,6 +228,7 @@ void LeapWatch::note_new_sender() {
 void LeapWatch::forget_all() {
   leap_ = leap_before_ = {};
   skip_ = {};
+  interlude_.reset();
   usual_lead_.set(std::nullopt);
   best_lead_.set(std::nullopt);
 }
@@ -214,7 +247,11 @@ Duration LeapWatch::steady_lead(const Packet& packet) const {
 }
 
 void LeapWatch::trust(const Packet& packet) {
-  if (packet.in_sequence) {
+  trusted_in_sequence_ = packet.in_sequence ? trusted_in_sequence_ + 1 : 0;
+  // Until the usual lead is known, nothing has told a few strays from true packets.
+  const bool may_be_stray = !usual_lead_.value() && trusted_in_sequence_ <= disorder_ &&
+                            is_ahead_of_host(packet, slack_of(packet), geometry_);
+  if (packet.in_sequence && !may_be_stray) {
     usual_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
     best_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
   }

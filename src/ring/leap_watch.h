@@ -86,6 +86,7 @@ class LeapWatch {
     bool goes_on_with(SampleRange range) const {
       return packets > 0 && std::abs(range.begin - end) < ordinary_disorder * range.size();
     }
+    bool goes_on_ahead(SampleRange range) const { return size > 0ns && goes_on_with(range); }
     /// Whether it is the latest packet of a leap back, or the next one. That may fit a hole.
     bool goes_on_behind(SampleRange range) const {
       return is_shown && size < 0ns && range.end <= front && (range.begin == end || range.end == end);
@@ -101,12 +102,20 @@ class LeapWatch {
     std::optional<Duration> best;  ///< The best lead then. Up to that, the end of a delay explains a packet.
   };
 
+  /// What a probation has set aside, if nothing but very late packets began it.
+  struct Interlude {
+    std::optional<Duration> best;
+    Skip skip;
+  };
+
   Duration length_of(const Packet& packet) const { return packet.range.size() * geometry_.sample_period; }
   Duration slack_of(const Packet& packet) const;
   Duration steady_lead(const Packet& packet) const;
   Duration earliness_of(const Packet& packet, std::optional<Duration> usual) const;
   Verdict judge_unsuspected(const Packet& packet);
   Verdict judge_on_probation(const Packet& packet);
+  void end_interlude(const Packet& packet);
+  bool ends_a_delay(const Packet& packet, Duration earliness) const;
   Verdict doubt(const Packet& packet, Duration earliness);
   void note_skip(const Packet& packet, bool is_early);
   bool shows_hidden_leap(const Packet& packet);
@@ -120,11 +129,14 @@ class LeapWatch {
   int64_t disorder_;  ///< As ordinary_disorder, for this source.
   UsualLead usual_lead_;
   UsualLead best_lead_;  ///< It outlasts a long delay, but nothing that may be a step of the clock.
+  Instant best_is_sure_at_;
   Probation probation_;  ///< It counts while the usual lead is left.
   Packet trusted_{};     ///< The last one.
   Packet latest_{};
+  int64_t trusted_in_sequence_ = 0;  ///< In a row.
   Skip skip_;
-  Leap out_of_reach_;  ///< Too early or too late to be judged.
+  std::optional<Interlude> interlude_;  ///< Until the next packet is judged.
+  Leap out_of_reach_;                   ///< Too early or too late to be judged.
 
   Leap leap_;
   Leap leap_before_;  ///< What the latest packet goes on with, if it turns out to go back.

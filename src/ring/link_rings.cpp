@@ -116,8 +116,8 @@ class LinkRings::Keeper {
     }
   }
 
-  /// This thread must not wait for a full pipe, nor for stdio's lock, which the source may hold while it does.
-  /// A later round tries again.
+  /// This thread must not wait for a full pipe, nor for stdio's lock, which the source may hold while it
+  /// does. A later round tries again.
   void say(const std::string& trouble) {
     pollfd errors{.fd = STDERR_FILENO, .events = POLLOUT};
     if (trouble != said_ && ::poll(&errors, 1, 0) > 0) {

@@ -18,7 +18,7 @@ Probation::Verdict Probation::judge(const Packet& packet) {
     if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack) {
       return Verdict::returned;
     }
-    if (follow_spell(packet)) {
+    if (!may_be_stray(packet) && follow_spell(packet)) {
       return Verdict::served;
     }
   }
@@ -40,6 +40,23 @@ void Probation::follow_run(const Packet& packet) {
   }
 }
 
+/// A few packets that skip ahead neither serve the spell nor end it, or one stray a second would keep a link
+/// out for ever.
+bool Probation::may_be_stray(const Packet& packet) {
+  if (!spell_) {
+    return false;
+  }
+  Spell& spell = *spell_;
+  if (spell.strays > 0 && packet.range.begin >= spell.strays_begin) {
+    ++spell.strays;
+  } else {
+    const bool skips = (packet.range.begin - spell.end()) * sample_period_ > packet.slack;
+    spell.strays = skips && packet.earliness > spell.earliness + packet.slack ? 1 : 0;
+    spell.strays_begin = packet.range.begin;
+  }
+  return spell.strays > 0 && spell.strays < proof_;
+}
+
 /// Returns whether the packet is a new one of a spell that has been served.
 bool Probation::follow_spell(const Packet& packet) {
   const SampleRange range = packet.range;
@@ -53,7 +70,8 @@ bool Probation::follow_spell(const Packet& packet) {
       spell_->best_earliness = std::max(spell_->best_earliness, packet.earliness);
     }
   }
-  if (!spell_ || spell_->seen_again >= proof_ || packet.earliness > spell_->earliness + packet.slack) {
+  if (!spell_ || spell_->seen_again >= proof_ || spell_->strays >= proof_ ||
+      packet.earliness > spell_->earliness + packet.slack) {
     const bool has_varying_delay =
         spell_ && spell_->seen_again < proof_ &&
         (spell_->has_varying_delay || packet.earliness <= spell_->best_earliness + packet.slack);

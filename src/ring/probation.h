@@ -54,6 +54,8 @@ class Probation {
     /// After a skip, a greater earliness shows a step that a delay had hidden.
     bool has_skipped = false;
     int64_t seen_again = 0;  ///< Packets, since the last that went further than all before.
+    int64_t strays = 0;      ///< The latest packets, if they have skipped ahead and are too few for a step.
+    SampleIndex strays_begin;
 
     SampleIndex end() const { return seen.ranges.back().end; }
     void add(const Packet& packet, Duration lasts);
@@ -66,6 +68,7 @@ class Probation {
   };
 
   void follow_run(const Packet& packet);
+  bool may_be_stray(const Packet& packet);
   bool follow_spell(const Packet& packet);
 
   Duration sample_period_;

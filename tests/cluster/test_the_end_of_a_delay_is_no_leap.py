@@ -6,10 +6,28 @@ import pytest
 
 from checker.detector import MS, SECOND
 from checker.records import gaps
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
 PERIOD = SLOW.sample_period_ns
+
+
+def samples_lost(running, ahead_ms, losses, delay_ms=30):
+    """Every timestamp is true. For 3 s the packets wait in a queue. `losses` has how many are lost at each
+    time in ms from then."""
+    cluster = running(detector=SLOW, readouts=1, settings=UDP)
+    to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
+    begin = frame_at(now() + 2 * SECOND) * PERIOD
+    end = begin + 3 * SECOND
+    lost = {frame_at(begin + ms * MS) + n * FRAME for ms, count in losses.items() for n in range(count)}
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for first in range(frame_at(now()), frame_at(end + 2 * SECOND), FRAME):
+            taken = (first + FRAME) * PERIOD
+            sleep_until(taken - ahead_ms * MS + (delay_ms * MS if begin < taken < end else 0))
+            for link in (1,) if first in lost else (0, 1):
+                sender.sendto(packet(link, first), to)
+    return sum(gap.count for gap in gaps(read(cluster, end - SECOND, end + 1500 * MS)))
 
 
 @pytest.mark.parametrize(
@@ -18,18 +36,15 @@ PERIOD = SLOW.sample_period_ns
     ids=["ahead, with a loss", "not ahead", "no loss"],
 )
 def test_good_packets_are_kept_when_a_delay_ends(running, ahead_ms, lost_packets):
-    """Every timestamp is true. For 3 s the packets wait 30 ms in a queue, which overflows once."""
-    cluster = running(detector=SLOW, readouts=1, settings=UDP)
-    to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
-    begin = now() + 2 * SECOND
-    end = begin + 3 * SECOND
-    first_lost = frame_at(end - 500 * MS)
-    lost = range(first_lost, first_lost + lost_packets * FRAME)
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
-        for first in range(frame_at(now()), frame_at(end + 2 * SECOND), FRAME):
-            taken = (first + FRAME) * PERIOD
-            sleep_until(taken - ahead_ms * MS + (30 * MS if begin < taken < end else 0))
-            for link in (1,) if first in lost else (0, 1):
-                sender.sendto(packet(link, first), to)
-    record = read(cluster, end - SECOND, end + 1500 * MS)
-    assert sum(gap.count for gap in gaps(record)) == len(lost)
+    assert samples_lost(running, ahead_ms, {2500: lost_packets}) == lost_packets * FRAME
+
+
+def test_a_delay_that_ends_with_a_loss_costs_three_more_packets_at_most(running):
+    assert samples_lost(running, 20, {2970: 10}) <= (10 + 3) * FRAME
+
+
+@open_bug(246, "the end of a delay that began with a loss is taken for a leap")
+def test_good_packets_are_kept_when_a_delay_ends_that_began_with_a_loss(running):
+    lost = samples_lost(running, 20, {0: 5, 2500: 5}, delay_ms=200)
+    with known_bug():
+        assert lost == 5 * FRAME

@@ -281,6 +281,53 @@ TEST_F(PacedLinkTest, ALaggingLinkMayDropItsBacklog) {
   EXPECT_EQ(frames_written(), 500);
 }
 
+TEST_F(PacedLinkTest, ALeadingLinkMayComeBackFromADelayByDroppingItsBacklog) {
+  send({0, 400}, 50ms);
+  send({400, 3400}, 20ms);
+  send({3430, 3900}, 50ms);
+  EXPECT_EQ(frames_written(), 3900 - 30 - ordinary_disorder);
+}
+
+TEST_F(PacedLinkTest, AStrayCopyDoesNotStandInForALostPacket) {
+  send({0, 400}, 0ms);
+  send_stamped({399, 400}, 7);
+  send({400, 406}, 0ms);
+  send({407, 500}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 406}), packets({407, 500})}}));
+}
+
+TEST_F(PacedLinkTest, ASwappedStrayOfALeadingLinkDoesNotStandInForALostPacket) {
+  send({0, 400}, 10ms);
+  send({401, 402}, 10ms, 0ms, 7);
+  send({400, 401}, 10ms);
+  send({402, 408}, 10ms);
+  send({409, 500}, 10ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 401}), packets({402, 408}), packets({409, 500})}}));
+}
+
+TEST_F(PacedLinkTest, StraysNowAndThenDoNotKeepANewTimeFromBeingBelieved) {
+  send({0, 400}, 0ms);
+  for (int64_t packet = 410; packet < 2010; packet += 100) {
+    send({packet, packet + 99}, 10ms);
+    send({packet + 99, packet + 100}, 10ms, 0ms, 80);
+  }
+  EXPECT_TRUE(readable().contains(packets({1550, 1551}).begin));
+}
+
+TEST_F(PacedLinkTest, BoardsThatAgreeInTheStartOfEachFrameAreNotMixed) {
+  send({0, 400}, 0ms);
+  for (int64_t packet = 400; packet < 800; ++packet) {
+    const SampleRange range = packets({packet, packet + 1});
+    std::vector<std::byte> rival = true_samples(rings.config, LinkId{0}, range);
+    rival.back() ^= std::byte{1};
+    const bool rival_is_first = packet > 410 && packet % 2 == 0;
+    send(rival_is_first ? Range<int64_t>{} : Range{packet, packet + 1}, 0ms);
+    sorter.add(range, rival, {now, clock()});
+    send(rival_is_first ? Range{packet, packet + 1} : Range<int64_t>{}, 0ms);
+  }
+  EXPECT_LE(frames_written(), 410);
+}
+
 TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
   send({0, 400}, 0ms);
   send({450, 2000}, 50ms);
