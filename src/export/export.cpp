@@ -171,10 +171,33 @@ class Exporter {
     return {};
   }
 
+  /// The numbers before and between the files that are listed as lost, are back, and are not selected.
+  Result<RangeSet<uint64_t>> find_unwanted() {
+    const Manifest& manifest = folder_.manifest();
+    RangeSet<uint64_t> numbers = manifest.losses.records;
+    numbers.remove({manifest.next_trigger(), max_trigger_number + 1});
+    for (const ExportFile& file : manifest.files) {
+      numbers.remove({file.first_trigger, file.last_trigger + 1});
+    }
+    if (numbers.empty()) {
+      return numbers;
+    }
+    RecordQuery query = options_.selection;
+    query.numbers = numbers;
+    query.unsaved = RecordQuery::Unsaved::include;
+    query.with_packs = false;
+    Losses lacking;
+    const auto note = [&](const Record& record) {
+      lacking.records.add({record.number(), record.number() + 1});
+      return Result<>();
+    };
+    return client_.read_records(watch_.run(), query, note, &lacking).map([&] { return numbers - lacking.records; });
+  }
+
   Result<> add_the_rest() {
     PLUCK_TRY(folder_.has_drafts() ? folder_.commit(livetime_, is_finished_) : Result<>());
     is_finished_ = false;
-    folder_.review_losses(keeps_livetime_);
+    PLUCK_TRY(find_unwanted().map([&](const RangeSet<uint64_t>& unwanted) { folder_.review_losses(keeps_livetime_, unwanted); }));
     RecordScan scan(client_.blobs(), watch_.run(),
                     from_trigger(folder_.manifest().next_trigger(), options_.selection));
     PLUCK_TRY(take_records(scan));

@@ -11,8 +11,11 @@ namespace pluck {
 namespace {
 
 constexpr uint64_t cache_bytes = 96U << 20;
-/// So that they fit a worker's mailbox. The file itself lists each gap exactly.
-constexpr size_t max_lost_ranges = 1000;
+/// So that they fit a worker's mailbox. A comparison passes over the records that are listed as lost, so that
+/// list is exact for twice as many records as a file has by default.
+constexpr size_t max_lost_ranges = 500'000;
+/// The file itself lists each gap exactly.
+constexpr size_t max_damaged_ranges = 1000;
 
 RecordQuery query_of(const FileTask& task) {
   RecordQuery query = task.selection;
@@ -44,7 +47,7 @@ void describe_file(const FileTask& task, LostData lost, ObjectTree& tree) {
 
 Losses of_records_alone(Losses losses) {
   losses.records.coarsen(max_lost_ranges);
-  losses.damaged.coarsen(max_lost_ranges);
+  losses.damaged.coarsen(max_damaged_ranges);
   return {.records = std::move(losses.records), .damaged = std::move(losses.damaged)};
 }
 
@@ -55,11 +58,18 @@ Result<Losses> tell_records(const FileTask& task, Client& client, LostData lost,
     query.numbers = query.numbers - task.file.losses.records;
     query.numbers.add({0, 1});  // No trigger has it, and it keeps an empty set from meaning all.
   }
+  // A trigger whose page was lost when the file was cut may be back, and still unsaved.
+  query.unsaved = RecordQuery::Unsaved::include;
+  Losses lacking;
   RecordScan scan(client.blobs(), task.run, std::move(query));
   const auto reader = SampleReader::create(client.blobs(), task.run.settings.detector, cache_bytes);
   const auto feed = [&] {
     for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
-      reader->add(std::move(*record));
+      if (record->saved) {
+        reader->add(std::move(*record));
+      } else {
+        lacking.records.add({record->number(), record->number() + 1});
+      }
     }
     return tree.status().map([&] { return scan.finished(); });
   };
@@ -69,6 +79,7 @@ Result<Losses> tell_records(const FileTask& task, Client& client, LostData lost,
     PLUCK_TRY(client.check_still_stored(task.run));
   }
   losses.add(scan.take_losses());
+  losses.add(lacking);
   PLUCK_TRY(scan.status());
   return tree.status().map([&] { return of_records_alone(losses); });
 }

@@ -25,10 +25,11 @@ unsigned default_count() {
 
 }  // namespace
 
+// NOLINTNEXTLINE(*-member-init)
 struct Workers::Mailbox {
   SharedProgress progress;
   std::optional<bool> succeeded;
-  std::array<char, 1U << 16> text{};
+  std::array<char, 16U << 20> text;  ///< It is mapped as zeros, and takes memory only where it is used.
 };
 
 Workers::Workers(unsigned count) : count_(count != 0 ? count : default_count()) {}
@@ -41,7 +42,7 @@ bool Workers::has_room() const {
 
 Result<> Workers::start(std::string subject, const Task& task, Done done) {
   void* const memory =
-      mmap(nullptr, sizeof(Mailbox), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+      mmap(nullptr, sizeof(Mailbox), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) {
     return failure("cannot get memory for a worker: {}", std::strerror(errno));
   }
