@@ -20,6 +20,7 @@ struct Bookmark {
   Since<3> version_3;
   std::vector<StorageId> retired;
   bool is_exact = false;  ///< The node has acknowledged no page beyond `acknowledged`.
+  LogPlace stamped;       ///< The folder has had a stamp of this place on its disk.
 
   LogPosition position() const { return lineage.position(committed); }
 

@@ -12,7 +12,7 @@ constexpr Duration longest_shutdown = 10s;
 
 }  // namespace
 
-void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
+void BookmarkKeeper::on_obeyed(const StorageOrders& orders, LogPlace stamped) {
   if (orders.is_ending) {
     ended_at_ = world_.now();
   }
@@ -28,7 +28,8 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
               .run = orders.latest_run,
               .saw_down = saw_down || orders.is_ending,
               .retired = orders.retired,
-              .is_exact = true};
+              .is_exact = true,
+              .stamped = stamped};
   note_.move_to(acknowledged);
   has_obeyed_ = true;
   is_stale_ = true;

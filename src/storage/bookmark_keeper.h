@@ -25,7 +25,8 @@ class BookmarkKeeper {
   /// Why the node can acknowledge no page, if it cannot.
   std::optional<std::string> trouble() const { return note_.trouble(); }
 
-  void on_obeyed(const StorageOrders& orders);
+  /// `stamped` is as in Bookmark.
+  void on_obeyed(const StorageOrders& orders, LogPlace stamped);
   /// May call back at once.
   void on_synced(const BlobLabel& label, PageNoteKeeper::Done done);
   Instant step();

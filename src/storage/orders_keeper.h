@@ -23,6 +23,7 @@ class OrdersKeeper {
   const StorageOrders& current() const { return orders_; }
   bool is_identified() const { return stage_ == Stage::identified; }
   bool is_confirmed() const { return confirmed_ && !fault_; }
+  LogPlace stamped() const { return file_.synced(); }
   bool has_fault() const { return fault_.has_value(); }
   FolderIdentity identity() const { return {reached_, fault_}; }
   /// Why the folder is not used, if it is not.

@@ -78,6 +78,7 @@ void StampFile::write() {
   disk_.append(name, 0, {in_envelope(wanted_)}, Disk::Lane::log,
                [this, name, stamp = wanted_](const Result<>& written) {
                  writing_.reset();
+                 synced_ = written ? stamp.orders.as_of : synced_;
                  if (!written) {
                    disk_.remove(name, [](const Result<>&) {});
                  } else if (stamp.orders == wanted_.orders) {

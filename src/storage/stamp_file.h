@@ -30,6 +30,8 @@ class StampFile {
 
   /// Writes the stamp, unless the last listing showed it. Call it again after each listing.
   void keep(const FolderStamp& stamp);
+  /// The place of the last stamp that this process has synced.
+  LogPlace synced() const { return synced_; }
   /// Has the next keep() write it anew.
   void distrust() { file_.clear(); }
 
@@ -43,6 +45,7 @@ class StampFile {
   std::vector<std::string> listed_;                         ///< With the files of version 1's orders.
   size_t reading_ = 0;
   FolderStamp wanted_;
+  LogPlace synced_;
   std::string file_;  ///< The one that holds `wanted_`, if any does.
   std::optional<std::string> writing_;
 };

@@ -38,7 +38,7 @@ class StorageNode final : public Machine {
         inventory_(StorageId{self.index}, config.nodes_of(Role::storage).size()),
         orders_(world, disk, StorageId{self.index},
                 [this] {
-                  bookmark_.on_obeyed(orders_.current());
+                  bookmark_.on_obeyed(orders_.current(), orders_.stamped());
                   obey_orders();
                 }),
         bookmark_(world, bookmarks),

@@ -124,8 +124,13 @@ std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHea
   return std::nullopt;
 }
 
-bool is_behind_its_bookmark(const PageSurvey& survey) {
-  return survey.bookmark && survey.bookmark->acknowledged.page > known_to(survey);
+/// In a large cluster most nodes hold none of the latest pages, and only their stamps can show it.
+bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
+  const Bookmark bookmark = survey.bookmark.value_or(Bookmark{});
+  if (const std::optional<LogPlace> reached = reached_by(survey); reached && *reached < bookmark.stamped) {
+    return true;
+  }
+  return survey.newest && (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
 }
 
 }  // namespace
@@ -140,8 +145,7 @@ std::optional<std::string> doubt_about_restore(const PageHeader& newest, const S
   for (const auto& [node, survey] : surveys) {
     if (!is_retired(node, newest)) {
       ++in_service;
-      if (survey && survey->newest && reached_by(*survey) < all.reached &&
-          (has_lost_pages(node, *survey, newest) || is_behind_its_bookmark(*survey))) {
+      if (survey && reached_by(*survey) < all.reached && has_gone_back(node, *survey, newest)) {
         old.push_back(fmt::format("storage-{}", node));
       }
     }
