@@ -113,7 +113,7 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
 
 bool is_still_in_use(const Config& config, const Config& proposed) {
   Places places;
-  for (const Role role : {Role::readout, Role::storage, Role::trigger}) {
+  for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd}) {
     for (const Node& node : config.nodes_of(role)) {
       places.emplace(node.address, node.port);
     }

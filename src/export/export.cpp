@@ -191,13 +191,16 @@ class Exporter {
       lacking.records.add({record.number(), record.number() + 1});
       return Result<>();
     };
-    return client_.read_records(watch_.run(), query, note, &lacking).map([&] { return numbers - lacking.records; });
+    return client_.read_records(watch_.run(), query, note, &lacking).map([&] {
+      return numbers - lacking.records;
+    });
   }
 
   Result<> add_the_rest() {
     PLUCK_TRY(folder_.has_drafts() ? folder_.commit(livetime_, is_finished_) : Result<>());
     is_finished_ = false;
-    PLUCK_TRY(find_unwanted().map([&](const RangeSet<uint64_t>& unwanted) { folder_.review_losses(keeps_livetime_, unwanted); }));
+    PLUCK_TRY(find_unwanted().map(
+        [&](const RangeSet<uint64_t>& unwanted) { folder_.review_losses(keeps_livetime_, unwanted); }));
     RecordScan scan(client_.blobs(), watch_.run(),
                     from_trigger(folder_.manifest().next_trigger(), options_.selection));
     PLUCK_TRY(take_records(scan));

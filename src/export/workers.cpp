@@ -41,8 +41,8 @@ bool Workers::has_room() const {
 }
 
 Result<> Workers::start(std::string subject, const Task& task, Done done) {
-  void* const memory =
-      mmap(nullptr, sizeof(Mailbox), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* const memory = mmap(nullptr, sizeof(Mailbox), PROT_READ | PROT_WRITE,
+                            MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) {
     return failure("cannot get memory for a worker: {}", std::strerror(errno));
   }

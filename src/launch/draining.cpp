@@ -42,6 +42,9 @@ void note_drained_nodes(const Config& config, const ClusterStatus& status) {
   const bool one_is_absent = std::ranges::count_if(config.nodes_of(Role::storage),
                                                    std::bind_front(is_absent, std::cref(status))) == 1;
   for (const Node& node : config.nodes_of(Role::storage)) {
+    if (!status.is_retired(node.id)) {
+      continue;
+    }
     if (is_absent(status, node) ? one_is_absent && was_retired_sick(config, node)
                                 : find_metric(*status.reports[node.id.value], "repairing") == 0) {
       mark_drained(config, node);

@@ -99,20 +99,34 @@ Result<> check_log_is_known_without(const Config& config, const Node& node, cons
       node.name, own->run, bookmark_path(config, node).native());
 }
 
+/// The leader refuses it if another retirement has overtaken the check.
+Result<> retire_as_checked(const Node& node, Client& client, const ClusterStatus& status) {
+  if (log_state(status) == nullptr) {
+    return failure("no trigger node says which nodes are retired; repeat the command");
+  }
+  return client.command(
+      SetRetired{.storage = StorageId{node.index}, .retired = true, .beside = log_state(status)->retired});
+}
+
 Result<> retire_storage(const Config& config, const Node& node, Client& client, const ClusterStatus& status) {
   const auto stays = [&](const Node& other) { return other.id != node.id && !status.is_retired(other.id); };
   if (std::ranges::count_if(config.nodes_of(Role::storage), stays) < 2) {
     return failure("that would leave fewer than two storage nodes; add one to the configuration first");
   }
   PLUCK_TRY(check_can_spare(config, node, status));
-  SetRetired command{StorageId{node.index}, true};
-  if (!has_leader(config, status)) {
-    PLUCK_TRY(check_log_is_known_without(config, node, status));
-    PLUCK_TRY(go_on_without(config, command.storage));
-  } else if (status.trigger && status.trigger->state) {
-    command.beside = status.trigger->state->retired;
+  if (has_leader(config, status)) {
+    return retire_as_checked(node, client, status);
   }
-  return client.command(command);
+  PLUCK_TRY(check_log_is_known_without(config, node, status));
+  PLUCK_TRY(go_on_without(config, StorageId{node.index}));
+  // A start may wait for several absent nodes, whose retirements take nothing from the others.
+  if (!status.reports.at(node.id.value)) {
+    return client.command(SetRetired{StorageId{node.index}, true});
+  }
+  const Result<ClusterStatus> now = client.status();
+  PLUCK_TRY(now);
+  PLUCK_TRY(check_can_spare(config, node, *now));
+  return retire_as_checked(node, client, *now);
 }
 
 Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus& status) {
@@ -288,7 +302,8 @@ void repeat_retirements(const Host& host, const std::stop_token& stop) {
     return;
   }
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
-  std::vector<const Node*> started;
+  std::vector<const Node*> started = host.nodes();  // In spite of their notes.
+  std::erase_if(started, [&](const Node* node) { return !is_draining(config, *node); });
   for (; client && !stop.stop_requested(); std::this_thread::sleep_for(repeat_interval)) {
     const Result<ClusterStatus> status = (*client)->status();
     if (!status) {

@@ -16,9 +16,7 @@ def hosts(data_hosts):
 
 
 # Only eight data hosts take third copies of pages, which is under half of 17 nodes.
-@pytest.mark.parametrize(
-    "data_hosts", [3, 14]
-)
+@pytest.mark.parametrize("data_hosts", [3, 14])
 def test_the_restored_run_is_not_deleted(running, data_hosts):
     cluster = running(hosts=hosts(data_hosts), detector=Detector(modules=2, buffer_s=2))
     save(cluster, "key", 3)

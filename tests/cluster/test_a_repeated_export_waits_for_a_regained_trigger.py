@@ -10,9 +10,7 @@ from harness.waiting import eventually, now
 from test_identity import STORAGE, save
 
 
-@pytest.mark.parametrize(
-    "is_early", [False, True]
-)
+@pytest.mark.parametrize("is_early", [False, True])
 def test_no_record_is_left_out(running, is_early):
     cluster = running(detector=Detector(modules=2, buffer_s=10), readouts=1, builders=1)
     save(cluster, "first", 1)

@@ -8,9 +8,7 @@ from test_holes import cold_start_without
 from test_identity import SMALL
 
 
-@pytest.mark.parametrize(
-    "lost_type", ["wanted", "other"]
-)
+@pytest.mark.parametrize("lost_type", ["wanted", "other"])
 def test_the_repeat_succeeds(running, lost_type):
     cluster = running(**SMALL)
     for key, kind in (("first", lost_type), ("second", "wanted")):

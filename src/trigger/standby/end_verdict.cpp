@@ -130,7 +130,8 @@ bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& n
   if (const std::optional<LogPlace> reached = reached_by(survey); reached && *reached < bookmark.stamped) {
     return true;
   }
-  return survey.newest && (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
+  return survey.newest &&
+         (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
 }
 
 }  // namespace
