@@ -109,16 +109,23 @@ Bytes Submitter::take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint
   return encoder.bytes();
 }
 
+/// The leader cannot tell from a trace that a decision is invalid, and `busy` would invite a retry.
+bool Submitter::must_go_in_full(const Decision& decision) const {
+  return std::ranges::count(credit_.exempt_types, decision.type) > 0 || decision.after > max_lead ||
+         (credit_.settings && !check_selector(decision.selector, *credit_.settings));
+}
+
 Excess Submitter::take_excess(uint64_t limit) {
   Excess excess;
   std::vector<uint64_t> tickets;
   for (; starts_below(unsent_, limit) && tickets.size() < max_submit_decisions; unsent_.pop_front()) {
     const Slot* slot = find(unsent_.front());
-    if (slot == nullptr || std::ranges::count(credit_.exempt_types, slot->decision.type) > 0) {
+    if (slot == nullptr || must_go_in_full(slot->decision)) {
       due_in_full_.push_back(unsent_.front());
     } else {
       tickets.push_back(slot->ticket);
       excess.traces.push_back({slot->decision.t, trace_of(DecisionId::of(slot->decision).hash)});
+      excess.longest_after = std::max(excess.longest_after, slot->decision.after);
     }
   }
   if (!tickets.empty()) {
@@ -126,6 +133,13 @@ Excess Submitter::take_excess(uint64_t limit) {
     excess_.emplace(excess.tag, std::move(tickets));
   }
   return excess;
+}
+
+void Submitter::on_credit(Credit credit) {
+  if (!credit.settings) {
+    credit.settings = std::move(credit_.settings);
+  }
+  credit_ = std::move(credit);
 }
 
 void Submitter::on_resubmit(const Resubmit& resubmit) {

@@ -57,7 +57,7 @@ class Submitter {
   bool is_throttled() const { return credit_.is_limited(); }
 
   void on_answers(const Answers& answers);
-  void on_credit(Credit credit) { credit_ = std::move(credit); }
+  void on_credit(Credit credit);
   void on_resubmit(const Resubmit& resubmit);
   /// Refuses the decisions that are invalid whatever the leader's state. They are never sent.
   void refuse_invalid();
@@ -74,6 +74,7 @@ class Submitter {
   };
 
   Bytes take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most);
+  bool must_go_in_full(const Decision& decision) const;
   Excess take_excess(uint64_t limit);
   void forget_session();
   void refuse(std::span<const uint64_t> tickets, const RefusedAnswer& answer);

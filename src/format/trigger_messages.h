@@ -80,6 +80,10 @@ struct Credit {
   uint64_t decisions = UINT64_MAX;
   std::vector<std::string> exempt_types;  ///< Decisions of these types always go in a Submit.
 
+  Since<3> version_3;
+  /// In a session's first Credit, and when they have changed. What is invalid by them goes in a Submit too.
+  std::optional<RunSettings> settings;
+
   bool is_limited() const { return decisions != UINT64_MAX; }
 };
 
@@ -95,6 +99,9 @@ struct Excess {
   static constexpr MessageKind kind = 85;
   uint64_t tag = 0;
   std::vector<DecisionTrace> traces;  ///< At most max_submit_decisions.
+
+  Since<3> version_3;
+  Duration longest_after{};  ///< Of these decisions.
 };
 
 /// Asks for these decisions of an Excess in a Submit, whatever the credit.
@@ -264,6 +271,8 @@ struct TriggerStatus {
   Duration led_for{};
   /// From a standby that has found a page: the nodes without which it cannot tell where the log ends.
   std::vector<StorageId> awaited;
+  /// When nobody led before this leader, as times from now. They are negative.
+  std::optional<Range<Duration>> outage;
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

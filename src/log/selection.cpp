@@ -49,44 +49,79 @@ class Urn {
   uint64_t total_ = 0;
 };
 
+struct SelectorCheck {
+  const RunSettings& settings;
+  uint32_t total = settings.detector.modules;
+
+  Result<> operator()(const ListedModules& listed) const {
+    if (listed.modules.empty()) {
+      return bad_input("modules: the list is empty");
+    }
+    if (const ModuleId last = std::ranges::max(listed.modules); last.value >= total) {
+      return bad_input("modules: there is no module {}; the last is {}", last, total - 1);
+    }
+    return {};
+  }
+
+  Result<> operator()(AllModules /*all*/) const { return {}; }
+
+  Result<> operator()(SequentialModules sequential) const {
+    if (sequential.count == 0 || sequential.count > total) {
+      return bad_input("sequential.count: must be from 1 to {}", total);
+    }
+    return {};
+  }
+
+  Result<> operator()(RandomModules random) const {
+    const std::span<const uint32_t> weights = settings.selection.weights;
+    const size_t drawable = weights.size() - std::ranges::count(weights, 0U);
+    if (random.count == 0 || random.count > drawable) {
+      return bad_input("random.count: must be from 1 to {}, the number of modules with a weight", drawable);
+    }
+    return {};
+  }
+
+  Result<> operator()(const ActiveModules& active) const {
+    if (active.hits.size() > max_hits) {
+      return bad_input("activity.hits: there are {}, and the limit is {}", active.hits.size(), max_hits);
+    }
+    bool is_struck = false;
+    for (const Hit& hit : active.hits) {
+      if (hit.link.value >= settings.detector.links()) {
+        return bad_input("activity.hits: there is no link {}; the last is {}", hit.link,
+                         settings.detector.links() - 1);
+      }
+      is_struck = is_struck || hit.charge >= settings.selection.min_charge;
+    }
+    if (!is_struck) {
+      return bad_input("activity.hits: no hit has a charge of {} or more", settings.selection.min_charge);
+    }
+    return {};
+  }
+};
+
+/// For selectors that have passed the check.
 struct Selection {
   const RunSettings& settings;
   const Decision& decision;
   uint32_t cursor;
   uint32_t total = settings.detector.modules;
 
-  Result<ModuleList> operator()(const ListedModules& listed) const {
-    ModuleList modules = sorted_once_each(listed.modules);
-    if (modules.empty()) {
-      return bad_input("modules: the list is empty");
-    }
-    if (modules.back().value >= total) {
-      return bad_input("modules: there is no module {}; the last is {}", modules.back(), total - 1);
-    }
-    return modules;
-  }
+  ModuleList operator()(const ListedModules& listed) const { return sorted_once_each(listed.modules); }
 
-  Result<ModuleList> operator()(AllModules /*all*/) const {
+  ModuleList operator()(AllModules /*all*/) const {
     ModuleList modules(total);
     std::iota(modules.begin(), modules.end(), ModuleId{0});
     return modules;
   }
 
-  Result<ModuleList> operator()(SequentialModules sequential) const {
-    if (sequential.count == 0 || sequential.count > total) {
-      return bad_input("sequential.count: must be from 1 to {}", total);
-    }
+  ModuleList operator()(SequentialModules sequential) const {
     return sequential_modules(sequential.count, settings.detector, cursor);
   }
 
   /// Draws without replacement: each draw picks a point in the weight that is left.
-  Result<ModuleList> operator()(RandomModules random) const {
-    const std::span<const uint32_t> weights = settings.selection.weights;
-    const size_t drawable = weights.size() - std::ranges::count(weights, 0U);
-    if (random.count == 0 || random.count > drawable) {
-      return bad_input("random.count: must be from 1 to {}, the number of modules with a weight", drawable);
-    }
-    Urn urn(weights);
+  ModuleList operator()(RandomModules random) const {
+    Urn urn(settings.selection.weights);
     const auto time = static_cast<uint64_t>(nanoseconds(decision.t));
     const auto name = static_cast<uint64_t>(checksum(std::as_bytes(std::span(decision.key))));
     ModuleList modules;
@@ -98,23 +133,13 @@ struct Selection {
     return modules;
   }
 
-  Result<ModuleList> operator()(const ActiveModules& active) const {
-    if (active.hits.size() > max_hits) {
-      return bad_input("activity.hits: there are {}, and the limit is {}", active.hits.size(), max_hits);
-    }
+  ModuleList operator()(const ActiveModules& active) const {
     ModuleList struck;
     for (const Hit& hit : active.hits) {
-      if (hit.link.value >= settings.detector.links()) {
-        return bad_input("activity.hits: there is no link {}; the last is {}", hit.link,
-                         settings.detector.links() - 1);
-      }
       const ModuleId module = settings.detector.module_of(hit.link);
       if (hit.charge >= settings.selection.min_charge && (struck.empty() || struck.back() != module)) {
         struck.push_back(module);
       }
-    }
-    if (struck.empty()) {
-      return bad_input("activity.hits: no hit has a charge of {} or more", settings.selection.min_charge);
     }
     return with_neighbours(sorted_once_each(std::move(struck)), std::min(active.neighbours, total));
   }
@@ -162,7 +187,12 @@ Result<> check_decision(const Decision& decision) {
   return {};
 }
 
+Result<> check_selector(const Selector& selector, const RunSettings& settings) {
+  return std::visit(SelectorCheck{settings}, selector);
+}
+
 Result<ModuleList> select_modules(const Decision& decision, const RunSettings& settings, uint32_t cursor) {
+  PLUCK_TRY(check_selector(decision.selector, settings));
   return std::visit(Selection{settings, decision, cursor}, decision.selector);
 }
 

@@ -10,6 +10,8 @@ namespace pluck {
 /// Checks what does not depend on the detector: the key, the type and the window. Errors name the field.
 Result<> check_decision(const Decision& decision);
 
+Result<> check_selector(const Selector& selector, const RunSettings& settings);
+
 /// The modules, ascending, or why the selector is invalid. Random draws follow from the run's seed and the
 /// decision's key and time, so a draw that lands on a busy module does not decide the next one.
 Result<ModuleList> select_modules(const Decision& decision, const RunSettings& settings, uint32_t cursor);

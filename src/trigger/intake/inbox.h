@@ -55,6 +55,8 @@ class Inbox {
   bool step();
 
   Backlog backlog_of(Peer peer) const;
+  /// Those by which decisions are examined.
+  std::shared_ptr<const RunSettings> settings() const { return hooks_.settings(); }
   /// How long the items that have left spent here.
   const CoarseHistogram& stays() const { return stays_; }
 

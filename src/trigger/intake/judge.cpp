@@ -94,7 +94,8 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
 /// A decision whose time is far from the present may deserve another refusal than `busy`, so it is asked for
 /// too.
 void Judge::on_excess(Peer peer, const Excess& excess) {
-  const TimeRange present{now_ - config_.buffer, now_ + max_lead};
+  const TimeRange present{now_ - config_.buffer,
+                          now_ + max_lead - std::clamp(excess.longest_after, 0ns, max_lead)};
   Resubmit resubmit{excess.tag};
   for (uint32_t place = 0; const auto [t, trace] : excess.traces) {
     if (!present.contains(t) || !keys_.is_surely_new(t, trace)) {

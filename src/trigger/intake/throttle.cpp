@@ -114,7 +114,11 @@ void Throttle::review_credit(Peer peer, Account& account, Duration patience) {
   }
   const uint64_t window = review_window(account, backlog);
   Credit credit = credit_for(account, window);
-  if (!account.credit_ || credit.decisions >= account.credit_->decisions + window / raises_per_window ||
+  if (const auto settings = inbox_.settings(); std::exchange(account.told_settings_, settings) != settings) {
+    credit.settings = *settings;
+  }
+  if (!account.credit_ || credit.settings ||
+      credit.decisions >= account.credit_->decisions + window / raises_per_window ||
       credit.exempt_types != account.credit_->exempt_types) {
     world_.send(peer, credit);
     account.credit_ = std::move(credit);

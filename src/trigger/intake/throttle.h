@@ -43,9 +43,10 @@ class Throttle {
     double asked_ = 0;
     double modest_below_ = 0;
     std::optional<Credit> credit_;  ///< As last sent, while it is overloaded.
-    Instant pressed_at_;            ///< When it last asked for too much.
-    bool was_cut_short_ = false;    ///< Whether an Excess was refused since its queue was last empty.
-    Instant idle_at_;               ///< When that was.
+    std::shared_ptr<const RunSettings> told_settings_;
+    Instant pressed_at_;          ///< When it last asked for too much.
+    bool was_cut_short_ = false;  ///< Whether an Excess was refused since its queue was last empty.
+    Instant idle_at_;             ///< When that was.
     uint64_t burst_window_ = 0;
   };
 
