@@ -68,7 +68,8 @@ class Rig {
   Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays, size_t excess)
       : cluster_(delays),
         builders_(cluster_, config),
-        leader_({cluster_, cluster_, cluster_, builders_, old_stamps_, config,
+        packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
+        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, old_stamps_, config,
                  config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
@@ -237,6 +238,7 @@ class Rig {
 
   InstantCluster cluster_;
   BuilderWatch builders_;
+  PacketLoss packet_loss_;
   OldStamps old_stamps_{cluster_};
   Leader leader_;
   const Config& config_;

@@ -126,7 +126,8 @@ class ModelLeader final : public Machine {
         config_(config),
         cluster_({.store_ms = 5, .swap_ms = 5}),
         builders_(cluster_, config),
-        leader_({cluster_, cluster_, cluster_, builders_, old_stamps_, config,
+        packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
+        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, old_stamps_, config,
                  config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}) {
     for (const Node& builder : builders_.nodes()) {
@@ -246,6 +247,7 @@ class ModelLeader final : public Machine {
   const Config& config_;
   InstantCluster cluster_;
   BuilderWatch builders_;
+  PacketLoss packet_loss_;
   OldStamps old_stamps_{cluster_};
   Leader leader_;
   Duration stepped_at_{};

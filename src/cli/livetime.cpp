@@ -40,6 +40,13 @@ void print_table(const TypeLivetime& livetime, Duration run_length) {
 void print_readable(const Livetime& livetime) {
   fmt::print("Run {} {} {:.6f} s{}.\n", livetime.run, livetime.open ? "has lasted" : "lasted",
              seconds(livetime.span.size()), livetime.open ? " so far" : "");
+  for (const TimeRange outage : livetime.unmeasured_outages) {
+    fmt::print(
+        "That length is not certain: an outage of {:.6f} s is known only from the time of day, and is off by "
+        "any "
+        "step of the clocks in it.\n",
+        seconds(outage.size()));
+  }
   for (const TypeLivetime& type : livetime.types) {
     const std::string others = livetime.types.size() == 1 ? "All types" : "Types without a share";
     fmt::print("\n{}\n", type.type.empty() ? others : "Type " + printable(type.type));

@@ -147,6 +147,10 @@ struct DeadTimeBegan {
 /// A leader has begun to log the run's dead time, and these trigger types have a share of their own with it.
 struct AccountingBegan {
   std::vector<std::string> shared_types;
+
+  Since<3> version_3;
+  /// If it has only the time of day to tell how long nobody led: when that began.
+  std::optional<DetectorTime> unmeasured_since;
 };
 
 /// Links that lose samples because of a clock.
@@ -261,6 +265,12 @@ struct ReadoutSetup {
   uint32_t nodes = 0;  ///< 0 if none of this is known.
 };
 
+/// Links that are waited for, and have reported nothing of the time since then, by the run clock.
+struct LinksBehind {
+  LinkRange links;
+  DetectorTime since;
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -292,6 +302,11 @@ struct LogState {
   CommandHistory commands;
   std::vector<Boot> boots;  ///< Of a few hosts, by which the next leader can measure an outage.
   ReadoutSetup readout;
+  /// What the next leader needs to complete the dead time. Ascending, and perhaps wider than the truth.
+  std::vector<LinksBehind> behind;
+  RangeSet<ModuleId> skipping;  ///< Their latest short gaps may not be logged yet.
+  /// Nobody has led since `accounted_until`, and no standby has seen for itself for how long.
+  bool is_in_unwatched_outage = false;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

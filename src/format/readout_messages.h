@@ -124,6 +124,8 @@ struct Kept {
   /// The timestamps that its links may have used a second time, ascending. They are told along with `reuses`.
   std::vector<SampleRange> repeated;
   Uptime uptime;  ///< When `clock` was read.
+  /// From when its rings were first served until then, by its host's steady clock.
+  std::optional<Range<Duration>> served;
 };
 
 }  // namespace pluck

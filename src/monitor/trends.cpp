@@ -97,6 +97,7 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   if (!is_silent(status, config_)) {
     judge_silent_polls(status);
   }
+  const bool is_new_leader = status.leader && last_leader_ && last_leader_->epoch != status.trigger->epoch;
   Activity step = take_step(now - before.value_or(now), status);
   silent_polls_ = is_silent(status, config_) ? silent_polls_ + 1 : 0;
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
@@ -108,6 +109,9 @@ void Trends::add(Instant now, const ClusterStatus& status) {
     history_.pop_front();
   }
   recent_.push_back(std::move(step));
+  if (is_new_leader && is_running && status.trigger->outage) {
+    count_outage(*status.trigger->outage);
+  }
   const auto add_length = [](Duration sum, const Activity& one) { return sum + one.length; };
   while (std::accumulate(std::next(recent_.begin()), recent_.end(), 0ns, add_length) >= recent_span) {
     recent_.pop_front();
@@ -115,11 +119,12 @@ void Trends::add(Instant now, const ClusterStatus& status) {
 }
 
 /// While too few trigger nodes answered, this node may have been the one that was cut off. The time was dead
-/// unless the same leader is still in office.
+/// unless the same leader is still in office, or there is a new one that can say how much of it was.
 void Trends::judge_silent_polls(const ClusterStatus& status) {
-  const bool has_led_on = last_leader_ && last_leader_->epoch == status.trigger->epoch &&
-                          (status.leader || is_leader_unheard(status, config_));
-  if (has_led_on || !last_state_) {
+  const bool has_led_on = last_leader_ && last_leader_->epoch == status.trigger->epoch;
+  const bool is_accounted_for =
+      status.leader ? has_led_on || status.trigger->outage.has_value() : is_leader_unheard(status, config_);
+  if ((last_leader_ && is_accounted_for) || !last_state_) {
     return;
   }
   const auto judge = [is_running = last_state_->phase == RunPhase::running](Activity& step) {
@@ -130,6 +135,22 @@ void Trends::judge_silent_polls(const ClusterStatus& status) {
     judge(point.activity);
   }
   std::ranges::for_each(recent_ | std::views::reverse | std::views::take(silent_polls_), judge);
+}
+
+/// Of the time that was not known, what lies in a new leader's outage was dead.
+void Trends::count_outage(Range<Duration> outage) {
+  const auto count_in = [outage](auto&& steps) {
+    Duration end{};
+    for (Activity& step : steps | std::views::reverse) {
+      const Range<Duration> both = Range<Duration>{end - step.length, end} & outage;
+      const Duration dead = both.empty() ? 0ns : std::min(step.unheard, both.size());
+      step.dead += dead;
+      step.unheard -= dead;
+      end -= step.length;
+    }
+  };
+  count_in(history_ | std::views::transform(&HistoryPoint::activity));
+  count_in(recent_);
 }
 
 Activity Trends::take_step(Duration length, const ClusterStatus& status) {

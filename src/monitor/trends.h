@@ -76,6 +76,7 @@ class Trends {
   };
 
   void judge_silent_polls(const ClusterStatus& status);
+  void count_outage(Range<Duration> outage);
   Activity take_step(Duration length, const ClusterStatus& status);
   RunCounts take_counts(const LogState& state, bool is_leaders);
   void take_tallies(Activity& step, const TriggerStatus& leader);

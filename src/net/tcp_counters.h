@@ -14,6 +14,7 @@ struct TcpCounters {
   Duration least_round_trip{};
   /// Those that arrived ahead of an earlier one, which is all that a receiver sees of loss.
   uint32_t packets_out_of_order = 0;
+  uint32_t packets_delivered = 0;  ///< Those that the other end has acknowledged.
 };
 
 TcpCounters read_tcp_counters(int socket);

@@ -120,6 +120,10 @@ class ReadoutNode final : public Machine {
     watch_links();
     kept.clock = clock();
     kept.uptime = world_.uptime();
+    if (!links_.all().empty()) {
+      kept.served = {links_.all().front().ring.served_since().time_since_epoch(),
+                     world_.now().time_since_epoch()};
+    }
     for (const ServedModule& module : links_.modules()) {
       SampleIndex answerable = config_.detector.sample_from(end_of_time);
       for (ServedLink& link : module.links) {

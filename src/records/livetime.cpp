@@ -58,6 +58,9 @@ void RunHistory::note(DetectorTime at, const DeadTimeBegan& spell) {
 }
 
 void RunHistory::note(DetectorTime at, const AccountingBegan& accounting) {
+  if (accounting.unmeasured_since) {
+    unmeasured_outages_.push_back({std::min(*accounting.unmeasured_since, at), at});
+  }
   while (!open_spells_.empty()) {
     end_spell(open_spells_.begin()->first, at);
   }
@@ -78,6 +81,7 @@ void RunHistory::end_spell(const Inhibit& inhibit, DetectorTime at) {
 Livetime RunHistory::livetime(DetectorTime now) const {
   Livetime result{
       .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !stopped_};
+  result.unmeasured_outages = unmeasured_outages_;
   std::set<std::string> types{""};
   for (const auto& [type, during] : shared_) {
     types.insert(type);

@@ -37,6 +37,8 @@ struct Livetime {
   bool open = false;  ///< Whether it has not stopped yet, so that the figures are provisional.
   std::vector<TypeLivetime> types;
   std::map<LinkId, Duration> excluded_links;
+  /// Outages that only the time of day has measured. They and the run's length are off by any step of it.
+  std::vector<TimeRange> unmeasured_outages;
 };
 
 /// What a run's events say, apart from its start.
@@ -83,6 +85,7 @@ class RunHistory {
   std::map<LinkId, TimeSet> excluded_;
   std::map<std::string, TimeSet> shared_;        ///< When each type had a share.
   std::map<Inhibit, DetectorTime> open_spells_;  ///< With their beginnings.
+  std::vector<TimeRange> unmeasured_outages_;
 };
 
 }  // namespace pluck

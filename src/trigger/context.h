@@ -4,6 +4,7 @@
 #include "net/register.h"
 #include "net/world.h"
 #include "trigger/peers/builder_watch.h"
+#include "trigger/peers/packet_loss.h"
 
 namespace pluck {
 
@@ -18,6 +19,7 @@ struct TriggerContext {
   Register& etcd;
   BlobStore& blobs;
   BuilderWatch& builders;
+  const PacketLoss& packet_loss;
   OldStamps& old_stamps;
   const Config& config;
   const Node& self;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "trigger/commit/logged_arrears.h"
 #include "trigger/prefetch.h"
 
 namespace pluck {
@@ -43,7 +44,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                   return pages;
                 },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
-            .silent_readouts = [this] { return readouts_.silent_nodes(); }}),
+            .silent_readouts = [this] { return readouts_.silent_nodes(); },
+            .arrears = [this] { return readouts_.arrears(); }}),
       sessions_(context.world, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),
       dead_time_(log_, run_clock_, context.config),
@@ -449,7 +451,8 @@ void Leader::set_run_clock() {
     const DetectorTime leaderless_since = log_.state().accounted_until.value();
     run_clock_.set();
     dead_time_.take_over(leaderless_since);
-    readouts_.take_over(now_ - (run_clock_.at(now_) - leaderless_since));
+    readouts_.take_over(now_ - (run_clock_.at(now_) - leaderless_since),
+                        arrears_from_log(log_.state().behind, run_clock_, context_.config.detector));
   }
 }
 
@@ -528,6 +531,9 @@ TriggerStatus Leader::status() const {
   }
   status.state = log_.told_state();
   status.busy = serving_ ? admission_.busy_everywhere() : std::nullopt;
+  if (const std::optional<Range<Instant>>& outage = dead_time_.outage()) {
+    status.outage = {outage->begin - now_, outage->end - now_};
+  }
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
   status.backlog_bytes = dispatcher_.backlog_bytes();

@@ -7,6 +7,7 @@
 #include "format/builder_messages.h"
 #include "format/codec.h"
 #include "format/lineage.h"
+#include "format/page.h"
 
 namespace pluck {
 
@@ -49,13 +50,22 @@ struct Office {
   RangeSet<uint32_t> silent_builders;
   /// If the count in `head` is out of date. Refusals are worth no page, and full disks get no idle ones.
   std::optional<RefusalCount> refusals;
+  /// The holder's host loses many packets, and invites a standby whose host does not to take over.
+  bool loses_packets = false;
+  /// As in PageHeader, for the pages up to `head` that none of them tells of yet, and their triggers' runs.
+  std::vector<SlowCommit> slow_commits;
+  RangeSet<RunNumber> slowed_runs;
+
+  /// Version 3 may end before `refusals`. From there on each field that is empty is a zero byte.
+  static constexpr size_t optional_fields = 4;
 
   /// In the oldest version that holds it, which more trigger nodes can read.
   std::string text() const {
-    const FormatVersion version = silent_readouts.empty() && !refusals ? 2 : 3;
+    const bool ends_early = !refusals && !loses_packets && slow_commits.empty() && slowed_runs.empty();
+    const FormatVersion version = silent_readouts.empty() && ends_early ? 2 : 3;
     std::string text(encode(*this, version).text());
-    if (version == 3 && !refusals) {
-      text.pop_back();  // Version 3 may end before `refusals`.
+    if (version == 3 && ends_early) {
+      text.resize(text.size() - optional_fields);
     }
     return text;
   }
@@ -66,7 +76,7 @@ struct Office {
     };
     std::optional<Office> office = read(text, 2);
     office = office ? office : read(text, 3);
-    office = office ? office : read(text + '\0', 3);
+    office = office ? office : read(text + std::string(optional_fields, '\0'), 3);
     return office && office->format == office_format ? office : std::nullopt;
   }
 };

@@ -16,7 +16,8 @@ class TriggerNode : public Machine {
               StepMeter::ProcessorTime processor_time)
       : blobs_(BlobStore::create(world, config)),
         builders_(world, config),
-        context_{world, etcd, *blobs_, builders_, old_stamps_, config, self},
+        packet_loss_(world, config, self),
+        context_{world, etcd, *blobs_, builders_, packet_loss_, old_stamps_, config, self},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {}
@@ -87,7 +88,7 @@ class TriggerNode : public Machine {
   Instant step() override {
     step_meter_.on_round(context_.world.now());
     change_role_if_due();
-    Instant due = builders_.step();
+    Instant due = std::min(builders_.step(), packet_loss_.step());
     due = std::min(due, leader_ ? leader_->step() : standby_->step());
     return std::min(due, blobs_->step());
   }
@@ -213,6 +214,7 @@ class TriggerNode : public Machine {
 
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
+  PacketLoss packet_loss_;
   OldStamps old_stamps_{*blobs_};
   TriggerContext context_;
   std::span<const Node> readouts_;

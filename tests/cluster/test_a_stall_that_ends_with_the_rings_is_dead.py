@@ -2,14 +2,15 @@
 
 import time
 
+import pytest
+
 from checker.detector import SECOND
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_link_faults import delete_rings
 from test_livetime_accuracy import dead_on_module_0
 
 
-def uncounted(running, loses_rings):
+def uncounted(running, loses_rings, leader_dies=False):
     """In seconds. The links fall silent 5 s before their readout node, which is then away for 2 s."""
     cluster = running(readouts=1, settings={"detector.link_wait_s": 10})
     readout_pids = cluster.pids("readout-0")
@@ -19,6 +20,8 @@ def uncounted(running, loses_rings):
     cluster.fail("kill", "readout-0", pids=readout_pids)
     if loses_rings:
         delete_rings(cluster)
+    if leader_dies:
+        cluster.kill(cluster.leader())()
     time.sleep(2)
     outage = now() - ended
     cluster.start("readout-0", "link-0")
@@ -31,8 +34,6 @@ def test_a_stall_across_a_restart_is_dead(running):
     assert uncounted(running, loses_rings=False) < 1
 
 
-@open_bug(215, "a stall that ends with the rings counts as live")
-def test_a_stall_that_ends_with_the_rings_is_dead(running):
-    short = uncounted(running, loses_rings=True)
-    with known_bug():
-        assert short < 1
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_stall_that_ends_with_the_rings_is_dead(running, leader_dies):
+    assert uncounted(running, loses_rings=True, leader_dies=leader_dies) < 1

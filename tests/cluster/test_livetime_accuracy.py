@@ -1,6 +1,5 @@
 """Live time agrees with what the records hold, and with how long the run took."""
 
-import contextlib
 import os
 import time
 import uuid
@@ -12,7 +11,6 @@ from checker.records import gaps
 from harness import processes
 from harness.client import window
 from harness.disks import bind, keep_mounts_private
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_link_faults import delete_rings
 from test_livetime import bracket, livetime
@@ -41,16 +39,13 @@ def test_the_time_until_a_restarted_hosts_first_samples_is_dead(running):
     assert dead >= resumed - ended - SECOND // 2
 
 
-AFTER_A_REBOOT = [
-    open_bug(74, "a clock step changes the run's length if all hosts have rebooted"),
-    pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root"),
-]
+AFTER_A_REBOOT = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
 
 
 @pytest.mark.parametrize(
     "step_s, reboots", [(3600, False), (-60, False), pytest.param(3600, True, marks=AFTER_A_REBOOT)]
 )
-def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, cleanup, step_s, reboots):
+def test_a_clock_step_in_an_outage_leaves_the_length_true_or_is_named(configured, cleanup, step_s, reboots):
     cluster = configured()
     roles = ["link", "readout", "trigger"]
     clock = start_on_one_clock(cluster, roles)
@@ -70,9 +65,16 @@ def test_a_clock_step_in_an_outage_leaves_the_runs_length_true(configured, clean
         cluster.start(name, env=clock.env if name in cluster.names(*roles) else None)
     cluster.wait_until_healthy()
     stopped = bracket(cluster.stop_run)
-    length = livetime(cluster)["length"]
-    with known_bug() if reboots else contextlib.nullcontext():
-        assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
+    report = livetime(cluster)
+    length = report["length"]
+    assert ("unmeasured_outages" in report) == reboots
+    assert ("not certain" in cluster.pluck("livetime", "--run", 1).stdout) == reboots
+    if reboots:
+        # Nothing but the time of day has lasted. The whole error lies in the outage that is named.
+        (outage,) = report["unmeasured_outages"]
+        assert outage["end"] - outage["begin"] >= (step_s + 6) * SECOND
+        length -= step_s * SECOND
+    assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
 
 
 def test_gaps_that_coincide_on_two_readout_nodes_count_once(running):

@@ -3,10 +3,9 @@
 import time
 
 from checker.detector import MS, SECOND, Detector
-from checker.records import gaps
+from checker.records import check_record, gaps
 from harness import processes
 from harness.client import decision, window
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.network import CLIENTS
 from harness.waiting import eventually, now, sleep_until
@@ -99,8 +98,27 @@ def test_a_wait_for_etcd_is_shown_as_a_delay(cluster):
         assert not unexplained
 
 
-@open_bug(85, "an excluded link's fragment is part samples")
-def test_an_excluded_links_fragment_is_wholly_excluded_though_a_part_was_fetched(running):
+def test_a_wait_for_etcd_is_shown_though_the_leader_dies_before_its_next_page(cluster):
+    leader, storage = cluster.pids(cluster.leader()), cluster.pids("storage-0", "storage-1")
+    resume_standbys = cluster.pause(*set(cluster.names("trigger")) - {cluster.leader()})
+    client = cluster.client()
+    client.feed(decision("first"))
+    client.wait_for("saved")
+    end_stall = cluster.pause("etcd-0", "etcd-1")
+    client.feed(decision("slow"))
+    time.sleep(2)
+    resume_storage = cluster.fail("pause", "storage", pids=storage)
+    end_stall()
+    client.wait_for("saved", 2)
+    time.sleep(0.5)
+    cluster.fail("kill", "leader", pids=leader)
+    resume_storage()
+    resume_standbys()
+    assert cluster.results(decision("after")) == ["saved"]
+    assert "slow_log" in causes(explain(cluster, "slow")["delays"])
+
+
+def test_an_exclusion_keeps_what_a_trigger_had_fetched_and_nothing_else(running):
     cluster = running(detector=Detector(buffer_s=30))
     begin = now()
     assert cluster.results(window("earlier", begin + 4 * MS, begin + 6 * MS)) == ["saved"]
@@ -110,9 +128,14 @@ def test_an_excluded_links_fragment_is_wholly_excluded_though_a_part_was_fetched
     time.sleep(1)
     cluster.pluck("exclude", "--module", 0)
     record = cluster.record(*client.finish())
+    check_record(record, cluster.detector)
     assert reasons(record, 0) == {"excluded"}
-    with known_bug():
-        assert record["fragments"][0]["spans"] == []
+    fetched = cluster.detector.samples_in(begin + 4 * MS, begin + 6 * MS)
+    spans = record["fragments"][0]["spans"]
+    assert [(span["first"], span["count"]) for span in spans] == [(fetched.start, len(fetched))]
+
+    later = cluster.record(*cluster.submit(window("later", begin, begin + 10 * MS)))
+    assert reasons(later, 0) == {"excluded"} and later["fragments"][0]["spans"] == []
 
 
 def test_verify_does_not_deny_a_copy_that_it_cannot_reach(running):

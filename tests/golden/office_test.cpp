@@ -47,5 +47,14 @@ TEST(Golden, TheValueInEtcdKeepsACountOfRefusals) {
   EXPECT_EQ(read->refusals->count, 594U);
 }
 
+TEST(Golden, TheValueInEtcdKeepsSlowCommitsAndTheLossOfPackets) {
+  Office office = example_office();
+  office.loses_packets = true;
+  EXPECT_TRUE(Office::parse(office.text()).value().loses_packets);
+  office.loses_packets = false;
+  office.slow_commits = {{PageNumber{9}, 2s}};
+  EXPECT_EQ(Office::parse(office.text()).value().slow_commits.at(0).took, 2s);
+}
+
 }  // namespace
 }  // namespace pluck

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration skip_interval = 1s;
 /// They are logged sooner once they add up to this, which bounds what a dying leader takes with it.
 constexpr Duration most_unlogged = 100ms;
-/// A gap that ended this long before the log did is in it.
+/// A gap that was known this long before the log ended is in it.
 constexpr Duration longest_report = 1s;
 
 }  // namespace
@@ -43,7 +43,7 @@ void DeadTimeLog::end_run(RunNumber run, DetectorTime at) {
 
 void DeadTimeLog::take_over(DetectorTime leaderless_since) {
   const DetectorTime time = clock_.now();
-  leaderless_since_ = Instant{leaderless_since - clock_.at(Instant{})};
+  outage_ = {Instant{leaderless_since - clock_.at(Instant{})}, Instant{time - clock_.at(Instant{})}};
   // An inherited run ended before its leader did. Readers leave out what is logged beyond its true end.
   for (auto& [run, account] : accounts_) {
     account.origin = clock_.at(Instant{});
@@ -53,12 +53,42 @@ void DeadTimeLog::take_over(DetectorTime leaderless_since) {
   if (const RunNumber run = log_.state().run; is_open(log_.state().phase)) {
     accounts_[run].origin = clock_.at(Instant{});
     log_.append({run, time, DeadTime{DeadCause::leaderless, {leaderless_since, time}}});
-    log_.append({run, time, AccountingBegan{shared_types_}});
+    AccountingBegan accounting{shared_types_};
+    if (!clock_.has_measured_outage()) {
+      accounting.unmeasured_since = leaderless_since;
+    }
+    log_.append({run, time, std::move(accounting)});
+  }
+  for (const auto& [run, account] : accounts_) {
+    log_withheld(run, account);
+  }
+}
+
+/// The most that the last leader may have been adding up counts as dead.
+void DeadTimeLog::log_withheld(RunNumber run, const Account& account) {
+  const Instant end = outage_.value().begin;
+  for (const Range<ModuleId> modules : std::vector(log_.state().skipping.ranges)) {
+    for (ModuleId module = modules.begin; module < std::min(modules.end, ModuleId{modules_}); ++module) {
+      log_stretch(run, account, {DeadCause::link, module}, {end - most_unlogged, end});
+    }
+  }
+}
+
+void DeadTimeLog::note_withholding() {
+  RangeSet<ModuleId> skipping;
+  for (const auto& [run, account] : accounts_) {
+    for (const auto& [module, skips] : account.skips) {
+      skipping.add({module, module + 1});
+    }
+  }
+  if (skipping != log_.state().skipping) {
+    log_.change_state().skipping = std::move(skipping);
   }
 }
 
 void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant now) {
   const std::vector<Skip> skips = modules.take_skips();
+  bool may_write = true;
   for (auto entry = accounts_.begin(); entry != accounts_.end();) {
     auto& [run, account] = *entry;
     // On full disks each page takes from the room that stop and release need, and no later cause would count.
@@ -69,13 +99,14 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     const Range<Instant> counted =
         account.span & Range<Instant>{Instant::min(), disks_stay_full ? disks_full->second : never};
     for (const Skip& skip : skips) {
-      if (!skip.is_retold) {
+      if (!skip.known_at) {
         add_skip(run, account, skip, skip.during & counted);
-      } else if (skip.during.end > leaderless_since_ - longest_report) {
+      } else if (*skip.known_at > outage_.value().begin - longest_report) {
         // In its true place, where readers count it once, however often it is logged.
-        log_stretch(run, account, {DeadCause::link, skip.module}, skip.during & counted);
+        log_stretch(run, account, {skip.cause, skip.module}, skip.during & counted);
       }
     }
+    may_write = may_write && !disks_stay_full;
     if (!disks_stay_full) {
       update_spells(run, account, inhibits, now);
       log_skips(run, account, now, false);
@@ -86,6 +117,9 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
     } else {
       ++entry;
     }
+  }
+  if (may_write) {
+    note_withholding();
   }
 }
 

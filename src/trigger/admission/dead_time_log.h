@@ -30,6 +30,8 @@ class DeadTimeLog {
   void inherit(RunNumber run) { accounts_.try_emplace(run); }
   /// A new leader's first word: nobody has led since then.
   void take_over(DetectorTime leaderless_since);
+  /// The time that take_over() has logged.
+  const std::optional<Range<Instant>>& outage() const { return outage_; }
   /// Whether all of the run's dead time has been appended to the log.
   bool is_final(RunNumber run) const { return !accounts_.contains(run); }
 
@@ -62,6 +64,8 @@ class DeadTimeLog {
   void add_skip(RunNumber run, Account& account, const Skip& skip, Range<Instant> during);
   void update_spells(RunNumber run, Account& account, const Inhibits& inhibits, Instant now);
   void log_skips(RunNumber run, Account& account, Instant now, bool is_closing);
+  void log_withheld(RunNumber run, const Account& account);
+  void note_withholding();
   bool has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const;
   void close(RunNumber run, Account& account, const ModuleWatch& modules, Instant now);
   void log_spell(RunNumber run, const Account& account, const Inhibit& inhibit, Instant began);
@@ -72,7 +76,7 @@ class DeadTimeLog {
   uint32_t modules_;
   /// After this long, a link has delivered a sample or has been given up.
   Duration longest_wait_;
-  Instant leaderless_since_;  ///< At the takeover.
+  std::optional<Range<Instant>> outage_;
   std::vector<std::string> shared_types_;
   std::map<RunNumber, Account> accounts_;
 };

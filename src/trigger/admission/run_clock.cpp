@@ -24,21 +24,32 @@ RunClock::RunClock(const World& world, const Handover& handover, std::function<D
 
 void RunClock::set() {
   PLUCK_CHECK(!std::exchange(is_set_, true));
-  const Duration most = handover_.read_after ? handover_.read_before - *handover_.read_after + longest_transit
-                                             : Duration::max();
-  offset_ += std::clamp(lag(), 0ns, most);
+  const Duration by_detector_time = handover_.lead - lead();
+  const std::optional<Duration> by_uptime = lag_by_uptime();
+  const bool was_stepped = by_uptime && std::chrono::abs(*by_uptime - by_detector_time) >= least_step;
+  const Duration lag = std::clamp(was_stepped ? *by_uptime : by_detector_time, 0ns, most_lag());
+  has_measured_outage_ =
+      has_watched_outage() || (by_uptime && std::chrono::abs(*by_uptime - lag) < longest_transit);
+  offset_ += lag;
 }
 
-Duration RunClock::lag() const {
-  const Duration by_detector_time = handover_.lead - lead();
+bool RunClock::has_watched_outage() const {
+  return !handover_.follows_unwatched_outage && most_lag() < 2 * longest_transit;
+}
+
+Duration RunClock::most_lag() const {
+  return handover_.read_after ? handover_.read_before - *handover_.read_after + longest_transit
+                              : Duration::max();
+}
+
+std::optional<Duration> RunClock::lag_by_uptime() const {
   for (const Boot& boot : boots(readouts_.size() + 1)) {
     if (const auto known = std::ranges::find(handover_.boots, boot.id, &Boot::id);
         known != handover_.boots.end()) {
-      const Duration by_uptime = known->at - boot.at;
-      return std::chrono::abs(by_uptime - by_detector_time) < least_step ? by_detector_time : by_uptime;
+      return known->at - boot.at;
     }
   }
-  return by_detector_time;
+  return std::nullopt;
 }
 
 std::vector<Boot> RunClock::boots(size_t most) const {

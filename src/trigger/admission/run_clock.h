@@ -26,6 +26,7 @@ class RunClock {
     std::optional<Instant> read_after;  ///< Known if this node was watching then.
     Duration lead{};                    ///< Over the detector time.
     std::vector<Boot> boots;
+    bool follows_unwatched_outage = false;  ///< As LogState::is_in_unwatched_outage.
   };
 
   /// `readouts` must outlive the clock.
@@ -40,6 +41,10 @@ class RunClock {
   std::vector<Boot> boots(size_t most) const;
 
   bool is_set() const { return is_set_; }
+  /// Whether this node has seen for itself how long nobody led, to about a second.
+  bool has_watched_outage() const;
+  /// Whether set() knew that, or could tell it from an uptime. Otherwise it had only the time of day.
+  bool has_measured_outage() const { return has_measured_outage_; }
   /// Call it once, as soon as the detector time is known.
   void set();
   /// The time at which a run begins if its predecessor ended at `end`. That is `end`, unless the detector
@@ -48,7 +53,8 @@ class RunClock {
 
  private:
   /// How far this clock is behind its predecessor's.
-  Duration lag() const;
+  std::optional<Duration> lag_by_uptime() const;
+  Duration most_lag() const;
 
   const World& world_;
   Handover handover_;
@@ -56,6 +62,7 @@ class RunClock {
   std::span<const ReadoutState> readouts_;
   Duration offset_;
   bool is_set_ = false;
+  bool has_measured_outage_ = false;
 };
 
 }  // namespace pluck

@@ -5,6 +5,7 @@
 #include "log/catalog.h"
 #include "log/reserve.h"
 #include "log/selection.h"
+#include "trigger/commit/logged_arrears.h"
 #include "trigger/standby/old_stamps.h"
 
 namespace pluck {
@@ -27,6 +28,8 @@ constexpr Duration clean_end_lifetime = 10s;
 /// Shorter waits for a page, or for its commit, are not logged.
 constexpr Duration notable_wait = 100ms;
 constexpr size_t boots_logged = 3;
+/// More than a stall has pages before they come only once a second.
+constexpr size_t most_slow_commits_in_etcd = 4000;
 constexpr size_t page_bytes = 4U << 20;
 constexpr size_t gap_bytes = 24;
 constexpr size_t max_uncommitted_bytes = 256U << 20;
@@ -69,6 +72,9 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
   state_.readout = {context.config.buffer, context.config.layout,
                     static_cast<uint32_t>(context.config.nodes_of(Role::readout).size())};
+  std::ranges::copy_if(office.slow_commits, std::back_inserter(slow_commits_),
+                       [&](const SlowCommit& commit) { return commit.page <= head.number; });
+  slowed_runs_ = office.slowed_runs;
   if (office.refusals && office.refusals->run == state_.run) {
     state_.counts.refused = office.refusals->count;
   }
@@ -270,7 +276,9 @@ void LogWriter::seal() {
     state_.accounted_until = run_clock_.now();
     state_.run_clock_lead = run_clock_.lead();
     state_.boots = run_clock_.boots(boots_logged);
+    state_.behind = arrears_for_log(hooks_.arrears(), run_clock_);
   }
+  state_.is_in_unwatched_outage = !run_clock_.is_set() && !run_clock_.has_watched_outage();
   state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
   PageDraft::Finished page = draft_.finish(draft_page_);
   page.contents.events.add(std::exchange(slowed_runs_, {}));
@@ -386,6 +394,7 @@ Instant LogWriter::swap_if_due(Instant now) {
   Office desired = office_;
   desired.beat = ++started_beat_;
   desired.stalled = !context_.is_fit_to_lead();
+  desired.loses_packets = context_.packet_loss.is_heavy();
   desired.silent_readouts = hooks_.silent_readouts();
   desired.silent_builders =
       desired.silent_readouts.empty() ? RangeSet<uint32_t>{} : context_.builders.silent();
@@ -395,6 +404,7 @@ Instant LogWriter::swap_if_due(Instant now) {
   }
   date(desired);
   add_refusals(desired);
+  add_slow_commits(desired);
   swapping_ = true;
   last_swap_ = now;
   context_.etcd.swap(
@@ -449,19 +459,43 @@ void LogWriter::on_swap(const Office& desired, const Register::Reply& reply) {
   }
 }
 
-/// Only pages with triggers count, so the page that tells of one leads to no further page.
-void LogWriter::note_if_slow(const Sealed& committed) {
-  const Duration took = context_.world.now() - committed.written_at;
-  const RangeSet<TriggerId>& saved = committed.contents.saved;
-  if (took < notable_wait || (committed.arrivals.empty() && saved.empty())) {
-    return;
+/// None unless the page has waited long by now. Only pages with triggers count, so the page that tells of one
+/// leads to no further page.
+RangeSet<RunNumber> LogWriter::runs_slowed_by(const Sealed& page) const {
+  const RangeSet<TriggerId>& saved = page.contents.saved;
+  if (context_.world.now() - page.written_at < notable_wait || (page.arrivals.empty() && saved.empty())) {
+    return {};
   }
-  const TriggerId last = committed.commit.last_accepted;
+  const TriggerId last = page.commit.last_accepted;
   const TriggerId first = std::min(saved.empty() ? last : saved.ranges.front().begin,
-                                   committed.arrivals.empty() ? last : committed.arrivals.front().first);
-  draft_with_room(0);
-  slow_commits_.push_back({committed.commit.page, took});
-  slowed_runs_.add({run_of(first), run_of(last) + 1});
+                                   page.arrivals.empty() ? last : page.arrivals.front().first);
+  return {{{run_of(first), run_of(last) + 1}}};
+}
+
+void LogWriter::note_if_slow(const Sealed& committed) {
+  if (const RangeSet<RunNumber> runs = runs_slowed_by(committed); !runs.empty()) {
+    draft_with_room(0);
+    slow_commits_.push_back({committed.commit.page, context_.world.now() - committed.written_at});
+    slowed_runs_.add(runs);
+  }
+}
+
+/// This leader may die before the page that tells of them is committed.
+void LogWriter::add_slow_commits(Office& desired) const {
+  desired.slow_commits = slow_commits_;
+  desired.slowed_runs = slowed_runs_;
+  for (const Sealed& page : uncommitted_) {
+    if (page.commit.page > written_page_ && !page.slow_commits.empty()) {
+      std::ranges::copy(page.slow_commits, std::back_inserter(desired.slow_commits));
+      desired.slowed_runs.add(page.contents.events);
+    } else if (const auto runs =
+                   page.commit.page <= written_page_ ? runs_slowed_by(page) : RangeSet<RunNumber>{};
+               !runs.empty()) {
+      desired.slow_commits.push_back({page.commit.page, context_.world.now() - page.written_at});
+      desired.slowed_runs.add(runs);
+    }
+  }
+  desired.slow_commits.resize(std::min(desired.slow_commits.size(), most_slow_commits_in_etcd));
 }
 
 void LogWriter::adopt(const Office& office) {

@@ -48,6 +48,7 @@ class LogWriter {
     std::function<void(const Commit&)> on_commit;
     /// As in Office.
     std::function<std::vector<Unreached>()> silent_readouts;
+    std::function<std::vector<Arrears>()> arrears;
   };
 
   LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,
@@ -132,6 +133,8 @@ class LogWriter {
   void date(Office& desired) const;
   void add_refusals(Office& desired) const;
   const LogState& written_state() const;
+  RangeSet<RunNumber> runs_slowed_by(const Sealed& page) const;
+  void add_slow_commits(Office& desired) const;
   void note_if_slow(const Sealed& committed);
   void adopt(const Office& office);
   void announce();

@@ -13,6 +13,7 @@ namespace {
 /// A node has caught up once its links are no further behind its own clock than this. The age of its answer
 /// does not count, since nodes are asked in turn, and the answers of a module's nodes are never all new.
 constexpr Duration normal_lag = 50ms;
+constexpr Duration least_arrears = 100ms;
 constexpr SampleIndex all_samples{std::numeric_limits<int64_t>::max()};
 
 /// The node's entries for these links, but for the excluded ones.
@@ -77,8 +78,7 @@ ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> rea
 
 void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
   if (excluded != excluded_) {
-    const RangeSet<LinkId> included = std::exchange(excluded_, excluded) - excluded;
-    std::ranges::for_each(included.ranges, [&](LinkRange links) { count_from(links, now); });
+    change_exclusions(excluded, now);
   }
   const bool has_trouble = std::ranges::any_of(readouts_, [this](const ReadoutState& readout) {
     return readout.silent_since || (!readout.last.repeated.empty() && repeat_of(readout, config_.detector)) ||
@@ -105,6 +105,63 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
       review_behind(id, in_use, excluded);
       had_trouble_ = true;
     }
+  }
+}
+
+/// What a link reports after its exclusion is passed over, and waiting triggers do without its samples.
+void ModuleWatch::change_exclusions(const RangeSet<LinkId>& excluded, Instant now) {
+  for (const ReadoutState& readout : readouts_) {
+    for (const Arrears arrears : arrears_of(readout)) {
+      if (has_taken_over_ && excluded.contains(arrears.link)) {
+        write_off(arrears, now);
+      }
+    }
+  }
+  const RangeSet<LinkId> included = std::exchange(excluded_, excluded) - excluded;
+  std::ranges::for_each(included.ranges, [&](LinkRange links) { count_from(links, now); });
+}
+
+std::vector<Arrears> ModuleWatch::arrears_of(const ReadoutState& readout) const {
+  std::vector<Arrears> arrears;
+  for (const LinkProgress& link : readout.last.links) {
+    if (link.unreported > least_arrears && !cause_of(link.trouble) &&
+        link.link.value < counted_from_.size() && !excluded_.contains(link.link)) {
+      arrears.push_back(
+          {link.link, std::max(readout.read_at - link.unreported, counted_from_[link.link.value])});
+    }
+  }
+  return arrears;
+}
+
+void ModuleWatch::write_off(Arrears arrears, Instant until, DeadCause cause) {
+  const Skip skip{.module = config_.detector.module_of(arrears.link),
+                  .during = {arrears.since, until},
+                  .known_at = never,
+                  .cause = cause};
+  if (!skip.during.empty() && (skips_.empty() || skips_.back() != skip)) {
+    skips_.push_back(skip);
+  }
+}
+
+void ModuleWatch::note_new_rings(uint32_t readout, const ReadoutState& before, Instant served_since) {
+  for (const Arrears arrears : arrears_of(before)) {
+    write_off(arrears, served_since);
+  }
+  for (const Module& module : modules_) {
+    if (const auto part = std::ranges::find(module.parts, readout, &Part::readout);
+        part != module.parts.end()) {
+      write_off({part->links.ranges.front().begin, std::max(before.read_at, counted_from(*part))},
+                served_since, DeadCause::readout);
+    }
+  }
+}
+
+void ModuleWatch::take_over(Instant from, std::span<const Arrears> arrears) {
+  has_taken_over_ = true;
+  for (LinkId link; link.value < counted_from_.size(); ++link) {
+    const auto found = std::ranges::lower_bound(arrears, link, {}, &Arrears::link);
+    count_from({link, link + 1},
+               found != arrears.end() && found->link == link ? std::min(from, found->since) : from);
   }
 }
 
@@ -265,7 +322,7 @@ void ModuleWatch::note_retold(const ReadoutState& readout, const LinkProgress& l
     if (-end_of_time.time_since_epoch() / 2 < gap.begin && gap.begin < gap.end && gap.end <= 0ns) {
       skips_.push_back({.module = config_.detector.module_of(link.link),
                         .during = {readout.read_at + gap.begin, readout.read_at + gap.end},
-                        .is_retold = true});
+                        .known_at = readout.read_at + gap.end + link.unreported});
     }
   }
 }

@@ -41,9 +41,17 @@ struct Skip {
   ModuleId module;
   Range<Instant> during;
   bool is_scattered = false;  ///< Whether there were several.
-  bool is_retold = false;     ///< Whether an earlier leader may have logged it.
+  /// Set if the stretch may be in the log already, as when an earlier leader was told of it at this time.
+  std::optional<Instant> known_at;
+  DeadCause cause = DeadCause::link;
 
   friend bool operator==(const Skip&, const Skip&) = default;
+};
+
+/// A link that is not known to be out, and has neither written nor left out what was due since then.
+struct Arrears {
+  LinkId link;
+  Instant since;
 };
 
 /// Puts together, for each module, what its readout nodes say: what time it is there, how far it has got, and
@@ -89,8 +97,13 @@ class ModuleWatch {
   Reports reports_of(ModuleId id) const;
   /// Call it for each answer of a node.
   void note_losses(const ReadoutState& readout);
-  /// The links' troubles until then are in the log, or were in a time in which the links were excluded.
-  void count_from(LinkRange links, Instant from);
+  /// Those of over 0.1 s, ascending. Excluded links do not count.
+  std::vector<Arrears> arrears_of(const ReadoutState& readout) const;
+  /// The node has had new rings since `served_since`, so nobody will report on the time from `before` until
+  /// then.
+  void note_new_rings(uint32_t readout, const ReadoutState& before, Instant served_since);
+  /// The log has each link's troubles until `from`, or until its arrears began. Those are ascending.
+  void take_over(Instant from, std::span<const Arrears> arrears);
   /// Those that were learnt of since the last call. Excluded links do not count.
   std::vector<Skip> take_skips() { return std::exchange(skips_, {}); }
   /// For a window with timestamps that a link has used twice, a gap of one sample. An earlier record may have
@@ -122,6 +135,10 @@ class ModuleWatch {
   void review_outage(Module& module, std::span<Part* const> parts, Instant now,
                      const RangeSet<LinkId>& excluded);
   void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
+  void change_exclusions(const RangeSet<LinkId>& excluded, Instant now);
+  void write_off(Arrears arrears, Instant until, DeadCause cause = DeadCause::link);
+  /// The links' troubles until then are in the log, or were in a time in which the links were excluded.
+  void count_from(LinkRange links, Instant from);
   Instant counted_from(const Part& part) const;
   void note_retold(const ReadoutState& readout, const LinkProgress& link);
   void note_wrong_host(const Part& part);
@@ -139,6 +156,7 @@ class ModuleWatch {
   RangeSet<LinkId> excluded_;           ///< At the last review.
   std::vector<Skip> skips_;
   SampleSet repeated_;  ///< By any node.
+  bool has_taken_over_ = false;
   bool had_trouble_ = false;
   bool clocks_differ_ = false;
   uint64_t clock_changes_ = 0;

@@ -34,12 +34,19 @@ constexpr Duration long_stall = 3s;
 bool is_sensible(const Kept& kept) {
   constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
   return TimeRange{DetectorTime{}, end_of_time}.contains(kept.clock) &&
+         (!kept.served || (lengths.contains(kept.served->begin) && lengths.contains(kept.served->end))) &&
          std::ranges::is_sorted(kept.modules, {}, &ModuleProgress::module) &&
          std::ranges::is_sorted(kept.links, {}, &LinkProgress::link) &&
          std::ranges::all_of(kept.links, [&](const LinkProgress& link) {
            return link.lasted >= 0ns && lengths.contains(link.lasted) && lengths.contains(link.offset) &&
                   lengths.contains(link.unreported);
          });
+}
+
+/// When the rings of the node's latest answer were first served, or a time long ago.
+Instant served_since(const ReadoutState& readout) {
+  const std::optional<Range<Duration>>& served = readout.last.served;
+  return served ? readout.read_at - (served->end - served->begin) : Instant::min();
 }
 
 }  // namespace
@@ -66,18 +73,37 @@ ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook
 }
 
 /// That leader may not yet have known of a node's silence, or of a link's stall.
-void ReadoutWatch::take_over(Instant led_until) {
+void ReadoutWatch::take_over(Instant led_until, std::span<const Arrears> arrears) {
   // What kept the cluster from having a leader may have kept the builders from the nodes, too.
   if (const Instant now = context_.world.now(); now - led_until > longest_takeover) {
     alone_at_ = now;
   }
-  for (ReadoutState& readout : readouts_) {
+  modules_.take_over(led_until - context_.config.link_wait - patience, arrears);
+  // As if each node had last answered then. Arrears that began later are a part of its silence.
+  std::vector<ReadoutState> before(readouts_.size(), {.read_at = led_until - patience});
+  for (const auto [link, since] : arrears) {
+    ReadoutState& readout = before[context_.config.readout_of(link)];
+    readout.last.links.push_back({.link = link, .unreported = readout.read_at - since});
+  }
+  for (const Node& node : nodes_) {
+    ReadoutState& readout = readouts_[node.index];
     if (readout.answers == 0) {
-      readout.read_at = led_until - patience;
+      readout.read_at = before[node.index].read_at;
+      readout.last.links = std::move(before[node.index].last.links);
+    } else if (served_since(readout) > before[node.index].read_at) {
+      modules_.note_new_rings(node.index, before[node.index], served_since(readout));
     }
   }
-  const Config& config = context_.config;
-  modules_.count_from({{}, LinkId{config.detector.links()}}, led_until - config.link_wait - patience);
+  has_taken_over_ = true;
+}
+
+std::vector<Arrears> ReadoutWatch::arrears() const {
+  std::vector<Arrears> all;
+  for (const ReadoutState& readout : readouts_) {
+    std::ranges::copy(modules_.arrears_of(readout), std::back_inserter(all));
+  }
+  std::ranges::sort(all, {}, &Arrears::link);
+  return all;
 }
 
 void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
@@ -98,11 +124,16 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
   if (kept.reuses != readout.last.reuses) {
     reuse_at_ = std::min(reuse_at_, context_.world.now() + reuse_gathering);
   }
-  readout.last = std::move(kept);
+  const ReadoutState before{.last = std::exchange(readout.last, std::move(kept)), .read_at = readout.read_at};
   readout.answered_at = context_.world.now();
   // A node's clock may have stepped since it was last measured.
   const Duration age = detector_now() - (readout.last.clock - clock_.lead_of(index));
   readout.read_at = readout.answered_at - std::clamp(age, -patience, patience);
+  const bool has_same_rings =
+      before.last.served && readout.last.served && before.last.served->begin == readout.last.served->begin;
+  if (!has_same_rings && (readout.answers > 0 || has_taken_over_) && served_since(readout) > before.read_at) {
+    modules_.note_new_rings(index, before, served_since(readout));
+  }
   ++readout.answers;
   modules_.note_losses(readout);
 }

@@ -47,8 +47,10 @@ class ReadoutWatch {
   /// from then on.
   bool take_reuse();
 
-  /// The leader before this one had logged what it knew until then.
-  void take_over(Instant led_until);
+  /// The leader before this one had logged what it knew until then, and these arrears, which are ascending.
+  void take_over(Instant led_until, std::span<const Arrears> arrears);
+  /// Of all nodes, ascending.
+  std::vector<Arrears> arrears() const;
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder = false);
   void on_open(uint32_t readout) { polls_[readout].is_due = true; }
   void on_close(uint32_t readout) { routes_.on_close(readout); }
@@ -88,6 +90,7 @@ class ReadoutWatch {
   ModuleWatch modules_;
   RangeSet<LinkId> unreachable_;
   SharedLinks silent_links_;
+  bool has_taken_over_ = false;
   bool awaits_clocks_ = true;
   Instant reuse_at_ = never;
   Instant last_review_;

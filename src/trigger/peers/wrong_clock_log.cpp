@@ -21,18 +21,18 @@ bool says_the_same(const WrongClock& a, const WrongClock& b) {
 
 void WrongClockLog::update(std::span<const WrongClock> clocks, Instant now, DetectorTime detector_now) {
   const LogState& state = log_.state();
-  if (std::exchange(run_, state.run) != state.run) {
-    logged_.clear();
+  if (const std::optional<RunNumber> before = std::exchange(run_, state.run); before != state.run) {
+    logged_ = before ? std::optional(std::vector<WrongClock>{}) : std::nullopt;
     next_entry_ = now - longest_burst * mean_interval;
   }
   clocks = clocks.first(std::min(clocks.size(), max_entries));
   if (state.phase == RunPhase::stopped || now < next_entry_ ||
-      std::ranges::equal(clocks, logged_, says_the_same)) {
+      (logged_ && std::ranges::equal(clocks, *logged_, says_the_same))) {
     return;
   }
-  logged_.assign(clocks.begin(), clocks.end());
+  logged_.emplace(clocks.begin(), clocks.end());
   next_entry_ = std::max(next_entry_, now - longest_burst * mean_interval) + mean_interval;
-  log_.append({run_, detector_now, WrongClocksChanged{logged_}});
+  log_.append({state.run, detector_now, WrongClocksChanged{*logged_}});
 }
 
 }  // namespace pluck

@@ -17,8 +17,8 @@ class WrongClockLog {
 
  private:
   LogWriter& log_;
-  RunNumber run_;
-  std::vector<WrongClock> logged_;
+  std::optional<RunNumber> run_;
+  std::optional<std::vector<WrongClock>> logged_;  ///< Not known for a run that an earlier leader began.
   Instant next_entry_;
 };
 

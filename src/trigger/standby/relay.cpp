@@ -11,6 +11,8 @@ constexpr uint32_t most_clients = 64;
 static_assert(most_clients <= most_lines);
 /// A client without a leader asks more often than this, and a leader sends heartbeats more often.
 constexpr Duration recently = 300ms;
+/// What a client sends beyond this waits in the client, as it would without the relay.
+constexpr size_t most_queued_bytes = 1U << 20;
 
 }  // namespace
 
@@ -18,6 +20,7 @@ Relay::~Relay() {
   for (const auto& [peer, other] : other_end_) {
     world_.close(peer);
   }
+  world_.resume_reading();
 }
 
 void Relay::join(Peer client, const Node& leader) {
@@ -64,8 +67,19 @@ bool Relay::pass_on(Peer from, const Message& message) {
     world_.close(from);
   } else {
     world_.transmit(found->second, message.kind, message.body, {});
+    if (from >= first_accepted_peer && world_.queued_bytes(found->second) > most_queued_bytes) {
+      world_.pause_reading(from);
+      full_lines_.insert(found->second);
+    }
   }
   return true;
+}
+
+void Relay::step() {
+  const auto has_room = [this](Peer line) { return world_.queued_bytes(line) <= most_queued_bytes; };
+  if (std::erase_if(full_lines_, has_room) > 0 && full_lines_.empty()) {
+    world_.resume_reading();
+  }
 }
 
 void Relay::on_close(Peer peer) {

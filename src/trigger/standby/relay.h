@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "net/world.h"
 
@@ -24,6 +25,9 @@ class Relay {
   /// Whether a client keeps asking to be joined, and the leader does not answer this node either.
   bool has_stranded_client() const;
 
+  /// Goes on reading from the clients once the leader has taken enough.
+  void step();
+
   void on_open(Peer line);
   void on_close(Peer peer);
 
@@ -35,6 +39,7 @@ class Relay {
   Instant heard_leader_at_ = Instant::min();
   std::map<Peer, Peer> waiting_;    ///< Clients, by the line that is being dialled for each.
   std::map<Peer, Peer> other_end_;  ///< Both ways.
+  std::set<Peer> full_lines_;       ///< Their clients are not read from.
 };
 
 }  // namespace pluck

@@ -24,6 +24,7 @@ Standby::Standby(const TriggerContext& context, bool was_deposed, Forbearance fo
       forbearance_(forbearance) {}
 
 Instant Standby::step() {
+  relay_.step();
   const Instant now = context_.world.now();
   const std::optional<Office> desired = claiming_ || mandate_ ? std::nullopt : next_claim();
   if (calling_ || mandate_) {
@@ -90,7 +91,7 @@ std::optional<Office> Standby::next_claim() {
   }
   Office desired = *office_;
   desired.holder = context_.self.index;
-  desired.stalled = false;
+  desired.stalled = desired.loses_packets = false;
   if (office_->epoch == Epoch{0} || (search_ && search_->has_found())) {
     return claim_after_search(desired);
   }
@@ -158,7 +159,9 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
 
 bool Standby::leader_has_failed(const Office& office) {
   const LogState& state = follower_.ledger().header.state;
-  const Duration extra = forbearance_.at(context_.world.now());
+  // A node that loses packets lets the others go first.
+  const Duration extra =
+      forbearance_.at(context_.world.now()) + (context_.packet_loss.is_heavy() ? takeover_delay : 0ms);
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
          office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay + extra;
@@ -197,6 +200,7 @@ RunClock::Handover Standby::run_clock_after(const PageHeader& head) const {
       RunClock::Handover{head.state.accounted_until.value_or(head.written_at), context_.world.now()});
   handover.lead = head.state.run_clock_lead;
   handover.boots = head.state.boots;
+  handover.follows_unwatched_outage = head.state.is_in_unwatched_outage;
   return handover;
 }
 

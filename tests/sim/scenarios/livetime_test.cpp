@@ -155,6 +155,18 @@ TEST_P(LiveTime, HasTheGapsOfALossyLinkOnceDespiteATakeover) {
   EXPECT_THAT(dead(DeadCause::link), is_about(led / 5, 200ms));
 }
 
+TEST_P(LiveTime, HasTheShortGapsThatADyingLeaderWasAddingUp) {
+  std::vector<LinkFault> faults;
+  add_gaps(faults, 0, {onset, onset + 600ms}, 2 * frame, 16 * frame);
+  Trial& trial = begin_with(faults);
+  run_until(onset + 900ms);
+  trial.faults.crash(trial.leader(), 1s);
+  run_until(onset + 4s);
+  stop();
+  EXPECT_THAT(dead(DeadCause::link) - 12 * frame, is_about(50ms, 50ms));
+  EXPECT_EQ(dead(DeadCause::link, 1, 1), 0ns);
+}
+
 TEST_P(LiveTime, AddsUpTheScatteredGapsOfTwoLinksUnlessTheyAreTheSame) {
   std::vector<LinkFault> faults;
   for (const uint32_t link : {0, 1, 2, 3}) {

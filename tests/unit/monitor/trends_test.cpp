@@ -90,6 +90,23 @@ TEST_F(TrendsTest, TimeWithoutAnyAnswerIsDeadOnlyIfTheLeaderHasChanged) {
   }
 }
 
+TEST_F(TrendsTest, OfTimeWithoutAnyAnswerANewLeadersOutageIsDead) {
+  poll();
+  const ClusterStatus before = status;
+  status.leader.reset();
+  status.trigger.reset();
+  for (int second = 0; second < 6; ++second) {
+    poll();
+  }
+  status = before;
+  ++leader().epoch;
+  leader().outage = {-4200ms, -3500ms};
+  poll();
+  poll();
+  EXPECT_EQ(trends.recent().dead, 700ms);
+  EXPECT_EQ(trends.recent().unheard, 5300ms);
+}
+
 TEST_F(TrendsTest, AYoungLeadersGapsCountAtTheFirstPoll) {
   leader().incomplete = 7;
   leader().led_for = 2s;

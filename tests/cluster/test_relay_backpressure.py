@@ -1,0 +1,32 @@
+"""What a relayed client sends faster than the leader takes it waits in the client, and not in the standby."""
+
+import json
+import time
+
+from harness.client import decision
+from harness.layout import HOST_FOR_EACH_NODE
+from harness.network import CLIENTS
+from harness.waiting import now
+from test_counted_memory import memory
+
+
+def test_a_standby_keeps_little_of_what_it_relays(running):
+    cluster = running(hosts=HOST_FOR_EACH_NODE, isolated=True)
+    leader = cluster.leader()
+    standbys = cluster.pids(*set(cluster.names("trigger")) - {leader})
+    cluster.network.split([leader], [CLIENTS])
+    client = cluster.client()
+    client.feed(decision("first"))
+    client.wait_for("saved")
+    before = sum(memory(pid, "VmHWM") for pid in standbys)
+    unthrottle = cluster.network.throttle(leader, 20)
+    long_line = json.dumps(decision("KEY", now(), modules=[0] * 100_000), separators=(",", ":"))
+    for n in range(500):
+        client.feed(long_line.replace("KEY", str(n)).encode())
+    time.sleep(2)
+    growth = sum(memory(pid, "VmHWM") for pid in standbys) - before
+    unthrottle()
+    client.process.stdin.close()
+    client.process.wait(60)
+    assert len(client.heard("saved", "refused")) == 501
+    assert growth < 15_000_000
