@@ -18,16 +18,13 @@ constexpr uint32_t all_files = 32;
 
 constexpr uint64_t heavy_file_bytes = 256U << 10;
 constexpr uint64_t least_free_bytes = 8U << 20;
-
-uint64_t size_of(const fs::path& file) {
-  std::error_code error;
-  const uint64_t size = fs::file_size(file, error);
-  return error ? 0 : size;
-}
+constexpr uint64_t least_roomy_bytes = 1U << 20;
+/// Room that has just come free may be taken again at once, so loans are kept for this long after it.
+constexpr std::chrono::seconds loan_memory{10};
 
 /// Says whether the file had anything to give.
 bool shrink(const fs::path& file, uint64_t bytes) {
-  const uint64_t size = size_of(file);
+  const uint64_t size = size_of_file(file);
   if (size == 0) {
     return false;
   }
@@ -62,56 +59,87 @@ bool Ballast::make_file(uint32_t number) const {
 
 uint64_t Ballast::replenish(const Disk::Space& space) {
   const std::lock_guard lock(mutex_);
+  if (space.free_bytes > least_roomy_bytes) {
+    is_cramped_ = false;
+  }
+  if (const auto now = std::chrono::steady_clock::now(); space.free_bytes <= least_free_bytes) {
+    roomy_since_ = now;
+  } else if (now >= roomy_since_ + loan_memory) {
+    while (loans_.take_back(UINT64_MAX)) {
+    }
+  }
   // The last free inodes are left to the segments.
   for (uint64_t inodes = space.free_inodes; space.free_bytes > least_free_bytes && inodes > all_files &&
                                             whole_files_ < all_files && make_file(whole_files_);
        --inodes) {
     ++whole_files_;
   }
-  uint64_t bytes = 0;
+  uint64_t bytes = loans_.left_bytes();
   for (uint32_t number = first_heavy_for_packs; number < first_spare; ++number) {
-    bytes += number < whole_files_ ? heavy_file_bytes : size_of(file(number));
+    bytes += number < whole_files_ ? heavy_file_bytes : size_of_file(file(number));
   }
   return bytes;
 }
 
 void Ballast::keep(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  const int fd = ::open(kept_file().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-  if (fd < 0) {
-    return;
-  }
-  // Whatever comes of these, kept_bytes() tells it.
-  if (const uint64_t size = kept_bytes(); bytes > size) {
-    ::fallocate(fd, 0, static_cast<off_t>(size), static_cast<off_t>(bytes - size));
-  } else {
-    std::ignore = ::ftruncate(fd, static_cast<off_t>(bytes));
-  }
-  ::close(fd);
+  promised_.resize(bytes);
 }
 
-uint64_t Ballast::kept_bytes() const {
-  return size_of(kept_file());
+uint64_t Ballast::kept_bytes() {
+  const std::lock_guard lock(mutex_);
+  return promised_.bytes();
 }
 
 void Ballast::distrust() {
   const std::lock_guard lock(mutex_);
   whole_files_ = 0;
+  promised_.distrust();
+}
+
+std::vector<fs::path> Ballast::heavy_files(Disk::Lane lane) const {
+  std::vector<fs::path> files;
+  for (uint32_t number = lane == Disk::Lane::log ? 0 : first_heavy_for_packs; number < first_spare; ++number) {
+    files.push_back(file(number));
+  }
+  return files;
 }
 
 bool Ballast::free_bytes(uint64_t bytes, Disk::Lane lane) {
   const std::lock_guard lock(mutex_);
   whole_files_ = 0;
-  if (shrink(kept_file(), bytes)) {
-    return true;
-  }
-  for (uint32_t number = lane == Disk::Lane::log ? 0 : first_heavy_for_packs; number < first_spare;
-       ++number) {
-    if (shrink(file(number), bytes)) {
-      return true;
+  const auto gives = [bytes](const fs::path& each) { return shrink(each, bytes); };
+  return std::ranges::any_of(promised_.files(), gives) || std::ranges::any_of(heavy_files(lane), gives) ||
+         loans_.take_back(bytes);
+}
+
+/// Packs take the largest, since a segment that outgrows its file wastes the rest. The log takes the smallest.
+std::optional<fs::path> Ballast::file_to_lend(uint64_t bytes, Disk::Lane lane) {
+  std::vector<std::pair<uint64_t, fs::path>> fitting;
+  for (const std::vector<fs::path>& files : {promised_.files(), heavy_files(lane)}) {
+    for (const fs::path& each : files) {
+      if (const uint64_t size = size_of_file(each); size >= bytes) {
+        fitting.emplace_back(size, each);
+      }
     }
   }
-  return false;
+  if (fitting.empty()) {
+    return std::nullopt;
+  }
+  return (lane == Disk::Lane::log ? std::ranges::min(fitting) : std::ranges::max(fitting)).second;
+}
+
+bool Ballast::can_lend(uint64_t bytes, Disk::Lane lane) {
+  const std::lock_guard lock(mutex_);
+  return file_to_lend(bytes, lane).has_value();
+}
+
+bool Ballast::lend(const std::string& segment, uint64_t bytes, Disk::Lane lane) {
+  const std::lock_guard lock(mutex_);
+  whole_files_ = 0;
+  roomy_since_ = std::chrono::steady_clock::now();
+  const std::optional<fs::path> lent = file_to_lend(bytes, lane);
+  return lent && loans_.lend(*lent, segment);
 }
 
 bool Ballast::give_spare_file(const fs::path& name, Disk::Lane lane) {

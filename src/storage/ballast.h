@@ -1,46 +1,64 @@
 #pragma once
 
+#include <atomic>
+#include <chrono>
 #include <filesystem>
 #include <mutex>
 
 #include "storage/disk.h"
+#include "storage/loans.h"
+#include "storage/promised_room.h"
 
 namespace pluck {
 
 /// Files that hold bytes and inodes, so that even if something else fills the filesystem, the last accepted
 /// triggers can be saved and the run stopped and released. Packs get a part only. Any thread may call.
 ///
-/// Beside those of a fixed size, one file holds the room that the leader has promised to unsaved triggers.
+/// Beside those of a fixed size, there is the PromisedRoom.
 ///
-/// Whatever filled the filesystem may take all that comes free, so heavy files shrink by no more than one
-/// write needs. Freeing gains nothing once root has used the blocks that are kept for it. So there are spare
-/// files too, which are empty but own a few blocks, and become new files by a change of name.
+/// Blocks that are freed may never come back: whatever filled the filesystem may take them, and they go to
+/// root's reserve if that has been used. So files are lent to new segments by a change of name. If none is left
+/// that fits, they shrink by no more than one write needs. There are spare files too, which are empty but own
+/// a few blocks, and can become any new file.
 class Ballast {
  public:
   static constexpr uint64_t spare_file_bytes = 32U << 10;
 
-  explicit Ballast(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  explicit Ballast(std::filesystem::path folder) : folder_(std::move(folder)), promised_(folder_), loans_(folder_) {}
 
   /// Makes up for what is missing, if there is room. Returns the bytes that packs could get.
   uint64_t replenish(const Disk::Space& space);
-  /// Resizes the file for promised room, as far as the filesystem allows.
+  /// Resizes the promised room, as far as the filesystem allows.
   void keep(uint64_t bytes);
-  uint64_t kept_bytes() const;
+  uint64_t kept_bytes();
   /// The files may be gone, as with their folder.
   void distrust();
 
+  /// Whether a write has found no room, and hardly any has been seen since.
+  bool is_cramped() const { return is_cramped_; }
+  void note_no_room() { is_cramped_ = true; }
+  /// Whether lend() would find a file with so many bytes.
+  bool can_lend(uint64_t bytes, Disk::Lane lane);
+  Loans& loans() { return loans_; }
+
   /// These say whether there was any to give up.
   bool free_bytes(uint64_t bytes, Disk::Lane lane);
+  bool lend(const std::string& segment, uint64_t bytes, Disk::Lane lane);
   bool give_spare_file(const std::filesystem::path& name, Disk::Lane lane);
 
  private:
   std::filesystem::path file(uint32_t number) const;
-  std::filesystem::path kept_file() const { return folder_ / "ballast-promised"; }
+  std::vector<std::filesystem::path> heavy_files(Disk::Lane lane) const;
+  std::optional<std::filesystem::path> file_to_lend(uint64_t bytes, Disk::Lane lane);
   bool make_file(uint32_t number) const;
 
   const std::filesystem::path folder_;
   std::mutex mutex_;
   uint32_t whole_files_ = 0;
+  PromisedRoom promised_;
+  Loans loans_;
+  std::atomic<bool> is_cramped_ = false;
+  std::chrono::steady_clock::time_point roomy_since_;
 };
 
 }  // namespace pluck

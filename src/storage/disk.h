@@ -65,6 +65,9 @@ class Disk {
   virtual void read(const std::string& file, ByteRange range, std::function<void(Result<Bytes>)> done) = 0;
   /// Whether the last read of the file failed for lack of permission, which says nothing of its bytes.
   virtual bool is_forbidden(const std::string& /*file*/) const { return false; }
+  /// Whether the disk is so full that a file which has failed to grow should give way to one new segment,
+  /// which may then get blocks that were kept for it.
+  virtual bool is_cramped() const { return false; }
   /// Succeeds if the file is not there. A crash may bring it back.
   virtual void remove(const std::string& file, Done done) = 0;
   /// In any order. A folder that is gone is empty.

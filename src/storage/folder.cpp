@@ -7,6 +7,7 @@
 
 #include "core/files.h"
 #include "storage/block_writes.h"
+#include "storage/segment_format.h"
 
 namespace pluck {
 namespace {
@@ -32,9 +33,10 @@ class OpenFile {
   /// A filesystem that cannot do this refuses, and the page cache is used.
   void bypass_cache() const { ::fcntl(fd_, F_SETFL, O_DIRECT); }
 
-  bool has_size(uint64_t size) const {
+  bool has_size(uint64_t size, bool or_more) const {
     struct stat status{};
-    return ::fstat(fd_, &status) == 0 && status.st_nlink > 0 && static_cast<uint64_t>(status.st_size) == size;
+    return ::fstat(fd_, &status) == 0 && status.st_nlink > 0 &&
+           (or_more ? std::cmp_greater_equal(status.st_size, size) : std::cmp_equal(status.st_size, size));
   }
 
  private:
@@ -76,6 +78,18 @@ int Folder::create() {
 
 int Folder::try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
                        bool is_contested) {
+  const std::optional<uint64_t> lent = ballast_.loans().begin_append(file);
+  if (!lent) {
+    return write(file, offset, parts, is_contested, false);
+  }
+  const int error = *lent == offset ? write(file, offset, parts, is_contested, true) : changed_error;
+  const uint64_t end = offset + round_up(total_size(parts), block_bytes);
+  ballast_.loans().end_append(file, error == 0 ? std::optional(end) : std::nullopt);
+  return error;
+}
+
+int Folder::write(const std::string& file, uint64_t offset, std::span<const Bytes> parts, bool is_contested,
+                  bool is_loan) {
   if (const int error = offset == 0 ? create() : 0) {
     return error;
   }
@@ -86,7 +100,7 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
   if (!open.ok()) {
     return errno;
   }
-  if (!open.has_size(offset)) {
+  if (!open.has_size(offset, is_loan)) {
     return changed_error;
   }
   const uint64_t bytes = round_up(total_size(parts), block_bytes);
@@ -103,26 +117,37 @@ int Folder::try_append(const std::string& file, uint64_t offset, std::span<const
     std::ignore = ::ftruncate(open.fd(), static_cast<off_t>(offset));
     return error;
   }
-  if (!open.has_size(offset + bytes)) {
+  if (!open.has_size(offset + bytes, is_loan)) {
     return changed_error;
   }
   return offset > 0 || sync_path(path_) ? 0 : errno;
 }
 
-bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane) {
+bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane,
+                       bool was_cramped, bool has_tried) {
   if (offset == 0 && ::access((path_ / file).c_str(), F_OK) != 0) {
     return ballast_.give_spare_file(path_ / file, lane);
   }
+  ballast_.note_no_room();
+  if (SegmentName::parse(file) && ballast_.can_lend(bytes, lane)) {
+    // Otherwise the writer goes on in one new segment, so that several do not take a file each.
+    return was_cramped && offset == 0 && ballast_.lend(file, bytes, lane);
+  }
+  const auto take_spare_file = [&] {
+    return offset == 0 && bytes <= Ballast::spare_file_bytes && ballast_.give_spare_file(path_ / file, lane);
+  };
   // The filesystem may need a block for itself as well.
-  return ballast_.free_bytes(bytes + block_bytes, lane) ||
-         (offset == 0 && bytes <= Ballast::spare_file_bytes && ballast_.give_spare_file(path_ / file, lane));
+  return (has_tried && take_spare_file()) || ballast_.free_bytes(bytes + block_bytes, lane) || take_spare_file();
 }
 
 Result<> Folder::append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,
                         Disk::Lane lane) {
   const uint64_t bytes = round_up(total_size(parts), block_bytes);
+  const bool was_cramped = is_cramped();
   int error = try_append(file, offset, parts, false);
-  while ((error == ENOSPC || error == EDQUOT) && make_room(file, offset, bytes, lane)) {
+  for (bool has_tried = false;
+       (error == ENOSPC || error == EDQUOT) && make_room(file, offset, bytes, lane, was_cramped, has_tried);
+       has_tried = true) {
     error = try_append(file, offset, parts, true);
   }
   return error == 0 ? Result<>() : failed("write", file, error);
@@ -192,6 +217,7 @@ Result<> Folder::remove(const std::string& file) const {
 
 Result<std::vector<Disk::File>> Folder::list() {
   swap_guard_.before_listing();
+  Loans::Sizes lent = ballast_.loans().sizes();
   std::vector<Disk::File> files;
   std::error_code error;
   for (fs::directory_iterator entry(path_, error); entry != fs::directory_iterator();
@@ -206,6 +232,13 @@ Result<std::vector<Disk::File>> Folder::list() {
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return failed("list", "", error.value());
+  }
+  // A loan may have begun or ended meanwhile.
+  lent.merge(ballast_.loans().sizes());
+  for (Disk::File& file : files) {
+    if (const auto loan = lent.find(file.name); loan != lent.end()) {
+      file.size = std::min(file.size, loan->second);
+    }
   }
   return files;
 }
@@ -229,6 +262,10 @@ Result<Disk::Space> Folder::measure() {
   if (nearest == path_) {
     space.spare_bytes = ballast_.replenish(space);
     space.kept_bytes = ballast_.kept_bytes();
+    // It then serves only a few runs, so no further trigger may count on it.
+    if (is_cramped()) {
+      space.spare_bytes += std::exchange(space.kept_bytes, 0);
+    }
   }
   return space;
 }

@@ -24,6 +24,7 @@ class Folder {
   Result<> sync(const std::string& file);
   Result<Bytes> read(const std::string& file, ByteRange range);
   bool is_forbidden(const std::string& file) const;
+  bool is_cramped() const { return ballast_.is_cramped(); }
   Result<> remove(const std::string& file) const;
   Result<std::vector<Disk::File>> list();
   /// Also replaces the ballast, once there is room.
@@ -35,11 +36,16 @@ class Folder {
   /// These return an errno, or 0. `is_contested`: something else may take the room at any moment.
   int create();
   int try_append(const std::string& file, uint64_t offset, std::span<const Bytes> parts, bool is_contested);
+  /// `is_loan`: the file is one of the Loans, and so may be longer than `offset`.
+  int write(const std::string& file, uint64_t offset, std::span<const Bytes> parts, bool is_contested,
+            bool is_loan);
   int try_sync(const std::string& file) const;
   int try_read(const std::string& file, ByteRange range, Bytes& bytes) const;
 
-  /// Whether the ballast had something to give for an append that found no room.
-  bool make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane);
+  /// Whether the ballast had something to give for an append that found no room. `was_cramped` is as of
+  /// its beginning, and `has_tried` says that it has been given something before.
+  bool make_room(const std::string& file, uint64_t offset, uint64_t bytes, Disk::Lane lane, bool was_cramped,
+                 bool has_tried);
   tl::unexpected<Error> failed(std::string_view verb, const std::string& file, int error) const;
 
   const std::filesystem::path path_;

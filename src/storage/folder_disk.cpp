@@ -31,6 +31,7 @@ class FolderDisk final : public Disk {
     run(readers_, std::move(done), [=, this] { return folder_.read(file, range); });
   }
   bool is_forbidden(const std::string& file) const override { return folder_.is_forbidden(file); }
+  bool is_cramped() const override { return folder_.is_cramped(); }
   void remove(const std::string& file, Done done) override {
     run(keepers_, std::move(done), [=, this] { return folder_.remove(file); });
   }

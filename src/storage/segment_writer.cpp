@@ -1,5 +1,7 @@
 #include "storage/segment_writer.h"
 
+#include <ranges>
+
 #include "net/frame_reader.h"
 #include "storage/segment_check.h"
 
@@ -144,12 +146,14 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, I
     auto open =
         std::ranges::find_if(stream.open, [](const OpenSegment& each) { return each.writing.empty(); });
     if (open == stream.open.end()) {
-      if (stream.open.size() >= (run ? parallel_pack_segments : parallel_page_segments)) {
+      const size_t parallel = run ? parallel_pack_segments : parallel_page_segments;
+      if (stream.open.size() >= (disk_.is_cramped() ? 1 : parallel)) {
         return;
       }
       const SegmentName name{
           .run = run, .number = inventory_.next_segment_number(), .salt = world_.random(), .run_id = run_id};
       open = stream.open.insert(open, {inventory_.add_segment(name, 0)});
+      open->began_cramped = disk_.is_cramped();
     }
     append(stream, open, lane);
     stream.gathers_until = run ? now + gather_interval : Instant{};
@@ -169,7 +173,7 @@ void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::La
     parts.push_back(padding_before(write.entry, end));
     end += parts.back().size();
     write.entry.offset = end;
-    encode_entry(write.entry, std::move(write.blob), segment.name.salt, parts);
+    encode_entry(write.entry, write.blob, segment.name.salt, parts);
     end = write.entry.end();
   }
   ++syncs_;
@@ -183,6 +187,11 @@ void SegmentWriter::on_appended(Stream& stream, OpenSegments::iterator open, Dis
   // Meanwhile the segment may have been released, or found gone.
   Segment* segment = inventory_.find_segment(open->id);
   const bool stored = result && segment != nullptr;
+  const bool moves_on =
+      !result && segment != nullptr && disk_.is_cramped() && (segment->size > 0 || !open->began_cramped);
+  if (moves_on) {
+    queue_again(stream, std::exchange(open->writing, {}));
+  }
   for (const Write& write : std::exchange(open->writing, {})) {
     if (stored) {
       inventory_.resize_segment(open->id, round_up(write.entry.end(), block_bytes));
@@ -193,13 +202,22 @@ void SegmentWriter::on_appended(Stream& stream, OpenSegments::iterator open, Dis
     report(write, stored);
   }
   if (!result && segment != nullptr) {
-    fail(lane, result.error());
+    if (!moves_on) {
+      fail(lane, result.error());
+    }
     segment->suspect = true;
     if (segment->size == 0) {
       disk_.remove(segment->name.file(), [](const Result<>&) {});
       inventory_.forget_segment(open->id);
     }
     stream.open.erase(open);
+  }
+}
+
+void SegmentWriter::queue_again(Stream& stream, std::vector<Write> writes) {
+  for (Write& write : std::views::reverse(writes)) {
+    stream.queued_bytes += cost_of(write.entry);
+    stream.queue.push_front(std::move(write));
   }
 }
 

@@ -59,6 +59,7 @@ class SegmentWriter {
     std::vector<SegmentEntry> entries;
     std::vector<Write> writing;
     Instant used_at{};
+    bool began_cramped = false;
   };
   using OpenSegments = std::list<OpenSegment>;
   /// SegmentName::run and run_id.
@@ -87,6 +88,7 @@ class SegmentWriter {
   void drain(const Holds& holds, Stream& stream, Disk::Lane lane, Instant now);
   void append(Stream& stream, OpenSegments::iterator open, Disk::Lane lane);
   void on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane, const Result<>& result);
+  static void queue_again(Stream& stream, std::vector<Write> writes);
   void refuse_queued(Stream& stream);
   void report(const Write& write, bool stored);
   void fail(Disk::Lane lane, const Error& error);

@@ -14,6 +14,8 @@ from harness.waiting import now
 from test_promised_room import NOISY
 
 MEGABYTES = 20
+ROOTS_RESERVE = ["-m", "5"], 2048
+NO_FALLOCATE = ["-m", "0", "-O", "^extent,^64bit"], 160  # It is really written.
 
 
 def mount_disk(cluster, cleanup, name, options, megabytes):
@@ -34,14 +36,10 @@ def fill(folder, options, megabytes):
         Disk(folder, megabytes).fill()
 
 
-@open_bug(119, "accepted triggers wait on some full disks")
-@pytest.mark.parametrize(
-    "options, megabytes",
-    [(["-m", "5"], 2048), (["-m", "0", "-O", "^extent,^64bit"], 160)],  # The second is really written.
-    ids=["roots_reserve", "no_fallocate"],
-)
-def test_root_fills_the_disks(configured, cleanup, options, megabytes):
-    cluster = configured(detector=NOISY, readouts=1, settings={"detector.hold_s": 3})
+def fill_under_accepted_triggers(configured, cleanup, options, megabytes, runs=1):
+    """Returns the cluster, and the results of triggers of 1 MB that were unsaved when root filled the disks."""
+    settings = {"detector.hold_s": 3, "admission.max_wait_s": 30}
+    cluster = configured(detector=NOISY, readouts=1, settings=settings)
     run_as_nobody(cluster)
     keep_mounts_private()
     for name in cluster.names("storage"):
@@ -53,12 +51,39 @@ def test_root_fills_the_disks(configured, cleanup, options, megabytes):
     resume = cluster.pause(*cluster.names("builder"))
     length = 10**6 // (2 * NOISY.channels) * NOISY.sample_period_ns
     client = cluster.client(timeout=20)
-    client.feed(*(window(f"k{n}", begin + n * length, begin + (n + 1) * length) for n in range(MEGABYTES)))
+    for n in range(MEGABYTES):
+        if n > 0 and n % (MEGABYTES // runs) == 0:
+            client.wait_for("accepted", n)
+            cluster.pluck("run", "roll")
+        client.feed(window(f"k{n}", begin + n * length, begin + (n + 1) * length))
     client.wait_for("accepted", MEGABYTES)
     time.sleep(2)  # The nodes allocate within a quarter of a second, where they can.
     for name in cluster.names("storage"):
         fill(cluster.folder(name), options, megabytes)
     resume()
-    results = [outcome.result for outcome in client.finish()]
+    return cluster, [outcome.result for outcome in client.finish()]
+
+
+@pytest.mark.parametrize("runs", [1, 2])
+def test_root_fills_the_disks_and_its_own_reserve(configured, cleanup, runs):
+    cluster, results = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, runs)
+    assert results == ["saved"] * MEGABYTES
+    cluster.stop_run()
+    # The segments end in zeros, which only the processes that wrote them know of.
+    cluster.kill(*cluster.names("storage"))()
+    cluster.wait_until_healthy()
+    assert all(cluster.verifies(run + 1) for run in range(runs))
+
+
+@open_bug(271, "a third run with unsaved triggers gets no file of the ballast")
+def test_root_fills_the_disks_under_many_runs(configured, cleanup):
+    _, results = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, runs=4)
+    with known_bug():
+        assert results == ["saved"] * MEGABYTES
+
+
+@open_bug(260, "accepted triggers wait on full disks that cannot allocate in advance")
+def test_root_fills_disks_that_cannot_allocate_in_advance(configured, cleanup):
+    _, results = fill_under_accepted_triggers(configured, cleanup, *NO_FALLOCATE)
     with known_bug():
         assert results == ["saved"] * MEGABYTES

@@ -1,0 +1,16 @@
+# On disks that root has filled, only two runs' unsaved triggers are sure to be saved
+
+Status: open
+
+**Found by** the model that fixed [119](119-accepted-triggers-wait-on-full-disks.md), reading its own change.
+
+**How it showed.** The builders were stalled while the run was rolled over three times. Root then filled the ext4 disks, with its reserve. Some accepted triggers were not saved in the client's 20 s.
+They keep their samples, and are saved once there is room. A program that keeps writing should do the same, but that was not tried.
+
+**Cause.** A segment has the packs of one run, and under 128 MiB of promised room is in two files. For a third run the node can only free blocks, which do not come back.
+
+**Fix.** None. More and smaller files would serve more runs, but not a large pack. Suggested: have the leader ask for room by run.
+
+**Test.** `test_root_fills_the_disks_under_many_runs` in `tests/cluster/test_reserved_blocks.py`, expected to fail.
+
+**Cost.** None.
