@@ -28,6 +28,8 @@ class LocalMember {
   virtual void wipe() = 0;
   /// In words, if the member's files may soon be unable to grow, which would end it.
   virtual std::optional<std::string> lack_of_room() const = 0;
+  /// The bytes that the member has in memory, apart from its files.
+  virtual uint64_t memory() const = 0;
 
   /// Kept across restarts, if the disk is.
   virtual std::optional<uint32_t> load_retired() = 0;

@@ -20,6 +20,11 @@ constexpr Duration settling_time = 5s;
 constexpr Duration stuck_limit = 10s;
 /// A paused member loses nothing by being waited for, so it gets much longer.
 constexpr Duration silent_limit = 60s;
+/// etcd does not compact its log for 30 s after it has brought a member up to date. So its leader grows for
+/// as long as the others keep rejoining. This is about three times what a member otherwise needs.
+constexpr uint64_t memory_limit = 160U << 20;
+/// In case a version of etcd needs that much from its start.
+constexpr Duration least_life_at_memory_limit = 600s;
 
 class EtcdNode final : public Machine {
  public:
@@ -69,6 +74,7 @@ class EtcdNode final : public Machine {
     const Duration period = serves() ? calm_tick : busy_tick;
     if (world_.now() >= ticked_at_ + period) {
       ticked_at_ = world_.now();
+      wipe_if_overgrown();
       tick();
     }
     return ticked_at_ + period;
@@ -85,6 +91,7 @@ class EtcdNode final : public Machine {
     probing_ = false;
     desertion_ = {};
     has_served_ = false;
+    born_at_ = world_.now();
     settled_at_ = world_.now();
     excused_at_ = world_.now();
   }
@@ -163,6 +170,14 @@ class EtcdNode final : public Machine {
     }
   }
 
+  /// Only while the others can go on without it.
+  void wipe_if_overgrown() {
+    if (serves() && world_.now() >= born_at_ + least_life_at_memory_limit &&
+        peers_.cluster_to_join() == state_.cluster && member_.memory() > memory_limit) {
+      wipe("it has grown too large");
+    }
+  }
+
   void wipe(std::string_view cause) {
     spdlog::warn("stopping and wiping the etcd member: {}", cause);
     member_.wipe();
@@ -212,6 +227,7 @@ class EtcdNode final : public Machine {
   bool probing_ = false;
   Silence desertion_;
   bool has_served_ = false;
+  Instant born_at_;
   Instant settled_at_ = world_.now();
   Instant excused_at_;  ///< When the member last served, or had a reason not to.
 };

@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "core/files.h"
+#include "core/heap.h"
 #include "core/private_folder.h"
 #include "core/wording.h"
 #include "etcd/gateway_membership.h"
@@ -221,6 +222,10 @@ std::optional<std::string> EtcdProcess::lack_of_room() const {
   }
   return fmt::format("{} has only {:.0f} MB free, and etcd needs {:.0f} MB to grow into: free or enlarge it",
                      shared_memory.native(), megabytes(room), megabytes(needed));
+}
+
+uint64_t EtcdProcess::memory() const {
+  return child_ ? private_memory(*child_).value_or(0) : 0;
 }
 
 Result<> EtcdProcess::check() {

@@ -35,6 +35,7 @@ class EtcdProcess final : public LocalMember {
   void join() override;
   void wipe() override;
   std::optional<std::string> lack_of_room() const override;
+  uint64_t memory() const override;
   std::optional<uint32_t> load_retired() override;
   void store_retired(std::optional<uint32_t> index) override;
 

@@ -105,6 +105,25 @@ TEST(EtcdNode, ALackOfRoomIsAnAlarmWhileTheMemberStillServes) {
   EXPECT_TRUE(trio.last_alarms.empty());
 }
 
+TEST(EtcdNode, AMemberThatHasGrownIsReplacedOnlyWhileBothOthersServe) {
+  Trio trio;
+  ASSERT_TRUE(trio.ready());
+  trio.etcd.memory = {60U << 20, 0, 0};
+  trio.loop.run_for(700s);
+  EXPECT_GT(trio.etcd.memory[0], 0);
+
+  trio.crash(1);
+  trio.loop.run_for(2s);
+  trio.etcd.memory[0] = 200U << 20;
+  trio.loop.run_for(20s);
+  EXPECT_GT(trio.etcd.memory[0], 0);
+
+  trio.start(1);
+  EXPECT_TRUE(trio.loop.run_until([&] { return trio.etcd.memory[0] == 0; }, 10s));
+  EXPECT_TRUE(trio.ready());
+  EXPECT_EQ(trio.etcd.clusters(), 1);
+}
+
 TEST(EtcdNode, ANodeThatIsCutOffIsWaitedFor) {
   Trio trio;
   ASSERT_TRUE(trio.ready());

@@ -25,6 +25,7 @@ class FakeEtcd {
   std::array<bool, nodes> frozen{};
   std::array<std::optional<uint32_t>, nodes> retired;  ///< Each node's disk.
   std::optional<std::string> lack_of_room;
+  std::array<uint64_t, nodes> memory{};
 
   void found(uint32_t index, const Founders& founders) {
     Cluster& cluster = clusters_[founders];
@@ -51,6 +52,7 @@ class FakeEtcd {
   void stop(uint32_t index) {
     processes_[index].reset();
     frozen[index] = false;
+    memory[index] = 0;
   }
 
   bool answers(uint32_t from, uint32_t via) const {
@@ -165,6 +167,7 @@ class FakeEtcdControl final : public LocalMember, public Membership {
   void join() override { etcd_.join(self_); }
   void wipe() override { etcd_.stop(self_); }
   std::optional<std::string> lack_of_room() const override { return etcd_.lack_of_room; }
+  uint64_t memory() const override { return etcd_.memory[self_]; }
   std::optional<uint32_t> load_retired() override { return etcd_.retired[self_]; }
   void store_retired(std::optional<uint32_t> index) override { etcd_.retired[self_] = index; }
 
