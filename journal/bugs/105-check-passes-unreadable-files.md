@@ -10,9 +10,9 @@ Where locks gave `ENOLCK`, `export` waited 31 s and named no cause.
 **Cause.** `check` looked only at each node's top folder. The lock was tried again after any error.
 
 **Fix.** `check` tries the access to all that is in `blobs/`, so it must run as the service's user. The lock waits only for
-another holder, and names the error. A folder that cannot be synced or written directly was not tried, and `check` does not look
-for that.
+another holder, and names the error. `check` also passed where syncs or direct writes fail. It now writes and syncs one block in each storage folder, in a file with no name,
+and gives that 20 s.
 
-**Test.** `tests/cluster/test_roots_files.py`, and the last test of `test_repeated_exports.py`.
+**Test.** `tests/cluster/test_roots_files.py`, `test_check_tries_the_disks.py`, and the last test of `test_repeated_exports.py`.
 
-**Cost.** Reasoned: `check` makes one system call for each stored file.
+**Cost.** Reasoned: `check` makes one system call for each stored file, and two syncs for each storage node.

@@ -1,14 +1,64 @@
 #include "check/storage_checks.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
+#include <future>
 #include <map>
+#include <thread>
 
+#include "core/files.h"
 #include "core/mounts.h"
 #include "core/wording.h"
+#include "storage/block_writes.h"
 #include "storage/mount_guard.h"
 
 namespace pluck {
+namespace {
+
+constexpr Duration longest_trial = 20s;
+
+/// Returns an errno, or 0.
+int try_to_store(const std::filesystem::path& folder) {
+  int file = ::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600);
+  if (std::string name = folder / ".pluck-probe-XXXXXX"; file < 0 && errno == EOPNOTSUPP) {
+    file = ::mkostemp(name.data(), O_CLOEXEC);
+    if (file >= 0) {
+      ::unlink(name.c_str());
+    }
+  }
+  if (file < 0) {
+    return errno;
+  }
+  ::fcntl(file, F_SETFL, O_DIRECT);  // If this is refused, a node too uses the page cache.
+  int error = write_in_blocks(file, std::array{Bytes::copy_of("trial")}, 0);
+  if (error == 0 && ::fdatasync(file) != 0) {
+    error = errno;
+  }
+  ::close(file);
+  return error != 0 || sync_path(folder) ? error : errno;
+}
+
+}  // namespace
+
+Result<> check_takes_blobs(const std::filesystem::path& folder) {
+  std::filesystem::path existing = folder;
+  for (std::error_code ignored; !exists(existing, ignored) && existing.has_relative_path();) {
+    existing = existing.parent_path();
+  }
+  std::packaged_task<int()> trial([existing] { return try_to_store(existing); });
+  std::future<int> outcome = trial.get_future();
+  std::thread(std::move(trial)).detach();
+  if (outcome.wait_for(longest_trial) != std::future_status::ready) {
+    return failure("a trial write for {} has not finished in {:g} s", folder.native(), seconds(longest_trial));
+  }
+  if (const int error = outcome.get(); error != 0 && error != ENOSPC && error != EDQUOT) {
+    return failure("{} takes no direct write and sync, so nothing can be stored there: {}", folder.native(),
+                   std::generic_category().message(error));
+  }
+  return {};
+}
 
 Findings check_disks(const Host& host) {
   const Config& config = host.config();

@@ -1,6 +1,7 @@
 // Preloaded into a node, this makes its reads, writes, syncs and reservations fail while a file named after
 // the fault exists in the folder $FAILING_DISK_SWITCHES.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -55,6 +56,9 @@ extern "C" ssize_t pwritev(int fd, const iovec* vectors, int count, off_t offset
   }
   if (size > 4096 && is_on("large-writes-fail")) {
     return fail(EIO);
+  }
+  if (is_on("direct-writes-fail") && (fcntl(fd, F_GETFL) & O_DIRECT) != 0) {
+    return fail(EINVAL);
   }
   return is_on("read-only") ? fail(EROFS) : real<decltype(pwritev)>("pwritev")(fd, vectors, count, offset);
 }
