@@ -10,8 +10,12 @@ Status: fixed
 **Cause.** A loop device counted as a disk of its own.
 
 **Fix.** `release` follows each loop device to its file, also for the rule on memory. Storage nodes still count an image as a
-disk. Some double mounts, which `docs/export.md` lists, are still not told from two folders; no test has shown that.
+disk.
 
-**Test.** `tests/cluster/test_release_disks.py`.
+A model that fixed bugs in storage then showed two kinds of double mount, each of a read-only folder, on which a run with one copy was released. One was an overlay with
+`metacopy` after a `chmod`, and one a FUSE mount with inode numbers and times of its own. Now a file on an overlay is refused if it begins at the same block as its twin. Two read-only folders, of which one
+is FUSE, SMB or 9P, cannot be told apart from one, so they need `--same-filesystem`. SMB and 9P were not tried.
 
-**Cost.** None.
+**Test.** `tests/cluster/test_release_disks.py` and `test_release_second_mounts.py`.
+
+**Cost.** Reasoned: some true second copies are refused, with advice.

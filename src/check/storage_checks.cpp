@@ -51,7 +51,8 @@ Result<> check_takes_blobs(const std::filesystem::path& folder) {
   std::future<int> outcome = trial.get_future();
   std::thread(std::move(trial)).detach();
   if (outcome.wait_for(longest_trial) != std::future_status::ready) {
-    return failure("a trial write for {} has not finished in {:g} s", folder.native(), seconds(longest_trial));
+    return failure("a trial write for {} has not finished in {:g} s", folder.native(),
+                   seconds(longest_trial));
   }
   if (const int error = outcome.get(); error != 0 && error != ENOSPC && error != EDQUOT) {
     return failure("{} takes no direct write and sync, so nothing can be stored there: {}", folder.native(),

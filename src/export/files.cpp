@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
+#include <sys/ioctl.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -48,6 +52,25 @@ bool shows_through(const fs::path& folder, const fs::path& view) {
   return appears;
 }
 
+bool is_on(const fs::path& path, std::initializer_list<uint32_t> types) {
+  struct statfs facts{};
+  return statfs(path.c_str(), &facts) == 0 &&
+         std::ranges::count(types, static_cast<uint32_t>(facts.f_type)) > 0;
+}
+
+/// Where the file begins on its disk. Nothing if its file system does not say.
+std::optional<uint64_t> place_on_disk(const fs::path& file) {
+  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> request{};
+  auto* map = reinterpret_cast<fiemap*>(request.data());
+  map->fm_length = FIEMAP_MAX_OFFSET;
+  map->fm_flags = FIEMAP_FLAG_SYNC;
+  map->fm_extent_count = 1;
+  const Result<> mapped =
+      with_file(file, "map", [&](int descriptor) { return ioctl(descriptor, FS_IOC_FIEMAP, map) == 0; });
+  const auto* extent = reinterpret_cast<const fiemap_extent*>(request.data() + sizeof(fiemap));
+  return mapped && extent->fe_physical != 0 ? std::optional<uint64_t>(extent->fe_physical) : std::nullopt;
+}
+
 }  // namespace
 
 std::string sha256_of_text(std::string_view text) {
@@ -75,8 +98,7 @@ void drop_from_cache(const fs::path& file) {
 }
 
 bool is_in_memory(const fs::path& path) {
-  struct statfs facts{};
-  return statfs(path.c_str(), &facts) == 0 && (facts.f_type == TMPFS_MAGIC || facts.f_type == RAMFS_MAGIC);
+  return is_on(path, {TMPFS_MAGIC, RAMFS_MAGIC});
 }
 
 bool is_overlay_on_other(const fs::path& first, const fs::path& second) {
@@ -89,6 +111,22 @@ bool is_overlay_on_other(const fs::path& first, const fs::path& second) {
 
 bool are_one_folder(const fs::path& first, const fs::path& second) {
   return fs::equivalent(first, second) || shows_through(first, second) || shows_through(second, first);
+}
+
+bool may_be_one_folder(const fs::path& first, const fs::path& second) {
+  const auto makes_up_stamps = [](const fs::path& folder) {
+    return is_on(folder, {FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC});
+  };
+  const auto takes_files = [](const fs::path& folder) { return shows_through(folder, folder); };
+  return (makes_up_stamps(first) || makes_up_stamps(second)) && !takes_files(first) && !takes_files(second);
+}
+
+bool is_overlay_of_same_bytes(const fs::path& first, const fs::path& second) {
+  if (!is_on(first, {OVERLAYFS_SUPER_MAGIC}) && !is_on(second, {OVERLAYFS_SUPER_MAGIC})) {
+    return false;
+  }
+  const std::optional<uint64_t> place = place_on_disk(first);
+  return place && place == place_on_disk(second);
 }
 
 }  // namespace pluck

@@ -25,5 +25,11 @@ bool is_overlay_on_other(const std::filesystem::path& first, const std::filesyst
 /// Also through two mounts, as of NFS, whose device numbers differ. Finding that out takes a file for a
 /// moment in one of them, so this cannot tell it of two read-only mounts.
 bool are_one_folder(const std::filesystem::path& first, const std::filesystem::path& second);
+/// Whether nothing can tell: both are read-only, and one is of a kind that may make up inode numbers and
+/// times.
+bool may_be_one_folder(const std::filesystem::path& first, const std::filesystem::path& second);
+/// Whether one file is on an overlay, and both have their bytes at the same places of their disks. An overlay
+/// may copy just a file's inode when its mode or times change, and go on reading the bytes beneath.
+bool is_overlay_of_same_bytes(const std::filesystem::path& first, const std::filesystem::path& second);
 
 }  // namespace pluck

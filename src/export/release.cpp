@@ -169,6 +169,14 @@ Result<> check_separate(const Copy& first, const Copy& second) {
         "snapshot; if they are on two disks, `touch` the files of one copy",
         twin->second.native(), path.native());
   }
+  for (const auto& [path, state] : first.files) {
+    if (const fs::path other = second.folder / path.filename(); is_overlay_of_same_bytes(path, other)) {
+      return failure(
+          "{} and {} have the same blocks, one of them through an overlay, so there is only one copy; "
+          "if they are on two disks, copy that file anew",
+          path.native(), other.native());
+    }
+  }
   return {};
 }
 
@@ -206,6 +214,12 @@ std::optional<std::string> shared_disk(const Copy& first, const Copy& second) {
 }
 
 Result<> check_disks_differ(const Copy& first, const Copy& second) {
+  if (may_be_one_folder(first.folder, second.folder)) {
+    return failure(
+        "{} and {} may be two mounts of one folder, which only a new file could show; make one of them "
+        "writable, or give --same-filesystem if they are safe there",
+        first.folder.native(), second.folder.native());
+  }
   if (const std::optional<std::string> disk = shared_disk(first, second)) {
     return failure(
         "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to "

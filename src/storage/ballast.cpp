@@ -99,7 +99,8 @@ void Ballast::distrust() {
 
 std::vector<fs::path> Ballast::heavy_files(Disk::Lane lane) const {
   std::vector<fs::path> files;
-  for (uint32_t number = lane == Disk::Lane::log ? 0 : first_heavy_for_packs; number < first_spare; ++number) {
+  for (uint32_t number = lane == Disk::Lane::log ? 0 : first_heavy_for_packs; number < first_spare;
+       ++number) {
     files.push_back(file(number));
   }
   return files;
@@ -113,7 +114,8 @@ bool Ballast::free_bytes(uint64_t bytes, Disk::Lane lane) {
          loans_.take_back(bytes);
 }
 
-/// Packs take the largest, since a segment that outgrows its file wastes the rest. The log takes the smallest.
+/// Packs take the largest, since a segment that outgrows its file wastes the rest. The log takes the
+/// smallest.
 std::optional<fs::path> Ballast::file_to_lend(uint64_t bytes, Disk::Lane lane) {
   std::vector<std::pair<uint64_t, fs::path>> fitting;
   for (const std::vector<fs::path>& files : {promised_.files(), heavy_files(lane)}) {

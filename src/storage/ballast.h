@@ -17,14 +17,15 @@ namespace pluck {
 /// Beside those of a fixed size, there is the PromisedRoom.
 ///
 /// Blocks that are freed may never come back: whatever filled the filesystem may take them, and they go to
-/// root's reserve if that has been used. So files are lent to new segments by a change of name. If none is left
-/// that fits, they shrink by no more than one write needs. There are spare files too, which are empty but own
-/// a few blocks, and can become any new file.
+/// root's reserve if that has been used. So files are lent to new segments by a change of name. If none is
+/// left that fits, they shrink by no more than one write needs. There are spare files too, which are empty
+/// but own a few blocks, and can become any new file.
 class Ballast {
  public:
   static constexpr uint64_t spare_file_bytes = 32U << 10;
 
-  explicit Ballast(std::filesystem::path folder) : folder_(std::move(folder)), promised_(folder_), loans_(folder_) {}
+  explicit Ballast(std::filesystem::path folder)
+      : folder_(std::move(folder)), promised_(folder_), loans_(folder_) {}
 
   /// Makes up for what is missing, if there is room. Returns the bytes that packs could get.
   uint64_t replenish(const Disk::Space& space);

@@ -137,7 +137,8 @@ bool Folder::make_room(const std::string& file, uint64_t offset, uint64_t bytes,
     return offset == 0 && bytes <= Ballast::spare_file_bytes && ballast_.give_spare_file(path_ / file, lane);
   };
   // The filesystem may need a block for itself as well.
-  return (has_tried && take_spare_file()) || ballast_.free_bytes(bytes + block_bytes, lane) || take_spare_file();
+  return (has_tried && take_spare_file()) || ballast_.free_bytes(bytes + block_bytes, lane) ||
+         take_spare_file();
 }
 
 Result<> Folder::append(const std::string& file, uint64_t offset, std::span<const Bytes> parts,

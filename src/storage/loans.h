@@ -8,8 +8,8 @@
 
 namespace pluck {
 
-/// The files of the Ballast that have become segments by a change of name. Such a file is longer than what has
-/// been appended to it, and the rest is zeros, which a later process takes for a torn tail.
+/// The files of the Ballast that have become segments by a change of name. Such a file is longer than what
+/// has been appended to it, and the rest is zeros, which a later process takes for a torn tail.
 ///
 /// Any thread may call. The rest of a file is never cut off while an append may be writing into it.
 class Loans {

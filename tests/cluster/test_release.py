@@ -113,6 +113,16 @@ class Mounts:
         layers = f"lowerdir={folder},upperdir={self._folder()},workdir={self._folder()}"
         return self._mount("-t", "overlay", "-o", layers, "overlay")
 
+    def overlay_with_its_own_modes(self, folder):
+        disk = self.new_disk()
+        for name in ("upper", "work"):
+            (disk / name).mkdir()
+        layers = f"metacopy=on,lowerdir={folder},upperdir={disk}/upper,workdir={disk}/work"
+        view = self._mount("-t", "overlay", "-o", layers, "overlay")
+        for file in view.iterdir():
+            file.chmod(0o444)
+        return view
+
     def links_into_an_overlay(self, folder):
         links = self._folder()
         for file in self.overlay(folder).iterdir():
