@@ -37,7 +37,7 @@ def fill(folder, options, megabytes):
 
 
 def fill_under_accepted_triggers(configured, cleanup, options, megabytes, runs=1):
-    """Returns the cluster, and the results of triggers of 1 MB that were unsaved when root filled the disks."""
+    """Returns the cluster, and the results of the triggers that were unsaved when root filled the disks."""
     settings = {"detector.hold_s": 3, "admission.max_wait_s": 30}
     cluster = configured(detector=NOISY, readouts=1, settings=settings)
     run_as_nobody(cluster)
