@@ -83,6 +83,7 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
   sort({.range = range,
         .is_early = lead > geometry_.sample_period || verdict == early || verdict == suspect,
         .is_punctual = verdict == punctual,
+        .is_on_pace = leaps_.knows_pace() && (verdict == plausible || verdict == punctual),
         .is_suspect = verdict == suspect},
        samples);
 }
@@ -173,6 +174,8 @@ void PacketSorter::sort(Arrival arrival, ByteView samples) {
     leaps_.note_repeat();
   } else if (conflict == Conflict::contradicted && range.end <= furthest()) {
     leaps_.note_going_back(range, furthest(), true);
+  } else if (conflict == Conflict::went_back) {
+    leaps_.note_going_back(range, held_.rbegin()->first, true);
   }
   if (arrival.is_suspect) {
     arrival.came_instead_of = furthest();
@@ -278,6 +281,21 @@ void PacketSorter::note_stand_in(SampleRange next) {
   }
 }
 
+/// Whether it came on time, and more packets followed it than a few strays could be. It is then as good as
+/// written, though it still waits behind a hole.
+bool PacketSorter::is_established(HeldPackets::const_iterator held) const {
+  if (!held->second.arrival.is_on_pace || held->second.arrival.in_sequence) {
+    return false;
+  }
+  for (int64_t followers = 0; followers < ordinary_disorder; ++followers) {
+    const SampleIndex end = held->first;
+    if (++held == held_.end() || held->second.arrival.range.begin != end) {
+      return false;
+    }
+  }
+  return true;
+}
+
 /// Of two with other values for the same samples, the more credible
 /// one is kept, or else neither.
 PacketSorter::Conflict PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
@@ -289,6 +307,10 @@ PacketSorter::Conflict PacketSorter::settle_conflicts(const Arrival& arrival, By
     const SampleRange both = rival.range & range;
     if (!std::ranges::equal(part_of(held->second.samples(), rival.range, both),
                             part_of(samples, range, both))) {
+      if (is_established(held)) {
+        health()[LinkCount::samples_misstamped].add(range.size());
+        return Conflict::went_back;
+      }
       is_wanted = is_wanted && arrival.beats(rival);
       held = rival.beats(arrival) ? std::next(held) : discard(held);
     } else if (both == range) {

@@ -54,6 +54,7 @@ class PacketSorter {
     bool is_early = false;     ///< For the host's clock, or for the pace of its link.
     int64_t distance = 0;      ///< From where the link was, in samples.
     bool is_punctual = false;  ///< As in LeapWatch.
+    bool is_on_pace = false;   ///< It came no earlier than the link's packets usually do.
     bool is_suspect = false;   ///< It is ahead of the host's clock, and may be the first of a leap.
     /// The packet whose turn it may have taken.
     std::optional<SampleIndex> came_instead_of = std::nullopt;
@@ -68,7 +69,7 @@ class PacketSorter {
     ByteView samples() const { return std::as_bytes(std::span(bytes)); }
   };
   /// What a new packet is, beside those that are held.
-  enum class Conflict : uint8_t { wanted, repeated, contradicted };
+  enum class Conflict : uint8_t { wanted, repeated, contradicted, went_back };
   using HeldPackets = std::pmr::map<SampleIndex, Held>;  ///< By their end. They do not overlap.
 
   ByteView part_of(ByteView samples, SampleRange range, SampleRange part) const;
@@ -90,6 +91,7 @@ class PacketSorter {
   bool may_stand_in(const Arrival& arrival) const;
   void drop_passed(SampleRange whole, SampleRange passed, ByteView samples);
   void note_stand_in(SampleRange next);
+  bool is_established(HeldPackets::const_iterator held) const;
   Conflict settle_conflicts(const Arrival& arrival, ByteView samples);
   void hold(const Arrival& arrival, ByteView samples);
   void release_ready();

@@ -85,13 +85,14 @@ LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
              : Verdict::plausible;
 }
 
-/// Whether it would make a leap certain, but the link has only come back to the pace that it had before a
-/// delay.
+/// Whether the link has only come back to the pace that it had before a delay. Packets that skip further than
+/// any reordering are first taken for strays.
 bool LeapWatch::ends_a_delay(const Packet& packet, Duration earliness) const {
   const Leap leap = leap_.goes_on_ahead(packet.range) ? leap_ : Leap{};
   const std::optional<Duration> usual = usual_lead_.value();
   const std::optional<Duration> best = best_lead_.value();
-  return leap.packets >= disorder_ && usual && best && packet.at >= best_is_sure_at_ &&
+  const bool is_near = (packet.range.begin - trusted_.range.end) * geometry_.sample_period <= patience_;
+  return (is_near || leap.packets >= disorder_) && usual && best && packet.at >= best_is_sure_at_ &&
          *usual + std::max(leap.size, earliness) - *best <= slack_of(packet);
 }
 
@@ -113,13 +114,28 @@ LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
   return Verdict::misstamped;
 }
 
+/// A loss after which the link is later may have hidden a step back. Packets that were only overtaken are no loss.
+void LeapWatch::review_best_lead(const Packet& packet) {
+  const SampleIndex begin = packet.range.begin;
+  if (begin > furthest_ && steady_lead(packet) < steady_lead(trusted_) - slack_of(packet)) {
+    late_skips_.add({begin - 1, begin});
+  }
+  late_skips_.remove(packet.range);
+  if (!late_skips_.empty() && (begin - late_skips_.ranges.front().begin) * geometry_.sample_period > patience_) {
+    forget_best_lead();
+  }
+}
+
+void LeapWatch::forget_best_lead() {
+  best_lead_.set(std::nullopt);
+  skip_.best.reset();
+  late_skips_ = {};
+}
+
 void LeapWatch::note_skip(const Packet& packet, bool is_early) {
   const Duration skipped = (packet.range.begin - trusted_.range.end) * geometry_.sample_period;
   const bool skips = trusted_.range.empty() || (!packet.in_sequence && skipped > slack_of(packet));
-  if (skipped > 0ns && steady_lead(packet) < steady_lead(trusted_) - slack_of(packet)) {
-    best_lead_.set(std::nullopt);  // The loss may have hidden a step back.
-    skip_.best.reset();
-  }
+  review_best_lead(packet);
   if (is_early) {
     // It may go as far as its host.
     skip_ = {steady_lead(packet) - std::min(packet.lead, 0ns), packet.at, best_lead_.value()};
@@ -142,7 +158,7 @@ bool LeapWatch::shows_hidden_leap(const Packet& packet) {
 
 void LeapWatch::begin_probation() {
   usual_lead_.leave(steady_lead(latest_));
-  best_lead_.set(std::nullopt);
+  forget_best_lead();
   probation_.interrupt();
   interlude_.reset();
   leap_ = leap_before_ = {};
@@ -167,6 +183,7 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   // What the probation took for a delay may have been a step back that a loss hid.
   best_is_sure_at_ = has_returned ? best_is_sure_at_ : packet.at + 2 * delay_memory;
   trusted_ = packet;
+  furthest_ = packet.range.end;
   return has_returned ? Verdict::returned : Verdict::new_time;
 }
 
@@ -182,7 +199,7 @@ bool LeapWatch::note_if_too_late(SampleRange range, SampleIndex front, const Rin
     return false;
   }
   if (shows_far_leap(range)) {
-    const bool is_calm = !usual_lead_.is_left() && leap_.packets == 0;
+    const bool is_calm = !usual_lead_.is_left() && leap_.packets == 0 && late_skips_.empty();
     const auto interlude = is_calm ? Interlude{best_lead_.value(), skip_} : interlude_;
     begin_probation();
     interlude_ = interlude;
@@ -218,8 +235,7 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
 }
 
 void LeapWatch::note_new_sender() {
-  best_lead_.set(std::nullopt);
-  skip_.best.reset();
+  forget_best_lead();
   interlude_.reset();
   leap_ = leap_before_ = {};
   probation_.interrupt();
@@ -229,8 +245,9 @@ void LeapWatch::forget_all() {
   leap_ = leap_before_ = {};
   skip_ = {};
   interlude_.reset();
+  furthest_ = {};
   usual_lead_.set(std::nullopt);
-  best_lead_.set(std::nullopt);
+  forget_best_lead();
 }
 
 Duration LeapWatch::slack_of(const Packet& packet) const {
@@ -256,6 +273,7 @@ void LeapWatch::trust(const Packet& packet) {
     best_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
   }
   trusted_ = packet;
+  furthest_ = std::max(furthest_, packet.range.end);
 }
 
 }  // namespace pluck

@@ -58,6 +58,8 @@ class LeapWatch {
   LeapWatch(const Geometry& geometry, std::optional<Duration> patience, SharedWord* kept);
 
   Verdict judge(const Packet& packet);
+  /// Until then every packet is plausible.
+  bool knows_pace() const { return usual_lead_.value().has_value(); }
   /// A packet has come that is too far ahead even to be judged.
   void note_too_early(SampleRange range, Instant at);
   /// Whether a packet lies further behind `front` than any reordering, where the ring cannot contradict it.
@@ -117,6 +119,8 @@ class LeapWatch {
   void end_interlude(const Packet& packet);
   bool ends_a_delay(const Packet& packet, Duration earliness) const;
   Verdict doubt(const Packet& packet, Duration earliness);
+  void review_best_lead(const Packet& packet);
+  void forget_best_lead();
   void note_skip(const Packet& packet, bool is_early);
   bool shows_hidden_leap(const Packet& packet);
   bool is_certain() const { return leap_.is_shown && leap_.packets > disorder_; }
@@ -132,6 +136,8 @@ class LeapWatch {
   Instant best_is_sure_at_;
   Probation probation_;  ///< It counts while the usual lead is left.
   Packet trusted_{};     ///< The last one.
+  SampleIndex furthest_;  ///< The end of those that were trusted at the present time of the clock.
+  SampleSet late_skips_;  ///< The last sample of each skip after which the link was later, while it may come.
   Packet latest_{};
   int64_t trusted_in_sequence_ = 0;  ///< In a row.
   Skip skip_;

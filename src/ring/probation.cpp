@@ -18,6 +18,7 @@ Probation::Verdict Probation::judge(const Packet& packet) {
     if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack) {
       return Verdict::returned;
     }
+    undo_restart(packet);
     if (!may_be_stray(packet) && follow_spell(packet)) {
       return Verdict::served;
     }
@@ -37,6 +38,16 @@ void Probation::follow_run(const Packet& packet) {
     run_.may_be_true = false;
   } else if (run_.may_be_true && run_.packets >= proof_) {
     is_ahead_ = false;
+  }
+}
+
+/// If the link goes on from where it was, and no later, the packets that went back were only repeats.
+void Probation::undo_restart(const Packet& packet) {
+  if (before_going_back_ && packet.range.end > before_going_back_->end()) {
+    Spell before = *std::exchange(before_going_back_, std::nullopt);
+    if (packet.range.begin == before.end() && packet.earliness >= before.best_earliness - packet.slack) {
+      spell_ = std::move(before);
+    }
   }
 }
 
@@ -75,6 +86,9 @@ bool Probation::follow_spell(const Packet& packet) {
     const bool has_varying_delay =
         spell_ && spell_->seen_again < proof_ &&
         (spell_->has_varying_delay || packet.earliness <= spell_->best_earliness + packet.slack);
+    if (spell_ && spell_->seen_again >= proof_ && !before_going_back_) {
+      before_going_back_ = spell_;
+    }
     spell_ = {.seen = {{{SampleIndex{-1}, range.begin}}},
               .earliness = packet.earliness,
               .best_earliness = packet.earliness,

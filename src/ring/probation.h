@@ -68,12 +68,14 @@ class Probation {
   };
 
   void follow_run(const Packet& packet);
+  void undo_restart(const Packet& packet);
   bool may_be_stray(const Packet& packet);
   bool follow_spell(const Packet& packet);
 
   Duration sample_period_;
   int64_t proof_;
   std::optional<Spell> spell_;
+  std::optional<Spell> before_going_back_;  ///< Until the link has passed its end.
   Run run_;
   bool is_ahead_ = false;  ///< A packet has come early, and no run has gone back since.
 };

@@ -328,6 +328,41 @@ TEST_F(PacedLinkTest, BoardsThatAgreeInTheStartOfEachFrameAreNotMixed) {
   EXPECT_LE(frames_written(), 410);
 }
 
+/// The packets that land in the second hole cannot be told from those that it lacks.
+TEST(OpenHoles, AStepBackIntoOneReplacesNoTruePacket) {
+  for (int64_t lost = 1; lost <= 6; ++lost) {
+    for (int64_t after = 4; after <= 10; ++after) {
+      PacedLink link;
+      const int64_t step = 403 + lost + after;
+      link.send({0, 400}, 0ms);
+      link.send({401, 403}, 0ms);
+      link.send({403 + lost, step}, 0ms);
+      link.send_stamped({step, step + 300}, -lost - after);
+      link.send({step + 300, 900}, 0ms);
+      EXPECT_EQ(link.rings.readable(0, link.packets({403 + lost, 900})),
+                (SampleSet{{link.packets({403 + lost, step}), link.packets({step + 300, 900})}}))
+          << lost << " lost, and " << after << " after them";
+    }
+  }
+}
+
+TEST(ReorderingPath, TheEndOfADelayCostsNothing) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    std::mt19937_64 random(seed);
+    std::multimap<Duration, int64_t> arrivals;
+    for (int64_t packet = 0; packet < 5000; ++packet) {
+      const Duration delay = std::clamp<Duration>(std::min(packet - 1000, 4000 - packet) * 500us, 0ms, 30ms);
+      const Duration jitter{random() % 3 == 0 ? random() % 8'000'000 : 0};
+      arrivals.emplace(packet * 1ms + delay + jitter, packet);
+    }
+    PacedLink link;
+    for (const auto& [at, packet] : arrivals) {
+      link.send({packet, packet + 1}, 20ms - (at - packet * 1ms));
+    }
+    EXPECT_EQ(link.rings.readable(0, link.packets({2000, 4900})), SampleSet{{link.packets({2000, 4900})}}) << seed;
+  }
+}
+
 TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
   send({0, 400}, 0ms);
   send({450, 2000}, 50ms);

@@ -1,0 +1,34 @@
+"""A UDP link loses two packets. Soon after, its clock is eight packets behind for 0.3 s."""
+
+import base64
+import time
+
+import pytest
+
+from checker.detector import MS, SECOND
+from harness.client import window
+from harness.waiting import now
+from test_link_faults import FRAME, SLOW, UDP, Board, frame_at, packet, wait_for_samples
+
+STEP = 8 * FRAME
+
+
+@pytest.mark.parametrize("lost_before", [(20, 8), (20, 15), (8,)], ids=str)
+def test_the_clock_is_not_believed(running, lost_before):
+    """The lost packets lie so many before the step. The window lies well beyond them all."""
+    cluster = running(detector=SLOW, settings={**UDP, "links.reorder_s": 0.25})
+    with Board(cluster) as board:
+        wait_for_samples(cluster)
+        time.sleep(0.5)
+        stepped_at = now() + SECOND
+        wrong = range(frame_at(stepped_at), frame_at(stepped_at + 300 * MS))
+
+        def packets(first):
+            stamped = packet(0, first, stamp=first - STEP * (first in wrong))
+            return [stamped] * ((wrong.start - first) // FRAME not in lost_before) + [packet(1, first)]
+
+        board.packets = packets
+        record = cluster.record(*cluster.submit(window("a", stepped_at + 50 * MS, stepped_at + 200 * MS)))
+    for span in record["fragments"][0]["spans"]:
+        is_true = base64.b64decode(span["samples"]) == SLOW.values(0, span["first"], span["count"])
+        assert is_true, f"complete: {record['complete']}"

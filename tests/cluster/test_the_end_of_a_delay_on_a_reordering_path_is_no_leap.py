@@ -1,0 +1,37 @@
+"""A UDP link whose clock is a little ahead, and whose packets are slightly reordered, is delayed for 3 s."""
+
+import random
+import socket
+
+import pytest
+
+from checker.detector import MS, SECOND
+from checker.records import gaps
+from harness.waiting import now, sleep_until
+from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
+
+SAMPLES = 8
+
+
+@pytest.mark.parametrize("ahead_ms, jitter_ms", [(20, 8), (0, 8), (20, 0)])
+def test_no_sample_is_missing(running, ahead_ms, jitter_ms):
+    """Every timestamp is true, and no packet is lost or overtaken by more than `reorder_s`."""
+    cluster = running(detector=SLOW, settings={**UDP, "links.reorder_s": 0.05})
+    to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
+    start = frame_at(now() + 8 * SECOND)  # Making the packets takes seconds.
+    begin = start * SLOW.sample_period_ns + 1500 * MS
+    end = begin + 3 * SECOND
+    dice, schedule = random.Random(1), []
+    for first in range(start, frame_at(end + 2 * SECOND), SAMPLES):
+        taken = (first + SAMPLES) * SLOW.sample_period_ns
+        delay = max(0, min(30 * MS, (taken - begin) // 2, (end - taken) // 2))
+        jitter = round(dice.random() * jitter_ms * MS) if dice.random() < 0.3 else 0
+        schedule.append((taken - ahead_ms * MS + delay + jitter, packet(0, first, SAMPLES, board=1)))
+        if first % FRAME == 0:
+            schedule.append((taken + 5 * MS, packet(1, first)))
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        for sent, datagram in sorted(schedule):
+            sleep_until(sent)
+            sender.sendto(datagram, to)
+    record = read(cluster, end - SECOND, end + 1500 * MS)
+    assert sum(gap.count for gap in gaps(record)) == 0
