@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_readout_is_waited_for_after_a_stall.py`.
 
-**Cost.** Reasoned: after a stall, triggers on a node that is really dead wait for the buffer's length, and not for 3 s. Each further stall begins that wait anew.
+**Cost.** Reasoned: after a stall, triggers on a node that is really dead wait for the buffer's length, and not for 3 s. Further stalls begin that wait anew, [up to a limit](277-stalls-keep-a-dead-node-awaited.md).

@@ -114,14 +114,16 @@ LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
   return Verdict::misstamped;
 }
 
-/// A loss after which the link is later may have hidden a step back. Packets that were only overtaken are no loss.
+/// A loss after which the link is later may have hidden a step back. Packets that were only overtaken are no
+/// loss.
 void LeapWatch::review_best_lead(const Packet& packet) {
   const SampleIndex begin = packet.range.begin;
   if (begin > furthest_ && steady_lead(packet) < steady_lead(trusted_) - slack_of(packet)) {
     late_skips_.add({begin - 1, begin});
   }
   late_skips_.remove(packet.range);
-  if (!late_skips_.empty() && (begin - late_skips_.ranges.front().begin) * geometry_.sample_period > patience_) {
+  if (!late_skips_.empty() &&
+      (begin - late_skips_.ranges.front().begin) * geometry_.sample_period > patience_) {
     forget_best_lead();
   }
 }

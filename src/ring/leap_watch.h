@@ -134,8 +134,8 @@ class LeapWatch {
   UsualLead usual_lead_;
   UsualLead best_lead_;  ///< It outlasts a long delay, but nothing that may be a step of the clock.
   Instant best_is_sure_at_;
-  Probation probation_;  ///< It counts while the usual lead is left.
-  Packet trusted_{};     ///< The last one.
+  Probation probation_;   ///< It counts while the usual lead is left.
+  Packet trusted_{};      ///< The last one.
   SampleIndex furthest_;  ///< The end of those that were trusted at the present time of the clock.
   SampleSet late_skips_;  ///< The last sample of each skip after which the link was later, while it may come.
   Packet latest_{};

@@ -2,8 +2,8 @@
 
 import time
 
-from checker.detector import MS, Detector
-from harness.client import decision
+from checker.detector import MS, SECOND, Detector
+from harness.client import decision, window
 from harness.waiting import now
 
 BUFFER_S = 8
@@ -34,3 +34,18 @@ def test_a_readout_process_that_follows_the_builders_at_once_loses_nothing(runni
 def test_a_readout_process_that_follows_the_builders_within_the_buffer_loses_nothing(running):
     losses = losses_if_the_readout_follows_the_builders(running, BUFFER_S - 2)
     assert losses == set()
+
+
+def test_stalls_that_keep_coming_do_not_keep_triggers_waiting_for_a_dead_node(running):
+    cluster = running(detector=Detector(buffer_s=7))
+    builder_pids = cluster.pids(*cluster.names("builder"))
+    client, begin = cluster.client(), now() + 2 * SECOND
+    client.feed(window("announced", begin, begin + 10 * MS, send=now()))
+    client.wait_for("accepted")
+    cluster.kill("readout-0")
+    for _ in range(5):
+        resume_builders = cluster.fail("pause", "builders", pids=builder_pids)
+        time.sleep(2)
+        resume_builders()
+        time.sleep(5)
+    assert [record["complete"] for record in cluster.objects("list", "--run", 1)] == [False]

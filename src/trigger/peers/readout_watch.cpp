@@ -115,7 +115,7 @@ void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
     return;
   }
   polls_[index].silence.heard();
-  polls_[index].silent_before = 0ns;
+  polls_[index].silent_before = polls_[index].waited = 0ns;
   claims_.on_kept(index, kept);
   if (answer->asked_at) {
     clock_.note(index, kept.clock, *answer->asked_at);
@@ -159,8 +159,9 @@ void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
   if (now - last_review_ >= own_pause) {
     restart_silences(now);
   }
-  take_turns(now - std::exchange(last_review_, now));
-  review_silences(now);
+  const Duration elapsed = now - std::exchange(last_review_, now);
+  take_turns(elapsed);
+  review_silences(now, elapsed);
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
     claims_.pass_over(node.index, readout.silent_since.has_value());
@@ -234,7 +235,7 @@ void ReadoutWatch::restart_silences(Instant now) {
   }
 }
 
-void ReadoutWatch::review_silences(Instant now) {
+void ReadoutWatch::review_silences(Instant now, Duration elapsed) {
   // Silence all round says that this node is cut off, and nothing about the readout nodes.
   if (!context_.builders.any_answers()) {
     alone_at_ = now;
@@ -245,7 +246,12 @@ void ReadoutWatch::review_silences(Instant now) {
   for (const Node& node : nodes_) {
     ReadoutState& readout = readouts_[node.index];
     const Silence& silence = polls_[node.index].silence;
-    const bool has_waited_in_full = silence.has_lasted(longest_wait, now) && now >= alone_at_ + longest_wait;
+    Duration& waited = polls_[node.index].waited;
+    waited = silence.has_lasted(elapsed, now) ? waited + (alone_at_ < now - elapsed ? elapsed : 0ns) : 0ns;
+    // One stall begins the wait anew, which makes it twice as long at most. Further ones must not do so for
+    // ever.
+    const bool has_waited_in_full = silence.has_lasted(longest_wait, now) &&
+                                    (now >= alone_at_ + longest_wait || waited >= 2 * longest_wait);
     const bool is_out =
         is_given_up(node.index) || (can_judge && (has_waited_in_full || was_out_before(node.index, now)));
     readout.silent_since.reset();

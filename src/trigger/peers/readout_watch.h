@@ -63,6 +63,7 @@ class ReadoutWatch {
     bool is_due = true;
     Instant cut_off_since = never;
     Duration silent_before{};  ///< For earlier leaders, unless it has answered this one.
+    Duration waited{};         ///< The part of its silence in which this leader was not alone.
     bool holds_up = false;     ///< Whether its links are in silent_links().
   };
 
@@ -71,7 +72,7 @@ class ReadoutWatch {
   void send_keeps(Instant now);
   void take_turns(Duration elapsed);
   void restart_silences(Instant now);
-  void review_silences(Instant now);
+  void review_silences(Instant now, Duration elapsed);
   void review_hold_ups();
   Duration silent_for(uint32_t readout, Instant now) const;
   void review_cut_off(uint32_t readout, Instant now);

@@ -359,7 +359,8 @@ TEST(ReorderingPath, TheEndOfADelayCostsNothing) {
     for (const auto& [at, packet] : arrivals) {
       link.send({packet, packet + 1}, 20ms - (at - packet * 1ms));
     }
-    EXPECT_EQ(link.rings.readable(0, link.packets({2000, 4900})), SampleSet{{link.packets({2000, 4900})}}) << seed;
+    EXPECT_EQ(link.rings.readable(0, link.packets({2000, 4900})), SampleSet{{link.packets({2000, 4900})}})
+        << seed;
   }
 }
 
