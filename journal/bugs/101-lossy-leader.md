@@ -8,8 +8,24 @@ Status: open
 refusals. No record had a gap. The longest waits at 5% and 10% were 0.72 s and 1.58 s, in 8 trials each. The machine was busy. Two other long waits of the project's record did not
 recur: a leader that was cut off cost at most 1.08 s in 10 trials, and a given-up host after a takeover at most 1.27 s in 9.
 
-**Cause.** Not traced. Probably the leader reaches etcd often enough to stay in office, while TCP's retransmissions delay each of its other exchanges.
+**Cause.** Each lost packet holds its connection up for 0.2 s or more, and every trigger needs several of the leader's exchanges. The leader reached etcd often enough to
+stay in office, and fell further and further behind. When it was replaced, etcd's own leader stayed on that host, so the next leader's commits were as slow. The same loss
+on a standby's host cost at most 1.3 s in 4 trials.
 
-**Fix.** Not tried yet. The leader would have to give way when its connections lose many packets and a standby's do not.
+**Fix.** In part. Each trigger node watches the kernel's counters of its connections (`trigger/peers/packet_loss.h`). If it loses 5% or more towards most other hosts, it has
+etcd's member on its host hand over, and as leader it says so in etcd. A standby that sees no such loss then takes over at once. Longest waits at 20%, on a busy machine:
 
-**Test.** `test_lossy_leader.py`, expected to fail. It is not strict, since the losses are random.
+| | Trials | Over 2 s | Longest | Median of the longest |
+|---|---|---|---|---|
+| Before | 4 | 4 | 9.1 s | 4.4 s |
+| `TCP_THIN_LINEAR_TIMEOUTS`, dropped | 8 | 8 | 6.4 s | 5.0 s |
+| That and a least retransmission timeout of 50 ms, dropped | 8 | 5 | 5.4 s | 3.1 s |
+| Giving way, without the handover in etcd | 9 | 7 | 14.9 s | 4.0 s |
+| As it is now | 40 | 4 | 2.5 s | 1.2 s |
+
+In three of those four the takeover came only after 1.5 to 2 s. The evidence of loss, and the word of it, travel over the lossy path too. So the promise of 2 s is not restored.
+
+**Test.** In `test_lossy_leader.py`, `test_a_leader_that_loses_packets_gives_way` passes. The test of the 2 s is expected to fail. It is not strict, since the losses are random.
+
+**Cost.** A trigger node makes up to 48 system calls every 50 ms, for nodes on other hosts only. When all hosts begin to lose packets at once, a standby may take over before it has
+seen its own loss. At 7% that happened once in each of 3 trials, and the longest waits were 1.0 to 1.7 s instead of 0.6 to 1.0 s.

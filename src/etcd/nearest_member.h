@@ -25,6 +25,9 @@ class NearestMember {
   void note_write();
   /// Calls `write`, after a handover if one is due: etcd drops the writes that come during one.
   void before_write(std::function<void()> write);
+  /// The writer's host loses packets, so a member there that leads is asked to hand over to another. All
+  /// other writers depend on it, such as the one that should take this one's place.
+  void give_way(Instant now);
 
  private:
   struct Status {
@@ -39,6 +42,7 @@ class NearestMember {
   };
 
   void choose();
+  void hand_over_from(uint32_t own, const std::string& own_id);
 
   Gateway& gateway_;
   std::span<const Node> nodes_;
@@ -48,6 +52,8 @@ class NearestMember {
   std::vector<std::optional<Status>> statuses_;
   size_t awaited_ = 0;
   std::optional<Handover> handover_;
+  Instant next_giving_way_;
+  uint64_t ways_given_ = 0;
 };
 
 }  // namespace pluck

@@ -4,6 +4,7 @@
 
 #include "etcd/etcd_register.h"
 #include "net/socket_world.h"
+#include "trigger/peers/packet_loss.h"
 #include "trigger/trigger_node.h"
 
 namespace pluck {
@@ -20,7 +21,11 @@ Duration processor_time() {
 Result<> run_trigger(const Config& config, const Node& node) {
   const auto world = SocketWorld::create(config, node.id);
   PLUCK_TRY(world);
-  const auto etcd = connect_etcd(**world, config, node.host);
+  PacketLoss loss(**world, config, node);
+  const auto etcd = connect_etcd(**world, config, node.host, [&loss] {
+    loss.step();
+    return loss.is_heavy();
+  });
   PLUCK_TRY(etcd);
   (*world)->run(*make_trigger_node(**world, **etcd, config, node, processor_time));
   return {};

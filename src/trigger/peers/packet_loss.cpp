@@ -1,6 +1,7 @@
 #include "trigger/peers/packet_loss.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 #include <set>
 
@@ -10,11 +11,17 @@ namespace {
 constexpr Duration look_interval = 50ms;
 /// Each costs a system call at each look.
 constexpr size_t lines_per_role = 8;
-constexpr Duration heavy_span = 1s;
+/// Over the longer ones, the good traffic from before would hide loss that has just begun.
+constexpr std::array<Duration, 3> heavy_spans{300ms, 600ms, 1s};
 constexpr Duration slight_span = 5s;
 constexpr uint64_t least_heavy_loss = 4;
 constexpr uint64_t heavy_percent = 5;
 constexpr uint64_t slight_percent = 2;
+
+/// A new connection's counters begin again.
+uint32_t rise(uint32_t before, uint32_t after) {
+  return after - std::min(before, after);
+}
 
 }  // namespace
 
@@ -32,7 +39,6 @@ PacketLoss::PacketLoss(const World& world, const Config& config, const Node& sel
   }
 }
 
-/// A connection that delivers nothing is passed over, since its other end may be dead.
 Instant PacketLoss::step() {
   const Instant now = world_.now();
   if (lines_.empty() || now < next_look_) {
@@ -40,40 +46,49 @@ Instant PacketLoss::step() {
   }
   for (Line& line : lines_) {
     const TcpCounters counters = world_.counters(line.peer).value_or(TcpCounters{});
-    if (counters.packets_delivered > line.last.packets_delivered) {
-      readings_.push_back({now, line.host, counters.packets_delivered - line.last.packets_delivered,
-                           counters.packets_lost - std::min(counters.packets_lost, line.last.packets_lost)});
+    const TcpCounters last = std::exchange(line.last, counters);
+    const Reading reading{now, line.host, rise(last.packets_delivered, counters.packets_delivered),
+                          rise(last.packets_lost, counters.packets_lost)};
+    if (reading.delivered > 0 || reading.lost > 0) {
+      readings_.push_back(reading);
     }
-    line.last = counters.packets_delivered == line.last.packets_delivered ? line.last : counters;
   }
   while (!readings_.empty() && readings_.front().at < now - slight_span) {
     readings_.pop_front();
   }
+  is_heavy_ = has_heavy_loss();
   next_look_ = now + look_interval;
   return next_look_;
 }
 
+/// A host that has taken nothing since a loss may be dead, so that loss does not count yet.
 PacketLoss::Tally PacketLoss::tally(Duration span) const {
   Tally tally;
   std::set<size_t> reached;
   std::set<size_t> lossy;
+  std::set<Instant> looks;
   const auto is_recent = [since = world_.now() - span](const Reading& reading) { return reading.at > since; };
   for (const Reading& reading : readings_ | std::views::reverse | std::views::take_while(is_recent)) {
     tally.delivered += reading.delivered;
-    tally.lost += reading.lost;
-    reached.insert(reading.host);
-    if (reading.lost > 0) {
+    if (reading.delivered > 0) {
+      reached.insert(reading.host);
+    }
+    if (reading.lost > 0 && reached.contains(reading.host)) {
+      tally.lost += reading.lost;
       lossy.insert(reading.host);
+      looks.insert(reading.at);
     }
   }
-  tally.is_widespread = lossy.size() >= 2 && 2 * lossy.size() > reached.size();
+  tally.is_widespread = looks.size() >= 2 && lossy.size() >= 2 && 2 * lossy.size() > reached.size();
   return tally;
 }
 
-bool PacketLoss::is_heavy() const {
-  const Tally recent = tally(heavy_span);
-  return recent.is_widespread && recent.lost >= least_heavy_loss &&
-         100 * recent.lost >= heavy_percent * recent.delivered;
+bool PacketLoss::has_heavy_loss() const {
+  return std::ranges::any_of(heavy_spans, [this](Duration span) {
+    const Tally recent = tally(span);
+    return recent.is_widespread && recent.lost >= least_heavy_loss &&
+           100 * recent.lost >= heavy_percent * recent.delivered;
+  });
 }
 
 bool PacketLoss::is_slight() const {

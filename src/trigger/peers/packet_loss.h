@@ -19,7 +19,7 @@ class PacketLoss {
   Instant step();
 
   /// Whether it has just lost so many that it makes a slow leader.
-  bool is_heavy() const;
+  bool is_heavy() const { return is_heavy_; }
   /// Whether it has lost none to speak of for a while, unless towards a few hosts.
   bool is_slight() const;
 
@@ -36,17 +36,19 @@ class PacketLoss {
     TcpCounters last;
   };
   struct Tally {
-    bool is_widespread = false;  ///< Whether most hosts, and at least two, have had losses.
+    bool is_widespread = false;  ///< Whether most hosts, and at least two, have had losses, not all at once.
     uint64_t delivered = 0;
     uint64_t lost = 0;
   };
 
   Tally tally(Duration span) const;
+  bool has_heavy_loss() const;
 
   const World& world_;
   std::vector<Line> lines_;
   std::deque<Reading> readings_;
   Instant next_look_;
+  bool is_heavy_ = false;
 };
 
 }  // namespace pluck
