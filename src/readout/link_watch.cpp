@@ -94,20 +94,21 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   const Duration lag_by_steady_clock = std::max(overdue_, 0ns) + (now - last_look_);
   const Duration all_along = std::min(overdue, std::exchange(overdue_, overdue));
   note_start(ring, written, now, clock);
+  const LinkHealth& health = ring.health();
+  passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
+                  last_look_, now);
+  note_wait_for_used_times(written, now, clock);
   const bool has_moved = std::exchange(written_, written) != written;
   silent_for_ = has_moved ? 0ns : silent_for_ + watched;
   behind_for_ = all_along > notable_lag && !is_stalled() ? behind_for_ + watched : 0ns;
   far_behind_for_ = all_along > longest_lag_ ? far_behind_for_ + watched : 0ns;
 
-  const LinkHealth& health = ring.health();
   early_.observe(health[LinkCount::samples_early].value(), last_look_, now);
-  passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
-                  last_look_, now);
   const uint64_t skipped = without_leaps(health[LinkCount::samples_lost].value(), now - last_look_);
-  losses_.end = skipped + missed_start_.size();
-  lost_until_ =
-      std::clamp(std::max(SampleIndex{health.lost_until.load(std::memory_order_relaxed)}, missed_start_.end),
-                 SampleIndex{0}, std::max(written, SampleIndex{0}));
+  losses_.end = skipped + missed_start_.size() + waited_;
+  lost_until_ = std::clamp(std::max({SampleIndex{health.lost_until.load(std::memory_order_relaxed)},
+                                     missed_start_.end, waited_until_}),
+                           SampleIndex{0}, std::max(written, SampleIndex{0}));
   if (!told_losses_ || losses_.end < *told_losses_) {
     // An earlier process may have died before it could tell of the latest gap. A longer one was a stall.
     const SampleIndex earliest = written - std::min(2 * link_wait_, buffer_) / geometry_.sample_period;
@@ -122,7 +123,7 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   }
   const auto untold =
       static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
-  is_scattered_ = has_some(ring, {lost_until_ - untold, lost_until_});
+  is_scattered_ = !has_untold_wait_ && has_some(ring, {lost_until_ - untold, lost_until_});
   dropped_offset_ = health.dropped_offset();
   last_look_ = now;
 
@@ -149,6 +150,24 @@ void LinkWatch::note_start(const Ring& ring, SampleIndex written, Instant now, D
     if (const SampleIndex awaited = geometry_.sample_from(clock - (now - *since)); awaited < started) {
       missed_start_ = {awaited, started};
     }
+  }
+}
+
+/// A link that has gone back with its host's clock has its samples dropped until it reaches new timestamps.
+/// The ring has no gap for that time, but the run is longer by it.
+void LinkWatch::note_wait_for_used_times(SampleIndex written, Instant now, DetectorTime clock) {
+  if (written == written_) {
+    return;
+  }
+  const Duration overdue = std::max(clock - geometry_.time_of(written), 0ns);
+  const Duration fell_behind = std::max(overdue - std::exchange(overdue_at_move_, overdue), 0ns);
+  const Duration elapsed = now - std::exchange(moved_at_, now);
+  const Duration wait = elapsed - (written - written_) * geometry_.sample_period - fell_behind;
+  if (written_ > SampleIndex{0} && written > written_ && wait > usual_link_lag && passed_.is_rising(now) &&
+      !has_told_of_stall_) {
+    waited_ += wait / geometry_.sample_period;
+    waited_until_ = written_;
+    has_untold_wait_ = true;
   }
 }
 
@@ -179,6 +198,7 @@ void LinkWatch::note_telling(const Ring& ring, Epoch leader) {
     std::erase_if(long_gaps_, [this](Range<Instant> gap) { return gap.end < last_look_ - long_gap_memory; });
   }
   has_told_of_stall_ = is_stalled();
+  has_untold_wait_ = false;
   has_new_losses_ = told != losses_.end;
   const auto untold = static_cast<int64_t>(std::min<uint64_t>(losses_.end - told, lost_until_.value));
   told_gaps_ = last_gaps(ring, lost_until_, is_scattered_ ? untold : 0);

@@ -54,6 +54,7 @@ class LinkWatch {
   bool is_too_far_behind() const { return far_behind_for_ >= link_wait_; }
   bool has_gone_back_with_host() const;
   void note_start(const Ring& ring, SampleIndex written, Instant now, DetectorTime clock);
+  void note_wait_for_used_times(SampleIndex written, Instant now, DetectorTime clock);
   void remember_if_long(SampleRange gap);
   uint64_t without_leaps(uint64_t lost, Duration since_last_look);
   LinkProgress diagnose_stall() const;
@@ -75,7 +76,12 @@ class LinkWatch {
   Rise lost_;
   std::optional<Instant> empty_since_;  ///< While the link has never written.
   bool has_told_of_stall_ = false;
-  SampleRange missed_start_;           ///< What was due from then until its first sample.
+  SampleRange missed_start_;  ///< What was due from then until its first sample.
+  Instant moved_at_;          ///< The last look that found `written_` further on.
+  Duration overdue_at_move_{};
+  uint64_t waited_ = 0;       ///< The samples' worth of time for which it has waited after steps back.
+  SampleIndex waited_until_;  ///< Where it went on after the last.
+  bool has_untold_wait_ = false;
   std::optional<uint64_t> ring_lost_;  ///< The ring's count at the last look.
   uint64_t leapt_ = 0;                 ///< Of those, the timestamps that stood for no real time.
   Duration real_lag_{};                ///< `overdue_`, less a step that the host's clock has just made.
