@@ -55,29 +55,47 @@ Result<> find_slow_commits(Client& client, const RunInfo& run, TriggerTrace& tra
   return trace.saved ? find(*trace.saved) : Result<>{};
 }
 
+/// Nothing if the event changes none. Those of a run end with it.
+std::optional<std::vector<WrongClock>> wrong_clocks_after(const RunEvent& event, RunNumber in_force_in) {
+  if (const auto* change = std::get_if<WrongClocksChanged>(&event.what)) {
+    return change->clocks;
+  }
+  const auto* change = std::get_if<PhaseChanged>(&event.what);
+  const bool has_stopped =
+      change != nullptr && change->phase == RunPhase::stopped && event.run == in_force_in;
+  return has_stopped || std::holds_alternative<RunStarted>(event.what)
+             ? std::optional(std::vector<WrongClock>{})
+             : std::nullopt;
+}
+
 /// A wrong clock matters if it was logged between the window and the record, by the times or by the order of
-/// the pages, since the times may be wrong too.
+/// the pages, since the times may be wrong too. It is logged in the latest run, which may not be the
+/// trigger's.
 Result<> find_wrong_clocks(Client& client, const RunInfo& run, TriggerTrace& trace) {
   const TriggerTrace::Entry last = trace.saved.value_or(trace.accepted);
   const TimeRange life{trace.record.window().begin, last.written_at + time_to_log_clock};
+  const RunInfo first = life.begin < run.started_at ? client.find_run(run.number - 1).value_or(run) : run;
+  const Range<RunNumber> runs{first.number, RunNumber{max_run_number} + 1};
   std::vector<WrongClock> in_force;
+  RunNumber in_force_in;
   const auto note = [&](const Page& page, const PageBody& body) {
     for (const RunEvent& event : body.events) {
-      const auto* change = std::get_if<WrongClocksChanged>(&event.what);
-      if (change == nullptr || event.run != run.number ||
+      const std::optional<std::vector<WrongClock>> clocks = wrong_clocks_after(event, in_force_in);
+      if (!clocks || !runs.contains(event.run) ||
           (page.header.number > last.page && !life.contains(event.at))) {
         continue;
       }
       if (page.header.number >= trace.accepted.page || life.contains(event.at)) {
         std::ranges::copy(in_force, std::back_inserter(trace.wrong_clocks));
       }
-      in_force = change->clocks;
+      in_force = *clocks;
+      in_force_in = event.run;
     }
   };
   const auto has_events = [&](const PageContents& pages) {
-    return pages.events.contains(run.number) && pages.pages.begin <= last.page + pages_to_log_clock;
+    return pages.events.overlaps(runs) && pages.pages.begin <= last.page + pages_to_log_clock;
   };
-  PLUCK_TRY(client.read_pages(run, run.first_page, has_events, note, [](const Hole& /*hole*/) {}));
+  PLUCK_TRY(client.read_pages(run, first.first_page, has_events, note, [](const Hole& /*hole*/) {}));
   std::ranges::copy(in_force, std::back_inserter(trace.wrong_clocks));
   return {};
 }

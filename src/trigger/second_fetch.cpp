@@ -101,7 +101,7 @@ void SecondFetch::conclude(TriggerId id, FirstRecord first, RecordPacks packs, s
   std::vector<Gap> in_both = missing_in_both(first.missing, comparable);
   const int64_t lacked_by_both = samples_in(in_both);
   if (has_no_others && samples_in(comparable) == lacked_by_both) {
-    hooks_.record(id, packs, std::move(missing));
+    hooks_.record(id, packs, std::move(in_both));
     return;
   }
   std::vector<const PackRef*> own = pointers_to(first.packs.own);
