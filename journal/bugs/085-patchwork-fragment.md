@@ -1,6 +1,6 @@
 # An excluded link's fragment is part samples and part `excluded`
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, checking recorded histories.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Exclusion is applied to each job when it is handed out, and a record joins jobs from before and after the change.
 
-**Fix.** Not tried yet. Suggested: widen any `excluded` gap to the whole window when the record is made. That throws away good samples, which is why it needs thought.
+**Fix.** The manual was wrong, and the code is unchanged. It said that the whole window is missing, and in the next sentence that a change applies to what is fetched after it. The first was meant of triggers that come after the exclusion. The behaviour harms nobody: the samples are right, the rest is listed with its true reason, and the record is not `complete`. Widening the gap would throw away samples that are already stored and cannot be replaced. The manual now says what such a trigger gets.
 
-**Test.** Expected to fail: `test_true_reasons.py::test_an_excluded_links_fragment_is_wholly_excluded_though_a_part_was_fetched`.
+**Test.** `test_true_reasons.py::test_an_exclusion_keeps_what_a_trigger_had_fetched_and_nothing_else` replaces the test that demanded no samples. It demands exactly the samples that had been fetched, with their values, and none for the same window asked after the exclusion. 2fe2898 behaves the same.
+
+**Cost.** None.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_relayed_apply.py`.
 
-**Cost.** `salvage` asks all nodes for their status first. Standbys of 2fe2898 do not relay the question.
+**Cost.** `salvage` asks all nodes for their status first. The fix is in the standbys, so like any other it holds once the cluster has been restarted after the upgrade.

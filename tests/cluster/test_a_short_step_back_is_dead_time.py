@@ -9,7 +9,6 @@ from test_livetime import livetime
 from test_wrong_clocks import start_on_one_clock
 
 
-
 @pytest.mark.parametrize("step_s", [1, 3])
 def test_the_time_in_which_no_sample_is_kept_is_dead(configured, step_s):
     cluster = configured(readouts=1)

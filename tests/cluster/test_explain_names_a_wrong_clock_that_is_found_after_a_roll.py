@@ -10,7 +10,6 @@ from harness.waiting import now
 from test_link_faults import SLOW, UDP, Board, frame_at, packet, wait_for_samples
 
 
-
 @pytest.mark.parametrize("command", ["roll", "stop"])
 def test_the_gap_is_blamed_on_the_clock(running, command):
     cluster = running(detector=SLOW, settings={**UDP, "detector.link_wait_s": 4})
