@@ -1,6 +1,7 @@
 """If the data comes back, repeating an export fills its gaps, also if the log's end was unknown."""
 
 from harness import blobs
+from harness.exports import comparable, exported
 from test_identity import SMALL, save
 from test_salvage import TWO, start_in_doubt
 
@@ -27,3 +28,4 @@ def test_the_repeat_succeeds_once_the_disks_are_back(running):
     assert cluster.verifies(1)
     repeated = cluster.pluck("export", "--run", 1, "a", expect=None)
     assert repeated.returncode == 0, repeated.stderr
+    assert exported(cluster.root / "a") == comparable(cluster.read_run(1).records)

@@ -76,9 +76,6 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
              outage.size() >= config_.buffer;
     });
   }
-  if (gap.reason == GapReason::overwritten && has_lost_interim(trigger, gap.link)) {
-    return true;
-  }
   // The window may hold only the end of that frame.
   const SampleIndex frame_begin = start_of_frame(gap.range.begin);
   if (gap.reason == GapReason::link_gap && gap.range.end <= frame_begin + frame_samples &&
@@ -93,8 +90,8 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   explained.add(readout.clock.confused(config_, troubles, claimed_by, saved_at));
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
-    explained.add(
-        {taken.begin, claimed_by + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
+    const Duration kept_from = has_lost_interim(trigger, gap.link) ? saved_at : claimed_by;
+    explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
   if (gap.reason == GapReason::not_arrived) {
     explained.add(readout.clock.given_up(config_, life));
