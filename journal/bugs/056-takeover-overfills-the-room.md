@@ -1,8 +1,6 @@
 # A takeover stored a record twice in room that was set aside once
 
-Status: open
-
-One takeover is fixed. Several, within the saving of the same records on nearly full disks, are not.
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the trigger service.
 
@@ -10,10 +8,14 @@ One takeover is fixed. Several, within the saving of the same records on nearly 
 
 **Cause.** A new leader fetches every unsaved trigger afresh. Its predecessor's packs stay until the run is released, and admission had counted the samples once.
 
-**Fix.** Admission sets aside room for all unsaved samples twice. That also covers a builder that falls silent and whose jobs are done again. The record above is now `busy`.
+**Fix.** First, admission was made to set aside room for all unsaved samples twice. That covers one takeover, and no multiple covers every number.
 
-No multiple covers every number of takeovers. That needs either storage nodes that delete single packs, which they cannot do safely in shared segments, or a log of finished jobs that a new leader takes over. Neither was attempted. Until then such triggers keep their samples and wait for room.
+Now each builder also remembers what its latest packs hold (`StoredParts`). A new leader with less than four times the room that it needs asks the builders, leaves those samples out of its jobs, and names the old packs in the records (`LeftPacks`). It takes over samples only, never gaps, and none of a readout node that has not answered it or has used timestamps twice. A pack on a storage node that has been in doubt since is checked, as any other.
 
-**Test.** `test_room_under_faults.py::test_a_new_leader_has_room_to_store_a_record_again`, and `OnTightDisksAllThatIsAcceptedIsSavedWhateverGoesOn` in the simulator. `test_a_third_leader_has_room_to_store_a_record_again` is expected to fail. Its cluster has one readout node, so no leader can log an interim record, which would spare the next one the storing.
+Two designs were rejected. Storage nodes cannot safely delete single packs from shared segments. A log of finished jobs would miss all that a leader stores while it cannot commit, which is just when it is replaced, and would take room of its own.
 
-**Cost.** Availability: near the end of the disks, the unsaved triggers may take half of the room that is left, where they could take all. The disks still fill as far as before, in smaller steps.
+A builder that restarts forgets its packs, which is [240](240-builders-forget-their-packs.md).
+
+**Test.** `test_room_under_faults.py::test_any_number_of_leaders_store_a_record_once`, and the one after it for packs that are gone. In the simulator `OnTightDisksTakeoversTakeNoRoom`, and its random trials on tight disks now replace the leader at any time.
+
+**Cost.** Near the end of the disks, the unsaved triggers may take half of the room that is left, where they could take all. Reasoned: a builder copies each part's list of ranges and keeps about 5 MB of them, a takeover on such disks waits for the builders' answers, for 0.4 s at most, and there are two new messages.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The fix of [72](072-full-disks-count-as-live.md) keeps the size of the last record in the leader's memory, and takes none for one that does not fit (`trigger/admission/disk_room.cpp`).
 
-**Fix.** A standby's ledger keeps the size of the last accepted record, and the new leader starts from it. A node that has read no accepted trigger, as when it started long after the last, still counts the time after a first refusal as dead, since it cannot know better. The run's mean record size was rejected as a stand-in: sharing makes it too small, so dead time would count as live.
+**Fix.** A standby's ledger keeps the size of the last accepted record, and the new leader starts from it. That left [262](262-late-standby-calls-storage-full.md), a node that has read no accepted trigger. The run's mean record size was rejected as a stand-in: sharing makes it too small, so dead time would count as live.
 
 **Test.** `test_one_large_refusal_after_a_takeover.py`.
 

@@ -13,4 +13,4 @@ does, it is `busy`. Taking it in that case too was tried first, and brought bug 
 
 **Test.** The first in `test_triggers_that_wait_for_room.py`.
 
-**Cost.** While all storage nodes are silent, a trigger that more than doubles the need is `busy` sooner than before. A disk that is filled while only its own node is silent can still leave such a trigger waiting for room.
+**Cost.** While all storage nodes are silent, a trigger that more than doubles the need is `busy` sooner than before. It left [242](242-silent-nodes-disk-is-filled.md), [248](248-waits-for-room-add-up.md) and [258](258-no-room-allocated-while-etcd-stalls.md).

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** The second in `test_triggers_that_wait_for_room.py`.
 
-**Cost.** Up to 0.3 s of such a wait is not dead time.
+**Cost.** None. It left [224](224-refusals-in-a-storage-stall-count-as-live.md).

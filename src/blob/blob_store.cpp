@@ -111,9 +111,8 @@ class RemoteBlobStore final : public BlobStore {
 
   void keep_room(uint64_t bytes, uint64_t promised) override { view_.keep_room(bytes, promised); }
   uint64_t allocated_bytes() const override { return view_.allocated_bytes(); }
-  bool are_all_silent(Duration length) const override {
-    return std::ranges::all_of(
-        view_.all(), [&](StorageId node) { return view_.is_retired(node) || view_.silence(node) >= length; });
+  uint64_t free_bytes_heard_within(Duration silence) const override {
+    return view_.free_bytes_heard_within(silence);
   }
 
   void on_open(Peer peer) override {

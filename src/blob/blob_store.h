@@ -145,8 +145,8 @@ class BlobStore : public Machine {
   virtual void keep_room(uint64_t /*bytes*/, uint64_t /*promised*/) {}
   /// The part of free_bytes() that the nodes have allocated, as far as their filesystems can.
   virtual uint64_t allocated_bytes() const { return free_bytes(); }
-  /// Whether every node that is not retired has owed an answer for this long.
-  virtual bool are_all_silent(Duration /*length*/) const { return false; }
+  /// What free_bytes() would be without the nodes that have owed an answer for this long.
+  virtual uint64_t free_bytes_heard_within(Duration /*silence*/) const { return free_bytes(); }
 };
 
 }  // namespace pluck

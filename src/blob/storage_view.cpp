@@ -183,14 +183,14 @@ bool StorageView::can_store(BlobKind kind) const {
   return find_two_apart(all() | std::views::filter(takes_kind)).has_value();
 }
 
-std::vector<StorageId> StorageView::nodes_for_packs() const {
-  const auto is_live_data_node = [this](StorageId node) {
-    return !is_control(node) && is_usable(node, BlobKind::page);
+std::vector<StorageId> StorageView::nodes_for_packs(Duration patience) const {
+  const auto is_live_data_node = [&](StorageId node) {
+    return !is_control(node) && takes(node, BlobKind::page) && silence(node) < patience;
   };
   const bool needs_control = !find_two_apart(all() | std::views::filter(is_live_data_node));
   std::vector<StorageId> nodes;
   std::ranges::copy_if(all(), std::back_inserter(nodes), [&](StorageId node) {
-    return is_usable(node, BlobKind::pack) && (needs_control || !is_control(node));
+    return takes(node, BlobKind::pack) && silence(node) < patience && (needs_control || !is_control(node));
   });
   return nodes;
 }
@@ -215,7 +215,7 @@ std::vector<NodeRoom> StorageView::rooms_of(std::span<const StorageId> nodes) co
 
 const StorageView::Assured& StorageView::assured() const {
   if (!assured_) {
-    const std::vector<StorageId> nodes = nodes_for_packs();
+    const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);
     std::vector<NodeRoom> rooms = rooms_of(nodes);
     const uint64_t free = assured_room(rooms);
     for (size_t place = 0; place < nodes.size(); ++place) {
@@ -236,6 +236,7 @@ void StorageView::keep_room(uint64_t bytes, uint64_t promised) {
   if (!has_changed || to_keep_.front().wanted == wanted_before) {
     return;
   }
+  asks_for_more_until_ = world_.now() + orders_lease;
   for (const StorageId node : all_) {
     if (is_open(node)) {
       ask(node);
@@ -245,7 +246,7 @@ void StorageView::keep_room(uint64_t bytes, uint64_t promised) {
 
 void StorageView::review_keeping() {
   next_keeping_review_ = world_.now() + keeping_review_interval;
-  const std::vector<StorageId> nodes = nodes_for_packs();
+  const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);
   const std::vector<NodeRoom> rooms = rooms_of(nodes);
   // When something else takes the room, the nodes must hold on to what they have allocated.
   const uint64_t least =
@@ -397,7 +398,10 @@ void StorageView::on_state(StorageId node, StorageState state) {
 }
 
 void StorageView::ask(StorageId node) {
-  const bool leads = world_.now() < gives_orders_until_;
+  // A leader takes triggers while etcd stalls. It may have been deposed, so it can only raise what is kept.
+  const bool leads = world_.now() < gives_orders_until_ ||
+                     (world_.now() < asks_for_more_until_ &&
+                      to_keep_[node.value].wanted > links_[node.value].state.allocated_for);
   world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt,
                                      leads ? std::optional(to_keep_[node.value]) : std::nullopt});
   links_[node.value].asked = true;

@@ -78,6 +78,9 @@ class StorageView {
   /// Control nodes count only while packs have no two other hosts to go to, full or not.
   uint64_t free_bytes() const { return assured().free; }
   uint64_t allocated_bytes() const { return assured().allocated; }
+  uint64_t free_bytes_heard_within(Duration patience) const {
+    return assured_room(rooms_of(nodes_for_packs(patience)));
+  }
   /// As BlobStore::keep_room. Call it many times a second.
   void keep_room(uint64_t bytes, uint64_t promised);
 
@@ -127,7 +130,7 @@ class StorageView {
   /// A host, and StorageRoom::filesystem.
   using FilesystemName = std::pair<std::string_view, uint64_t>;
 
-  std::vector<StorageId> nodes_for_packs() const;
+  std::vector<StorageId> nodes_for_packs(Duration patience) const;
   FilesystemName filesystem_of(StorageId node) const;
   std::vector<NodeRoom> rooms_of(std::span<const StorageId> nodes) const;
   const Assured& assured() const;
@@ -166,6 +169,7 @@ class StorageView {
   std::optional<StorageOrders> announced_;  ///< As they were when they last changed.
   Instant announced_at_{};
   Instant gives_orders_until_{};
+  Instant asks_for_more_until_{};
   LogPlace next_page_;
   std::vector<uint32_t> domains_;
   std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.

@@ -82,17 +82,23 @@ class Builder : public Machine {
     if (batches_.owns(peer)) {
       return batches_.on_message(peer, message);
     }
-    return dispatch<Job, MakePart, KeepVia, AskBuilder, AskReport>(
+    return dispatch<Job, MakePart, KeepVia, AskBuilder, AskStoredParts, AskReport>(
         message, [&](auto body) { handle(peer, std::move(body)); });
   }
 
   /// Each stage may give work to those after it.
   Instant step() override {
-    return std::min(
-        {batches_.step(), maker_.step(), relay_.step(), fetcher_.step(), readouts_.step(), blobs_->step()});
+    return std::min({batches_.step(), maker_.step(), relay_.step(), fetcher_.step(), readouts_.step(),
+                     blobs_->step(), list_stored_parts()});
   }
 
  private:
+  struct Listing {
+    Peer leader;
+    AskStoredParts ask;
+    Instant due;
+  };
+
   void handle(Peer leader, Job job) {
     if (batches_.size() >= max_jobs || !is_sensible(job, detector_) ||
         !has_small_parts(job, sites_, detector_)) {
@@ -136,6 +142,18 @@ class Builder : public Machine {
                                    readouts_.unreached()});
   }
 
+  void handle(Peer leader, const AskStoredParts& ask) {
+    listing_ = {leader, ask, world_.now() + longest_listing_delay};
+  }
+
+  Instant list_stored_parts() {
+    if (listing_ && (maker_.is_idle() || world_.now() >= listing_->due)) {
+      world_.send(listing_->leader, maker_.stored().list(listing_->ask, world_.now()));
+      listing_.reset();
+    }
+    return listing_ ? listing_->due : never;
+  }
+
   void handle(Peer peer, AskReport /*ask*/) {
     // Full disks must not keep the cluster from coming up, or nobody could release a run.
     Report report{.ready = is_warm() && blobs_->can_store(BlobKind::page), .clock = world_.clock()};
@@ -174,6 +192,7 @@ class Builder : public Machine {
   KeepRelay relay_;
   PartMaker maker_;
   Batches batches_;
+  std::optional<Listing> listing_;
   Instant warm_at_;
   uint64_t bytes_reported_ = 0;
 };

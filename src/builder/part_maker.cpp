@@ -78,9 +78,10 @@ void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {
     return;
   }
   const Job& job = draft.job();
+  StoredPart contents = StoredParts::describe(job, outcome.part);
   blobs_.put_pack({.kind = BlobKind::pack, .run = job.run, .epoch = job.epoch, .run_id = job.run_id},
                   std::move(pack), is_bulk(job.job_class),
-                  [this, done = order.done, fetched,
+                  [this, done = order.done, began, fetched, contents = std::move(contents),
                    made = std::move(outcome)](const std::optional<BlobRef>& blob) mutable {
                     if (!blob) {
                       done(not_made(made.part.links, self_));
@@ -88,6 +89,8 @@ void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {
                     }
                     made.part.pack.blob = *blob;
                     made.part.store_time = world_.now() - fetched;
+                    contents.pack = made.part.pack;
+                    stored_.add(std::move(contents), began);
                     done(std::move(made));
                   });
 }

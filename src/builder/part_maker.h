@@ -5,6 +5,7 @@
 
 #include "blob/blob_store.h"
 #include "builder/fetcher.h"
+#include "builder/stored_parts.h"
 
 namespace pluck {
 
@@ -31,7 +32,9 @@ class PartMaker {
   bool is_able() const;
   /// Whether it has a backlog of its own, so that it would only add to an overload by helping out.
   bool is_busy() const { return open_bytes_ >= busy_bytes; }
+  bool is_idle() const { return open_bytes_ == 0; }
   uint64_t parts_made() const { return parts_made_; }
+  const StoredParts& stored() const { return stored_; }
 
  private:
   /// 80 ms of a host's work at 80 kHz on the full detector.
@@ -53,6 +56,7 @@ class PartMaker {
   Fetcher& fetcher_;
   BlobStore& blobs_;
   ByClass<std::deque<Waiting>> waiting_;
+  StoredParts stored_;
   bool was_idle_ = false;
   uint64_t bulk_credit_ = 0;  ///< Bytes by which normal parts have overtaken bulk ones.
   uint64_t open_bytes_ = 0;

@@ -66,7 +66,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                     job.unreachable = readouts_.unreachable();
                     job.excluded = log_.state().excluded;
                   }),
-      planner_(context, dispatcher_, budget_, std::bind_front(&Leader::on_planned, this)),
+      planner_(context, dispatcher_, left_packs_, budget_, std::bind_front(&Leader::on_planned, this)),
       waiting_room_(context.config, readouts_.modules(),
                     [this](Trigger& trigger) {
                       stages_.count_ready(now_ - trigger.ripe_at);
@@ -116,7 +116,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       now_(context.world.now()),
       last_review_(now_),
       counts_(context.config.detector) {
-  admission_.inherit(mandate.ledger.last_accepted_bytes);
+  admission_.inherit(log_.state().last_record_bytes);
   if (runs_.detector_has_changed()) {
     inherited_interim_.clear();
   }
@@ -146,6 +146,9 @@ void Leader::begin_serving() {
   serving_ = true;
   serving_since_ = last_review_ = now_;
   admission_.review(false);
+  if (planner_.is_room_short()) {
+    left_packs_.ask();
+  }
 }
 
 bool Leader::on_client_message(Peer peer, const Message& message) {
@@ -194,6 +197,7 @@ void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
 }
 
 void Leader::accept(Waiter waiter, Candidate& candidate) {
+  log_.change_state().last_record_bytes = admission_.bytes_of(candidate);
   const TriggerId id = trigger_id(log_.state().run, log_.state().counts.accepted + 1);
   keys_.add(candidate.id, id, candidate.fingerprint);
   const PageNumber page = log_.append(id, candidate);
@@ -423,7 +427,8 @@ Instant Leader::feed_planner() {
 
 /// New decisions wait until the work before them is in jobs, where admission sees it.
 void Leader::take_decisions() {
-  if (!planner_.is_full()) {
+  left_packs_.step();
+  if (!planner_.is_full() && !left_packs_.is_gathering()) {
     inheritance_.resume_more();
   }
   if (run_clock_.is_set()) {
@@ -479,7 +484,9 @@ DeadTimeLog::Inhibits Leader::inhibits(Instant reviewed_before) const {
     inhibits[{DeadCause::leaderless}] = std::min(reviewed_before, log_.confirmed_at());
   }
   for (Inhibit& inhibit : admission_.inhibits()) {
-    inhibits[std::move(inhibit)] = reviewed_before;
+    const Instant since =
+        inhibit.cause == DeadCause::backlog ? admission_.refusing_since().value_or(never) : never;
+    inhibits[std::move(inhibit)] = std::min(since, reviewed_before);
   }
   return inhibits;
 }

@@ -51,6 +51,9 @@ class Leader {
   /// For messages from clients. False if the message makes no sense.
   bool on_client_message(Peer peer, const Message& message);
   void on_job_done(JobDone report);
+  void on_stored_parts(uint32_t builder, StoredPartList list) {
+    left_packs_.on_list(builder, std::move(list));
+  }
   void on_builder_lost(uint32_t builder) { dispatcher_.on_close(builder); }
   void on_client_lost(Peer peer);
   ReadoutWatch& readouts() { return readouts_; }
@@ -108,6 +111,7 @@ class Leader {
   Throttle throttle_{context_.world, context_.config, inbox_};
   StageMeter stages_;
   Dispatcher dispatcher_;
+  LeftPacks left_packs_{context_, log_, claims_, readouts_};
   PlanningDesk planner_;
   WaitingRoom waiting_room_;
   Admission admission_;

@@ -59,7 +59,7 @@ class TriggerNode : public Machine {
       return blobs_->on_message(peer, message);
     }
     if (const auto builder = index_of(peer, builders_.nodes())) {
-      return dispatch<BuilderState, JobDone, KeptVia>(
+      return dispatch<BuilderState, JobDone, KeptVia, StoredPartList>(
           message, [&](auto body) { from_builder(*builder, std::move(body)); });
     }
     if (const auto readout = index_of(peer, readouts_)) {
@@ -130,6 +130,12 @@ class TriggerNode : public Machine {
   void from_builder(uint32_t /*builder*/, JobDone report) {
     if (is_serving()) {
       leader_->on_job_done(std::move(report));
+    }
+  }
+
+  void from_builder(uint32_t builder, StoredPartList list) {
+    if (is_serving()) {
+      leader_->on_stored_parts(builder, std::move(list));
     }
   }
 

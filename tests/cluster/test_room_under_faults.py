@@ -1,12 +1,13 @@
 """Accepted triggers keep their room on the disks through takeovers, repair and sudden fills."""
 
+import os
 import random
 import time
 import tomllib
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
-from harness.disks import stored_bytes
+from harness.disks import segment_files, stored_bytes
 from harness.heavy import HEAVY
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
@@ -59,13 +60,47 @@ def test_a_new_leader_has_room_to_store_a_record_again(configured, running, tmp_
     assert cluster.verifies(1)
 
 
-@open_bug(56, "a second takeover stores a record a third time")
-def test_a_third_leader_has_room_to_store_a_record_again(configured, running, tmp_path):
+def replace_the_leader(cluster):
+    cluster.kill(cluster.leader())
+    cluster.leader()
+    time.sleep(1)  # For it to store what it wants to.
+
+
+def test_any_number_of_leaders_store_a_record_once(configured, running, tmp_path):
     cluster, client, size = start_with_a_record_that_waits(configured, running, tmp_path)
-    cluster.kill(cluster.leader())
-    eventually(lambda: stored(cluster) >= 2 * size, "the second leader to store it")
-    time.sleep(4)  # Longer than an interim record would take.
-    cluster.kill(cluster.leader())
+    for _ in range(4):
+        replace_the_leader(cluster)
+    expect_it_saved(cluster, client)
+    assert stored(cluster) < 2 * size
+    cluster.stop_run()
+    assert cluster.verifies(1)
+
+
+def test_a_new_leader_stores_again_what_the_disks_have_lost(configured, running, tmp_path):
+    """The builders still remember the packs."""
+    cluster, client, _ = start_with_a_record_that_waits(configured, running, tmp_path)
+    time.sleep(1)
+    pids = cluster.pids(*cluster.names("storage"), *cluster.names("trigger"))
+    cluster.fail("pause", pids=pids)
+    for segment in (file for n in (0, 1) for file in segment_files(cluster.folder(f"storage-{n}"))):
+        if segment.name.startswith("run"):
+            with open(segment, "r+b") as file:
+                for offset in range(8192, segment.stat().st_size - 8192, 65_536):
+                    os.pwrite(file.fileno(), bytes(16), offset)
+    cluster.fail("kill", pids=pids)
+    expect_it_saved(cluster, client)
+    cluster.stop_run()
+    assert cluster.verifies(1)
+
+
+@open_bug(240, "takeovers that each follow a restart of the builders store a record a third time")
+def test_a_third_leader_has_room_although_the_builders_have_restarted(configured, running, tmp_path):
+    cluster, client, size = start_with_a_record_that_waits(configured, running, tmp_path)
+    for _ in range(2):
+        for builder in cluster.names("builder"):
+            cluster.kill(builder)
+        replace_the_leader(cluster)
+        cluster.wait_until_healthy()
     with known_bug():
         expect_it_saved(cluster, client)
 

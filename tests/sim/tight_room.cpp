@@ -12,13 +12,14 @@ class Strikes {
 
   void strike() {
     const Node& storage = random_.pick(trial_.config.nodes_of(Role::storage));
-    switch (random_.below(7)) {
+    switch (random_.below(8)) {
       case 0:
         return trial_.command(RollRun{trial_.ledger.state().run + 1});
       case 1:
         return trial_.command(SetExcluded{{LinkId{0}, LinkId{1}}, random_.chance(0.5)});
       case 2:
-        return replace_the_leader();
+      case 5:
+        return trial_.faults.crash(trial_.leader(), 1s);
       case 3:
         return trial_.faults.pause(storage.id, random_.between(100ms, 1500ms));
       case 4:
@@ -30,21 +31,8 @@ class Strikes {
   }
 
  private:
-  /// Room is set aside for one takeover in the life of each trigger.
-  void replace_the_leader() {
-    const auto has_had_one = [this](const auto& entry) {
-      return !entry.second.saved_at && entry.second.submitted_at <= replaced_at_;
-    };
-    if (trial_.loop.elapsed() > replaced_at_ + 3s &&
-        std::ranges::none_of(trial_.ledger.triggers(), has_had_one)) {
-      replaced_at_ = trial_.loop.elapsed();
-      trial_.faults.crash(trial_.leader(), 1s);
-    }
-  }
-
   Trial& trial_;
   SimRandom& random_;
-  Duration replaced_at_{};
 };
 
 }  // namespace
@@ -64,6 +52,12 @@ Config random_tight_config(SimRandom& random) {
                                         .link = LinkId{static_cast<uint32_t>(random.below(3))},
                                         .start = random.between(1s, 10s),
                                         .length = random.between(1s, 3s)});
+  }
+  if (random.chance(0.5)) {
+    config.simulation.faults.push_back({.kind = LinkFault::Kind::clock_jump,
+                                        .link = LinkId{static_cast<uint32_t>(random.below(3))},
+                                        .length = 1h,
+                                        .offset = -random.between(0s, config.longest_lag())});
   }
   return config;
 }
@@ -95,6 +89,14 @@ void run_tight_room(Trial& trial) {
                                     .large = 0.5,
                                     .echo = 0.3,
                                     .read_every = 0s});
+    std::optional<Workload> tiny;
+    if (random.chance(0.5)) {
+      tiny.emplace(trial, Traffic{.every = random.spread(3ms, 20ms),
+                                  .window = 100us,
+                                  .hot = 0.8,
+                                  .early = random.one_of({0.0, 0.8}),
+                                  .read_every = 0s});
+    }
     Strikes strikes(trial);
     for (int turn = 0; turn < 24; ++turn) {
       trial.run_for(random.between(0s, 1s));

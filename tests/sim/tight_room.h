@@ -7,7 +7,7 @@ namespace pluck::sim {
 
 /// A second of one module has 0.6 MB, and a disk 16 MiB.
 Config tight_config(uint32_t storage_nodes = 3);
-/// With stalled links.
+/// With links that stall or lag.
 Config random_tight_config(SimRandom& random);
 
 /// Requires that every accepted trigger is saved and the run stops, although no room is freed. Then it

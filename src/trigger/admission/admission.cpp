@@ -109,8 +109,8 @@ std::optional<DeadCause> Admission::busy_everywhere(Asker asker) const {
     return DeadCause::storage;
   }
   const std::optional<DeadCause> cause = lack_of_room(asker);
-  return !cause && is_throttling_ && !asker.is_modest && !has_own_room(asker.share) ? DeadCause::backlog
-                                                                                    : cause;
+  const bool is_throttled = is_throttling_ && !asker.is_modest && !has_own_room(asker.share);
+  return !cause && (is_throttled || disks_.late_for_all_since()) ? DeadCause::backlog : cause;
 }
 
 std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {

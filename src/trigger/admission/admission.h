@@ -75,6 +75,8 @@ class Admission {
   double hold_used(ModuleId module) const;
   /// All that is turning triggers away now.
   std::vector<Inhibit> inhibits() const;
+  /// If triggers are refused after they have waited for their room: since when they have waited.
+  std::optional<Instant> refusing_since() const { return disks_.late_for_all_since(); }
 
  private:
   /// The first is the common part.

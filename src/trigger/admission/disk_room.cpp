@@ -8,7 +8,7 @@ constexpr uint64_t overtaking_copies = all_classes.size() - 1;
 /// Each node's fixed ballast has more than this for packs, so a run's first small triggers do not wait.
 constexpr uint64_t always_allocated = 256U << 10;
 /// A waiting trigger has no claim yet, so this is less than the rings' margin. A full disk says so at once.
-/// After that a trigger goes by what the nodes that answer have said, and is refused if none does.
+/// After that a trigger goes by the nodes that answer, since a silent one's disk may have been filled.
 constexpr Duration longest_allocation_wait = 300ms;
 constexpr Duration least_silence = longest_allocation_wait / 2;
 /// A client that holds back while the cluster is busy must get another chance for its smaller triggers.
@@ -32,6 +32,12 @@ void DiskRoom::add(const Trigger& trigger) {
   need_bound_ +=
       samples_.size() == 1 ? trigger.new_bytes : samples_.size() * samples_of(trigger) * sample_bytes_;
   need_bound_ += overhead_.add(trigger);
+  if (awaited_bytes_ > 0 && last_taken_bytes_ >= awaited_bytes_) {
+    awaited_bytes_ = 0;  // It is in the need now.
+    if (is_allocated_for(0)) {
+      end_wait();
+    }
+  }
 }
 
 void DiskRoom::remove(const Trigger& trigger) {
@@ -75,17 +81,21 @@ bool DiskRoom::awaits_allocation(uint64_t bytes) {
     return false;
   }
   note_room();
-  const bool has_waited = awaited_since_ <= context_.world.now() - longest_allocation_wait &&
-                          !context_.blobs.are_all_silent(least_silence);
-  if (is_allocated_for(bytes) || is_late_ || has_waited || !has_room_for(bytes)) {
+  if (is_allocated_for(bytes) || heard_bytes_ || !has_room_for(bytes)) {
     return false;
   }
-  awaited_since_ = std::min(awaited_since_, context_.world.now());
+  if (const Instant now = context_.world.now(); awaited_since_ == never) {
+    awaited_since_ = now - (std::max(caught_up_at_, now) - now);
+  }
   if (bytes > awaited_bytes_) {
     awaited_bytes_ = bytes;
     review_claim();
   }
   return true;
+}
+
+bool DiskRoom::is_allocation_late(uint64_t bytes) {
+  return heard_bytes_ && !is_allocated_for(bytes) && !fit_with(bytes, *heard_bytes_);
 }
 
 bool DiskRoom::is_short() const {
@@ -124,16 +134,30 @@ void DiskRoom::review_claim() {
   context_.blobs.keep_room(claim_.to_allocate(), claim);
 }
 
+void DiskRoom::end_wait() {
+  const Instant now = context_.world.now();
+  caught_up_at_ =
+      now + std::min<Duration>(now - std::exchange(awaited_since_, never), longest_allocation_wait);
+  awaited_bytes_ = 0;
+}
+
+void DiskRoom::review_wait() {
+  if (awaited_since_ != never &&
+      (!run_is_open_ || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {
+    end_wait();
+  }
+  heard_bytes_.reset();
+  if (awaited_since_ <= context_.world.now() - longest_allocation_wait) {
+    heard_bytes_ = context_.blobs.free_bytes_heard_within(least_silence);
+  }
+  is_late_ = is_allocation_late(awaited_bytes_);
+  late_for_all_since_ = is_allocation_late(last_taken_bytes_) ? std::optional(awaited_since_) : std::nullopt;
+}
+
 void DiskRoom::review(bool run_is_open) {
   run_is_open_ = run_is_open;
   note_room();
-  if (awaited_since_ != never &&
-      (!run_is_open || is_allocated_for(awaited_bytes_) || !has_room_for(awaited_bytes_))) {
-    awaited_bytes_ = 0;
-    awaited_since_ = never;
-  }
-  is_late_ = awaited_since_ <= context_.world.now() - longest_allocation_wait &&
-             context_.blobs.are_all_silent(least_silence);
+  review_wait();
   review_claim();
   if (refused_bytes_ && (!run_is_open || has_room_for(*refused_bytes_))) {
     refused_bytes_.reset();

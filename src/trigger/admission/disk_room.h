@@ -37,8 +37,11 @@ class DiskRoom {
   bool admit(uint64_t bytes);
   /// Whether a record of this size fits, but has to wait until its room is allocated. It then asks for that.
   bool awaits_allocation(uint64_t bytes);
-  /// Whether it should be refused instead, since the nodes have been asked for long.
-  bool is_allocation_late(uint64_t bytes) { return is_late_ && !is_allocated_for(bytes); }
+  /// Whether it should be refused instead, since the nodes have been asked for long, and it needs the room of
+  /// one that is silent.
+  bool is_allocation_late(uint64_t bytes);
+  /// If that holds for triggers like those that were taken before: since when the first of them has waited.
+  std::optional<Instant> late_for_all_since() const { return late_for_all_since_; }
   /// Whether every trigger is refused.
   bool is_full() const { return !has_room_for(least_free_bytes / copies); }
   /// Whether triggers are being refused, and none like those that were taken before would fit.
@@ -60,6 +63,8 @@ class DiskRoom {
   bool has_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
   bool is_allocated_for(uint64_t bytes);
   void note_room();
+  void end_wait();
+  void review_wait();
   void review_claim();
 
   TriggerContext context_;
@@ -74,7 +79,12 @@ class DiskRoom {
   bool run_is_open_ = false;
   uint64_t awaited_bytes_ = 0;  ///< The largest record whose room is being allocated.
   Instant awaited_since_ = never;
-  bool is_late_ = false;  ///< Whether that has taken too long.
+  /// A client's later decisions wait too. So a wait that begins before this goes on from the last one.
+  Instant caught_up_at_{};
+  /// Once that has taken too long: the room on the nodes that answer.
+  std::optional<uint64_t> heard_bytes_;
+  bool is_late_ = false;  ///< For the awaited record.
+  std::optional<Instant> late_for_all_since_;
 
   uint64_t last_taken_bytes_ = 0;
   std::optional<uint64_t> refused_bytes_;  ///< The smallest record that was refused, until it fits.

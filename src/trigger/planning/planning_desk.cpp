@@ -19,14 +19,15 @@ constexpr Duration longest_interval = 10ms;
 
 }  // namespace
 
-PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget,
-                           OnRecord on_record)
+PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, LeftPacks& left_packs,
+                           Budget& budget, OnRecord on_record)
     : world_(context.world),
       blobs_(context.blobs),
       last_doubt_(blobs_.last_doubt()),
       oldest_shared_(2 * Coverage::length(context.config)),
       detector_(context.config.detector),
       dispatcher_(dispatcher),
+      left_packs_(left_packs),
       budget_(budget),
       on_record_(std::move(on_record)),
       work_(std::make_shared<Work>(context.config, world_.now())),
@@ -34,8 +35,14 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
       loaded_until_(last_round_),
       module_classes_(detector_.modules, JobClass::normal) {}
 
+void PlanningDesk::forget_all() {
+  input_.forget = true;
+  left_packs_.forget();
+}
+
 void PlanningDesk::forget_doubted() {
-  if (const Instant latest = blobs_.last_doubt(); std::exchange(last_doubt_, latest) != latest) {
+  const Instant latest = blobs_.last_doubt();
+  if (std::exchange(last_doubt_, latest) != latest || latest >= left_packs_.stored_since()) {
     forget_all();
   }
 }
@@ -47,7 +54,8 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
     forget_doubted();
   }
   const bool may_share_doubted = last_doubt_ != blobs_.last_doubt();
-  trigger.packs_since = std::min(trigger.packs_since, may_share_doubted ? now - oldest_shared_ : now);
+  trigger.packs_since = std::min(
+      {trigger.packs_since, may_share_doubted ? now - oldest_shared_ : now, left_packs_.stored_since()});
   input_since_ = std::min(input_since_, now);
   Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules,
                                           trigger.share > 0 || trigger.overtakes);
@@ -70,6 +78,7 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
 }
 
 void PlanningDesk::on_progress(Progress progress) {
+  left_packs_.add_to(progress);
   input_since_ = std::min(input_since_, world_.now());
   if (!progress.gaps.empty()) {
     gaps_ += progress.gaps.size();
@@ -163,7 +172,12 @@ void PlanningDesk::finish_round_if_done() {
   is_behind_ = output.is_behind;
   module_classes_ = output.module_classes;
   for (Order& order : output.orders) {
-    dispatcher_.submit(std::move(order));
+    left_packs_.take_from(order);
+    if (order.job.wanted.empty()) {
+      on_progress({order.task});
+    } else {
+      dispatcher_.submit(std::move(order));
+    }
   }
   std::vector<const PackRef*> packs;
   for (PlanningOutput::Record& record : output.records) {

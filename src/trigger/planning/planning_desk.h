@@ -6,6 +6,7 @@
 
 #include "core/histogram.h"
 #include "trigger/planning/dispatcher.h"
+#include "trigger/planning/left_packs.h"
 #include "trigger/planning/planner.h"
 #include "trigger/trigger.h"
 
@@ -21,7 +22,8 @@ class PlanningDesk {
       std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited)>;
 
   /// `budget` is that of the loop that calls plan().
-  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, Budget& budget, OnRecord on_record);
+  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, LeftPacks& left_packs, Budget& budget,
+               OnRecord on_record);
 
   /// `on_record` is called for it, now or later. `only` is as in Wish. It sets Trigger::packs_since.
   void plan(Trigger& trigger, SharedLinks only, Instant now);
@@ -32,7 +34,7 @@ class PlanningDesk {
   void note_room(bool is_short) { is_room_short_ = is_short; }
   bool is_room_short() const { return is_room_short_; }
   /// No later trigger shares what has been planned so far.
-  void forget_all() { input_.forget = true; }
+  void forget_all();
   /// The same, if any of that may be on a storage node that is in doubt.
   void forget_doubted();
   /// `silent` is as in ReadoutWatch.
@@ -68,6 +70,7 @@ class PlanningDesk {
   Duration oldest_shared_;
   Geometry detector_;
   Dispatcher& dispatcher_;
+  LeftPacks& left_packs_;
   Budget& budget_;
   OnRecord on_record_;
   std::shared_ptr<Work> work_;

@@ -165,8 +165,6 @@ Result<> Follower::apply(const Page& page) {
     trigger.page = page.header.number;
     trigger.window = accepted.decision.window();
     trigger.modules = std::move(accepted.modules);
-    ledger_.last_accepted_bytes =
-        config_.detector.module_bytes(config_.detector.samples_in(trigger.window)) * trigger.modules.size();
     trigger.share = share_of(accepted.decision.type, config_);
     ledger_.keys.add(trigger.decision, trigger.id, fingerprint_of(accepted.decision));
   }

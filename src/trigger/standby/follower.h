@@ -31,7 +31,6 @@ struct Ledger {
   TriggerTable unsaved;               ///< With what the log says of them.
   InterimRecords interim;             ///< Of some of those.
   UngatedPages ungated;               ///< The head, and those of its PageHeader::ungated.
-  uint64_t last_accepted_bytes = 0;   ///< The size of that record, or 0 if the pages read accept none.
   std::optional<Instant> current_at;  ///< When the log last had nothing that this lacks.
   bool has_holes = false;             ///< Pages that it needs were lost when they were sought.
 

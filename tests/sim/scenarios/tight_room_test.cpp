@@ -59,6 +59,57 @@ TEST_P(Scenario, OnTightDisksChangesOfExclusionsTakeNoRoom) {
   EXPECT_LE(trial.ledger.state().counts.bytes_fetched, 2'000'000);
 }
 
+/// The records wait for a link while one leader follows another.
+TEST_P(Scenario, OnTightDisksTakeoversTakeNoRoom) {
+  Config config = tight_config();
+  config.storage_quota_bytes = 10U << 20;
+  config.link_wait = 30s;
+  config.simulation.faults = {
+      {.kind = LinkFault::Kind::stall, .link = LinkId{1}, .start = 1s, .length = 20s}};
+  Trial& trial = begin(config);
+  EXPECT_TRUE(send_ahead(trial, "k", trial.loop.clock() + 2s));
+  for (uint32_t module = 1; module < config.detector.modules; ++module) {
+    trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{module}}}, 3s, 2s));
+  }
+  for (int takeover = 0; takeover < 8; ++takeover) {
+    trial.run_for(2s);
+    trial.faults.crash(trial.leader(), 100ms);
+  }
+  require_all_to_fit(trial);
+}
+
+/// Each is stored in blocks of its own, long after it was accepted.
+void send_tiny_triggers(Trial& trial, Duration ahead) {
+  for (int number = 0; number < 1000; ++number) {
+    trial.submit({.key = fmt::format("k{}", number),
+                  .t = trial.loop.clock() + ahead,
+                  .before = 100us,
+                  .selector = ListedModules{{ModuleId{0}}}});
+    trial.run_for(10ms);
+  }
+}
+
+TEST_P(Scenario, OnTightDisksTinyTriggersThatAreSentAheadFit) {
+  Config config = tight_config(2);
+  config.storage_quota_bytes = 4U << 20;
+  Trial& trial = begin(config);
+  send_tiny_triggers(trial, 9s);
+  require_all_to_fit(trial);
+}
+
+TEST_P(Scenario, OnTightDisksTinyTriggersOnALaggingLinkFit) {
+  Config config = tight_config(2);
+  config.storage_quota_bytes = 4U << 20;
+  config.simulation.faults = {{.kind = LinkFault::Kind::clock_jump,
+                               .link = LinkId{0},
+                               .length = 1h,
+                               .offset = -config.longest_lag() * 3 / 4}};
+  Trial& trial = begin(config);
+  trial.run_for(4s);
+  send_tiny_triggers(trial, 0s);
+  require_all_to_fit(trial);
+}
+
 /// More is asked for than fits, while runs are rolled, exclusions change, links stall and the leader dies.
 TEST_P(Scenario, OnTightDisksAllThatIsAcceptedIsSavedWhateverGoesOn) {
   Config config = tight_config();

@@ -1,0 +1,13 @@
+# Takeovers beside restarts of the builders overfill the room
+
+Status: open
+
+**Found by** the model that fixed [56](056-takeover-overfills-the-room.md), as what that fix leaves.
+
+**How it showed.** A record that took nearly half of the room waited for a link. The builders were restarted and the leader was killed, twice. The record was stored a third time, and was not saved.
+
+**Cause.** Only a builder's memory says what its packs hold until a record names them, and room is set aside for storing them twice. By reasoning, a new leader also stores again what a builder does not list within 0.4 s, what is beyond some 13,000 packs, and all of a readout node whose links have used timestamps twice.
+
+**Fix.** Not tried. The leader could also log what the builders have told it, which would leave only the packs of the last moment.
+
+**Test.** Expected to fail: `test_room_under_faults.py::test_a_third_leader_has_room_although_the_builders_have_restarted`.
