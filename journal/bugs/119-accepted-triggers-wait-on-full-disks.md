@@ -11,7 +11,7 @@ accepted triggers was saved in the client's 20 s. It was the same without `fallo
 
 **Fix.** No block is freed any more while a file of the ballast can become the segment, by a change of name. The promised room is in two or more files of
 up to 64 MiB, so two runs get one each. On a full disk the writer keeps one segment open for each run, and goes on in a new one when that is used up. The node
-remembers how much of such a file it has written. A later process finds zeros at the end, and passes over them as a torn tail.
+remembers how much of such a file it has written. A later process finds zeros at the end.
 
 Counting root's reserve into the ballast was rejected: it would hide another 5% of each disk, and root could still take what came free. Files that own blocks beyond their
 end need no such memory, but cannot be shrunk by a part. A first version lent files only after a probe had shown that freeing was in vain. A program that keeps
@@ -25,5 +25,5 @@ A read cannot be cancelled, so each retry of that block would pin another of the
 
 **Test.** `test_root_fills_the_disks_and_its_own_reserve` in `tests/cluster/test_reserved_blocks.py`.
 
-**Cost.** Reasoned: each append looks into a map that is nearly always empty, and the promised room takes an inode for each 64 MiB. A node that restarts on a full disk
-loses the unwritten rest of the files that it had lent, up to 64 MiB each, until their run is released.
+**Cost.** Reasoned: each append looks into a map that is nearly always empty, and the promised room takes an inode for each 64 MiB. At first a restart
+lost the unwritten rest of a lent file: [278](278-restart-loses-lent-room.md).

@@ -7,7 +7,7 @@ Status: open
 **How it showed.** The builders were stalled while the run was rolled over three times. Root then filled the ext4 disks, with its reserve. Some accepted triggers were not saved in the client's 20 s.
 They keep their samples, and are saved once there is room. A program that keeps writing should do the same, but that was not tried.
 
-**Cause.** A segment has the packs of one run, and under 128 MiB of promised room is in two files. For a third run the node can only free blocks, which do not come back.
+**Cause.** A segment has the packs of one run, and under 128 MiB of promised room is in two files. For a third run the node can only free blocks, which do not come back. The same goes for a write that is larger than either file, and each restart of the node uses up a file as a run does.
 
 **Fix.** None. More and smaller files would serve more runs, but not a large pack. Suggested: have the leader ask for room by run.
 

@@ -6,6 +6,7 @@
 
 #include <future>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "core/files.h"
@@ -40,6 +41,33 @@ int try_to_store(const std::filesystem::path& folder) {
   return error != 0 || sync_path(folder) ? error : errno;
 }
 
+/// Of the storage nodes in service that are meant to have disks of their own.
+std::map<std::string, std::vector<std::string_view>> users_of_disks(const Host& host) {
+  const Config& config = host.config();
+  const MountTable mounts;
+  std::map<std::string, std::vector<std::string_view>> users;
+  for (const Node* node : host.nodes()) {
+    if (node->role != Role::storage || is_marked_retired(config, *node) || !is_meant_to_have_own_disk(config, *node)) {
+      continue;
+    }
+    if (const Result<std::filesystem::path> point = checked_mount_point(config, *node)) {
+      for (const std::string& disk : mounts.disks_under(*point)) {
+        users[disk].push_back(node->name);
+      }
+    }
+  }
+  return users;
+}
+
+/// Of the nodes on one disk only the first takes blobs.
+size_t count_idle_nodes(const Host& host) {
+  std::set<std::string_view> idle;
+  for (const auto& [disk, names] : users_of_disks(host)) {
+    idle.insert(names.begin() + 1, names.end());
+  }
+  return idle.size();
+}
+
 }  // namespace
 
 Result<> check_takes_blobs(const std::filesystem::path& folder) {
@@ -66,9 +94,7 @@ Findings check_disks(const Host& host) {
   if (const Result<> second = check_second_disk(host); !second) {
     return {{"disks", Verdict::fault, second.error().message}};
   }
-  const MountTable mounts;
   Findings findings;
-  std::map<std::string, std::vector<std::string_view>> users;
   bool has_storage = false;
   for (const Node* node : host.nodes()) {
     if (node->role != Role::storage || is_marked_retired(config, *node)) {
@@ -78,13 +104,9 @@ Findings check_disks(const Host& host) {
     const Result<std::filesystem::path> point = checked_mount_point(config, *node);
     if (!point) {
       findings.push_back({"disks", Verdict::fault, fmt::format("{}: {}", node->name, point.error().message)});
-    } else if (is_meant_to_have_own_disk(config, *node)) {
-      for (const std::string& disk : mounts.disks_under(*point)) {
-        users[disk].push_back(node->name);
-      }
     }
   }
-  for (const auto& [disk, names] : users) {
+  for (const auto& [disk, names] : users_of_disks(host)) {
     if (names.size() > 1) {
       findings.push_back({"disks", Verdict::note,
                           fmt::format("{} share the disk {}, and would be lost together; are the disks of "
@@ -98,7 +120,7 @@ Findings check_disks(const Host& host) {
   return findings;
 }
 
-Finding check_spare_storage(const Config& config) {
+Finding check_spare_storage(const Config& config, const Host* host) {
   std::map<std::string_view, size_t> hosts;
   for (const Node& node : config.nodes_of(Role::storage)) {
     if (!is_marked_retired(config, node)) {
@@ -115,6 +137,11 @@ Finding check_spare_storage(const Config& config) {
   if (hosts.size() == 1 && hosts.begin()->second < 3) {
     return {"copies", Verdict::note,
             "each record needs both storage nodes, so nothing is saved while either is down; add a third"};
+  }
+  if (hosts.size() == 1 && host != nullptr && hosts.begin()->second < 3 + count_idle_nodes(*host)) {
+    return {"copies", Verdict::note,
+            "of the storage nodes on one disk only the first takes copies, so nothing is saved while one of those "
+            "that do is down; give each a disk"};
   }
   return {"copies", Verdict::ok,
           hosts.size() == 1 ? "saving goes on without any one storage node; all copies are on one host"

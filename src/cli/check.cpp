@@ -91,7 +91,7 @@ Result<> check(const Config& config, const std::filesystem::path& file, const st
   Findings findings =
       host ? check_host(*host)
            : Findings{{"host", Verdict::note, "checked as a client only, since " + host.error().message}};
-  findings.push_back(check_spare_storage(config));
+  findings.push_back(check_spare_storage(config, host ? &*host : nullptr));
   std::ranges::move(check_file(config, host, file), std::back_inserter(findings));
   std::ranges::move(check_others(config, host), std::back_inserter(findings));
   for (const Finding& finding : findings) {

@@ -129,12 +129,27 @@ Result<Copy> open_copy(Client& client, const RunInfo& run, const fs::path& folde
   return copy;
 }
 
+/// Where its files really are, since any may be a symbolic link.
+std::set<fs::path> folders_of(const Copy& copy) {
+  std::set<fs::path> folders;
+  for (const auto& [path, state] : copy.files) {
+    folders.insert(fs::canonical(path).parent_path());
+  }
+  return folders;
+}
+
+/// Whether the test holds for one of each copy's folders.
+bool holds_for_any_folders(const Copy& first, const Copy& second, bool (*test)(const fs::path&, const fs::path&)) {
+  const std::set<fs::path> others = folders_of(second);
+  return std::ranges::any_of(folders_of(first), [&](const fs::path& folder) {
+    return std::ranges::any_of(others, [&](const fs::path& other) { return test(folder, other); });
+  });
+}
+
 /// Puts the manifest and every name on the disk. Each other file is synced just before it is read.
 Result<> make_lasting(const Config& config, const Copy& copy) {
-  std::set<fs::path> folders{fs::canonical(copy.folder)};
-  for (const auto& [path, state] : copy.files) {
-    folders.insert(fs::canonical(path).parent_path());  // It may be a symbolic link.
-  }
+  std::set<fs::path> folders = folders_of(copy);
+  folders.insert(fs::canonical(copy.folder));
   const bool has_disks = !std::ranges::all_of(config.nodes_of(Role::storage), is_in_memory, &Node::dir);
   const MountTable mounts;
   for (const fs::path& folder : folders) {
@@ -177,17 +192,16 @@ Result<> check_separate(const Copy& first, const Copy& second) {
           path.native(), other.native());
     }
   }
+  if (holds_for_any_folders(first, second, are_one_folder)) {
+    return failure("links in {} and {} lead into the same folder, so there may be only one copy", first.folder.native(),
+                   second.folder.native());
+  }
   return {};
 }
 
-/// A file may be a symbolic link to another disk than its folder's.
 std::set<std::string> disks_of(const Copy& copy, const MountTable& mounts) {
-  std::set<fs::path> folders;
-  for (const auto& [path, state] : copy.files) {
-    folders.insert(fs::canonical(path).parent_path());
-  }
   std::set<std::string> disks;
-  for (const fs::path& folder : folders) {
+  for (const fs::path& folder : folders_of(copy)) {
     for (const fs::path& path : mounts.with_images(folder)) {
       disks.merge(mounts.disks_under(path));
     }
@@ -214,7 +228,7 @@ std::optional<std::string> shared_disk(const Copy& first, const Copy& second) {
 }
 
 Result<> check_disks_differ(const Copy& first, const Copy& second) {
-  if (may_be_one_folder(first.folder, second.folder)) {
+  if (holds_for_any_folders(first, second, may_be_one_folder)) {
     return failure(
         "{} and {} may be two mounts of one folder, which only a new file could show; make one of them "
         "writable, or give --same-filesystem if they are safe there",

@@ -68,6 +68,9 @@ class Disk {
   /// Whether the disk is so full that a file which has failed to grow should give way to one new segment,
   /// which may then get blocks that were kept for it.
   virtual bool is_cramped() const { return false; }
+  /// The file has only zeros from `size` on, as one does that an earlier process wrote while cramped. If this
+  /// returns true, the file now counts as that long, and the rest is room for other appends.
+  virtual bool reclaim_tail(const std::string& /*file*/, uint64_t /*size*/) { return false; }
   /// Succeeds if the file is not there. A crash may bring it back.
   virtual void remove(const std::string& file, Done done) = 0;
   /// In any order. A folder that is gone is empty.

@@ -25,6 +25,7 @@ class Folder {
   Result<Bytes> read(const std::string& file, ByteRange range);
   bool is_forbidden(const std::string& file) const;
   bool is_cramped() const { return ballast_.is_cramped(); }
+  bool reclaim_tail(const std::string& file, uint64_t size) { return ballast_.loans().resume(file, size); }
   Result<> remove(const std::string& file) const;
   Result<std::vector<Disk::File>> list();
   /// Also replaces the ballast, once there is room.

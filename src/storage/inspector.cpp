@@ -185,8 +185,15 @@ void Inspector::add_footers() {
   if (!orders_.is_confirmed()) {
     return;
   }
-  for (auto& [segment, entries] : std::exchange(due_footers_, {})) {
-    if (const Segment* open = inventory_.find_segment(segment); open != nullptr && !open->damaged) {
+  for (auto& [segment, entries, size, used_size] : std::exchange(due_footers_, {})) {
+    const Segment* open = inventory_.find_segment(segment);
+    if (open == nullptr || open->damaged) {
+      continue;
+    }
+    if (open->size == size && used_size < size && disk_.reclaim_tail(open->file, used_size)) {
+      inventory_.resize_segment(segment, used_size);
+    }
+    if (!entries.empty() && open->size % block_bytes == 0) {
       append_footer(disk_, inventory_, segment, std::move(entries), Disk::Lane::bulk);
     }
   }

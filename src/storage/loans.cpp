@@ -15,6 +15,11 @@ bool Loans::lend(const std::filesystem::path& ballast, const std::string& file) 
   return !error;
 }
 
+bool Loans::resume(const std::string& file, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  return loans_.try_emplace(file, Loan{size}).second;
+}
+
 Loans::Sizes Loans::sizes() const {
   const std::lock_guard lock(mutex_);
   Sizes sizes;

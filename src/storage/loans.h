@@ -9,7 +9,7 @@
 namespace pluck {
 
 /// The files of the Ballast that have become segments by a change of name. Such a file is longer than what
-/// has been appended to it, and the rest is zeros, which a later process takes for a torn tail.
+/// has been appended to it, and the rest is zeros, by which a later process knows it.
 ///
 /// Any thread may call. The rest of a file is never cut off while an append may be writing into it.
 class Loans {
@@ -20,6 +20,8 @@ class Loans {
 
   /// `file` must be empty, and have no append under way.
   bool lend(const std::filesystem::path& ballast, const std::string& file);
+  /// For a loan of an earlier process. False if the file is known as a loan already.
+  bool resume(const std::string& file, uint64_t size);
   /// How much has been appended to each.
   Sizes sizes() const;
   /// The bytes that appends can still have.

@@ -26,6 +26,10 @@ void append_to_end(Disk& disk, Inventory& inventory, SegmentId id, const Bytes& 
               });
 }
 
+uint64_t without_last_zeros(ByteView bytes) {
+  return bytes.rend() - std::find_if(bytes.rbegin(), bytes.rend(), [](std::byte each) { return each != std::byte{0}; });
+}
+
 }  // namespace
 
 void append_footer(Disk& disk, Inventory& inventory, SegmentId segment, std::vector<SegmentEntry> entries,
@@ -124,6 +128,9 @@ void SegmentCheck::take_tail(const Result<Bytes>& tail) {
 void SegmentCheck::take_window(const Result<Bytes>& bytes) {
   if (bytes) {
     readable_bytes_ = error_ ? readable_bytes_ : scanner_.wanted().end;
+    if (const uint64_t filled = mode_ == Mode::load ? without_last_zeros(bytes->view()) : 0; filled > 0) {
+      zeros_from_ = std::max(zeros_from_, scanner_.wanted().begin + filled);
+    }
     scanner_.feed(bytes->view());
   } else {
     error_ = bytes.error();
@@ -175,10 +182,18 @@ void SegmentCheck::finish_scan() {
     if (scanner_.size() == 0) {
       inventory_.forget_segment(id_);
     }
-  } else if (mode_ == Mode::load && !fresh_ && !error_ && !has_damaged_end && !entries.empty() &&
-             segment.size % block_bytes == 0) {
-    due_footer_ = {id_, entries};
+  } else if (mode_ == Mode::load && !fresh_ && !error_ && !has_damaged_end) {
+    due_footer_ = {id_, entries, size_, used_size()};
   }
+}
+
+/// A blob may end in zeros. And one block of them counts as used, since that may be what voids a footer.
+uint64_t SegmentCheck::used_size() const {
+  uint64_t end = zeros_from_;
+  for (const SegmentEntry& entry : scanner_.entries()) {
+    end = std::max<uint64_t>(end, entry.end());
+  }
+  return std::min(round_up(end, block_bytes) + block_bytes, size_);
 }
 
 void SegmentCheck::fill_places(Segment& segment) const {

@@ -40,8 +40,10 @@ class SegmentCheck {
   struct DueFooter {
     SegmentId segment;
     std::vector<SegmentEntry> entries;
+    uint64_t size = 0;
+    uint64_t used_size = 0;  ///< The rest is zeros, as in a file that the ballast had lent.
   };
-  /// After a load that found no footer, and may add one. A fresh file gets none, since it may still grow.
+  /// After a load that found no footer, and may add one if there are entries. A fresh file gets none, since it may still grow.
   std::optional<DueFooter> take_due_footer() { return std::exchange(due_footer_, std::nullopt); }
 
  private:
@@ -52,6 +54,7 @@ class SegmentCheck {
   void take_window(const Result<Bytes>& bytes);
   void finish_with_footer(std::span<const SegmentEntry> entries);
   void finish_scan();
+  uint64_t used_size() const;
   void fill_places(Segment& segment) const;
   void adopt(const SegmentEntry& entry);
   /// Before anything is adopted.
@@ -72,6 +75,7 @@ class SegmentCheck {
   uint64_t tail_bytes_;
   SegmentScanner scanner_;
   uint64_t readable_bytes_ = 0;  ///< As in Segment.
+  uint64_t zeros_from_ = 0;      ///< In a load: where the zeros at the end of what was scanned begin.
   std::optional<Error> error_;
   std::optional<DueFooter> due_footer_;
 };

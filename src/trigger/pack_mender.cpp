@@ -78,7 +78,8 @@ bool PackMender::is_in_doubt(RecordPacks packs, Instant since) {
 
 PackMender::Verdict PackMender::judge(const KeptPacks& packs, RunNumber run, Instant since) {
   Verdict worst = Verdict::two_copies;
-  if (blobs_.last_doubt() < since) {
+  // A released run's packs are meant to be gone.
+  if (blobs_.last_doubt() < since || log_.committed_state().released.contains(run)) {
     return worst;
   }
   const auto judge_all = [&](std::span<const PackRef> some) {

@@ -1,4 +1,4 @@
-"""A program that goes on writing to the full disks cannot take the room of accepted triggers."""
+"""Neither a program that goes on writing to the full disks nor a restart takes accepted triggers' room."""
 
 import contextlib
 import os
@@ -80,3 +80,20 @@ def test_beside_a_program_that_goes_on_writing(start, cleanup):
         cleanup.callback(done.set)
     sleep_until(end)
     assert all_are_saved(client, cluster.allow(6))
+
+
+def test_across_restarts_of_a_node_that_has_begun_to_use_the_room(start):
+    cluster, client, disks = start()
+    first = now() + 2 * SECOND
+    ends = [first, first + 3 * SECOND, first + 6 * SECOND]
+    for module, end in enumerate(ends, 1):
+        client.feed(window(f"k{module}", end - 5 * SECOND, end, modules=[module], send=0))
+    client.wait_for("accepted", 1 + len(ends))
+    for disk in disks:
+        disk.fill()
+    for saved in range(2, 1 + len(ends)):
+        client.wait_for("saved", saved)
+        cluster.kill("storage-0")()
+    client.wait_for("saved", 1 + len(ends))
+    cluster.stop_run()
+    assert cluster.verifies(1)

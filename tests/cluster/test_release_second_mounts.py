@@ -39,3 +39,14 @@ def test_a_read_only_fuse_mount(cluster, cleanup, mounts):
     assert "may be two mounts" in refused.stderr
     assert cluster.verifies(1)
     cluster.pluck("release", "--run", 1, a, b.with_suffix(".view"))
+
+
+@pytest.mark.parametrize("is_writable", [False, True])
+def test_links_into_a_fuse_mount(cluster, cleanup, mounts, is_writable):
+    a, view, links = cluster.root / "a", cluster.root / "view", mounts.new_disk()
+    FuseView(a, view, cleanup)
+    for file in a.iterdir():
+        (links / file.name).symlink_to(view / file.name)
+    refused = cluster.pluck("release", "--run", 1, a if is_writable else mounts.bind(a), links, expect=1)
+    assert ("the same folder" if is_writable else "may be two mounts") in refused.stderr
+    assert cluster.verifies(1)
