@@ -47,7 +47,8 @@ std::map<std::string, std::vector<std::string_view>> users_of_disks(const Host& 
   const MountTable mounts;
   std::map<std::string, std::vector<std::string_view>> users;
   for (const Node* node : host.nodes()) {
-    if (node->role != Role::storage || is_marked_retired(config, *node) || !is_meant_to_have_own_disk(config, *node)) {
+    if (node->role != Role::storage || is_marked_retired(config, *node) ||
+        !is_meant_to_have_own_disk(config, *node)) {
       continue;
     }
     if (const Result<std::filesystem::path> point = checked_mount_point(config, *node)) {
@@ -140,7 +141,8 @@ Finding check_spare_storage(const Config& config, const Host* host) {
   }
   if (hosts.size() == 1 && host != nullptr && hosts.begin()->second < 3 + count_idle_nodes(*host)) {
     return {"copies", Verdict::note,
-            "of the storage nodes on one disk only the first takes copies, so nothing is saved while one of those "
+            "of the storage nodes on one disk only the first takes copies, so nothing is saved while one of "
+            "those "
             "that do is down; give each a disk"};
   }
   return {"copies", Verdict::ok,

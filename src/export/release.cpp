@@ -139,7 +139,8 @@ std::set<fs::path> folders_of(const Copy& copy) {
 }
 
 /// Whether the test holds for one of each copy's folders.
-bool holds_for_any_folders(const Copy& first, const Copy& second, bool (*test)(const fs::path&, const fs::path&)) {
+bool holds_for_any_folders(const Copy& first, const Copy& second,
+                           bool (*test)(const fs::path&, const fs::path&)) {
   const std::set<fs::path> others = folders_of(second);
   return std::ranges::any_of(folders_of(first), [&](const fs::path& folder) {
     return std::ranges::any_of(others, [&](const fs::path& other) { return test(folder, other); });
@@ -193,8 +194,8 @@ Result<> check_separate(const Copy& first, const Copy& second) {
     }
   }
   if (holds_for_any_folders(first, second, are_one_folder)) {
-    return failure("links in {} and {} lead into the same folder, so there may be only one copy", first.folder.native(),
-                   second.folder.native());
+    return failure("links in {} and {} lead into the same folder, so there may be only one copy",
+                   first.folder.native(), second.folder.native());
   }
   return {};
 }

@@ -23,7 +23,9 @@ class DiskWatch final : public Disk {
   void sync(const std::string& file, Done done) override { disk_.sync(file, std::move(done)); }
   bool is_forbidden(const std::string& file) const override { return disk_.is_forbidden(file); }
   bool is_cramped() const override { return disk_.is_cramped(); }
-  bool reclaim_tail(const std::string& file, uint64_t size) override { return disk_.reclaim_tail(file, size); }
+  bool reclaim_tail(const std::string& file, uint64_t size) override {
+    return disk_.reclaim_tail(file, size);
+  }
   void remove(const std::string& file, Done done) override { disk_.remove(file, std::move(done)); }
   void list(std::function<void(Result<std::vector<File>>)> done) override { disk_.list(std::move(done)); }
   void keep(uint64_t bytes) override { disk_.keep(bytes); }

@@ -32,7 +32,9 @@ class FolderDisk final : public Disk {
   }
   bool is_forbidden(const std::string& file) const override { return folder_.is_forbidden(file); }
   bool is_cramped() const override { return folder_.is_cramped(); }
-  bool reclaim_tail(const std::string& file, uint64_t size) override { return folder_.reclaim_tail(file, size); }
+  bool reclaim_tail(const std::string& file, uint64_t size) override {
+    return folder_.reclaim_tail(file, size);
+  }
   void remove(const std::string& file, Done done) override {
     run(keepers_, std::move(done), [=, this] { return folder_.remove(file); });
   }

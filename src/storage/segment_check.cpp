@@ -27,7 +27,8 @@ void append_to_end(Disk& disk, Inventory& inventory, SegmentId id, const Bytes& 
 }
 
 uint64_t without_last_zeros(ByteView bytes) {
-  return bytes.rend() - std::find_if(bytes.rbegin(), bytes.rend(), [](std::byte each) { return each != std::byte{0}; });
+  return bytes.rend() -
+         std::find_if(bytes.rbegin(), bytes.rend(), [](std::byte each) { return each != std::byte{0}; });
 }
 
 }  // namespace

@@ -43,7 +43,8 @@ class SegmentCheck {
     uint64_t size = 0;
     uint64_t used_size = 0;  ///< The rest is zeros, as in a file that the ballast had lent.
   };
-  /// After a load that found no footer, and may add one if there are entries. A fresh file gets none, since it may still grow.
+  /// After a load that found no footer, and may add one if there are entries. A fresh file gets none, since
+  /// it may still grow.
   std::optional<DueFooter> take_due_footer() { return std::exchange(due_footer_, std::nullopt); }
 
  private:

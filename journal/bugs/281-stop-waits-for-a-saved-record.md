@@ -1,0 +1,16 @@
+# After a takeover, `run stop` can wait for a record that was called saved already
+
+Status: open
+
+**Found by** a model that wrote none of the code, trying the fix of [221](221-new-leader-says-saved-unchecked.md), which caused it.
+
+**How it showed.** One of three storage disks was full. Within a second of a `saved`, the leader and another storage node died. `run stop` then waited until that node was back. Nothing was lost or answered wrongly.
+
+**Cause.** The record was in the last page, so the next leader could not know that it had passed the `SavedGate`. Its pack had one copy, and no room for another. While all disks are full no idle pages are written, so the second lasts as long as that.
+
+**Fix.** None. A leader says `saved` after the commit, so the log cannot show that it has. A further page or swap would shorten the second, but only a second commit before every `saved` would close it. To pass the record unchecked
+would bring 221 back, which is worse. Suggested: write one idle page after the last record on full disks too.
+
+**Test.** `tests/cluster/test_a_saved_record_holds_up_no_stop.py`, expected to fail.
+
+**Cost.** None.
