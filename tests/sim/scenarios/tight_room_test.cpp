@@ -2,6 +2,7 @@
 // Whatever goes on meanwhile, they are all saved, and the run stops.
 #include "sim/tight_room.h"
 
+#include "sim/configs.h"
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -59,23 +60,31 @@ TEST_P(Scenario, OnTightDisksChangesOfExclusionsTakeNoRoom) {
   EXPECT_LE(trial.ledger.state().counts.bytes_fetched, 2'000'000);
 }
 
-/// The records wait for a link while one leader follows another.
+/// The record waits for a link while one leader follows another.
 TEST_P(Scenario, OnTightDisksTakeoversTakeNoRoom) {
-  Config config = tight_config();
+  Config config = small_config({.readouts = 1, .storage = 2});  // So there are no interim records.
+  config.detector.channels = 15;
   config.storage_quota_bytes = 10U << 20;
-  config.link_wait = 30s;
+  config.link_wait = 60s;
   config.simulation.faults = {
-      {.kind = LinkFault::Kind::stall, .link = LinkId{1}, .start = 1s, .length = 20s}};
+      {.kind = LinkFault::Kind::stall, .link = LinkId{1}, .start = 1s, .length = 30s}};
   Trial& trial = begin(config);
-  EXPECT_TRUE(send_ahead(trial, "k", trial.loop.clock() + 2s));
-  for (uint32_t module = 1; module < config.detector.modules; ++module) {
-    trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{module}}}, 3s, 2s));
-  }
-  for (int takeover = 0; takeover < 8; ++takeover) {
+  const Attempt& attempt = trial.submit(decision(AllModules{}, 3s, 1500ms));
+  trial.run_for(3s);
+  EXPECT_TRUE(attempt.trigger);
+  for (int takeover = 0; takeover < 12; ++takeover) {
     trial.run_for(2s);
     trial.faults.crash(trial.leader(), 100ms);
   }
   require_all_to_fit(trial);
+}
+
+/// A frame is far smaller than a block.
+Config config_for_tiny_triggers() {
+  Config config = tight_config(2);
+  config.detector.channels = 1;
+  config.storage_quota_bytes = 4U << 20;
+  return config;
 }
 
 /// Each is stored in blocks of its own, long after it was accepted.
@@ -90,16 +99,13 @@ void send_tiny_triggers(Trial& trial, Duration ahead) {
 }
 
 TEST_P(Scenario, OnTightDisksTinyTriggersThatAreSentAheadFit) {
-  Config config = tight_config(2);
-  config.storage_quota_bytes = 4U << 20;
-  Trial& trial = begin(config);
+  Trial& trial = begin(config_for_tiny_triggers());
   send_tiny_triggers(trial, 9s);
   require_all_to_fit(trial);
 }
 
 TEST_P(Scenario, OnTightDisksTinyTriggersOnALaggingLinkFit) {
-  Config config = tight_config(2);
-  config.storage_quota_bytes = 4U << 20;
+  Config config = config_for_tiny_triggers();
   config.simulation.faults = {{.kind = LinkFault::Kind::clock_jump,
                                .link = LinkId{0},
                                .length = 1h,
