@@ -17,7 +17,7 @@ That was not reproduced here, at a twentieth of their spills' rate. etcd grew wi
 **Cause.** etcd skips compacting its log while it has lately sent a snapshot, as it does to each member that rejoins. That reason is from memory of its source. It fits the heap profile in
 [Flat memory](../memory.md), and the fall once the kills ended.
 
-**Fix.** An etcd node replaces its member once that has over 160 MiB and is ten minutes old, and only while both others vote and are well. Members always start empty, so this is an ordinary
+**Fix.** An etcd node replaces its member once that has grown by 128 MiB, in a turn of its own ([290](290-all-etcd-members-are-wiped-at-once.md)), and only while both others vote and are well. Members always start empty, so this is an ordinary
 restart. Making a rejoining member wait for a compaction was rejected: it would leave two members for half a minute or more.
 
 **Test.** `EtcdNode.AMemberThatHasGrownIsReplacedOnlyWhileBothOthersServe`, on a simulated etcd. A real one would need most of an hour of kills to get there, which was not run.

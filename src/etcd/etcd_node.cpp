@@ -21,10 +21,12 @@ constexpr Duration stuck_limit = 10s;
 /// A paused member loses nothing by being waited for, so it gets much longer.
 constexpr Duration silent_limit = 60s;
 /// etcd does not compact its log for 30 s after it has brought a member up to date. So its leader grows for
-/// as long as the others keep rejoining. This is about three times what a member otherwise needs.
-constexpr uint64_t memory_limit = 160U << 20;
-/// In case a version of etcd needs that much from its start.
-constexpr Duration least_life_at_memory_limit = 600s;
+/// as long as the others keep rejoining. Otherwise a member grows by about a quarter of this.
+constexpr uint64_t most_growth = 128U << 20;
+/// What a member has at this age is what its version of etcd needs.
+constexpr Duration grown_up_after = 60s;
+/// The nodes take turns by the time of day, with a pause of this length after each, so no two go together.
+constexpr Duration turn_length = 10s;
 
 class EtcdNode final : public Machine {
  public:
@@ -92,6 +94,7 @@ class EtcdNode final : public Machine {
     desertion_ = {};
     has_served_ = false;
     born_at_ = world_.now();
+    first_memory_.reset();
     settled_at_ = world_.now();
     excused_at_ = world_.now();
   }
@@ -172,8 +175,14 @@ class EtcdNode final : public Machine {
 
   /// Only while the others can go on without it.
   void wipe_if_overgrown() {
-    if (serves() && world_.now() >= born_at_ + least_life_at_memory_limit &&
-        peers_.cluster_to_join() == state_.cluster && member_.memory() > memory_limit) {
+    if (!serves() || world_.now() < born_at_ + grown_up_after) {
+      return;
+    }
+    const uint64_t memory = member_.memory();
+    first_memory_ = first_memory_.value_or(memory);
+    const auto turn = static_cast<uint64_t>(world_.clock().time_since_epoch() / turn_length);
+    if (memory > *first_memory_ + most_growth && turn % (2 * nodes_.size()) == uint64_t{2} * self_ &&
+        peers_.cluster_to_join() == state_.cluster) {
       wipe("it has grown too large");
     }
   }
@@ -228,6 +237,7 @@ class EtcdNode final : public Machine {
   Silence desertion_;
   bool has_served_ = false;
   Instant born_at_;
+  std::optional<uint64_t> first_memory_;
   Instant settled_at_ = world_.now();
   Instant excused_at_;  ///< When the member last served, or had a reason not to.
 };

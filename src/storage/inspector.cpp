@@ -182,19 +182,22 @@ bool Inspector::is_released(const SegmentName& name) const {
 }
 
 void Inspector::add_footers() {
+  // On a full disk no leader may come without this room. A footer before zeros would be of no use.
+  std::erase_if(due_footers_, [this](const SegmentCheck::DueFooter& due) {
+    const Segment* open = inventory_.find_segment(due.segment);
+    const bool is_reclaimed = open != nullptr && open->size == due.size && due.used_size < due.size &&
+                              !orders_.refusal() && disk_.reclaim_tail(open->file, due.used_size);
+    if (is_reclaimed) {
+      inventory_.resize_segment(due.segment, due.used_size);
+    }
+    return is_reclaimed || due.entries.empty() || due.size % block_bytes != 0;
+  });
   if (!orders_.is_confirmed()) {
     return;
   }
-  for (auto& [segment, entries, size, used_size] : std::exchange(due_footers_, {})) {
-    const Segment* open = inventory_.find_segment(segment);
-    if (open == nullptr || open->damaged) {
-      continue;
-    }
-    if (open->size == size && used_size < size && disk_.reclaim_tail(open->file, used_size)) {
-      inventory_.resize_segment(segment, used_size);
-    }
-    if (!entries.empty() && open->size % block_bytes == 0) {
-      append_footer(disk_, inventory_, segment, std::move(entries), Disk::Lane::bulk);
+  for (SegmentCheck::DueFooter& due : std::exchange(due_footers_, {})) {
+    if (const Segment* open = inventory_.find_segment(due.segment); open != nullptr && !open->damaged) {
+      append_footer(disk_, inventory_, due.segment, std::move(due.entries), Disk::Lane::bulk);
     }
   }
 }

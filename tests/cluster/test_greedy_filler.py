@@ -97,3 +97,15 @@ def test_across_restarts_of_a_node_that_has_begun_to_use_the_room(start):
     client.wait_for("saved", 1 + len(ends))
     cluster.stop_run()
     assert cluster.verifies(1)
+
+
+def test_many_starts_on_filled_disks_leave_the_log_its_room(start):
+    cluster, _, disks = start()
+    cluster.stop_run()
+    time.sleep(1)  # Until no room is promised any more.
+    for disk in disks:
+        disk.fill()
+    for _ in range(22):
+        cluster.down()
+        cluster.up()
+    assert cluster.verifies(1)

@@ -1,5 +1,6 @@
 #include "builder/cap.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -149,6 +150,13 @@ TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
           << rate << " B/s, in bunches of " << bunching.count() << " ns";
     }
   }
+}
+
+TEST(Cap, IsExpectedToFailToLoseNothingOnALongPathWithAShallowQueue) {
+  Path path(25e6, 3ms);
+  path.queue_capacity = shallow_queue;
+  path.pull_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.losses, 0) << "bug 121: the cap finds the queue by overflowing it", "bug 121");
 }
 
 TEST(Cap, ARareLossCostsNothing) {

@@ -119,7 +119,21 @@ TEST(EtcdNode, AMemberThatHasGrownIsReplacedOnlyWhileBothOthersServe) {
   EXPECT_GT(trio.etcd.memory[0], 0);
 
   trio.start(1);
-  EXPECT_TRUE(trio.loop.run_until([&] { return trio.etcd.memory[0] == 0; }, 10s));
+  EXPECT_TRUE(trio.loop.run_until([&] { return trio.etcd.memory[0] == 0; }, 70s));
+  EXPECT_TRUE(trio.ready());
+  EXPECT_EQ(trio.etcd.clusters(), 1);
+}
+
+TEST(EtcdNode, MembersThatAreAllLargeStayAndThoseThatAllGrowGoOneAtATime) {
+  Trio trio;
+  ASSERT_TRUE(trio.ready());
+  trio.etcd.memory.fill(200U << 20);
+  trio.loop.run_for(700s);
+  EXPECT_EQ(std::ranges::count(trio.etcd.memory, 0), 0);
+
+  trio.etcd.memory.fill(400U << 20);
+  trio.loop.run_for(70s);
+  EXPECT_EQ(std::ranges::count(trio.etcd.memory, 0), 3);
   EXPECT_TRUE(trio.ready());
   EXPECT_EQ(trio.etcd.clusters(), 1);
 }

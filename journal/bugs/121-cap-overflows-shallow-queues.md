@@ -1,0 +1,27 @@
+# On long paths a builder's cap overflows a shallow queue
+
+Status: open
+
+**Found by** a model that checked the promises, in the cap's model. A model that fixed bugs in storage ran it on real processes.
+
+**How it showed.** `bench/incast.py --seconds 10 --rounds 2` has 150 readout nodes, 4 builders behind queues of 256 kB at about 75 Mbit/s, and 20 kHz. The kernel had no `netem`, so a throwaway program
+on a TUN device delayed the builders' packets to the readout host. The machine was shared, at load averages of 50 to 85.
+
+| Least round trip | Rounds | Packets dropped | Small triggers' p99 beside large ones, ms | Rounds with `busy`, of up to 7,100 triggers |
+|---|---|---|---|---|
+| Under 0.1 ms | 4 | 0.000% | 199 to 325 | 0 |
+| 0.6 ms | 2 | 0.002 and 0.014% | 826 and 1,686 | 2 |
+| 3.2 ms | 6 | 0.000 to 0.025% | 237 to 2,181 | 4 |
+| 3.2 ms, `credit_bytes = 131072` | 2 | 0.000% | 625 and 1,636 | 0 |
+
+With 30 readout nodes at 10 kHz nothing was dropped or refused on either path. Every run passed its checks, so nothing was lost or wrong, and the refusals were honest. But the brief wants incast neither to overflow a queue nor to
+stall the triggers behind it, and on long paths that did not hold. It concerns only builders that fetch from other hosts. The full detector on real machines was not measured again.
+
+**Cause.** From a round trip of 0.25 ms on, the cap grows while replies take under 40 ms. It thus fills the port's queue, and learns its size by overflowing it.
+
+**Fix.** None. One was tried: to stop growing once even the quickest of the latest replies has waited 10 ms. It passed the model's tests, and cut the connections' smoothed round trip from about 44 to 19 ms. Nothing was refused in four rounds.
+But one round still dropped 0.026%, and side by side with the old program its p99 was 1,040 and 1,367 ms, against 237 and 1,443. That shows no gain beyond the machine's noise, so it was not kept. It needs a quiet machine.
+
+**Test.** `Cap.IsExpectedToFailToLoseNothingOnALongPathWithAShallowQueue`.
+
+**Cost.** None.
