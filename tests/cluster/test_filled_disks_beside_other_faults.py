@@ -2,42 +2,16 @@
 
 import os
 import time
-import tomllib
 
 import pytest
 
-from checker.detector import SECOND, Detector
-from harness.client import decision, window
-from harness.disks import ImageDisk, keep_mounts_private, stored_bytes
+from checker.detector import SECOND
+from harness.client import window
+from harness.disks import stored_bytes
 from harness.waiting import eventually, now, sleep_until
+from test_greedy_filler import RECORD_BYTES, RECORDS, all_are_saved, start  # noqa: F401
 
 pytestmark = [pytest.mark.heavy, pytest.mark.skipif(os.geteuid() != 0, reason="mounting a disk needs root")]
-
-DETECTOR = Detector(modules=25, links_per_module=1, channels=16, buffer_s=6)
-RECORDS, RECORD_BYTES = 24, 8_000_000
-
-
-@pytest.fixture
-def start(configured, cleanup, tmp_path):
-    """Two storage nodes on ext4 disks of their own. The samples are random, so they do not compress."""
-
-    def make(**options):
-        keep_mounts_private()
-        (waveform := tmp_path / "waveform").write_bytes(os.urandom(96 * 2 * 65_536))
-        keys = tomllib.loads(configured().pluck("init", "--waveform", waveform, "-").stdout)["simulation"]
-        settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
-        settings |= {"detector.hold_s": 10, "detector.link_wait_s": 60}
-        cluster = configured(detector=DETECTOR, readouts=1, storage=2, settings=settings, **options)
-        folders = map(cluster.folder, cluster.names("storage"))
-        disks = [cleanup.enter_context(ImageDisk(folder, 1400)) for folder in folders]
-        cluster.up()
-        cluster.start_run()
-        client = cluster.client()
-        client.feed(decision("small", modules=[1]))
-        client.wait_for("saved")
-        return cluster, client, disks
-
-    return make
 
 
 def send(client, also=()):
@@ -48,14 +22,7 @@ def send(client, also=()):
     return end
 
 
-def all_are_saved(client, seconds=6):
-    deadline = now() + seconds * SECOND
-    while len(client.heard("saved", "refused")) <= RECORDS and now() < deadline:
-        time.sleep(0.1)
-    return len(client.heard("saved")) == len(client.heard("accepted"))
-
-
-def test_if_they_come_while_etcd_stalls(start):
+def test_if_they_come_while_etcd_stalls(start):  # noqa: F811
     """The storage nodes answer throughout, and the disks are filled 0.6 s after the triggers have come."""
     cluster, client, disks = start()
     thaw = cluster.pause(*cluster.names("etcd"))
@@ -70,7 +37,7 @@ def test_if_they_come_while_etcd_stalls(start):
     assert all_are_saved(client, cluster.allow(6))
 
 
-def test_through_one_takeover(start):
+def test_through_one_takeover(start):  # noqa: F811
     """The records wait for link 0, so that the leader dies after it has stored the rest."""
     cluster, client, disks = start(faults=[{"kind": "stall", "link": 0, "start_s": 0.1, "length_s": 3600}])
     send(client, also=[0])

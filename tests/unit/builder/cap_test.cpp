@@ -156,7 +156,8 @@ TEST(Cap, IsExpectedToFailToLoseNothingOnALongPathWithAShallowQueue) {
   Path path(25e6, 3ms);
   path.queue_capacity = shallow_queue;
   path.pull_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.losses, 0) << "bug 121: the cap finds the queue by overflowing it", "bug 121");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.losses, 0) << "bug 121: the cap finds the queue by overflowing it",
+                          "bug 121");
 }
 
 TEST(Cap, ARareLossCostsNothing) {
