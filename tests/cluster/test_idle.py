@@ -47,6 +47,6 @@ def idle_cost(running, count):
 
 
 def test_an_idle_host_sends_little_and_no_more_in_a_larger_cluster(running):
-    (small_soon, small), (_, large) = idle_cost(running, 15), idle_cost(running, 45)
-    assert max(small_soon, small) < MOST_PACKETS_A_SECOND
+    (small_soon, small), (large_soon, large) = idle_cost(running, 15), idle_cost(running, 45)
+    assert max(small_soon, small, large_soon) < MOST_PACKETS_A_SECOND
     assert large < 1.15 * small
