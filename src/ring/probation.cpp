@@ -28,7 +28,7 @@ Probation::Verdict Probation::judge(const Packet& packet) {
 
 void Probation::follow_run(const Packet& packet) {
   if (run_.packets == 0 || packet.range.begin != run_.end) {
-    const bool goes_back = spell_ && (spell_->end() - packet.range.begin) * sample_period_ > packet.slack;
+    const bool goes_back = spell_ && (std::max(spell_->end(), spell_->strays_end) - packet.range.begin) * sample_period_ > packet.slack;
     run_ = {.may_be_true = goes_back || !is_ahead_};
   }
   run_.end = packet.range.end;
@@ -64,6 +64,9 @@ bool Probation::may_be_stray(const Packet& packet) {
     const bool skips = (packet.range.begin - spell.end()) * sample_period_ > packet.slack;
     spell.strays = skips && packet.earliness > spell.earliness + packet.slack ? 1 : 0;
     spell.strays_begin = packet.range.begin;
+  }
+  if (spell.strays > 0) {
+    spell.strays_end = std::max(spell.strays_end, packet.range.end);
   }
   return spell.strays > 0 && spell.strays < proof_;
 }

@@ -56,6 +56,7 @@ class Probation {
     int64_t seen_again = 0;  ///< Packets, since the last that went further than all before.
     int64_t strays = 0;      ///< The latest packets, if they have skipped ahead and are too few for a step.
     SampleIndex strays_begin;
+    SampleIndex strays_end;  ///< Of all that the spell has had.
 
     SampleIndex end() const { return seen.ranges.back().end; }
     void add(const Packet& packet, Duration lasts);
