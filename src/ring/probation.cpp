@@ -28,7 +28,9 @@ Probation::Verdict Probation::judge(const Packet& packet) {
 
 void Probation::follow_run(const Packet& packet) {
   if (run_.packets == 0 || packet.range.begin != run_.end) {
-    const bool goes_back = spell_ && (std::max(spell_->end(), spell_->strays_end) - packet.range.begin) * sample_period_ > packet.slack;
+    const bool goes_back =
+        spell_ &&
+        (std::max(spell_->end(), spell_->strays_end) - packet.range.begin) * sample_period_ > packet.slack;
     run_ = {.may_be_true = goes_back || !is_ahead_};
   }
   run_.end = packet.range.end;
