@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** `Keeper::say` (`ring/link_rings.cpp:123`) calls `fputs` on the one thread that follows the rings. It blocks there, so the source never moves to the new rings, and its verdict is never renewed. The fix of [153](153-notice-kills-a-source.md) covers only a pipe that has no reader.
 
-**Fix.** The thread writes only when `poll` finds room, and otherwise tries again in its next round. It uses `write`, since the source may hold stdio's lock while it waits for the same pipe.
+**Fix.** Each notice is written by a thread of its own, one at a time, and with `write`, since the source needs stdio's lock. A first fix wrote only when `poll` found room, but a terminal with room for less than a line blocked all the same.
 
 **Test.** `test_a_source_goes_on_while_its_errors_are_not_read.py`.
 
-**Cost.** Reasoned: a notice that is out of date by the time there is room is never written. If another writer takes the last room between the two calls, the thread waits for the pipe's next read.
+**Cost.** Reasoned: a notice that is out of date before the last one is written is left out, and so may one be that comes just before the source exits.

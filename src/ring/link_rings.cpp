@@ -1,6 +1,5 @@
 #include "ring/link_rings.h"
 
-#include <poll.h>
 #include <unistd.h>
 
 #include <condition_variable>
@@ -16,7 +15,7 @@ namespace {
 /// A readout node that is only being restarted is back sooner.
 constexpr Duration unread_limit = 2s;
 
-/// So that a write of this thread's to a pipe that nobody reads does not end the source.
+/// So that a write of this thread's, or of one that it starts, to a pipe that nobody reads does not end the source.
 void block_sigpipe() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -116,16 +115,21 @@ class LinkRings::Keeper {
     }
   }
 
-  /// This thread must not wait for a full pipe, nor for stdio's lock, which the source may hold while it
-  /// does. A later round tries again.
+  /// A pipe or a terminal that nobody reads must not stop this thread, so each notice has its own. While one
+  /// waits, the next is left to a later round. It avoids stdio, whose lock the source needs at its exit.
   void say(const std::string& trouble) {
-    pollfd errors{.fd = STDERR_FILENO, .events = POLLOUT};
-    if (trouble != said_ && ::poll(&errors, 1, 0) > 0) {
+    if (trouble == said_ || !notice_.expired()) {
+      return;
+    }
+    auto line = std::make_shared<const std::string>(
+        trouble.empty() ? fmt::format("pluck: {} reads these samples now\n", node().name)
+                        : fmt::format("pluck: error: nobody reads these samples: {}\n", trouble));
+    notice_ = line;
+    try {
+      std::thread([line] { std::ignore = ::write(STDERR_FILENO, line->data(), line->size()); }).detach();
       said_ = trouble;
-      const std::string line = trouble.empty()
-                                   ? fmt::format("pluck: {} reads these samples now\n", node().name)
-                                   : fmt::format("pluck: error: nobody reads these samples: {}\n", trouble);
-      std::ignore = ::write(errors.fd, line.data(), line.size());
+    } catch (const std::system_error&) {
+      notice_.reset();  // There is no thread to be had just now.
     }
   }
 
@@ -137,6 +141,7 @@ class LinkRings::Keeper {
   CurrentHolds holds_;
   std::shared_ptr<SharedFile> file_;
   std::string said_;
+  std::weak_ptr<const std::string> notice_;  ///< While it is being written.
   mutable std::mutex mutex_;
   Result<> verdict_;
   std::jthread thread_;
