@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** `LeapWatch` also remembers the link's best pace of the last 30 to 60 s, and a packet that is no earlier than that shows no hidden leap. It forgets that pace at whatever may be a step of the clock: a probation, a new sender, or a loss after which the link is later than before. The size of the skip could not serve, since a loss may be longer than the delay.
 
-If the delay ends with the loss itself, the first three packets are dropped as strays, and the fourth is believed if none was earlier than the best pace. That does not hold for a minute after a new time was believed: the randomized test showed that a probation's best pace may be from before a hidden step back.
+A delay that ends with a loss of at most `reorder_s` is believed too, [as if packets were overtaken](268-end-of-a-delay-with-reordering.md). That does not hold for a minute after a new time was believed: the randomized test showed that a probation's best pace may be from before a hidden step back. To believe longer losses was tried and taken back, since a leap of 26 ms under a delay then left 97 wrong packets.
 
 **Test.** `test_the_end_of_a_delay_is_no_leap.py`, and `TrueClock.AVaryingDelayCostsNoPackets`. The randomized test had only asked that no wrong sample be kept, and that the calm end be whole. Its rule is unchanged, and it passes 24,000 more stories.
 

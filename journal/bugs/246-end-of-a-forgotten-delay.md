@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the model that fixed [189](189-end-of-a-delay.md), of which it is a remainder.
 
-**How it showed.** A UDP link was 20 ms ahead of its host. A delay of 30 or 200 ms began with a loss, and ended 0.5 s after another. A second of good packets was then dropped, and listed. By reading, so it is if the delay outlasts a minute or the link process.
+**How it showed.** A UDP link was 20 ms ahead of its host. A delay of 30 or 200 ms began with a loss, and ended 0.5 s after another. A second of good packets was then dropped, and listed. By reading, so it is if the delay outlasts a minute or the link process, or ends with a loss of more than `reorder_s`.
 
 **Cause.** `LeapWatch` forgets the best pace at a loss after which the link is later, since a step back may hide there. The end of the delay then looks like a leap that the second loss hid.
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_the_end_of_a_delay_on_a_reordering_path_is_no_leap.py`, and `ReorderingPath.TheEndOfADelayCostsNothing`.
 
-**Cost.** Reasoned: under a delay, a stray that is ahead by less than both is treated as on a link that is not ahead of its host.
+**Cost.** Reasoned: under a delay, a stray or a leap that is ahead by less than both is treated as on a link that is not ahead of its host.

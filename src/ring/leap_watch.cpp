@@ -85,14 +85,13 @@ LeapWatch::Verdict LeapWatch::judge_unsuspected(const Packet& packet) {
              : Verdict::plausible;
 }
 
-/// Whether the link has only come back to the pace that it had before a delay. Packets that skip further than
-/// any reordering are first taken for strays.
+/// Whether the link has only come back to the pace that it had before a delay, by overtaking other packets.
 bool LeapWatch::ends_a_delay(const Packet& packet, Duration earliness) const {
   const Leap leap = leap_.goes_on_ahead(packet.range) ? leap_ : Leap{};
   const std::optional<Duration> usual = usual_lead_.value();
   const std::optional<Duration> best = best_lead_.value();
   const bool is_near = (packet.range.begin - trusted_.range.end) * geometry_.sample_period <= patience_;
-  return (is_near || leap.packets >= disorder_) && usual && best && packet.at >= best_is_sure_at_ &&
+  return is_near && usual && best && packet.at >= best_is_sure_at_ &&
          *usual + std::max(leap.size, earliness) - *best <= slack_of(packet);
 }
 

@@ -15,7 +15,8 @@ namespace {
 /// A readout node that is only being restarted is back sooner.
 constexpr Duration unread_limit = 2s;
 
-/// So that a write of this thread's, or of one that it starts, to a pipe that nobody reads does not end the source.
+/// So that a write of this thread's, or of one that it starts, to a pipe that nobody reads does not end the
+/// source.
 void block_sigpipe() {
   sigset_t signals;
   sigemptyset(&signals);

@@ -39,10 +39,6 @@ def test_good_packets_are_kept_when_a_delay_ends(running, ahead_ms, lost_packets
     assert samples_lost(running, ahead_ms, {2500: lost_packets}) == lost_packets * FRAME
 
 
-def test_a_delay_that_ends_with_a_loss_costs_three_more_packets_at_most(running):
-    assert samples_lost(running, 20, {2970: 10}) <= (10 + 3) * FRAME
-
-
 @open_bug(246, "the end of a delay that began with a loss is taken for a leap")
 def test_good_packets_are_kept_when_a_delay_ends_that_began_with_a_loss(running):
     lost = samples_lost(running, 20, {0: 5, 2500: 5}, delay_ms=200)

@@ -281,11 +281,13 @@ TEST_F(PacedLinkTest, ALaggingLinkMayDropItsBacklog) {
   EXPECT_EQ(frames_written(), 500);
 }
 
-TEST_F(PacedLinkTest, ALeadingLinkMayComeBackFromADelayByDroppingItsBacklog) {
-  send({0, 400}, 50ms);
-  send({400, 3400}, 20ms);
-  send({3430, 3900}, 50ms);
-  EXPECT_EQ(frames_written(), 3900 - 30 - ordinary_disorder);
+TEST_F(PacedLinkTest, ADelayCoversNoLeapOfALeadingLinkBeyondAnyReordering) {
+  send({0, 400}, 20ms);
+  send({400, 3400}, -10ms);
+  send({3400, 3500}, -10ms, 0ms, 26);
+  send({3500, 3900}, -10ms);
+  EXPECT_EQ(rings.readable(0, packets({3300, 3900})),
+            (SampleSet{{packets({3300, 3400}), packets({3500, 3900})}}));
 }
 
 TEST_F(PacedLinkTest, AStrayCopyDoesNotStandInForALostPacket) {
