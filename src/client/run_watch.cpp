@@ -37,9 +37,8 @@ Result<> RunWatch::refresh() {
   run_.released = head->state.released.contains(run_.number);
   as_of_ = head->run_clock;
   PLUCK_TRY(read_events());
-  // A head without a place calls its latest run stopped, whether or not it was.
-  const bool is_state_true = is_placed(head->place) || run_.number < head->state.run;
-  if (is_state_true && pluck::has_stopped(head->state, run_.number) && !history_.has_stopped() &&
+  // A head without a place calls every run stopped, whether or not it was.
+  if (is_placed(head->place) && pluck::has_stopped(head->state, run_.number) && !history_.has_stopped() &&
       !losses_.pages.empty()) {
     PLUCK_TRY(stop_at_last_hole());
   }
