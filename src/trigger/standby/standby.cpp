@@ -13,6 +13,7 @@ constexpr Duration read_interval = 40ms;
 constexpr Duration takeover_delay = 600ms;
 /// After etcd itself was away, the leader gets this long to write again.
 constexpr Duration grace = 250ms;
+constexpr Duration older_nodes_precedence = 2s;
 
 }  // namespace
 
@@ -104,6 +105,7 @@ std::optional<Office> Standby::next_claim() {
          .retired = head.state.retired});
   }
   const bool is_vacant = leader_has_failed(*office_);
+  vacant_since_ = is_vacant ? std::min(vacant_since_, context_.world.now()) : never;
   if (is_vacant && follower_.error() && follower_.error()->kind == Error::Kind::lost) {
     return claim_after_search(desired);
   }
@@ -111,11 +113,18 @@ std::optional<Office> Standby::next_claim() {
   consent_.gone.clear();
   const bool can_lead = is_vacant && context_.blobs.can_store(BlobKind::page);
   is_rereading_ = is_rereading_ && can_lead;
-  if (!can_lead || !caught_up || must_reread()) {
+  if (!can_lead || !caught_up || leaves_it_to_older_nodes() || must_reread()) {
     return std::nullopt;
   }
   ++desired.epoch;
   return desired;
+}
+
+/// Nodes and readers of an earlier version cannot read the pages that this one writes. So in a log that has
+/// none of those yet, it takes over only if no older standby has.
+bool Standby::leaves_it_to_older_nodes() const {
+  return office_->head && follower_.ledger().header.state.version < written_page_version &&
+         context_.world.now() < vacant_since_ + older_nodes_precedence;
 }
 
 bool Standby::must_reread() {

@@ -60,6 +60,7 @@ class Standby {
   bool must_reread();
   void end_search();
   bool leader_has_failed(const Office& office);
+  bool leaves_it_to_older_nodes() const;
   void claim(const Office& desired);
   bool may_lack_records(const Office& office) const;
   std::string activity() const;
@@ -81,6 +82,7 @@ class Standby {
   std::optional<Office> office_;      ///< The same, parsed.
   bool etcd_answers_ = false;
   Instant changed_at_;
+  Instant vacant_since_ = never;
   Instant seen_at_;
   std::optional<RunClock::Handover> run_clock_;  ///< From the office.
   bool is_rereading_ = false;
