@@ -15,8 +15,7 @@ needless `salvage`.
 **Fix.** A standby says which nodes its search for the log's end waits for, once it has read a page. If those are all left out by
 notes, the supervisor starts its own, as draining nodes. Once there is a leader, it removes the note of each that the log has in
 service. Removing the notes of dropped nodes was the first idea, but misses a restored backup and a host that was dropped whole.
-If two such notes lie on different hosts, each host takes the other's node for one that is still to come, and `pluck reinstate` is
-needed as before.
+Notes on two hosts are bug 273.
 
 **Test.** `test_a_dropped_nodes_number_can_be_used_again.py`.
 

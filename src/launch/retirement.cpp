@@ -233,7 +233,8 @@ bool was_retired_at_the_end(const Host& host, const Node& node, const ClusterSta
   return latest ? std::ranges::count(latest->retired, StorageId{node.index}) > 0 : node.host == host.name();
 }
 
-/// This host's nodes that are left out, if the log has them in service and the start waits for no others.
+/// This host's nodes that are left out, if the log has them in service and the start waits for no other node
+/// of this host. Those of other hosts may be left out too, by notes that cannot be seen from here.
 std::vector<const Node*> awaited_in_vain(const Host& host, const ClusterStatus& status) {
   if (!status.trigger) {
     return {};
@@ -241,13 +242,14 @@ std::vector<const Node*> awaited_in_vain(const Host& host, const ClusterStatus& 
   const std::span<const Node> storage = host.config().nodes_of(Role::storage);
   std::vector<const Node*> own;
   for (const StorageId id : status.trigger->awaited) {
+    if (id.value >= storage.size() || storage[id.value].host != host.name()) {
+      continue;
+    }
     // Another node may yet bring the page with the retirement.
-    if (id.value >= storage.size() || !is_left_out(host.config(), storage[id.value])) {
+    if (!is_left_out(host.config(), storage[id.value])) {
       return {};
     }
-    if (storage[id.value].host == host.name()) {
-      own.push_back(&storage[id.value]);
-    }
+    own.push_back(&storage[id.value]);
   }
   return own;
 }
@@ -260,6 +262,23 @@ void drop_stale_notes(const Config& config, std::span<const Node* const> nodes, 
       spdlog::warn("the log has {} in service, so its note is removed", node->name);
     }
   }
+}
+
+/// The one of the last two storage nodes that a cold start waits for, if the retired node runs and can stand
+/// in for it. The other has every page, or else the search for the log's end notices.
+std::optional<StorageId> awaited_instead(const Config& config, const Node& node, const ClusterStatus& status) {
+  const std::span<const Node> storage = config.nodes_of(Role::storage);
+  if (!status.trigger || status.trigger->awaited.size() != 1 || !status.reports.at(node.id.value)) {
+    return std::nullopt;
+  }
+  const StorageId awaited = status.trigger->awaited.front();
+  if (awaited.value >= storage.size() || status.reports.at(storage[awaited.value].id.value)) {
+    return std::nullopt;
+  }
+  const std::vector<StorageId> retired =
+      latest_bookmark(survey_others(config, node, status).value_or(Surveys{})).value_or(Bookmark{}).retired;
+  const bool stands_in = retired.size() + 2 == storage.size() && std::ranges::count(retired, StorageId{node.index}) > 0;
+  return stands_in ? std::optional(awaited) : std::nullopt;
 }
 
 }  // namespace
@@ -283,11 +302,17 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   const auto all_have_heard = [&](const auto& answers) {
     return answers.size() == config.nodes_of(Role::trigger).size();
   };
+  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+  PLUCK_TRY(client);
+  const Result<ClusterStatus> status = (*client)->status();
+  PLUCK_TRY(status);
+  if (const std::optional<StorageId> dead = awaited_instead(config, node, *status)) {
+    spdlog::warn("the cluster starts without storage-{}, which does not answer", *dead);
+    PLUCK_TRY((Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {*dead}, word_patience, all_have_heard)));
+  }
   PLUCK_TRY((Errand<TakeBack, TriggerStatus>::run(config, Role::trigger, {StorageId{node.index}},
                                                   word_patience, all_have_heard)));
-  return Client::connect(config).and_then([&](const std::unique_ptr<Client>& client) {
-    return client->command(SetRetired{StorageId{node.index}, false});
-  });
+  return (*client)->command(SetRetired{StorageId{node.index}, false});
 }
 
 bool is_beginning_anew(const Host& host, const ClusterStatus& status) {
@@ -314,7 +339,8 @@ void repeat_retirements(const Host& host, const std::stop_token& stop) {
       return;
     }
     for (const Node* node : awaited_in_vain(host, *status)) {
-      if (mark_draining(config, *node)) {
+      // An operator has given it up before, so it stays out again if it turns out to be sick.
+      if (mark_draining(config, *node, true)) {
         spdlog::warn("starting {} although it is noted as retired, since the cluster waits for it",
                      node->name);
         started.push_back(node);
