@@ -1,6 +1,6 @@
 # After `down` on one host after another, two lost disks need a salvage
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -12,7 +12,10 @@ were emptied. No leader started, and `log_end_unknown` asked for `salvage`, thou
 **Cause.** After the first host's clean end the other two still write pages, for the second `down` or a takeover, and those cannot
 reach the first. Their bookmarks name these pages, so `went_on` (`trigger/standby/end_verdict.cpp:145`) voids the clean end.
 
-**Fix.** Not tried yet. Suggested: have a bookmark say that nothing but marks and opening pages followed a clean end, or else say
-in the manual that hosts must go down together.
+**Fix.** Orders and bookmarks have the log's count of commands, and while the log is ending the nodes hear of every page. With all runs stopped only a
+command changes anything. So the pages after a clean end are passed over if all hosts went down, every bookmark is exact, the furthest has the clean end's count, and no two
+nodes acknowledged a page beyond it. The next era begins after those pages, so the lost disks are taken back if they turn up.
 
-**Test.** Expected to fail: `test_hosts_that_go_down_in_turn_leave_a_clean_end.py`.
+**Test.** `test_hosts_that_go_down_in_turn_leave_a_clean_end.py`.
+
+**Cost.** A field in the orders and the bookmark, in version 3. A stamp and a bookmark for each page between `down` and the end.

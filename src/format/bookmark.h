@@ -21,6 +21,7 @@ struct Bookmark {
   std::vector<StorageId> retired;
   bool is_exact = false;  ///< The node has acknowledged no page beyond `acknowledged`.
   LogPlace stamped;       ///< The folder has had a stamp of this place on its disk.
+  std::optional<uint64_t> commands;  ///< How many had taken effect at `committed`.
 
   LogPosition position() const { return lineage.position(committed); }
 

@@ -24,12 +24,17 @@ struct StorageOrders {
   bool run_is_open = false;
   bool is_ending = false;  ///< By `pluck down`.
 
+  Since<3> version_3;
+  std::optional<uint64_t> commands;  ///< As in CommandHistory::count.
+
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
+  /// While the log is ending, the bookmarks must hear of every page.
   bool say_the_same_as(const StorageOrders& other) const {
     return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired) ==
            std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.is_ending, other.lineage,
-                    other.released, other.retired);
+                    other.released, other.retired) &&
+           (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }
@@ -62,6 +67,8 @@ struct AskStorage {
   static constexpr MessageKind kind = 40;
   std::optional<StorageOrders> orders;  ///< From a leader, to a node that does not have them yet.
   std::optional<RoomToKeep> keep;       ///< From a leader.
+  Since<3> version_3;
+  std::optional<Checksum> addresses;  ///< The asker's, as addresses_of() gives them.
 };
 
 /// How many more bytes of packs a node would take.

@@ -29,7 +29,8 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders, LogPlace stamped) {
               .saw_down = saw_down || orders.is_ending,
               .retired = orders.retired,
               .is_exact = true,
-              .stamped = stamped};
+              .stamped = stamped,
+              .commands = orders.commands};
   note_.move_to(acknowledged);
   has_obeyed_ = true;
   is_stale_ = true;

@@ -117,7 +117,7 @@ void RunControl::on_command(Peer peer, const Command& command) {
 }
 
 Result<> RunControl::carry_out_once(const Command& command) {
-  const bool is_noted = command.id && leaves_a_trace(command.action, log_.state());
+  const bool is_noted = leaves_a_trace(command.action, log_.state());
   if (command.repeated && command.id) {
     const CommandHistory& history = log_.state().commands;
     if (std::ranges::count(history.latest, *command.id) > 0) {
@@ -134,7 +134,7 @@ Result<> RunControl::carry_out_once(const Command& command) {
   if (is_noted) {
     CommandHistory& history = log_.change_state().commands;
     ++history.count;
-    history.latest.push_back(*command.id);
+    history.latest.push_back(command.id.value_or(CommandId{}));
     if (history.latest.size() > remembered_commands) {
       history.latest.erase(history.latest.begin());
     }

@@ -100,7 +100,8 @@ void LogWriter::announce() {
                        state.retired,
                        state.run,
                        state.phase != RunPhase::stopped,
-                       state.ending != LogEnding::none};
+                       state.ending != LogEnding::none,
+ {}, state.commands.count};
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
   } else {

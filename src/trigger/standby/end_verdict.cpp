@@ -134,7 +134,51 @@ bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& n
          (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
 }
 
+/// With every run stopped, only a command changes anything. A page beyond the furthest bookmark's count of
+/// them cannot have been committed unless two nodes have acknowledged it.
+bool has_idle_tail(const PageHeader& newest, const Surveys& surveys) {
+  const LogState& state = newest.state;
+  const Bookmark furthest = furthest_bookmark(surveys).value_or(Bookmark{});
+  if (state.ending != LogEnding::clean || state.phase != RunPhase::stopped || !state.draining.empty() ||
+      furthest.committed <= LogPlace{newest.epoch, newest.number} || !furthest.saw_down ||
+      furthest.commands != state.commands.count || furthest.run != state.run ||
+      furthest.position().era != state.lineage.position({}).era || state.storage_nodes > surveys.size()) {
+    return false;
+  }
+  size_t in_service = 0;
+  size_t beyond = 0;
+  for (const auto& [node, survey] : surveys) {
+    if (is_retired(node, newest)) {
+      continue;
+    }
+    if (!has_exact_bookmark(node, survey, newest) || !survey->follows_down) {
+      return false;
+    }
+    ++in_service;
+    beyond += survey->bookmark->acknowledged > furthest.committed ? 1 : 0;
+  }
+  // Beside only two, a retired node may take pages.
+  return in_service > 2 && beyond < 2;
+}
+
 }  // namespace
+
+std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, Surveys& surveys) {
+  if (!has_idle_tail(newest, surveys)) {
+    return std::nullopt;
+  }
+  const LogPlace end{newest.epoch, newest.number};
+  LogPlace furthest = end;
+  for (std::optional<PageSurvey>& survey : surveys | std::views::values) {
+    if (survey && survey->bookmark) {
+      for (LogPlace* place : {&survey->bookmark->committed, &survey->bookmark->acknowledged}) {
+        furthest = std::max(furthest, *place);
+        *place = std::min(*place, end);
+      }
+    }
+  }
+  return furthest;
+}
 
 /// Two old folders after a clean end may be disks that were rolled back, and should catch up. But if they are
 /// half of all, they may as well be a restore that missed the others, whose releases would delete what it
