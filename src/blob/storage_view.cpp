@@ -3,6 +3,8 @@
 #include <iterator>
 #include <map>
 
+#include "format/configuration.h"
+
 namespace pluck {
 namespace {
 
@@ -53,6 +55,7 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
                          bool dials_on_demand)
     : world_(world),
       config_(config),
+      addresses_(addresses_of(config)),
       nodes_(config.nodes_of(Role::storage)),
       partners_(std::move(partners)),
       duties_(log_duties(config)),
@@ -403,7 +406,7 @@ void StorageView::ask(StorageId node) {
                      (world_.now() < asks_for_more_until_ &&
                       to_keep_[node.value].wanted > links_[node.value].state.allocated_for);
   world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt,
-                                     leads ? std::optional(to_keep_[node.value]) : std::nullopt});
+                                     leads ? std::optional(to_keep_[node.value]) : std::nullopt, {}, addresses_});
   links_[node.value].asked = true;
   links_[node.value].asked_at = listened();
   expect_answer(node);

@@ -152,6 +152,7 @@ class StorageView {
 
   World& world_;
   const Config& config_;
+  Checksum addresses_;
   std::span<const Node> nodes_;
   std::vector<StorageId> all_;
   std::optional<PartnerOrder> partners_;

@@ -120,7 +120,7 @@ bool is_still_in_use(const Config& config, const Config& proposed) {
   }
   const Checksum shape = shape_of(config);
   const Checksum addresses = addresses_of(config);
-  // A standby does not tell its addresses.
+  // A node of version 2 does not tell its addresses.
   const bool shape_tells = shape != shape_of(proposed);
   const auto is_the_same = [&](const KnownConfiguration& known) {
     return known.shape == shape && (known.addresses ? known.addresses == addresses : shape_tells);

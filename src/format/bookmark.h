@@ -19,8 +19,8 @@ struct Bookmark {
 
   Since<3> version_3;
   std::vector<StorageId> retired;
-  bool is_exact = false;  ///< The node has acknowledged no page beyond `acknowledged`.
-  LogPlace stamped;       ///< The folder has had a stamp of this place on its disk.
+  bool is_exact = false;             ///< The node has acknowledged no page beyond `acknowledged`.
+  LogPlace stamped;                  ///< The folder has had a stamp of this place on its disk.
   std::optional<uint64_t> commands;  ///< How many had taken effect at `committed`.
 
   LogPosition position() const { return lineage.position(committed); }

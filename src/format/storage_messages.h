@@ -32,8 +32,8 @@ struct StorageOrders {
   /// While the log is ending, the bookmarks must hear of every page.
   bool say_the_same_as(const StorageOrders& other) const {
     return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired) ==
-           std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.is_ending, other.lineage,
-                    other.released, other.retired) &&
+               std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.is_ending,
+                        other.lineage, other.released, other.retired) &&
            (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }

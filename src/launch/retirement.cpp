@@ -266,7 +266,8 @@ void drop_stale_notes(const Config& config, std::span<const Node* const> nodes, 
 
 /// The one of the last two storage nodes that a cold start waits for, if the retired node runs and can stand
 /// in for it. The other has every page, or else the search for the log's end notices.
-std::optional<StorageId> awaited_instead(const Config& config, const Node& node, const ClusterStatus& status) {
+std::optional<StorageId> awaited_instead(const Config& config, const Node& node,
+                                         const ClusterStatus& status) {
   const std::span<const Node> storage = config.nodes_of(Role::storage);
   if (!status.trigger || status.trigger->awaited.size() != 1 || !status.reports.at(node.id.value)) {
     return std::nullopt;
@@ -277,7 +278,8 @@ std::optional<StorageId> awaited_instead(const Config& config, const Node& node,
   }
   const std::vector<StorageId> retired =
       latest_bookmark(survey_others(config, node, status).value_or(Surveys{})).value_or(Bookmark{}).retired;
-  const bool stands_in = retired.size() + 2 == storage.size() && std::ranges::count(retired, StorageId{node.index}) > 0;
+  const bool stands_in =
+      retired.size() + 2 == storage.size() && std::ranges::count(retired, StorageId{node.index}) > 0;
   return stands_in ? std::optional(awaited) : std::nullopt;
 }
 
@@ -308,7 +310,8 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   PLUCK_TRY(status);
   if (const std::optional<StorageId> dead = awaited_instead(config, node, *status)) {
     spdlog::warn("the cluster starts without storage-{}, which does not answer", *dead);
-    PLUCK_TRY((Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {*dead}, word_patience, all_have_heard)));
+    PLUCK_TRY((Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {*dead}, word_patience,
+                                                       all_have_heard)));
   }
   PLUCK_TRY((Errand<TakeBack, TriggerStatus>::run(config, Role::trigger, {StorageId{node.index}},
                                                   word_patience, all_have_heard)));

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "storage/blank_guard.h"
 #include "storage/bookmark_keeper.h"
 #include "storage/copy_reader.h"
 #include "storage/inspector.h"
@@ -28,6 +29,7 @@ constexpr Duration pack_memory = 2s;
 constexpr Duration longest_answer_delay = 50ms;
 constexpr Duration release_pause = 5ms;
 constexpr Duration loss_memory = 10s;
+constexpr Duration stranger_memory = 2s;
 constexpr Duration sharing_review_interval = 250ms;
 
 class StorageNode final : public Machine {
@@ -42,6 +44,7 @@ class StorageNode final : public Machine {
                   obey_orders();
                 }),
         bookmark_(world, bookmarks),
+        blank_guard_(world, config),
         intake_(world),
         writer_(world, disk, inventory_),
         locator_(world, disk, inventory_),
@@ -58,12 +61,16 @@ class StorageNode final : public Machine {
     }
     intake_.on_close(peer);
     reads_.on_close(peer);
-    if (peer < first_accepted_peer) {
+    blank_guard_.on_close(peer);
+    if (peer < first_accepted_peer && !blank_guard_.owns(peer)) {
       repair_.value().on_close(peer);
     }
   }
 
   bool on_message(Peer peer, const Message& message) override {
+    if (blank_guard_.owns(peer)) {
+      return blank_guard_.on_message(message);
+    }
     if (peer < first_accepted_peer) {
       return repair_.value().on_message(peer, message);
     }
@@ -93,7 +100,7 @@ class StorageNode final : public Machine {
     locator_.step();
     const Instant next =
         std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(), bookmark_.step(),
-                  read_health_.step(), next_release_, report_allocation()});
+                  read_health_.step(), next_release_, blank_guard_.step(is_blank()), report_allocation()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -110,6 +117,8 @@ class StorageNode final : public Machine {
 
  private:
   bool is_ready() const { return orders_.is_identified() && space_.is_known(); }
+  bool is_blank() const { return !orders_.identity().reached; }
+  bool turns_away(Peer peer) const { return is_blank() && blank_guard_.doubts(peer); }
   /// Otherwise its partners take it for silent, and its copies for none.
   bool repairs() const { return repair_ && orders_.is_confirmed() && !read_health_.reads_nothing(); }
   bool is_disk_busy() const { return writer_.unwritten_bytes(Disk::Lane::bulk) > busy_disk_bytes; }
@@ -160,6 +169,14 @@ class StorageNode final : public Machine {
   }
 
   void answer(Peer peer, const AskStorage& ask) {
+    blank_guard_.hear(peer, ask.addresses);
+    if (turns_away(peer)) {
+      stranger_alarm_until_ = world_.now() + stranger_memory;
+      StorageState closed = state();
+      closed.takes_pages = closed.takes_packs = false;
+      world_.send(peer, closed);
+      return;
+    }
     if (ask.orders) {
       orders_.hear(*ask.orders);
     }
@@ -441,6 +458,11 @@ class StorageNode final : public Machine {
     if (const std::optional<std::string> shortage = space_.shortage(); shortage && is_ready()) {
       all.push_back(*shortage);
     }
+    if (is_blank() && world_.now() < stranger_alarm_until_) {
+      all.emplace_back(
+          "its empty folder is kept from a program that knows the hosts by other addresses than this host and "
+"its trigger nodes do: compare the hosts' files");
+    }
     if (sharing_.alarm) {
       all.push_back(*sharing_.alarm);
     }
@@ -456,6 +478,7 @@ class StorageNode final : public Machine {
   Inventory inventory_;
   OrdersKeeper orders_;
   BookmarkKeeper bookmark_;
+  BlankGuard blank_guard_;
   Intake intake_;
   SegmentWriter writer_;
   Locator locator_;
@@ -477,6 +500,7 @@ class StorageNode final : public Machine {
   uint64_t told_mishaps_ = 0;
   uint64_t noticed_losses_ = 0;
   Instant loss_alarm_until_{};
+  Instant stranger_alarm_until_{};
   DetectorTime started_at_ = world_.clock();
 };
 

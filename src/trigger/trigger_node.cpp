@@ -168,7 +168,7 @@ class TriggerNode : public Machine {
       context_.world.send(peer, leader_->configuration().known());
     } else {
       context_.world.send(
-          peer, KnownConfiguration{ask.shape != shape_ ? own.source : ConfigSource{}, shape_, own.standing});
+          peer, KnownConfiguration{.source = ask.shape != shape_ ? own.source : ConfigSource{}, .shape = shape_, .standing = own.standing, .addresses = addresses_});
     }
   }
 
@@ -225,6 +225,7 @@ class TriggerNode : public Machine {
   TriggerContext context_;
   std::span<const Node> readouts_;
   Checksum shape_ = shape_of(context_.config);
+  Checksum addresses_ = addresses_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
   bool proposes_ = context_.config.standing != Standing::in_force;
   std::optional<RunNumber> emptied_after_;

@@ -11,9 +11,7 @@ from test_identity import save
 from test_salvage import TWO, start_in_doubt
 
 
-@pytest.mark.parametrize(
-    "has_hole", [False, True]
-)
+@pytest.mark.parametrize("has_hole", [False, True])
 def test_a_finished_export_has_every_saved_record(running, has_hole):
     cluster = running(detector=Detector(modules=2, buffer_s=10), readouts=1, builders=1)
     save(cluster, "early", 2)

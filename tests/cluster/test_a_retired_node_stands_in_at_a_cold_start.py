@@ -9,9 +9,7 @@ from harness.waiting import eventually
 from test_identity import SMALL, save
 
 
-@pytest.mark.parametrize(
-    "is_cold", [False, True]
-)
+@pytest.mark.parametrize("is_cold", [False, True])
 def test_saving_goes_on(running, is_cold):
     cluster = running(**SMALL)
     save(cluster, "before", 3)

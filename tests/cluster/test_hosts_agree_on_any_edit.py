@@ -10,9 +10,9 @@ from harness import processes
 from test_separate_machines import machine
 
 HOSTS = {
-    "control": ["trigger-0", "trigger-1", "trigger-2", "etcd-0", "etcd-1"],
-    "a": ["storage-0", "builder-0"],
-    "b": ["storage-1", "builder-1"],
+    "control": ["trigger-0", "trigger-1", "trigger-2"],
+    "a": ["storage-0", "builder-0", "etcd-0"],
+    "b": ["storage-1", "builder-1", "etcd-1"],
     "arbiter": ["etcd-2"],
     "detector": ["readout-0", "monitor-0"],
 }

@@ -12,7 +12,7 @@ from test_identity import restart_on, save
 
 
 def verdict_after(cluster, meanwhile=lambda: None, in_turn=True):
-    """Also returns copies of the two folders that are lost. `meanwhile` runs after the first server's `down`."""
+    """Also returns copies of the two lost folders. `meanwhile` runs after the first server's `down`."""
     save(cluster, "kept", 3)
     first = cluster.layout.host_of(cluster.leader())
     later = [host for host in "abc" if host != first]

@@ -8,11 +8,11 @@ import pytest
 from harness import processes
 from harness.client import decision
 from harness.folders import back_up, contents, put_in_place
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.stored_cluster import install
 from harness.waiting import eventually
 from test_identity import GOSSIP_S, SMALL, STORAGE, back_up_all, release, restore, save
+from test_separate_machines import machine
 from test_salvage import alarms, assert_takes_data, listed, start_in_doubt
 
 
@@ -76,7 +76,6 @@ def test_a_foreign_folder_that_is_swapped_in_gets_no_files(running):
     assert contents(own) == before
 
 
-@open_bug(115, "a blank folder goes to the first leader that asks")
 def test_a_blank_folder_does_not_go_to_a_cluster_that_names_its_host_by_mistake(configured):
     rest = [name for names in THREE_SERVERS.values() for name in names if name != "storage-2"]
     hosts = {"server": rest, "store": ["storage-2"]}
@@ -88,11 +87,24 @@ def test_a_blank_folder_does_not_go_to_a_cluster_that_names_its_host_by_mistake(
 
     copy.pluck("up", "--detach", "--no-restart", "--host", "server", expect=None)
     copy.shared_memory |= processes.shared_memory_folders(copy.processes())
-    deadline = time.monotonic() + owner.allow(20)
 
-    def stamps():
-        return list(owner.folder("storage-2").glob("blobs/stamp-*"))
+    def taken():
+        return [file for kind in ("stamp", "pages") for file in owner.folder("storage-2").glob(f"blobs/{kind}-*")]
 
-    eventually(lambda: stamps() or time.monotonic() > deadline, "a stamp or the deadline")
-    with known_bug():
-        assert not stamps()
+    eventually(lambda: taken() or "is kept from" in " ".join(copy.alarms_of("storage-2")), "the alarm")
+    time.sleep(GOSSIP_S)
+    assert not taken()
+
+
+def test_a_blank_folder_goes_to_its_own_cluster_though_the_files_differ_in_an_address(configured):
+    rest = [name for names in THREE_SERVERS.values() for name in names if name != "storage-2"]
+    rest.remove("monitor-0")
+    cluster = configured(hosts={"server": rest, "store": ["storage-2"], "screen": ["monitor-0"]})
+    files = {host: machine(cluster, host) for host in ("server", "store")}
+    address = cluster.layout.addresses()["screen"]
+    files["store"].write_text(files["store"].read_text().replace(address, "127.0.0.19"))
+    # By hand, since a supervisor would take up the leader's addresses.
+    cluster.spawn("node", "storage-2", "-c", files["store"])
+    cluster.pluck("up", "--detach", "--host", "server", "-c", files["server"])
+    cluster.shared_memory |= processes.shared_memory_folders(cluster.processes())
+    eventually(lambda: list(files["store"].parent.glob("**/blobs/stamp-*")), "a stamp")

@@ -101,7 +101,8 @@ void LogWriter::announce() {
                        state.run,
                        state.phase != RunPhase::stopped,
                        state.ending != LogEnding::none,
- {}, state.commands.count};
+                       {},
+                       state.commands.count};
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
   } else {

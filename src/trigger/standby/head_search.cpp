@@ -189,7 +189,8 @@ void HeadSearch::conclude() {
       {.lineage = lineage_, .retired = page_ ? page_->header.firmly_retired : std::vector<StorageId>{}});
   const PageHeader* const header = page_ ? &page_->header : nullptr;
   review_bookmarks(header);
-  if (const auto tail = header != nullptr && !lost_head_ ? pass_over_idle_tail(*header, surveys_) : std::nullopt) {
+  if (const auto tail =
+          header != nullptr && !lost_head_ ? pass_over_idle_tail(*header, surveys_) : std::nullopt) {
     // The next era begins beyond it, so folders that turn up with those pages are still of this history.
     census_.reached = std::max(census_.reached, *tail);
   }
