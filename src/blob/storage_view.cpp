@@ -406,7 +406,9 @@ void StorageView::ask(StorageId node) {
                      (world_.now() < asks_for_more_until_ &&
                       to_keep_[node.value].wanted > links_[node.value].state.allocated_for);
   world_.send(peer(node), AskStorage{needs_orders(node) ? history_.followed() : std::nullopt,
-                                     leads ? std::optional(to_keep_[node.value]) : std::nullopt, {}, addresses_});
+                                     leads ? std::optional(to_keep_[node.value]) : std::nullopt,
+                                     {},
+                                     addresses_});
   links_[node.value].asked = true;
   links_[node.value].asked_at = listened();
   expect_answer(node);

@@ -251,8 +251,8 @@ Result<> end_copies(const fs::path& dir, bool keeps_run) {
     return {};
   }
   return with_copies_locked(dir, [&]() -> Result<> {
-    if (std::error_code ignored; !keeps_run) {
-      fs::remove(kept_run_note(dir), ignored);
+    if (!keeps_run) {
+      forget_kept_run(dir);
     } else if (!std::ofstream(kept_run_note(dir))) {
       spdlog::warn("cannot create {}, so the next `pluck up` may take up an edit",
                    kept_run_note(dir).native());
@@ -265,6 +265,11 @@ Result<> end_copies(const fs::path& dir, bool keeps_run) {
     }
     return sync_path(copies_dir(dir));
   });
+}
+
+void forget_kept_run(const fs::path& dir) {
+  std::error_code ignored;
+  fs::remove(kept_run_note(dir), ignored);
 }
 
 bool was_run_kept(const fs::path& dir) {

@@ -52,5 +52,7 @@ Result<> store_copy(const Config& config, const std::filesystem::path& file);
 Result<> end_copies(const std::filesystem::path& dir, bool keeps_run = false);
 /// Whether the last `pluck down` was to leave the run going, as before a reboot.
 bool was_run_kept(const std::filesystem::path& dir);
+/// For when a leader has been seen since.
+void forget_kept_run(const std::filesystem::path& dir);
 
 }  // namespace pluck

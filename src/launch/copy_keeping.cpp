@@ -7,6 +7,7 @@
 #include "config/inquiry.h"
 #include "launch/ports.h"
 #include "launch/stranded_data.h"
+#include "net/credentials.h"
 
 namespace pluck {
 namespace {
@@ -26,6 +27,11 @@ bool host_must_follow(const Config& own, const KnownConfiguration& known, const 
   }
   return known.addresses && known.addresses != addresses_of(own) &&
          config_from(known, own, file).map(addresses_of) == *known.addresses;
+}
+
+/// Whether hosts could not work together with the two.
+bool must_agree_on(const Config& proposed, const Config& earlier) {
+  return shape_of(proposed) != shape_of(earlier) || addresses_of(proposed) != addresses_of(earlier);
 }
 
 /// Those that are not seen to be down, at their earlier address or at the proposed one.
@@ -65,9 +71,7 @@ bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
 
 /// With no leader to ask, as when all trigger hosts restart together, the hosts that have run on decide.
 bool would_shut_out_others(const Config& proposed, const Config& earlier) {
-  const bool differs =
-      shape_of(proposed) != shape_of(earlier) || addresses_of(proposed) != addresses_of(earlier);
-  return differs && earlier.standing == Standing::in_force &&
+  return must_agree_on(proposed, earlier) && earlier.standing == Standing::in_force &&
          (is_still_in_use(earlier, proposed) || may_shut_out_silent_hosts(proposed, earlier));
 }
 
@@ -78,6 +82,20 @@ Result<> replace_copy(const Host& host, const KnownConfiguration& known, const f
   PLUCK_TRY(same_host);
   PLUCK_TRY(check_for_stranded_data(*same_host, file));
   return store_copy(*config, file);
+}
+
+/// Each host judges the readout hosts at its own moment. So one that has kept its copy since `down
+/// --keep-run` gives way to a node that runs with the file, or neither side might get a leader. True if it
+/// has.
+bool join_hosts_with_the_edit(const Host& host, const fs::path& file) {
+  const Config& own = host.config();
+  Result<Proposal> proposal = read_proposal(own, file);
+  if (!proposal || !must_agree_on(proposal->config, own) || proposal->config.dir != own.dir ||
+      !is_still_in_use(proposal->config, own)) {
+    return false;
+  }
+  const KnownConfiguration edited{.source = proposal->config.source, .standing = Standing::proposal};
+  return replace_copy(host, edited, file).has_value();
 }
 
 }  // namespace
@@ -135,10 +153,20 @@ std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<
     const auto decides = [&](const KnownConfiguration& known) {
       return known.is_logged || must_follow(own, known);
     };
-    const std::optional<KnownConfiguration> known = inquire(own, 24h * 365, decides, stop);
-    if (!known) {
-      return;
+    const bool may_give_way = own.standing == Standing::in_force && was_run_kept(own.dir);
+    std::optional<KnownConfiguration> known;
+    while (!(known = inquire(own, may_give_way ? 2s : 24h * 365, decides, stop))) {
+      // Without credentials the inquiry returns at once.
+      if (!may_give_way || stop.stop_requested() || !load_credentials(own)) {
+        return;
+      }
+      if (join_hosts_with_the_edit(host, file)) {
+        spdlog::warn("other hosts run with the edited file; starting again with that");
+        on_replaced();
+        return;
+      }
     }
+    forget_kept_run(own.dir);
     const bool differs = host_must_follow(own, *known, file);
     const Result<> stored = differs ? replace_copy(host, *known, file) : mark_in_force(own, file);
     if (!stored) {

@@ -21,6 +21,8 @@ namespace {
 constexpr Duration etcd_patience = 5s;
 /// For trigger nodes to acknowledge a word that they need not all hear.
 constexpr Duration word_patience = 1s;
+/// A doubt from before the word stands until the next search has ended.
+constexpr Duration stale_doubt_lifetime = 3s;
 constexpr Duration survey_patience = 5s;
 constexpr Duration repeat_interval = 500ms;
 
@@ -28,10 +30,11 @@ Result<> go_on_without(const Config& config, StorageId storage) {
   const auto one_leads = [](const auto& answers) {
     return std::ranges::any_of(answers, [](const auto& entry) { return entry.second.leading; });
   };
+  const Instant asked_at = std::chrono::steady_clock::now();
   const auto is_decided = [&](const auto& answers) {
-    return one_leads(answers) || std::ranges::any_of(answers, [](const auto& entry) {
-             return entry.second.unknown_end.has_value();
-           });
+    const auto doubts = [](const auto& entry) { return entry.second.unknown_end.has_value(); };
+    return one_leads(answers) || (std::chrono::steady_clock::now() >= asked_at + stale_doubt_lifetime &&
+                                  std::ranges::any_of(answers, doubts));
   };
   const auto answers = Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {storage},
                                                                Client::default_patience, is_decided);
@@ -350,9 +353,12 @@ void repeat_retirements(const Host& host, const std::stop_token& stop) {
       }
     }
     end_needless_draining(host, *status);
+    // A doubt comes with the state of the last page, which may be that of the log that is being left.
+    const bool is_in_doubt = status->trigger && status->trigger->unknown_end;
     std::vector<std::jthread> errands;  // The first leader may be waiting for several nodes.
     for (const Node& node : config.nodes) {
-      if (is_marked(node) && !status->is_retired(node.id) &&
+      if (is_marked(node) &&
+          (!status->is_retired(node.id) || (is_in_doubt && was_left_on_purpose(config, node, *status))) &&
           (node.role == Role::etcd ||
            (begins_anew_without(config, node, *status) && was_retired_at_the_end(host, node, *status)))) {
         errands.emplace_back([&] {

@@ -12,7 +12,7 @@ constexpr Duration longest_shutdown = 10s;
 
 }  // namespace
 
-void BookmarkKeeper::on_obeyed(const StorageOrders& orders, LogPlace stamped) {
+void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
   if (orders.is_ending) {
     ended_at_ = world_.now();
   }
@@ -29,12 +29,18 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders, LogPlace stamped) {
               .saw_down = saw_down || orders.is_ending,
               .retired = orders.retired,
               .is_exact = true,
-              .stamped = stamped,
+              .stamped = is_same_era ? current_->stamped : LogPlace{},
               .commands = orders.commands};
   note_.move_to(acknowledged);
   has_obeyed_ = true;
   is_stale_ = true;
   next_write_ = {};
+}
+
+void BookmarkKeeper::on_stamped(LogPlace stamped) {
+  if (has_obeyed_ && stamped != LogPlace{} && std::exchange(current_->stamped, stamped) != stamped) {
+    is_stale_ = true;
+  }
 }
 
 void BookmarkKeeper::on_synced(const BlobLabel& label, PageNoteKeeper::Done done) {

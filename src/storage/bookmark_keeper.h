@@ -25,8 +25,9 @@ class BookmarkKeeper {
   /// Why the node can acknowledge no page, if it cannot.
   std::optional<std::string> trouble() const { return note_.trouble(); }
 
-  /// `stamped` is as in Bookmark.
-  void on_obeyed(const StorageOrders& orders, LogPlace stamped);
+  void on_obeyed(const StorageOrders& orders);
+  /// As in Bookmark. It may be repeated.
+  void on_stamped(LogPlace stamped);
   /// May call back at once.
   void on_synced(const BlobLabel& label, PageNoteKeeper::Done done);
   Instant step();

@@ -40,7 +40,7 @@ class StorageNode final : public Machine {
         inventory_(StorageId{self.index}, config.nodes_of(Role::storage).size()),
         orders_(world, disk, StorageId{self.index},
                 [this] {
-                  bookmark_.on_obeyed(orders_.current(), orders_.stamped());
+                  bookmark_.on_obeyed(orders_.current());
                   obey_orders();
                 }),
         bookmark_(world, bookmarks),
@@ -98,6 +98,7 @@ class StorageNode final : public Machine {
     }
     const Instant next_read = reads_.step(unwritten_bytes() > 0);
     locator_.step();
+    bookmark_.on_stamped(orders_.stamped());
     const Instant next =
         std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(), bookmark_.step(),
                   read_health_.step(), next_release_, blank_guard_.step(is_blank()), report_allocation()});
@@ -245,8 +246,13 @@ class StorageNode final : public Machine {
       const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
       world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise, load()});
     };
-    const auto on_written = [this, reply, label = put.label](bool is_synced) {
+    // A retired node that is switched on for a while may hand over what counted as lost.
+    const bool is_find = put.restores && orders_.current().is_retired(put.partner);
+    const auto on_written = [this, reply, is_find, label = put.label](bool is_synced) {
       if (is_synced) {
+        if (is_find) {
+          inventory_.count_find();
+        }
         // A copy that goes while its note is written must not be acknowledged after the news of that.
         bookmark_.on_synced(label, [this, reply, before = mishaps()](bool is_noted) {
           reply(is_noted && mishaps() == before);
@@ -460,8 +466,9 @@ class StorageNode final : public Machine {
     }
     if (is_blank() && world_.now() < stranger_alarm_until_) {
       all.emplace_back(
-          "its empty folder is kept from a program that knows the hosts by other addresses than this host and "
-"its trigger nodes do: compare the hosts' files");
+          "its empty folder is kept from a program that knows the hosts by other addresses than this host "
+          "and "
+          "its trigger nodes do: compare the hosts' files");
     }
     if (sharing_.alarm) {
       all.push_back(*sharing_.alarm);

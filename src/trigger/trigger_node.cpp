@@ -167,8 +167,11 @@ class TriggerNode : public Machine {
     if (is_serving()) {
       context_.world.send(peer, leader_->configuration().known());
     } else {
-      context_.world.send(
-          peer, KnownConfiguration{.source = ask.shape != shape_ ? own.source : ConfigSource{}, .shape = shape_, .standing = own.standing, .addresses = addresses_});
+      context_.world.send(peer,
+                          KnownConfiguration{.source = ask.shape != shape_ ? own.source : ConfigSource{},
+                                             .shape = shape_,
+                                             .standing = own.standing,
+                                             .addresses = addresses_});
     }
   }
 

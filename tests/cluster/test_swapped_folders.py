@@ -89,7 +89,9 @@ def test_a_blank_folder_does_not_go_to_a_cluster_that_names_its_host_by_mistake(
     copy.shared_memory |= processes.shared_memory_folders(copy.processes())
 
     def taken():
-        return [file for kind in ("stamp", "pages") for file in owner.folder("storage-2").glob(f"blobs/{kind}-*")]
+        return [
+            file for kind in ("stamp", "pages") for file in owner.folder("storage-2").glob(f"blobs/{kind}-*")
+        ]
 
     eventually(lambda: taken() or "is kept from" in " ".join(copy.alarms_of("storage-2")), "the alarm")
     time.sleep(GOSSIP_S)
