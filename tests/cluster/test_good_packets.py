@@ -54,7 +54,7 @@ def test_a_swap_after_a_loss_in_its_frame_costs_nothing_more(running):
             ),
         ]
         record = read(cluster, (lost - FRAME) * PERIOD, (lost + 5 * FRAME) * PERIOD)
-    assert gaps(record) == [Gap(0, lost, FRAME, "link_gap")]
+    assert gaps(record) == [Gap(0, lost, count, "link_gap")]
 
 
 def test_a_loss_on_a_link_with_long_packets_costs_only_that_packet(running):
