@@ -27,7 +27,9 @@ def send_a_stray(board, is_swapped):
     board.packets = packets
     sleep_until(lost * SLOW.sample_period_ns)
     eventually(lambda: max(list(sent_at), default=0) > lost, "the board to go on")
-    is_on_time = stray - FRAME in sent_at and sent_at[stray] < (stray + FRAME) * SLOW.sample_period_ns + 5 * MS
+    is_on_time = (
+        stray - FRAME in sent_at and sent_at[stray] < (stray + FRAME) * SLOW.sample_period_ns + 5 * MS
+    )
     return lost * SLOW.sample_period_ns if is_on_time else None
 
 
