@@ -12,8 +12,8 @@ stretch that is never reported counts as dead. If new rings are served within 1 
 answered for all time before the new ones (`readout/link_watch.cpp:109`). The leader dates the outage from the node's silence
 (`trigger/peers/module_watch.cpp:135`), and forgets the `unreported` of the node's last answer.
 
-**Fix.** Each answer of a node says since when its rings have been served. When that changes, the leader logs the time from each link's last report until then as `link`, and the node's absence as `readout`. The leader may die with the rings, as in a power cut. So each page lists the links that are over 0.1 s behind, and since when. The next leader takes each node to have last answered 1 s before the log's end, with those links behind. Counting all of `link_wait_s` as dead would have needed no list, but would overcount at each power cut.
+**Fix.** Each answer of a node says since when its rings have been served. When that changes, the leader logs the time from each link's last report until then as `link`, and the node's absence as `readout`. The leader may die with the rings, as in a power cut. So each page lists the links that are over 0.1 s behind, and since when. The next leader counts them from then. Counting all of `link_wait_s` as dead would have needed no list, but would overcount at each power cut.
 
 **Test.** `test_a_stall_that_ends_with_the_rings_is_dead.py`, with and without the leader's death.
 
-**Cost.** Reasoned: about 17 bytes in each answer of a readout node, and in each page up to 256 entries while links are behind. The leader looks at each node's last answer once a page. Where the rings and the leader are lost together, up to 1 s before that counts as dead.
+**Cost.** Reasoned: about 17 bytes in each answer of a readout node, and in each page up to 256 entries while links are behind. The leader looks at each node's last answer once a page. The first version also counted the second before each restart as dead, which was bug [279](279-second-before-a-restart-is-dead.md).

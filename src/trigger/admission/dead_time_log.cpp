@@ -11,6 +11,7 @@ constexpr Duration skip_interval = 1s;
 constexpr Duration most_unlogged = 100ms;
 /// A gap that was known this long before the log ended is in it.
 constexpr Duration longest_report = 1s;
+constexpr Duration arrears_interval = 200ms;
 
 }  // namespace
 
@@ -86,6 +87,14 @@ void DeadTimeLog::note_withholding() {
   }
 }
 
+/// Every page has them, but without triggers the next may be a second away.
+void DeadTimeLog::log_new_arrears(ModuleWatch& modules, Instant now) {
+  if (now >= next_page_for_arrears_ && modules.take_new_arrears() && !accounts_.empty()) {
+    log_.change_state();
+    next_page_for_arrears_ = now + arrears_interval;
+  }
+}
+
 void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant now) {
   const std::vector<Skip> skips = modules.take_skips();
   bool may_write = true;
@@ -102,8 +111,11 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
       if (!skip.known_at) {
         add_skip(run, account, skip, skip.during & counted);
       } else if (*skip.known_at > outage_.value().begin - longest_report) {
-        // In its true place, where readers count it once, however often it is logged.
-        log_stretch(run, account, {skip.cause, skip.module}, skip.during & counted);
+        // In its true place, where readers count it once, however often it is logged. A node that the last
+        // leader missed is among the links that were behind.
+        const Range<Instant> unknown{
+            skip.cause == DeadCause::readout ? outage_.value().begin : Instant::min(), never};
+        log_stretch(run, account, {skip.cause, skip.module}, skip.during & counted & unknown);
       }
     }
     may_write = may_write && !disks_stay_full;
@@ -120,6 +132,7 @@ void DeadTimeLog::update(const Inhibits& inhibits, ModuleWatch& modules, Instant
   }
   if (may_write) {
     note_withholding();
+    log_new_arrears(modules, now);
   }
 }
 

@@ -66,6 +66,7 @@ class DeadTimeLog {
   void log_skips(RunNumber run, Account& account, Instant now, bool is_closing);
   void log_withheld(RunNumber run, const Account& account);
   void note_withholding();
+  void log_new_arrears(ModuleWatch& modules, Instant now);
   bool has_heard_enough(const Account& account, const ModuleWatch& modules, Instant now) const;
   void close(RunNumber run, Account& account, const ModuleWatch& modules, Instant now);
   void log_spell(RunNumber run, const Account& account, const Inhibit& inhibit, Instant began);
@@ -77,6 +78,7 @@ class DeadTimeLog {
   /// After this long, a link has delivered a sample or has been given up.
   Duration longest_wait_;
   std::optional<Range<Instant>> outage_;
+  Instant next_page_for_arrears_;
   std::vector<std::string> shared_types_;
   std::map<RunNumber, Account> accounts_;
 };

@@ -14,6 +14,9 @@ namespace {
 /// does not count, since nodes are asked in turn, and the answers of a module's nodes are never all new.
 constexpr Duration normal_lag = 50ms;
 constexpr Duration least_arrears = 100ms;
+/// Nodes are asked in turn, so a well one's answer may be this old, and older for each node that there is.
+constexpr Duration usual_answer_age = 200ms;
+constexpr Duration answer_age_per_node = 150us;
 constexpr SampleIndex all_samples{std::numeric_limits<int64_t>::max()};
 
 /// The node's entries for these links, but for the excluded ones.
@@ -80,6 +83,7 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
   if (excluded != excluded_) {
     change_exclusions(excluded, now);
   }
+  review_arrears(now);
   const bool has_trouble = std::ranges::any_of(readouts_, [this](const ReadoutState& readout) {
     return readout.silent_since || (!readout.last.repeated.empty() && repeat_of(readout, config_.detector)) ||
            readout.lead != 0ns || !readout.last.links.empty();
@@ -130,7 +134,36 @@ std::vector<Arrears> ModuleWatch::arrears_of(const ReadoutState& readout) const 
           {link.link, std::max(readout.read_at - link.unreported, counted_from_[link.link.value])});
     }
   }
+  if (const auto overdue = overdue_.find(&readout); overdue != overdue_.end()) {
+    for (const LinkId link : overdue->second) {
+      if (std::ranges::count(arrears, link, &Arrears::link) == 0) {
+        arrears.push_back({link, std::max(readout.read_at, counted_from_[link.value])});
+      }
+    }
+  }
   return arrears;
+}
+
+void ModuleWatch::review_arrears(Instant now) {
+  const Instant due = now - usual_answer_age - answer_age_per_node * std::ssize(readouts_);
+  const auto is_overdue = [due](const ReadoutState& readout) {
+    return readout.answers > 0 && readout.answered_at < due && !readout.silent_since;
+  };
+  overdue_.clear();
+  if (std::ranges::any_of(readouts_, is_overdue)) {
+    for (const Part& part : modules_ | std::views::transform(&Module::parts) | std::views::join) {
+      const ReadoutState& readout = readouts_[part.readout];
+      if (const auto links = is_overdue(readout) ? part.links - excluded_ : RangeSet<LinkId>{};
+          !links.empty()) {
+        overdue_[&readout].push_back(links.ranges.front().begin);
+      }
+    }
+  }
+  size_t behind = 0;
+  for (const ReadoutState& readout : readouts_) {
+    behind += arrears_of(readout).size();
+  }
+  has_new_arrears_ = std::exchange(links_behind_, behind) < behind || has_new_arrears_;
 }
 
 void ModuleWatch::write_off(Arrears arrears, Instant until, DeadCause cause) {

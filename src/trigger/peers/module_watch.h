@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -97,8 +98,11 @@ class ModuleWatch {
   Reports reports_of(ModuleId id) const;
   /// Call it for each answer of a node.
   void note_losses(const ReadoutState& readout);
-  /// Those of over 0.1 s, ascending. Excluded links do not count.
+  /// Those of over 0.1 s. While the node's answer is overdue, a link of each of its modules is among them.
+  /// Excluded links do not count.
   std::vector<Arrears> arrears_of(const ReadoutState& readout) const;
+  /// Whether links have fallen behind since the last call, which the next leader may need to know.
+  bool take_new_arrears() { return std::exchange(has_new_arrears_, false); }
   /// The node has had new rings since `served_since`, so nobody will report on the time from `before` until
   /// then.
   void note_new_rings(uint32_t readout, const ReadoutState& before, Instant served_since);
@@ -135,6 +139,7 @@ class ModuleWatch {
   void review_outage(Module& module, std::span<Part* const> parts, Instant now,
                      const RangeSet<LinkId>& excluded);
   void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
+  void review_arrears(Instant now);
   void change_exclusions(const RangeSet<LinkId>& excluded, Instant now);
   void write_off(Arrears arrears, Instant until, DeadCause cause = DeadCause::link);
   /// The links' troubles until then are in the log, or were in a time in which the links were excluded.
@@ -156,6 +161,10 @@ class ModuleWatch {
   RangeSet<LinkId> excluded_;           ///< At the last review.
   std::vector<Skip> skips_;
   SampleSet repeated_;  ///< By any node.
+  /// The nodes whose answers are overdue, though they do not count as silent yet, with a link of each module.
+  std::map<const ReadoutState*, std::vector<LinkId>> overdue_;
+  size_t links_behind_ = 0;
+  bool has_new_arrears_ = false;
   bool has_taken_over_ = false;
   bool had_trouble_ = false;
   bool clocks_differ_ = false;

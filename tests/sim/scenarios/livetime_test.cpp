@@ -167,6 +167,15 @@ TEST_P(LiveTime, HasTheShortGapsThatADyingLeaderWasAddingUp) {
   EXPECT_EQ(dead(DeadCause::link, 1, 1), 0ns);
 }
 
+TEST_P(LiveTime, TellsTheNextLeaderOfANodeThatHasJustFallenSilent) {
+  Trial& trial = begin_with({});
+  run_until(onset);
+  trial.faults.crash(trial.node(Role::readout, 0), 5s);
+  trial.run_for(400ms);
+  ASSERT_FALSE(trial.ledger.state().behind.empty());
+  EXPECT_THAT(trial.loop.clock() - trial.ledger.state().behind.front().since, is_about(450ms, 100ms));
+}
+
 TEST_P(LiveTime, AddsUpTheScatteredGapsOfTwoLinksUnlessTheyAreTheSame) {
   std::vector<LinkFault> faults;
   for (const uint32_t link : {0, 1, 2, 3}) {
