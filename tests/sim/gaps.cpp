@@ -90,13 +90,27 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   explained.add(readout.clock.confused(config_, troubles, claimed_by, saved_at));
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
-    const Duration kept_from = has_lost_interim(trigger, gap.link) ? saved_at : claimed_by;
+    const Duration kept_from = has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, saved_at);
     explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
   if (gap.reason == GapReason::not_arrived) {
     explained.add(readout.clock.given_up(config_, life));
   }
   return (RangeSet<Duration>{{taken}} - explained).empty();
+}
+
+/// Claims go with a host's memory, also those on samples that are yet to be taken. Only a leader renews them.
+Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const {
+  Duration renewed_by = claimed_by;
+  for (const Range<Duration> loss : readout.memory_losses) {
+    if (claimed_by <= loss.begin && loss.begin < saved_at) {
+      const auto led = std::ranges::find_if(ledger_.pages(), [&](const LoggedPage& page) {
+        return !page.is_opening && page.committed_at >= loss.end + time_to_reconnect;
+      });
+      renewed_by = std::max(renewed_by, led == ledger_.pages().end() ? saved_at : led->committed_at);
+    }
+  }
+  return std::min(renewed_by, saved_at);
 }
 
 /// By how much the host's clock may have shortened the buffer for a sample. A node that knows its lead makes
