@@ -10,7 +10,6 @@ from harness.waiting import now
 from test_livetime import livetime
 
 
-
 @pytest.mark.parametrize("restarts", [True, False])
 def test_the_last_second_before_it_is_live(running, restarts):
     cluster = running()

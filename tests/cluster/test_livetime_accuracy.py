@@ -43,7 +43,8 @@ AFTER_A_REBOOT = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs ro
 
 
 @pytest.mark.parametrize(
-    "step_s, reboots", [(3600, False), (-60, False), pytest.param(3600, True, marks=AFTER_A_REBOOT)]
+    "step_s, reboots",
+    [(3600, False), (-60, False), *(pytest.param(s, True, marks=AFTER_A_REBOOT) for s in (3600, -60))],
 )
 def test_a_clock_step_in_an_outage_leaves_the_length_true_or_is_named(configured, cleanup, step_s, reboots):
     cluster = configured()
@@ -53,6 +54,7 @@ def test_a_clock_step_in_an_outage_leaves_the_length_true_or_is_named(configured
     names = list(cluster.nodes())
     started = bracket(cluster.start_run)
     cluster.shared_memory |= processes.shared_memory_folders(cluster.processes())
+    killed = now()
     cluster.kill_everything()
     cluster.lose_memory()
     time.sleep(6)
@@ -72,7 +74,12 @@ def test_a_clock_step_in_an_outage_leaves_the_length_true_or_is_named(configured
     if reboots:
         # Nothing but the time of day has lasted. The whole error lies in the outage that is named.
         (outage,) = report["unmeasured_outages"]
-        assert outage["end"] - outage["begin"] >= (step_s + 6) * SECOND
+        named = outage["end"] - outage["begin"]
+        assert named >= (step_s + 6) * SECOND
+        assert killed - started[1] - 2 * SECOND <= length - named <= stopped[1] - started[0] - 6 * SECOND
+        if step_s < 0:
+            assert named < SECOND, "an outage cannot be shorter than nothing"
+            return
         length -= step_s * SECOND
     assert stopped[0] - started[1] - SECOND // 2 <= length <= stopped[1] - started[0] + SECOND // 2
 

@@ -90,7 +90,8 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   explained.add(readout.clock.confused(config_, troubles, claimed_by, saved_at));
   explained.add(readout.clock.disturbed(config_, claimed_by, saved_at));
   if (gap.reason == GapReason::overwritten) {
-    const Duration kept_from = has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, saved_at);
+    const Duration kept_from =
+        has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, saved_at);
     explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
   if (gap.reason == GapReason::not_arrived) {
