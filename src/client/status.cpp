@@ -37,6 +37,11 @@ std::optional<double> find_metric(const Report& report, std::string_view name) {
   return found != report.metrics.end() ? std::optional(found->value) : std::nullopt;
 }
 
+bool is_absent(const ClusterStatus& status, const Node& node) {
+  const std::optional<Report>& report = status.reports.at(node.id.value);
+  return !report || find_metric(*report, "disk_out");
+}
+
 StatusPoll::StatusPoll(World& world, const Config& config) : world_(world), config_(config) {}
 
 void StatusPoll::start(StatusDetail detail) {
@@ -202,7 +207,7 @@ std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& sta
   std::vector<const Report*> witnesses;
   for (const Node& node : config_.nodes_of(Role::storage)) {
     const std::optional<Report>& report = reports_[node.id.value];
-    if (!report || find_metric(*report, "disk_out")) {
+    if (is_absent(status, node)) {
       silent += status.is_retired(node.id) ? 0 : 1;
       absent.add({StorageId{node.index}, StorageId{node.index + 1}});
       continue;

@@ -43,6 +43,8 @@ const LogState* log_state(const ClusterStatus& status);
 /// Whether some node leads, also if only a standby reaches it.
 bool has_leader(const Config& config, const ClusterStatus& status);
 std::optional<double> find_metric(const Report& report, std::string_view name);
+/// Whether a storage node is silent, or without its disk.
+bool is_absent(const ClusterStatus& status, const Node& node);
 
 /// Asks every node how it is. It needs no leader, and does not wait long for silent nodes. It dials the same
 /// peers as Session and BlobStore, so it needs a World of its own.

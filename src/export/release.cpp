@@ -288,11 +288,17 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   return work_until(&Workers::idle).map([&] { return workers.progress(); });
 }
 
+using Signs = std::vector<std::optional<double>>;
+
 /// Figures of the storage nodes, of which one changes whenever lost data comes back.
-Result<std::vector<std::optional<double>>> signs_of_returns(const Config& config, Client& client) {
-  return client.status().map([&](const ClusterStatus& status) {
-    std::vector<std::optional<double>> signs;
+/// Nothing if a node in service is absent: it could come, hand data over and go without changing any.
+Result<std::optional<Signs>> signs_of_returns(const Config& config, Client& client) {
+  return client.status().map([&](const ClusterStatus& status) -> std::optional<Signs> {
+    Signs signs;
     for (const Node& node : config.nodes_of(Role::storage)) {
+      if (is_absent(status, node) && !status.is_retired(node.id)) {
+        return std::nullopt;
+      }
       const Report report = status.reports.at(node.id.value).value_or(Report{});
       for (const std::string_view name : {"start_time_seconds", "found_blobs_total", "disk_out"}) {
         signs.push_back(find_metric(report, name));
@@ -316,7 +322,12 @@ Result<> check_still_lost(const Config& config, ReleaseOptions options, Client& 
 /// so during a second look, so only a look counts during which no storage node has regained anything.
 Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& options, Client& client,
                                const RunWatch& watch, const std::vector<Copy>& copies) {
-  if (!options.accept_losses) {
+  const auto is_whole = [&](const Copy& copy) {
+    const Result<Losses> tail = watch.lost_tail(copy.manifest.next_trigger());
+    return tail && tail->empty() && copy.manifest.losses.empty() &&
+           std::ranges::all_of(copy.manifest.files, &Losses::empty, &ExportFile::losses);
+  };
+  if (!options.accept_losses || std::ranges::all_of(copies, is_whole)) {
     return {};
   }
   auto before = signs_of_returns(config, client);
@@ -325,12 +336,12 @@ Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& optio
     PLUCK_TRY(check_still_lost(config, options, client, watch, copies));
     auto after = signs_of_returns(config, client);
     PLUCK_TRY(after);
-    if (*after == *before) {
+    if (after->has_value() && *after == *before) {
       return {};
     }
     before = std::move(after);
   }
-  return failure("storage nodes keep coming, going or finding data; repeat this once they are steady");
+  return failure("storage nodes are away, or keep coming, going or finding data; repeat this once all are steady or retired");
 }
 
 Result<Progress> check_copies(const Config& config, const ReleaseOptions& options, Client& client,

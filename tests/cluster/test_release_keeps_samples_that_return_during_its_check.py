@@ -80,11 +80,15 @@ def test_a_pack_that_returns_under_a_leader_stays(running):
     assert release.wait(PATIENCE_S) == 1 and cluster.verifies(1)
 
 
-def held_before_worker(cluster, number):
-    """Each look has a worker for each copy's file, and only the first of those reads the cluster."""
-    env = {**preloading(compiled("stop_at_fork")), "STOP_AT_FORK": str(number)}
-    release = cluster.spawn(*RELEASE, "--jobs", 1, env=env)
+def await_hold(release):
     assert os.WIFSTOPPED(os.waitpid(release.pid, os.WUNTRACED)[1])
+
+
+def held_before_worker(cluster, *numbers):
+    """Each look has a worker for each copy's file, and only the first of those reads the cluster."""
+    env = {**preloading(compiled("stop_at_fork")), "STOP_AT_FORK": "".join(f",{n}," for n in numbers)}
+    release = cluster.spawn(*RELEASE, "--jobs", 1, env=env)
+    await_hold(release)
     return release
 
 
@@ -116,3 +120,33 @@ def test_what_returns_after_its_last_comparison_stays(running, what):
     eventually(lambda: cluster.verifies(1), "the run to be whole")
     release.send_signal(signal.SIGCONT)
     assert release.wait(PATIENCE_S) == 1 and cluster.verifies(1)
+
+
+def test_what_a_node_in_service_brings_between_two_absences_stays(running):
+    cluster = running(**SMALL)
+    take_run(cluster, 3)
+    lost = blobs.packs(cluster, 1)[0]
+    visitor = min(lost.holders())
+    cold_start_without(cluster, lost)
+    cluster.pluck("export", "--run", 1, "a", expect=1)
+    shutil.copytree(cluster.root / "a", cluster.root / "b")
+    release = held_before_worker(cluster, 2, 3, 4)
+    restart = cluster.kill(visitor)
+    release.send_signal(signal.SIGCONT)
+    await_hold(release)  # The last look has begun without it.
+    restart()
+    cluster.wait_until_healthy()
+    release.send_signal(signal.SIGCONT)
+    await_hold(release)  # It has said that it lacks the pack.
+
+    restart = cluster.kill(visitor)
+    lost.places = [each for each in lost.places if cluster.folder(visitor) in each[0].parents]
+    lost.mend()
+    restart()
+    eventually(lambda: cluster.verifies(1), "the run to be whole")
+    cluster.wait_for_two_copies()
+    restart = cluster.kill(visitor)
+    release.send_signal(signal.SIGCONT)
+    assert release.wait(PATIENCE_S) == 1
+    restart()
+    eventually(lambda: cluster.verifies(1), "the run to be whole still")
