@@ -341,7 +341,9 @@ Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& optio
     }
     before = std::move(after);
   }
-  return failure("storage nodes are away, or keep coming, going or finding data; repeat this once all are steady or retired");
+  return failure(
+      "storage nodes are away, or keep coming, going or finding data; repeat this once all are steady or "
+      "retired");
 }
 
 Result<Progress> check_copies(const Config& config, const ReleaseOptions& options, Client& client,

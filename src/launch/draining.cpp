@@ -12,11 +12,6 @@ namespace {
 /// Also the time that the storage nodes get to hear of a retirement before their counts are believed.
 constexpr Duration poll_interval = 1s;
 
-bool is_absent(const ClusterStatus& status, const Node& node) {
-  const std::optional<Report>& report = status.reports.at(node.id.value);
-  return !report || find_metric(*report, "disk_out");
-}
-
 Result<ClusterStatus> status_of(const Config& config) {
   return Client::connect(config).and_then(
       [](const std::unique_ptr<Client>& client) { return client->status(); });
@@ -49,6 +44,16 @@ void note_drained_nodes(const Config& config, const ClusterStatus& status) {
                                 : find_metric(*status.reports[node.id.value], "repairing") == 0) {
       mark_drained(config, node);
     }
+  }
+}
+
+void settle_draining(const Config& config, ClusterStatus& status) {
+  note_drained_nodes(config, status);
+  const auto still_drains = [&](const Node& node) {
+    return status.is_retired(node.id) && !is_absent(status, node) && is_draining(config, node);
+  };
+  if (status.single_copy_blobs == 0 && std::ranges::any_of(config.nodes_of(Role::storage), still_drains)) {
+    status.single_copy_blobs.reset();
   }
 }
 

@@ -6,14 +6,11 @@ from pathlib import Path
 import pytest
 
 from harness.disks import RemovableDisk, SmallDisk
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 from test_identity import GOSSIP_S, SMALL, save
 
-BUG = open_bug(288, "a node that is switched off promptly drains for ever")
 
-
-@pytest.mark.parametrize("is_prompt", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_prompt", [False, True])
 def test_up_succeeds_without_its_disk(configured, cleanup, is_prompt):
     cluster = configured(**SMALL)
     cleanup.enter_context(SmallDisk(cluster.root / "disk"))
@@ -35,5 +32,4 @@ def test_up_succeeds_without_its_disk(configured, cleanup, is_prompt):
     cluster.down()
 
     started = cluster.pluck("up", "--detach", "--no-restart", expect=None)
-    with known_bug():
-        assert started.returncode == 0, started.stderr
+    assert started.returncode == 0, started.stderr

@@ -1,5 +1,5 @@
-// Preloaded into a command, this stops it with SIGSTOP just before each fork whose number is in $STOP_AT_FORK,
-// as in ",2,4,".
+// Preloaded into a command, this stops it with SIGSTOP just before each fork whose number is in
+// $STOP_AT_FORK, as in ",2,4,".
 #include <dlfcn.h>
 #include <unistd.h>
 
