@@ -12,7 +12,7 @@ Status: open
 
 **What is open.** The rings are the only memory of which times were used. If the clock is set back while the cluster is down, or across a reboot, nothing marks the second pass. By reasoning, a record that a new leader saves before that node's first answer is not marked either.
 
-**What was tried.** A fix was built, and passed its tests: the log's state has the times of all complete records, each Keep passes them on, new rings count them as repeated, and a new leader holds such a record back until it has heard the node. It is not merged. Its few more bytes shift the simulator's timing, which exposed two faults elsewhere that there was no time to mend. `Overload.TenTimesWhatTheLeaderCanTake…/2` then misses its limit by 0.004%, since a simulated step takes a tick however much of its last turn it uses. And seed 1145 ends in a false verdict of a partial restore, after a power cut while two disks failed their writes.
+**What was tried.** A fix was built, and passed its tests: the log's state has the times of all complete records, each Keep passes them on, new rings count them as repeated, and a new leader holds such a record back until it has heard the node. It is not merged. Its few more bytes shift the simulator's timing, which exposed two faults elsewhere. `Overload.TenTimesWhatTheLeaderCanTake…/2` then misses its limit by 0.004%, since a simulated step takes a tick however much of its last turn it uses; ending that turn with the step's work made it pass. And seed 1145 ends in a false verdict of a partial restore, after a power cut while two disks failed their writes: a bookmark's first `acknowledged` is only an upper bound, and `has_gone_back` takes it for a fact. That was not mended in time.
 
 **Test.** `test_two_passes.py::test_two_complete_records_of_one_window_are_the_same`. The one after it, across `down` and `up`, is expected to fail. One cluster test and three scenarios demanded a complete record of the second pass, and now demand all of its samples but one.
 
