@@ -3,7 +3,8 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
-#include <tuple>
+
+#include "storage/file_identity.h"
 
 namespace pluck {
 
@@ -21,14 +22,10 @@ class SwapGuard {
   void on_created();
 
  private:
-  /// The inode and its time of birth, since a new folder may get the number of one that was deleted.
-  using Identity = std::tuple<uint64_t, int64_t, uint32_t>;
-  std::optional<Identity> identify() const;
-
   const std::filesystem::path folder_;
   std::mutex mutex_;
-  std::optional<Identity> known_;
-  std::optional<Identity> last_listed_;
+  std::optional<FileIdentity> known_;
+  std::optional<FileIdentity> last_listed_;
 };
 
 }  // namespace pluck
