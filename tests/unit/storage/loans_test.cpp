@@ -28,7 +28,8 @@ class LentFile : public testing::Test {
   }
   /// The used part, zeros, and `end`.
   void write(const std::string& file, const std::string& end) const {
-    std::ofstream(folder / file) << std::string(used, 'x') << std::string(length - used - end.size(), 0) << end;
+    std::ofstream(folder / file) << std::string(used, 'x') << std::string(length - used - end.size(), 0)
+                                 << end;
   }
   void replace() const {
     write("other", "");

@@ -1,0 +1,15 @@
+# A refused folder's lent files are cut short
+
+Status: open
+
+**Found by** a model that wrote none of the code, trying the second fix of [278](278-restart-loses-lent-room.md), which caused it.
+
+**How it showed.** A cluster was started with another cluster's folder, whose disk had once been full. The folder was refused, but two of its segments had shrunk from 256 to 24 KiB. Only zeros went. The manual says that nothing on such a folder changes.
+
+**Cause.** `Inspector::add_footers` (`storage/inspector.cpp`) resumes loans unless the folder is refused, and another cluster's is refused only once a leader has spoken. With room on the disk, `Ballast::replenish` cuts them at once.
+
+**Fix.** Not tried. Suggested: until the folder is confirmed, take a loan back only for a write that needs it. Or say in the manual that such zeros may go.
+
+**Test.** Expected to fail: `test_a_refused_folder_keeps_its_lent_files.py`.
+
+**Cost.** None.
