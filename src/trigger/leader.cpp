@@ -257,7 +257,9 @@ void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missin
                         const SharedLinks& awaited) {
   if (awaited != nullptr) {
     // It would end the claims on a node that is to be asked again, or have gaps that a first record lacks.
-    if (!return_fetch_.is_outdated(missing) && !second_fetch_.is_under_way(id)) {
+    // And if a pack may be gone, the claims must last until the SecondFetch has seen the final record.
+    if (!return_fetch_.is_outdated(missing) && !second_fetch_.is_under_way(id) &&
+        !mender_.is_in_doubt(packs, unsaved_.find(id)->packs_since)) {
       log_.append_interim(id, packs, std::move(missing), awaited);
     }
   } else if (inherited_wait(id) == nullptr) {

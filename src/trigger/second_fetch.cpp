@@ -105,10 +105,9 @@ void SecondFetch::conclude(TriggerId id, FirstRecord first, RecordPacks packs, s
     return;
   }
   std::vector<const PackRef*> own = pointers_to(first.packs.own);
-  if (lacked_by_both < samples_in(first.missing)) {
-    own.insert(own.end(), packs.own.begin(), packs.own.end());
-    first.packs.lists.insert(first.packs.lists.end(), packs.lists.begin(), packs.lists.end());
-  }
+  // Even if the second has nothing more, it may have the only copy of what was in a lost pack.
+  own.insert(own.end(), packs.own.begin(), packs.own.end());
+  first.packs.lists.insert(first.packs.lists.end(), packs.lists.begin(), packs.lists.end());
   hooks_.record(id, {own, first.packs.lists}, std::move(in_both));
 }
 
