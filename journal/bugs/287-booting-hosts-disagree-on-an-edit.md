@@ -14,7 +14,7 @@ second wide, so among many hosts one is likely to hit it.
 Between its choice and its nodes' first answers (`warn_of_edits` alone takes 0.75 s) another host sees nobody with the old
 file, and every readout host refusing.
 
-**Fix.** Until it has seen a leader, a host that kept its copy after `down --keep-run` goes on looking, and takes the edit once a node runs with it.
+**Fix.** Until it has seen a leader, a host that kept its copy after `down --keep-run` goes on looking, and takes the edit once the readout nodes run with it.
 
 **Test.** `test_hosts_that_boot_together_agree_on_an_edit.py`.
 

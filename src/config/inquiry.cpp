@@ -111,9 +111,9 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
   return inquire_at(places_of_trigger_nodes(config), config, limit, wanted, stop);
 }
 
-bool is_still_in_use(const Config& config, const Config& proposed) {
+bool is_still_in_use(const Config& config, const Config& proposed, std::initializer_list<Role> asked) {
   Places places;
-  for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd}) {
+  for (const Role role : asked) {
     for (const Node& node : config.nodes_of(role)) {
       places.emplace(node.address, node.port);
     }

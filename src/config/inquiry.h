@@ -23,7 +23,9 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);
 
 /// Whether a node answers that runs with this configuration's shape and addresses, and not with the proposed.
-bool is_still_in_use(const Config& config, const Config& proposed);
+bool is_still_in_use(const Config& config, const Config& proposed,
+                     std::initializer_list<Role> asked = {Role::readout, Role::storage, Role::trigger,
+                                                          Role::etcd});
 
 /// The leader's answer, for an asker that has just had none. The standbys are asked to relay the question.
 std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit);

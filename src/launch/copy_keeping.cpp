@@ -53,15 +53,15 @@ std::set<std::string> readout_hosts_that_may_run(const Config& proposed, const C
   return hosts;
 }
 
-/// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. A host that runs
-/// with the proposal has ruled that out, and this one must not differ from it.
+/// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. A readout host
+/// that runs with the proposal has ruled that out, and this one must not differ from it.
 bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
   if (!was_run_kept(earlier.dir)) {
     return false;
   }
   const std::set<std::string> hosts = readout_hosts_that_may_run(proposed, earlier);
   // NOLINTNEXTLINE(readability-suspicious-call-argument): it is the proposal that is looked for.
-  if (hosts.empty() || is_still_in_use(proposed, earlier)) {
+  if (hosts.empty() || is_still_in_use(proposed, earlier, {Role::readout})) {
     return false;
   }
   spdlog::warn("the run was kept and the host {} may still be in it, so the file's changes wait",
@@ -85,13 +85,14 @@ Result<> replace_copy(const Host& host, const KnownConfiguration& known, const f
 }
 
 /// Each host judges the readout hosts at its own moment. So one that has kept its copy since `down
-/// --keep-run` gives way to a node that runs with the file, or neither side might get a leader. True if it
-/// has.
+/// --keep-run` gives way once the readout nodes run with the file, or neither side might get a leader. True
+/// if it has.
 bool join_hosts_with_the_edit(const Host& host, const fs::path& file) {
   const Config& own = host.config();
   Result<Proposal> proposal = read_proposal(own, file);
   if (!proposal || !must_agree_on(proposal->config, own) || proposal->config.dir != own.dir ||
-      !is_still_in_use(proposal->config, own)) {
+      !is_still_in_use(proposal->config, own, {Role::readout}) ||
+      is_still_in_use(own, proposal->config, {Role::readout})) {
     return false;
   }
   const KnownConfiguration edited{.source = proposal->config.source, .standing = Standing::proposal};

@@ -163,6 +163,14 @@ bool has_idle_tail(const PageHeader& newest, const Surveys& surveys) {
 
 }  // namespace
 
+bool has_unrestored_folder(const Surveys& surveys) {
+  const std::optional<LogPlace> furthest = summarise(surveys).reached;
+  return std::ranges::any_of(surveys | std::views::values, [&](const std::optional<PageSurvey>& survey) {
+    return survey && survey->bookmark && survey->bookmark->stamped != LogPlace{} &&
+           reached_by(*survey) == furthest && furthest >= survey->bookmark->stamped;
+  });
+}
+
 std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, Surveys& surveys) {
   if (!has_idle_tail(newest, surveys)) {
     return std::nullopt;

@@ -27,6 +27,9 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
 /// The part of that which notices a restore of only some folders.
 std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys);
 
+/// Whether a folder with the furthest stamp is as its own node last knew it, and so has not been restored.
+bool has_unrestored_folder(const Surveys& surveys);
+
 /// Hosts that go down after the first add pages to its clean end, which that host lacks. If the bookmarks
 /// show that those pages changed nothing, this puts them back to `newest`, and returns how far they had got.
 std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, Surveys& surveys);

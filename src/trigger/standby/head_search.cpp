@@ -173,6 +173,8 @@ void HeadSearch::review_bookmarks(const PageHeader* newest) {
   const Bookmark bookmark = furthest_bookmark(surveys_).value();
   if (newest == nullptr) {
     emptied_after_ = bookmark.run;
+  } else if (has_unrestored_folder(surveys_) && doubt_about_restore(*newest, surveys_)) {
+    return;  // The bookmarks may be beyond that folder too, if its host went down first.
   } else if (bookmark.committed > LogPlace{newest->epoch, newest->number}) {
     spdlog::warn(
         "every folder was restored after `pluck down`: the log had reached run {}, and is now at run {}",
