@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** The record was in the last page, so the next leader could not know that it had passed the `SavedGate`. Its pack had one copy, and no room for another. While all disks are full no idle pages are written, so the second lasts as long as that.
 
-**Fix.** None. A leader says `saved` after the commit, so the log cannot show that it has. A further page or swap would shorten the second, but only a second commit before every `saved` would close it. To pass the record unchecked
-would bring 221 back, which is worse. Suggested: write one idle page after the last record on full disks too.
+**Fix.** Tried, and not kept, since it was one change with that of [292](292-next-leader-calls-a-lost-record-complete.md). A leader says `saved` after the commit, so the log cannot show that it has. So while a storage node had no room for the largest pack,
+each swap in etcd also said which pages had passed the gate, and `saved` waited for such a swap. The test passed. To go by whether a node takes packs at all did not do, since a full one still takes small ones into its ballast.
+To pass the record unchecked would bring 221 back, which is worse.
 
 **Test.** `tests/cluster/test_a_saved_record_holds_up_no_stop.py`, expected to fail.
 

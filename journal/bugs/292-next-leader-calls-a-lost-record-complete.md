@@ -9,7 +9,8 @@ retry heard `saved` and complete. It takes two lost disks. At e1a426f every new 
 
 **Cause.** Only `InheritedRecords::with_lost_packs_` has the verdict. Once the record has passed the gate no page lists it, and the next leader goes by the record's gaps in the log.
 
-**Fix.** Not tried. Suggested: log the verdict, or say in the manual that `complete` in the answer to a retry tells nothing of lost disks.
+**Fix.** Tried, and not kept. The log's state listed the triggers of such records, in at most 64 ranges, `saved` waited until that was committed, and every answer to a retry looked there. The test passed.
+But with that field, one more byte in each page, seed 2 of the simulator's `Overload.TenTimesWhatTheLeaderCanTake` scenario reached 45.88 where it must exceed 45.882, and no time was left to find out why it is so close.
 
 **Test.** `test_a_retry_hears_of_lost_packs_from_every_leader.py`, expected to fail.
 
