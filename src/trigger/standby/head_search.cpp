@@ -171,16 +171,17 @@ void HeadSearch::review_bookmarks(const PageHeader* newest) {
     return;
   }
   const Bookmark bookmark = furthest_bookmark(surveys_).value();
+  const bool is_beyond = newest != nullptr && bookmark.committed > LogPlace{newest->epoch, newest->number};
   if (newest == nullptr) {
     emptied_after_ = bookmark.run;
-  } else if (has_unrestored_folder(surveys_) && doubt_about_restore(*newest, surveys_)) {
-    return;  // The bookmarks may be beyond that folder too, if its host went down first.
-  } else if (bookmark.committed > LogPlace{newest->epoch, newest->number}) {
+  } else if ((!is_beyond || has_unrestored_folder(surveys_)) && doubt_about_restore(*newest, surveys_)) {
+    // Some folders have gone back and others have not, which only the bookmarks may show. They may be beyond
+    // an unrestored folder too, if its host went down first.
+    return;
+  } else if (is_beyond) {
     spdlog::warn(
         "every folder was restored after `pluck down`: the log had reached run {}, and is now at run {}",
         bookmark.run, newest->state.run);
-  } else if (doubt_about_restore(*newest, surveys_)) {
-    return;  // Some folders have gone back and others have not, which only the bookmarks may show.
   }
   drop_bookmarks(surveys_);
 }
