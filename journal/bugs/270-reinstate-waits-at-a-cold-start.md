@@ -13,6 +13,7 @@ node. `retire` sends only `GoOnWithout`, and the standby then has no second node
 
 **Fix.** If a cold start waits for just one silent node, the bookmarks show it as one of the last two, and the retired node runs, `reinstate` also tells
 the search to go on without the silent one, and says so. The search still judges the end of the log as it does after `retire`.
+Since bug 303 the operator must name the silent node.
 
 **Test.** `test_a_retired_node_stands_in_at_a_cold_start.py`.
 

@@ -77,10 +77,13 @@ Result<> retire(const Config& config, const Node& node, bool confirmed, const st
   return {};
 }
 
-Result<> reinstate(const Config& config, const Node& node, const std::string& host) {
+Result<> reinstate(const Config& config, const Node& node, const std::string& without,
+                   const std::string& host) {
+  const Result<const Node*> given_up = without.empty() ? nullptr : find_retirable(config, without);
+  PLUCK_TRY(given_up);
   // First, so that a supervisor starts the node: the commit may need it.
   PLUCK_TRY(mark_retired(config, node, false));
-  PLUCK_TRY(reinstate_node(config, node));
+  PLUCK_TRY(reinstate_node(config, node, *given_up));
   fmt::print("{} is in service again, and a cold start waits for it. `pluck up` starts it.\n", node.name);
   advise_on_other_host(config, node, host, "if it was retired there");
   return {};
@@ -98,13 +101,17 @@ void describe(CommandLine& line) {
   retiring.add_option("name", *name, "Such as storage-2")->required();
   retiring.add_flag("--yes", *confirmed, "Accept the risk without being asked");
 
+  auto without = std::make_shared<std::string>();
   CLI::App& reinstating = line.add("reinstate", "Take a retired node, or its replacement, into service",
                                    [=, &line](const Config& config) {
                                      return find_retirable(config, *name).and_then([&](const Node* node) {
-                                       return reinstate(config, *node, line.host());
+                                       return reinstate(config, *node, *without, line.host());
                                      });
                                    });
   reinstating.add_option("name", *name, "Such as storage-2")->required();
+  reinstating.add_option("--without", *without,
+                         "A storage node that a cold start waits for and that is gone for good; the risk is "
+                         "that of `pluck retire`");
 }
 
 const Registration registration(describe);

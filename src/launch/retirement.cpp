@@ -268,7 +268,7 @@ void drop_stale_notes(const Config& config, std::span<const Node* const> nodes, 
 }
 
 /// The one of the last two storage nodes that a cold start waits for, if the retired node runs and can stand
-/// in for it. The other has every page, or else the search for the log's end notices.
+/// in for it. It is the only witness if the other has gone back together with its bookmark.
 std::optional<StorageId> awaited_instead(const Config& config, const Node& node,
                                          const ClusterStatus& status) {
   const std::span<const Node> storage = config.nodes_of(Role::storage);
@@ -300,7 +300,7 @@ Result<> retire_node(const Config& config, const Node& node) {
                                     : retire_etcd(config, node, *status);
 }
 
-Result<> reinstate_node(const Config& config, const Node& node) {
+Result<> reinstate_node(const Config& config, const Node& node, const Node* given_up) {
   if (node.role == Role::etcd) {
     return {};  // The others take it back as soon as they hear from it.
   }
@@ -311,10 +311,17 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   PLUCK_TRY(client);
   const Result<ClusterStatus> status = (*client)->status();
   PLUCK_TRY(status);
-  if (const std::optional<StorageId> dead = awaited_instead(config, node, *status)) {
-    spdlog::warn("the cluster starts without storage-{}, which does not answer", *dead);
-    PLUCK_TRY((Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {*dead}, word_patience,
+  const std::optional<StorageId> silent = awaited_instead(config, node, *status);
+  if (silent && given_up != nullptr && given_up->id == config.nodes_of(Role::storage)[silent->value].id) {
+    spdlog::warn("the cluster starts without storage-{}, which does not answer", *silent);
+    PLUCK_TRY((Errand<GoOnWithout, TriggerStatus>::run(config, Role::trigger, {*silent}, word_patience,
                                                        all_have_heard)));
+  } else if (silent) {
+    spdlog::warn(
+        "the cluster waits for storage-{0}, which does not answer. Bring it back if you can. If it is gone "
+        "for good, repeat this command with `--without storage-{0}`. It then counts as the one disk that "
+        "may be lost: if another was wiped or rolled back as well, saved records may be lost unnoticed",
+        *silent);
   }
   PLUCK_TRY((Errand<TakeBack, TriggerStatus>::run(config, Role::trigger, {StorageId{node.index}},
                                                   word_patience, all_have_heard)));

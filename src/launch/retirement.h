@@ -15,8 +15,9 @@ namespace pluck {
 /// It is refused unless the storage nodes that stay can make two copies now.
 Result<> retire_node(const Config& config, const Node& node);
 /// Has the cluster use the node again, whatever its disk holds, and even if nothing can be committed
-/// without it.
-Result<> reinstate_node(const Config& config, const Node& node);
+/// without it. If the node can stand in for one that a cold start waits for, the start goes on without that
+/// one only if it is `given_up`, which is an operator's word as for retire_node().
+Result<> reinstate_node(const Config& config, const Node& node, const Node* given_up);
 
 /// Whether the end of the log is in doubt only over the folder of a retired node of this host, while an
 /// operator has emptied all the others. repeat_retirements() then ends that node, and the doubt with it.

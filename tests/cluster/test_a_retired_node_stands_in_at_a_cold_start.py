@@ -28,7 +28,7 @@ def test_saving_goes_on(running, is_cold):
     else:
         cluster.kill("storage-1")
 
-    reinstate = cluster.spawn("reinstate", "storage-2")
+    reinstate = cluster.spawn("reinstate", "storage-2", *(["--without", "storage-1"] if is_cold else []))
     with contextlib.suppress(subprocess.TimeoutExpired):  # It would fail after 30 s.
         reinstate.wait(cluster.allow(12))
     assert reinstate.returncode == 0
