@@ -69,7 +69,7 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
     set_aside(range, samples);
     return;
   }
-  if (verdict == misstamped) {
+  if (verdict == misstamped || (verdict == unlikely && !is_well_ahead(range))) {
     drop_misstamped(range);
     return;
   }
@@ -80,11 +80,13 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
   if (verdict == new_time) {
     writer_.break_stream();
   }
+  const bool is_suspect = verdict == suspect || verdict == unlikely;
   sort({.range = range,
-        .is_early = lead > geometry_.sample_period || verdict == early || verdict == suspect,
+        .is_early = lead > geometry_.sample_period || verdict == early || is_suspect,
         .is_punctual = verdict == punctual,
         .is_on_pace = leaps_.knows_pace() && (verdict == plausible || verdict == punctual),
-        .is_suspect = verdict == suspect},
+        .is_suspect = is_suspect,
+        .is_unlikely = verdict == unlikely},
        samples);
 }
 
@@ -108,6 +110,12 @@ void PacketSorter::start_afresh() {
 
 bool PacketSorter::is_in_sequence(SampleRange range) const {
   return std::ranges::count(latest_, range.begin, &SampleRange::end) > 0;
+}
+
+/// Whether it lies beyond all that is held, and further from the link's others than ordinary disorder.
+bool PacketSorter::is_well_ahead(SampleRange range) const {
+  return range.begin - furthest() > ordinary_disorder * range.size() &&
+         (held_.empty() || held_.rbegin()->first <= range.begin);
 }
 
 void PacketSorter::set_aside(SampleRange range, ByteView samples) {
@@ -183,6 +191,7 @@ void PacketSorter::sort(Arrival arrival, ByteView samples) {
   } else if (std::ranges::count(latest_, range) == 0) {
     // A repeat must not give one timestamp a second vote on where the link is.
     note_stand_in(range);
+    note_swap(range);
     latest_ = {range, latest_[0], latest_[1]};
     latest_at_ = arrival.at;
     samples_brought_ += range.size();
@@ -281,6 +290,20 @@ void PacketSorter::note_stand_in(SampleRange next) {
   }
 }
 
+/// Marks the held packet whose turn it is, if it took the turn of `next` from afar, and only the packets
+/// between them have come since.
+void PacketSorter::note_swap(SampleRange next) {
+  const SampleIndex turn = latest_[0].end;
+  if (turn - next.begin <= ordinary_disorder * next.size()) {
+    return;
+  }
+  if (const auto held = first_ending_after(turn); held != held_.end()) {
+    Arrival& other = held->second.arrival;
+    other.has_swapped |= other.range.begin == turn && other.came_instead_of == next.begin &&
+                         samples_brought_ - other.samples_before == turn - next.end;
+  }
+}
+
 /// Whether it came on time, and more packets followed it than a few strays could be. It is then as good as
 /// written, though it still waits behind a hole.
 bool PacketSorter::is_established(HeldPackets::const_iterator held) const {
@@ -305,8 +328,10 @@ PacketSorter::Conflict PacketSorter::settle_conflicts(const Arrival& arrival, By
        held != held_.end() && held->second.arrival.range.begin < range.end;) {
     const Arrival& rival = held->second.arrival;
     const SampleRange both = rival.range & range;
-    if (!std::ranges::equal(part_of(held->second.samples(), rival.range, both),
-                            part_of(samples, range, both))) {
+    if (rival.is_unlikely) {
+      held = discard(held);
+    } else if (!std::ranges::equal(part_of(held->second.samples(), rival.range, both),
+                                   part_of(samples, range, both))) {
       if (is_established(held)) {
         health()[LinkCount::samples_misstamped].add(range.size());
         return Conflict::went_back;
@@ -369,13 +394,17 @@ bool PacketSorter::has_come(SampleIndex sample) const {
 }
 
 /// If the packet whose turn it took has never come, it is that packet. A suspect may also have changed places
-/// with others on its way.
+/// with others on its way, unless it has swapped with that packet.
 bool PacketSorter::may_stand_in(const Arrival& arrival) const {
   if (!arrival.came_instead_of) {
     return false;
   }
+  if (arrival.is_unlikely && !arrival.has_swapped) {
+    return true;
+  }
   const SampleIndex due = *arrival.came_instead_of;
-  const SampleRange near{due - ordinary_disorder * arrival.range.size(), arrival.range.begin};
+  const int64_t disorder = arrival.has_swapped ? 0 : ordinary_disorder;
+  const SampleRange near{due - disorder * arrival.range.size(), arrival.range.begin};
   return !has_come(due) || (arrival.is_suspect && (next_ < near.end || holes_.overlaps(near)));
 }
 

@@ -56,8 +56,10 @@ class PacketSorter {
     bool is_punctual = false;  ///< As in LeapWatch.
     bool is_on_pace = false;   ///< It came no earlier than the link's packets usually do.
     bool is_suspect = false;   ///< It is ahead of the host's clock, and may be the first of a leap.
+    bool is_unlikely = false;  ///< A suspect that is used only if it has swapped, and loses to any rival.
     /// The packet whose turn it may have taken.
     std::optional<SampleIndex> came_instead_of = std::nullopt;
+    bool has_swapped = false;  ///< That packet has come in just this one's turn.
 
     /// Whether its timestamp is clearly the more credible.
     bool beats(const Arrival& rival) const;
@@ -82,6 +84,7 @@ class PacketSorter {
   void start_afresh();
   void drop_misstamped(SampleRange range);
   bool is_in_sequence(SampleRange range) const;
+  bool is_well_ahead(SampleRange range) const;
   void set_aside(SampleRange range, ByteView samples);
   void end_trial(bool is_passed);
   void give_up_before(SampleIndex sample);
@@ -91,6 +94,7 @@ class PacketSorter {
   bool may_stand_in(const Arrival& arrival) const;
   void drop_passed(SampleRange whole, SampleRange passed, ByteView samples);
   void note_stand_in(SampleRange next);
+  void note_swap(SampleRange next);
   bool is_established(HeldPackets::const_iterator held) const;
   Conflict settle_conflicts(const Arrival& arrival, ByteView samples);
   void hold(const Arrival& arrival, ByteView samples);

@@ -103,8 +103,10 @@ LeapWatch::Verdict LeapWatch::doubt(const Packet& packet, Duration earliness) {
   leap_.add(packet.range);
   if (!is_certain()) {
     const bool link_is_ahead = packet.lead > earliness;
-    return link_is_ahead && leap_.size <= patience_ + slack_of(packet) ? Verdict::suspect
-                                                                       : Verdict::misstamped;
+    if (leap_.size > patience_ + slack_of(packet)) {
+      return Verdict::misstamped;
+    }
+    return link_is_ahead ? Verdict::suspect : Verdict::unlikely;
   }
   // The packet at hand may be a delayed one.
   const Duration size = leap_.size;

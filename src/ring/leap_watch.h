@@ -44,6 +44,9 @@ class LeapWatch {
     early,
     /// It skips past the host's clock, but may only have overtaken others on a link whose clock is ahead.
     suspect,
+    /// The same on a link that does not seem to be ahead. Only a delay of all its other packets could hide
+    /// that.
+    unlikely,
     misstamped,
     /// It may be one of the first after a leap.
     undecided,

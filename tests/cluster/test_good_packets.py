@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checker.detector import MS, SECOND
 from checker.records import Gap, gaps
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 from test_link_faults import (
     EXTERNAL,
@@ -38,7 +37,6 @@ def test_a_packet_may_overtake_others_on_a_link_whose_clock_is_ahead(running):
         assert gaps(read(cluster, now() + 500 * MS, now() + 2 * SECOND)) == []
 
 
-@open_bug(302, "a packet that overtakes others after a loss is dropped", always_shows=False)
 def test_a_swap_after_a_loss_in_its_frame_costs_nothing_more(running):
     cluster = running(detector=SLOW, settings=PATIENT)
     count = 8
@@ -56,9 +54,7 @@ def test_a_swap_after_a_loss_in_its_frame_costs_nothing_more(running):
             ),
         ]
         record = read(cluster, (lost - FRAME) * PERIOD, (lost + 5 * FRAME) * PERIOD)
-    assert Gap(0, lost, count, "link_gap") in gaps(record)
-    with known_bug():
-        assert gaps(record) == [Gap(0, lost, count, "link_gap")]
+    assert gaps(record) == [Gap(0, lost, count, "link_gap")]
 
 
 def test_a_loss_on_a_link_with_long_packets_costs_only_that_packet(running):

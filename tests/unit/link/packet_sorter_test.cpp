@@ -307,6 +307,36 @@ TEST_F(PacedLinkTest, ASwappedStrayOfALeadingLinkDoesNotStandInForALostPacket) {
   EXPECT_EQ(readable(), (SampleSet{{packets({0, 401}), packets({402, 408}), packets({409, 500})}}));
 }
 
+TEST(PacedLink, TwoPacketsMayChangePlacesJustAfterALoss) {
+  for (const Duration lead : {0ms, 10ms}) {
+    PacedLink link;
+    link.send({0, 397}, lead);
+    link.send({398, 400}, lead);
+    link.send({413, 414}, lead + 13ms);
+    link.send({401, 413}, lead);
+    link.send({400, 401}, lead - 13ms);
+    link.send({414, 500}, lead);
+    EXPECT_EQ(link.readable(), (SampleSet{{link.packets({0, 397}), link.packets({398, 500})}}));
+    EXPECT_EQ(link.sorter.health()[LinkCount::samples_misstamped].value(), 0);
+  }
+}
+
+TEST_F(PacedLinkTest, AStrayDoesNotStandInThoughTheDuePacketComesInItsTurn) {
+  send({0, 400}, 0ms);
+  send({401, 402}, 0ms, 0ms, 7);
+  send({402, 408}, 0ms);
+  send({400, 401}, -8ms);
+  send({409, 500}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 401}), packets({402, 408}), packets({409, 500})}}));
+}
+
+TEST_F(PacedLinkTest, APacketThatCameBeforeItsTimeDoesNotKeepOutItsRepeat) {
+  send({0, 400}, 0ms);
+  send({413, 414}, 14ms);
+  send({400, 500}, 0ms);
+  EXPECT_EQ(readable(), SampleSet{{packets({0, 500})}});
+}
+
 TEST_F(PacedLinkTest, StraysNowAndThenDoNotKeepANewTimeFromBeingBelieved) {
   send({0, 400}, 0ms);
   for (int64_t packet = 410; packet < 2010; packet += 100) {
