@@ -123,7 +123,12 @@ void Inbox::decode_ahead() {
 
 bool Inbox::step() {
   decode_ahead();
+  // With a budget of its own, the step's last turn ends with it. Otherwise a step would do up to half as much
+  // again, depending on how the clients have cut their batches.
+  const int64_t work = std::min(budget_.left(), work_per_step);
+  const Budget of_loop = std::exchange(budget_, Budget(work));
   const bool more_is_ready = take_turns();
+  budget_ = Budget(of_loop.left() - (work - budget_.left()));
   if (bytes_ <= full_bytes) {
     world_.resume_reading();
   }
@@ -131,7 +136,6 @@ bool Inbox::step() {
 }
 
 bool Inbox::take_turns() {
-  const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_step);
   bool any_needs_decoding = false;
   for (auto next = turns_.begin(); next != turns_.end();) {
     const std::pair<int64_t, Peer> place = *next;
@@ -139,7 +143,7 @@ bool Inbox::take_turns() {
     any_needs_decoding = any_needs_decoding || queue.started == 0;
     if (!make_ready(queue.items.front()) || hooks_.holds(place.second)) {
       ++next;
-    } else if (budget_.left() <= last_unit) {
+    } else if (budget_.is_spent()) {
       return true;
     } else {
       take_turn(place.second, queue);
