@@ -10,8 +10,8 @@ namespace pluck {
 struct Bookmark {
   Lineage lineage;
   LogPlace committed;  ///< By a leader's word.
-  /// The newest page that the node has synced, leaving out opening pages. In a new era it begins at the first
-  /// `committed`.
+  /// The newest page that the node has synced, leaving out opening pages, or the place of the era's first
+  /// stamp once that is synced. So the folder has been there.
   LogPlace acknowledged;
   RunNumber run;  ///< The latest.
   /// `pluck down` has ended the log since that run started, and the run has not gone on after that.
@@ -19,7 +19,7 @@ struct Bookmark {
 
   Since<3> version_3;
   std::vector<StorageId> retired;
-  bool is_exact = false;             ///< The node has acknowledged no page beyond `acknowledged`.
+  bool is_exact = false;             ///< The node has acknowledged no page beyond both places.
   LogPlace stamped;                  ///< The folder has had a stamp of this place on its disk.
   std::optional<uint64_t> commands;  ///< How many had taken effect at `committed`.
 

@@ -5,7 +5,8 @@
 namespace pluck {
 namespace {
 
-/// For the news of pages, which can come every few milliseconds. Orders are rare, and are written at once.
+/// For the news of pages, which can come every few milliseconds. Orders and stamps are rare, and are written
+/// at once.
 constexpr Duration write_interval = 250ms;
 /// Pages follow the end until the nodes have stopped. A run that is open for longer has only lost one host.
 constexpr Duration longest_shutdown = 10s;
@@ -20,8 +21,15 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
   const bool is_same_era = current_ && current_->position().era == orders.position().era;
   const bool saw_down =
       has_obeyed_ && current_->saw_down && current_->run == orders.latest_run && is_same_era && !run_goes_on;
-  // What the node acknowledged in another era is either behind these orders, or no part of this history.
-  const LogPlace acknowledged = std::max(synced_, is_same_era ? current_->acknowledged : orders.as_of);
+  // A place from another era stays only if this history went through it. The orders' own place is no
+  // substitute: a folder whose stamp cannot be written would seem to have gone back from there.
+  const auto kept = [&](LogPlace Bookmark::* field) {
+    const LogPlace place = current_ ? *current_.*field : LogPlace{};
+    const bool stays =
+        is_same_era || (current_ && orders.lineage.includes(current_->lineage.position(place)));
+    return stays ? place : LogPlace{};
+  };
+  const LogPlace acknowledged = std::max(synced_, kept(&Bookmark::acknowledged));
   current_ = {.lineage = orders.lineage,
               .committed = orders.as_of,
               .acknowledged = acknowledged,
@@ -29,7 +37,7 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
               .saw_down = saw_down || orders.is_ending,
               .retired = orders.retired,
               .is_exact = true,
-              .stamped = is_same_era ? current_->stamped : LogPlace{},
+              .stamped = kept(&Bookmark::stamped),
               .commands = orders.commands};
   note_.move_to(acknowledged);
   has_obeyed_ = true;
@@ -38,9 +46,14 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
 }
 
 void BookmarkKeeper::on_stamped(LogPlace stamped) {
-  if (has_obeyed_ && stamped != LogPlace{} && std::exchange(current_->stamped, stamped) != stamped) {
-    is_stale_ = true;
+  if (!has_obeyed_ || stamped == LogPlace{} || stamped == current_->stamped) {
+    return;
   }
+  if (std::exchange(current_->stamped, stamped) <= current_->lineage.eras.back().after) {
+    current_->acknowledged = std::max(current_->acknowledged, stamped);
+  }
+  is_stale_ = true;
+  next_write_ = {};
 }
 
 void BookmarkKeeper::on_synced(const BlobLabel& label, PageNoteKeeper::Done done) {

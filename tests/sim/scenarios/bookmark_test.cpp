@@ -50,6 +50,11 @@ class Bookmarked : public Scenario {
       sender.restart();
     }
   }
+  void set_read_only(std::initializer_list<StorageId> nodes, bool is_read_only) {
+    for (const StorageId node : nodes) {
+      trial->cluster.disk(node).conditions.read_only = is_read_only;
+    }
+  }
   void roll_run() {
     carry_out(RollRun{trial->ledger.state().run + 1});
     trial->run_for(50ms);
@@ -263,6 +268,31 @@ TEST_P(Bookmarked, ARestoreThatMissesOneFolderWaitsForAnOperator) {
   go_down();
   restore({first, second});
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("restore every folder"));
+  salvager->salvage();
+}
+
+TEST_P(Bookmarked, FoldersThatCouldNotBeStampedInANewEraHaveNotGoneBack) {
+  start(small_config({.storage = 4}));
+  trial->run_for(bookmark_lag);
+  set_read_only({first, second}, true);
+  EXPECT_EQ(doubt_at_cold_start(), "");
+  trial->run_for(bookmark_lag);
+  set_read_only({first, second}, false);
+  EXPECT_EQ(doubt_at_cold_start(), "");
+}
+
+TEST_P(Bookmarked, OldFoldersAreNoticedThoughTheyCouldNotBeStampedInANewEra) {
+  start(small_config({.storage = 4}));
+  back_up();
+  roll_run();
+  trial->run_for(bookmark_lag);
+  set_read_only({first, second}, true);
+  EXPECT_EQ(doubt_at_cold_start(), "");
+  carry_out(SetPhase{RunNumber{2}, RunPhase::stopped});
+  trial->run_for(bookmark_lag);
+  set_read_only({first, second}, false);
+  restore({first, second});
+  EXPECT_NE(doubt_at_cold_start(), "");
   salvager->salvage();
 }
 
