@@ -13,7 +13,7 @@ second or two. Nothing tells the operator to wait for that.
 
 **Fix.** `pluck status` itself ends the draining before it shows no single copies. While a node of its machine is at work and
 has not given its word, it shows the count as not known instead of zero. The note is on the node's own machine, so the manual
-now says to ask there. Another machine's `status`, and the monitor, can still show zero up to two seconds before the note goes.
+now says to ask there. Another machine's `status`, and the monitor, can still show zero up to two seconds before the note goes (bug 306).
 Letting the node remove the note was rejected: it cannot know that the others have made their copies.
 
 **Test.** `test_a_drained_node_may_be_switched_off_at_once.py`.

@@ -13,4 +13,4 @@ host answered with the old file, and an accepted trigger lost its samples.
 
 **Test.** `test_servers_do_not_leave_a_running_readout_host.py`.
 
-**Cost.** Readout hosts that boot at different moments can still differ until the next plain `down`.
+**Cost.** Readout hosts that boot at different moments could still differ: bug 305.

@@ -53,19 +53,26 @@ std::set<std::string> readout_hosts_that_may_run(const Config& proposed, const C
   return hosts;
 }
 
-/// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. A readout host
-/// that runs with the proposal has ruled that out, and this one must not differ from it.
+/// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. In a run that was
+/// left running, so may one that refuses connections, since rings and claims outlast a readout process. A
+/// readout host that runs with the proposal has ruled that out, and this one must not differ from it.
 bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
   if (!was_run_kept(earlier.dir)) {
     return false;
   }
-  const std::set<std::string> hosts = readout_hosts_that_may_run(proposed, earlier);
+  std::string cause = "the run was kept without a pause";
+  if (!was_run_kept_running(earlier.dir)) {
+    const std::set<std::string> hosts = readout_hosts_that_may_run(proposed, earlier);
+    if (hosts.empty()) {
+      return false;
+    }
+    cause = fmt::format("the run was kept and the host {} may still be in it", *hosts.begin());
+  }
   // NOLINTNEXTLINE(readability-suspicious-call-argument): it is the proposal that is looked for.
-  if (hosts.empty() || is_still_in_use(proposed, earlier, {Role::readout})) {
+  if (is_still_in_use(proposed, earlier, {Role::readout})) {
     return false;
   }
-  spdlog::warn("the run was kept and the host {} may still be in it, so the file's changes wait",
-               *hosts.begin());
+  spdlog::warn("{}, so the file's changes wait", cause);
   return true;
 }
 
@@ -97,6 +104,16 @@ bool join_hosts_with_the_edit(const Host& host, const fs::path& file) {
   }
   const KnownConfiguration edited{.source = proposal->config.source, .standing = Standing::proposal};
   return replace_copy(host, edited, file).has_value();
+}
+
+/// The other way round: one that has taken the edit goes back if a readout node has not, since that never
+/// gives way. But where only readout nodes differ, a leader comes, and they follow it. True if it has.
+bool join_hosts_without_the_edit(const Host& host, const Config& earlier, const fs::path& file) {
+  if (!is_still_in_use(earlier, host.config(), {Role::readout}) ||
+      !is_still_in_use(earlier, host.config(), {Role::storage, Role::trigger, Role::etcd})) {
+    return false;
+  }
+  return replace_copy(host, {.source = earlier.source, .standing = earlier.standing}, file).has_value();
 }
 
 }  // namespace
@@ -155,14 +172,21 @@ std::jthread confirm_copy(const Host& host, const fs::path& file, std::function<
       return known.is_logged || must_follow(own, known);
     };
     const bool may_give_way = own.standing == Standing::in_force && was_run_kept(own.dir);
+    const std::optional<HostCopy> earlier = copy_of_kept_run(own.dir, file);
+    const bool may_go_back = own.standing == Standing::proposal && earlier &&
+                             earlier->config.standing == Standing::in_force &&
+                             must_agree_on(own, earlier->config);
+    const bool is_undecided = may_give_way || may_go_back;
     std::optional<KnownConfiguration> known;
-    while (!(known = inquire(own, may_give_way ? 2s : 24h * 365, decides, stop))) {
+    while (!(known = inquire(own, is_undecided ? 2s : 24h * 365, decides, stop))) {
       // Without credentials the inquiry returns at once.
-      if (!may_give_way || stop.stop_requested() || !load_credentials(own)) {
+      if (!is_undecided || stop.stop_requested() || !load_credentials(own)) {
         return;
       }
-      if (join_hosts_with_the_edit(host, file)) {
-        spdlog::warn("other hosts run with the edited file; starting again with that");
+      if (may_go_back ? join_hosts_without_the_edit(host, earlier->config, file)
+                      : join_hosts_with_the_edit(host, file)) {
+        spdlog::warn("other hosts run {} the file's changes; starting again as they do",
+                     may_go_back ? "without" : "with");
         on_replaced();
         return;
       }

@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration refusal_limit = 2s;
 
-Async<> note_refusal(AddressBook& book, Node node, std::set<std::string>& hosts) {
+Async<> note_refusal(AddressBook& book, Node node, std::set<std::string>& hosts,
+                     std::set<std::string>& listening) {
   const Result<AddressBook::Addresses> addresses = co_await book.find(node.address);
   bool is_refused = false;
   for (const asio::ip::address& address : addresses.value_or(AddressBook::Addresses{})) {
@@ -17,6 +18,7 @@ Async<> note_refusal(AddressBook& book, Node node, std::set<std::string>& hosts)
     ErrorCode error;
     co_await socket.async_connect({address, node.port}, noting(error));
     if (!error) {
+      listening.insert(node.host);
       co_return;
     }
     is_refused = is_refused || error == asio::error::connection_refused;
@@ -52,12 +54,14 @@ Result<> check_ports(const Config& config, const Node& node) {
 
 std::set<std::string> hosts_that_refuse(const Config& config, std::span<const Node> nodes) {
   std::set<std::string> hosts;
+  std::set<std::string> listening;
   AddressBook book(config);
   asio::io_context io;
   for (const Node& node : nodes) {
-    spawn(io, note_refusal(book, node, hosts));
+    spawn(io, note_refusal(book, node, hosts, listening));
   }
   io.run();
+  std::erase_if(hosts, [&](const std::string& host) { return listening.contains(host); });
   return hosts;
 }
 

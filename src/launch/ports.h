@@ -13,8 +13,8 @@ namespace pluck {
 /// process to let go of them.
 Result<> check_ports(const Config& config, const Node& node);
 
-/// The hosts of those nodes at whose port a connection is refused, which shows that they do not run. A host
-/// that is silent shows nothing.
+/// The hosts of those nodes at whose port a connection is refused, and at none accepted, which shows that
+/// they do not run just now. A host that is silent shows nothing.
 std::set<std::string> hosts_that_refuse(const Config& config, std::span<const Node> nodes);
 
 }  // namespace pluck

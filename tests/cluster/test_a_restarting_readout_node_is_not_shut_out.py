@@ -6,20 +6,17 @@ import pytest
 
 from checker.detector import SECOND, Detector
 from harness.client import decision
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually, now
 from test_separate_machines import machine
 from test_servers_that_reboot_together_apply_no_edit import on_hosts
-
-BUG = open_bug(285, "a refused connection is taken for a host that is down")
 
 
 def pids_with(cluster, word):
     return [pid for pid in cluster.servers() if word in Path(f"/proc/{pid}/cmdline").read_bytes()]
 
 
-@pytest.mark.parametrize("fault", ["pause", pytest.param("kill", marks=BUG)])
+@pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_later_trigger_has_its_samples(configured, fault):
     cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=6))
     files = {host: machine(cluster, host) for host in THREE_SERVERS}
@@ -41,5 +38,54 @@ def test_a_later_trigger_has_its_samples(configured, fault):
 
     later = cluster.client([decision("later", now() + 2 * SECOND)], env={"PLUCK_CONFIG": str(files["a"])})
     (outcome,) = later.finish()
-    with known_bug():
-        assert outcome.result == "saved" and outcome.last["complete"]
+    assert outcome.result == "saved" and outcome.last["complete"]
+
+
+def test_a_silent_readout_host_is_not_taken_for_down_at_its_new_address(configured):
+    cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=6))
+    files = {host: machine(cluster, host) for host in THREE_SERVERS}
+    on_hosts(cluster, files, THREE_SERVERS, "up", "--detach")
+    cluster.wait_until_healthy()
+    for file in files.values():
+        file.write_text(file.read_text().replace(cluster.layout.addresses()["detector"], "127.0.0.99"))
+    on_hosts(cluster, files, "abc", "down", "--keep-run")
+    cluster.fail("pause", "readouts", pids=pids_with(cluster, b"readout-"))
+    assert all("differs" in each.stderr for each in on_hosts(cluster, files, "abc", "up", "--detach"))
+
+
+def test_hosts_that_all_restart_in_a_run_go_on_together(configured):
+    cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=6))
+    files = {host: machine(cluster, host) for host in THREE_SERVERS}
+    on_hosts(cluster, files, THREE_SERVERS, "up", "--detach")
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    for hosts in (["detector"], "abc"):
+        on_hosts(cluster, files, hosts, "down", "--keep-run")
+    for file in files.values():
+        file.write_text(file.read_text().replace("buffer_s = 6", "buffer_s = 7"))
+    on_hosts(cluster, files, THREE_SERVERS, "up", "--detach")
+
+    def is_whole():
+        statuses = cluster.objects("status", "-c", files["a"], expect=None)
+        return any(each["leader"] and not each["not_answering"] for each in statuses)
+
+    eventually(is_whole, "a leader that all nodes answer")
+
+
+@pytest.mark.parametrize("remedy", ["pause", "down"])
+def test_an_edit_holds_after_a_pause_or_a_plain_down(configured, remedy):
+    cluster = configured(hosts=THREE_SERVERS, detector=Detector(modules=2, buffer_s=6))
+    files = {host: machine(cluster, host) for host in THREE_SERVERS}
+    on_hosts(cluster, files, THREE_SERVERS, "up", "--detach")
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    if remedy == "pause":
+        cluster.pluck("run", "pause")
+    on_hosts(cluster, files, THREE_SERVERS, "down", "--keep-run")
+    if remedy == "down":
+        on_hosts(cluster, files, THREE_SERVERS, "down")
+    for file in files.values():
+        file.write_text(file.read_text().replace("buffer_s = 6", "buffer_s = 7"))
+    assert not any(
+        "differs" in each.stderr for each in on_hosts(cluster, files, THREE_SERVERS, "up", "--detach")
+    )
