@@ -6,7 +6,7 @@ A model that wrote none of the code listed 21 such places at 2fe2898. This is ho
 |---|---|
 | Records "never disappear", but go by a release, two lost disks, a salvage or a restore | Stands. Each is an operator's order or a second failure, and the manual names them. |
 | An accepted trigger may get no record after a lost page or a salvage | [Partly fixed](bugs/045-salvage-gives-up-accepted-triggers.md). The rest cannot be fixed. |
-| Samples from outside the window: a small clock error passes, and two passes differ | The first is a stated limit. The second is [bug 32](bugs/032-same-window-differs.md). |
+| Samples from outside the window: a small clock error passes, and two passes differ | The first is a stated limit. The second was [bug 32](bugs/032-same-window-differs.md): a record of the second pass now lists a gap, also after `down` or a reboot. |
 | A run that has lost its logged settings is read with the configured ones | Stands: [they are nowhere else](bugs/113-what-a-loss-costs.md). |
 | Three hot modules in one group are `busy` | Stands, as a matter of speed. It is in the README's limits. |
 | `incast` was not measured again | Stands, and the page on performance says so. |

@@ -307,7 +307,8 @@ struct LogState {
   RangeSet<ModuleId> skipping;  ///< Their latest short gaps may not be logged yet.
   /// Nobody has led since `accounted_until`, and no standby has seen for itself for how long.
   bool is_in_unwatched_outage = false;
-  uint64_t last_record_bytes = 0;  ///< The samples of the last trigger that was accepted, or 0.
+  uint64_t last_record_bytes = 0;   ///< The samples of the last trigger that was accepted, or 0.
+  RangeSet<DetectorTime> recorded;  ///< The windows of all complete records, and more. See RecordedTimes.
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

@@ -71,6 +71,15 @@ struct KeepRank {
   friend auto operator<=>(const KeepRank&, const KeepRank&) = default;
 };
 
+inline constexpr size_t max_recorded_ranges = 4;
+
+/// The times of which the cluster may have complete records.
+struct Recorded {
+  RangeSet<DetectorTime> times;
+  /// Then they are older than any rings that have not had a Keep.
+  bool is_from_before_cold_start = false;
+};
+
 /// The leader's claims: all that unsaved triggers up to `through` need from this node, in whole frames,
 /// ascending. It replaces the Keep before it, and is ignored unless its epoch and serial are the highest so
 /// far. The leader sends one several times a second, and claims no more of a link than fits in Config::hold.
@@ -89,6 +98,7 @@ struct Keep {
   /// they are from another history, since etcd has confirmed the leader after it heard of them.
   std::optional<KeepRank> overrules;
   Duration lead{};  ///< Of the node's clock over detector time. Zero if they agree.
+  Recorded recorded;
 };
 
 /// A node keeps its claims in shared memory as one Keep of this version, which has no `changes`.

@@ -29,7 +29,7 @@ class ReadoutNode final : public Machine {
         rescuer_(config, claims_, links_),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
                     holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
-                    world.now()),
+                    rings.began_at.in(ring_memory).front(), world.now()),
         server_(world, config, links_, rings.pace.in(ring_memory).front()) {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
       since = world.now().time_since_epoch().count();
@@ -82,6 +82,10 @@ class ReadoutNode final : public Machine {
     }
     meet_cluster(keep.through);
     rescuer_.note_lead(keep.lead);
+    if (!links_.all().empty()) {
+      reuse_mark_.note_recorded(keep.recorded, clock(),
+                                world_.now() - links_.all().front().ring.served_since());
+    }
     Kept kept{.epoch = keep.epoch, .serial = keep.serial};
     kept.lacks_base = !assembler_.has_base(keep, claims_.keep());
     if (!kept.lacks_base && !take(std::move(keep))) {
@@ -171,6 +175,9 @@ class ReadoutNode final : public Machine {
   }
 
   bool is_valid(const Keep& keep) const {
+    if (keep.recorded.times.ranges.size() > max_recorded_ranges) {
+      return false;
+    }
     return std::ranges::all_of(keep.claims, [&](const ModuleRanges& claim) {
       return claim.module.value < config_.detector.modules &&
              std::ranges::all_of(claim.ranges, [&](SampleRange range) { return server_.is_valid(range); });

@@ -7,6 +7,8 @@ namespace {
 
 /// After `link_wait` the node knows why its links are silent, and this is time for the leader to hear it.
 constexpr Duration time_to_report = 500ms;
+/// Twice what the hosts' clocks may differ by.
+constexpr Duration greatest_skew = 100ms;
 
 /// A link that is silent may yet go on at its own time, and one that writes beyond the mark has done so.
 bool may_need_a_fall(std::span<const ServedLink> links, SampleIndex mark) {
@@ -22,13 +24,34 @@ bool may_need_a_fall(std::span<const ServedLink> links, SampleIndex mark) {
 }  // namespace
 
 ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
-                     std::span<SampleRange> repeated, Instant now)
+                     std::span<SampleRange> repeated, SharedWord& began_at, Instant now)
     : geometry_(config.detector),
       delay_(config.link_wait),
+      reach_(config.longest_lag() + config.ring_length()),
       word_(word),
       reuses_(reuses),
       repeated_(repeated),
+      began_at_(began_at),
       needed_at_(now) {}
+
+/// Once the rings have had a Keep, what is recorded after their beginning may be their own or another node's.
+void ReuseMark::note_recorded(const Recorded& recorded, DetectorTime clock, Duration age) {
+  const bool is_first = began_at_.load() == 0;
+  const DetectorTime until = is_first ? end_of_time : std::min(detector_time(began_at_.load()), end_of_time);
+  const DetectorTime present = is_first && recorded.is_from_before_cold_start ? clock - age : clock;
+  if (recorded.times.overlaps({present + greatest_skew, until})) {
+    SampleSet again;
+    for (const TimeRange times : recorded.times.ranges) {
+      if (const TimeRange part = times & TimeRange{present - reach_, until}; !part.empty()) {
+        again.add(geometry_.samples_in(part));
+      }
+    }
+    add_repeated(std::move(again));
+  }
+  if (is_first) {
+    began_at_ = (clock - age).time_since_epoch().count();
+  }
+}
 
 void ReuseMark::update(const Claims& claims, std::span<const ServedLink> links, Instant now,
                        DetectorTime clock) {
@@ -58,13 +81,18 @@ SampleSet ReuseMark::repeated() const {
 }
 
 void ReuseMark::note_repeats(std::span<const ServedLink> links, SampleIndex from) {
-  SampleSet all = repeated();
+  SampleSet reusable;
   for (const ServedLink& link : links) {
-    all.add(link.ring.reusable_from(from));
+    reusable.add(link.ring.reusable_from(from));
   }
-  all.coarsen(repeated_.size());
-  all.ranges.resize(repeated_.size());
-  std::ranges::copy(all.ranges, repeated_.begin());
+  add_repeated(std::move(reusable));
+}
+
+void ReuseMark::add_repeated(SampleSet more) {
+  more.add(repeated());
+  more.coarsen(repeated_.size());
+  more.ranges.resize(repeated_.size());
+  std::ranges::copy(more.ranges, repeated_.begin());
 }
 
 }  // namespace pluck

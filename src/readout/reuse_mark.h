@@ -18,8 +18,11 @@ namespace pluck {
 class ReuseMark {
  public:
   ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, std::span<SampleRange> repeated,
-            Instant now);
+            SharedWord& began_at, Instant now);
 
+  /// Counts as repeated those times that earlier rings gave to complete records, and that the clock has still
+  /// to reach. `age` is how long these rings have been served.
+  void note_recorded(const Recorded& recorded, DetectorTime clock, Duration age);
   /// Call it after each Keep, before that is answered.
   void update(const Claims& claims, std::span<const ServedLink> links, Instant now, DetectorTime clock);
   /// As in Kept.
@@ -33,13 +36,16 @@ class ReuseMark {
   };
 
   void note_repeats(std::span<const ServedLink> links, SampleIndex from);
+  void add_repeated(SampleSet more);
 
   Geometry geometry_;
   Duration delay_;
+  Duration reach_;  ///< How far behind the clock the rings may have samples.
   SharedWord& word_;
   SharedWord& reuses_;
   std::span<SampleRange> repeated_;
-  Instant needed_at_;  ///< When the mark was last no higher than it had to be.
+  SharedWord& began_at_;  ///< As in RingLayout.
+  Instant needed_at_;     ///< When the mark was last no higher than it had to be.
   std::optional<Fall> fall_;
 };
 

@@ -43,6 +43,7 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(reuse_mark, 1);
   lost_before = {reuse_mark.offset + sizeof(SharedWord), 1};  // Sources of earlier releases leave it alone.
   served_since = {lost_before.offset + sizeof(SharedWord), 1};
+  began_at = {served_since.offset + sizeof(SharedWord), 1};
   carver.carve(written, links.size());
   carver.carve(started, links.size());
   carver.carve(slot_offsets, slot_offsets_kept * links.size());

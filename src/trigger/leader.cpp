@@ -92,8 +92,12 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                           SharedLinks only) { planner_.plan(*unsaved_.find(id), std::move(only), now_); },
            .record =
                [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-                 second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
+                 recorded_times_.on_record(*unsaved_.find(id), packs, std::move(missing));
                }}),
+      recorded_times_(log_, readouts_, mandate.office.lineage.has_value(),
+                      [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
+                        second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
+                      }),
       second_fetch_(context.world, mender_, budget_,
                     {.plan =
                          [this](TriggerId id) {
@@ -284,6 +288,9 @@ void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
     missing = readouts_.modules().gaps_for_repeats(trigger.modules, trigger.samples);
   }
   trigger.complete = missing.empty();
+  if (trigger.complete && !trigger.samples.empty()) {
+    recorded_times_.add(trigger.window);
+  }
   if (missing.size() > max_entry_gaps) {
     long_records_.add(id, packs, std::move(missing));
     return;
@@ -384,6 +391,7 @@ Instant Leader::step() {
   mender_.step();
   run_loop([this] { release_saved(); });
   run_loop([this] { narrow_claims(); });
+  run_loop([this] { recorded_times_.step(budget_); });
   Instant due = readouts_.step(log_.state().excluded, log_.can_commit());
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
   if (readouts_.take_reuse()) {

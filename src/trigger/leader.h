@@ -20,6 +20,7 @@
 #include "trigger/planning/dispatcher.h"
 #include "trigger/planning/planning_desk.h"
 #include "trigger/planning/waiting_room.h"
+#include "trigger/recorded_times.h"
 #include "trigger/return_fetch.h"
 #include "trigger/run_control.h"
 #include "trigger/saved_gate.h"
@@ -118,6 +119,7 @@ class Leader {
   Judge judge_;
   Inheritance inheritance_;
   ReturnFetch return_fetch_;
+  RecordedTimes recorded_times_;
   PackMender mender_{context_, log_, budget_};
   SecondFetch second_fetch_;
   SavedGate saved_gate_{context_, mender_, budget_};

@@ -38,4 +38,14 @@ struct KeptPacks {
   std::vector<ListedPacks> lists;
 };
 
+/// For RecordPacks::own.
+inline std::vector<const PackRef*> pointers_to(std::span<const PackRef> packs) {
+  std::vector<const PackRef*> pointers;
+  pointers.reserve(packs.size());
+  for (const PackRef& pack : packs) {
+    pointers.push_back(&pack);
+  }
+  return pointers;
+}
+
 }  // namespace pluck

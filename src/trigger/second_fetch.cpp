@@ -31,15 +31,6 @@ std::vector<Gap> missing_in_both(const std::vector<Gap>& first, const std::vecto
   return missing;
 }
 
-std::vector<const PackRef*> pointers_to(std::span<const PackRef> packs) {
-  std::vector<const PackRef*> pointers;
-  pointers.reserve(packs.size());
-  for (const PackRef& pack : packs) {
-    pointers.push_back(&pack);
-  }
-  return pointers;
-}
-
 }  // namespace
 
 SecondFetch::SecondFetch(World& world, PackMender& mender, Budget& budget, Hooks hooks)

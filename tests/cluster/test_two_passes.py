@@ -13,7 +13,6 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now, sleep_until
 from test_clocks import start_with_skews
 from test_link_faults import FRAME, UDP
@@ -123,9 +122,6 @@ def test_two_complete_records_of_one_window_are_the_same(stepping):
     assert why_missing(cluster, "second")[0] == "wrong_clock"
 
 
-@open_bug(
-    32, "two complete records of one window differ if the clock was set back while the cluster was down"
-)
 def test_two_complete_records_of_one_window_are_the_same_across_down_and_up(running, cleanup):
     cluster = running(detector=ONE_LINK, readouts=1, settings=UDP)
     link = Link(cluster, cleanup)
@@ -138,8 +134,10 @@ def test_two_complete_records_of_one_window_are_the_same_across_down_and_up(runn
     start_with_skews(cluster, dict.fromkeys(["link-0", "readout-0", *cluster.names("trigger")], -back))
     second = save(cluster, "second", begin, begin + 10 * MS, send=begin + back * SECOND)
     assert first["complete"] and values_in(second) == {2}
-    with known_bug():
-        assert not second["complete"]
+    assert not second["complete"] and [gap.count for gap in gaps(second)] == [1]
+    assert why_missing(cluster, "second")[0] == "wrong_clock"
+    later = begin + 2 * SECOND
+    assert save(cluster, "later", later, later + 10 * MS, send=later + back * SECOND)["complete"]
 
 
 def test_a_change_of_board_leaves_a_gap_also_in_a_long_frame(running, cleanup):

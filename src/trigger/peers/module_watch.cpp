@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
+#include <set>
 
 #include "ring/ring_writer.h"
 #include "trigger/peers/detector_clock.h"
@@ -374,6 +375,18 @@ std::vector<Gap> ModuleWatch::gaps_for_repeats(const ModuleList& modules, Sample
     }
   }
   return {};
+}
+
+std::vector<uint32_t> ModuleWatch::unheard_nodes_of(const ModuleList& modules) const {
+  std::set<uint32_t> nodes;
+  for (const ModuleId module : modules) {
+    for (const Part& part : modules_[module.value].parts) {
+      if (readouts_[part.readout].is_unheard()) {
+        nodes.insert(part.readout);
+      }
+    }
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 void ModuleWatch::note_wrong_clock(WrongClock wrong) {

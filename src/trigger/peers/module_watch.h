@@ -26,6 +26,9 @@ struct ReadoutState {
   /// samples.
   bool is_cut_off = false;
   Duration lead{};  ///< Its clock less detector time. Zero if they agree.
+
+  /// Whether its first answer is still waited for.
+  bool is_unheard() const { return answers == 0 && !is_out; }
 };
 
 /// Why a module cannot deliver all the samples of a window that ends now. Excluded links do not count.
@@ -113,6 +116,8 @@ class ModuleWatch {
   /// For a window with timestamps that a link has used twice, a gap of one sample. An earlier record may have
   /// other samples for them, and two complete records of one window must not differ.
   std::vector<Gap> gaps_for_repeats(const ModuleList& modules, SampleRange samples) const;
+  /// Ascending.
+  std::vector<uint32_t> unheard_nodes_of(const ModuleList& modules) const;
   bool is_reachable(ModuleId id) const;
   /// The links that lose samples to a wrong clock, or have a shorter buffer for it, by module.
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }

@@ -26,6 +26,7 @@ ReadoutRoutes::ReadoutRoutes(const TriggerContext& context, ClaimBook& claims)
 Keep ReadoutRoutes::next_keep(uint32_t readout) {
   Keep keep = claims_.next_keep(readout);
   keep.lead = routes_[readout].lead;
+  keep.recorded = recorded_;
   if (routes_[readout].answered == 0) {
     const auto rival = rivals_.find(readout);
     keep.overrules = rival != rivals_.end() && rival->second.is_overruled ? rival->second.rank : KeepRank{};

@@ -20,6 +20,7 @@ class ReadoutRoutes {
 
   /// As in Keep.
   void note_lead(uint32_t readout, Duration lead) { routes_[readout].lead = lead; }
+  void note_recorded(const Recorded& recorded) { recorded_ = recorded; }
   /// False if no route is free, and so no Keep went out.
   bool send_keep(uint32_t readout);
 
@@ -66,6 +67,7 @@ class ReadoutRoutes {
   std::span<const Node> nodes_;
   std::vector<Route> routes_;
   std::map<uint32_t, Rival> rivals_;  ///< By readout node.
+  Recorded recorded_;
   bool is_confirming_ = false;
   Lifetime lifetime_;
 };

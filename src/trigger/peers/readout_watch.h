@@ -46,6 +46,7 @@ class ReadoutWatch {
   /// True once, shortly before some links use timestamps again. What was fetched so far must not be shared
   /// from then on.
   bool take_reuse();
+  void note_recorded(const Recorded& recorded) { routes_.note_recorded(recorded); }
 
   /// The leader before this one had logged what it knew until then, and these arrears, which are ascending.
   void take_over(Instant led_until, std::span<const Arrears> arrears);

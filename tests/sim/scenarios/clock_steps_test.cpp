@@ -48,6 +48,66 @@ TEST_P(Scenario, TheTimesOfALeapAheadAreNotLeftOutWhenTheyReallyCome) {
   EXPECT_EQ(answered(trial.submit(decision()), 300ms).complete, true);
 }
 
+/// Saves a complete record of the 10 ms up to now, and returns their end.
+DetectorTime save_a_window(Trial& trial, const Decision& decision) {
+  const Attempt& attempt = trial.submit(decision);
+  trial.await("a record", [&] { return !attempt.is_open(); });
+  EXPECT_EQ(attempt.complete, true);
+  return decision.t;
+}
+
+TEST_P(Scenario, NewRingsKnowWhichTimesWereRecordedBeforeThem) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  trial.run_for(10s);
+  const DetectorTime first = save_a_window(trial, decision());
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 1s);
+  // The clock is set back before the rings are made, or after they have had a Keep.
+  trial.run_for(GetParam() % 2 == 0 ? 500ms : 3s);
+  set_back_readout_host(trial, 8s);
+  trial.run_for(first + 8s - trial.loop.clock());
+  expect_second_pass(answered(trial.submit(decision(AllModules{}, -8s))), trial);
+}
+
+TEST_P(Scenario, AStepThatIsOverWhenAColdStartEndsIsKnownToo) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const DetectorTime first = save_a_window(trial, decision());
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.crash(node, 1500ms);
+  }
+  trial.faults.replace_etcd(10ms);
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 500ms);
+  set_back_readout_host(trial, 1s);
+  trial.run_for(1500ms);
+  expect_second_pass(answered(trial.submit(decision(AllModules{}, first - trial.loop.clock()))), trial);
+}
+
+TEST_P(Scenario, ANewLeaderSavesNoRepeatedTimeBeforeItHasHeardTheNode) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  trial.run_for(10s);
+  const DetectorTime first = save_a_window(trial, decision());
+  set_back_readout_host(trial, 12s);
+  trial.run_for(first + 12s - trial.loop.clock() - 300ms);
+  const Attempt& second = accepted(trial.submit(decision(AllModules{}, first - trial.loop.clock())));
+  const NodeId readout = trial.node(Role::readout, 0).id;
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.cut(node.id, readout, 5s);
+  }
+  trial.faults.crash(trial.leader(), 5s);
+  expect_second_pass(answered(second), trial);
+}
+
+TEST_P(Scenario, NewRingsRepeatNothingWhileTheClocksAreRight) {
+  Trial& trial = begin(small_config({.readouts = 2}));
+  const Node& readout = trial.node(Role::readout, 1);
+  trial.faults.power_off(readout.host, 100ms);
+  trial.faults.isolate(readout.id, 1500ms);
+  trial.run_for(600ms);
+  const DetectorTime meanwhile = save_a_window(trial, decision(module(0)));
+  trial.faults.crash(trial.leader(), 5s);
+  trial.run_for(1s);
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, meanwhile - trial.loop.clock()))).complete, true);
+}
+
 TEST_P(Scenario, AWindowBetweenTheRightTimeAndAWrongHostsIsRefused) {
   Trial& trial = begin(small_config({.readouts = 2}));
   const bool is_behind = GetParam() % 2 == 0;
