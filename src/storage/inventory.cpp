@@ -165,6 +165,22 @@ void Inventory::pair_with(const BlobId& id, StorageId partner) {
   }
 }
 
+std::optional<BlobId> Inventory::first_pack() const {
+  size_t pages = 0;
+  for (const auto& [id, segment] : segments_) {
+    pages += segment.name.run ? 0 : segment.copies;
+  }
+  std::optional<BlobId> first;
+  for (const Pairing& pairing : pairings_) {
+    for (const BlobId& id : pairing.blobs.list({}, highest_blob_id, pages + 1)) {
+      if (!is_page(id)) {
+        first = std::min(first.value_or(id), id);
+      }
+    }
+  }
+  return first;
+}
+
 bool Inventory::is_page(const BlobId& id) const {
   return !segments_.at(segment_of(id).value()).name.run;
 }

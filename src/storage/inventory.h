@@ -100,15 +100,7 @@ class Inventory {
   std::optional<SegmentId> segment_of(const BlobId& id) const { return copies_.find(id); }
   size_t size() const { return copies_.size(); }
   /// The one with the lowest name.
-  std::optional<BlobId> first_blob() const {
-    std::optional<BlobId> first;
-    for (const Pairing& pairing : pairings_) {
-      for (const BlobId& id : pairing.blobs.list({}, highest_blob_id, 1)) {
-        first = std::min(first.value_or(id), id);
-      }
-    }
-    return first;
-  }
+  std::optional<BlobId> first_pack() const;
 
   /// Drops a copy that turned out damaged or gone.
   void lose(const BlobId& id);

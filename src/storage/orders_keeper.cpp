@@ -7,9 +7,10 @@
 namespace pluck {
 namespace {
 
-/// What a folder of version 1 without pages is known by: the writer and the run of its first pack.
+/// What a folder of version 1 is known by if it has no pages but opening ones: the writer and the run of its
+/// first pack.
 LogPosition position_of_packs(const Inventory& inventory) {
-  const std::optional<BlobId> pack = inventory.first_blob();
+  const std::optional<BlobId> pack = inventory.first_pack();
   const SegmentName name =
       pack ? inventory.segments().at(inventory.segment_of(*pack).value()).name : SegmentName{};
   if (!name.run || name.run_id != RunId{}) {

@@ -1,5 +1,6 @@
 """Storage folders and exports of earlier format versions open whole."""
 
+import os
 import shutil
 
 import pytest
@@ -126,14 +127,20 @@ def test_after_the_upgrade_its_own_old_folder_is_taken_back_and_a_foreign_one_is
     assert cluster.verifies(2)
 
 
+@pytest.mark.parametrize("keeps_opening_page", [False, True])
 @pytest.mark.parametrize("whose", ["own", "foreign"])
-def test_a_folder_with_packs_and_no_page_is_adopted_if_the_log_names_their_builder(upgraded, whose):
+def test_a_folder_with_packs_and_no_page_is_adopted_if_the_log_names_their_builder(
+    upgraded, whose, keeps_opening_page
+):
     cluster = upgraded
     if whose == "foreign":
         put_in_place(cluster, "storage-2", FOREIGN)
     folder = cluster.folder("storage-2") / "blobs"
     for file in folder.glob("pages-*"):
-        file.unlink()
+        if keeps_opening_page:
+            os.truncate(file, 4096)
+        else:
+            file.unlink()
     before = contents(folder)
     assert list(folder.glob("run*"))
     cluster.up()
