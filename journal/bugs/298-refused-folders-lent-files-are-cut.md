@@ -1,6 +1,6 @@
 # A refused folder's lent files are cut short
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the second fix of [278](278-restart-loses-lent-room.md), which caused it.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** `Inspector::add_footers` (`storage/inspector.cpp`) resumes loans unless the folder is refused, and another cluster's is refused only once a leader has spoken. With room on the disk, `Ballast::replenish` cuts them at once.
 
-**Fix.** Not tried. Suggested: until the folder is confirmed, take a loan back only for a write that needs it. Or say in the manual that such zeros may go.
+**Fix.** `Ballast::replenish` takes loans back only once this process has appended to the folder. A node stamps a folder as soon as it is confirmed, and writes nothing to a refused one. A write that needs the room still gets it, so a leader can open its log on a full disk.
 
-**Test.** Expected to fail: `test_a_refused_folder_keeps_its_lent_files.py`.
+**Test.** `test_a_refused_folder_keeps_its_lent_files.py`.
 
 **Cost.** None.

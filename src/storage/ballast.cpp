@@ -17,6 +17,8 @@ constexpr uint32_t first_spare_for_packs = 24;
 constexpr uint32_t all_files = 32;
 
 constexpr uint64_t heavy_file_bytes = 256U << 10;
+/// A full folder may need two more blocks for one more name, and the filesystem one for itself.
+constexpr uint64_t folder_growth_bytes = 3 * block_bytes;
 constexpr uint64_t least_free_bytes = 8U << 20;
 constexpr uint64_t least_roomy_bytes = 1U << 20;
 /// Room that has just come free may be taken again at once, so loans are kept for this long after it.
@@ -64,7 +66,7 @@ uint64_t Ballast::replenish(const Disk::Space& space) {
   }
   if (const auto now = std::chrono::steady_clock::now(); space.free_bytes <= least_free_bytes) {
     roomy_since_ = now;
-  } else if (now >= roomy_since_ + loan_memory) {
+  } else if (has_been_written_ && now >= roomy_since_ + loan_memory) {
     while (loans_.take_back(UINT64_MAX)) {
     }
   }
@@ -108,6 +110,10 @@ std::vector<fs::path> Ballast::heavy_files(Disk::Lane lane) const {
 
 bool Ballast::free_bytes(uint64_t bytes, Disk::Lane lane) {
   const std::lock_guard lock(mutex_);
+  return give_up_bytes(bytes, lane);
+}
+
+bool Ballast::give_up_bytes(uint64_t bytes, Disk::Lane lane) {
   whole_files_ = 0;
   const auto gives = [bytes](const fs::path& each) { return shrink(each, bytes); };
   return std::ranges::any_of(promised_.files(), gives) || std::ranges::any_of(heavy_files(lane), gives) ||
@@ -151,6 +157,9 @@ bool Ballast::give_spare_file(const fs::path& name, Disk::Lane lane) {
        ++number) {
     if (::rename(file(number).c_str(), name.c_str()) == 0) {
       return true;
+    }
+    if (errno == ENOSPC || errno == EDQUOT) {
+      return give_up_bytes(folder_growth_bytes, lane);
     }
   }
   return false;

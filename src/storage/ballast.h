@@ -38,6 +38,8 @@ class Ballast {
   /// Whether a write has found no room, and hardly any has been seen since.
   bool is_cramped() const { return is_cramped_; }
   void note_no_room() { is_cramped_ = true; }
+  /// Until then the folder may be another cluster's, and only a write that needs room takes a loan back.
+  void note_written() { has_been_written_ = true; }
   /// Whether lend() would find a file with so many bytes.
   bool can_lend(uint64_t bytes, Disk::Lane lane);
   Loans& loans() { return loans_; }
@@ -45,12 +47,14 @@ class Ballast {
   /// These say whether there was any to give up.
   bool free_bytes(uint64_t bytes, Disk::Lane lane);
   bool lend(const std::string& segment, uint64_t bytes, Disk::Lane lane);
+  /// If the folder has no room for the name, it frees some bytes for that instead.
   bool give_spare_file(const std::filesystem::path& name, Disk::Lane lane);
 
  private:
   std::filesystem::path file(uint32_t number) const;
   std::vector<std::filesystem::path> heavy_files(Disk::Lane lane) const;
   std::optional<std::filesystem::path> file_to_lend(uint64_t bytes, Disk::Lane lane);
+  bool give_up_bytes(uint64_t bytes, Disk::Lane lane);
   bool make_file(uint32_t number) const;
 
   const std::filesystem::path folder_;
@@ -59,6 +63,7 @@ class Ballast {
   PromisedRoom promised_;
   Loans loans_;
   std::atomic<bool> is_cramped_ = false;
+  std::atomic<bool> has_been_written_ = false;
   std::chrono::steady_clock::time_point roomy_since_;
 };
 

@@ -151,7 +151,11 @@ Result<> Folder::append(const std::string& file, uint64_t offset, std::span<cons
        has_tried = true) {
     error = try_append(file, offset, parts, true);
   }
-  return error == 0 ? Result<>() : failed("write", file, error);
+  if (error != 0) {
+    return failed("write", file, error);
+  }
+  ballast_.note_written();
+  return {};
 }
 
 int Folder::try_sync(const std::string& file) const {

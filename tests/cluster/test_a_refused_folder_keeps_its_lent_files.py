@@ -5,7 +5,6 @@ import time
 from harness.client import decision
 from harness.disks import SmallDisk
 from harness.folders import back_up, contents, put_in_place
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually
 
 
@@ -34,11 +33,8 @@ def changed_files(configured, cleanup, was_full):
     return [name for name in before if after.get(name) != before[name]]
 
 
-@open_bug(298, "a refused folder's lent files are cut short")
 def test_a_folder_from_a_full_disk(configured, cleanup):
-    changed = changed_files(configured, cleanup, was_full=True)
-    with known_bug():
-        assert changed == []
+    assert changed_files(configured, cleanup, was_full=True) == []
 
 
 def test_a_folder_from_a_disk_with_room(configured, cleanup):

@@ -1,6 +1,7 @@
 """Neither a program that goes on writing to the full disks nor a restart takes accepted triggers' room."""
 
 import contextlib
+import itertools
 import os
 import threading
 import time
@@ -108,4 +109,17 @@ def test_many_starts_on_filled_disks_leave_the_log_its_room(start):
     for _ in range(22):
         cluster.down()
         cluster.up()
+    assert cluster.verifies(1)
+
+
+def test_a_folder_on_a_filled_disk_can_grow_by_a_name(start):
+    cluster, _, disks = start()
+    cluster.down()
+    for name, disk in zip(cluster.names("storage"), disks):
+        (other := cluster.folder(name) / "blobs" / "other").touch()
+        disk.fill()
+        with pytest.raises(OSError, match="No space"):
+            for number in itertools.count():
+                os.link(other, other.with_name(str(number)))
+    cluster.up()
     assert cluster.verifies(1)
