@@ -20,6 +20,7 @@
 #include "core/config.h"
 #include "format/blob.h"
 #include "format/configuration.h"
+#include "format/damaged_records.h"
 #include "format/decision.h"
 #include "format/lineage.h"
 #include "format/pack.h"
@@ -309,6 +310,9 @@ struct LogState {
   bool is_in_unwatched_outage = false;
   uint64_t last_record_bytes = 0;   ///< The samples of the last trigger that was accepted, or 0.
   RangeSet<DetectorTime> recorded;  ///< The windows of all complete records, and more. See RecordedTimes.
+  DamagedRecords damaged;
+  /// When the log last went on without its tail. The greatest time until a leader knows the detector time.
+  std::optional<DetectorTime> salvaged_at;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

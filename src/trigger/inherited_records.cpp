@@ -33,7 +33,11 @@ void InheritedRecords::tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps)
   PLUCK_CHECK(is_read());
   const auto found = in_gate_.find(id);
   if (found == in_gate_.end()) {
-    sessions_.tell_saved(waiter, id, has_no_gaps && !with_lost_packs_.contains(id));
+    if (const std::optional<bool> lacks_samples = has_no_gaps ? gate_.damaged().has(id) : true) {
+      sessions_.tell_saved(waiter, id, !*lacks_samples);
+    } else {
+      sessions_.tell_unknown(waiter);
+    }
     return;
   }
   std::vector<Retry>& retries = found->second;
@@ -44,9 +48,6 @@ void InheritedRecords::tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps)
 }
 
 void InheritedRecords::on_passed(SavedGate::Passed passed) {
-  if (!passed.is_whole) {
-    with_lost_packs_.insert(passed.id);
-  }
   const auto entry = in_gate_.extract(passed.id);
   PLUCK_CHECK(!entry.empty());
   for (const Retry& retry : entry.mapped()) {

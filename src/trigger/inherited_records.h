@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <functional>
 #include <map>
 #include <optional>
@@ -46,7 +44,6 @@ class InheritedRecords {
   Sessions& sessions_;
   PacksSince packs_since_;
   std::map<TriggerId, std::vector<Retry>> in_gate_;
-  absl::flat_hash_set<TriggerId> with_lost_packs_;
 };
 
 }  // namespace pluck

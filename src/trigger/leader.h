@@ -122,7 +122,7 @@ class Leader {
   RecordedTimes recorded_times_;
   PackMender mender_{context_, log_, budget_};
   SecondFetch second_fetch_;
-  SavedGate saved_gate_{context_, mender_, budget_};
+  SavedGate saved_gate_{context_, log_, mender_, budget_};
   InheritedRecords inherited_records_;
   LongRecords long_records_{context_.world, log_, std::bind_front(&Leader::on_appended, this)};
   WrongClockLog wrong_clock_log_{log_};

@@ -57,6 +57,7 @@ void RunControl::skip_lost_tail(const PageHeader& last) {
   // A bookmark may have told the search of runs beyond the page's reserve.
   const RunNumber next = std::max(reserve_of(state) + 1, state.lineage.eras.back().first_run);
   state.skipped.add({state.run + 1, next});
+  state.salvaged_at = DetectorTime::max();
   spdlog::warn("salvaged: going on from log page {}, and the next run is run {}", last.number,
                next_run(state));
 }
@@ -161,6 +162,9 @@ void RunControl::on_ask_head(Peer peer, AskHead ask) {
 }
 
 void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
+  if (log_.state().salvaged_at == DetectorTime::max() && clock_.is_set()) {
+    log_.change_state().salvaged_at = clock_.now() - clock_.lead();
+  }
   if (restate_after_ && log_.has_reached({.page = *restate_after_})) {
     restate_start();
   }

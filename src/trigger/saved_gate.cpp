@@ -37,6 +37,13 @@ RangeSet<PageNumber> SavedGate::pages() const {
   return pages;
 }
 
+bool SavedGate::log_loss(TriggerId id) {
+  if (!log_.state().damaged.may_have(id)) {
+    log_.change_state().damaged.add(id);
+  }
+  return damaged().may_have(id);
+}
+
 PackMender::Verdict SavedGate::judge(const Record& record) {
   budget_.spend(1);
   return mender_.judge(record.packs, run_of(record.id), record.packs_since);
@@ -44,7 +51,8 @@ PackMender::Verdict SavedGate::judge(const Record& record) {
 
 std::optional<SavedGate::Passed> SavedGate::try_to_pass(Record& record) {
   const PackMender::Verdict verdict = judge(record);
-  if (verdict == PackMender::Verdict::pending) {
+  if (verdict == PackMender::Verdict::pending ||
+      (verdict == PackMender::Verdict::lost && !log_loss(record.id))) {
     withheld_.push_back(std::move(record));
     return std::nullopt;
   }
@@ -55,7 +63,7 @@ std::optional<SavedGate::Passed> SavedGate::try_to_pass(Record& record) {
   if (--left_in_page_.at(record.page) == 0) {
     left_in_page_.erase(record.page);
   }
-  return Passed{record.id, verdict != PackMender::Verdict::lost};
+  return Passed{record.id, verdict != PackMender::Verdict::lost && !damaged().exact.contains(record.id)};
 }
 
 std::optional<SavedGate::Passed> SavedGate::take() {

@@ -16,7 +16,8 @@ namespace pluck {
 /// PackMender, and the others pass it. The mending begins at once and not at the commit, since a stall of
 /// etcd may end with another leader, which would have to begin it then.
 ///
-/// The wait ends without two copies only if a pack is lost.
+/// The wait ends without two copies only if a pack is lost. The record's gaps do not show that, so it then
+/// waits until the log's state does, and no later leader calls it complete.
 class SavedGate {
  public:
   struct Passed {
@@ -24,8 +25,8 @@ class SavedGate {
     bool is_whole = true;  ///< False if a pack is lost.
   };
 
-  SavedGate(const TriggerContext& context, PackMender& mender, Budget& budget)
-      : world_(context.world), blobs_(context.blobs), mender_(mender), budget_(budget) {}
+  SavedGate(const TriggerContext& context, LogWriter& log, PackMender& mender, Budget& budget)
+      : world_(context.world), blobs_(context.blobs), log_(log), mender_(mender), budget_(budget) {}
 
   void on_appended(const Trigger& trigger, RecordPacks packs);
   /// Records are committed in the order in which they were appended.
@@ -34,6 +35,8 @@ class SavedGate {
   void inherit(PageNumber page, TriggerId id, Instant packs_since, RecordPacks packs);
   /// Those of the committed records that have yet to pass.
   RangeSet<PageNumber> pages() const;
+  /// Has each record that has passed any leader's gate with a lost pack.
+  const DamagedRecords& damaged() const { return log_.committed_state().damaged; }
 
   /// The next trigger that is saved. Nothing if there is none for now, or the budget is spent.
   std::optional<Passed> take();
@@ -51,11 +54,14 @@ class SavedGate {
   };
 
   PackMender::Verdict judge(const Record& record);
+  /// Has the log note that the record has a lost pack. True once that is committed.
+  bool log_loss(TriggerId id);
   /// Passes it, or withholds it.
   std::optional<Passed> try_to_pass(Record& record);
 
   World& world_;
   const BlobStore& blobs_;
+  LogWriter& log_;
   PackMender& mender_;
   Budget& budget_;
   std::deque<Record> appended_;

@@ -85,17 +85,38 @@ def test_a_salvage_saves_the_accepted_triggers_without_the_bookmarks(running):
         assert recorded == ["saved", *accepted]
 
 
-@open_bug(113, "a retry from a lost tail counts as new")
+def salvage_without_two_disks(cluster):
+    cluster.kill_everything()
+    cluster.wipe(*TWO)
+    start_in_doubt(cluster)
+    cluster.pluck("salvage", "--yes")
+
+
+def is_called_lost(cluster, line):
+    """The checker allows `unknown` only with a time limit. One that comes from that limit has no detail."""
+    (outcome,) = cluster.submit(line, timeout=30)
+    return outcome.result == "unknown" and "lost" in outcome.events[-1].get("detail", "")
+
+
 def test_a_retry_of_a_decision_that_only_the_lost_pages_had_ends_in_unknown(running):
     cluster = running(**SMALL)
     cluster.kill("storage-2")
     lost = decision("lost")
     assert cluster.results(lost) == ["saved"]
-    cluster.kill_everything()
-    cluster.wipe(*TWO)
-    start_in_doubt(cluster)
-    cluster.pluck("salvage", "--yes")
+    salvage_without_two_disks(cluster)
+    assert is_called_lost(cluster, lost)
     cluster.start_run()
-    results = cluster.results(lost)
+    assert is_called_lost(cluster, lost)
+    assert cluster.results(decision("new")) == ["saved"]
+
+
+@open_bug(113, "an exclusion goes with a lost tail")
+def test_an_exclusion_that_only_the_lost_pages_had_is_kept(running):
+    cluster = running(**SMALL)
+    cluster.kill("storage-2")
+    cluster.pluck("exclude", "--link", 1)
+    excluded = cluster.pluck("exclude").stdout
+    salvage_without_two_disks(cluster)
+    left = cluster.pluck("exclude").stdout
     with known_bug():
-        assert results == ["unknown"]
+        assert left == excluded

@@ -98,7 +98,7 @@ void Judge::on_excess(Peer peer, const Excess& excess) {
                           now_ + max_lead - std::clamp(excess.longest_after, 0ns, max_lead)};
   Resubmit resubmit{excess.tag};
   for (uint32_t place = 0; const auto [t, trace] : excess.traces) {
-    if (!present.contains(t) || !keys_.is_surely_new(t, trace)) {
+    if (!present.contains(t) || precedes_salvage(t) || !keys_.is_surely_new(t, trace)) {
       resubmit.places.push_back(place);
     }
     ++place;
@@ -149,7 +149,10 @@ bool Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
     if (!old_decisions_.add(waiter, candidate.id, candidate.encoded)) {
       sessions_.close(waiter.session);
     }
-  } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr)) {
+  } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr);
+             known == nullptr && may_be_from_lost_tail(candidate, refusal)) {
+    sessions_.tell_unknown(waiter);
+  } else if (refusal) {
     refuse(waiter, *refusal);
   } else if (!log_was_searched && admission_.awaits_room(admission_.bytes_of(candidate))) {
     return false;
@@ -198,6 +201,24 @@ std::optional<Refusal> Judge::refusal_by_phase() const {
     return Refusal{RefusalReason::no_run, "no run is taking triggers"};
   }
   return std::nullopt;
+}
+
+bool Judge::precedes_salvage(DetectorTime t) const {
+  return log_.state().salvaged_at && t < *log_.state().salvaged_at;
+}
+
+/// The tail may have had decisions up to `max_lead` beyond the salvage. Those are the times of the next run's
+/// first triggers, so they are doubted only once they are too late. Nor is a trigger turned away whose clock
+/// has yet to reach the salvage, as after a step back.
+bool Judge::may_be_from_lost_tail(const Candidate& candidate, const std::optional<Refusal>& refusal) const {
+  if (!log_.state().salvaged_at || (refusal && refusal->reason == RefusalReason::invalid)) {
+    return false;
+  }
+  if (precedes_salvage(candidate.id.t)) {
+    return refusal || !precedes_salvage(modules_.clocks_of(candidate.modules, now_).begin);
+  }
+  return refusal && refusal->reason == RefusalReason::too_late &&
+         precedes_salvage(candidate.id.t - max_lead - lead_tolerance);
 }
 
 /// Under overload most decisions get the same refusal, and passing those on together leaves the thread to the

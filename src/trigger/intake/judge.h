@@ -15,8 +15,8 @@
 namespace pluck {
 
 /// Finds each decision to be a retry, a refusal or a new trigger. No decision is refused or accepted until it
-/// is known not to be a retry (T3): one that may have been in a hole ends in `unknown`. None is judged once
-/// its session has ended (T1).
+/// is known not to be a retry (T3): one that may have been in a hole or a lost tail ends in `unknown`. None
+/// is judged once its session has ended (T1).
 class Judge {
  public:
   struct Hooks {
@@ -54,6 +54,9 @@ class Judge {
   bool judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
   std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
   std::optional<Refusal> refusal_by_phase() const;
+  bool precedes_salvage(DetectorTime t) const;
+  /// For a decision that is not in the log, and would otherwise get this refusal, or be accepted.
+  bool may_be_from_lost_tail(const Candidate& candidate, const std::optional<Refusal>& refusal) const;
   void refuse(Waiter waiter, const Refusal& refusal);
   void pass_on_refusals();
   void send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal, size_t decisions);

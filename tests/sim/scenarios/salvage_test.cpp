@@ -107,6 +107,28 @@ TEST_P(TwoDisks, ALostTailWaitsForAnOperatorAndItsNumbersAreSkipped) {
   EXPECT_TRUE(answered(trial->submit(unsaved.decision)).is_unknown);
 }
 
+TEST_P(TwoDisks, NoLeaderRefusesOrRenumbersWhatALostTailHadAccepted) {
+  trial->cluster.crash(trial->node(Role::storage, third.value));
+  const Decision saved = answered(trial->submit(decision())).decision;
+  const Attempt& ahead = accepted(trial->submit(decision(module(0), 9s)));
+  EXPECT_TRUE(lose_two_and_start_cold());
+  salvager->salvage();
+  EXPECT_TRUE(answered(trial->submit(saved)).is_unknown);
+  EXPECT_EQ(answered(trial->submit(decision())).refusal, RefusalReason::no_run);
+
+  carry_out(StartRun{next_run(trial->ledger.state())});
+  Decision in_the_buffer = decision();
+  in_the_buffer.t = trial->ledger.state().salvaged_at.value() - 1ms;
+  EXPECT_TRUE(answered(trial->submit(in_the_buffer)).is_unknown);
+  EXPECT_EQ(answered(trial->submit(decision())).complete, true);
+
+  trial->faults.crash(trial->leader(), 1s);
+  trial->run_for(20s);
+  EXPECT_TRUE(answered(trial->submit(saved)).is_unknown);
+  EXPECT_TRUE(answered(trial->submit(ahead.decision)).is_unknown);
+  EXPECT_EQ(answered(trial->submit(decision(module(0), -5s))).refusal, RefusalReason::too_late);
+}
+
 TEST_P(TwoDisks, ASalvageOutlivesItsFirstLeader) {
   go_on_without_the_third();
   EXPECT_TRUE(lose_two_and_start_cold());
