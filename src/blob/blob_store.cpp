@@ -76,6 +76,7 @@ class RemoteBlobStore final : public BlobStore {
   }
   Instant doubted_at(StorageId node) const override { return holders_.doubted_at(node); }
   Instant last_doubt() const override { return holders_.last_doubt(); }
+  bool may_have_missed_doubts() const override { return holders_.may_have_missed_doubts(); }
 
   void find_page(const PageSearch& search, FindCallback done) override {
     inquiries_.find(search, std::move(done));

@@ -113,6 +113,8 @@ class BlobStore : public Machine {
   virtual Instant doubted_at(StorageId /*node*/) const { return Instant::min(); }
   /// The latest of those.
   virtual Instant last_doubt() const { return Instant::min(); }
+  /// Whether this process has been held up, and some node has since neither answered nor come into doubt.
+  virtual bool may_have_missed_doubts() const { return false; }
 
   using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
   /// Finds a log page whose name was only in a lost one. Fails unless all but the retired nodes answer.

@@ -22,6 +22,12 @@ void HolderWatch::doubt(StorageId node) {
   on_doubt_(node);
 }
 
+bool HolderWatch::may_have_missed_doubts() const {
+  return std::ranges::any_of(view_.all(), [this](StorageId node) {
+    return holders_[node.value].mishaps && view_.is_overlooked(node);
+  });
+}
+
 void HolderWatch::on_state(StorageId node, const StorageState& state) {
   const std::optional<uint64_t> earlier = std::exchange(holders_[node.value].mishaps, state.mishaps);
   if (!earlier) {

@@ -22,6 +22,7 @@ class HolderWatch {
     return node.value < holders_.size() ? holders_[node.value].doubted_at : Instant::min();
   }
   Instant last_doubt() const { return last_doubt_; }
+  bool may_have_missed_doubts() const;
 
   void on_state(StorageId node, const StorageState& state);
   void on_close(StorageId node);

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration round_interval = 100ms;
 constexpr Duration longest_round = 2 * round_interval;
+/// More of a node's silence than this must not go uncounted.
+constexpr Duration longest_missed = 500ms;
 /// Heartbeats are spread over the rounds, so that their rate does not grow with the number of nodes.
 constexpr size_t heartbeats_per_round = 4;
 /// Just under the second after which TCP would send a keepalive instead.
@@ -63,7 +65,7 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
       to_keep_(nodes_.size()),
       domains_(failure_domains(config, orders())),
-      last_round_(world.now()) {
+      began_at_(world.now()) {
   for (const Node& node : nodes_) {
     all_.emplace_back(node.index);
     has_several_hosts_ = has_several_hosts_ || node.host != nodes_.front().host;
@@ -95,6 +97,10 @@ Duration StorageView::listened() const {
 Duration StorageView::silence(StorageId node) const {
   const std::optional<Duration>& since = links_[node.value].silent_since;
   return since && (!is_on_demand(node) || is_needed(node)) ? listened() - *since : Duration::zero();
+}
+
+bool StorageView::is_overlooked(StorageId node) const {
+  return missed() - links_[node.value].missed_when_alive >= longest_missed;
 }
 
 bool StorageView::takes(StorageId node, BlobKind kind) const {
@@ -391,6 +397,7 @@ void StorageView::on_state(StorageId node, StorageState state) {
   review_domains();
   link.state = std::move(state);
   link.asked = false;
+  link.missed_when_alive = link.missed_when_asked;
   link.silent_since.reset();
   if (!link.first_new_page) {
     link.first_new_page = next_page_;
@@ -409,15 +416,18 @@ void StorageView::ask(StorageId node) {
                                      leads ? std::optional(to_keep_[node.value]) : std::nullopt,
                                      {},
                                      addresses_});
-  links_[node.value].asked = true;
-  links_[node.value].asked_at = listened();
+  Link& link = links_[node.value];
+  if (!std::exchange(link.asked, true)) {
+    link.missed_when_asked = missed();
+  }
+  link.asked_at = listened();
   expect_answer(node);
 }
 
 bool StorageView::is_heartbeat_due(StorageId node) const {
   const size_t rounds = std::clamp<size_t>((in_use_.size() + heartbeats_per_round - 1) / heartbeats_per_round,
                                            1, most_rounds_per_heartbeat);
-  return closely_ && (is_control(node) || (rounds_ + node.value) % rounds == 0);
+  return closely_ && (is_control(node) || is_overlooked(node) || (rounds_ + node.value) % rounds == 0);
 }
 
 void StorageView::tend(StorageId node) {

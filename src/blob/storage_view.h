@@ -53,6 +53,9 @@ class StorageView {
   /// A clock that stands still while this client is frozen or does other things, and so could hear no answer.
   Duration listened() const;
   Duration silence(StorageId node) const;
+  /// Whether that clock has stood still for long since the node last showed life, so that silence() says
+  /// little.
+  bool is_overlooked(StorageId node) const;
   bool is_retired(StorageId node) const { return orders().is_retired(node) && taken_back_ != node; }
   /// Whether its folder is of another history than the one that this client follows.
   bool is_stranger(StorageId node) const { return !history_.admits(links_[node.value].state.folder); }
@@ -116,6 +119,8 @@ class StorageView {
     bool asked = false;       ///< A heartbeat is unanswered.
     Duration asked_at{};      ///< By listened(), as is the next.
     std::optional<Duration> silent_since;
+    Duration missed_when_asked{};  ///< By missed(), as is the next.
+    Duration missed_when_alive{};  ///< When the last heartbeat that it has answered was sent.
     size_t queued_bytes = 0;
     StorageState state;
     /// The first page to be begun after the node first answered on this connection.
@@ -139,6 +144,8 @@ class StorageView {
   void review_room();
   bool is_well(StorageId node) const;
   void review_partners();
+  /// For how long listened() has stood still, in all.
+  Duration missed() const { return world_.now() - began_at_ - listened(); }
   bool is_needed(StorageId node) const { return listened() < links_[node.value].needed_until; }
   /// Its silence counts only from when it is first needed.
   void extend_need(StorageId node);
@@ -176,7 +183,8 @@ class StorageView {
   std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.
   std::optional<StorageId> taken_back_;
   Instant taken_back_until_{};
-  Instant last_round_;
+  Instant began_at_;
+  Instant last_round_ = began_at_;
   uint64_t rounds_ = 0;
   Duration listened_{};  ///< At the last round.
   mutable bool closely_ = false;

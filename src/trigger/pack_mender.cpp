@@ -24,6 +24,7 @@ PackMender::PackMender(const TriggerContext& context, const LogWriter& log, Budg
 
 void PackMender::step() {
   doubts_of_lists_.clear();
+  may_have_missed_doubts_ = blobs_.may_have_missed_doubts();
   if (cases_.empty()) {
     return;
   }
@@ -77,6 +78,9 @@ bool PackMender::is_in_doubt(RecordPacks packs, Instant since) {
 }
 
 PackMender::Verdict PackMender::judge(const KeptPacks& packs, RunNumber run, Instant since) {
+  if (may_have_missed_doubts_) {
+    return Verdict::pending;
+  }
   Verdict worst = Verdict::two_copies;
   // A released run's packs are meant to be gone.
   if (blobs_.last_doubt() < since || log_.committed_state().released.contains(run)) {

@@ -63,6 +63,7 @@ class PackMender {
   Budget& budget_;
   absl::flat_hash_map<BlobId, Case> cases_;
   std::deque<BlobId> queued_;
+  bool may_have_missed_doubts_ = false;  ///< As in BlobStore, for one step.
   size_t active_ = 0;
   uint64_t active_bytes_ = 0;
   Instant hopeful_at_;

@@ -63,6 +63,20 @@ def test_a_new_trigger_shares_no_pack_whose_copies_may_be_gone(running, fault):
     assert_two_copies(cluster, "second")
 
 
+def test_a_leader_that_was_held_up_says_saved_on_no_node_that_fell_silent_meanwhile(running):
+    cluster = running(detector=LONG_BUFFER, readouts=1, builders=1, storage=4)
+    t = now() - 50 * MS
+    assert cluster.results(window("first", t, t + 10 * MS)) == ["saved"]
+    holder = min(packs(cluster, 1)[0].holders())
+    frozen = cluster.pids(holder)
+    thaw = cluster.pause(*cluster.names("trigger"))
+    cluster.fail("pause", holder, pids=frozen)
+    time.sleep(3)
+    thaw()
+    assert cluster.results(window("second", t + MS, t + 6 * MS)) == ["saved"]
+    assert_two_copies(cluster, "second")
+
+
 def test_a_pack_that_loses_a_copy_while_its_trigger_waits_is_fetched_again(running):
     cluster = running(detector=LONG_BUFFER, storage=4)
     thaw = cluster.pause("readout-1")
