@@ -33,7 +33,9 @@ class RemoteBlobStore final : public BlobStore {
     writer_.put(ref, label, std::move(parts), {.is_bulk = is_bulk}, std::move(done));
   }
 
-  void spare(const std::vector<StorageId>& nodes) override { writer_.spare(nodes); }
+  void spare(const std::vector<StorageId>& slow, const std::vector<StorageId>& unheard) override {
+    writer_.spare(slow, unheard);
+  }
 
   void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
                 std::function<void(bool)> on_third) override {
@@ -77,6 +79,8 @@ class RemoteBlobStore final : public BlobStore {
   Instant doubted_at(StorageId node) const override { return holders_.doubted_at(node); }
   Instant last_doubt() const override { return holders_.last_doubt(); }
   bool may_have_missed_doubts() const override { return holders_.may_have_missed_doubts(); }
+  std::vector<StorageId> unheard() const override { return holders_.unheard(); }
+  void doubt_if_unheard(StorageId node) override { holders_.doubt_if_unheard(node); }
 
   void find_page(const PageSearch& search, FindCallback done) override {
     inquiries_.find(search, std::move(done));

@@ -58,8 +58,9 @@ class BlobStore : public Machine {
                         std::function<void(std::optional<BlobRef>)> done) {
     put(label, std::move(parts), std::move(done));
   }
-  /// From now on these nodes are the last choice for copies, since their hosts are slow.
-  virtual void spare(const std::vector<StorageId>& /*nodes*/) {}
+  /// From now on these nodes are the last choice for copies, since their hosts are slow or the leader does
+  /// not hear them.
+  virtual void spare(const std::vector<StorageId>& /*slow*/, const std::vector<StorageId>& /*unheard*/) {}
   /// The same as put() for a page. After `done`, `on_third` hears whether a third node has synced it. It
   /// hears nothing while that node is silent.
   virtual void put_page(const BlobLabel& label, std::vector<Bytes> parts, std::function<void(BlobRef)> done,
@@ -115,6 +116,11 @@ class BlobStore : public Machine {
   virtual Instant last_doubt() const { return Instant::min(); }
   /// Whether this process has been held up, and some node has since neither answered nor come into doubt.
   virtual bool may_have_missed_doubts() const { return false; }
+  /// The nodes that are closed or silent. Others may still reach them.
+  virtual std::vector<StorageId> unheard() const { return {}; }
+  /// Call it on learning that another process has stored something on the node. One that is not heard was
+  /// doubted before that, and may die unnoticed, so it is doubted anew.
+  virtual void doubt_if_unheard(StorageId /*node*/) {}
 
   using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
   /// Finds a log page whose name was only in a lost one. Fails unless all but the retired nodes answer.

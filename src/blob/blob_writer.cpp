@@ -155,6 +155,7 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const bool is_page = urgency == pages;
     const bool named = put.prefer_named && (node == put.ref.first_copy || node == put.ref.second_copy);
     const bool spared = !is_page && view_.is_control(node);
+    const bool unheard = std::ranges::count(unheard_by_leader_, node) > 0;
     const bool slow = is_slow(node, urgency);
     // A rest of a control node would send pages among the packs, where they wait longer still.
     const LogDuty duty = is_page ? view_.duties()[node.value] : LogDuty::none;
@@ -163,7 +164,7 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
     const uint64_t owed = (owed_by(node, urgency) + put.ref.size) /
                           (!is_page && view_.is_much_emptier(node) ? emptier_node_weight : 1);
-    return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, spared, fuller,
+    return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, unheard, spared, fuller,
                       duty != LogDuty::control, slow, duty, !view_.is_local(node), owed, world_.random());
   };
   const bool spares_control = urgency != pages && !packs_need_control_nodes(urgency, put);

@@ -55,7 +55,10 @@ class BlobWriter {
   /// Their callbacks never come.
   void give_up_pages();
   /// As in BlobStore.
-  void spare(const std::vector<StorageId>& nodes) { spared_ = nodes; }
+  void spare(const std::vector<StorageId>& slow, const std::vector<StorageId>& unheard) {
+    spared_ = slow;
+    unheard_by_leader_ = unheard;
+  }
 
   void on_done(StorageId node, const PutDone& done);
   void on_close(StorageId node, Peer peer);
@@ -150,6 +153,7 @@ class BlobWriter {
   std::set<Key> waiting_;  ///< Puts that need a copy sent.
   std::vector<Target> targets_;
   std::vector<StorageId> spared_;
+  std::vector<StorageId> unheard_by_leader_;
   /// By urgency: the time to a put's first acknowledgement from a node that is not local, which one slow node
   /// hardly affects.
   std::vector<TypicalDelay> delays_;

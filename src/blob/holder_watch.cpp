@@ -28,6 +28,19 @@ bool HolderWatch::may_have_missed_doubts() const {
   });
 }
 
+std::vector<StorageId> HolderWatch::unheard() const {
+  std::vector<StorageId> nodes;
+  std::ranges::remove_copy_if(view_.all(), std::back_inserter(nodes),
+                              [this](StorageId node) { return holders_[node.value].mishaps.has_value(); });
+  return nodes;
+}
+
+void HolderWatch::doubt_if_unheard(StorageId node) {
+  if (node.value < holders_.size() && !holders_[node.value].mishaps) {
+    last_doubt_ = holders_[node.value].doubted_at = world_.now();
+  }
+}
+
 void HolderWatch::on_state(StorageId node, const StorageState& state) {
   const std::optional<uint64_t> earlier = std::exchange(holders_[node.value].mishaps, state.mishaps);
   if (!earlier) {

@@ -23,6 +23,8 @@ class HolderWatch {
   }
   Instant last_doubt() const { return last_doubt_; }
   bool may_have_missed_doubts() const;
+  std::vector<StorageId> unheard() const;
+  void doubt_if_unheard(StorageId node);
 
   void on_state(StorageId node, const StorageState& state);
   void on_close(StorageId node);

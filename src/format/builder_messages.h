@@ -59,6 +59,10 @@ struct Job {
   RangeSet<LinkId> only;  ///< Unless it is empty, the modules' other links are not wanted.
   /// Builders whose hosts are slow. Their parts are made elsewhere, and their hosts are spared copies.
   RangeSet<uint32_t> relieved;
+
+  Since<3> version_3;
+  /// Storage nodes that the leader does not hear. It cannot count their copies, so they are spared too.
+  std::vector<StorageId> unheard;
 };
 
 /// What became of some of a batch's links. Each wanted sample of them is in the pack or in a gap, unless its

@@ -107,6 +107,10 @@ class TriggerNode : public Machine {
       mandate->proposes = proposes_ && mandate->office.follows_down;
       emptied_after_ = mandate->emptied_after;
       took_office_at_ = context_.world.now();
+      // The earlier leader may have heard them, and hands down packs on them.
+      for (const StorageId node : blobs_->unheard()) {
+        blobs_->doubt_if_unheard(node);
+      }
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }
   }

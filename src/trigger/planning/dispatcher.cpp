@@ -221,6 +221,7 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
     prefetch(wanted.ranges.data(), wanted.ranges.size());
   }
   job.relieved = relief_.relieved();
+  job.unheard = context_.blobs.unheard();
   complete_job_(job);
   budget.spend(work_on_links(open.order));
   context_.world.send(peer_of(context_.builders.nodes()[*builder]), job);

@@ -78,6 +78,10 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
 }
 
 void PlanningDesk::on_progress(Progress progress) {
+  for (const PackRef& pack : progress.packs) {
+    blobs_.doubt_if_unheard(pack.blob.first_copy);
+    blobs_.doubt_if_unheard(pack.blob.second_copy);
+  }
   left_packs_.add_to(progress);
   input_since_ = std::min(input_since_, world_.now());
   if (!progress.gaps.empty()) {

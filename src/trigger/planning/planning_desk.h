@@ -65,7 +65,7 @@ class PlanningDesk {
   void finish_round_if_done();
 
   World& world_;
-  const BlobStore& blobs_;
+  BlobStore& blobs_;
   Instant last_doubt_;  ///< Nothing is shared from before this value of BlobStore::last_doubt().
   Duration oldest_shared_;
   Geometry detector_;

@@ -187,13 +187,13 @@ TEST_F(Placement, BulkPacksKeepThePortBusyThoughDisksAreSlowToSync) {
 
 TEST_F(Placement, SparedNodesGetCopiesOnlyIfNoOtherWillDo) {
   const uint32_t slow = *partners.begin();
-  storage.client->blobs->spare({StorageId{slow}});
+  storage.client->blobs->spare({StorageId{slow}}, {});
   EXPECT_EQ(write(100)[slow], 0);
   std::vector<StorageId> all;
   for (const uint32_t partner : partners) {
     all.emplace_back(partner);
   }
-  storage.client->blobs->spare(all);
+  storage.client->blobs->spare(all, {});
   EXPECT_GT(write(100)[slow], 0);
 }
 
