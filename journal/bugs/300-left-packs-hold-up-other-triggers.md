@@ -1,6 +1,6 @@
 # A long window over many left packs holds up every trigger after a takeover
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fix of [56](056-takeover-overfills-the-room.md), which caused it.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** By reading, not by a profile: a job has many modules and takes up to 1,024 left packs, and `Planner::list_packs` (`trigger/planning/planner.cpp`) lists all of a job's packs for each module's window. So the leader's work is modules times packs.
 
-**Fix.** Not tried. Suggested: take over no pack that saves the job only a few kilobytes.
+**Fix.** A task keeps which of its left packs each module needs, and a window lists only those. In the test the largest page went from 1.3 MB to 0.14 MB. To leave small packs out was rejected, since their samples would take room again.
 
-**Test.** Expected to fail: `test_left_packs_hold_up_no_other_trigger.py`. It does not always show, since the wait depends on the machine's speed.
+**Test.** `test_left_packs_hold_up_no_other_trigger.py`, which now also limits the size of the pages, and `PlannerTest.ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds`.
 
 **Cost.** None.

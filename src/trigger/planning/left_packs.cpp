@@ -184,7 +184,8 @@ void LeftPacks::take_from(Order& order) {
   }
   Job& job = order.job;
   const RunId run_id = log_.state().lineage.id_of(job.run);
-  std::set<uint32_t> taken;
+  TakenPacks taken;
+  std::map<uint32_t, uint32_t> places_in_taken;
   std::vector<ModuleRanges> still_wanted;
   RangeSet<LinkId> lacking_links;
   for (const auto& [module, ranges] : job.wanted) {
@@ -198,9 +199,13 @@ void LeftPacks::take_from(Order& order) {
     }
     for (const auto& [place, stored] : parts_with(module, wanted)) {
       const StoredPart& part = parts_[place];
-      const bool fits = taken.size() < most_packs_for_a_job || taken.contains(place);
+      const bool fits = taken.packs.size() < most_packs_for_a_job || places_in_taken.contains(place);
       if (fits && part.run == job.run && part.run_id == run_id && strike_out(part, stored, lacking)) {
-        taken.insert(place);
+        const auto [entry, is_new] = places_in_taken.try_emplace(place, taken.packs.size());
+        if (is_new) {
+          taken.packs.push_back(part.pack);
+        }
+        taken.uses.push_back({module, entry->second});
       }
     }
     SampleSet rest;
@@ -214,19 +219,18 @@ void LeftPacks::take_from(Order& order) {
       still_wanted.push_back({module, std::move(rest.ranges)});
     }
   }
-  if (taken.empty()) {
+  if (taken.packs.empty()) {
     return;
   }
   job.wanted = std::move(still_wanted);
   job.only = std::move(lacking_links);
-  for (const uint32_t place : taken) {
-    taken_[order.task].push_back(parts_[place].pack);
-  }
+  PLUCK_CHECK(std::ranges::is_sorted(taken.uses, {}, &TakenPacks::Use::module));
+  taken_[order.task] = std::move(taken);
 }
 
 void LeftPacks::add_to(Progress& progress) {
   if (const auto taken = taken_.extract(progress.task)) {
-    progress.packs.insert(progress.packs.end(), taken.mapped().begin(), taken.mapped().end());
+    progress.taken = std::make_shared<const TakenPacks>(std::move(taken.mapped()));
   }
 }
 

@@ -75,7 +75,7 @@ class LeftPacks {
   std::vector<StoredPart> parts_;
   std::map<ModuleId, Module> modules_;
   Instant stored_since_ = never;
-  std::map<TaskNumber, std::vector<PackRef>> taken_;  ///< Until the task's first Progress.
+  std::map<TaskNumber, TakenPacks> taken_;  ///< Until the task's first Progress.
 };
 
 }  // namespace pluck

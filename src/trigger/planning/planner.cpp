@@ -49,6 +49,18 @@ size_t most_shared_jobs(const ReadoutGroups& groups) {
   return most_shared_packs / most_parts;
 }
 
+/// Of the packs that the task has taken over, only those that the module needs.
+void add_packs_for(ModuleId module, const Task& task, std::vector<PackRef>& packs) {
+  if (task.taken == nullptr) {
+    packs.insert(packs.end(), task.packs->begin(), task.packs->end());
+    return;
+  }
+  packs.insert(packs.end(), task.packs->begin(), task.packs->end() - std::ssize(task.taken->packs));
+  for (const auto& use : std::ranges::equal_range(task.taken->uses, module, {}, &TakenPacks::Use::module)) {
+    packs.push_back(task.taken->packs[use.place]);
+  }
+}
+
 void depend_on_window(Plan& trigger, const std::shared_ptr<SharedWindow>& window) {
   trigger.windows.push_back(window);
   if (window->packs == nullptr) {
@@ -280,6 +292,11 @@ void Planner::on_progress(Progress& progress) {
   if (task->packs != nullptr) {
     progress.packs.insert(progress.packs.end(), task->packs->begin(), task->packs->end());
   }
+  if (progress.taken != nullptr) {
+    PLUCK_CHECK(task->packs == nullptr);
+    task->taken = std::move(progress.taken);
+    progress.packs.insert(progress.packs.end(), task->taken->packs.begin(), task->taken->packs.end());
+  }
   task->packs = std::make_shared<const std::vector<PackRef>>(std::move(progress.packs));
   note_gaps(*task, std::move(progress.gaps), round_);
   task->awaited = std::move(progress.awaited);
@@ -426,10 +443,8 @@ void Planner::list_packs(SharedWindow& window) {
   std::vector<PackRef> packs;
   packs.reserve(tasks.size());
   for (const Task* task : tasks) {
-    for (const PackRef& pack : *task->packs) {
-      packs.push_back(pack);
-      window.pack_ends.push_back(task->end);
-    }
+    add_packs_for(window.modules.front(), *task, packs);
+    window.pack_ends.resize(packs.size(), task->end);
     if (task->has_gaps()) {
       add_gaps(*task, window, detector_, window.missing);
     }

@@ -53,13 +53,25 @@ struct Awaited {
   RangeSet<LinkId> links;
 };
 
+/// Packs of earlier leaders that a task names in place of fetching their samples. It may have a thousand.
+struct TakenPacks {
+  struct Use {
+    ModuleId module;
+    uint32_t place = 0;  ///< In `packs`.
+  };
+
+  std::vector<PackRef> packs;
+  std::vector<Use> uses;  ///< By ascending module: the packs that it needs.
+};
+
 /// What one job has added to its task.
 struct Progress {
   TaskNumber task;
   std::vector<PackRef> packs;
   std::vector<Gap> gaps;
   Awaited awaited;
-  std::vector<ModuleRanges> spent;  ///< Only here to be freed by the thread that allocated them.
+  std::vector<ModuleRanges> spent;          ///< Only here to be freed by the thread that allocated them.
+  std::shared_ptr<const TakenPacks> taken;  ///< Only in a task's first, if at all.
 };
 
 struct PlanningInput {

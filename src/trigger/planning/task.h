@@ -59,9 +59,10 @@ struct Task {
   uint32_t serial = 0;            ///< Its name in the Coverage.
   std::vector<Plan*> dependants;  ///< Those that wait for it.
 
-  PackList packs;                    ///< Null until the first report.
-  std::vector<Gap> gaps;             ///< Merged, and without the passing ones.
-  std::vector<PassingGaps> passing;  ///< See task_gaps.h.
+  PackList packs;                           ///< Null until the first report.
+  std::shared_ptr<const TakenPacks> taken;  ///< If it has any. They are the last of `packs`.
+  std::vector<Gap> gaps;                    ///< Merged, and without the passing ones.
+  std::vector<PassingGaps> passing;         ///< See task_gaps.h.
   Awaited awaited;
 
   uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.

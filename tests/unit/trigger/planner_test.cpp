@@ -247,6 +247,29 @@ TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) 
   EXPECT_EQ(output_.records[0].lists.at(0).count, orders.size() + 1);
 }
 
+TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
+  wish(20ms, {ModuleId{0}, ModuleId{2}});
+  std::vector<Order> orders = run();
+  std::ranges::copy(run(), std::back_inserter(orders));
+  ASSERT_FALSE(orders.empty());
+  TakenPacks taken{.packs = std::vector<PackRef>(1000), .uses = {{ModuleId{0}, 7}, {ModuleId{1}, 8}}};
+  taken.packs[7].blob.size = 7;
+  std::map<ModuleId, size_t> jobs;
+  for (const Order& order : orders) {
+    report(order, 1);
+    input_.progress.back().taken = std::make_shared<const TakenPacks>(taken);
+    for (const ModuleRanges& wanted : order.job.wanted) {
+      ++jobs[wanted.module];
+    }
+  }
+  run();
+  ASSERT_EQ(output_.records.size(), 1);
+  const std::vector<ListedPacks>& lists = output_.records[0].lists;
+  EXPECT_EQ(lists.at(0).count, 2 * jobs[ModuleId{0}]);
+  EXPECT_EQ(lists.at(0).list->back().blob.size, 7);
+  EXPECT_EQ(lists.at(1).count, jobs[ModuleId{2}]);
+}
+
 TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
