@@ -4,10 +4,12 @@ import random
 import time
 import tomllib
 
+import pytest
+
 from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
 from harness.client import window
 from harness.disks import stored_bytes
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 
 MIB = 1 << 20
@@ -15,7 +17,8 @@ MIB = 1 << 20
 DETECTOR = Detector(modules=2, links_per_module=8, channels=8, sample_period_ns=20_000, buffer_s=4)
 
 
-def is_saved_after_takeovers(configured, running, tmp_path, excludes):
+@pytest.mark.parametrize("excludes", [True, False])
+def test_the_record_fits_after_five_takeovers(configured, running, tmp_path, excludes):
     """Module 0's links all lose 2 ms in every 100. The record waits for module 1."""
     (noise := tmp_path / "noise.bin").write_bytes(random.Random(1).randbytes(MIB))
     keys = tomllib.loads(configured().pluck("init", "--waveform", noise, "-").stdout)["simulation"]
@@ -41,15 +44,12 @@ def is_saved_after_takeovers(configured, running, tmp_path, excludes):
     deadline = now() + cluster.allow(5) * SECOND
     while not client.heard("saved") and now() < deadline:
         time.sleep(0.1)
-    return bool(client.heard("saved"))
+    assert client.heard("saved")
 
-
-@open_bug(299, "links with a short gap are stored again beside an excluded one")
-def test_beside_an_excluded_link(configured, running, tmp_path):
-    is_saved = is_saved_after_takeovers(configured, running, tmp_path, excludes=True)
-    with known_bug():
-        assert is_saved
-
-
-def test_with_no_link_excluded(configured, running, tmp_path):
-    assert is_saved_after_takeovers(configured, running, tmp_path, excludes=False)
+    (outcome,) = client.finish()
+    missing = gaps(cluster.record(outcome))
+    for link in range(1, 8):
+        own = [gap for gap in missing if gap.link == link]
+        assert 10 <= len(own) <= 11
+        assert all(gap.reason == "link_gap" and gap.count <= 3 * 64 for gap in own)  # Whole frames.
+    assert cluster.verifies(1)

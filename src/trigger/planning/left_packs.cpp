@@ -158,10 +158,14 @@ std::map<uint32_t, SampleSet> LeftPacks::parts_with(ModuleId module, const Sampl
   return parts;
 }
 
+bool LeftPacks::speaks_for(const StoredPart& part, LinkId link) const {
+  return part.links.contains(link) && !log_.state().excluded.contains(link);
+}
+
 bool LeftPacks::strike_out(const StoredPart& part, const SampleSet& ranges, Lacking& lacking) const {
   bool had_any = false;
   for (auto& [link, samples] : lacking) {
-    if (!part.links.contains(link) || log_.state().excluded.contains(link)) {
+    if (!speaks_for(part, link)) {
       continue;
     }
     SampleSet gaps;
@@ -176,6 +180,31 @@ bool LeftPacks::strike_out(const StoredPart& part, const SampleSet& ranges, Lack
   return had_any;
 }
 
+void LeftPacks::strike_out_gaps(const std::map<uint32_t, SampleSet>& parts, Lacking& lacking,
+                                std::vector<Gap>& gaps) const {
+  for (auto& [link, samples] : lacking) {
+    if (samples.empty()) {
+      continue;
+    }
+    std::vector<SampleRange> unsent;
+    for (const auto& [place, ranges] : parts) {
+      if (!speaks_for(parts_[place], link)) {
+        continue;
+      }
+      for (const Gap& gap : std::ranges::equal_range(parts_[place].gaps, link, {}, &Gap::link)) {
+        if (gap.reason == GapReason::link_gap && ranges.overlaps(gap.range)) {
+          unsent.push_back(gap.range);
+        }
+      }
+    }
+    if ((samples - as_set(std::move(unsent))).empty()) {
+      for (const SampleRange range : std::exchange(samples, {}).ranges) {
+        gaps.push_back({link, range, GapReason::link_gap});
+      }
+    }
+  }
+}
+
 /// A job asks for the same ranges on all of a module's links, so it may still ask for some that a pack has.
 void LeftPacks::take_from(Order& order) {
   // The lost end of a log may have released the run.
@@ -186,6 +215,7 @@ void LeftPacks::take_from(Order& order) {
   const RunId run_id = log_.state().lineage.id_of(job.run);
   TakenPacks taken;
   std::map<uint32_t, uint32_t> places_in_taken;
+  std::vector<Gap> gaps;
   std::vector<ModuleRanges> still_wanted;
   RangeSet<LinkId> lacking_links;
   for (const auto& [module, ranges] : job.wanted) {
@@ -197,16 +227,26 @@ void LeftPacks::take_from(Order& order) {
         lacking[link] = wanted;
       }
     }
-    for (const auto& [place, stored] : parts_with(module, wanted)) {
+    std::map<uint32_t, SampleSet> parts = parts_with(module, wanted);
+    std::erase_if(parts, [&](const auto& entry) {
+      return parts_[entry.first].run != job.run || parts_[entry.first].run_id != run_id;
+    });
+    bool has_taken_all = true;
+    for (const auto& [place, stored] : parts) {
       const StoredPart& part = parts_[place];
       const bool fits = taken.packs.size() < most_packs_for_a_job || places_in_taken.contains(place);
-      if (fits && part.run == job.run && part.run_id == run_id && strike_out(part, stored, lacking)) {
+      has_taken_all = has_taken_all && fits;
+      if (fits && strike_out(part, stored, lacking)) {
         const auto [entry, is_new] = places_in_taken.try_emplace(place, taken.packs.size());
         if (is_new) {
           taken.packs.push_back(part.pack);
         }
         taken.uses.push_back({module, entry->second});
       }
+    }
+    // One pack may have samples that another lacks, as when a readout node lost its rings between them.
+    if (has_taken_all) {
+      strike_out_gaps(parts, lacking, gaps);
     }
     SampleSet rest;
     for (const auto& [link, samples] : lacking) {
@@ -225,12 +265,13 @@ void LeftPacks::take_from(Order& order) {
   job.wanted = std::move(still_wanted);
   job.only = std::move(lacking_links);
   PLUCK_CHECK(std::ranges::is_sorted(taken.uses, {}, &TakenPacks::Use::module));
-  taken_[order.task] = std::move(taken);
+  taken_[order.task] = {std::move(taken), std::move(gaps)};
 }
 
 void LeftPacks::add_to(Progress& progress) {
   if (const auto taken = taken_.extract(progress.task)) {
-    progress.taken = std::make_shared<const TakenPacks>(std::move(taken.mapped()));
+    progress.taken = std::make_shared<const TakenPacks>(std::move(taken.mapped().packs));
+    progress.gaps.insert(progress.gaps.end(), taken.mapped().gaps.begin(), taken.mapped().gaps.end());
   }
 }
 

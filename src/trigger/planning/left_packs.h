@@ -20,7 +20,8 @@ namespace pluck {
 /// room would do for every number of takeovers. So a new leader that is short of room first asks the builders
 /// what they have stored, and leaves that out of its jobs. The records name those packs beside the new ones.
 ///
-/// Only samples are taken over, never gaps. The packs are checked like any that are as old (B2).
+/// The packs are checked like any that are as old (B2). Of their gaps only `link_gap` is taken over, which no
+/// later fetch can fill, and only where a link then lacks nothing.
 class LeftPacks {
  public:
   LeftPacks(const TriggerContext& context, const LogWriter& log, const ClaimBook& claims,
@@ -54,6 +55,10 @@ class LeftPacks {
     absl::btree_multimap<SampleIndex, Stretch> stretches;
     int64_t longest = 0;
   };
+  struct Taken {
+    TakenPacks packs;
+    std::vector<Gap> gaps;
+  };
   using Lacking = std::map<LinkId, SampleSet>;
 
   std::optional<SampleIndex> first_needed() const;
@@ -62,8 +67,12 @@ class LeftPacks {
   void index(uint32_t place, const RangeSet<LinkId>& known_links);
   /// The places of the parts that have some of these samples, with the ranges that each has.
   std::map<uint32_t, SampleSet> parts_with(ModuleId module, const SampleSet& wanted) const;
+  bool speaks_for(const StoredPart& part, LinkId link) const;
   /// Returns whether the part had any of it.
   bool strike_out(const StoredPart& part, const SampleSet& ranges, Lacking& lacking) const;
+  /// Moves to `gaps` what a link lacks, if the parts show that it has sent none of that.
+  void strike_out_gaps(const std::map<uint32_t, SampleSet>& parts, Lacking& lacking,
+                       std::vector<Gap>& gaps) const;
 
   TriggerContext context_;
   const LogWriter& log_;
@@ -75,7 +84,7 @@ class LeftPacks {
   std::vector<StoredPart> parts_;
   std::map<ModuleId, Module> modules_;
   Instant stored_since_ = never;
-  std::map<TaskNumber, TakenPacks> taken_;  ///< Until the task's first Progress.
+  std::map<TaskNumber, Taken> taken_;  ///< Until the task's first Progress.
 };
 
 }  // namespace pluck
