@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Only a builder's memory says what its packs hold until a record names them, and room is set aside for storing them twice. By reasoning, a new leader also stores again what a builder does not list within 0.4 s, what is beyond some 13,000 packs, and all of a readout node whose links have used timestamps twice.
 
-**Fix.** Not tried. The leader could also log what the builders have told it, which would leave only the packs of the last moment.
+**Fix.** Not tried. The leader could also log what the builders have told it, which would leave only the packs of the last moment. That needs a new kind of entry in pages, and takes room on the disks that are short of it. To set aside room three times would only move the limit by one takeover, and refuse more triggers. So no small fix is known.
 
 **Test.** Expected to fail: `test_room_under_faults.py::test_a_third_leader_has_room_although_the_builders_have_restarted`.

@@ -9,7 +9,7 @@ They keep their samples, and are saved once there is room. A program that keeps 
 
 **Cause.** A segment has the packs of one run, and under 128 MiB of promised room is in two files. For a third run the node can only free blocks, which do not come back. The same goes for a write that is larger than either file, and each restart of the node uses up a file as a run does.
 
-**Fix.** None. More and smaller files would serve more runs, but not a large pack. Suggested: have the leader ask for room by run.
+**Fix.** None. More and smaller files would serve more runs, but not a large pack. Suggested: have the leader ask for room by run. That was weighed and not tried. It changes the leader's request, and how a node sizes, lends and trims these files, where earlier fixes caused [278](278-restart-loses-lent-room.md) and [297](297-a-loan-cuts-another-folders-file.md). This bug costs only a wait.
 
 **Test.** `test_root_fills_the_disks_under_many_runs` in `tests/cluster/test_reserved_blocks.py`, expected to fail.
 
