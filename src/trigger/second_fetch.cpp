@@ -5,7 +5,7 @@
 namespace pluck {
 namespace {
 
-/// To compare more would hold up the leader.
+/// To compare more holds up the leader, so such a record is planned again only as a last resort.
 constexpr size_t most_gaps = 4096;
 constexpr Duration round_interval = 10ms;
 
@@ -41,19 +41,25 @@ void SecondFetch::on_record(const Trigger& trigger, RecordPacks packs, std::vect
     conclude(trigger.id, std::move(first_records_.extract(trigger.id).mapped()), packs, std::move(missing));
     return;
   }
-  if (missing.size() > most_gaps || !mender_.is_in_doubt(packs, trigger.packs_since)) {
+  if (!mender_.is_in_doubt(packs, trigger.packs_since)) {
     hooks_.record(trigger.id, packs, std::move(missing));
     return;
   }
-  std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
-  merge_gaps(missing);
+  const bool is_long = missing.size() > most_gaps;
   first_records_.emplace(
       trigger.id, FirstRecord{KeptPacks(packs), std::move(missing), trigger.packs_since, world_.now()});
-  if (hooks_.is_room_short()) {
+  if (is_long || hooks_.is_room_short()) {
     mending_.push_back(trigger.id);
   } else {
-    hooks_.plan(trigger.id);
+    plan_again(trigger.id);
   }
+}
+
+void SecondFetch::plan_again(TriggerId id) {
+  std::vector<Gap>& missing = first_records_.at(id).missing;
+  std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
+  merge_gaps(missing);
+  hooks_.plan(id);
 }
 
 Instant SecondFetch::step() {
@@ -72,7 +78,7 @@ Instant SecondFetch::step() {
       hooks_.record_mended(id, {pointers_to(mended.packs.own), mended.packs.lists},
                            std::move(mended.missing));
     } else if (verdict == PackMender::Verdict::lost || mender_.is_hopeless(first.made_at)) {
-      hooks_.plan(id);
+      plan_again(id);
     } else {
       mending_.push_back(id);
     }

@@ -16,8 +16,8 @@ namespace pluck {
 /// is planned a second time if a node with one of its packs came into doubt while it waited. The PlanningDesk
 /// shares nothing from before that doubt.
 ///
-/// If the disks have no room to spare, the record waits for the PackMender instead, and the trigger is
-/// planned again only if that fails.
+/// If the disks have no room to spare, or it has very many gaps, the record waits for the PackMender instead,
+/// and the trigger is planned again only if that fails.
 ///
 /// Its samples may have left the readout nodes by then, so the first record is kept, and is used if the
 /// second lacks anything that it has, together with whatever the second adds. The SavedGate then sees to its
@@ -44,11 +44,12 @@ class SecondFetch {
  private:
   struct FirstRecord {
     KeptPacks packs;
-    std::vector<Gap> missing;  ///< Merged.
+    std::vector<Gap> missing;  ///< Merged once it is planned again.
     Instant packs_since;
     Instant made_at;
   };
 
+  void plan_again(TriggerId id);
   void conclude(TriggerId id, FirstRecord first, RecordPacks packs, std::vector<Gap> missing);
 
   World& world_;

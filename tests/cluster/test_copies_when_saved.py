@@ -5,6 +5,7 @@ import time
 import pytest
 
 from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
 from harness.blobs import packs
 from harness.client import decision, window
 from harness.waiting import eventually, now, sleep_until
@@ -134,3 +135,24 @@ def test_a_pack_that_cannot_be_fetched_again_gets_another_copy_first(running):
     (outcome,) = client.finish()
     assert cluster.record(outcome)["complete"]
     assert_two_copies(cluster, "k")
+
+
+def test_lost_packs_are_fetched_again_although_the_record_has_thousands_of_gaps(running):
+    detector = Detector(modules=2, links_per_module=16, channels=1, sample_period_ns=20_000, buffer_s=20)
+    faults = [{"kind": "drop", "link": link, "length_s": 0.002, "every_s": 0.005} for link in range(16)]
+    cluster = running(detector=detector, faults=faults, storage=4)
+    pids = {name: node["pid"] for name, node in cluster.nodes().items()}
+    end = now() + 3 * SECOND
+    client = cluster.client([window("k", end - 2500 * MS, end, modules="all", send=0)])
+    client.wait_for("accepted")
+    frozen = ["readout-1", "etcd-0", "etcd-1"]  # Without etcd no interim record ends the claims.
+    thaw = cluster.fail("pause", *frozen, pids=[pids[name] for name in frozen])
+    sleep_until(end + SECOND)
+    holders = sorted(eventually(lambda: packs(cluster, 1), "a pack")[0].holders())
+    lose(cluster, *holders, pids=[pids[name] for name in holders])
+    cluster.start(*holders)
+    time.sleep(1)
+    thaw()
+    (outcome,) = client.finish()
+    missing = gaps(cluster.record(outcome))
+    assert len(missing) > 4096 and {gap.reason for gap in missing} == {"link_gap"}
