@@ -1,0 +1,36 @@
+"""A leader that is cut off from only some hosts costs 2 s at most (docs/promises.md, One failure)."""
+
+import time
+
+import pytest
+
+from harness.known_bugs import known_bug, open_bug
+from harness.layout import striped_hosts
+
+APART = {
+    **{f"control{n}": [f"trigger-{n}", f"etcd-{n}"] for n in range(3)},
+    **{f"store{n}": [f"storage-{n}"] for n in range(4)},
+    "build": ["builder-0", "builder-1"],
+    "detector": ["readout-0", "readout-1", "monitor-0"],
+}
+LAYOUTS = {
+    "store": {"hosts": APART},
+    "data": {"hosts": striped_hosts(4), "settings": {"cluster.layout": "striped"}},
+}
+WAITS = open_bug(317, "a record on two nodes that only the leader cannot reach waits", always_shows=False)
+
+
+@pytest.mark.parametrize("hosts", [1, pytest.param(2, marks=WAITS)])
+@pytest.mark.parametrize("kind", LAYOUTS)
+def test_no_trigger_waits_for_a_pack_that_only_the_leader_cannot_reach(running, kind, hosts):
+    cluster = running(isolated=True, **LAYOUTS[kind])
+    with cluster.load(reader=False) as load:
+        load.run_for(1)
+        leaders_host = cluster.layout.host_of(cluster.leader())
+        cluster.network.split([leaders_host], [f"{kind}{n}" for n in range(hosts)])
+        time.sleep(10)
+        cluster.network.heal()
+        load.run_for(1)
+    with known_bug():
+        load.assert_longest_wait()
+    cluster.check(refusals=("busy",))
