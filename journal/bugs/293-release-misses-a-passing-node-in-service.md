@@ -13,9 +13,7 @@ both for no change. The fix of bug 291 counts only what retired nodes hand over.
 
 **Fix.** Silence is no evidence: a look counts only if every node in service answers, with its disk, at both ends. Data can then
 come back only by a start, a find or a retired node's handing over, and each leaves a mark that lasts. Copies that lack nothing
-need no such look. Two gaps are left, by reasoning: the time from the last look to the leader's commit, which `--accept-losses`
-covers, and a node that is reinstated, hands data over, is retired again and is switched off, all within one look. To close those, the release would have
-to name the lost blobs, and the storage nodes spare them.
+need no such look. It left two gaps, which are bug [307](307-release-misses-what-returns-after-its-last-look.md).
 
 **Test.** The last test of `test_release_keeps_samples_that_return_during_its_check.py`.
 

@@ -22,7 +22,8 @@ struct PageSurvey {
   FolderIdentity folder;
   Lineage lineage;  ///< As far as the folder knows it.
   std::optional<Bookmark> bookmark;
-  bool follows_down = false;  ///< As in Surveyed.
+  bool follows_down = false;  ///< As in Surveyed, as is the next.
+  std::optional<ReturnSigns> signs;
 };
 
 struct ReadSettings {

@@ -288,20 +288,21 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   return work_until(&Workers::idle).map([&] { return workers.progress(); });
 }
 
-using Signs = std::vector<std::optional<double>>;
-
-/// Figures of the storage nodes, of which one changes whenever lost data comes back.
 /// Nothing if a node in service is absent: it could come, hand data over and go without changing any.
-Result<std::optional<Signs>> signs_of_returns(const Config& config, Client& client) {
-  return client.status().map([&](const ClusterStatus& status) -> std::optional<Signs> {
-    Signs signs;
+Result<std::optional<ClusterSigns>> signs_of_returns(const Config& config, Client& client) {
+  return client.status().map([&](const ClusterStatus& status) -> std::optional<ClusterSigns> {
+    ClusterSigns signs;
     for (const Node& node : config.nodes_of(Role::storage)) {
-      if (is_absent(status, node) && !status.is_retired(node.id)) {
+      const auto metric = [&](std::string_view name) {
+        return find_metric(status.reports.at(node.id.value).value(), name).value_or(0);
+      };
+      if (!is_absent(status, node)) {
+        signs.emplace_back(
+            ReturnSigns{metric("start_time_seconds"), static_cast<uint64_t>(metric("found_blobs_total"))});
+      } else if (status.is_retired(node.id)) {
+        signs.emplace_back();
+      } else {
         return std::nullopt;
-      }
-      const Report report = status.reports.at(node.id.value).value_or(Report{});
-      for (const std::string_view name : {"start_time_seconds", "found_blobs_total", "disk_out"}) {
-        signs.push_back(find_metric(report, name));
       }
     }
     return signs;
@@ -320,15 +321,17 @@ Result<> check_still_lost(const Config& config, ReleaseOptions options, Client& 
 
 /// The check of a large run takes long, and what the copies lack may have come back meanwhile. It may also do
 /// so during a second look, so only a look counts during which no storage node has regained anything.
-Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& options, Client& client,
-                               const RunWatch& watch, const std::vector<Copy>& copies) {
+/// Gives the signs of that look, for the leader to go on from. None if the copies lack nothing.
+Result<ClusterSigns> check_nothing_is_back(const Config& config, const ReleaseOptions& options,
+                                           Client& client, const RunWatch& watch,
+                                           const std::vector<Copy>& copies) {
   const auto is_whole = [&](const Copy& copy) {
     const Result<Losses> tail = watch.lost_tail(copy.manifest.next_trigger());
     return tail && tail->empty() && copy.manifest.losses.empty() &&
            std::ranges::all_of(copy.manifest.files, &Losses::empty, &ExportFile::losses);
   };
   if (!options.accept_losses || std::ranges::all_of(copies, is_whole)) {
-    return {};
+    return ClusterSigns{};
   }
   auto before = signs_of_returns(config, client);
   PLUCK_TRY(before);
@@ -337,7 +340,7 @@ Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& optio
     auto after = signs_of_returns(config, client);
     PLUCK_TRY(after);
     if (after->has_value() && *after == *before) {
-      return {};
+      return after->value();
     }
     before = std::move(after);
   }
@@ -346,8 +349,13 @@ Result<> check_nothing_is_back(const Config& config, const ReleaseOptions& optio
       "retired");
 }
 
-Result<Progress> check_copies(const Config& config, const ReleaseOptions& options, Client& client,
-                              const RunWatch& watch) {
+struct Checked {
+  Progress progress;
+  ClusterSigns last_look;
+};
+
+Result<Checked> check_copies(const Config& config, const ReleaseOptions& options, Client& client,
+                             const RunWatch& watch) {
   const RunInfo& run = watch.run();
   if (run.open) {
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
@@ -372,15 +380,16 @@ Result<Progress> check_copies(const Config& config, const ReleaseOptions& option
   if (!options.same_filesystem) {
     PLUCK_TRY(check_disks_differ(copies[0], copies[1]));
   }
-  Result<Progress> checked = compare_files(config, options, client, watch, copies);
+  const Result<Progress> checked = compare_files(config, options, client, watch, copies);
   PLUCK_TRY(checked);
-  PLUCK_TRY(check_nothing_is_back(config, options, client, watch, copies));
+  const Result<ClusterSigns> last_look = check_nothing_is_back(config, options, client, watch, copies);
+  PLUCK_TRY(last_look);
   for (const Copy& copy : copies) {
     if (states_of(copy.folder, copy.manifest) != copy.files) {
       return failure("the files in {} changed while they were checked", copy.folder.native());
     }
   }
-  return checked;
+  return Checked{*checked, *last_look};
 }
 
 }  // namespace
@@ -393,14 +402,14 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
   if (watch->run().released) {
     return ReleaseReport{.was_released = true};
   }
-  const Result<Progress> checked = check_copies(config, options, **client, *watch);
+  const Result<Checked> checked = check_copies(config, options, **client, *watch);
   if (!checked) {
     return failure("run {} is not released: {}", options.run, checked.error().message);
   }
   if (!options.dry_run) {
-    PLUCK_TRY((*client)->command(ReleaseRun{options.run, watch->run().position()}));
+    PLUCK_TRY((*client)->command(ReleaseRun{options.run, watch->run().position(), {}, checked->last_look}));
   }
-  return ReleaseReport{.checked = *checked};
+  return ReleaseReport{.checked = checked->progress};
 }
 
 }  // namespace pluck

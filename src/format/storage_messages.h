@@ -10,6 +10,7 @@
 #include "format/bookmark.h"
 #include "format/lineage.h"
 #include "format/message.h"
+#include "format/return_signs.h"
 
 namespace pluck {
 
@@ -192,6 +193,8 @@ struct Surveyed {
   Lineage lineage;  ///< As far as the folder knows it.
   std::optional<Bookmark> bookmark;
   bool follows_down = false;  ///< Its host was started after `pluck down`, and has seen no leader since.
+  Since<3> version_3;
+  std::optional<ReturnSigns> signs;  ///< Nothing while its disk reads nothing.
 };
 
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other

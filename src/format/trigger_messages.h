@@ -13,6 +13,7 @@
 
 #include "format/message.h"
 #include "format/page.h"
+#include "format/return_signs.h"
 #include "format/stage_times.h"
 
 namespace pluck {
@@ -159,6 +160,11 @@ struct ReleaseRun {
   RunNumber run;
   /// The head under which it read the run. Another history has another run of that number, or other records.
   LogPosition verified_at;
+
+  Since<3> version_3;
+  /// If the exports lack lost data: the storage nodes as they were all through the client's last look at
+  /// that.
+  ClusterSigns last_look;
 };
 struct SetRetired {
   StorageId storage;

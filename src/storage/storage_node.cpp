@@ -41,6 +41,7 @@ class StorageNode final : public Machine {
         orders_(world, disk, StorageId{self.index},
                 [this] {
                   bookmark_.on_obeyed(orders_.current());
+                  once_retired_.insert(orders_.current().retired.begin(), orders_.current().retired.end());
                   obey_orders();
                 }),
         bookmark_(world, bookmarks),
@@ -246,8 +247,9 @@ class StorageNode final : public Machine {
       const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
       world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise, load()});
     };
-    // A retired node that is switched on for a while may hand over what counted as lost.
-    const bool is_find = put.restores && orders_.current().is_retired(put.partner);
+    // A retired node that is switched on for a while may hand over what counted as lost. It may also be
+    // reinstated for that while.
+    const bool is_find = put.restores && once_retired_.contains(put.partner);
     const auto on_written = [this, reply, is_find, label = put.label](bool is_synced) {
       if (is_synced) {
         if (is_find) {
@@ -350,9 +352,23 @@ class StorageNode final : public Machine {
     }
     describe(*newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page) {
       const bool follows_down = config_.standing != Standing::in_force && !orders_.is_confirmed();
-      world_.send(peer, Surveyed{ask.request, page, inventory_.highest_epoch(), custody, orders_.identity(),
-                                 orders_.current().lineage, bookmark_.current(), follows_down});
+      world_.send(peer, Surveyed{ask.request,
+                                 page,
+                                 inventory_.highest_epoch(),
+                                 custody,
+                                 orders_.identity(),
+                                 orders_.current().lineage,
+                                 bookmark_.current(),
+                                 follows_down,
+                                 {},
+                                 signs()});
     });
+  }
+
+  double start_time() const { return seconds(started_at_.time_since_epoch()); }
+  std::optional<ReturnSigns> signs() const {
+    return read_health_.reads_nothing() ? std::nullopt
+                                        : std::optional(ReturnSigns{start_time(), inventory_.finds()});
   }
 
   void answer(Peer peer, const FindPage& find) {
@@ -423,7 +439,7 @@ class StorageNode final : public Machine {
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
     add("end_bookmarked", bookmark_.has_stored_down() ? 1 : 0);
     add("writable", takes(BlobKind::page, 0) && !orders_.refusal() ? 1 : 0);
-    all.push_back({"start_time_seconds", seconds(started_at_.time_since_epoch())});
+    all.push_back({"start_time_seconds", start_time()});
     add("stored_blobs", inventory_.size());
     add("stored_bytes", inventory_.stored_bytes());
     add("free_bytes", space_.room().own);
@@ -497,9 +513,10 @@ class StorageNode final : public Machine {
   SharedDisk sharing_;
   Instant gets_packs_until_{};
   Instant next_sharing_review_{};
-  Instant next_release_ = never;  ///< While a large release is under way.
-  std::optional<Repair> repair_;  ///< Once its folder has been confirmed.
-  std::set<BlobId> restoring_;    ///< The pages from repair that are being written.
+  Instant next_release_ = never;      ///< While a large release is under way.
+  std::optional<Repair> repair_;      ///< Once its folder has been confirmed.
+  std::set<BlobId> restoring_;        ///< The pages from repair that are being written.
+  std::set<StorageId> once_retired_;  ///< By any orders since the start.
   std::set<Peer> listeners_;
   /// The leader that awaits an allocation, and when its heartbeat must be answered.
   std::optional<std::pair<Peer, Instant>> allocation_asker_;

@@ -106,6 +106,14 @@ bool RunControl::detector_has_changed() const {
 }
 
 void RunControl::on_command(Peer peer, const Command& command) {
+  if (const auto* release = std::get_if<ReleaseRun>(&command.action);
+      release != nullptr && !release->last_look.empty()) {
+    // An earlier sending must not take effect after this one has been refused.
+    std::erase_if(releases_,
+                  [&](const Release& other) { return command.id && other.command.id == command.id; });
+    releases_.push_back({peer, command, std::make_unique<ReturnCheck>(context_, release->last_look)});
+    return;
+  }
   const Result<> result = carry_out_once(command);
   const auto* set = std::get_if<SetPhase>(&command.action);
   if (result && set != nullptr && set->phase == RunPhase::stopped) {
@@ -115,6 +123,23 @@ void RunControl::on_command(Peer peer, const Command& command) {
   } else {
     answer(peer, command.tag, result);
   }
+}
+
+/// Says whether it has been answered.
+bool RunControl::decide(const Release& release) {
+  const RunNumber run = std::get<ReleaseRun>(release.command.action).run;
+  const std::optional<Result<>> verdict = log_.state().released.contains(run)
+                                              ? std::optional(Result<>())
+                                              : release.check->poll(log_.state().retired);
+  if (!verdict) {
+    return false;
+  }
+  answer(release.peer, release.command.tag,
+         *verdict
+             ? carry_out_once(release.command)
+             : failure("run {} is not released: {}; repeat this once all storage nodes are steady or retired",
+                       run, verdict->error().message));
+  return true;
 }
 
 Result<> RunControl::carry_out_once(const Command& command) {
@@ -169,6 +194,7 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
     restate_start();
   }
   finish_runs();
+  std::erase_if(releases_, std::bind_front(&RunControl::decide, this));
   std::erase_if(rolls_, [&](const Roll& roll) {
     const bool done = dead_time_.is_final(roll.ended) || context_.world.now() >= roll.answer_by;
     if (done) {

@@ -9,6 +9,7 @@
 #include "trigger/admission/dead_time_log.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/configuration_log.h"
+#include "trigger/return_check.h"
 #include "trigger/standby/follower.h"
 
 namespace pluck {
@@ -65,6 +66,14 @@ class RunControl {
     Instant answer_by;
   };
 
+  /// A release of a run with losses, which waits for the storage nodes' word that those are still lost.
+  struct Release {
+    Peer peer;
+    Command command;
+    std::unique_ptr<ReturnCheck> check;
+  };
+
+  bool decide(const Release& release);
   /// A command that is sent again gets the answer that it would have had, and changes nothing.
   Result<> carry_out_once(const Command& command);
   // `repeated` is for commands that have no id.
@@ -103,6 +112,7 @@ class RunControl {
   std::vector<Reply> replies_;
   std::vector<Stop> stops_;
   std::vector<Roll> rolls_;
+  std::vector<Release> releases_;
 };
 
 }  // namespace pluck
