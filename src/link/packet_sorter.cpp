@@ -319,6 +319,15 @@ bool PacketSorter::is_established(HeldPackets::const_iterator held) const {
   return true;
 }
 
+/// Whether the held packet came on time and at the link's front, but for a few losses, and its rival later than
+/// ordinary disorder explains. That may be a step back, however well the rival fits the packet before it.
+bool PacketSorter::is_gone_back_over(const Arrival& held, const Arrival& arrival) const {
+  const int64_t size = arrival.range.size();
+  const int64_t ordinary_distance = 2 * size;  // The front is the middle one of the latest packets.
+  return held.is_on_pace && held.distance <= ordinary_distance + ordinary_disorder * size &&
+         arrival.at - held.at > ordinary_disorder * size * geometry_.sample_period;
+}
+
 /// Of two with other values for the same samples, the more credible
 /// one is kept, or else neither.
 PacketSorter::Conflict PacketSorter::settle_conflicts(const Arrival& arrival, ByteView samples) {
@@ -336,7 +345,7 @@ PacketSorter::Conflict PacketSorter::settle_conflicts(const Arrival& arrival, By
         health()[LinkCount::samples_misstamped].add(range.size());
         return Conflict::went_back;
       }
-      is_wanted = is_wanted && arrival.beats(rival);
+      is_wanted = is_wanted && arrival.beats(rival) && !is_gone_back_over(rival, arrival);
       held = rival.beats(arrival) ? std::next(held) : discard(held);
     } else if (both == range) {
       health()[LinkCount::samples_repeated].add(range.size());

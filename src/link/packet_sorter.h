@@ -96,6 +96,7 @@ class PacketSorter {
   void note_stand_in(SampleRange next);
   void note_swap(SampleRange next);
   bool is_established(HeldPackets::const_iterator held) const;
+  bool is_gone_back_over(const Arrival& held, const Arrival& arrival) const;
   Conflict settle_conflicts(const Arrival& arrival, ByteView samples);
   void hold(const Arrival& arrival, ByteView samples);
   void release_ready();

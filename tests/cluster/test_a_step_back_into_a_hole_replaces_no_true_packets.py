@@ -1,4 +1,4 @@
-"""A UDP link loses two packets. Soon after, its clock is eight packets behind for 0.3 s."""
+"""A UDP link loses a few packets. Soon after, its clock is some packets behind for 0.3 s."""
 
 import base64
 import time
@@ -10,11 +10,11 @@ from harness.client import window
 from harness.waiting import now
 from test_link_faults import FRAME, SLOW, UDP, Board, frame_at, packet, wait_for_samples
 
-STEP = 8 * FRAME
 
-
-@pytest.mark.parametrize("lost_before", [(20, 8), (20, 15), (8,)], ids=str)
-def test_the_clock_is_not_believed(running, lost_before):
+@pytest.mark.parametrize(
+    "step, lost_before", [(8, (20, 8)), (8, (20, 15)), (8, (8,)), (8, (14, 8, 4)), (4, (6, 4))], ids=str
+)
+def test_the_clock_is_not_believed(running, step, lost_before):
     """The lost packets lie so many before the step. The window lies well beyond them all."""
     cluster = running(detector=SLOW, settings={**UDP, "links.reorder_s": 0.25})
     with Board(cluster) as board:
@@ -24,7 +24,7 @@ def test_the_clock_is_not_believed(running, lost_before):
         wrong = range(frame_at(stepped_at), frame_at(stepped_at + 300 * MS))
 
         def packets(first):
-            stamped = packet(0, first, stamp=first - STEP * (first in wrong))
+            stamped = packet(0, first, stamp=first - step * FRAME * (first in wrong))
             return [stamped] * ((wrong.start - first) // FRAME not in lost_before) + [packet(1, first)]
 
         board.packets = packets

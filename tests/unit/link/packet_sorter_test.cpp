@@ -378,6 +378,19 @@ TEST(OpenHoles, AStepBackIntoOneReplacesNoTruePacket) {
   }
 }
 
+TEST(OpenHoles, AStepBackOverTwoIsNotBelieved) {
+  for (const Duration lead : {-10ms, 0ms, 10ms}) {
+    PacedLink link;
+    link.send({0, 394}, lead);
+    link.send({395, 396}, lead);
+    link.send({397, 400}, lead);
+    link.send({400, 700}, lead, 0ms, -4);
+    link.send({700, 900}, lead);
+    const SampleSet kept = link.rings.readable(0, link.packets({397, 900}));
+    EXPECT_EQ(kept - SampleSet{{link.packets({397, 400})}}, SampleSet{{link.packets({700, 900})}});
+  }
+}
+
 TEST(ReorderingPath, TheEndOfADelayCostsNothing) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     std::mt19937_64 random(seed);
