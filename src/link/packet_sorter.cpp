@@ -62,6 +62,10 @@ void PacketSorter::add(SampleRange range, ByteView samples, Moment moment) {
     writer_.count_passed(range, arrived_at_.clock);
     return;
   }
+  if (leaps_.is_on_probation() && copies_.is_copy(range, samples)) {
+    health()[LinkCount::samples_repeated].add(range.size());
+    return;
+  }
   using enum LeapWatch::Verdict;
   const Duration lead = geometry_.time_of(range.end) - (arrived_at_.clock + clock_offset_);
   const LeapWatch::Verdict verdict = leaps_.judge({range, lead, arrived_at_.steady, is_in_sequence(range)});

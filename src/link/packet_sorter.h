@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "link/copy_watch.h"
 #include "link/rival_watch.h"
 #include "ring/leap_watch.h"
 #include "ring/ring_writer.h"
@@ -115,6 +116,7 @@ class PacketSorter {
   SampleIndex next_;  ///< The samples before this one are written or given up.
   LeapWatch leaps_;
   RivalWatch rivals_;
+  CopyWatch copies_;  ///< It sees only the packets of probations.
   Arrival last_written_;
   int64_t samples_brought_ = 0;
   /// After a loss every packet is held for a while, and the links' threads would queue for the process's

@@ -63,6 +63,7 @@ class LeapWatch {
   Verdict judge(const Packet& packet);
   /// Until then every packet is plausible.
   bool knows_pace() const { return usual_lead_.value().has_value(); }
+  bool is_on_probation() const { return usual_lead_.is_left(); }
   /// A packet has come that is too far ahead even to be judged.
   void note_too_early(SampleRange range, Instant at);
   /// Whether a packet lies further behind `front` than any reordering, where the ring cannot contradict it.

@@ -409,6 +409,34 @@ TEST(ReorderingPath, TheEndOfADelayCostsNothing) {
   }
 }
 
+TEST(ReorderingPath, CopiesDoNotKeepANewTimeFromBeingBelieved) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    std::multimap<Duration, int64_t> arrivals;
+    for (int64_t packet = 400; packet < 2000; ++packet) {
+      const Duration at = packet * 1ms + Duration{random() % 3 == 0 ? random() % 2'500'000 : 0};
+      arrivals.emplace(at, packet + 50);
+      arrivals.emplace(at + Duration{random() % 12'000'000}, packet + 50);
+    }
+    PacedLink link;
+    link.send({0, 400}, 0ms);
+    for (const auto& [at, packet] : arrivals) {
+      link.send({packet, packet + 1}, packet * 1ms - at);
+    }
+    EXPECT_EQ(link.rings.readable(0, link.packets({1700, 2000})), SampleSet{{link.packets({1700, 2000})}})
+        << seed;
+  }
+}
+
+TEST_F(PacedLinkTest, LateCopiesOfDroppedPacketsAreNoReturn) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 500}, 15);
+  send_stamped({475, 495}, 15);
+  send_stamped({500, 700}, 15);
+  send({700, 900}, 0ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({700, 900})}}));
+}
+
 TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
   send({0, 400}, 0ms);
   send({450, 2000}, 50ms);
