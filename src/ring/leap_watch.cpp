@@ -266,12 +266,24 @@ Duration LeapWatch::steady_lead(const Packet& packet) const {
   return geometry_.time_of(packet.range.end).time_since_epoch() - packet.at.time_since_epoch();
 }
 
+/// Until the usual lead is known, nothing has told a few strays from true packets. But on a path that reorders,
+/// long runs are rare and late, and must not alone set the pace.
+bool LeapWatch::may_be_stray(const Packet& packet) {
+  if (usual_lead_.value()) {
+    passed_over_ = 0;
+    return false;
+  }
+  if (trusted_in_sequence_ > disorder_ || !is_ahead_of_host(packet, slack_of(packet), geometry_)) {
+    return false;
+  }
+  return ++passed_over_ <= 2 * disorder_ || !run_began_near_;
+}
+
 void LeapWatch::trust(const Packet& packet) {
   trusted_in_sequence_ = packet.in_sequence ? trusted_in_sequence_ + 1 : 0;
-  // Until the usual lead is known, nothing has told a few strays from true packets.
-  const bool may_be_stray = !usual_lead_.value() && trusted_in_sequence_ <= disorder_ &&
-                            is_ahead_of_host(packet, slack_of(packet), geometry_);
-  if (packet.in_sequence && !may_be_stray) {
+  if (!packet.in_sequence) {
+    run_began_near_ = (packet.range.begin - trusted_.range.end) * geometry_.sample_period <= patience_;
+  } else if (!may_be_stray(packet)) {
     usual_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
     best_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
   }

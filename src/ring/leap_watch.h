@@ -130,6 +130,7 @@ class LeapWatch {
   bool is_certain() const { return leap_.is_shown && leap_.packets > disorder_; }
   bool shows_far_leap(SampleRange range);
   void begin_probation();
+  bool may_be_stray(const Packet& packet);
   void trust(const Packet& packet);
 
   Geometry geometry_;
@@ -144,6 +145,8 @@ class LeapWatch {
   SampleSet late_skips_;  ///< The last sample of each skip after which the link was later, while it may come.
   Packet latest_{};
   int64_t trusted_in_sequence_ = 0;  ///< In a row.
+  int64_t passed_over_ = 0;  ///< As possible strays, while the usual lead has been unknown.
+  bool run_began_near_ = false;  ///< Whether reordering explains the last skip.
   Skip skip_;
   std::optional<Interlude> interlude_;  ///< Until the next packet is judged.
   Leap out_of_reach_;                   ///< Too early or too late to be judged.
