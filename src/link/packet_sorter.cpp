@@ -323,12 +323,16 @@ bool PacketSorter::is_established(HeldPackets::const_iterator held) const {
   return true;
 }
 
-/// Whether the held packet came on time and at the link's front, but for a few losses, and its rival later than
-/// ordinary disorder explains. That may be a step back, however well the rival fits the packet before it.
+/// Whether the held packet came on time and at the link's front, but for a few losses, and its rival later
+/// than ordinary disorder explains. That may be a step back, however well the rival fits the packet before
+/// it.
 bool PacketSorter::is_gone_back_over(const Arrival& held, const Arrival& arrival) const {
   const int64_t size = arrival.range.size();
   const int64_t ordinary_distance = 2 * size;  // The front is the middle one of the latest packets.
-  return held.is_on_pace && held.distance <= ordinary_distance + ordinary_disorder * size &&
+  // A stray that is only a little ahead stays the furthest, and its true packet follows within a few.
+  const bool was_passed = held_.rbegin()->first > held.range.end ||
+                          arrival.samples_before - held.samples_before > ordinary_disorder * size;
+  return was_passed && held.is_on_pace && held.distance <= ordinary_distance + ordinary_disorder * size &&
          arrival.at - held.at > ordinary_disorder * size * geometry_.sample_period;
 }
 

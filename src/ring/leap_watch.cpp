@@ -266,8 +266,8 @@ Duration LeapWatch::steady_lead(const Packet& packet) const {
   return geometry_.time_of(packet.range.end).time_since_epoch() - packet.at.time_since_epoch();
 }
 
-/// Until the usual lead is known, nothing has told a few strays from true packets. But on a path that reorders,
-/// long runs are rare and late, and must not alone set the pace.
+/// Until the usual lead is known, nothing has told a few strays from true packets. But on a path that
+/// reorders, long runs are rare and late, and must not alone set the pace.
 bool LeapWatch::may_be_stray(const Packet& packet) {
   if (usual_lead_.value()) {
     passed_over_ = 0;

@@ -145,8 +145,8 @@ class LeapWatch {
   SampleSet late_skips_;  ///< The last sample of each skip after which the link was later, while it may come.
   Packet latest_{};
   int64_t trusted_in_sequence_ = 0;  ///< In a row.
-  int64_t passed_over_ = 0;  ///< As possible strays, while the usual lead has been unknown.
-  bool run_began_near_ = false;  ///< Whether reordering explains the last skip.
+  int64_t passed_over_ = 0;          ///< As possible strays, while the usual lead has been unknown.
+  bool run_began_near_ = false;      ///< Whether reordering explains the last skip.
   Skip skip_;
   std::optional<Interlude> interlude_;  ///< Until the next packet is judged.
   Leap out_of_reach_;                   ///< Too early or too late to be judged.

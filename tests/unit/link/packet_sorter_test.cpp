@@ -443,6 +443,13 @@ TEST(ReorderingPath, CopiesDoNotKeepANewTimeFromBeingBelieved) {
   }
 }
 
+TEST_F(PacedLinkTest, ANearStrayDoesNotTakeADelayedTruePacketWithIt) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 401}, 3);
+  send({401, 500}, -2ms);
+  EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({401, 500})}}));
+}
+
 TEST_F(PacedLinkTest, LateCopiesOfDroppedPacketsAreNoReturn) {
   send({0, 400}, 0ms);
   send_stamped({400, 500}, 15);
