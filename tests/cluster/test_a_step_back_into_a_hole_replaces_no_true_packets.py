@@ -7,12 +7,24 @@ import pytest
 
 from checker.detector import MS, SECOND
 from harness.client import window
+from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now
 from test_link_faults import FRAME, SLOW, UDP, Board, frame_at, packet, wait_for_samples
 
 
 @pytest.mark.parametrize(
-    "step, lost_before", [(8, (20, 8)), (8, (20, 15)), (8, (8,)), (8, (14, 8, 4)), (4, (6, 4))], ids=str
+    "step, lost_before",
+    [
+        (8, (20, 8)),
+        (8, (20, 15)),
+        (8, (8,)),
+        (8, (14, 8, 4)),
+        (4, (6, 4)),
+        pytest.param(
+            4, (4, 3, 2), marks=open_bug(318, "a step back over three losses is believed", always_shows=False)
+        ),
+    ],
+    ids=str,
 )
 def test_the_clock_is_not_believed(running, step, lost_before):
     """The lost packets lie so many before the step. The window lies well beyond them all."""
@@ -31,4 +43,5 @@ def test_the_clock_is_not_believed(running, step, lost_before):
         record = cluster.record(*cluster.submit(window("a", stepped_at + 50 * MS, stepped_at + 200 * MS)))
     for span in record["fragments"][0]["spans"]:
         is_true = base64.b64decode(span["samples"]) == SLOW.values(0, span["first"], span["count"])
-        assert is_true, f"complete: {record['complete']}"
+        with known_bug():
+            assert is_true, f"complete: {record['complete']}"

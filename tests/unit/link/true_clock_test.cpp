@@ -331,6 +331,12 @@ TEST(TrueClock, NoPieceOfAnOutsideSourceIsKeptUnderATimeThatWasShownToBeWrong) {
   try_stories(LinkSettings::Source::external);
 }
 
+/// Bug 319, which is open. These stories are expected to break the rule.
+TEST(TrueClock, AfterSeveralStepsANewTimeIsStillBelievedTooSoon) {
+  EXPECT_FALSE(keeps_the_rule(16730, LinkSettings::Source::external));
+  EXPECT_FALSE(keeps_the_rule(25113, LinkSettings::Source::udp));
+}
+
 /// A link that is ahead of its host, on a network whose queue fills, overflows and empties again and again.
 /// Its clock is true, or is stepped once and for good. Soon after that, every packet that comes must be kept.
 testing::AssertionResult outlasts_a_varying_delay(uint64_t seed, LinkSettings::Source source) {
