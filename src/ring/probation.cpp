@@ -91,6 +91,10 @@ bool Probation::follow_spell(const Packet& packet) {
     const bool has_varying_delay =
         spell_ && spell_->seen_again < proof_ &&
         (spell_->has_varying_delay || packet.earliness <= spell_->best_earliness + packet.slack);
+    // It has been seen to go back, though its packets may be too disordered to make a run.
+    if (spell_ && spell_->seen_again >= proof_ && packet.earliness <= packet.slack) {
+      is_ahead_ = false;
+    }
     if (spell_ && spell_->seen_again >= proof_ && !before_going_back_) {
       before_going_back_ = spell_;
     }

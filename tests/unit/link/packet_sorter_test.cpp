@@ -424,6 +424,24 @@ TEST(ReorderingPath, TheEndOfADelayCostsNothing) {
   }
 }
 
+TEST(ReorderingPath, AClocksReturnIsBelieved) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    std::mt19937_64 random(seed);
+    std::multimap<Duration, int64_t> arrivals;
+    for (int64_t packet = 400; packet < 1000; ++packet) {
+      arrivals.emplace(packet * 1ms + Duration{random() % 3 == 0 ? random() % 4'000'000 : 0}, packet);
+    }
+    PacedLink link;
+    link.send({0, 400}, 0ms);
+    for (const auto& [at, packet] : arrivals) {
+      link.send({packet, packet + 1}, packet * 1ms - at, 0ms, packet < 450 ? 60 : 0);
+    }
+    EXPECT_EQ(link.rings.readable(0, link.packets({400, 450})), SampleSet{}) << seed;
+    EXPECT_EQ(link.rings.readable(0, link.packets({650, 950})), SampleSet{{link.packets({650, 950})}})
+        << seed;
+  }
+}
+
 TEST(ReorderingPath, CopiesDoNotKeepANewTimeFromBeingBelieved) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     std::mt19937_64 random(seed);
