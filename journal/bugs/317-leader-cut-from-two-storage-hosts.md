@@ -1,6 +1,6 @@
 # A leader that is cut off from two storage hosts withholds `saved` until the cut ends
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the core under partitions.
 
@@ -8,8 +8,11 @@ Status: open
 
 **Cause.** Both copies of their packs are on nodes that the leader doubts. The `PackMender` checks them only over the leader's own connections, and the leader does not give way, since it can store pages.
 
-**Fix.** Only in part. Since [308](308-saved-on-an-unheard-node.md), builders avoid such nodes, so a second fetch goes elsewhere. The wait then showed in 2 runs of 6. By reasoning, it is left for records that were already appended when the doubt came, for all while room is short, and for later packs whose builder has no other choice. Suggested, and not tried: let a standby that hears those nodes take over.
+**Fix.** Since [308](308-saved-on-an-unheard-node.md), builders avoid such nodes, which left the wait in 2 runs of 6. Now a leader that withholds a record, and does not hear several storage nodes, names them in etcd. A standby takes over once one of them has answered it afterwards, provided that it hears all that the leader does.
+The first idea was to go by the standby's own list of silent nodes. It was dropped: if both nodes are frozen, the standby notices that later than the leader, and its takeover might have to wait for them.
 
-**Test.** Expected to fail: `test_leader_cut_from_two_storage_hosts.py`. It does not always show, since a record must be awaiting its commit at the right moment.
+If every trigger node is cut off from both, the records still wait.
 
-**Cost.** None.
+**Test.** `test_leader_cut_from_two_storage_hosts.py`. Its last test forces both copies onto those nodes.
+
+**Cost.** A new field in the value in etcd, which is written only in this case, and a takeover.

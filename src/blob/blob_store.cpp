@@ -80,6 +80,7 @@ class RemoteBlobStore final : public BlobStore {
   Instant last_doubt() const override { return holders_.last_doubt(); }
   bool may_have_missed_doubts() const override { return holders_.may_have_missed_doubts(); }
   std::vector<StorageId> unheard() const override { return holders_.unheard(); }
+  Instant heard_at(StorageId node) const override { return holders_.heard_at(node); }
   void doubt_if_unheard(StorageId node) override { holders_.doubt_if_unheard(node); }
 
   void find_page(const PageSearch& search, FindCallback done) override {

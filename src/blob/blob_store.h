@@ -119,6 +119,8 @@ class BlobStore : public Machine {
   virtual bool may_have_missed_doubts() const { return false; }
   /// The nodes that are closed or silent. Others may still reach them.
   virtual std::vector<StorageId> unheard() const { return {}; }
+  /// When the node last told its state, unless it is one of those.
+  virtual Instant heard_at(StorageId /*node*/) const { return Instant::min(); }
   /// Call it on learning that another process has stored something on the node. One that is not heard was
   /// doubted before that, and may die unnoticed, so it is doubted anew.
   virtual void doubt_if_unheard(StorageId /*node*/) {}

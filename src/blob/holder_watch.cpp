@@ -35,6 +35,11 @@ std::vector<StorageId> HolderWatch::unheard() const {
   return nodes;
 }
 
+Instant HolderWatch::heard_at(StorageId node) const {
+  return node.value < holders_.size() && holders_[node.value].mishaps ? holders_[node.value].heard_at
+                                                                      : Instant::min();
+}
+
 void HolderWatch::doubt_if_unheard(StorageId node) {
   if (node.value < holders_.size() && !holders_[node.value].mishaps) {
     last_doubt_ = holders_[node.value].doubted_at = world_.now();
@@ -43,6 +48,7 @@ void HolderWatch::doubt_if_unheard(StorageId node) {
 
 void HolderWatch::on_state(StorageId node, const StorageState& state) {
   const std::optional<uint64_t> earlier = std::exchange(holders_[node.value].mishaps, state.mishaps);
+  holders_[node.value].heard_at = world_.now();
   if (!earlier) {
     last_doubt_ = holders_[node.value].doubted_at = world_.now();
   } else if (*earlier != state.mishaps) {

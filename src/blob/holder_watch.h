@@ -24,6 +24,7 @@ class HolderWatch {
   Instant last_doubt() const { return last_doubt_; }
   bool may_have_missed_doubts() const;
   std::vector<StorageId> unheard() const;
+  Instant heard_at(StorageId node) const;
   void doubt_if_unheard(StorageId node);
 
   void on_state(StorageId node, const StorageState& state);
@@ -36,6 +37,7 @@ class HolderWatch {
     /// From its latest state. Nothing while it is closed or silent.
     std::optional<uint64_t> mishaps;
     Instant doubted_at;
+    Instant heard_at = Instant::min();
   };
 
   void doubt(StorageId node);

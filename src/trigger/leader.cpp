@@ -45,6 +45,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                 },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
             .silent_readouts = [this] { return readouts_.silent_nodes(); },
+            .unheard_storage = [this] { return saved_gate_.nodes_out_of_reach(); },
             .arrears = [this] { return readouts_.arrears(); }}),
       sessions_(context.world, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),

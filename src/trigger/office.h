@@ -55,13 +55,16 @@ struct Office {
   /// As in PageHeader, for the pages up to `head` that none of them tells of yet, and their triggers' runs.
   std::vector<SlowCommit> slow_commits;
   RangeSet<RunNumber> slowed_runs;
+  /// The storage nodes that the holder does not hear, if they are several and a record waits for its copies.
+  std::vector<StorageId> unheard_storage;
 
   /// Version 3 may end before `refusals`. From there on each field that is empty is a zero byte.
-  static constexpr size_t optional_fields = 4;
+  static constexpr size_t optional_fields = 5;
 
   /// In the oldest version that holds it, which more trigger nodes can read.
   std::string text() const {
-    const bool ends_early = !refusals && !loses_packets && slow_commits.empty() && slowed_runs.empty();
+    const bool ends_early =
+        !refusals && !loses_packets && slow_commits.empty() && slowed_runs.empty() && unheard_storage.empty();
     const FormatVersion version = silent_readouts.empty() && ends_early ? 2 : 3;
     std::string text(encode(*this, version).text());
     if (version == 3 && ends_early) {

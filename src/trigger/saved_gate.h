@@ -37,6 +37,8 @@ class SavedGate {
   RangeSet<PageNumber> pages() const;
   /// Has each record that has passed any leader's gate with a lost pack.
   const DamagedRecords& damaged() const { return log_.committed_state().damaged; }
+  /// For Office::unheard_storage.
+  std::vector<StorageId> nodes_out_of_reach() const;
 
   /// The next trigger that is saved. Nothing if there is none for now, or the budget is spent.
   std::optional<Passed> take();

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness.known_bugs import known_bug, open_bug
+from harness.client import decision
 from harness.layout import striped_hosts
 
 APART = {
@@ -17,10 +17,9 @@ LAYOUTS = {
     "store": {"hosts": APART},
     "data": {"hosts": striped_hosts(4), "settings": {"cluster.layout": "striped"}},
 }
-WAITS = open_bug(317, "a record on two nodes that only the leader cannot reach waits", always_shows=False)
 
 
-@pytest.mark.parametrize("hosts", [1, pytest.param(2, marks=WAITS)])
+@pytest.mark.parametrize("hosts", [1, 2])
 @pytest.mark.parametrize("kind", LAYOUTS)
 def test_no_trigger_waits_for_a_pack_that_only_the_leader_cannot_reach(running, kind, hosts):
     cluster = running(isolated=True, **LAYOUTS[kind])
@@ -31,6 +30,16 @@ def test_no_trigger_waits_for_a_pack_that_only_the_leader_cannot_reach(running, 
         time.sleep(10)
         cluster.network.heal()
         load.run_for(1)
-    with known_bug():
-        load.assert_longest_wait()
+    load.assert_longest_wait()
     cluster.check(refusals=("busy",))
+
+
+def test_a_leader_gives_way_if_it_cannot_reach_either_copy(running):
+    cluster = running(isolated=True, hosts=APART)
+    leader = cluster.leader()
+    cluster.network.split(["build"], ["store2", "store3"])  # So the builders have no choice.
+    cluster.network.split([cluster.layout.host_of(leader)], ["store0", "store1"])
+    time.sleep(3)
+    client = cluster.client([decision("k")])
+    client.wait_for("saved", 1)
+    assert client.heard("saved")[0]["complete"] and cluster.leader() != leader

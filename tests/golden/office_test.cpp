@@ -56,5 +56,11 @@ TEST(Golden, TheValueInEtcdKeepsSlowCommitsAndTheLossOfPackets) {
   EXPECT_EQ(Office::parse(office.text()).value().slow_commits.at(0).took, 2s);
 }
 
+TEST(Golden, TheValueInEtcdKeepsTheUnheardStorageNodes) {
+  Office office = example_office();
+  office.unheard_storage = {StorageId{1}, StorageId{4}};
+  EXPECT_EQ(Office::parse(office.text()).value().unheard_storage, office.unheard_storage);
+}
+
 }  // namespace
 }  // namespace pluck

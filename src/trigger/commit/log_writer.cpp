@@ -400,6 +400,7 @@ Instant LogWriter::swap_if_due(Instant now) {
   desired.silent_readouts = hooks_.silent_readouts();
   desired.silent_builders =
       desired.silent_readouts.empty() ? RangeSet<uint32_t>{} : context_.builders.silent();
+  desired.unheard_storage = hooks_.unheard_storage();
   if (written_page_ > committed_page_) {
     desired.head = uncommitted_[written_page_ - committed_page_ - 1].ref;
     desired.lineage.reset();

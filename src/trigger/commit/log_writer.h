@@ -48,6 +48,7 @@ class LogWriter {
     std::function<void(const Commit&)> on_commit;
     /// As in Office.
     std::function<std::vector<Unreached>()> silent_readouts;
+    std::function<std::vector<StorageId>()> unheard_storage;
     std::function<std::vector<Arrears>()> arrears;
   };
 

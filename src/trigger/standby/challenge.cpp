@@ -5,6 +5,8 @@ namespace {
 
 /// Long enough for a builder to be asked to try a readout node, to fail, and to say so.
 constexpr Duration patience = 600ms;
+/// A storage node's answer that comes so soon may have been under way when it failed.
+constexpr Duration time_under_way = 100ms;
 constexpr Duration rest_after_deposal = 10s;
 constexpr Duration long_rest_after_deposal = 60s;
 
@@ -28,6 +30,7 @@ bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_strand
   const Instant now = context_.world.now();
   if (std::exchange(epoch_, office.epoch) != office.epoch) {
     stall_ = better_reach_ = stranding_ = {};
+    unheard_storage_.clear();
   }
   context_.builders.ask_about(office.silent_readouts);
   const bool is_fit = context_.is_fit_to_lead();
@@ -41,7 +44,8 @@ bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_strand
   const bool strands_clients = is_fit && is_idle && has_stranded_client && now >= heeds_clients_from_;
   const bool loses_fewer =
       is_fit && office.loses_packets && now >= heeds_loss_from_ && context_.packet_loss.is_slight();
-  return std::max({loses_fewer, lasts(stall_, is_fit && office.stalled, patience + extra, now),
+  return std::max({loses_fewer, hears_more_storage(office, extra) && is_fit,
+                   lasts(stall_, is_fit && office.stalled, patience + extra, now),
                    lasts(better_reach_, reaches_more, reach_patience + extra, now),
                    lasts(stranding_, strands_clients, patience + extra, now)});
 }
@@ -62,6 +66,23 @@ bool Challenge::reaches_silent_node(const Office& office) const {
 
 bool Challenge::lacks_a_builder_of(const Office& office) const {
   return !(context_.builders.silent() - office.silent_builders).empty();
+}
+
+/// A takeover may have to wait for storage nodes that have failed, so it takes a fresh answer from one. This
+/// node must hear all that the leader hears, or the two would take turns.
+bool Challenge::hears_more_storage(const Office& office, Duration extra) {
+  const Instant now = context_.world.now();
+  if (std::exchange(unheard_storage_, office.unheard_storage) != office.unheard_storage) {
+    unheard_since_ = now;
+  }
+  const BlobStore& blobs = context_.blobs;
+  const auto has_answered = [&](StorageId node) {
+    // One that has only just come back to this node may be about to answer the leader too.
+    return blobs.heard_at(node) > unheard_since_ + time_under_way + extra &&
+           blobs.doubted_at(node) < std::max(unheard_since_, now - time_to_reconnect);
+  };
+  return std::ranges::any_of(unheard_storage_, has_answered) &&
+         std::ranges::includes(unheard_storage_, blobs.unheard());
 }
 
 }  // namespace pluck

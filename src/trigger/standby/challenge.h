@@ -20,6 +20,7 @@ class Challenge {
  private:
   bool reaches_silent_node(const Office& office) const;
   bool lacks_a_builder_of(const Office& office) const;
+  bool hears_more_storage(const Office& office, Duration extra);
 
   TriggerContext context_;
   Epoch epoch_;
@@ -31,6 +32,8 @@ class Challenge {
   Silence stall_;
   Silence better_reach_;
   Silence stranding_;
+  std::vector<StorageId> unheard_storage_;
+  Instant unheard_since_;  ///< When the leader first named just those.
 };
 
 }  // namespace pluck
