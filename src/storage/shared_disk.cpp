@@ -53,8 +53,8 @@ Result<> check_second_disk(const Config& config, std::span<const Node* const> st
     if (count > 1 && count == storage_nodes.size()) {
       return failure(
           "all of storage_dirs lie on the disk {}, so nothing could be saved twice; mount a disk for each. "
-          "To "
-          "try Pluck on one disk, list one folder, and move the nodes' folders into it.",
+          "To try Pluck on one disk, list the same folder for every node, and move the nodes' folders into "
+          "it.",
           disk);
     }
   }

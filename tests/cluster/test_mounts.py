@@ -108,6 +108,16 @@ def test_storage_dirs_that_are_all_on_one_disk_are_refused(configured, cleanup):
     assert not cluster.servers()
 
 
+def test_the_advice_for_trying_it_on_one_disk_works(configured, cleanup):
+    cluster, _ = lay_out_storage_dirs(configured, cleanup, "aaa")
+    assert "list the same folder for every node" in cluster.pluck("up", "--detach", expect=1).stderr
+    cluster.config.write_text(cluster.config.read_text().replace('"mnt1", "mnt2"', '"mnt0", "mnt0"'))
+    cluster.up()
+    cluster.start_run()
+    fill(cluster)
+    cluster.check()
+
+
 def test_nothing_is_saved_on_the_one_disk_that_is_left(configured, cleanup):
     cluster, mounts = with_storage_dirs(configured, cleanup, "aab")
     cluster.kill("storage-2")
