@@ -85,11 +85,14 @@ Result<> run_node(const Config& config, const std::filesystem::path& config_file
     return bad_input("there is no node \"{}\"; `pluck nodes` lists them", name);
   }
   const Node& node = config.node(*id);
+  const Host host = Host::find(config, node.host).value();
+  if (lock != nullptr) {
+    PLUCK_TRY(check_before_start(host, config_file));
+  }
   exit_on_request();
   set_up_heap(node.role);
   PLUCK_TRY(hold_lock(lock_file(config, node.name)));
   wear_badge(node.name, config_file, config);
-  const Host host = Host::find(config, node.host).value();
   return prepare_and_run(host, node, config_file, lock).map_error([&](Error error) {
     std::ofstream(error_file(config, node)) << error.message;
     return error;

@@ -207,17 +207,20 @@ std::optional<HostCopy> latest_copy(const fs::path& dir, const fs::path& file) {
   return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
 }
 
-std::optional<LinkedCopy> linked_copy(const fs::path& file) {
-  for (const fs::path& dir : linked_dirs(file)) {
-    for (const std::string_view suffix : {in_force_suffix, ended_suffix}) {
-      const fs::path path = copy_path(dir, file).replace_extension(suffix);
-      std::optional<Contents> contents = read_contents(path);
-      if (!contents || contents->file != full_path_of(file)) {
-        continue;
+std::optional<LinkedCopy> linked_copy(const fs::path& file, const fs::path& present_dir) {
+  for (const fs::path& linked : linked_dirs(file)) {
+    // `mv` puts the folder inside the new one, if that exists.
+    for (const fs::path& dir : {linked, present_dir / linked.filename()}) {
+      for (const std::string_view suffix : {in_force_suffix, ended_suffix}) {
+        const fs::path path = copy_path(dir, file).replace_extension(suffix);
+        std::optional<Contents> contents = read_contents(path);
+        if (!contents || contents->file != full_path_of(file)) {
+          continue;
+        }
+        std::optional<HostCopy> copy = open_copy(std::move(*contents), dir, file);
+        const fs::path lead = linked == packaged_dir ? path : link_to(linked, file);
+        return copy ? std::optional(LinkedCopy{std::move(copy->config), lead}) : std::nullopt;
       }
-      std::optional<HostCopy> copy = open_copy(std::move(*contents), dir, file);
-      const fs::path lead = dir == packaged_dir ? path : link_to(dir, file);
-      return copy ? std::optional(LinkedCopy{std::move(copy->config), lead}) : std::nullopt;
     }
   }
   return std::nullopt;

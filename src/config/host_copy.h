@@ -39,8 +39,9 @@ struct LinkedCopy {
 };
 
 /// The copy of this very file that its hidden link leads to, whatever has become of the file's text, and
-/// whether or not it is in force.
-std::optional<LinkedCopy> linked_copy(const std::filesystem::path& file);
+/// whether or not it is in force. The linked folder is also found if it has been moved into `present_dir`.
+std::optional<LinkedCopy> linked_copy(const std::filesystem::path& file,
+                                      const std::filesystem::path& present_dir);
 
 /// Fails if the user who owns `dir` may not read the copy in force, which must not be taken for none. Other
 /// users only run clients, and can go by the file.

@@ -142,11 +142,14 @@ Result<Start> begin_start(const fs::path& dir, const fs::path& file, Duration li
   return Start{std::move(*lock), std::move(*config)};
 }
 
+Result<> check_before_start(const Host& host, const fs::path& file) {
+  return copy_in_force(host.config().dir, file) ? Result<>() : check_for_stranded_data(host, file);
+}
+
 Result<> put_in_force(const Host& host, const fs::path& file) {
   if (copy_in_force(host.config().dir, file)) {
     return {};
   }
-  PLUCK_TRY(check_for_stranded_data(host, file));
   // A cluster with full disks must start, for a run to be released.
   if (const Result<> stored = store_copy(host.config(), file); !stored) {
     spdlog::warn("{}; nodes will restart from {}, so do not edit it before `pluck down`",

@@ -81,13 +81,17 @@ Result<> check_still_used(const Host& host, const fs::path& config_file, const s
 }  // namespace
 
 Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) {
-  const std::optional<LinkedCopy> linked = linked_copy(config_file);
+  const std::optional<LinkedCopy> linked = linked_copy(config_file, host.config().dir);
   if (linked && linked->config.dir != host.config().dir &&
       !check_still_used(host, config_file, folders_in_service(host, linked->config))) {
+    const bool is_inside = linked->config.dir.parent_path() == host.config().dir;
     return bad_input(
-        "{} has this cluster's data, but {} now sets cluster.dir to {}. Change it back, or move the folder. "
+        "{} has this cluster's data, but {} now sets cluster.dir to {}. {} "
         "To begin another cluster there, delete {}.",
-        linked->config.dir.native(), config_file.native(), host.config().dir.native(), linked->lead.native());
+        linked->config.dir.native(), config_file.native(), host.config().dir.native(),
+        is_inside ? "Set it to that folder, or move what is in it up by one level."
+                  : "Change it back, or move the folder.",
+        linked->lead.native());
   }
   return check_still_used(host, config_file, earlier_folders(host, config_file));
 }

@@ -206,6 +206,7 @@ Result<> check_left_claims(const Host& host) {
 
 Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   const Config& config = host.config();
+  PLUCK_TRY(check_before_start(host, launcher.config_file));
   PLUCK_TRY(prepare(host));
   PLUCK_TRY(put_in_force(host, launcher.config_file));
   if (const std::optional<pid_t> attached = living_lock_holder(attachment_lock(host))) {
