@@ -18,6 +18,25 @@ bool is_foreign(const Bookmark& bookmark, const PageHeader& newest) {
   return !is_within && !bookmark.lineage.may_include(position_of(newest));
 }
 
+bool lists_as_retired(const Bookmark& bookmark, StorageId node) {
+  return std::ranges::count(bookmark.retired, node) > 0;
+}
+
+/// Whether the bookmark of `witness`, which fits the newest page, is contradicted by more nodes that it has
+/// in service than bear it out. It may then be the stale one, beside a folder that was refused.
+bool is_outnumbered(const Bookmark& witness, const PageHeader& newest, const Surveys& surveys) {
+  size_t fitting = 0;
+  size_t foreign = 0;
+  for (const auto& [node, survey] : surveys) {
+    if (survey && survey->bookmark && !is_foreign(*survey->bookmark, newest)) {
+      ++fitting;
+    } else if (survey && survey->bookmark && !lists_as_retired(witness, node)) {
+      ++foreign;
+    }
+  }
+  return foreign > fitting;
+}
+
 /// Whether a foreign bookmark is of a history that the cluster has left while its node was away or refused.
 /// Otherwise it is the folders that have been exchanged.
 bool is_outdated(const PageSurvey& own, const PageHeader& newest, const Surveys& surveys) {
@@ -30,18 +49,22 @@ bool is_outdated(const PageSurvey& own, const PageHeader& newest, const Surveys&
   if (newest.state.lineage.may_include(bookmark.position())) {
     return true;  // Only pages that were never committed lie outside, as a deposed leader's do.
   }
-  return std::ranges::any_of(surveys | std::views::values, [&](const std::optional<PageSurvey>& other) {
+  return std::ranges::any_of(surveys, [&](const auto& entry) {
+    const auto& [node, other] = entry;
+    // A node that this bookmark has retired may be the one that was left behind.
     return other && other->bookmark && !is_foreign(*other->bookmark, newest) &&
-           !bookmark.lineage.may_include(other->bookmark->position());
+           !bookmark.lineage.may_include(other->bookmark->position()) && !lists_as_retired(bookmark, node) &&
+           !is_outnumbered(*other->bookmark, newest, surveys);
   });
 }
 
 }  // namespace
 
 void drop_foreign_bookmarks(const PageHeader* newest, Surveys& surveys) {
+  const Surveys heard = surveys;  // So that each is judged among the same others.
   for (std::optional<PageSurvey>& survey : surveys | std::views::values) {
     if (newest != nullptr && survey && survey->bookmark && is_foreign(*survey->bookmark, *newest) &&
-        is_outdated(*survey, *newest, surveys)) {
+        is_outdated(*survey, *newest, heard)) {
       survey->bookmark.reset();
     }
   }
