@@ -160,17 +160,48 @@ Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus
   return {};
 }
 
+std::optional<Bookmark> latest_bookmark(const Surveys& surveys) {
+  std::optional<Bookmark> latest;
+  for (const Surveyed& survey : surveys | std::views::values) {
+    if (survey.bookmark && (!latest || survey.bookmark->committed > latest->committed)) {
+      latest = survey.bookmark;
+    }
+  }
+  return latest;
+}
+
+/// By the latest bookmark of the other nodes. None if they do not say.
+std::vector<StorageId> retired_by_the_bookmarks(const Config& config, const Node& node,
+                                                const ClusterStatus& status) {
+  return latest_bookmark(survey_others(config, node, status).value_or(Surveys{}))
+      .value_or(Bookmark{})
+      .retired;
+}
+
 /// Whether the log, and with it every retirement, is gone from the storage nodes that are in service.
-bool are_the_others_empty(const Config& config, const ClusterStatus& status) {
-  return std::ranges::all_of(config.nodes_of(Role::storage), [&](const Node& other) {
+bool are_the_others_empty(const Config& config, const Node& node, const ClusterStatus& status) {
+  std::vector<StorageId> silent;
+  for (const Node& other : config.nodes_of(Role::storage)) {
+    if (is_marked_retired(config, other)) {
+      continue;
+    }
     const std::optional<Report>& report = status.reports.at(other.id.value);
-    return is_marked_retired(config, other) ||
-           (report && report->ready && find_metric(*report, "stored_blobs") == 0);
-  });
+    if (!report) {
+      silent.emplace_back(other.index);
+    } else if (!report->ready || find_metric(*report, "stored_blobs") != 0) {
+      return false;
+    }
+  }
+  if (silent.empty()) {
+    return true;
+  }
+  // Their notes may be on other machines. The start waits for each until its retirement is repeated there.
+  const std::vector<StorageId> retired = retired_by_the_bookmarks(config, node, status);
+  return std::ranges::all_of(silent, [&](StorageId other) { return std::ranges::count(retired, other) > 0; });
 }
 
 bool begins_anew_without(const Config& config, const Node& node, const ClusterStatus& status) {
-  return !status.reports.at(node.id.value) && are_the_others_empty(config, status);
+  return !status.reports.at(node.id.value) && are_the_others_empty(config, node, status);
 }
 
 /// Of the nodes that are not noted as retired.
@@ -183,21 +214,11 @@ Result<Surveys> survey_in_service(const Config& config, const Node& node, const 
   });
 }
 
-std::optional<Bookmark> latest_bookmark(const Surveys& surveys) {
-  std::optional<Bookmark> latest;
-  for (const Surveyed& survey : surveys | std::views::values) {
-    if (survey.bookmark && (!latest || survey.bookmark->committed > latest->committed)) {
-      latest = survey.bookmark;
-    }
-  }
-  return latest;
-}
-
 /// Whether the folders in service were emptied as the manual says, with the node retired: after `pluck down`,
 /// or along with all bookmarks. Otherwise they may be lost, and the node's log is all that is left.
 bool was_left_on_purpose(const Config& config, const Node& node, const ClusterStatus& status) {
   if (node.role != Role::storage || !is_marked_retired(config, node) ||
-      !are_the_others_empty(config, status)) {
+      !are_the_others_empty(config, node, status)) {
     return false;
   }
   const Result<Surveys> surveys = survey_in_service(config, node, status);
@@ -279,8 +300,7 @@ std::optional<StorageId> awaited_instead(const Config& config, const Node& node,
   if (awaited.value >= storage.size() || status.reports.at(storage[awaited.value].id.value)) {
     return std::nullopt;
   }
-  const std::vector<StorageId> retired =
-      latest_bookmark(survey_others(config, node, status).value_or(Surveys{})).value_or(Bookmark{}).retired;
+  const std::vector<StorageId> retired = retired_by_the_bookmarks(config, node, status);
   const bool stands_in =
       retired.size() + 2 == storage.size() && std::ranges::count(retired, StorageId{node.index}) > 0;
   return stands_in ? std::optional(awaited) : std::nullopt;

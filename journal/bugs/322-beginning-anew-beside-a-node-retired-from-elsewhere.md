@@ -1,0 +1,15 @@
+# Beginning anew ends in `log_end_unknown` if `retire` was typed on another machine than the node's
+
+Status: open
+
+**Found by** a model that wrote none of the code, testing the operator's tools.
+
+**How it showed.** On three servers, `retire storage-2` was typed on the first while the node worked on the third. After `down`, emptying the two folders in service, and `up`, no leader started, 3 times of 3. The alarm advises `salvage`, which would go on with the old log. Nothing is lost. With `retire` typed on the node's machine, the next run is run 1.
+
+**Cause.** The node's machine has no `.retired` note, so it starts the node on its old folder. `was_left_on_purpose` (`launch/retirement.cpp`) ends such a node only if it has the note, and the other machine repeats the retirement only for a silent node.
+
+**Fix.** None was tried. The node's supervisor could write the note itself, if its own bookmark and the latest of the others list it as retired. That would turn a refusal into a new beginning beside a folder that may hold all that is left of the log. It would also leave a note that a `reinstate` on the first machine does not remove.
+
+**Test.** Expected to fail: `test_beginning_anew_beside_a_node_retired_from_elsewhere.py`.
+
+**Cost.** None.
