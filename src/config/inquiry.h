@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <stop_token>
 
 #include "format/configuration.h"
@@ -26,6 +27,9 @@ std::optional<KnownConfiguration> logged_configuration(const Config& config, Dur
 bool is_still_in_use(const Config& config, const Config& proposed,
                      std::initializer_list<Role> asked = {Role::readout, Role::storage, Role::trigger,
                                                           Role::etcd});
+
+/// The same, for some of the configuration's nodes.
+bool is_in_use_by(std::span<const Node> asked, const Config& config, const Config& other);
 
 /// The leader's answer, for an asker that has just had none. The standbys are asked to relay the question.
 std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit);

@@ -53,6 +53,18 @@ std::set<std::string> readout_hosts_that_may_run(const Config& proposed, const C
   return hosts;
 }
 
+/// Only hosts that had a readout node count. A new one takes the file without knowing of the run.
+bool has_readout_host_taken(const Config& proposed, const Config& earlier) {
+  const auto earlier_readouts = earlier.nodes_of(Role::readout);
+  std::vector<Node> asked;
+  for (const Node& node : proposed.nodes_of(Role::readout)) {
+    if (std::ranges::find(earlier_readouts, node.host, &Node::host) != earlier_readouts.end()) {
+      asked.push_back(node);
+    }
+  }
+  return is_in_use_by(asked, proposed, earlier);
+}
+
 /// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. In a run that was
 /// left running, so may one that refuses connections, since rings and claims outlast a readout process. A
 /// readout host that runs with the proposal has ruled that out, and this one must not differ from it.
@@ -68,8 +80,7 @@ bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
     }
     cause = fmt::format("the run was kept and the host {} may still be in it", *hosts.begin());
   }
-  // NOLINTNEXTLINE(readability-suspicious-call-argument): it is the proposal that is looked for.
-  if (is_still_in_use(proposed, earlier, {Role::readout})) {
+  if (has_readout_host_taken(proposed, earlier)) {
     return false;
   }
   spdlog::warn("{}, so the file's changes wait", cause);
@@ -98,7 +109,7 @@ bool join_hosts_with_the_edit(const Host& host, const fs::path& file) {
   const Config& own = host.config();
   Result<Proposal> proposal = read_proposal(own, file);
   if (!proposal || !must_agree_on(proposal->config, own) || proposal->config.dir != own.dir ||
-      !is_still_in_use(proposal->config, own, {Role::readout}) ||
+      !has_readout_host_taken(proposal->config, own) ||
       is_still_in_use(own, proposal->config, {Role::readout})) {
     return false;
   }
