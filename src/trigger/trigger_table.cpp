@@ -47,6 +47,7 @@ void TriggerTable::erase(TriggerId id) {
   Trigger* trigger = find(id);
   PLUCK_CHECK(trigger != nullptr);
   trigger->waiters.clear();
+  trigger->packs_since = never;
   trigger->complete = true;
   trigger->is_announced = false;
   if (recent_.second->present.reset(id.value % block_size).any()) {
