@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `test_a_new_time_is_believed_beside_repeated_packets.py`.
 
-**Cost.** One of those stories is left: the delay had lasted for the whole spell, so the new time was believed after 0.74 s. Only the samples' values could show that, and a probation does not keep them.
+**Cost.** One of those stories is left: the delay had lasted for the whole spell, so the new time was believed after 0.74 s. Only the samples' values could show that, and a probation does not keep them. [319](319-new-time-believed-too-soon.md) later mended that story by its arrivals.

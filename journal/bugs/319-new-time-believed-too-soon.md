@@ -12,8 +12,20 @@ Status: open
 | 16730, 25113, 28542, 35802, 40390, 46324, 48744 | A wrong time that had lasted only 0.37 to 0.83 s since its last step |
 | 29409, 42335 | A wrong time that had lasted 29 or 15 ms, and lay 16 or 8 ms from an earlier wrong one that had been believed |
 
-**Cause.** For 16730 it is `Probation::undo_restart`, as [267](267-repeats-keep-a-probation-from-ending.md) says: the story passes without it. The others fail without it too, and are not traced.
+**Cause.** The first two rows are confirmed by their fixes. The others come from reading the stories' packets.
 
-**Fix.** Not tried.
+| Stories | Cause | Now |
+|---|---|---|
+| 16730 | The clock stepped back while a backlog drained. Its packets took no time, so `Probation::undo_restart` took them for repeats. | Fixed |
+| 25113 | The clock stepped back by 8 packets amid losses, so only three came a second time. | Fixed |
+| 35802, 40390, 46324 | A loss covered a step back, all but at most two packets, so it looked like a delay. In 35802 and 46324 a small step ahead soon followed, and looked like a loss as that delay eased. | Open |
+| 29409, 42335, 48744 | A wrong time had been believed. A delay brought the packets of a later wrong time to that pace, which counts as a return. | Open |
+| 28542 | The clock left a wrong time and came back to it, and all but two packets in between were lost. Both stays were added up. | Open |
 
-**Test.** `TrueClock.AfterSeveralStepsANewTimeIsStillBelievedTooSoon` expects two of the stories to fail.
+**Fix.** In part. A restart of the second is not undone by a packet that is over half its length earlier than the spell's best. And two packets that come a second time begin the second again, if the link goes on from them and is later than before. Of the 102,000 stories of seeds 0 to 50,999, those that break the rule fell from 14 to 12, and none is new. In each that is left, a loss or a delay at a time that was or would be believed gives the same timestamps and arrivals, but for two strays. No rule for those was found.
+
+Two attempts failed. Allowing the packet after the repeats to be early by the slack did not mend 16730. Letting the two packets also show that the clock is no longer ahead kept a wrong packet in story 12112.
+
+**Test.** In `TrueClock`: `AStepBackWhileABacklogDrainsIsNoRepeat`, `AStepBackOverALostPacketBeginsTheSecondAgain` and `AFewStragglersBeforeADelayAreNoReturn`. `AfterSeveralStepsANewTimeIsStillBelievedTooSoon` expects two of the open stories to fail.
+
+**Cost.** Reasoned: repeats or two strays that come just as a delay changes may begin the second again. In a tester's 1,000 stories with repeated packets, no more lost samples than before, with changing or with constant values.

@@ -43,11 +43,14 @@ void Probation::follow_run(const Packet& packet) {
   }
 }
 
-/// If the link goes on from where it was, and no later, the packets that went back were only repeats.
+/// If the link goes on from where it was, and no later, the packets that went back were only repeats. But
+/// while a backlog drains, those of a step back take no time either.
 void Probation::undo_restart(const Packet& packet) {
   if (before_going_back_ && packet.range.end > before_going_back_->end()) {
     Spell before = *std::exchange(before_going_back_, std::nullopt);
-    if (packet.range.begin == before.end() && packet.earliness >= before.best_earliness - packet.slack) {
+    const Duration gain = packet.earliness - before.best_earliness;
+    const bool drains = 2 * gain > packet.range.size() * sample_period_;
+    if (packet.range.begin == before.end() && gain >= -packet.slack && !drains) {
       spell_ = std::move(before);
     }
   }
@@ -73,10 +76,19 @@ bool Probation::may_be_stray(const Packet& packet) {
   return spell.strays > 0 && spell.strays < proof_;
 }
 
+/// Losses have left too few packets that came a second time, but the link goes on from them, and is later.
+/// That begins the second again, but is too little to show that the clock is no longer ahead.
+bool Probation::stays_behind(const Packet& packet) const {
+  const Duration skipped = (packet.range.begin - spell_->end()) * sample_period_;
+  return spell_->seen_again > 1 && skipped >= 0ns && skipped <= packet.slack &&
+         packet.earliness < spell_->front_earliness - packet.slack;
+}
+
 /// Returns whether the packet is a new one of a spell that has been served.
 bool Probation::follow_spell(const Packet& packet) {
   const SampleRange range = packet.range;
   const bool is_seen = spell_ && spell_->seen.contains(range.begin);
+  const bool is_behind = spell_ && stays_behind(packet);
   if (spell_) {
     // A packet that was overtaken fills a hole, but those of a clock that has gone back come a second time.
     spell_->seen_again = range.begin >= spell_->end() ? 0 : spell_->seen_again + (is_seen ? 1 : 0);
@@ -86,10 +98,10 @@ bool Probation::follow_spell(const Packet& packet) {
       spell_->best_earliness = std::max(spell_->best_earliness, packet.earliness);
     }
   }
-  if (!spell_ || spell_->seen_again >= proof_ || spell_->strays >= proof_ ||
+  if (!spell_ || is_behind || spell_->seen_again >= proof_ || spell_->strays >= proof_ ||
       packet.earliness > spell_->earliness + packet.slack) {
     const bool has_varying_delay =
-        spell_ && spell_->seen_again < proof_ &&
+        spell_ && !is_behind && spell_->seen_again < proof_ &&
         (spell_->has_varying_delay || packet.earliness <= spell_->best_earliness + packet.slack);
     // It has been seen to go back, though its packets may be too disordered to make a run.
     if (spell_ && spell_->seen_again >= proof_ && packet.earliness <= packet.slack) {
@@ -111,6 +123,9 @@ bool Probation::follow_spell(const Packet& packet) {
 }
 
 void Probation::Spell::add(const Packet& packet, Duration lasts) {
+  if (packet.range.begin >= end()) {
+    front_earliness = packet.earliness;
+  }
   seen.add(packet.range);
   if (seen.ranges.size() > most_seen_ranges) {
     seen.add({seen.ranges.front().begin, seen.ranges[most_seen_ranges / 2].end});

@@ -50,6 +50,7 @@ class Probation {
     /// are no longer taken for steps back.
     bool has_varying_delay = false;
     Duration latest_earliness = Duration::min();
+    Duration front_earliness{};  ///< Of the packet that has gone furthest.
     Duration served{};
     /// After a skip, a greater earliness shows a step that a delay had hidden.
     bool has_skipped = false;
@@ -71,6 +72,7 @@ class Probation {
   void follow_run(const Packet& packet);
   void undo_restart(const Packet& packet);
   bool may_be_stray(const Packet& packet);
+  bool stays_behind(const Packet& packet) const;
   bool follow_spell(const Packet& packet);
 
   Duration sample_period_;

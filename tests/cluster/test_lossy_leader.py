@@ -1,4 +1,4 @@
-"""The leader's host loses packets, both ways."""
+"""The leader's host loses packets."""
 
 from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
@@ -33,3 +33,16 @@ def test_nobody_waits_long_for_a_leader_that_loses_packets(running):
         cluster.network.heal()
     with known_bug():
         load.assert_longest_wait()
+
+
+@open_bug(101, "a leader that loses only incoming packets stays")
+def test_a_leader_that_loses_incoming_packets_gives_way(running):
+    cluster = running(hosts=THREE_SERVERS, isolated=True)
+    leader = cluster.leader()
+    host = cluster.layout.host_of(leader)
+    with cluster.load() as load:
+        cluster.network.drop(cluster.network.others(host), [host], 10)
+        load.run_for(6)
+        cluster.network.heal()
+    with known_bug():
+        assert cluster.leader() != leader

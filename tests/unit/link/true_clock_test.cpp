@@ -331,10 +331,22 @@ TEST(TrueClock, NoPieceOfAnOutsideSourceIsKeptUnderATimeThatWasShownToBeWrong) {
   try_stories(LinkSettings::Source::external);
 }
 
+TEST(TrueClock, AStepBackWhileABacklogDrainsIsNoRepeat) {
+  EXPECT_TRUE(keeps_the_rule(16730, LinkSettings::Source::external));
+}
+
+TEST(TrueClock, AStepBackOverALostPacketBeginsTheSecondAgain) {
+  EXPECT_TRUE(keeps_the_rule(25113, LinkSettings::Source::udp));
+}
+
+TEST(TrueClock, AFewStragglersBeforeADelayAreNoReturn) {
+  EXPECT_TRUE(keeps_the_rule(12112, LinkSettings::Source::udp));
+}
+
 /// Bug 319, which is open. These stories are expected to break the rule.
 TEST(TrueClock, AfterSeveralStepsANewTimeIsStillBelievedTooSoon) {
-  EXPECT_FALSE(keeps_the_rule(16730, LinkSettings::Source::external));
-  EXPECT_FALSE(keeps_the_rule(25113, LinkSettings::Source::udp));
+  EXPECT_FALSE(keeps_the_rule(35802, LinkSettings::Source::external));
+  EXPECT_FALSE(keeps_the_rule(40390, LinkSettings::Source::udp));
 }
 
 /// A link that is ahead of its host, on a network whose queue fills, overflows and empties again and again.
