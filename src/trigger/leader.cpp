@@ -45,7 +45,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                 },
             .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
             .silent_readouts = [this] { return readouts_.silent_nodes(); },
-            .unheard_storage = [this] { return saved_gate_.nodes_out_of_reach(); },
+            .unheard_storage = [this] { return storage_out_of_reach(); },
             .arrears = [this] { return readouts_.arrears(); }}),
       sessions_(context.world, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),
@@ -303,6 +303,13 @@ void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
 void Leader::on_appended(TriggerId id, RecordPacks packs) {
   saved_gate_.on_appended(*unsaved_.find(id), packs);
   runs_.on_saved(run_of(id));
+}
+
+/// With only one, every pack has a copy that the PackMender can read.
+std::vector<StorageId> Leader::storage_out_of_reach() const {
+  const bool waits = saved_gate_.withholds() || second_fetch_.awaits_mender();
+  std::vector<StorageId> nodes = waits ? context_.blobs.unheard() : std::vector<StorageId>{};
+  return nodes.size() > 1 ? nodes : std::vector<StorageId>{};
 }
 
 void Leader::on_commit(const LogWriter::Commit& commit) {

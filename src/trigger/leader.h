@@ -83,6 +83,8 @@ class Leader {
   void narrow_claims();
   void on_commit(const LogWriter::Commit& commit);
   void release_saved();
+  /// For Office::unheard_storage.
+  std::vector<StorageId> storage_out_of_reach() const;
   void announce_accepted();
   /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
   void run_loop(absl::FunctionRef<void()> loop);

@@ -44,12 +44,6 @@ bool SavedGate::log_loss(TriggerId id) {
   return damaged().may_have(id);
 }
 
-/// With only one, every pack has a copy that the PackMender can read.
-std::vector<StorageId> SavedGate::nodes_out_of_reach() const {
-  std::vector<StorageId> nodes = withheld_.empty() ? std::vector<StorageId>{} : blobs_.unheard();
-  return nodes.size() > 1 ? nodes : std::vector<StorageId>{};
-}
-
 PackMender::Verdict SavedGate::judge(const Record& record) {
   budget_.spend(1);
   return mender_.judge(record.packs, run_of(record.id), record.packs_since);

@@ -37,8 +37,7 @@ class SavedGate {
   RangeSet<PageNumber> pages() const;
   /// Has each record that has passed any leader's gate with a lost pack.
   const DamagedRecords& damaged() const { return log_.committed_state().damaged; }
-  /// For Office::unheard_storage.
-  std::vector<StorageId> nodes_out_of_reach() const;
+  bool withholds() const { return !withheld_.empty(); }
 
   /// The next trigger that is saved. Nothing if there is none for now, or the budget is spent.
   std::optional<Passed> take();

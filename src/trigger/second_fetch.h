@@ -40,6 +40,7 @@ class SecondFetch {
   /// Passes the planner's final record on, unless it has the trigger planned again.
   void on_record(const Trigger& trigger, RecordPacks packs, std::vector<Gap> missing);
   bool is_under_way(TriggerId id) const { return first_records_.contains(id); }
+  bool awaits_mender() const { return !mending_.empty(); }
 
  private:
   struct FirstRecord {

@@ -4,8 +4,10 @@ import time
 
 import pytest
 
-from harness.client import decision
+from checker.detector import MS, Detector
+from harness.client import decision, window
 from harness.layout import striped_hosts
+from harness.waiting import now
 
 APART = {
     **{f"control{n}": [f"trigger-{n}", f"etcd-{n}"] for n in range(3)},
@@ -34,12 +36,35 @@ def test_no_trigger_waits_for_a_pack_that_only_the_leader_cannot_reach(running, 
     cluster.check(refusals=("busy",))
 
 
-def test_a_leader_gives_way_if_it_cannot_reach_either_copy(running):
-    cluster = running(isolated=True, hosts=APART)
+def cut_from_both_copies(cluster):
+    """Returns the leader."""
     leader = cluster.leader()
     cluster.network.split(["build"], ["store2", "store3"])  # So the builders have no choice.
     cluster.network.split([cluster.layout.host_of(leader)], ["store0", "store1"])
     time.sleep(3)
+    return leader
+
+
+def test_a_leader_gives_way_if_it_cannot_reach_either_copy(running):
+    cluster = running(isolated=True, hosts=APART)
+    leader = cut_from_both_copies(cluster)
     client = cluster.client([decision("k")])
     client.wait_for("saved", 1)
     assert client.heard("saved")[0]["complete"] and cluster.leader() != leader
+
+
+GAPS = [{"kind": "drop", "link": link, "length_s": 0.002, "every_s": 0.005} for link in range(16)]
+NOT_FETCHED_AGAIN = {
+    "short_of_room": {"settings": {"cluster.storage_quota_bytes": 24 << 20}},
+    "many_gaps": {"faults": GAPS},
+}
+
+
+@pytest.mark.parametrize("case", NOT_FETCHED_AGAIN)
+def test_a_leader_also_gives_way_for_a_record_that_is_not_fetched_again(running, case):
+    cluster = running(isolated=True, hosts=APART, detector=Detector(), **NOT_FETCHED_AGAIN[case])
+    leader = cut_from_both_copies(cluster)
+    end = now()
+    client = cluster.client([window("k", end - 2500 * MS, end, modules="all")])
+    client.wait_for("saved", 1)
+    assert cluster.leader() != leader
