@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** As the finder proposed: in a probation the sorter remembers the checksums of 1,024 packets, and drops an exact copy before it is judged. A packet with the same values as the one before it is not remembered, or a board with constant values could not be seen to go back.
 
-**Test.** `ReorderingPath.CopiesDoNotKeepANewTimeFromBeingBelieved` and `PacedLinkTest.LateCopiesOfDroppedPacketsAreNoReturn`. The finder's two cases passed on real processes.
+**Test.** `ReorderingPath.CopiesDoNotKeepANewTimeFromBeingBelieved` and `PacedLinkTest.LateCopiesOfDroppedPacketsAreNoReturn`. On real processes, `test_a_new_time_is_believed_beside_doubled_packets.py`.
 
 **Cost.** A checksum for each packet of a probation, and 24 kB for a link that has had one. Reasoned: a board whose values follow from its timestamps, as a test pattern's may, is not seen to return from a short leap ahead, and loses up to a second more.

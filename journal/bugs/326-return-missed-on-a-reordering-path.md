@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** As the finder proposed: packets that begin the spell again by going back also show that the clock is no longer ahead, unless the last of them is early. A return still takes four in sequence at the old pace. In 6,000 of the finder's stories, those that lost over 0.3 s too much fell from 469 to none, and those with a wrong packet stayed at 16. The `TrueClock` stories of seeds 0 to 50,999 broke their rule only where they had before ([319](319-new-time-believed-too-soon.md)).
 
-**Test.** `ReorderingPath.AClocksReturnIsBelieved`. The finder's case passed on real processes.
+**Test.** `ReorderingPath.AClocksReturnIsBelieved`. On real processes, `test_a_clock_returns_on_a_reordering_path.py`.
 
 **Cost.** None was measured.

@@ -7,7 +7,6 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
-from harness.known_bugs import known_bug
 from harness.waiting import now, sleep_until
 from test_link_faults import SLOW, UDP, frame_at, packet, read
 
@@ -38,5 +37,4 @@ def test_the_return_is_believed(running, jitter_ms):
                 sleep_until(sent)
             sender.sendto(datagram, to)
     record = read(cluster, leap + 300 * MS, leap + 900 * MS)
-    with known_bug():
-        assert sum(gap.count for gap in gaps(record)) * SLOW.sample_period_ns // MS < 300
+    assert sum(gap.count for gap in gaps(record)) * SLOW.sample_period_ns // MS < 300

@@ -9,7 +9,6 @@ import pytest
 from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.client import window
-from harness.known_bugs import known_bug
 from harness.waiting import now, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
@@ -39,8 +38,7 @@ def test_a_clock_that_stays_at_its_new_time_is_believed(running, step_ms, copies
             sleep_until(sent)
             sender.sendto(datagram, to)
     record = read(cluster, step * PERIOD + 4 * SECOND, step * PERIOD + 6 * SECOND)
-    with known_bug():
-        assert sum(gap.count for gap in gaps(record)) * PERIOD // MS < 200
+    assert sum(gap.count for gap in gaps(record)) * PERIOD // MS < 200
 
 
 @pytest.mark.parametrize("repeats", [20, 0], ids=["bug", "no-repeats"])
@@ -63,7 +61,6 @@ def test_late_copies_of_dropped_packets_are_no_return(running, repeats):
             sender.sendto(packet(1, first), to)
     begin = (step + 96 * FRAME) * PERIOD
     record = cluster.record(*cluster.submit(window("a", begin, begin + 30 * MS)))
-    with known_bug():
-        for span in record["fragments"][0]["spans"]:
-            is_true = base64.b64decode(span["samples"]) == SLOW.values(0, span["first"], span["count"])
-            assert is_true, f"complete: {record['complete']}"
+    for span in record["fragments"][0]["spans"]:
+        is_true = base64.b64decode(span["samples"]) == SLOW.values(0, span["first"], span["count"])
+        assert is_true, f"complete: {record['complete']}"
