@@ -47,6 +47,8 @@ void ReuseMark::note_recorded(const Recorded& recorded, DetectorTime clock, Dura
       }
     }
     add_repeated(std::move(again));
+    // What is recorded of those times from now on is these rings' own.
+    began_at_ = (present - reach_).time_since_epoch().count();
   }
   if (is_first) {
     began_at_ = (clock - age).time_since_epoch().count();

@@ -69,7 +69,8 @@ struct RingLayout {
   /// one.
   Region<SharedWord> lost_before;
   Region<SharedWord> served_since;  ///< One: by a readout node, in nanoseconds of the steady clock.
-  /// One: the detector time at which they were first served, in nanoseconds. 0 until they have had a Keep.
+  /// One: the detector time at which they were first served, in nanoseconds, or the earliest that a step back
+  /// has brought into their reach. 0 until they have had a Keep.
   Region<SharedWord> began_at;
   Region<SharedWord> written;       ///< By link.
   Region<SharedWord> started;       ///< By link.

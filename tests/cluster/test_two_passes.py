@@ -140,6 +140,26 @@ def test_two_complete_records_of_one_window_are_the_same_across_down_and_up(runn
     assert save(cluster, "later", later, later + 10 * MS, send=later + back * SECOND)["complete"]
 
 
+def test_a_step_back_after_down_and_up_marks_no_unused_times(running, cleanup):
+    back = 3600
+    cluster = running(detector=dataclasses.replace(ONE_LINK, buffer_s=4), readouts=1, settings=UDP)
+    link = Link(cluster, cleanup)
+    cluster.wait_until_healthy()
+    assert save(cluster, "before down", now() + 200 * MS, now() + 210 * MS)["complete"]
+    cluster.down()
+    clock = start_on_one_clock(cluster, ["link", "readout", "trigger"])
+    cluster.wait_until_healthy()
+    cluster.start_run()
+    assert save(cluster, "after up", now() + 200 * MS, now() + 210 * MS)["complete"]
+    clock.set(-back)
+    link.source = Source(2, offset=-back * SECOND)
+    time.sleep(8)
+    end = now() - back * SECOND
+    assert save(cluster, "prompt", end - 10 * MS, end, send=now())["complete"]
+    time.sleep(0.5)  # For a Keep to bring that record's time.
+    assert save(cluster, "late", end - 110 * MS, end - 100 * MS, send=now())["complete"]
+
+
 def test_a_change_of_board_leaves_a_gap_also_in_a_long_frame(running, cleanup):
     period = 10 * MS
     cluster = running(
