@@ -12,7 +12,7 @@ Status: fixed
 
 The package's sysctl file gives fragments 256 MB and 1 s.
 
-Three parts are open under numbers of their own: [outside sources](243-outside-gap-runs-to-the-frames-end.md), [hosts without those settings](244-fragments-on-an-untuned-host.md), and [the second after a step](245-a-step-costs-a-second.md).
+Three parts have numbers of their own: [outside sources](243-outside-gap-runs-to-the-frames-end.md), [hosts without those settings](244-fragments-on-an-untuned-host.md), and [the second after a step](245-a-step-costs-a-second.md).
 
 **Test.** `test_doubtful_sources.py::test_a_lost_packet_costs_only_its_own_samples`, `test_link_faults.py::test_lost_fragments_cost_only_their_own_packets`, and `Holes.*` for frames that the node or the writer has held.
 

@@ -86,6 +86,10 @@ struct Stamp {
   constexpr FrameBits present(FrameIndex wanted) const {
     return wanted == frame ? bits_of(samples()) & ~holes : 0;
   }
+  /// Whether it has every sample that `earlier` has, so that none of them can have been overwritten.
+  constexpr bool still_has(Stamp earlier) const {
+    return frame == earlier.frame && count >= earlier.count && (holes & earlier.present(frame)) == 0;
+  }
   /// How many samples it has in a row at the start of `part`, which lies in one frame.
   constexpr int64_t leading(SampleRange part) const {
     const int64_t size = (part & samples()).size();

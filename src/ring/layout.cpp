@@ -37,7 +37,8 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
       links(config.links_of_readout(readout)),
       // One frame is being written, and the ring's length may begin anywhere in another.
       slots(geometry.frames_in(config.ring_length()) + 2),
-      frame_bytes(geometry.sample_bytes() * frame_samples) {
+      frame_bytes(geometry.sample_bytes() * frame_samples),
+      has_hole_chains(config.links.source == LinkSettings::Source::external) {
   Carver carver;
   carver.carve(pace, 1);
   carver.carve(reuse_mark, 1);
@@ -110,7 +111,7 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   carver.carve(copied_to, rings.slots * rings.links.size());
   carver.carve(repeated, WriterHistory::max_stretches);
   carver.carve(stamps, all_slots() * rings.links.size());
-  carver.carve(holes, rings.holes.count > 0 ? stamps.count : 0);
+  carver.carve(holes, rings.holes.count > 0 || rings.has_hole_chains ? stamps.count : 0);
   carver.carve(samples, all_slots() * rings.links.size() * frame_bytes);
   size = carver.size();
   identity = identity_of(rings.identity, slots, hold_memory_format);

@@ -20,7 +20,7 @@ namespace pluck {
 /// Raise it with any change to what the rings' block holds. Outside sources must then be built again.
 inline constexpr uint32_t shared_memory_format = 2;
 /// The same for the block of claims and hold areas.
-inline constexpr uint32_t hold_memory_format = 4;
+inline constexpr uint32_t hold_memory_format = 5;
 
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;
@@ -62,6 +62,7 @@ struct RingLayout {
   std::vector<LinkId> links;  ///< Ascending.
   int64_t slots = 0;          ///< The frames in each ring.
   uint64_t frame_bytes = 0;
+  bool has_hole_chains = false;  ///< In place of `holes`, for outside sources. See HoleChain.
 
   Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
   Region<SharedWord> reuse_mark;  ///< One: no trigger needs this sample or later ones. 0 if that is unknown.
@@ -137,7 +138,7 @@ struct HoldLayout {
   Region<std::atomic<uint32_t>> copied_to;           ///< By the ring's slot, then link. See HoldSlots.
   Region<SampleRange> repeated;                      ///< As in Kept, and then empty ones.
   Region<SharedWord> stamps;                         ///< By link, then slot.
-  Region<std::atomic<FrameBits>> holes;              ///< As `stamps`, if the rings have them.
+  Region<std::atomic<FrameBits>> holes;              ///< As `stamps`, unless the links are simulated.
   Region<std::byte> samples;                         ///< By link, then slot.
 
   uint64_t size = 0;

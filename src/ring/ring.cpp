@@ -16,7 +16,8 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),
       samples_(&layout.samples.in(memory)[index * layout.frame_bytes]),
-      holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index] : nullptr) {}
+      holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index] : nullptr),
+      chain_stride_(layout.has_hole_chains ? sample_bytes_ : 0) {}
 
 Stamp Ring::extend_copy(Stamp copied, std::byte* out) const {
   const Slot slot = slot_of(copied.frame);
@@ -27,7 +28,7 @@ Stamp Ring::extend_copy(Stamp copied, std::byte* out) const {
   const uint64_t offset = copied.count * sample_bytes_;
   std::memcpy(out + offset, slot.samples + offset, (stamp.count - copied.count) * sample_bytes_);
   std::atomic_thread_fence(std::memory_order_acquire);
-  if (slot.load_stamp().frame != copied.frame) {
+  if (!slot.load_stamp().still_has(stamp)) {
     return copied;
   }
   return {stamp.frame, stamp.count, copied.holes | (stamp.holes & ~bits_of(copied.samples()))};

@@ -7,6 +7,9 @@
 // since its timestamps are not written twice, so this holds however long either side is paused. The samples
 // are plain bytes, as C++20 has no atomic memcpy; a copy that is kept never raced with a write.
 //
+// A source of an earlier release empties a frame with holes if it goes on in it (see hole_chain.h). So the
+// second load must show the same samples as well as the same frame.
+//
 // A frame's slot is its number plus the ring's offset. When timestamps leap, the writer changes the offset so
 // that it still goes on to the next slot, and overwrites the oldest frame and not one that the readout node
 // has yet to hold. Readers also look under the last few offsets. A wrong one finds a wrong stamp, and no
@@ -19,6 +22,7 @@
 #include "format/pack.h"
 #include "format/read_ahead.h"
 #include "ring/frame.h"
+#include "ring/hole_chain.h"
 #include "ring/layout.h"
 
 namespace pluck {
@@ -55,13 +59,14 @@ class Ring {
   int64_t copy(SampleRange part, std::byte* out) const {
     const FrameIndex frame = frame_of(part.begin);
     const Slot slot = slot_of(frame);
-    const int64_t count = slot.load_stamp().leading(part);
+    const Stamp stamp = slot.load_stamp();
+    const int64_t count = stamp.leading(part);
     if (count == 0) {
       return 0;
     }
     std::memcpy(out, slot.samples + offset_in_frame(part.begin), count * sample_bytes_);
     std::atomic_thread_fence(std::memory_order_acquire);
-    return slot.load_stamp().frame == frame ? count : 0;
+    return slot.load_stamp().still_has(stamp) ? count : 0;
   }
 
   /// Adds to the copy of a frame at `out`, which has the stamp `copied`, all that the ring has beyond that.
@@ -93,8 +98,20 @@ class Ring {
     std::byte* samples;
     uint64_t place;
     std::atomic<FrameBits>* holes;
+    uint64_t chain_stride;  ///< The bytes of a sample if the holes are in a HoleChain, and otherwise 0.
 
-    Stamp load_stamp() const { return Stamp::load(*stamp, holes); }
+    bool may_have_holes() const { return holes != nullptr || chain_stride != 0; }
+    Stamp load_stamp() const {
+      return chain_stride != 0 ? HoleChain(*stamp, samples, chain_stride).load() : Stamp::load(*stamp, holes);
+    }
+    void store_stamp(Stamp next) const {
+      if (chain_stride != 0) {
+        HoleChain(*stamp, samples, chain_stride).store(next);
+      } else {
+        next.store_holes(holes);
+        stamp->store(next.word(), std::memory_order_release);
+      }
+    }
   };
 
   /// Another process writes the memory, so no word of it may make this one's arithmetic overflow.
@@ -112,7 +129,7 @@ class Ring {
   Slot slot_at(FrameIndex frame, uint64_t offset) const {
     const uint64_t place = (static_cast<uint64_t>(frame.value) + offset) % slots_;
     return {stamps_ + place * links_, samples_ + place * links_ * frame_samples * sample_bytes_, place,
-            holes_ == nullptr ? nullptr : holes_ + place * links_};
+            holes_ == nullptr ? nullptr : holes_ + place * links_, chain_stride_};
   }
   uint64_t slot_offset(size_t age) const {
     return static_cast<uint64_t>(slot_offsets_[age * links_].load(std::memory_order_acquire));
@@ -134,7 +151,8 @@ class Ring {
   LinkHealth* health_;
   SharedWord* stamps_;
   std::byte* samples_;
-  std::atomic<FrameBits>* holes_;  ///< Null if its frames can have none.
+  std::atomic<FrameBits>* holes_;  ///< Null unless it is a UDP link's.
+  uint64_t chain_stride_;
 };
 
 }  // namespace pluck

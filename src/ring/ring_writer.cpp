@@ -275,7 +275,7 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
   if (fresh.empty()) {
     return;
   }
-  if (!hole.empty() && (slot.holes == nullptr || has_too_many_holes(stamp, geometry_))) {
+  if (!hole.empty() && (!slot.may_have_holes() || has_too_many_holes(stamp, geometry_))) {
     // A link that starts within a frame has lost nothing.
     if (frame != frame_of(ring_.started())) {
       count_lost(part);
@@ -286,8 +286,7 @@ void RingWriter::write_in_frame(SampleRange part, Fill fill) {
   fill(fresh, {slot.samples + ring_.offset_in_frame(fresh.begin), fresh.size() * ring_.sample_bytes()});
   stamp.count += hole.size() + fresh.size();
   stamp.holes |= bits_of(hole);
-  stamp.store_holes(slot.holes);
-  slot.stamp->store(stamp.word(), std::memory_order_release);
+  slot.store_stamp(stamp);
 }
 
 void RingWriter::set_written(SampleIndex end) {

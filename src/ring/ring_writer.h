@@ -16,7 +16,7 @@ namespace pluck {
 /// Give it samples in the order of their time; whatever is left out becomes a gap. It drops, without harm,
 ///  - samples that it has already passed, such as repeats and those of a link whose own clock jumps back;
 ///  - samples more than max_link_clock_lead ahead of `now`, so a link's wild clock cannot wipe the buffer;
-///  - the rest of a frame whose earlier samples are missing, unless the rings are those of UDP links.
+///  - the rest of a frame that has too many holes, or any hole if the links are simulated.
 ///
 /// Every `now` is the host's own clock, to which the writer adds `clock_offset_s`. If that clock is set back
 /// under a link that keeps its own time, the writer goes on with the link. If the link follows the clock

@@ -9,7 +9,6 @@ from test_link_faults import EXTERNAL, FRAME, UDP, ring_writer, wait_for_samples
 from test_two_passes import ONE_LINK, Link, Source, save
 
 
-@open_bug(243, "an outside source's gap runs on to the end of its frame")
 def test_an_outside_source_that_resumes_within_a_frame_loses_no_more(running, tmp_path):
     detector = Detector(modules=1, links_per_module=1, channels=1, sample_period_ns=10 * MS)
     frame = FRAME * detector.sample_period_ns
@@ -21,8 +20,7 @@ def test_an_outside_source_that_resumes_within_a_frame_loses_no_more(running, tm
     with ring_writer(cluster.config, tmp_path / "second"):
         same_frame = save(cluster, "same", begin + frame - 100 * MS, begin + frame)
         assert save(cluster, "later", begin + 5 * frame, begin + 6 * frame)["complete"]
-    with known_bug():
-        assert same_frame["complete"]
+    assert same_frame["complete"]
 
 
 @open_bug(245, "a link loses a second of samples when its clock is stepped")

@@ -1,4 +1,4 @@
-// A frame of a UDP link keeps the samples that follow a loss, in the ring and in the hold area.
+// A frame of a real link keeps the samples that follow a loss, in the ring and in the hold area.
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -10,16 +10,19 @@ namespace {
 constexpr int64_t packet = 8;
 constexpr int64_t length = 640;  ///< It fits a hold area.
 
-Config udp_detector() {
+using Source = LinkSettings::Source;
+
+Config detector_with(Source source) {
   Config config = small_detector();
-  config.links.source = LinkSettings::Source::udp;
+  config.links.source = source;
   return config;
 }
 
 /// Link 0 sends packets until `length`, some of which are lost, and then goes on without loss.
 class LossyLink : public ReadoutRig {
  public:
-  explicit LossyLink(std::set<int64_t> lost) : ReadoutRig(udp_detector()), lost_(std::move(lost)) {
+  explicit LossyLink(std::set<int64_t> lost, Source source = Source::udp)
+      : ReadoutRig(detector_with(source)), lost_(std::move(lost)) {
     current_.replace({hold_memory});
     writers_holds = &current_;
     silent = {0};
@@ -56,7 +59,7 @@ int64_t any(int64_t begin, int64_t end) {
   return *rc::gen::resize(100, rc::gen::inRange(begin, end));
 }
 
-RC_GTEST_PROP(Holes, OnlyLostPacketsAreMissingWhoeverHasHeldTheFrames, ()) {
+void check_that_only_lost_packets_are_missing(Source source) {
   constexpr int64_t per_frame = frame_samples / packet;
   std::set<int64_t> lost;
   for (int64_t losses = any(1, 40); losses > 0; --losses) {
@@ -66,7 +69,7 @@ RC_GTEST_PROP(Holes, OnlyLostPacketsAreMissingWhoeverHasHeldTheFrames, ()) {
   for (int64_t first = 0; first < length / packet; first += per_frame) {
     lost.erase(first + any(0, per_frame));
   }
-  LossyLink link(lost);
+  LossyLink link(lost, source);
   const auto check = [&] {
     const int64_t begin = any(0, length);
     const int64_t end = any(begin, length) + 1;
@@ -84,6 +87,14 @@ RC_GTEST_PROP(Holes, OnlyLostPacketsAreMissingWhoeverHasHeldTheFrames, ()) {
   link.paused = false;
   link.restart();
   check();
+}
+
+RC_GTEST_PROP(Holes, OnlyLostPacketsAreMissingWhoeverHasHeldTheFrames, ()) {
+  check_that_only_lost_packets_are_missing(Source::udp);
+}
+
+RC_GTEST_PROP(Holes, AnOutsideSourceLosesNoMoreWhoeverHasHeldTheFrames, ()) {
+  check_that_only_lost_packets_are_missing(Source::external);
 }
 
 TEST(Holes, AFrameOfANarrowLinkHasOnlyAFew) {
