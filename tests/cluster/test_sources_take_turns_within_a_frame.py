@@ -37,21 +37,23 @@ def test_each_sample_is_the_sources_own(running, other):
     with_source(other, lambda: wait_for_samples(cluster))
     with_source(other, lambda: time.sleep(0.2))
     begin = now() + 500 * MS
-    spans = [(begin + i * 1000 * MS, begin + (i + 1) * 1000 * MS) for i in range(6)]
+    spans = [(begin + i * 1000 * MS, begin + (i + 1) * 1000 * MS) for i in range(8)]
     client = cluster.client([window(f"{span[0]}", *span, send=0) for span in spans])
     programs = itertools.cycle([SAME, SAME, other])
-    for turn in itertools.takewhile(lambda _: now() < spans[-1][1] + 1000 * MS, itertools.count()):
+    for turn in itertools.takewhile(lambda _: now() < spans[-2][0], itertools.count()):
         with_source(next(programs), lambda: time.sleep(0.15))
         time.sleep(0.02)
         if turn == 12:
             restart = cluster.kill("readout-0")
             restart()
 
+    events = []
+    with_source(SAME, lambda: events.extend(client.finish()))
+
     checked = 0
-    for record in map(cluster.record, client.finish()):
+    for record in map(cluster.record, events):
         for span in (span for fragment in record["fragments"] for span in fragment["spans"]):
             values = [value for (value,) in struct.iter_unpack("<H", base64.b64decode(span["samples"]))]
             assert values == [(span["first"] + i) % 4096 for i in range(len(values))]
             checked += len(values)
-    print(f"{checked} of 600 samples were kept")
     assert checked > 0
