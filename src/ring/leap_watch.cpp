@@ -33,7 +33,7 @@ LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
   out_of_reach_ = {};
   end_interlude(packet);
   const Verdict verdict = usual_lead_.is_left() ? judge_on_probation(packet) : judge_unsuspected(packet);
-  latest_ = packet;
+  end_before_latest_ = std::exchange(latest_, packet).range.end;
   return verdict;
 }
 
@@ -163,6 +163,9 @@ void LeapWatch::begin_probation() {
   usual_lead_.leave(steady_lead(latest_));
   forget_best_lead();
   probation_.interrupt();
+  if (leap_.is_shown && leap_.size < 0ns) {
+    probation_.note_step_back(std::min(-leap_.size, leap_.step_back), leap_.end);
+  }
   interlude_.reset();
   leap_ = leap_before_ = {};
   skip_ = {};
@@ -225,7 +228,9 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
   if (leap_before_.size < 0ns && leap_before_.goes_on_with(range)) {
     leap_ = leap_before_;
   } else if (contradicts || !leap_before_.is_shown) {
-    leap_ = {.size = (range.begin - front) * geometry_.sample_period, .front = front};
+    leap_ = {.size = (range.begin - front) * geometry_.sample_period,
+             .front = front,
+             .step_back = (end_before_latest_ - range.begin) * geometry_.sample_period};
   } else {
     note_repeat();  // A straggler tells nothing either.
     return;

@@ -15,7 +15,8 @@ Probation::Verdict Probation::judge(const Packet& packet) {
   const bool is_repeat = run_.packets > 0 && packet.range.end == run_.end;
   if (!is_repeat) {
     follow_run(packet);
-    if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack) {
+    const bool only_catches_up = run_.was_late && behind_ > packet.slack;
+    if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack && !only_catches_up) {
       return Verdict::returned;
     }
     undo_restart(packet);
@@ -31,8 +32,12 @@ void Probation::follow_run(const Packet& packet) {
     const bool goes_back =
         spell_ &&
         (std::max(spell_->end(), spell_->strays_end) - packet.range.begin) * sample_period_ > packet.slack;
-    run_ = {.may_be_true = goes_back || !is_ahead_};
+    if (behind_ > 0ns && packet.range.begin > run_.end) {
+      behind_ -= (packet.range.begin - run_.end) * sample_period_;
+    }
+    run_ = {.may_be_true = goes_back || !is_ahead_, .was_late = packet.range.begin == run_.end};
   }
+  run_.was_late = run_.was_late || packet.earliness < -packet.slack;
   run_.end = packet.range.end;
   ++run_.packets;
   if (packet.earliness > packet.slack) {

@@ -1,8 +1,9 @@
 // Decides when a link whose clock has leapt is believed again. That takes evidence of one of two kinds.
 //
-//  - It has returned: a run of packets in sequence arrives at the link's old pace. No clock that is still
-//    behind can do that. One that is still ahead can if it is delayed, so it must also have been seen to go
-//    back.
+//  - It has returned: a run of packets in sequence arrives at the link's old pace. A clock that is still
+//  ahead
+//    can do that if it is delayed, so it must also have been seen to go back. One that is still behind can if
+//    an older delay ends, so a run that only catches up must follow skips that undo the step.
 //  - It has kept to one new time for a second of packets. Any further step begins that second again.
 //
 // Nothing here depends on how far the clock leapt, or how often.
@@ -34,6 +35,11 @@ class Probation {
   void note_leap(const Packet& packet) {
     follow_run(packet);
     follow_spell(packet);
+  }
+  /// The probation began with a step back of this size, whose latest packet ended there.
+  void note_step_back(Duration size, SampleIndex end) {
+    behind_ = size;
+    run_.end = end;
   }
   /// Of the least delayed packet at the new time, once that has been served.
   Duration best_earliness() const { return spell_ ? spell_->best_earliness : 0ns; }
@@ -67,6 +73,7 @@ class Probation {
     SampleIndex end;
     int64_t packets = 0;
     bool may_be_true = false;
+    bool was_late = false;  ///< Or it goes on from the step back that began the probation.
   };
 
   void follow_run(const Packet& packet);
@@ -81,6 +88,7 @@ class Probation {
   std::optional<Spell> before_going_back_;  ///< Until the link has passed its end.
   Run run_;
   bool is_ahead_ = false;  ///< A packet has come early, and no run has gone back since.
+  Duration behind_{};      ///< What no skip has made up for, of the step back that began the probation.
 };
 
 }  // namespace pluck

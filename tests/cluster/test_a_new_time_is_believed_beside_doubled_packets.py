@@ -43,7 +43,7 @@ def test_a_clock_that_stays_at_its_new_time_is_believed(running, step_ms, copies
 
 @pytest.mark.parametrize("repeats", [20, 0], ids=["bug", "no-repeats"])
 def test_late_copies_of_dropped_packets_are_no_return(running, repeats):
-    """The clock is 48 ms ahead for 0.9 s. Once in that time, 20 packets come again, 16 ms after their last."""
+    """The clock is 48 ms ahead for 0.9 s. Once in that time, 20 packets come again 16 ms later."""
     cluster = running(detector=SLOW, readouts=1, settings=UDP)
     to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
     step = frame_at(now() + 2 * SECOND)

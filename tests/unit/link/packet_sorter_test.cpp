@@ -522,6 +522,32 @@ TEST_F(PacedLinkTest, NoLossOrSwapEndsTheDoubtOfAClockThatWentBack) {
   EXPECT_EQ(readable(), (SampleSet{{packets({0, 400}), packets({1200, 1300})}}));
 }
 
+/// The link has been 60 ms late for seconds. Its queue drains at four times its pace, from packet 3030 on.
+void send_as_a_delay_ends(PacedLink& link, Range<int64_t> wrong, int64_t shift) {
+  for (int64_t packet = 0; packet < 3600; ++packet) {
+    const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
+    link.send({packet, packet + 1}, -delay, 0ms, wrong.contains(packet) ? shift : 0);
+  }
+}
+
+TEST(DelayedLink, TheEndOfTheDelayIsNoReturnOfAClockThatWentBack) {
+  for (const int64_t step : {4, 5, 8, 25, 60}) {
+    for (const int64_t begin : {2900, 3000, 3025, 3040}) {
+      PacedLink link;
+      send_as_a_delay_ends(link, {begin, 3600}, -step);
+      EXPECT_EQ(link.rings.readable(0, link.packets({begin, 3600})), SampleSet{}) << step << " " << begin;
+    }
+  }
+}
+
+TEST_F(PacedLinkTest, AClockMayReturnDuringAShortDelay) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 500}, -30);
+  now += 20ms;
+  send({500, 700}, 0ms);
+  EXPECT_EQ(rings.readable(0, packets({550, 700})), SampleSet{{packets({550, 700})}});
+}
+
 TEST_F(PacedLinkTest, NoStragglerEndsTheDoubtOfAClockThatWentAhead) {
   send({0, 400}, 0ms);
   send_stamped({400, 450}, 10);
