@@ -107,6 +107,7 @@ void PacketSorter::start_afresh() {
   held_bytes_ = 0;
   next_ = {};
   holes_ = {};
+  earliest_written_.clear();
   latest_ = {};
   leaps_.forget_all();
   rivals_ = RivalWatch(geometry_);
@@ -261,7 +262,30 @@ SampleIndex PacketSorter::furthest() const {
 /// wrong timestamp even if the true packet for its place is lost.
 bool PacketSorter::was_overtaken(const Arrival& arrival) const {
   const int64_t most = patience_ / geometry_.sample_period + ordinary_disorder * arrival.range.size();
-  return last_written_.in_sequence && last_written_.samples_before - arrival.samples_before > most;
+  return last_written_.in_sequence && last_written_.samples_before - arrival.samples_before > most &&
+         !follows_an_earlier_one(arrival);
+}
+
+/// Whether a packet was written within reach of reordering below it, and had come before it. Those between
+/// them are then stragglers, and the link went on above it. But a hole there may be its true place.
+bool PacketSorter::follows_an_earlier_one(const Arrival& arrival) const {
+  const SampleIndex reach = arrival.range.begin - patience_ / geometry_.sample_period;
+  if (!arrival.is_on_pace || next_ < arrival.range.begin || holes_.overlaps({reach, arrival.range.begin})) {
+    return false;
+  }
+  const auto earliest = std::ranges::lower_bound(earliest_written_, reach, {}, &Written::end);
+  return earliest != earliest_written_.end() && earliest->samples_before < arrival.samples_before;
+}
+
+void PacketSorter::note_written(const Arrival& arrival) {
+  last_written_ = arrival;
+  while (!earliest_written_.empty() && earliest_written_.back().samples_before >= arrival.samples_before) {
+    earliest_written_.pop_back();
+  }
+  earliest_written_.push_back({arrival.range.end, arrival.samples_before});
+  while ((arrival.range.end - earliest_written_.front().end) * geometry_.sample_period > patience_) {
+    earliest_written_.pop_front();
+  }
 }
 
 /// How long a link must be silent before its next packet is no longer expected.
@@ -462,7 +486,7 @@ void PacketSorter::write(const Arrival& arrival, ByteView samples) {
   }
   writer_.write(arrival.range.begin, samples, arrived_at_);
   next_ = arrival.range.end;
-  last_written_ = arrival;
+  note_written(arrival);
 }
 
 }  // namespace pluck

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <map>
 #include <memory_resource>
 #include <optional>
@@ -71,6 +72,10 @@ class PacketSorter {
 
     ByteView samples() const { return std::as_bytes(std::span(bytes)); }
   };
+  struct Written {
+    SampleIndex end;
+    int64_t samples_before = 0;  ///< As in Arrival.
+  };
   /// What a new packet is, beside those that are held.
   enum class Conflict : uint8_t { wanted, repeated, contradicted, went_back };
   using HeldPackets = std::pmr::map<SampleIndex, Held>;  ///< By their end. They do not overlap.
@@ -80,6 +85,8 @@ class PacketSorter {
   SampleIndex front() const;
   SampleIndex furthest() const;
   bool was_overtaken(const Arrival& arrival) const;
+  bool follows_an_earlier_one(const Arrival& arrival) const;
+  void note_written(const Arrival& arrival);
   Duration lone_wait(const Arrival& arrival) const;
 
   void start_afresh();
@@ -123,6 +130,8 @@ class PacketSorter {
   /// heap.
   std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 64U << 10}};
   HeldPackets held_{&pool_};
+  /// Of the packets in the last `patience` of the ring, each that came before all above it. In order.
+  std::pmr::deque<Written> earliest_written_{&pool_};
   uint64_t held_bytes_ = 0;
   bool has_suspects_ = false;            ///< Whether some may be held.
   std::array<SampleRange, 3> latest_{};  ///< The last packets to come, the newest first.

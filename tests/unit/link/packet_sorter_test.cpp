@@ -461,6 +461,21 @@ TEST(ReorderingPath, CopiesDoNotKeepANewTimeFromBeingBelieved) {
   }
 }
 
+TEST(ReorderingPath, StragglersBehindABacklogCostNothing) {
+  for (const int64_t stragglers : {2, 3, 10}) {
+    for (const int64_t first : {400, 450}) {
+      PacedLink link;
+      link.send({0, 400}, 0ms);
+      link.now += 200ms;
+      link.send({400, first}, 0ms);
+      link.send({first + stragglers, 603}, 0ms);
+      link.send({first, first + stragglers}, 0ms);
+      link.send({603, 700}, 0ms);
+      EXPECT_EQ(link.readable(), SampleSet{{link.packets({0, 700})}}) << stragglers << " from " << first;
+    }
+  }
+}
+
 TEST_F(PacedLinkTest, ANearStrayDoesNotTakeADelayedTruePacketWithIt) {
   send({0, 400}, 0ms);
   send_stamped({400, 401}, 3);
