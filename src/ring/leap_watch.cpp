@@ -185,7 +185,9 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   usual_lead_.set(has_returned ? usual_lead_.value() : steady_lead(packet));
   best_lead_.set(has_returned ? usual_lead_.value()
                               : steady_lead(packet) - earliness + probation_.best_earliness());
-  skip_ = {usual_lead_.value(), packet.at, best_lead_.value()};
+  // The packet at hand may have waited in its burst, and those that do not wait show no hidden leap.
+  const Duration waited = std::max(probation_.usual_earliness() - earliness, 0ns);
+  skip_ = {has_returned ? usual_lead_.value() : steady_lead(packet) + waited, packet.at, best_lead_.value()};
   // What the probation took for a delay may have been a step back that a loss hid.
   best_is_sure_at_ = has_returned ? best_is_sure_at_ : packet.at + 2 * delay_memory;
   trusted_ = packet;

@@ -43,6 +43,8 @@ class Probation {
   }
   /// Of the least delayed packet at the new time, once that has been served.
   Duration best_earliness() const { return spell_ ? spell_->best_earliness : 0ns; }
+  /// The same, but only of late, so it has followed a lasting delay.
+  Duration usual_earliness() const { return spell_ ? spell_->earliness : 0ns; }
   /// The clock may have been set unseen since the last packet.
   void interrupt() { *this = {sample_period_, proof_}; }
 

@@ -498,6 +498,22 @@ TEST_F(PacedLinkTest, AClockThatStaysAheadIsBelievedAfterASecond) {
   EXPECT_NEAR(frames_written(), 400 + 550, 5);
 }
 
+TEST(BurstingLink, LossesAfterAStepBeginNoFurtherProbation) {
+  constexpr int64_t burst = 8;
+  constexpr int64_t step = 30;
+  for (int64_t stepped = 400; stepped < 400 + burst; ++stepped) {
+    PacedLink link;
+    for (int64_t packet = 0; packet < 2000; ++packet) {
+      // The last packet of a burst is lost now and then.
+      if (packet < 1500 || packet % (10 * burst) != burst - 1) {
+        const int64_t sent = packet + (packet >= stepped ? step : 0);
+        link.send({sent, sent + 1}, (sent - (packet / burst + 1) * burst + 1) * 1ms);
+      }
+    }
+    EXPECT_GT(length_of(link.rings.readable(0, link.packets({1500, 2000}))), 490 * frame_samples) << stepped;
+  }
+}
+
 TEST_F(PacedLinkTest, FalseRepeatsNowAndThenCostNothing) {
   send({0, 400}, 0ms);
   for (int64_t packet = 400; packet < 600; packet += 10) {
