@@ -178,6 +178,7 @@ void PacketSorter::sort(Arrival arrival, ByteView samples) {
     }
   }
   arrival.at = added_at_;
+  arrival.reached_host_at = arrived_at_.steady;
   arrival.samples_before = samples_brought_;
   arrival.in_sequence = is_in_sequence(range);
   arrival.distance = std::abs(range.begin - front());
@@ -266,15 +267,27 @@ bool PacketSorter::was_overtaken(const Arrival& arrival) const {
          !follows_an_earlier_one(arrival);
 }
 
+/// Whether a sample that it may have overtaken is missing. That may be its true place.
+bool PacketSorter::has_hole_within_reach(const Arrival& arrival) const {
+  const SampleIndex begin = arrival.range.begin;
+  return next_ < begin || holes_.overlaps({begin - patience_ / geometry_.sample_period, begin});
+}
+
 /// Whether a packet was written within reach of reordering below it, and had come before it. Those between
-/// them are then stragglers, and the link went on above it. But a hole there may be its true place.
+/// them are then stragglers, and the link went on above it.
 bool PacketSorter::follows_an_earlier_one(const Arrival& arrival) const {
-  const SampleIndex reach = arrival.range.begin - patience_ / geometry_.sample_period;
-  if (!arrival.is_on_pace || next_ < arrival.range.begin || holes_.overlaps({reach, arrival.range.begin})) {
+  if (!arrival.is_on_pace || has_hole_within_reach(arrival)) {
     return false;
   }
+  const SampleIndex reach = arrival.range.begin - patience_ / geometry_.sample_period;
   const auto earliest = std::ranges::lower_bound(earliest_written_, reach, {}, &Written::end);
   return earliest != earliest_written_.end() && earliest->samples_before < arrival.samples_before;
+}
+
+/// A stray leaves a hole at its true place, or else has waited for longer than reordering explains.
+bool PacketSorter::is_borne_out(const Arrival& arrival) const {
+  return (samples_brought_ - arrival.samples_before) * geometry_.sample_period <= patience_ &&
+         !has_hole_within_reach(arrival);
 }
 
 void PacketSorter::note_written(const Arrival& arrival) {
@@ -478,6 +491,9 @@ PacketSorter::HeldPackets::iterator PacketSorter::forget(HeldPackets::iterator h
 
 void PacketSorter::write(const Arrival& arrival, ByteView samples) {
   PLUCK_CHECK(arrival.range.end > next_);
+  if (!leaps_.knows_pace() && !arrival.in_sequence && is_borne_out(arrival)) {
+    leaps_.note_confirmed(arrival.range, arrival.reached_host_at);
+  }
   if (arrival.range.begin > next_) {
     holes_.add({next_, arrival.range.begin});
     if (holes_.ranges.size() > most_holes) {

@@ -50,6 +50,7 @@ class PacketSorter {
   struct Arrival {
     SampleRange range;
     Instant at;
+    Instant reached_host_at;  ///< Before it waited in the kernel.
     int64_t samples_before =
         0;  ///< That the link had brought. It is a clock that no pause of this process moves.
     bool in_sequence = false;  ///< It began where one of the last few packets had ended.
@@ -85,7 +86,9 @@ class PacketSorter {
   SampleIndex front() const;
   SampleIndex furthest() const;
   bool was_overtaken(const Arrival& arrival) const;
+  bool has_hole_within_reach(const Arrival& arrival) const;
   bool follows_an_earlier_one(const Arrival& arrival) const;
+  bool is_borne_out(const Arrival& arrival) const;
   void note_written(const Arrival& arrival);
   Duration lone_wait(const Arrival& arrival) const;
 

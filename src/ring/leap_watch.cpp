@@ -244,6 +244,15 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
   }
 }
 
+/// On a path that reorders, the packets in sequence are the late ones, and the first watch has too few of them
+/// to show the link's pace.
+void LeapWatch::note_confirmed(SampleRange range, Instant at) {
+  PLUCK_CHECK(!knows_pace());
+  const Duration lead = steady_lead({.range = range, .at = at});
+  usual_lead_.note(lead, at, ordinary_pause);
+  best_lead_.note(lead, at, ordinary_pause);
+}
+
 void LeapWatch::note_new_sender() {
   forget_best_lead();
   interlude_.reset();

@@ -74,6 +74,9 @@ class LeapWatch {
   void note_going_back(SampleRange range, SampleIndex front, bool contradicts);
   /// The latest packet only repeats another, and so tells nothing.
   void note_repeat() { leap_ = leap_before_; }
+  /// The link's other packets have borne out the timestamp of one that came at `at`. Only for as long as the
+  /// pace is not known.
+  void note_confirmed(SampleRange range, Instant at);
   /// The next packets are of another sender, whose clock should be like the last one's.
   void note_new_sender();
   /// The link has followed its host's clock back.

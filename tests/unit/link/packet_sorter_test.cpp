@@ -406,6 +406,22 @@ TEST(ReorderingPath, ALeadingLinkMayStartOnOne) {
   }
 }
 
+TEST(ReorderingPath, ASlightlyLeadingLinkThatSendsBurstsMayStartOnOne) {
+  constexpr int64_t burst = 8;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    std::mt19937_64 random(seed);
+    std::multimap<Duration, int64_t> arrivals;
+    for (int64_t packet = 0; packet < 2000; ++packet) {
+      arrivals.emplace((packet / burst * burst + burst - 1) * 1ms + Duration{random() % 12'000'000}, packet);
+    }
+    PacedLink link;
+    for (const auto& [at, packet] : arrivals) {
+      link.send({packet, packet + 1}, 6ms - (at - packet * 1ms));
+    }
+    EXPECT_GT(length_of(link.rings.readable(0, link.packets({100, 1900}))), 1700 * frame_samples) << seed;
+  }
+}
+
 TEST(ReorderingPath, TheEndOfADelayCostsNothing) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     std::mt19937_64 random(seed);
