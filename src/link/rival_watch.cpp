@@ -47,15 +47,20 @@ bool RivalWatch::is_contested_after(SampleRange range, ByteView samples, Instant
 RivalWatch::Contradiction RivalWatch::take_print(FrameIndex frame, ByteView samples, int64_t packet_size) {
   const auto hash_of = [samples](size_t most) { return Hash(samples.first(std::min(samples.size(), most))); };
   Print& print = print_of(frame);
-  const Print before =
-      std::exchange(print, {frame, brought_, hash_of(start_bytes), hash_of(frame_samples * sample_bytes_)});
+  const Hash whole = hash_of(frame_samples * sample_bytes_);
+  if (print.frame == frame && print.replaced == whole) {
+    return Contradiction::none;
+  }
+  const Print before = std::exchange(print, {frame, brought_, hash_of(start_bytes), whole});
   if (before.frame != frame || before.start.bytes != print.start.bytes) {
     return Contradiction::none;
   }
   if (!before.start.contradicts(print.start) && !before.whole.contradicts(print.whole)) {
     print.run = before.run;
+    print.replaced = before.replaced;
     return Contradiction::none;
   }
+  print.replaced = before.whole;
   const Print& previous = print_of(frame - 1);
   print.run = static_cast<uint16_t>(std::min(previous.frame == frame - 1 ? previous.run + 1 : 1, UINT16_MAX));
   const bool came_together = brought_ - before.brought <= 2 * ordinary_disorder * packet_size;

@@ -27,6 +27,7 @@ class RivalWatch {
     Hash() = default;
     explicit Hash(ByteView samples);
     bool contradicts(Hash other) const { return bytes == other.bytes && value != other.value; }
+    friend bool operator==(Hash, Hash) = default;
 
     uint32_t value = 0;
     uint32_t bytes = 0;
@@ -37,7 +38,8 @@ class RivalWatch {
     int64_t brought = 0;  ///< As `brought_`, after that packet.
     Hash start;           ///< It can be compared with a packet of another length.
     Hash whole;           ///< As much of the frame as the packet had.
-    uint16_t run = 0;     ///< How many frames in a row have been contradicted, up to this one.
+    Hash replaced{};   ///< The `whole` that it contradicted. A late copy of that is no further contradiction.
+    uint16_t run = 0;  ///< How many frames in a row have been contradicted, up to this one.
   };
   /// From the weakest to the strongest.
   enum class Contradiction : uint8_t { none, lone, like_a_rival };

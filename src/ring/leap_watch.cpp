@@ -244,8 +244,8 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
   }
 }
 
-/// On a path that reorders, the packets in sequence are the late ones, and the first watch has too few of them
-/// to show the link's pace.
+/// On a path that reorders, the packets in sequence are the late ones, and the first watch has too few of
+/// them to show the link's pace.
 void LeapWatch::note_confirmed(SampleRange range, Instant at) {
   PLUCK_CHECK(!knows_pace());
   const Duration lead = steady_lead({.range = range, .at = at});

@@ -477,6 +477,19 @@ TEST(ReorderingPath, CopiesDoNotKeepANewTimeFromBeingBelieved) {
   }
 }
 
+TEST(ReorderingPath, CopiesAcrossAStepBackAreNoSecondBoard) {
+  constexpr int64_t copied_after = 40;
+  PacedLink link;
+  const auto send = [&](int64_t packet) { link.send_stamped({packet, packet + 1}, packet < 400 ? 0 : -30); };
+  for (int64_t packet = 0; packet < 1800; ++packet) {
+    send(packet);
+    send(std::max<int64_t>(packet - copied_after, 0));
+  }
+  EXPECT_FALSE(link.rings.ring(0).has(link.packets({400, 401}).begin));
+  EXPECT_FALSE(link.rings.ring(0).has(link.packets({1350, 1351}).begin));
+  EXPECT_TRUE(link.rings.ring(0).has(link.packets({1450, 1451}).begin));
+}
+
 TEST(ReorderingPath, StragglersBehindABacklogCostNothing) {
   for (const int64_t stragglers : {2, 3, 10}) {
     for (const int64_t first : {400, 450}) {
