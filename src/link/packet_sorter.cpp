@@ -267,16 +267,16 @@ bool PacketSorter::was_overtaken(const Arrival& arrival) const {
          !follows_an_earlier_one(arrival);
 }
 
-/// Whether a sample that it may have overtaken is missing. That may be its true place.
-bool PacketSorter::has_hole_within_reach(const Arrival& arrival) const {
+/// Whether a sample is missing within `reach` below it. That may be its true place.
+bool PacketSorter::has_hole_within(Duration reach, const Arrival& arrival) const {
   const SampleIndex begin = arrival.range.begin;
-  return next_ < begin || holes_.overlaps({begin - patience_ / geometry_.sample_period, begin});
+  return next_ < begin || holes_.overlaps({begin - reach / geometry_.sample_period, begin});
 }
 
 /// Whether a packet was written within reach of reordering below it, and had come before it. Those between
 /// them are then stragglers, and the link went on above it.
 bool PacketSorter::follows_an_earlier_one(const Arrival& arrival) const {
-  if (!arrival.is_on_pace || has_hole_within_reach(arrival)) {
+  if (!arrival.is_on_pace || has_hole_within(patience_, arrival)) {
     return false;
   }
   const SampleIndex reach = arrival.range.begin - patience_ / geometry_.sample_period;
@@ -284,10 +284,11 @@ bool PacketSorter::follows_an_earlier_one(const Arrival& arrival) const {
   return earliest != earliest_written_.end() && earliest->samples_before < arrival.samples_before;
 }
 
-/// A stray leaves a hole at its true place, or else has waited for longer than reordering explains.
+/// A stray leaves a hole at its true place, or else has waited for longer than reordering explains. It
+/// may have been delayed by as much itself.
 bool PacketSorter::is_borne_out(const Arrival& arrival) const {
   return (samples_brought_ - arrival.samples_before) * geometry_.sample_period <= patience_ &&
-         !has_hole_within_reach(arrival);
+         !has_hole_within(2 * patience_, arrival);
 }
 
 void PacketSorter::note_written(const Arrival& arrival) {

@@ -86,7 +86,7 @@ class PacketSorter {
   SampleIndex front() const;
   SampleIndex furthest() const;
   bool was_overtaken(const Arrival& arrival) const;
-  bool has_hole_within_reach(const Arrival& arrival) const;
+  bool has_hole_within(Duration reach, const Arrival& arrival) const;
   bool follows_an_earlier_one(const Arrival& arrival) const;
   bool is_borne_out(const Arrival& arrival) const;
   void note_written(const Arrival& arrival);
