@@ -8,10 +8,10 @@ Status: fixed
 
 **Cause.** The first usual lead was learnt only from packets in sequence, which on such a path are the late ones. The first better packet then looked like a hidden leap.
 
-**Fix.** Until the pace is known, a packet out of sequence counts too, but only when the sorter writes it, if nothing within `reorder_s` below it is missing and it has waited no longer than that. Of 1,500 random starts, 661 lost over 100 ms, and now none loses a packet.
+**Fix.** Until the pace is known, a packet out of sequence counts too, but only when the sorter writes it, if it has waited no longer than `reorder_s` and nothing within twice that below it is missing. Of 1,500 random starts, 661 lost over 100 ms, and now none loses a packet.
 
-Two attempts failed, since strays then set the pace, as in [255](255-strays-at-the-start-shut-a-link-out.md). In 2,000 stories of strays, jitter and a later leap, 10,203 wrong packets were kept before. Counting on arrival each packet that lay just behind the furthest made that 12,836, and left 196 of the 661. The fix without its limit on the wait made it 15,295.
+Three attempts failed, since strays then set the pace, as in [255](255-strays-at-the-start-shut-a-link-out.md). In 2,000 stories of strays, jitter and a later leap, 10,203 wrong packets were kept before. Counting on arrival each packet that lay just behind the furthest made that 12,836, and left 196 of the 661. The fix without its limit on the wait made it 15,295. Looking for holes only within `reorder_s` made it 10,445, since a stray may itself be delayed.
 
 **Test.** `ReorderingPath.ASlightlyLeadingLinkThatSendsBurstsMayStartOnOne`. On real processes the finder's links lacked at most 4 ms.
 
-**Cost.** Those 2,000 stories now keep 10,445 wrong packets: 19 keep more and 5 fewer. In 18 of the 19 the leap is within 2 ms of the jitter or less, so a delay covers it, and a pace that was too low had kept part of it out by chance. The 19 kept 203 and now keep 540. They keep 481 if the jitter begins only after the pace is known.
+**Cost.** Those 2,000 stories now keep 10,390 wrong packets: 13 keep more and 4 fewer. In each of the 13 the leap exceeds the jitter by under 2 ms, if at all, so a delay covers it, and a pace that was too low had kept part of it out by chance. The 13 kept 102 and now keep 353. They keep 319 if the jitter begins only after the pace is known.
