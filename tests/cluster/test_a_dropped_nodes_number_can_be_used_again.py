@@ -28,6 +28,30 @@ def test_the_cluster_starts(running, has_note):
     assert started.returncode == 0
 
 
+@pytest.mark.parametrize("nodes", [4, 5])
+def test_a_cluster_that_began_anew_without_them_grows_again(running, nodes):
+    cluster = running(**SMALL, storage=nodes)
+    save(cluster, "old", 20)
+    cluster.stop_run()
+    dropped = [f"storage-{n}" for n in range(2, nodes)]
+    for name in reversed(dropped):
+        cluster.pluck("retire", name, "--yes")
+        eventually(lambda: not list(cluster.root.glob("state/*.draining")), "it to be drained")
+    cluster.kill_everything()  # So the retired nodes are off, and their bookmarks hear of no `down`.
+    cluster.up()
+    cluster.down()
+    cluster.wipe("storage-0", "storage-1", *dropped)
+    cluster.reconfigure(storage=2)
+    cluster.up()
+    assert cluster.start_run() == 1
+    save(cluster, "new", 1)
+    cluster.down()
+
+    cluster.reconfigure(storage=nodes)
+    cluster.up()
+    assert [record["key"] for record in cluster.objects("list", "--run", 1)] == ["new0"]
+
+
 def test_a_restore_takes_back_retired_nodes_of_two_hosts(configured):
     rest = ["readout-0", "builder-0", "monitor-0", "storage-0"]
     rest += [f"{role}-{n}" for role in ("trigger", "etcd") for n in range(3)]

@@ -9,8 +9,8 @@ from test_identity import SMALL, take_run
 SERVING = ("storage-0", "storage-1")
 
 
-@pytest.mark.parametrize("is_reinstated", [False, True])
-def test_the_abandoned_run_stays_away(configured, is_reinstated):
+@pytest.mark.parametrize("is_reinstated, loses_a_bookmark", [(False, False), (True, False), (True, True)])
+def test_the_abandoned_run_stays_away(configured, is_reinstated, loses_a_bookmark):
     cluster = configured(**SMALL)
     cluster.up()
     take_run(cluster, "first")
@@ -41,6 +41,9 @@ def test_the_abandoned_run_stays_away(configured, is_reinstated):
     cluster.down()
 
     cluster.wipe(*SERVING)  # Two lost disks, or a new beginning.
+    if loses_a_bookmark:
+        for bookmark in cluster.root.glob("state/storage-0*.bookmark"):
+            bookmark.unlink()
     cluster.pluck("up", "--detach", "--timeout", 10, expect=None)
 
     def verdict():

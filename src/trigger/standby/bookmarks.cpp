@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <vector>
 
 namespace pluck {
 namespace {
@@ -22,19 +23,29 @@ bool lists_as_retired(const Bookmark& bookmark, StorageId node) {
   return std::ranges::count(bookmark.retired, node) > 0;
 }
 
-/// Whether the bookmark of `witness`, which fits the newest page, is contradicted by more nodes that it has
-/// in service than bear it out. It may then be the stale one, beside a folder that was refused.
-bool is_outnumbered(const Bookmark& witness, const PageHeader& newest, const Surveys& surveys) {
-  size_t fitting = 0;
-  size_t foreign = 0;
-  for (const auto& [node, survey] : surveys) {
-    if (survey && survey->bookmark && !is_foreign(*survey->bookmark, newest)) {
-      ++fitting;
-    } else if (survey && survey->bookmark && !lists_as_retired(witness, node)) {
-      ++foreign;
-    }
-  }
-  return foreign > fitting;
+bool has_fitting_bookmark(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
+  return survey && survey->bookmark && !is_foreign(*survey->bookmark, newest);
+}
+
+/// Whether every node that the newest page has in service has a bookmark that fits it.
+bool is_borne_out_by_all(const PageHeader& newest, const Surveys& surveys) {
+  const auto bears_it_out = [&](const auto& entry) {
+    const auto& [node, survey] = entry;
+    return node.value >= newest.state.storage_nodes || std::ranges::count(newest.firmly_retired, node) > 0 ||
+           has_fitting_bookmark(survey, newest);
+  };
+  return newest.state.storage_nodes > 0 && std::ranges::all_of(surveys, bears_it_out);
+}
+
+/// The foreign bookmarks of nodes that `witness` has in service. A node that the newest page does not have
+/// yet may be one of a later history that grew, so it counts unless all the page's own nodes agree.
+size_t count_objections(const Bookmark& witness, const PageHeader& newest, const Surveys& surveys) {
+  const bool is_borne_out = is_borne_out_by_all(newest, surveys);
+  return std::ranges::count_if(surveys, [&](const auto& entry) {
+    const auto& [node, survey] = entry;
+    return survey && survey->bookmark && is_foreign(*survey->bookmark, newest) &&
+           !lists_as_retired(witness, node) && !(is_borne_out && node.value >= newest.state.storage_nodes);
+  });
 }
 
 /// Whether a foreign bookmark is of a history that the cluster has left while its node was away or refused.
@@ -49,12 +60,17 @@ bool is_outdated(const PageSurvey& own, const PageHeader& newest, const Surveys&
   if (newest.state.lineage.may_include(bookmark.position())) {
     return true;  // Only pages that were never committed lie outside, as a deposed leader's do.
   }
-  return std::ranges::any_of(surveys, [&](const auto& entry) {
-    const auto& [node, other] = entry;
+  std::vector<const Bookmark*> witnesses;
+  for (const auto& [node, other] : surveys) {
     // A node that this bookmark has retired may be the one that was left behind.
-    return other && other->bookmark && !is_foreign(*other->bookmark, newest) &&
-           !bookmark.lineage.may_include(other->bookmark->position()) && !lists_as_retired(bookmark, node) &&
-           !is_outnumbered(*other->bookmark, newest, surveys);
+    if (has_fitting_bookmark(other, newest) && !bookmark.lineage.may_include(other->bookmark->position()) &&
+        !lists_as_retired(bookmark, node)) {
+      witnesses.push_back(&*other->bookmark);
+    }
+  }
+  // A witness may itself be stale, beside a folder that was refused. So a tie shows nothing.
+  return std::ranges::any_of(witnesses, [&](const Bookmark* witness) {
+    return count_objections(*witness, newest, surveys) < witnesses.size();
   });
 }
 
