@@ -210,8 +210,11 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
   const Duration longest_silence = view_.is_retired(node)  ? hopeless_silence_of_retired
                                    : search.is_named(node) ? std::max(search.patience, hopeless_silence)
                                                            : hopeless_silence;
+  // A retired node may have used up all the time of the first round. The others need theirs for the second.
+  const Duration since =
+      search.is_confirming && !view_.is_retired(node) ? search.confirming_since : search.started;
   return state == lacking || state == damaged || state == good || view_.silence(node) > longest_silence ||
-         view_.listened() - search.started > hopeless_wait || passes_over(search, node);
+         view_.listened() - since > hopeless_wait || passes_over(search, node);
 }
 
 bool BlobReader::is_over(const Search& search) const {
@@ -235,6 +238,7 @@ bool BlobReader::conclude(uint64_t request, Search& search) {
     return true;
   }
   search.is_confirming = true;
+  search.confirming_since = view_.listened();
   for (const StorageId node : view_.all()) {
     if (search.state(node) == Attempt::State::lacking) {
       search.attempt(node) = {};

@@ -64,7 +64,8 @@ class BlobReader {
     std::vector<Attempt> others;   ///< By node, or empty until all are asked.
     absl::InlinedVector<StorageId, 2> good;
     Bytes bytes;
-    bool is_confirming = false;  ///< The second round is under way.
+    bool is_confirming = false;   ///< The second round is under way.
+    Duration confirming_since{};  ///< By StorageView::listened.
 
     bool is_named(StorageId node) const { return node == ref.first_copy || node == ref.second_copy; }
     /// The node must be named, unless all are asked.
