@@ -178,8 +178,8 @@ std::vector<StorageId> retired_by_the_bookmarks(const Config& config, const Node
       .retired;
 }
 
-/// Whether the log, and with it every retirement, is gone from the storage nodes that are in service.
-bool are_the_others_empty(const Config& config, const Node& node, const ClusterStatus& status) {
+/// The storage nodes without a note that do not answer, if all the rest of them are empty.
+std::optional<std::vector<StorageId>> silent_beside_empty(const Config& config, const ClusterStatus& status) {
   std::vector<StorageId> silent;
   for (const Node& other : config.nodes_of(Role::storage)) {
     if (is_marked_retired(config, other)) {
@@ -189,19 +189,41 @@ bool are_the_others_empty(const Config& config, const Node& node, const ClusterS
     if (!report) {
       silent.emplace_back(other.index);
     } else if (!report->ready || find_metric(*report, "stored_blobs") != 0) {
-      return false;
+      return std::nullopt;
     }
   }
-  if (silent.empty()) {
-    return true;
+  return silent;
+}
+
+/// Whether the log, and with it every retirement, is gone from the storage nodes that are in service.
+bool are_the_others_empty(const Config& config, const Node& node, const ClusterStatus& status) {
+  const std::optional<std::vector<StorageId>> silent = silent_beside_empty(config, status);
+  if (!silent || silent->empty()) {
+    return silent.has_value();
   }
   // Their notes may be on other machines. The start waits for each until its retirement is repeated there.
   const std::vector<StorageId> retired = retired_by_the_bookmarks(config, node, status);
-  return std::ranges::all_of(silent, [&](StorageId other) { return std::ranges::count(retired, other) > 0; });
+  return std::ranges::all_of(*silent,
+                             [&](StorageId other) { return std::ranges::count(retired, other) > 0; });
+}
+
+/// Whether the nodes that answer have neither blobs nor bookmarks, and the silent ones are other hosts'.
+/// Nothing then says which of those are retired, but the start waits for each until its own host does.
+bool is_all_forgotten(const Config& config, const Node& node, const ClusterStatus& status) {
+  const std::optional<std::vector<StorageId>> silent = silent_beside_empty(config, status);
+  const auto is_near = [&](StorageId other) {
+    return config.nodes_of(Role::storage)[other.value].host == node.host;
+  };
+  if (!silent || std::ranges::any_of(*silent, is_near)) {
+    return false;
+  }
+  const Result<Surveys> surveys = survey_others(config, node, status);
+  return surveys && !surveys->empty() && !latest_bookmark(*surveys);
 }
 
 bool begins_anew_without(const Config& config, const Node& node, const ClusterStatus& status) {
-  return !status.reports.at(node.id.value) && are_the_others_empty(config, node, status);
+  return !status.reports.at(node.id.value) &&
+         (are_the_others_empty(config, node, status) || is_all_forgotten(config, node, status));
 }
 
 /// Of the nodes that are not noted as retired.

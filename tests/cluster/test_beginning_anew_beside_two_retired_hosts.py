@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from checker.detector import Detector
 from harness import processes
 from harness.layout import THREE_SERVERS
@@ -12,7 +14,8 @@ from test_servers_that_reboot_together_apply_no_edit import on_hosts
 HOSTS = {**THREE_SERVERS, "d": ["storage-3"], "e": ["storage-4"]}
 
 
-def test_the_cluster_begins_anew(configured):
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_the_cluster_begins_anew(configured, has_crashed):
     retired = "de"
     cluster = configured(hosts=HOSTS, detector=Detector(modules=2, buffer_s=2))
     files = {host: machine(cluster, host) for host in HOSTS}
@@ -28,6 +31,11 @@ def test_the_cluster_begins_anew(configured):
     for host in retired:
         cluster.pluck("retire", HOSTS[host][0], "--yes", "-c", files[host])
         eventually(lambda: status(host)["single_copy_blobs"] == 0, "the node to be drained")
+    if has_crashed:
+        cluster.kill_everything()
+        cluster.lose_memory()
+        for bookmark in cluster.root.glob("*/state/*.bookmark"):
+            bookmark.unlink()
     on_hosts(cluster, files, HOSTS, "down")
     for host in HOSTS.keys() - set(retired):
         for blobs in (cluster.root / host / "state").glob("storage-*/blobs"):
