@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The nodes in service get their own 30 s in the second round. The wait for the retired node is not shortened: one that is overloaded or still loading puts reads off too, and may have the only copy.
 
-**Test.** `test_a_retired_node_on_a_refused_folder_hides_no_loss.py`, for `export`. `verify` and `release` were not run again in this case.
+**Test.** `test_a_retired_node_on_a_refused_folder_hides_no_loss.py`, for `export`. In one more run of that case, `export` named the loss after 30 s, `verify` named it too, and `release --accept-losses` succeeded after 60 s.
 
 **Cost.** None. Each search for a lost blob still waits 30 s for such a node, until it is switched off.
