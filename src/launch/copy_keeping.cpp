@@ -99,6 +99,7 @@ Result<> replace_copy(const Host& host, const KnownConfiguration& known, const f
   const Result<Host> same_host = Host::find(*config, host.name());
   PLUCK_TRY(same_host);
   PLUCK_TRY(check_for_stranded_data(*same_host, file));
+  PLUCK_TRY(check_for_data_moved_ahead(*same_host, file));
   return store_copy(*config, file);
 }
 
@@ -124,7 +125,13 @@ bool join_hosts_without_the_edit(const Host& host, const Config& earlier, const 
       !is_still_in_use(earlier, host.config(), {Role::storage, Role::trigger, Role::etcd})) {
     return false;
   }
-  return replace_copy(host, {.source = earlier.source, .standing = earlier.standing}, file).has_value();
+  const Result<> replaced =
+      replace_copy(host, {.source = earlier.source, .standing = earlier.standing}, file);
+  if (!replaced) {
+    spdlog::warn("other hosts run without the file's changes, and this one cannot: {}",
+                 replaced.error().message);
+  }
+  return replaced.has_value();
 }
 
 }  // namespace
@@ -154,7 +161,12 @@ Result<Start> begin_start(const fs::path& dir, const fs::path& file, Duration li
 }
 
 Result<> check_before_start(const Host& host, const fs::path& file) {
-  return copy_in_force(host.config().dir, file) ? Result<>() : check_for_stranded_data(host, file);
+  if (copy_in_force(host.config().dir, file)) {
+    // A host must come back from a crash, even if a first copy is being made for a later move.
+    return check_for_data_moved_ahead(host, file, /*may_be_copied=*/true);
+  }
+  PLUCK_TRY(check_for_stranded_data(host, file));
+  return check_for_data_moved_ahead(host, file);
 }
 
 Result<> put_in_force(const Host& host, const fs::path& file) {

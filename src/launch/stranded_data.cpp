@@ -4,6 +4,7 @@
 #include <set>
 
 #include "config/host_copy.h"
+#include "config/in_force.h"
 
 namespace pluck {
 namespace {
@@ -94,6 +95,29 @@ Result<> check_for_stranded_data(const Host& host, const fs::path& config_file) 
         linked->lead.native());
   }
   return check_still_used(host, config_file, earlier_folders(host, config_file));
+}
+
+Result<> check_for_data_moved_ahead(const Host& host, const fs::path& config_file, bool may_be_copied) {
+  const Config& own = host.config();
+  const Result<Proposal> proposal = read_proposal(own, config_file);
+  if (!proposal) {
+    return {};
+  }
+  for (const Node* node : host.nodes()) {
+    const std::optional<NodeId> id = proposal->config.find_node(node->name);
+    if (!id || node->role != Role::storage || is_left_out(own, *node) ||
+        (may_be_copied && has_data(node->dir))) {
+      continue;
+    }
+    const fs::path& ahead = proposal->config.node(*id).dir;
+    if (std::error_code absent; has_data(ahead) && !fs::equivalent(ahead, node->dir, absent)) {
+      return bad_input(
+          "{} has data of {}, but the changes in {} wait, so that node would run in {}. Run a plain "
+          "`pluck down` on every host and then `pluck up`, or keep the data in the latter folder alone.",
+          ahead.native(), node->name, config_file.native(), node->dir.native());
+    }
+  }
+  return {};
 }
 
 }  // namespace pluck

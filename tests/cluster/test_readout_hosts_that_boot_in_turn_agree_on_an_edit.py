@@ -15,15 +15,17 @@ HOSTS = {**SERVERS, "early": ["readout-0", "storage-3"], "late": ["readout-1", "
 
 
 class Machines:
-    def __init__(self, configured):
-        self.cluster = configured(hosts=HOSTS, isolated=True, detector=Detector(modules=2, buffer_s=3))
-        self.files = {host: machine(self.cluster, host) for host in HOSTS}
-        self.run(HOSTS, "up", "--detach")
+    def __init__(self, configured, hosts=HOSTS):
+        self.cluster = configured(hosts=hosts, isolated=True, detector=Detector(modules=2, buffer_s=3))
+        self.files = {host: machine(self.cluster, host) for host in hosts}
+        self.run(hosts, "up", "--detach")
         self.cluster.wait_until_healthy()
 
-    def run(self, hosts, *command):
+    def run(self, hosts, *command, expect=0):
         def on(host):
-            return self.cluster.pluck(*command, "--host", host, "-c", self.files[host], host=host)
+            return self.cluster.pluck(
+                *command, "--host", host, "-c", self.files[host], host=host, expect=expect
+            )
 
         with ThreadPoolExecutor() as pool:
             done = list(pool.map(on, hosts))
