@@ -253,7 +253,7 @@ Result<> store_copy(const Config& config, const fs::path& file) {
       return written;
     }
     const fs::path ended = fs::path(path).replace_extension(ended_suffix);
-    if (was_run_kept(config.dir) && !fs::exists(kept_copy_path(config.dir), ignored)) {
+    if (!fs::exists(kept_copy_path(config.dir), ignored)) {
       fs::rename(ended, kept_copy_path(config.dir), ignored);
     }
     fs::remove(ended, ignored);

@@ -63,7 +63,7 @@ Result<> end_copies(const std::filesystem::path& dir, RunFate run = RunFate::sto
 bool was_run_kept(const std::filesystem::path& dir);
 /// Whether that run is known to have gone on taking triggers.
 bool was_run_kept_running(const std::filesystem::path& dir);
-/// The copy that this `pluck down` ended, once a start has made another.
+/// The copy that the last `pluck down` of either kind ended, once a start has made another.
 std::optional<HostCopy> copy_of_kept_run(const std::filesystem::path& dir, const std::filesystem::path& file);
 /// For when a leader has been seen since.
 void forget_kept_run(const std::filesystem::path& dir);
