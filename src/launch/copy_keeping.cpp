@@ -65,9 +65,32 @@ bool has_readout_host_taken(const Config& proposed, const Config& earlier) {
   return is_in_use_by(asked, proposed, earlier);
 }
 
+/// Those that are supervised from this folder are not asked. Their `down` has shown that they hold nothing.
+bool have_all_other_readout_hosts_taken(const Config& proposed, const Config& earlier) {
+  std::set<std::string> hosts;
+  for (const Node& node : earlier.nodes_of(Role::readout)) {
+    if (std::error_code ignored; !fs::exists(lock_file(earlier, supervisor_of(node.host)), ignored)) {
+      hosts.insert(node.host);
+    }
+  }
+  return std::ranges::all_of(hosts, [&](const std::string& host) {
+    std::vector<Node> asked;
+    std::ranges::copy_if(proposed.nodes_of(Role::readout), std::back_inserter(asked),
+                         [&](const Node& node) { return node.host == host; });
+    return !asked.empty() && is_in_use_by(asked, proposed, earlier);
+  });
+}
+
+/// A readout host whose `down` found no leader does not know that the run went on. So a host that does know
+/// takes no readout host's word for another.
+bool do_readout_hosts_allow(const Config& proposed, const Config& earlier) {
+  return has_readout_host_taken(proposed, earlier) &&
+         (!was_run_kept_running(earlier.dir) || have_all_other_readout_hosts_taken(proposed, earlier));
+}
+
 /// After `down --keep-run` a silent readout host may hold the samples of accepted triggers. In a run that was
-/// left running, so may one that refuses connections, since rings and claims outlast a readout process. A
-/// readout host that runs with the proposal has ruled that out, and this one must not differ from it.
+/// left running, so may one that refuses connections, since rings and claims outlast a readout process. But
+/// once the readout hosts run with the proposal, this host must not differ from them.
 bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
   if (!was_run_kept(earlier.dir)) {
     return false;
@@ -80,7 +103,7 @@ bool may_shut_out_silent_hosts(const Config& proposed, const Config& earlier) {
     }
     cause = fmt::format("the run was kept and the host {} may still be in it", *hosts.begin());
   }
-  if (has_readout_host_taken(proposed, earlier)) {
+  if (do_readout_hosts_allow(proposed, earlier)) {
     return false;
   }
   spdlog::warn("{}, so the file's changes wait", cause);
@@ -110,7 +133,7 @@ bool join_hosts_with_the_edit(const Host& host, const fs::path& file) {
   const Config& own = host.config();
   Result<Proposal> proposal = read_proposal(own, file);
   if (!proposal || !must_agree_on(proposal->config, own) || proposal->config.dir != own.dir ||
-      !has_readout_host_taken(proposal->config, own) ||
+      !do_readout_hosts_allow(proposal->config, own) ||
       is_still_in_use(own, proposal->config, {Role::readout})) {
     return false;
   }
