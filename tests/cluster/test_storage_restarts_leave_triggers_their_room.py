@@ -15,7 +15,7 @@ DETECTOR = Detector(modules=2, links_per_module=1, channels=16, sample_period_ns
 UNION_BYTES = 6_400_000
 
 
-def play_overlapping_windows(configured, running, tmp_path, restarts):
+def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=()):
     """Eight windows with one beginning, which cover 6.4 MB together. The samples do not compress."""
     noise = tmp_path / "noise.bin"
     noise.write_bytes(random.Random(1).randbytes(MIB))
@@ -28,9 +28,12 @@ def play_overlapping_windows(configured, running, tmp_path, restarts):
     lines = [window(f"k{n}", begin, end, modules=[0], send=0) for n, end in enumerate(ends)]
     client = cluster.client(lines, timeout=15)
     client.wait_for("accepted", len(lines))
+    resumes = [cluster.pause(name) for name in stalled]
     for end in ends[:restarts]:
         time.sleep(max(0, (end + 120 * MS - now()) / SECOND))
         cluster.kill("storage-1")()
+    for resume in resumes:
+        resume()
     assert {outcome.result for outcome in client.finish()} == {"saved"}
     return stored_bytes(cluster.folder("storage-0"))
 
@@ -42,3 +45,11 @@ def test_overlapping_windows_fit_without_restarts(configured, running, tmp_path)
 def test_overlapping_windows_fit_although_a_storage_node_restarts(configured, running, tmp_path):
     """Admission has set aside twice the union, whether or not the disks happen to have more."""
     assert play_overlapping_windows(configured, running, tmp_path, 7) < 2 * UNION_BYTES
+
+
+def test_overlapping_windows_fit_although_nothing_is_stored_between_the_restarts(
+    configured, running, tmp_path
+):
+    """The free room does not show what is still to be stored."""
+    stalled = ["builder-0", "builder-1"]
+    assert play_overlapping_windows(configured, running, tmp_path, 7, stalled) < 2 * UNION_BYTES

@@ -231,7 +231,7 @@ void Admission::Backlog::review(Duration wait, Duration longest) {
 void Admission::review(bool is_throttling) {
   is_throttling_ = is_throttling;
   disks_.review(log_.state().phase != RunPhase::stopped);
-  planner_.note_room(disks_.is_short());
+  planner_.note_room(disks_.is_short(planner_.recent_doubts()));
   const Duration max_wait = context_.config.max_wait;
   gauge_.review();
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its

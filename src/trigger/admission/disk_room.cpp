@@ -98,8 +98,8 @@ bool DiskRoom::is_allocation_late(uint64_t bytes) {
   return heard_bytes_ && !is_allocated_for(bytes) && !fit_with(bytes, *heard_bytes_);
 }
 
-bool DiskRoom::is_short() const {
-  return !need_fits(free_bytes_ / (copies + overtaking_copies));
+bool DiskRoom::is_short(uint64_t further_copies) const {
+  return !need_fits(free_bytes_ / (copies + overtaking_copies + further_copies));
 }
 
 bool DiskRoom::admit(uint64_t bytes) {

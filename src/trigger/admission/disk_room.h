@@ -49,7 +49,8 @@ class DiskRoom {
   /// Whether a record that was refused still does not fit.
   bool refuses_large() const { return refused_bytes_ || is_late_; }
   /// Whether there is no room to store samples again just so that a trigger need not wait.
-  bool is_short() const;
+  /// All of them may be on their way to the disks `further_copies` more times.
+  bool is_short(uint64_t further_copies) const;
 
  private:
   /// How often the unsaved samples may come to be stored.

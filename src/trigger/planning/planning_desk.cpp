@@ -37,12 +37,16 @@ PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher
 
 void PlanningDesk::forget_all() {
   input_.forget = true;
+  has_planned_ = false;
   left_packs_.forget();
 }
 
 void PlanningDesk::forget_doubted() {
   const Instant latest = blobs_.last_doubt();
   if (std::exchange(last_doubt_, latest) != latest || latest >= left_packs_.stored_since()) {
+    if (has_planned_) {
+      doubted_at_.push_back(world_.now());
+    }
     forget_all();
   }
 }
@@ -70,6 +74,7 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
   input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
   input_work_ += Budget::per_trigger + std::ssize(wish.modules);
   ++unrecorded_;
+  has_planned_ = true;
   if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent() && !may_hold_many_gaps()) {
     start_round(world_.now())();
     budget_.spend(work_->output.work);
@@ -191,6 +196,10 @@ void PlanningDesk::finish_round_if_done() {
       packs.push_back(&output.packs[place]);
     }
     on_record_(record.id, {packs, record.lists}, std::move(record.missing), record.awaited);
+  }
+  const bool is_stuck = unrecorded_ > 0 && output.records.empty();
+  while (!is_stuck && !doubted_at_.empty() && doubted_at_.front() + oldest_shared_ < world_.now()) {
+    doubted_at_.pop_front();
   }
   if (round_input_since_ != never) {
     round_times_.add(world_.now() - round_input_since_);

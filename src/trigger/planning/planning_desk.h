@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -37,6 +38,8 @@ class PlanningDesk {
   void forget_all();
   /// The same, if any of that may be on a storage node that is in doubt.
   void forget_doubted();
+  /// How often that has lately had samples planned again. The disks' free room may not show those yet.
+  size_t recent_doubts() const { return doubted_at_.size(); }
   /// `silent` is as in ReadoutWatch.
   Instant step(const SharedLinks& silent);
 
@@ -67,6 +70,8 @@ class PlanningDesk {
   World& world_;
   BlobStore& blobs_;
   Instant last_doubt_;  ///< Nothing is shared from before this value of BlobStore::last_doubt().
+  std::deque<Instant> doubted_at_;
+  bool has_planned_ = false;  ///< Since it last forgot.
   Duration oldest_shared_;
   Geometry detector_;
   Dispatcher& dispatcher_;
