@@ -5,6 +5,7 @@
 
 #include "config/host_copy.h"
 #include "config/in_force.h"
+#include "storage/bookmark_file.h"
 
 namespace pluck {
 namespace {
@@ -108,6 +109,14 @@ Result<> check_for_data_moved_ahead(const Host& host, const fs::path& config_fil
     if (!id || node->role != Role::storage || is_left_out(own, *node) ||
         (may_be_copied && has_data(node->dir))) {
       continue;
+    }
+    // Its folder on another machine cannot be seen from here, but the bookmark shows that this one was used.
+    if (const std::string& new_host = proposal->config.node(*id).host;
+        new_host != node->host && !has_data(node->dir) && read_bookmark(bookmark_path(own, *node))) {
+      return bad_input(
+          "{} moves {} to the host {}, but its changes wait, so that node would run in the emptied {}. Run a "
+          "plain `pluck down` on every host and then `pluck up`, or move the folder back.",
+          config_file.native(), node->name, new_host, node->dir.native());
     }
     const fs::path& ahead = proposal->config.node(*id).dir;
     if (std::error_code absent; has_data(ahead) && !fs::equivalent(ahead, node->dir, absent)) {

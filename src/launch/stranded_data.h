@@ -12,8 +12,8 @@ namespace pluck {
 Result<> check_for_stranded_data(const Host& host, const std::filesystem::path& config_file);
 
 /// For a host that is to run with another configuration than the file's. Fails if a storage node's data has
-/// been moved or copied to the folder that the file gives it. What the node saved in its present folder would
-/// be left behind when the edit is taken. With `may_be_copied` only a move counts.
+/// been moved or copied to the folder or host that the file gives it. What the node saved in its present
+/// folder would be left behind when the edit is taken. With `may_be_copied` only a move counts.
 Result<> check_for_data_moved_ahead(const Host& host, const std::filesystem::path& config_file,
                                     bool may_be_copied = false);
 
