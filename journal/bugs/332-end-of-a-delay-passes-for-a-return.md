@@ -13,8 +13,8 @@ samples of the wrong time, in 3 runs of 3. Release 2fe2898 listed a gap. Two old
 the slack is left. Lost and reordered packets count as skips, so enough of them can still cover the step.
 
 The first attempt missed steps of four or five packets amid the drain, whose packets never looked late. The second measured the step from the link's furthest packet, and so
-took a believed time that had yet to pass that packet for a new step. It is now measured from the packet before, if that is less.
+took a believed time that had yet to pass that packet for a new step. The third caused [342](342-one-piece-costs-a-second.md) and left [343](343-a-late-copy-undoes-a-step.md).
 
 **Test.** `DelayedLink.TheEndOfTheDelayIsNoReturnOfAClockThatWentBack`, and `PacedLinkTest.AClockMayReturnDuringAShortDelay` for the other side.
 
-**Cost.** Reasoned: four or more wrong packets that take none of the link's time, and end just where it was, now cost a second of samples, which are listed.
+**Cost.** A leap ahead that a delay hides, and that ends during that delay, now costs the second of [245](245-a-step-costs-a-second.md): a tester's 10 ms leap under a 15 ms delay lost 851 ms, listed, where it had lost none. Reasoned: four or more wrong packets that take none of the link's time, and end just where it was, now cost a second of samples, which are listed.

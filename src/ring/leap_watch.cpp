@@ -33,7 +33,7 @@ LeapWatch::Verdict LeapWatch::judge(const Packet& packet) {
   out_of_reach_ = {};
   end_interlude(packet);
   const Verdict verdict = usual_lead_.is_left() ? judge_on_probation(packet) : judge_unsuspected(packet);
-  end_before_latest_ = std::exchange(latest_, packet).range.end;
+  latest_ = packet;
   return verdict;
 }
 
@@ -164,7 +164,7 @@ void LeapWatch::begin_probation() {
   forget_best_lead();
   probation_.interrupt();
   if (leap_.is_shown && leap_.size < 0ns) {
-    probation_.note_step_back(std::min(-leap_.size, leap_.step_back), leap_.end);
+    probation_.note_step_back(std::min(-leap_.size, leap_.step_back), leap_.end, leap_.was_late);
   }
   interlude_.reset();
   leap_ = leap_before_ = {};
@@ -232,7 +232,8 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
   } else if (contradicts || !leap_before_.is_shown) {
     leap_ = {.size = (range.begin - front) * geometry_.sample_period,
              .front = front,
-             .step_back = (end_before_latest_ - range.begin) * geometry_.sample_period};
+             .step_back = furthest_ > range.end ? (furthest_ - range.begin) * geometry_.sample_period : 0ns,
+             .was_late = earliness_of(latest_, usual_lead_.value()) < -slack_of(latest_)};
   } else {
     note_repeat();  // A straggler tells nothing either.
     return;

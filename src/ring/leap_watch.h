@@ -85,9 +85,10 @@ class LeapWatch {
  private:
   /// Packets in a row that share a wrong clock, while they are too few to be certain of it.
   struct Leap {
-    Duration size{};       ///< Positive for one ahead.
-    SampleIndex front;     ///< Where the link was, for one back.
-    Duration step_back{};  ///< From the packet before. None if a new time only has yet to pass the front.
+    Duration size{};        ///< Positive for one ahead.
+    SampleIndex front;      ///< Where the link was, for one back.
+    Duration step_back{};   ///< None if a new time only has yet to pass the front.
+    bool was_late = false;  ///< Its first packet, for one back.
     SampleIndex end;
     int64_t packets = 0;
     bool is_shown = false;  ///< Whether one was surely wrong. Until then they may all just be late.
@@ -148,7 +149,6 @@ class LeapWatch {
   SampleIndex furthest_;  ///< The end of those that were trusted at the present time of the clock.
   SampleSet late_skips_;  ///< The last sample of each skip after which the link was later, while it may come.
   Packet latest_{};
-  SampleIndex end_before_latest_;
   int64_t trusted_in_sequence_ = 0;  ///< In a row.
   int64_t passed_over_ = 0;          ///< As possible strays, while the usual lead has been unknown.
   bool run_began_near_ = false;      ///< Whether reordering explains the last skip.

@@ -37,9 +37,10 @@ class Probation {
     follow_spell(packet);
   }
   /// The probation began with a step back of this size, whose latest packet ended there.
-  void note_step_back(Duration size, SampleIndex end) {
+  void note_step_back(Duration size, SampleIndex end, bool was_late) {
     behind_ = size;
-    run_.end = end;
+    reached_ = end;
+    run_ = {.end = end, .was_late = was_late};
   }
   /// Of the least delayed packet at the new time, once that has been served.
   Duration best_earliness() const { return spell_ ? spell_->best_earliness : 0ns; }
@@ -75,7 +76,7 @@ class Probation {
     SampleIndex end;
     int64_t packets = 0;
     bool may_be_true = false;
-    bool was_late = false;  ///< Or it goes on from the step back that began the probation.
+    bool was_late = false;
   };
 
   void follow_run(const Packet& packet);
@@ -91,6 +92,7 @@ class Probation {
   Run run_;
   bool is_ahead_ = false;  ///< A packet has come early, and no run has gone back since.
   Duration behind_{};      ///< What no skip has made up for, of the step back that began the probation.
+  SampleIndex reached_;    ///< The furthest end since that step.
 };
 
 }  // namespace pluck

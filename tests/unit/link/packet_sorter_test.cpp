@@ -583,10 +583,13 @@ TEST_F(PacedLinkTest, NoLossOrSwapEndsTheDoubtOfAClockThatWentBack) {
 }
 
 /// The link has been 60 ms late for seconds. Its queue drains at four times its pace, from packet 3030 on.
-void send_as_a_delay_ends(PacedLink& link, Range<int64_t> wrong, int64_t shift) {
+void send_as_a_delay_ends(PacedLink& link, Range<int64_t> wrong, int64_t shift, int64_t copied_at = -1) {
   for (int64_t packet = 0; packet < 3600; ++packet) {
     const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
     link.send({packet, packet + 1}, -delay, 0ms, wrong.contains(packet) ? shift : 0);
+    if (packet == copied_at) {
+      link.send({packet - 100, packet - 99}, 0ms);
+    }
   }
 }
 
@@ -597,6 +600,14 @@ TEST(DelayedLink, TheEndOfTheDelayIsNoReturnOfAClockThatWentBack) {
       send_as_a_delay_ends(link, {begin, 3600}, -step);
       EXPECT_EQ(link.rings.readable(0, link.packets({begin, 3600})), SampleSet{}) << step << " " << begin;
     }
+  }
+}
+
+TEST(DelayedLink, NoLateCopyUndoesAStepBack) {
+  for (const int64_t copied_at : {2899, 2950}) {
+    PacedLink link;
+    send_as_a_delay_ends(link, {2900, 3600}, -25, copied_at);
+    EXPECT_EQ(link.rings.readable(0, link.packets({2900, 3600})), SampleSet{}) << copied_at;
   }
 }
 

@@ -234,9 +234,10 @@ class Receiver {
     }
   }
   void change_sender(int64_t time) { sorter_->break_stream(moment(time)); }
-  void take(int64_t stamp, int64_t number, int64_t time) {
-    const std::vector<uint16_t> values(frame_samples, static_cast<uint16_t>(number));
-    const SampleRange range = samples_of(first_frame + stamp);
+  void take(int64_t stamp, int64_t number, int64_t time, int64_t frames = 1) {
+    const std::vector<uint16_t> values(frames * frame_samples, static_cast<uint16_t>(number));
+    const SampleRange range{samples_of(first_frame + stamp).begin,
+                            samples_of(first_frame + stamp + frames).begin};
     const Moment now = moment(time);
     if (sorter_) {
       sorter_->expire(now);
@@ -435,6 +436,21 @@ TEST(TrueClock, AnOutsideSourceWithSlowSamplesLosesNoneOfThemAfterARestart) {
   };
   run(9ms);
   run(1ms);
+}
+
+TEST(TrueClock, OneMisstampedPieceCostsAnOutsideSourceNoSecond) {
+  constexpr int64_t length = 10;
+  for (const bool is_repeat : {false, true}) {
+    Receiver receiver(LinkSettings::Source::external);
+    for (int64_t number = 0; number < 3 * second; number += length) {
+      const bool is_hit = number == 2 * second;
+      receiver.take(number + (is_hit && !is_repeat ? length / 2 : 0), number, number + 2 * length, length);
+      if (is_hit && is_repeat) {
+        receiver.take(number, 0, number + 2 * length, length);
+      }
+    }
+    EXPECT_EQ(receiver.number_under(2 * second + 50), 2 * second + 50) << is_repeat;
+  }
 }
 
 TEST(TrueClock, AnOutsideSourceThatGoesBackForGoodLeavesAGapBetweenItsPasses) {
