@@ -1,11 +1,11 @@
 # What the fixes cost
 
-**Nothing was lost, refused or incomplete in any run. The largest costs are in processor time: the simulated links of `wide` take
-29% more, and the link process of ten UDP links 22% more. Storage nodes take 15% more on `wide`. The small triggers' median p50
-rose by 0.5 ms, and their median p99 by 0.5 to 0.7 ms.** The ranges of those waits do not overlap on `wide`, but do with UDP links.
+**Nothing was lost, refused or incomplete in any run. The simulated links of `wide` take 41% more processor time, and the link
+process of ten UDP links 35% more. Storage nodes take 13% more on `wide`, and 25% more with UDP links. The small triggers' median p99
+rose by 2.4 ms on `wide` and by 3.0 ms with UDP links.** None of these ranges overlap. Their median p50 rose by 0.7 and 1.1 ms.
 No profile was taken, so these runs do not say which change costs what.
 
-This is 2fe2898 (before) against 777ddf33 (after, 211 commits later), on a 32-core virtual machine (AMD EPYC) that ran nothing else,
+This is 2fe2898 (before) against df518750 (after, 292 commits later), on a 32-core virtual machine (AMD EPYC) that ran nothing else,
 on a shared host, as root, built with `make build`. The two ran in turn, three times each, with no warm-up. The tables are in that order.
 
 ## 20 kHz of `mixed` on `wide`
@@ -19,24 +19,25 @@ no fault. Waits are p50 / p99 / maximum, in ms.
 
 | Run | 599,430 small triggers | 572 full-detector triggers | Simulated links, CPU-seconds |
 |---|---|---|---|
-| before 1 | 17.43 / 24.77 / 34.43 | 17.69 / 27.26 / 29.76 | 31.18 |
-| after 1 | 18.48 / 25.43 / 35.08 | 19.00 / 25.43 / 28.95 | 45.30 |
-| before 2 | 17.96 / 25.03 / 33.42 | 18.61 / 27.00 / 31.25 | 37.42 |
-| after 2 | 18.74 / 25.69 / 34.19 | 19.27 / 27.13 / 29.74 | 49.78 |
-| before 3 | 17.96 / 25.16 / 35.26 | 18.09 / 26.34 / 34.01 | 36.98 |
-| after 3 | 18.48 / 26.08 / 34.58 | 19.00 / 25.95 / 29.31 | 47.74 |
-| **median before** | 17.96 / 25.03 / 34.43 | 18.09 / 27.00 / 31.25 | 36.98 |
-| **median after** | 18.48 / 25.69 / 34.58 | 19.00 / 25.95 / 29.31 | 47.74 |
+| before 1 | 17.56 / 25.17 / 35.96 | 17.69 / 25.95 / 31.83 | 31.92 |
+| after 1 | 18.35 / 27.79 / 43.95 | 19.01 / 30.15 / 36.77 | 46.79 |
+| before 2 | 17.96 / 24.51 / 30.79 | 18.22 / 24.51 / 29.75 | 34.81 |
+| after 2 | 18.61 / 25.56 / 33.96 | 19.01 / 25.56 / 29.80 | 48.95 |
+| before 3 | 17.96 / 25.43 / 32.62 | 18.35 / 25.17 / 30.77 | 38.59 |
+| after 3 | 18.74 / 27.53 / 41.46 | 19.40 / 28.05 / 39.27 | 53.72 |
+| **median before** | 17.96 / 25.17 / 32.62 | 18.22 / 25.17 / 30.77 | 34.81 |
+| **median after** | 18.61 / 27.53 / 41.46 | 19.01 / 28.05 / 36.77 | 48.95 |
 
-The full-detector triggers' median p50 rose by 0.9 ms, and its ranges do not overlap. Those of their p99 do.
+The ranges of the small triggers' p50 and p99 do not overlap, though those of the p99 are only 0.13 ms apart. The full-detector
+triggers' median p50 rose by 0.8 ms, and its ranges do not overlap. Those of their p99 do, as do those of both maxima.
 
-The ranges of these roles' CPU-seconds do not overlap, though the trigger nodes' are only 0.01 apart:
+The ranges of these roles' CPU-seconds do not overlap:
 
 | Role | Before: median (range) | After | Change |
 |---|---|---|---|
-| Simulated links | 36.98 (31.18 to 37.42) | 47.74 (45.30 to 49.78) | +29% |
-| Storage nodes | 15.06 (13.39 to 15.57) | 17.29 (16.21 to 17.30) | +15% |
-| Trigger nodes | 15.10 (13.80 to 15.64) | 16.39 (15.65 to 16.40) | +9% |
+| Simulated links | 34.81 (31.92 to 38.59) | 48.95 (46.79 to 53.72) | +41% |
+| Storage nodes | 14.90 (13.97 to 15.52) | 16.83 (16.58 to 17.63) | +13% |
+| Trigger nodes | 15.26 (14.44 to 15.50) | 16.61 (16.19 to 16.64) | +9% |
 
 For builders, readout nodes, etcd, the monitor and `pluck bench` itself they overlap.
 
@@ -72,40 +73,41 @@ end: no sample lost, and no packet dropped. Samples count from the sender's star
 
 | Run | Samples written, millions | Lost | Link process, CPU-seconds | Small triggers' p50 / p99 / maximum, ms |
 |---|---|---|---|---|
-| before 1 | 233.1 | 0 | 11.12 | 17.17 / 23.72 / 29.28 |
-| after 1 | 233.9 | 0 | 12.73 | 17.30 / 23.72 / 28.73 |
-| before 2 | 231.5 | 0 | 11.59 | 17.69 / 25.16 / 31.21 |
-| after 2 | 243.5 | 0 | 13.58 | 17.69 / 27.79 / 45.06 |
-| before 3 | 231.3 | 0 | 10.84 | 17.17 / 25.30 / 34.69 |
-| after 3 | 234.2 | 0 | 13.73 | 17.82 / 25.69 / 30.26 |
-| **median before** | | 0 | 11.12 | 17.17 / 25.16 / 31.21 |
-| **median after** | | 0 | 13.58 | 17.69 / 25.69 / 30.26 |
+| before 1 | 235.5 | 0 | 10.48 | 16.65 / 23.33 / 28.98 |
+| after 1 | 233.0 | 0 | 14.61 | 17.96 / 28.70 / 45.49 |
+| before 2 | 233.2 | 0 | 11.45 | 17.43 / 23.72 / 29.14 |
+| after 2 | 232.8 | 0 | 14.97 | 18.09 / 26.48 / 36.65 |
+| before 3 | 229.9 | 0 | 10.86 | 16.91 / 23.46 / 27.80 |
+| after 3 | 231.4 | 0 | 13.85 | 17.43 / 25.03 / 47.14 |
+| **median before** | | 0 | 10.86 | 16.91 / 23.46 / 28.98 |
+| **median after** | | 0 | 14.61 | 17.96 / 26.48 / 45.49 |
 
-The link process's median is 22% higher, and the ranges do not overlap. In the earlier measurements it was 4 and 6% higher.
-The storage nodes went from 4.59 (4.49 to 5.04) to 5.33 (4.88 to 5.60) CPU-seconds, which is 16% more, but their ranges overlap,
-as do those of all other roles. Only the sender's default packets were tried: not `--mtu 1500`, `--one-by-one`, faulty links
-or a real network card.
+The ranges of the p50 touch. Those of the p99 and of the maximum do not overlap, and the median maximum rose by 16.5 ms.
+
+The link process's median is 35% higher, and the ranges do not overlap. In the earlier measurements it was 4, 6 and 22% higher.
+The storage nodes went from 4.41 (4.17 to 4.65) to 5.53 (5.14 to 5.73) CPU-seconds, which is 25% more. The ranges of all other
+roles overlap. Only the sender's default packets were tried: not `--mtu 1500`, `--one-by-one`, faulty links or a real network card.
 
 ## Both parts together
 
-The whole machine's CPU-seconds for a run of both parts, with starting, sending and verifying, were 312.8, 345.0 and 334.9
-before, and 344.3, 363.3 and 359.6 after. The median is 7% higher, and the ranges just overlap.
+The whole machine's CPU-seconds for a run of both parts, with starting, sending and verifying, were 315.6, 330.7 and 340.4
+before, and 361.2, 365.2 and 370.0 after. The median is 10% higher, and the ranges do not overlap.
 
 ## The earlier measurements
 
-These are the medians of 2fe2898 against 3d86e2f (42 commits later) and against b8e091b (119 later), by the same method. Each pair
-ran on another machine of that kind, and 2fe2898's own figures differ between them, so compare within a pair.
+These are the medians of 2fe2898 against 3d86e2f (42 commits later), b8e091b (119 later) and 777ddf33 (211 later), by the same method.
+Each pair ran on another machine of that kind, and 2fe2898's own figures differ between them, so compare within a pair.
 
-| Figure | 2fe2898 | 3d86e2f | 2fe2898 | b8e091b |
-|---|---|---|---|---|
-| UDP: samples lost | 0 | 0 | 0 | 0 |
-| `wide`: small triggers' p50 / p99 / maximum, ms | 17.3 / 24.6 / 31.6 | 17.6 / 24.1 / 30.9 | 17.6 / 24.5 / 32.0 | 18.1 / 25.8 / 35.9 |
-| `wide`: full-detector triggers' | 17.6 / 24.2 / 28.1 | 18.1 / 24.2 / 25.0 | 17.7 / 25.6 / 29.5 | 18.4 / 26.5 / 31.4 |
-| `wide`: simulated links, CPU-seconds | 35.7 | 45.1 | 34.1 | 47.7 |
-| `wide`: storage nodes, CPU-seconds | | | 14.3 | 16.2 |
-| `wide`: trigger nodes, CPU-seconds | | | 14.7 | 15.4 |
-| `wide`: `pluck bench` itself, CPU-seconds | | | 6.84 | 6.89 |
-| UDP: small triggers' p50 / p99 / maximum, ms | 16.4 / 22.9 / 28.2 | 16.3 / 22.9 / 26.8 | 16.4 / 22.9 / 27.0 | 16.9 / 23.6 / 31.3 |
-| UDP: link process, CPU-seconds | 10.16 | 10.58 | 10.03 | 10.61 |
-| UDP: storage nodes, CPU-seconds | | | 4.03 | 4.67 |
-| Both parts: the whole machine's CPU-seconds | 317.2 | 336.8 | 319.2 | 340.2 |
+| Figure | 2fe2898 | 3d86e2f | 2fe2898 | b8e091b | 2fe2898 | 777ddf33 |
+|---|---|---|---|---|---|---|
+| UDP: samples lost | 0 | 0 | 0 | 0 | 0 | 0 |
+| `wide`: small triggers' p50 / p99 / maximum, ms | 17.3 / 24.6 / 31.6 | 17.6 / 24.1 / 30.9 | 17.6 / 24.5 / 32.0 | 18.1 / 25.8 / 35.9 | 18.0 / 25.0 / 34.4 | 18.5 / 25.7 / 34.6 |
+| `wide`: full-detector triggers' | 17.6 / 24.2 / 28.1 | 18.1 / 24.2 / 25.0 | 17.7 / 25.6 / 29.5 | 18.4 / 26.5 / 31.4 | 18.1 / 27.0 / 31.3 | 19.0 / 26.0 / 29.3 |
+| `wide`: simulated links, CPU-seconds | 35.7 | 45.1 | 34.1 | 47.7 | 37.0 | 47.7 |
+| `wide`: storage nodes, CPU-seconds | | | 14.3 | 16.2 | 15.1 | 17.3 |
+| `wide`: trigger nodes, CPU-seconds | | | 14.7 | 15.4 | 15.1 | 16.4 |
+| `wide`: `pluck bench` itself, CPU-seconds | | | 6.84 | 6.89 | | |
+| UDP: small triggers' p50 / p99 / maximum, ms | 16.4 / 22.9 / 28.2 | 16.3 / 22.9 / 26.8 | 16.4 / 22.9 / 27.0 | 16.9 / 23.6 / 31.3 | 17.2 / 25.2 / 31.2 | 17.7 / 25.7 / 30.3 |
+| UDP: link process, CPU-seconds | 10.16 | 10.58 | 10.03 | 10.61 | 11.12 | 13.58 |
+| UDP: storage nodes, CPU-seconds | | | 4.03 | 4.67 | 4.59 | 5.33 |
+| Both parts: the whole machine's CPU-seconds | 317.2 | 336.8 | 319.2 | 340.2 | 334.9 | 359.6 |
