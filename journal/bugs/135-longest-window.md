@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** Readers allow two frames more, which also mends runs that are already stored.
 
-**Test.** `test_longest_window.py`.
+**Test.** `test_longest_window.py`. It failed once with `busy`: its last decision had a sample one time in twenty, and the long window fills the hold.
+With a sample it was `busy` 20 times of 20, so it now lies between two samples.
 
 **Cost.** None.

@@ -16,7 +16,9 @@ def test_a_run_with_the_longest_window_can_be_listed(running):
     end = now() // FRAME_NS * FRAME_NS
     client = cluster.client([window("long", end - HOLD_S * SECOND - 1, end)])
     client.wait_for("accepted")  # Saving it takes minutes.
-    assert cluster.results(decision("after")) == ["saved"]
+    # That window fills the hold, so a later one with a sample would be `busy`.
+    between_samples = end + DETECTOR.sample_period_ns // 2
+    assert cluster.results(decision("after", between_samples)) == ["saved"]
     done = cluster.pluck("list", "--run", 1, "--json", expect=None)
     assert (done.returncode, done.stderr) == (0, "")
     assert {"before", "after"} <= {record["key"] for record in json_lines(done)}
