@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** The true piece that followed contradicted the wrong one, which counted as a step back. Every run that went on from such a step was taken to be only catching up, though none of it was late.
 
-**Fix.** It counts so only if the step's first packet, or a later one of the run, was late.
+**Fix.** A step counts only if its first packet lies wholly below the link's furthest, and on a UDP link only if that packet or a later one of the run was late.
+The first fix also passed the piece that was given again, and caused [345](345-step-back-by-one-piece.md).
 
 **Test.** `TrueClock.OneMisstampedPieceCostsAnOutsideSourceNoSecond`. The finder's case passed on real processes.
 
-**Cost.** None.
+**Cost.** A piece that is given again with other values still costs a second, which is listed: it cannot be told from a step back. By reasoning, so does a believed leap of a whole piece or more.

@@ -13,4 +13,4 @@ With a copy of every packet there had been a gap instead, probably through the f
 
 **Test.** `DelayedLink.NoLateCopyUndoesAStepBack`. The finder's cases passed on real processes.
 
-**Cost.** In the finder's trial of half of this change, 19 of 6,253 random stories lost over 50 ms more, which is listed. Reasoned: a copy that lags by less than the step still counts as a skip.
+**Cost.** It caused [346](346-brief-leap-in-a-stall.md). In the finder's trial of half of this change, 19 of 6,253 random stories lost over 50 ms more, which is listed. Reasoned: a copy that lags by less than the step still counts as a skip.

@@ -191,6 +191,7 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   // What the probation took for a delay may have been a step back that a loss hid.
   best_is_sure_at_ = has_returned ? best_is_sure_at_ : packet.at + 2 * delay_memory;
   trusted_ = packet;
+  furthest_before_ = packet.range.begin;
   furthest_ = packet.range.end;
   return has_returned ? Verdict::returned : Verdict::new_time;
 }
@@ -230,10 +231,14 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
   if (leap_before_.size < 0ns && leap_before_.goes_on_with(range)) {
     leap_ = leap_before_;
   } else if (contradicts || !leap_before_.is_shown) {
+    const bool has_stepped = furthest_before_ >= range.end && !latest_.in_sequence;
+    // A piece of a backlog gains its own length, which can hide all that the step has cost.
+    const bool may_be_late =
+        disorder_ == 0 || earliness_of(latest_, usual_lead_.value()) < -slack_of(latest_);
     leap_ = {.size = (range.begin - front) * geometry_.sample_period,
              .front = front,
-             .step_back = furthest_ > range.end ? (furthest_ - range.begin) * geometry_.sample_period : 0ns,
-             .was_late = earliness_of(latest_, usual_lead_.value()) < -slack_of(latest_)};
+             .step_back = has_stepped ? (furthest_before_ - range.begin) * geometry_.sample_period : 0ns,
+             .was_late = may_be_late};
   } else {
     note_repeat();  // A straggler tells nothing either.
     return;
@@ -265,7 +270,7 @@ void LeapWatch::forget_all() {
   leap_ = leap_before_ = {};
   skip_ = {};
   interlude_.reset();
-  furthest_ = {};
+  furthest_ = furthest_before_ = {};
   usual_lead_.set(std::nullopt);
   forget_best_lead();
 }
@@ -305,7 +310,7 @@ void LeapWatch::trust(const Packet& packet) {
     best_lead_.note(steady_lead(packet), packet.at, ordinary_pause);
   }
   trusted_ = packet;
-  furthest_ = std::max(furthest_, packet.range.end);
+  furthest_before_ = std::exchange(furthest_, std::max(furthest_, packet.range.end));
 }
 
 }  // namespace pluck

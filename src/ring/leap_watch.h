@@ -88,7 +88,7 @@ class LeapWatch {
     Duration size{};        ///< Positive for one ahead.
     SampleIndex front;      ///< Where the link was, for one back.
     Duration step_back{};   ///< None if a new time only has yet to pass the front.
-    bool was_late = false;  ///< Its first packet, for one back.
+    bool was_late = false;  ///< Its first packet, or it may have been, for one back.
     SampleIndex end;
     int64_t packets = 0;
     bool is_shown = false;  ///< Whether one was surely wrong. Until then they may all just be late.
@@ -144,9 +144,10 @@ class LeapWatch {
   UsualLead usual_lead_;
   UsualLead best_lead_;  ///< It outlasts a long delay, but nothing that may be a step of the clock.
   Instant best_is_sure_at_;
-  Probation probation_;   ///< It counts while the usual lead is left.
-  Packet trusted_{};      ///< The last one.
-  SampleIndex furthest_;  ///< The end of those that were trusted at the present time of the clock.
+  Probation probation_;          ///< It counts while the usual lead is left.
+  Packet trusted_{};             ///< The last one.
+  SampleIndex furthest_;         ///< The end of those that were trusted at the present time of the clock.
+  SampleIndex furthest_before_;  ///< The same, without the latest.
   SampleSet late_skips_;  ///< The last sample of each skip after which the link was later, while it may come.
   Packet latest_{};
   int64_t trusted_in_sequence_ = 0;  ///< In a row.

@@ -440,17 +440,23 @@ TEST(TrueClock, AnOutsideSourceWithSlowSamplesLosesNoneOfThemAfterARestart) {
 
 TEST(TrueClock, OneMisstampedPieceCostsAnOutsideSourceNoSecond) {
   constexpr int64_t length = 10;
-  for (const bool is_repeat : {false, true}) {
-    Receiver receiver(LinkSettings::Source::external);
-    for (int64_t number = 0; number < 3 * second; number += length) {
-      const bool is_hit = number == 2 * second;
-      receiver.take(number + (is_hit && !is_repeat ? length / 2 : 0), number, number + 2 * length, length);
-      if (is_hit && is_repeat) {
-        receiver.take(number, 0, number + 2 * length, length);
-      }
-    }
-    EXPECT_EQ(receiver.number_under(2 * second + 50), 2 * second + 50) << is_repeat;
+  Receiver receiver(LinkSettings::Source::external);
+  for (int64_t number = 0; number < 3 * second; number += length) {
+    receiver.take(number + (number == 2 * second ? length / 2 : 0), number, number + 2 * length, length);
   }
+  EXPECT_EQ(receiver.number_under(2 * second + 50), 2 * second + 50);
+}
+
+TEST(TrueClock, AnOutsideSourcesStepBackByOnePieceIsNotBelievedAsItCatchesUp) {
+  constexpr int64_t length = 10;
+  constexpr int64_t step = 3 * second;
+  Receiver receiver(LinkSettings::Source::external);
+  for (int64_t number = 0; number < step + second / 2; number += length) {
+    const int64_t lag = number < step ? length : 0;
+    receiver.take(number - length + lag, number, number + length + lag, length);
+  }
+  EXPECT_EQ(receiver.number_under(step - length), step - length);
+  EXPECT_EQ(receiver.number_under(step + 100), std::nullopt);
 }
 
 TEST(TrueClock, AnOutsideSourceThatGoesBackForGoodLeavesAGapBetweenItsPasses) {
