@@ -13,4 +13,4 @@ The first fix also passed the piece that was given again, and caused [345](345-s
 
 **Test.** `TrueClock.OneMisstampedPieceCostsAnOutsideSourceNoSecond`. The finder's case passed on real processes.
 
-**Cost.** A piece that is given again with other values still costs a second, which is listed: it cannot be told from a step back. By reasoning, so does a believed leap of a whole piece or more.
+**Cost.** A piece that is given again with other values still costs a second, which is listed: it cannot be told from a step back. So does one that is stamped a whole piece or more ahead. Both are [347](347-a-whole-piece-costs-a-second.md).

@@ -1,6 +1,6 @@
 # A brief leap ahead within a stall costs a second
 
-Status: fixed
+Status: open
 
 **Found by** a model that wrote none of the code, trying the fix of [343](343-a-late-copy-undoes-a-step.md), which caused it.
 
@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** The stall covered the leap, so it was believed. The true packets went on in sequence below it, and on meeting the wrong ones counted as a step back, which no skip undid.
 
-**Fix.** A packet that is in sequence is no step. This is the finder's patch. In its trial, of 2,014 random stories of a leap beside a delay, those that lost over 50 ms more than before 343 fell from 93 to 23.
+**Fix.** Tried, and undone. A packet that was in sequence was taken for no step, and the finder's case passed. Another tester then had a clock step back onto a lost packet as a delay ended,
+and about 6,995 of 7,000 samples were of the wrong time, in 3 runs of 3. That is worse than a listed gap. Asking for four trusted packets in sequence passed both cases, but by reasoning four losses in a row defeat it.
 
-**Test.** `PacedLinkTest.ABriefLeapInAStallCostsNoSecond`.
+**Test.** `PacedLinkTest.ABriefLeapInAStallStillCostsASecond` expects the loss.
 
-**Cost.** In that trial 13 stories kept more wrong packets than without the patch, and 33 fewer. A leap that a delay covers is believed either way.
+**Cost.** None.

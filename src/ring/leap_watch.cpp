@@ -231,7 +231,7 @@ void LeapWatch::note_going_back(SampleRange range, SampleIndex front, bool contr
   if (leap_before_.size < 0ns && leap_before_.goes_on_with(range)) {
     leap_ = leap_before_;
   } else if (contradicts || !leap_before_.is_shown) {
-    const bool has_stepped = furthest_before_ >= range.end && !latest_.in_sequence;
+    const bool has_stepped = furthest_before_ >= range.end;
     // A piece of a backlog gains its own length, which can hide all that the step has cost.
     const bool may_be_late =
         disorder_ == 0 || earliness_of(latest_, usual_lead_.value()) < -slack_of(latest_);

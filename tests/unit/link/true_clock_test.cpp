@@ -447,6 +447,17 @@ TEST(TrueClock, OneMisstampedPieceCostsAnOutsideSourceNoSecond) {
   EXPECT_EQ(receiver.number_under(2 * second + 50), 2 * second + 50);
 }
 
+/// Bug 347, which is open. The loss is expected.
+TEST(TrueClock, APieceThatIsStampedAWholePieceAheadStillCostsASecond) {
+  constexpr int64_t length = 10;
+  Receiver receiver(LinkSettings::Source::external);
+  for (int64_t number = 0; number < 4 * second; number += length) {
+    receiver.take(number + (number == 2 * second ? length : 0), number, number + 2 * length, length);
+  }
+  EXPECT_EQ(receiver.number_under(2 * second + 50), std::nullopt);
+  EXPECT_EQ(receiver.number_under(3 * second + 500), 3 * second + 500);
+}
+
 TEST(TrueClock, AnOutsideSourcesStepBackByOnePieceIsNotBelievedAsItCatchesUp) {
   constexpr int64_t length = 10;
   constexpr int64_t step = 3 * second;

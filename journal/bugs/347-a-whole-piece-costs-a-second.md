@@ -1,0 +1,16 @@
+# An outside source's piece that is wrong by a whole piece costs a second
+
+Status: open
+
+**Found by** two models that wrote none of the code, trying the fixes of [332](332-end-of-a-delay-passes-for-a-return.md) and [345](345-step-back-by-one-piece.md). It is their price.
+
+**How it showed.** A source gave pieces of 10 ms. One that was given again with other values cost 960 ms, and one that was stamped 10 or 20 ms ahead at least 820 ms, in 3 runs of 3 each. The gaps were listed.
+
+**Cause.** A whole piece is contradicted, which counts as a step back, and no skip undoes it.
+
+**Fix.** The first fix of [342](342-one-piece-costs-a-second.md) passed the repeated piece, and let in the wrong samples of 345, whose packets are the same. For the piece that is stamped ahead, the skip just before
+could be taken off the step. That was not tried.
+
+**Test.** `TrueClock.APieceThatIsStampedAWholePieceAheadStillCostsASecond` expects the loss.
+
+**Cost.** None.
