@@ -108,6 +108,7 @@ def test_a_pack_from_a_node_that_was_reinstated_within_one_look_stays(running):
     cluster.wait_for_two_copies()
     cluster.kill(keeper)
     retire(cluster, keeper)
+    cluster.wait_for_two_copies()
     assert cluster.verifies(1)
     release.send_signal(signal.SIGCONT)
     assert release.wait(PATIENCE_S) == 1 and cluster.verifies(1)
