@@ -30,9 +30,9 @@ static_assert(frame_samples == 64);
 
 /// Those of `part`, which lies in one frame.
 constexpr FrameBits bits_of(SampleRange part) {
-  return part.empty()
-             ? 0
-             : ~FrameBits{0} >> (frame_samples - part.size()) << (part.begin - start_of_frame(part.begin));
+  // Unsigned, since a damaged stamp can name samples before 0.
+  const uint64_t place = static_cast<uint64_t>(part.begin.value) % frame_samples;
+  return part.empty() ? 0 : ~FrameBits{0} >> (frame_samples - part.size()) << place;
 }
 
 /// Says that a slot has the first `count` samples of `frame`, but for its holes. So samples are readable

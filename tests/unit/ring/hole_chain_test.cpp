@@ -54,6 +54,12 @@ RC_GTEST_PROP(HoleChain, DamageLeadsNowhereOutsideTheFrame, (int64_t word)) {
   RC_ASSERT(slot.chain.load().count <= frame_samples);
 }
 
+TEST(HoleChain, ADamagedStampOfNoFrameOverflowsNothing) {
+  constexpr Stamp damaged = Stamp::from_word(3);
+  constexpr FrameBits present = damaged.present(damaged.frame);  // An overflow would not compile.
+  EXPECT_EQ(present, 0b111);
+}
+
 TEST(HoleChain, AnEarlierReleaseTakesAFrameWithHolesForAnother) {
   OneSlot slot;
   slot.chain.store({frame, 20});
