@@ -32,11 +32,13 @@ void Probation::follow_run(const Packet& packet) {
     const bool goes_back =
         spell_ &&
         (std::max(spell_->end(), spell_->strays_end) - packet.range.begin) * sample_period_ > packet.slack;
-    if (behind_ > 0ns && packet.range.begin > reached_) {
-      behind_ -= (packet.range.begin - reached_) * sample_period_;
+    // Stray losses would add up to any step.
+    if (const Duration skipped = (packet.range.begin - reached_) * sample_period_;
+        behind_ > 0ns && skipped > packet.slack) {
+      behind_ -= skipped;
     }
     run_ = {.may_be_true = goes_back || !is_ahead_,
-            .was_late = run_.was_late && packet.range.begin == run_.end};
+            .was_late = run_.was_late};
   }
   reached_ = std::max(reached_, packet.range.end);
   run_.was_late = run_.was_late || packet.earliness < -packet.slack;

@@ -603,6 +603,21 @@ TEST(DelayedLink, TheEndOfTheDelayIsNoReturnOfAClockThatWentBack) {
   }
 }
 
+TEST(DelayedLink, NoLostPacketsUndoAStepBack) {
+  for (const int64_t step : {8, 25, 60}) {
+    for (const int64_t every : {7, 20, 300}) {
+      PacedLink link;
+      for (int64_t packet = 0; packet < 3600; ++packet) {
+        const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
+        if (packet < 3000 || packet % every != 0) {
+          link.send({packet, packet + 1}, -delay, 0ms, packet >= 2900 ? -step : 0);
+        }
+      }
+      EXPECT_EQ(link.rings.readable(0, link.packets({2900, 3600})), SampleSet{}) << step << " " << every;
+    }
+  }
+}
+
 TEST(DelayedLink, NoLateCopyUndoesAStepBack) {
   for (const int64_t copied_at : {2899, 2950}) {
     PacedLink link;
