@@ -4,7 +4,10 @@ import random
 import time
 import tomllib
 
+import pytest
+
 from checker.detector import MS, SECOND, Detector
+from harness import blobs
 from harness.client import window
 from harness.disks import stored_bytes
 from harness.waiting import now
@@ -13,16 +16,17 @@ MIB = 1 << 20
 # A second of one module has 1.6 MB.
 DETECTOR = Detector(modules=2, links_per_module=1, channels=16, sample_period_ns=20_000, buffer_s=10)
 UNION_BYTES = 6_400_000
+PADDING_BYTES = 8 * 4096  # What docs/storage.md sets aside for the packs of eight windows.
 
 
-def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=()):
+def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=(), **layout):
     """Eight windows with one beginning, which cover 6.4 MB together. The samples do not compress."""
     noise = tmp_path / "noise.bin"
     noise.write_bytes(random.Random(1).randbytes(MIB))
     keys = tomllib.loads(configured().pluck("init", "--waveform", noise, "-").stdout)["simulation"]
     settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
     settings |= {"cluster.storage_quota_bytes": 32 * MIB, "detector.hold_s": 10}
-    cluster = running(detector=DETECTOR, storage=2, settings=settings)
+    cluster = running(detector=DETECTOR, storage=2, settings=settings, **layout)
     begin = now() - 200 * MS
     ends = [begin + 1900 * MS + n * 300 * MS for n in range(8)]
     lines = [window(f"k{n}", begin, end, modules=[0], send=0) for n, end in enumerate(ends)]
@@ -35,21 +39,29 @@ def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=()
     for resume in resumes:
         resume()
     assert {outcome.result for outcome in client.finish()} == {"saved"}
-    return stored_bytes(cluster.folder("storage-0"))
+    return cluster
 
 
 def test_overlapping_windows_fit_without_restarts(configured, running, tmp_path):
-    assert play_overlapping_windows(configured, running, tmp_path, 0) < 1.25 * UNION_BYTES
+    cluster = play_overlapping_windows(configured, running, tmp_path, 0)
+    assert stored_bytes(cluster.folder("storage-0")) < 1.25 * UNION_BYTES
 
 
 def test_overlapping_windows_fit_although_a_storage_node_restarts(configured, running, tmp_path):
     """Admission has set aside twice the union, whether or not the disks happen to have more."""
-    assert play_overlapping_windows(configured, running, tmp_path, 7) < 2 * UNION_BYTES
+    cluster = play_overlapping_windows(configured, running, tmp_path, 7)
+    assert stored_bytes(cluster.folder("storage-0")) < 2 * UNION_BYTES
 
 
+@pytest.mark.parametrize("builders", [1, 2])
 def test_overlapping_windows_fit_although_nothing_is_stored_between_the_restarts(
-    configured, running, tmp_path
+    configured, running, tmp_path, builders
 ):
-    """The free room does not show what is still to be stored."""
-    stalled = ["builder-0", "builder-1"]
-    assert play_overlapping_windows(configured, running, tmp_path, 7, stalled) < 2 * UNION_BYTES
+    """The free room does not show what is still to be stored.
+
+    A builder that wakes may do jobs that the other has taken over. So one alone has only half of the room.
+    """
+    stalled = [f"builder-{n}" for n in range(builders)]
+    cluster = play_overlapping_windows(configured, running, tmp_path, 7, stalled, builders=builders)
+    stored = sum(len(pack.data) for pack in blobs.packs(cluster, 1))
+    assert UNION_BYTES <= stored < builders * (UNION_BYTES + PADDING_BYTES)

@@ -99,7 +99,7 @@ bool DiskRoom::is_allocation_late(uint64_t bytes) {
 }
 
 bool DiskRoom::is_short(uint64_t further_copies) const {
-  return !need_fits(free_bytes_ / (copies + overtaking_copies + further_copies));
+  return !need_fits(free_bytes_ / (copies * (1 + overtaking_copies + further_copies)));
 }
 
 bool DiskRoom::admit(uint64_t bytes) {
