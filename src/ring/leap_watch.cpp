@@ -160,10 +160,11 @@ bool LeapWatch::shows_hidden_leap(const Packet& packet) {
 }
 
 void LeapWatch::begin_probation() {
-  usual_lead_.leave(steady_lead(latest_));
+  const bool went_back = leap_.is_shown && leap_.size < 0ns;
+  usual_lead_.leave(steady_lead(latest_), went_back);
   forget_best_lead();
   probation_.interrupt();
-  if (leap_.is_shown && leap_.size < 0ns) {
+  if (went_back) {
     probation_.note_step_back(std::min(-leap_.size, leap_.step_back), leap_.end, leap_.was_late);
   }
   interlude_.reset();
@@ -175,6 +176,10 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   const Duration slack = slack_of(packet);
   if (packet.at - latest_.at > Probation::length + slack) {
     probation_.interrupt();
+  }
+  // Only an earlier process knew the step's size, and so could tell a return from the end of a delay.
+  if (latest_.range.empty() && usual_lead_.is_left_by_a_step_back()) {
+    probation_.rule_out_return();
   }
   const Duration earliness = earliness_of(packet, usual_lead_.value());
   const Probation::Verdict verdict = probation_.judge({packet.range, earliness, slack});

@@ -15,7 +15,7 @@ Probation::Verdict Probation::judge(const Packet& packet) {
   const bool is_repeat = run_.packets > 0 && packet.range.end == run_.end;
   if (!is_repeat) {
     follow_run(packet);
-    const bool only_catches_up = run_.was_late && behind_ > packet.slack;
+    const bool only_catches_up = !may_return_ || (run_.was_late && behind_ > packet.slack);
     if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack && !only_catches_up) {
       return Verdict::returned;
     }
@@ -37,8 +37,7 @@ void Probation::follow_run(const Packet& packet) {
         behind_ > 0ns && skipped > packet.slack) {
       behind_ -= skipped;
     }
-    run_ = {.may_be_true = goes_back || !is_ahead_,
-            .was_late = run_.was_late};
+    run_ = {.may_be_true = goes_back || !is_ahead_, .was_late = run_.was_late};
   }
   reached_ = std::max(reached_, packet.range.end);
   run_.was_late = run_.was_late || packet.earliness < -packet.slack;

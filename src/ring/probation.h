@@ -1,9 +1,8 @@
 // Decides when a link whose clock has leapt is believed again. That takes evidence of one of two kinds.
 //
 //  - It has returned: a run of packets in sequence arrives at the link's old pace. A clock that is still
-//  ahead
-//    can do that if it is delayed, so it must also have been seen to go back. One that is still behind can if
-//    an older delay ends, so a run that only catches up must follow skips that undo the step.
+//    ahead can do that if it is delayed, so it must also have been seen to go back. One that is still behind
+//    can if an older delay ends, so a run that only catches up must follow skips that undo the step.
 //  - It has kept to one new time for a second of packets. Any further step begins that second again.
 //
 // Nothing here depends on how far the clock leapt, or how often.
@@ -48,6 +47,8 @@ class Probation {
   Duration usual_earliness() const { return spell_ ? spell_->earliness : 0ns; }
   /// The clock may have been set unseen since the last packet.
   void interrupt() { *this = {sample_period_, proof_}; }
+  /// Until the next interruption, only a second at one time ends the probation.
+  void rule_out_return() { may_return_ = false; }
 
  private:
   /// The packets since the clock's last step.
@@ -90,6 +91,7 @@ class Probation {
   std::optional<Spell> spell_;
   std::optional<Spell> before_going_back_;  ///< Until the link has passed its end.
   Run run_;
+  bool may_return_ = true;
   bool is_ahead_ = false;  ///< A packet has come early, and no run has gone back since.
   Duration behind_{};      ///< What no skip has made up for, of the step back that began the probation.
   SampleIndex reached_;    ///< The furthest end since that step.

@@ -16,12 +16,14 @@ namespace pluck {
 class UsualLead {
  public:
   /// `kept` takes it to the next process, unless it is null. It is 0 while nothing is known, and negative
-  /// while the link has left it. A longer `spell` makes "of late" as much longer.
+  /// while the link has left it, and odd if that was by a step back. A longer `spell` makes "of late" as much
+  /// longer.
   explicit UsualLead(SharedWord* kept, Duration spell = 1s) : kept_(kept), spell_(spell) {
     if (const Duration word{kept == nullptr ? 0 : kept->load()}; word != 0ns) {
       const Duration most = end_of_time.time_since_epoch();
       before_ = std::chrono::abs(std::clamp(word, -most, most));
       is_left_ = word < 0ns;
+      went_back_ = is_left_ && word.count() % 2 != 0;
     }
   }
 
@@ -29,6 +31,7 @@ class UsualLead {
   std::optional<Duration> value() const { return before_ ? std::max(before_, latest_) : std::nullopt; }
   /// Whether the link's clock has leapt away from it, and has neither returned nor been believed.
   bool is_left() const { return is_left_; }
+  bool is_left_by_a_step_back() const { return went_back_; }
 
   void note(Duration lead, Instant at, Duration first_watch) {
     if (!latest_) {
@@ -40,16 +43,20 @@ class UsualLead {
     }
   }
   /// Forgets all else.
-  void set(std::optional<Duration> lead, bool is_left = false) {
+  void set(std::optional<Duration> lead, bool is_left = false, bool went_back = false) {
     before_ = lead;
     latest_.reset();
     is_left_ = is_left;
+    went_back_ = went_back;
     if (kept_ != nullptr) {
-      kept_->store(lead.value_or(0ns).count() * (is_left ? -1 : 1), std::memory_order_relaxed);
+      const int64_t count = lead.value_or(0ns).count();
+      kept_->store(is_left ? -(count / 2 * 2 + (went_back ? 1 : 0)) : count, std::memory_order_relaxed);
     }
   }
   /// Keeps what is known so far, or else `otherwise`, until the next set().
-  void leave(Duration otherwise) { set(std::max(before_, latest_).value_or(otherwise), true); }
+  void leave(Duration otherwise, bool went_back) {
+    set(std::max(before_, latest_).value_or(otherwise), true, went_back);
+  }
 
  private:
   SharedWord* kept_;
@@ -58,6 +65,7 @@ class UsualLead {
   std::optional<Duration> latest_;
   Instant since_;
   bool is_left_ = false;
+  bool went_back_ = false;
 };
 
 }  // namespace pluck

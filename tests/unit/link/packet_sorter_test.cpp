@@ -618,6 +618,20 @@ TEST(DelayedLink, NoLostPacketsUndoAStepBack) {
   }
 }
 
+TEST(DelayedLink, ANewProcessRemembersAStepBack) {
+  PacedLink link;
+  for (int64_t packet = 0; packet < 5000; ++packet) {
+    if (packet == 3300) {
+      std::destroy_at(&link.sorter);
+      std::construct_at(&link.sorter, link.rings.layout, link.rings.memory, 0, 20ms);
+    }
+    const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
+    link.send({packet, packet + 1}, -delay, 0ms, packet >= 2900 && packet < 3800 ? -60 : 0);
+  }
+  EXPECT_EQ(link.rings.readable(0, link.packets({2900, 3800})), SampleSet{});
+  EXPECT_EQ(link.rings.readable(0, link.packets({4850, 4950})), SampleSet{{link.packets({4850, 4950})}});
+}
+
 TEST(DelayedLink, NoLateCopyUndoesAStepBack) {
   for (const int64_t copied_at : {2899, 2950}) {
     PacedLink link;
