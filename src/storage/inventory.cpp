@@ -197,7 +197,13 @@ std::vector<StorageId> Inventory::partners_of(const BlobId& id) const {
 
 void Inventory::unpair_page(const BlobId& id, StorageId partner) {
   pairing(partner).erase(id);
-  note_partners(id, partners_of(id).size());
+  const std::vector<StorageId> others = partners_of(id);
+  for (const StorageId other : others) {
+    if (pairing(other).fresh.erase(id) > 0) {
+      pairing(other).lacking.insert(id);
+    }
+  }
+  note_partners(id, others.size());
 }
 
 void Inventory::note_partners(const BlobId& page, size_t count) {

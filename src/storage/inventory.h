@@ -122,6 +122,8 @@ class Inventory {
   bool is_page(const BlobId& id) const;
   /// Leaves out this node itself.
   std::vector<StorageId> partners_of(const BlobId& id) const;
+  /// The copy that goes may have been the only other one. So a partner that has yet to show the page lacks
+  /// it.
   void unpair_page(const BlobId& id, StorageId partner);
   const BlobSet& pages_with_one_partner() const { return pages_with_one_partner_; }
 
