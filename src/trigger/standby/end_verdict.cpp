@@ -260,14 +260,16 @@ std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surve
       ++witnesses;
     }
   }
-  if (const std::optional<std::string> flaw = flaw_of_retired(surveys, *newest, all)) {
-    flaws.push_back(*flaw);
+  const std::optional<std::string> retired_flaw = flaw_of_retired(surveys, *newest, all);
+  if (retired_flaw) {
+    flaws.push_back(*retired_flaw);
   }
   const bool went_on = std::ranges::any_of(
       surveys, [&](const auto& entry) { return has_acknowledged_more(entry.second, *newest); });
   const bool has_ended_cleanly =
       newest->state.ending == LogEnding::clean && !has_successor && !went_on && witnesses > 0;
-  if (flaws.size() <= (has_ended_cleanly ? 2U : 1U)) {
+  // A retired node that stands in makes only a second copy, even of the pages after a clean end.
+  if (flaws.size() <= (has_ended_cleanly && !retired_flaw ? 2U : 1U)) {
     const std::optional<std::string> cause = doubt_from(bookmark.value_or(Bookmark{}).committed, *newest);
     return cause ? cause : doubt_about_restore(*newest, surveys);
   }
