@@ -9,8 +9,11 @@ from test_identity import SMALL, take_run
 SERVING = ("storage-0", "storage-1")
 
 
-@pytest.mark.parametrize("is_reinstated, loses_a_bookmark", [(False, False), (True, False), (True, True)])
-def test_the_abandoned_run_stays_away(configured, is_reinstated, loses_a_bookmark):
+@pytest.mark.parametrize(
+    "is_reinstated, loses_a_bookmark, had_retired",
+    [(False, False, False), (True, False, False), (True, True, False), (True, True, True)],
+)
+def test_the_abandoned_run_stays_away(configured, is_reinstated, loses_a_bookmark, had_retired):
     cluster = configured(**SMALL)
     cluster.up()
     take_run(cluster, "first")
@@ -21,6 +24,10 @@ def test_the_abandoned_run_stays_away(configured, is_reinstated, loses_a_bookmar
     cluster.up()
     cluster.pluck("reinstate", "storage-2")
     cluster.up()
+    if had_retired:  # The node whose true bookmark will be left.
+        cluster.wait_for_two_copies()
+        cluster.pluck("retire", "storage-1", "--yes")
+        eventually(lambda: not list(cluster.root.glob("state/*.draining")), "it to be drained")
     take_run(cluster, "abandoned")
     cluster.wait_for_two_copies()
     cluster.down()

@@ -37,14 +37,15 @@ bool is_borne_out_by_all(const PageHeader& newest, const Surveys& surveys) {
   return newest.state.storage_nodes > 0 && std::ranges::all_of(surveys, bears_it_out);
 }
 
-/// The foreign bookmarks of nodes that `witness` has in service. A node that the newest page does not have
-/// yet may be one of a later history that grew, so it counts unless all the page's own nodes agree.
+/// The foreign bookmarks that speak against `witness`. A node that it has retired, or that the newest page
+/// does not have yet, may have served in a later history. So it counts unless all the page's own nodes agree.
 size_t count_objections(const Bookmark& witness, const PageHeader& newest, const Surveys& surveys) {
   const bool is_borne_out = is_borne_out_by_all(newest, surveys);
   return std::ranges::count_if(surveys, [&](const auto& entry) {
     const auto& [node, survey] = entry;
+    const bool is_outsider = lists_as_retired(witness, node) || node.value >= newest.state.storage_nodes;
     return survey && survey->bookmark && is_foreign(*survey->bookmark, newest) &&
-           !lists_as_retired(witness, node) && !(is_borne_out && node.value >= newest.state.storage_nodes);
+           !(is_borne_out && is_outsider);
   });
 }
 
