@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import signal
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -18,6 +19,8 @@ FAILED = pytest.StashKey[bool]()
 
 def pytest_configure():
     """Being told to end then runs the fixtures' clean-up, as Ctrl-C does."""
+    if threading.current_thread() is not threading.main_thread():  # Now and then a worker's, under `-v`.
+        return
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # A script's background job starts with SIGINT ignored, and the tests of Ctrl-C would wait for ever.
     signal.signal(signal.SIGINT, signal.default_int_handler)
