@@ -5,6 +5,7 @@ import time
 from checker.detector import MS, SECOND, Detector
 from checker.records import check_record, gaps
 from harness import processes
+from harness.blobs import packs
 from harness.client import decision, window
 from harness.layout import THREE_SERVERS
 from harness.network import CLIENTS
@@ -144,9 +145,11 @@ def test_verify_does_not_deny_a_copy_that_it_cannot_reach(running):
         assert cluster.results(decision(str(n), modules="all")) == ["saved"]
     cluster.stop_run()
     cluster.wait_for_two_copies()
-    (holder, _) = next(b["copies"] for b in explain(cluster, "0")["blobs"] if b["holds"] == "samples")
+    # A slow write leaves a third copy, and then one node's silence does not matter.
+    holder = min(next(pack.holders() for pack in packs(cluster, 1) if len(pack.holders()) == 2))
     cluster.network.split([CLIENTS], [cluster.layout.host_of(holder)])
     done = cluster.pluck("verify", "--run", 1, expect=1)
     assert "only one good copy" not in done.stdout + done.stderr
     assert f"no answer came from {holder}" in done.stdout + done.stderr
-    assert any(blob.get("unanswered") == [holder] for blob in explain(cluster, "0")["blobs"])
+    blobs = (blob for n in range(10) for blob in explain(cluster, str(n))["blobs"])
+    assert next(blob for blob in blobs if len(blob["copies"]) < 2).get("unanswered") == [holder]
