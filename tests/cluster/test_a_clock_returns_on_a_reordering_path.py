@@ -7,7 +7,7 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import SLOW, UDP, frame_at, packet, read
 
 SAMPLES = 8
@@ -31,10 +31,9 @@ def test_the_return_is_believed(running, jitter_ms):
             schedule.append((taken + jitter, packet(link, first, SAMPLES, board=1, stamp=stamp)))
     schedule.sort()
     assert now() < schedule[0][0]
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for sent, datagram in schedule:
-            if now() < sent:  # Even a sleep of no length would make this thread fall behind.
-                sleep_until(sent)
+            sleep_until(sent)
             sender.sendto(datagram, to)
     record = read(cluster, leap + 300 * MS, leap + 900 * MS)
     assert sum(gap.count for gap in gaps(record)) * SLOW.sample_period_ns // MS < 300

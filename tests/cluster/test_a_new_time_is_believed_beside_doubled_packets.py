@@ -9,7 +9,7 @@ import pytest
 from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.client import window
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
 PERIOD = SLOW.sample_period_ns
@@ -33,7 +33,7 @@ def test_a_clock_that_stays_at_its_new_time_is_believed(running, step_ms, copies
             schedule.append((taken + 5 * MS, packet(1, first)))
     schedule.sort()
     assert now() < schedule[0][0]
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for sent, datagram in schedule:
             sleep_until(sent)
             sender.sendto(datagram, to)
@@ -52,7 +52,7 @@ def test_late_copies_of_dropped_packets_are_no_return(running, repeats):
     def stamped(first):
         return packet(0, first, stamp=first + 15 * FRAME * (first in wrong))
 
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for first in range(frame_at(now()), step + frame_at(3 * SECOND), FRAME):
             sleep_until((first + FRAME) * PERIOD)
             sender.sendto(stamped(first), to)

@@ -6,7 +6,7 @@ import pytest
 
 from checker.detector import MS, SECOND
 from checker.records import gaps
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
 PERIOD = SLOW.sample_period_ns
@@ -22,7 +22,7 @@ def test_a_clock_that_stays_at_its_new_time_is_believed(running, delay_ms, lost_
     cluster = running(detector=SLOW, readouts=1, settings=UDP)
     to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
     step = frame_at(now() + 2 * SECOND)
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for first in range(frame_at(now()), step + frame_at(8 * SECOND), FRAME):
             phase = (first - step) // FRAME % 250
             sleep_until((first + FRAME) * PERIOD + (delay_ms * MS if 50 <= phase < 175 else 0))

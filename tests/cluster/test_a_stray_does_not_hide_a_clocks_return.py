@@ -6,7 +6,7 @@ import pytest
 
 from checker.detector import MS
 from checker.records import gaps
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
 FRAMES_OFF = {".": 0, "a": 28, "b": -100}
@@ -21,7 +21,7 @@ def test_the_true_packets_after_it_are_kept(running, story):
     to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
     begin = frame_at(now() + 1500 * MS)
     letters = {begin + index * FRAME: letter for index, letter in enumerate(story)}
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for first in range(frame_at(now()), begin + frame_at(1600 * MS), FRAME):
             sleep_until((first + FRAME) * SLOW.sample_period_ns)
             if (letter := letters.get(first, ".")) != "_":

@@ -7,7 +7,7 @@ import pytest
 
 from checker.detector import MS, SECOND
 from checker.records import Gap, gaps
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, UDP_SEGMENT, frame_at, packet, read
 
 
@@ -30,7 +30,7 @@ def test_late_packets_cost_only_their_own_samples(running, late_ms, delay_ms):
             together.append((sent, first not in late, first))
         schedule += [(taken, 1, [first])] + ([] if is_beside_them else [(sent, 0, [first])])
     schedule.append((max(together)[0], 0, [first for _, _, first in sorted(together)]))
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for sent, link, frames in sorted(schedule):
             datagrams = [packet(link, first) for first in frames]
             segment = socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", len(datagrams[0]))

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import errno
+import functools
 import os
 import shutil
 import socket
@@ -22,10 +23,11 @@ from harness.client import window
 from harness.cluster import BINARY
 from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually, now, sleep_until
+from harness.waiting import eventually, now, on_time, sleep_until
 from harness.web import Site
 
 FRAME = 64
+BLOCK = 16 * FRAME
 UDP_SEGMENT = 103
 SLOW = Detector(modules=2, sample_period_ns=50_000)
 FULL_RATE = Detector(modules=1, links_per_module=10, channels=64, sample_period_ns=640, buffer_s=1)
@@ -34,12 +36,21 @@ FAST_UDP = {**UDP, "detector.hold_s": 0.1}
 EXTERNAL = {"links.source": "external"}
 
 
+# Reckoning each packet's values alone takes most of a sender's time.
+block_of_values = functools.lru_cache(16)(SLOW.values)
+
+
+def values(link, first, count):
+    offset, size = first % BLOCK, 2 * SLOW.channels
+    return block_of_values(link, first - offset, BLOCK + count)[offset * size : (offset + count) * size]
+
+
 def packet(link, first, count=FRAME, values_of=None, board=None, stamp=None):
     """As docs/links.md describes it: of version 2 if it has a board."""
     version, stamp = 1 if board is None else 2, stamp or first
     body = struct.pack("<4sHHIIQ", b"PLNK", version, SLOW.channels, link, count, stamp)
     body += b"" if board is None else struct.pack("<Q", board)
-    body += SLOW.values(link if values_of is None else values_of, first, count)
+    body += values(link if values_of is None else values_of, first, count)
     return body + struct.pack("<I", zlib.crc32(body))
 
 
@@ -76,6 +87,7 @@ class Board:
         segment = socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", len(datagrams[0]))
         self._socket.sendmsg(datagrams, [segment], 0, self._to)
 
+    @on_time()
     def _run(self, first):
         while not self._ended.is_set():
             sleep_until((first + FRAME) * SLOW.sample_period_ns)

@@ -7,7 +7,7 @@ import pytest
 from checker.detector import MS, SECOND
 from checker.records import gaps
 from harness.known_bugs import known_bug, open_bug
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
 PERIOD = SLOW.sample_period_ns
@@ -21,7 +21,7 @@ def samples_lost(running, ahead_ms, losses, delay_ms=30):
     begin = frame_at(now() + 2 * SECOND) * PERIOD
     end = begin + 3 * SECOND
     lost = {frame_at(begin + ms * MS) + n * FRAME for ms, count in losses.items() for n in range(count)}
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for first in range(frame_at(now()), frame_at(end + 2 * SECOND), FRAME):
             taken = (first + FRAME) * PERIOD
             sleep_until(taken - ahead_ms * MS + (delay_ms * MS if begin < taken < end else 0))

@@ -8,7 +8,7 @@ import pytest
 
 from checker.detector import MS, SECOND
 from checker.records import gaps
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_link_faults import FRAME, SLOW, UDP, frame_at, packet, read
 
 SAMPLES = 8
@@ -31,7 +31,7 @@ def test_no_sample_is_missing(running, ahead_ms, jitter_ms):
         if first % FRAME == 0:
             schedule.append((taken + 5 * MS, packet(1, first)))
     delays = collections.defaultdict(list)  # This thread's own, for each tenth of a second.
-    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+    with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
         for sent, datagram in sorted(schedule):
             sleep_until(sent)
             sender.sendto(datagram, to)

@@ -13,7 +13,7 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
 from harness.client import window
-from harness.waiting import now, sleep_until
+from harness.waiting import now, on_time, sleep_until
 from test_clocks import start_with_skews
 from test_link_faults import FRAME, UDP
 from test_wrong_clocks import start_on_one_clock, why_missing
@@ -43,7 +43,7 @@ class Link:
         cleanup.callback(self._ended.set)
 
     def _run(self):
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
             first, last = 0, None
             while not self._ended.wait(0.002):
                 if source := self.source:

@@ -12,7 +12,7 @@ from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
 from harness.client import decision, window
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually, now, sleep_until
+from harness.waiting import eventually, now, on_time, sleep_until
 from test_clocks import skewed, start_with_skews
 from test_real_links import DETECTOR, FRAME, packet
 
@@ -163,7 +163,7 @@ def hardware(cleanup):
     def send(ports, offset, delays):
         period = DETECTOR.sample_period_ns
         first = (now() + offset) // period // FRAME * FRAME
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
             while not stop.is_set():
                 sleep_until((first + FRAME) * period - offset)
                 for link in range(DETECTOR.links):

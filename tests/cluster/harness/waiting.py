@@ -1,5 +1,7 @@
 """Clocks and polling."""
 
+import contextlib
+import os
 import time
 
 from checker.detector import SECOND
@@ -13,7 +15,24 @@ def now():
 
 
 def sleep_until(moment):
-    time.sleep(max(0, moment - now()) / SECOND)
+    if (left := moment - now()) > 0:  # Even a sleep of no length would make a sender fall further behind.
+        time.sleep(left / SECOND)
+
+
+@contextlib.contextmanager
+def on_time():
+    """Puts a thread that plays hardware before all other work, as far as the system lets it.
+
+    Linux shares busy cores out by session. Each node has its own, but all tests together have one, so their
+    senders would fall behind by seconds. No link can tell that from a wrong clock.
+    """
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(PermissionError):
+            os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
 
 def eventually(condition, what, seconds=PATIENCE_S, every=0.1):
