@@ -18,6 +18,7 @@ def test_a_standby_keeps_little_of_what_it_relays(running):
     client = cluster.client()
     client.feed(decision("first"))
     client.wait_for("saved")
+    cluster.pluck("run", "pause")  # Or the growth is mostly the log's pages, which every standby reads.
     before = sum(memory(pid, "VmHWM") for pid in standbys)
     unthrottle = cluster.network.throttle(leader, 20)
     long_line = json.dumps(decision("KEY", now(), modules=[0] * 100_000), separators=(",", ":"))
@@ -29,4 +30,4 @@ def test_a_standby_keeps_little_of_what_it_relays(running):
     client.process.stdin.close()
     client.process.wait(60)
     assert len(client.heard("saved", "refused")) == 501
-    assert growth < 15_000_000
+    assert growth < 8_000_000
