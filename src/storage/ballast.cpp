@@ -76,6 +76,10 @@ uint64_t Ballast::replenish(const Disk::Space& space) {
        --inodes) {
     ++whole_files_;
   }
+  // On tmpfs each link counts as an inode.
+  if (space.free_bytes > least_free_bytes && space.free_inodes > uint64_t{2} * all_files) {
+    names_.replenish();
+  }
   uint64_t bytes = loans_.left_bytes();
   for (uint32_t number = first_heavy_for_packs; number < first_spare; ++number) {
     bytes += number < whole_files_ ? heavy_file_bytes : size_of_file(file(number));
@@ -97,6 +101,7 @@ void Ballast::distrust() {
   const std::lock_guard lock(mutex_);
   whole_files_ = 0;
   promised_.distrust();
+  names_.distrust();
 }
 
 std::vector<fs::path> Ballast::heavy_files(Disk::Lane lane) const {
@@ -159,7 +164,7 @@ bool Ballast::give_spare_file(const fs::path& name, Disk::Lane lane) {
       return true;
     }
     if (errno == ENOSPC || errno == EDQUOT) {
-      return give_up_bytes(folder_growth_bytes, lane);
+      return names_.give_up() || give_up_bytes(folder_growth_bytes, lane);
     }
   }
   return false;

@@ -8,13 +8,14 @@
 #include "storage/disk.h"
 #include "storage/loans.h"
 #include "storage/promised_room.h"
+#include "storage/spare_names.h"
 
 namespace pluck {
 
 /// Files that hold bytes and inodes, so that even if something else fills the filesystem, the last accepted
 /// triggers can be saved and the run stopped and released. Packs get a part only. Any thread may call.
 ///
-/// Beside those of a fixed size, there is the PromisedRoom.
+/// Beside those of a fixed size, there are the PromisedRoom and the SpareNames.
 ///
 /// Blocks that are freed may never come back: whatever filled the filesystem may take them, and they go to
 /// root's reserve if that has been used. So files are lent to new segments by a change of name. If none is
@@ -25,7 +26,7 @@ class Ballast {
   static constexpr uint64_t spare_file_bytes = 32U << 10;
 
   explicit Ballast(std::filesystem::path folder)
-      : folder_(std::move(folder)), promised_(folder_), loans_(folder_) {}
+      : folder_(std::move(folder)), promised_(folder_), names_(folder_), loans_(folder_) {}
 
   /// Makes up for what is missing, if there is room. Returns the bytes that packs could get.
   uint64_t replenish(const Disk::Space& space);
@@ -47,7 +48,7 @@ class Ballast {
   /// These say whether there was any to give up.
   bool free_bytes(uint64_t bytes, Disk::Lane lane);
   bool lend(const std::string& segment, uint64_t bytes, Disk::Lane lane);
-  /// If the folder has no room for the name, it frees some bytes for that instead.
+  /// If the folder has no room for the name, it gives up the spare names instead, or else some bytes.
   bool give_spare_file(const std::filesystem::path& name, Disk::Lane lane);
 
  private:
@@ -61,6 +62,7 @@ class Ballast {
   std::mutex mutex_;
   uint32_t whole_files_ = 0;
   PromisedRoom promised_;
+  SpareNames names_;
   Loans loans_;
   std::atomic<bool> is_cramped_ = false;
   std::atomic<bool> has_been_written_ = false;

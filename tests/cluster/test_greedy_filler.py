@@ -13,6 +13,7 @@ from checker.detector import SECOND, Detector
 from harness.client import decision, window
 from harness.disks import ImageDisk, keep_mounts_private
 from harness.waiting import now, sleep_until
+from test_reserved_blocks import MEGABYTES, ROOTS_RESERVE, fill_under_accepted_triggers
 
 pytestmark = [pytest.mark.heavy, pytest.mark.skipif(os.geteuid() != 0, reason="mounting a disk needs root")]
 
@@ -112,14 +113,33 @@ def test_many_starts_on_filled_disks_leave_the_log_its_room(start):
     assert cluster.verifies(1)
 
 
+def use_up_names(folder):
+    """On a filled disk, until the node's folder would have to grow for one more."""
+    (other := folder / "blobs" / "other").touch()
+    with pytest.raises(OSError, match="No space"):
+        for number in itertools.count():
+            os.link(other, other.with_name(str(number)))
+
+
 def test_a_folder_on_a_filled_disk_can_grow_by_a_name(start):
     cluster, _, disks = start()
     cluster.down()
     for name, disk in zip(cluster.names("storage"), disks):
-        (other := cluster.folder(name) / "blobs" / "other").touch()
+        for spare in cluster.folder(name).glob("blobs/ballast-name-*"):  # An earlier release has none.
+            spare.unlink()
         disk.fill()
-        with pytest.raises(OSError, match="No space"):
-            for number in itertools.count():
-                os.link(other, other.with_name(str(number)))
+        use_up_names(cluster.folder(name))
     cluster.up()
+    assert cluster.verifies(1)
+
+
+def test_a_folder_that_cannot_grow_into_roots_reserve_takes_accepted_triggers(configured, cleanup):
+    def crowd(cluster, name):
+        resume = cluster.pause(name)  # Or the links could take room that the node has just made.
+        use_up_names(cluster.folder(name))
+        resume()
+
+    cluster, results = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, then=crowd)
+    assert results == ["saved"] * MEGABYTES
+    cluster.stop_run()
     assert cluster.verifies(1)

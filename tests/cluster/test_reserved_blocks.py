@@ -36,7 +36,9 @@ def fill(folder, options, megabytes):
         Disk(folder, megabytes).fill()
 
 
-def fill_under_accepted_triggers(configured, cleanup, options, megabytes, runs=1):
+def fill_under_accepted_triggers(
+    configured, cleanup, options, megabytes, runs=1, then=lambda cluster, name: None
+):
     """Returns the cluster, and the results of the triggers that were unsaved when root filled the disks."""
     settings = {"detector.hold_s": 3, "admission.max_wait_s": 30}
     cluster = configured(detector=NOISY, readouts=1, settings=settings)
@@ -60,6 +62,7 @@ def fill_under_accepted_triggers(configured, cleanup, options, megabytes, runs=1
     time.sleep(2)  # The nodes allocate within a quarter of a second, where they can.
     for name in cluster.names("storage"):
         fill(cluster.folder(name), options, megabytes)
+        then(cluster, name)
     resume()
     return cluster, [outcome.result for outcome in client.finish()]
 
