@@ -116,10 +116,20 @@ No time limit was changed, and no retry was added.
 | `test_identity`: a foreign folder | A restarted node is up within five commands | Waits until it is |
 | `test_livetime_faults`: a leader dies while busy | The leader ran during a sleep of 0.25 s | Has it refuse a decision after that |
 
+Later failures, each of a test whose expectation was wrong:
+
+| Test | What happened | Now |
+|---|---|---|
+| Those that play UDP links with wrong clocks | All tests share one scheduling group, so on busy cores a sender fell up to 11 s behind. 14 of 28 failed under load. | Senders get real-time priority where the system allows it. 0 of 56 failed. |
+| `test_relay_backpressure` | Standbys grew by 6 to 20 MB from the log's pages, with or without a relay | Pauses the run, and allows 8 MB instead of 15 |
+| `test_true_reasons`: a copy out of reach | A slow write had left a third copy, so one silent node did not matter | Picks a pack with two |
+| `test_release_keeps_what_returns_after_its_last_look`: a reinstated node | `verify` rightly found one copy just after a retirement | Waits for repair |
+
 ### What is still left to chance
 
 - A wait of 2.5 s failed a limit of 2.3 s while seven pages in a row took 0.2 to 0.45 s each to be stored. The probe adds only its longest
   single sync, and a wait has several. What slowed the disk was not found.
+- Under the thread sanitizer, at a load near 45, `test_release` once got `busy` for its 160 large records. Six more runs at that load passed, and the cause was not traced.
 - A cut-off leader once cost a retry 4.35 s in `test_partitions`, at a load near 130, while `get` and `list` took thirty times as long as usual. Sixteen more runs passed, and the cause was not found.
 - `AFloodingClientsRetriesAndReservedTypeAreNeverBusy` fails its premise with seed 1 when built with Clang, where the flood is queued and not refused. GCC's build passes.
 - `test_congestion` sizes its ports for a ratio of 2.5. The simulated noise has 5 bits, so no codec can pass 3.2.

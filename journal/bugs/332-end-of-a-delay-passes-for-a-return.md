@@ -10,7 +10,7 @@ samples of the wrong time, in 3 runs of 3. Release 2fe2898 listed a gap. Two old
 **Cause.** The link's usual pace had become the delayed one. As the queue drained, the packets of the wrong time reached that pace, which `Probation` took for a return.
 
 **Fix.** A probation that begins with a step back knows its size, and takes each skip ahead off it. A run that has only caught up with the pace is no return while more than
-the slack is left. Lost and reordered packets count as skips, so enough of them can still cover the step.
+the slack is left. Lost and reordered packets counted as skips, which left [348](348-a-loss-undoes-a-step-back.md).
 
 The first attempt missed steps of four or five packets amid the drain, whose packets never looked late. The second measured the step from the link's furthest packet, and so
 took a believed time that had yet to pass that packet for a new step. The third caused [342](342-one-piece-costs-a-second.md) and left [343](343-a-late-copy-undoes-a-step.md).
