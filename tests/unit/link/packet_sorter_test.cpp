@@ -649,6 +649,16 @@ TEST_F(PacedLinkTest, ABriefLeapInAStallStillCostsASecond) {
   EXPECT_EQ(rings.readable(0, packets({700, 1400})), SampleSet{});
 }
 
+/// Bug 358, which is open. The loss is expected.
+TEST_F(PacedLinkTest, ASwapAtASmallLeapsReturnStillCostsASecond) {
+  send({0, 400}, 0ms);
+  send_stamped({400, 420}, 5);
+  send({421, 422}, 1ms);
+  send({420, 421}, -1ms);
+  send({422, 1600}, 0ms);
+  EXPECT_EQ(rings.readable(0, packets({450, 1400})), SampleSet{});
+}
+
 TEST_F(PacedLinkTest, AClockMayReturnDuringAShortDelay) {
   send({0, 400}, 0ms);
   send_stamped({400, 500}, -30);
