@@ -41,6 +41,9 @@ The ranges of these roles' CPU-seconds do not overlap:
 
 For builders, readout nodes, etcd, the monitor and `pluck bench` itself they overlap.
 
+The same three pairs of runs were repeated at ba22739c, after the fixes of bugs 348 to 357. Nothing was refused or incomplete, and `verify` found no fault.
+The small triggers' p99 was 24.9, 24.4 and 25.4 ms before, and 26.7, 27.1 and 27.5 ms after. The whole machine's median CPU time rose from 239 to 274 s.
+
 ## Ten UDP links of 200 MB/s, on loopback
 
 ```toml
