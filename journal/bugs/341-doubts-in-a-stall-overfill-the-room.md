@@ -11,6 +11,6 @@ is still to be stored. So in a stall each further doubt found the same room.
 
 **Fix.** Each doubt that made the planner forget something asks for the needed room once more. It counts for as long as a pack may be shared, and longer while no record is made.
 
-**Test.** The last test of `test_storage_restarts_leave_triggers_their_room.py`. The simulator was not taught this.
+**Test.** `test_storage_restarts_leave_triggers_their_room.py::test_each_doubt_asks_for_more_room`. The simulator was not taught this.
 
 **Cost.** Reasoned: for a while after doubts, room counts as short sooner, so records wait for the `PackMender` instead of being fetched again.

@@ -11,7 +11,7 @@ All triggers were saved: no run filled its quota, so that harm is reasoned.
 
 **Fix.** It multiplies.
 
-**Test.** The last test of `test_storage_restarts_leave_triggers_their_room.py`, with one builder. Its old bound left out the padding that admission sets aside, so two builders that each
+**Test.** `test_overlapping_windows_fit_although_nothing_is_stored_between_the_restarts`, with one builder. Its old bound left out the padding that admission sets aside, so two builders that each
 stored the union once exceeded it by 1%. It now counts the packs. Three attempts to force both builders to do every job failed.
 
 **Cost.** Room counts as short below six times the need instead of four, so on nearly full disks small triggers wait for shared samples sooner.

@@ -19,13 +19,13 @@ UNION_BYTES = 6_400_000
 PADDING_BYTES = 8 * 4096  # What docs/storage.md sets aside for the packs of eight windows.
 
 
-def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=(), **layout):
+def play_overlapping_windows(configured, running, tmp_path, restarts, stalled=(), quota_mib=32, **layout):
     """Eight windows with one beginning, which cover 6.4 MB together. The samples do not compress."""
     noise = tmp_path / "noise.bin"
     noise.write_bytes(random.Random(1).randbytes(MIB))
     keys = tomllib.loads(configured().pluck("init", "--waveform", noise, "-").stdout)["simulation"]
     settings = {f"simulation.{key}": keys[key] for key in ("waveform", "waveform_checksum")}
-    settings |= {"cluster.storage_quota_bytes": 32 * MIB, "detector.hold_s": 10}
+    settings |= {"cluster.storage_quota_bytes": quota_mib * MIB, "detector.hold_s": 10}
     cluster = running(detector=DETECTOR, storage=2, settings=settings, **layout)
     begin = now() - 200 * MS
     ends = [begin + 1900 * MS + n * 300 * MS for n in range(8)]
@@ -65,3 +65,9 @@ def test_overlapping_windows_fit_although_nothing_is_stored_between_the_restarts
     cluster = play_overlapping_windows(configured, running, tmp_path, 7, stalled, builders=builders)
     stored = sum(len(pack.data) for pack in blobs.packs(cluster, 1))
     assert UNION_BYTES <= stored < builders * (UNION_BYTES + PADDING_BYTES)
+
+
+def test_each_doubt_asks_for_more_room(configured, running, tmp_path):
+    """These disks have room to store the samples again after one doubt, but not after each of seven."""
+    cluster = play_overlapping_windows(configured, running, tmp_path, 7, ["builder-0"], 48, builders=1)
+    assert stored_bytes(cluster.folder("storage-0")) < 2 * UNION_BYTES
