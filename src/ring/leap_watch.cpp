@@ -162,10 +162,15 @@ bool LeapWatch::shows_hidden_leap(const Packet& packet) {
 void LeapWatch::begin_probation() {
   const bool went_back = leap_.is_shown && leap_.size < 0ns;
   usual_lead_.leave(steady_lead(latest_), went_back);
+  // If the old pace is a delayed one, a clock that stays behind reaches it too, when the delay ends.
+  const bool is_delayed = best_lead_.value() > usual_lead_.value().value() + slack_of(latest_);
   forget_best_lead();
   probation_.interrupt();
   if (went_back) {
     probation_.note_step_back(std::min(-leap_.size, leap_.step_back), leap_.end, leap_.was_late);
+    if (is_delayed) {
+      probation_.rule_out_return();
+    }
   }
   interlude_.reset();
   leap_ = leap_before_ = {};
@@ -180,6 +185,8 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   // Only an earlier process knew the step's size, and so could tell a return from the end of a delay.
   if (latest_.range.empty() && usual_lead_.is_left_by_a_step_back()) {
     probation_.rule_out_return();
+    usual_lead_.set(usual_lead_.value(),
+                    true);  // Or writers that each last under a second would never be believed.
   }
   const Duration earliness = earliness_of(packet, usual_lead_.value());
   const Probation::Verdict verdict = probation_.judge({packet.range, earliness, slack});

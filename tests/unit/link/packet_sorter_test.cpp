@@ -248,6 +248,10 @@ struct PacedLink {
                  {now, clock(), queued});
     }
   }
+  void restart() {
+    std::destroy_at(&sorter);
+    std::construct_at(&sorter, rings.layout, rings.memory, 0, 20ms);
+  }
   /// Other values, at once.
   void send_rival(Range<int64_t> numbers) {
     for (int64_t packet = numbers.begin; packet < numbers.end; ++packet) {
@@ -618,12 +622,38 @@ TEST(DelayedLink, NoLostPacketsUndoAStepBack) {
   }
 }
 
+TEST(DelayedLink, NothingPassesForAReturnWhileThePaceIsADelayedOne) {
+  for (const bool steps_again : {false, true}) {
+    PacedLink link;
+    for (int64_t packet = 0; packet < 5000; ++packet) {
+      const Duration delay = packet < 400 ? 0ms : std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
+      const bool is_wrong = packet >= 2900 && packet < 3800 && !(steps_again && packet / 100 == 33);
+      const bool is_lost = !steps_again && packet >= 3200 && packet < 3500 && packet % 50 < 10;
+      if (!is_lost) {
+        link.send({packet, packet + 1}, -delay, 0ms, is_wrong ? -60 : 0);
+      }
+    }
+    EXPECT_EQ(link.rings.readable(0, link.packets({2900, 3800})), SampleSet{}) << steps_again;
+    EXPECT_EQ(link.rings.readable(0, link.packets({4850, 4950})), SampleSet{{link.packets({4850, 4950})}});
+  }
+}
+
+TEST(DelayedLink, ShortLivedProcessesAreBelievedAfterAStepBack) {
+  PacedLink link;
+  link.send({0, 400}, 0ms);
+  link.send_stamped({400, 410}, -60);
+  for (int64_t packet = 410; packet < 1910; packet += 500) {
+    link.restart();
+    link.send({packet, packet + 500}, 0ms);
+  }
+  EXPECT_EQ(link.rings.readable(0, link.packets({1000, 1400})), SampleSet{{link.packets({1000, 1400})}});
+}
+
 TEST(DelayedLink, ANewProcessRemembersAStepBack) {
   PacedLink link;
   for (int64_t packet = 0; packet < 5000; ++packet) {
     if (packet == 3300) {
-      std::destroy_at(&link.sorter);
-      std::construct_at(&link.sorter, link.rings.layout, link.rings.memory, 0, 20ms);
+      link.restart();
     }
     const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
     link.send({packet, packet + 1}, -delay, 0ms, packet >= 2900 && packet < 3800 ? -60 : 0);
