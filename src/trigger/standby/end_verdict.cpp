@@ -118,7 +118,9 @@ std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHea
   }
   for (const auto& [node, survey] : surveys) {
     if (is_retired(node, newest) && flaw_of(node, survey, newest, all)) {
-      return fmt::format("storage-{} is retired", node);
+      return fmt::format(
+          "storage-{} is retired, and may have had later pages (start it on its own folder, if that is left)",
+          node);
     }
   }
   return std::nullopt;
