@@ -13,4 +13,5 @@ and the stand-in booted 5 s late. A leader started on the old log with no alarm,
 
 **Test.** `test_an_old_clean_end_outruns_no_stand_in.py`.
 
-**Cost.** With two nodes in service beside a retired one that is gone for good, a disk that is lost with its bookmark needs `salvage` after `down`, as it does after a crash.
+**Cost.** With two nodes in service, a start after `down` without one of them, or without its disk and bookmark, now waits until every retired node runs on its own folder, as it does after a crash.
+If one cannot, it needs `salvage`. A tester showed that for `reinstate --without` beside a new disk or a second retired node. The alarm says what to start. The fix leaves [359](359-a-disk-goes-back-beside-a-late-stand-in.md).

@@ -1,0 +1,16 @@
+# Other ways for a step back to pass for a return as a delay ends
+
+Status: fixed
+
+**Found by** a model that wrote none of the code, trying the fix of [348](348-a-loss-undoes-a-step-back.md).
+
+**How it showed.** A delay of 60 ms drained while the clock was 60 ms back. One overtaken packet, a second step back, or six lost pieces then left 420 to 700 ms of wrong samples, in 10 runs of 10.
+
+**Cause.** The fixes of 332, 343 and 348 each refined what counts as the skip that undoes a step. But the root is that the old pace was a delayed one, which a clock that stays behind can reach.
+
+**Fix.** If the link's pace at the step is later than the best of the last 30 to 60 s, nothing counts as a return, and the link must keep to one time for a second.
+A delay that is older than that, or that began with a loss, is not known, and is left to the earlier rules. Counting skips in both directions was weighed: each reordered packet would have added to the step.
+
+**Test.** `DelayedLink.NothingPassesForAReturnWhileThePaceIsADelayedOne`.
+
+**Cost.** Reasoned: a brief step back during a lasting delay costs a second, which is listed.
