@@ -27,7 +27,9 @@ void RunClock::set() {
   const Duration by_detector_time = handover_.lead - lead();
   const std::optional<Duration> by_uptime = lag_by_uptime();
   const bool was_stepped = by_uptime && std::chrono::abs(*by_uptime - by_detector_time) >= least_step;
-  const Duration lag = std::clamp(was_stepped ? *by_uptime : by_detector_time, 0ns, most_lag());
+  // A write that has timed out may reach etcd at any later time, so two clocks that agree know better.
+  const Duration most = by_uptime && !was_stepped ? Duration::max() : most_lag();
+  const Duration lag = std::clamp(was_stepped ? *by_uptime : by_detector_time, 0ns, most);
   has_measured_outage_ =
       has_watched_outage() || (by_uptime && std::chrono::abs(*by_uptime - lag) < longest_transit);
   offset_ += lag;

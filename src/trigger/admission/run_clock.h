@@ -15,8 +15,8 @@ namespace pluck {
 /// hosts' clocks. It shows the detector time at a run's start, and from then on follows the steady clock.
 ///
 /// Steady clocks of two hosts cannot be compared, so a new leader has to work out how long nobody led. It
-/// takes that from the uptime of a host that its predecessor knew, or else from the detector time, and keeps
-/// within what it has seen for itself.
+/// takes that from the uptime of a host that its predecessor knew, or else from the detector time. Unless
+/// those two agree, it keeps within what it has seen for itself.
 class RunClock {
  public:
   /// What a new leader knows of its predecessor's clock.

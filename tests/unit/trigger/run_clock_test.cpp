@@ -1,0 +1,39 @@
+#include "trigger/admission/run_clock.h"
+
+#include <gtest/gtest.h>
+
+#include "support/sim_config.h"
+#include "support/sim_world.h"
+
+namespace pluck {
+namespace {
+
+/// The last leader's reading has just appeared in etcd. Returns how old the new leader takes it to be.
+Duration age_of_reading(Duration by_detector_time, Duration by_uptime) {
+  const Config config{.nodes = sim_nodes({{Role::trigger, 1}})};
+  SimLoop loop(1);
+  SimNetwork network(loop, config);
+  const World& world = network.start(config.nodes.front().id);
+  constexpr DetectorTime reading{1000s};
+  ReadoutState readout{.read_at = world.now()};
+  readout.last.uptime = {.boot = 1, .length = 100s + by_uptime};
+  const RunClock::Handover handover{.reading = reading,
+                                    .read_before = world.now(),
+                                    .read_after = world.now(),
+                                    .boots = {{.id = 1, .at = reading - 100s}}};
+  RunClock clock(world, handover, [&] { return reading + by_detector_time; }, {&readout, 1});
+  clock.set();
+  return clock.now() - reading;
+}
+
+TEST(RunClock, AReadingThatReachedEtcdLateShortensNoRun) {
+  EXPECT_EQ(age_of_reading(3s, 3s), 3s);
+}
+
+TEST(RunClock, OneClockAloneDoesNotShowThatAReadingWasLate) {
+  EXPECT_EQ(age_of_reading(3s, 0s), 0s);
+  EXPECT_EQ(age_of_reading(0s, 3s), 1s);
+}
+
+}  // namespace
+}  // namespace pluck
