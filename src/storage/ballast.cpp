@@ -77,8 +77,9 @@ uint64_t Ballast::replenish(const Disk::Space& space) {
     ++whole_files_;
   }
   // On tmpfs each link counts as an inode.
-  if (space.free_bytes > least_free_bytes && space.free_inodes > uint64_t{2} * all_files) {
-    names_.replenish();
+  if (const uint64_t left = uint64_t{2} * all_files;
+      space.free_bytes > least_free_bytes && space.free_inodes > left) {
+    names_.replenish(space.free_inodes - left);
   }
   uint64_t bytes = loans_.left_bytes();
   for (uint32_t number = first_heavy_for_packs; number < first_spare; ++number) {

@@ -27,8 +27,8 @@ uint32_t SpareNames::wanted() const {
   return names_per_block * static_cast<uint32_t>(std::clamp<uint64_t>(bytes / block_bytes, 1, most_blocks));
 }
 
-void SpareNames::replenish() {
-  for (const uint32_t count = wanted(); made_ < count; ++made_) {
+void SpareNames::replenish(uint64_t most) {
+  for (const uint32_t count = wanted(); made_ < count && most > 0; ++made_, --most) {
     const int result = made_ == 0 ? ::mknod(name(0).c_str(), S_IFREG | 0600, 0)
                                   : ::link(name(0).c_str(), name(made_).c_str());
     if (result != 0 && errno != EEXIST) {

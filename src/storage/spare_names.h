@@ -12,8 +12,8 @@ class SpareNames {
  public:
   explicit SpareNames(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  /// Makes those that are missing, as far as the filesystem allows.
-  void replenish();
+  /// Makes those that are missing, as far as the filesystem allows, but no more than `most` at a time.
+  void replenish(uint64_t most);
   /// Removes all, also those of an earlier process. Says whether there were any.
   bool give_up();
   /// The folder may have been replaced.
