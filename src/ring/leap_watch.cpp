@@ -161,16 +161,16 @@ bool LeapWatch::shows_hidden_leap(const Packet& packet) {
 
 void LeapWatch::begin_probation() {
   const bool went_back = leap_.is_shown && leap_.size < 0ns;
+  // A clock that stays behind would reach a delayed pace too, when the delay ends.
+  if (const std::optional<Duration> usual = usual_lead_.value();
+      went_back && usual && best_lead_.value() > *usual + slack_of(latest_)) {
+    usual_lead_.set(best_lead_.value());
+  }
   usual_lead_.leave(steady_lead(latest_), went_back);
-  // If the old pace is a delayed one, a clock that stays behind reaches it too, when the delay ends.
-  const bool is_delayed = best_lead_.value() > usual_lead_.value().value() + slack_of(latest_);
   forget_best_lead();
   probation_.interrupt();
   if (went_back) {
     probation_.note_step_back(std::min(-leap_.size, leap_.step_back), leap_.end, leap_.was_late);
-    if (is_delayed) {
-      probation_.rule_out_return();
-    }
   }
   interlude_.reset();
   leap_ = leap_before_ = {};

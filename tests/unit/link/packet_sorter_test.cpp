@@ -622,7 +622,7 @@ TEST(DelayedLink, NoLostPacketsUndoAStepBack) {
   }
 }
 
-TEST(DelayedLink, NothingPassesForAReturnWhileThePaceIsADelayedOne) {
+TEST(DelayedLink, ADelayedPaceIsNoReturn) {
   for (const bool steps_again : {false, true}) {
     PacedLink link;
     for (int64_t packet = 0; packet < 5000; ++packet) {
@@ -633,9 +633,19 @@ TEST(DelayedLink, NothingPassesForAReturnWhileThePaceIsADelayedOne) {
         link.send({packet, packet + 1}, -delay, 0ms, is_wrong ? -60 : 0);
       }
     }
-    EXPECT_EQ(link.rings.readable(0, link.packets({2900, 3800})), SampleSet{}) << steps_again;
+    const SampleSet true_ones = steps_again ? SampleSet{{link.packets({3300, 3400})}} : SampleSet{};
+    EXPECT_EQ(link.rings.readable(0, link.packets({2900, 3800})) - true_ones, SampleSet{}) << steps_again;
     EXPECT_EQ(link.rings.readable(0, link.packets({4850, 4950})), SampleSet{{link.packets({4850, 4950})}});
   }
+}
+
+TEST(DelayedLink, AClockReturnsAtThePaceFromBeforeTheDelay) {
+  PacedLink link;
+  for (int64_t packet = 0; packet < 5000; ++packet) {
+    const bool is_wrong = packet >= 2800 && packet % 700 < 10;
+    link.send({packet, packet + 1}, packet >= 400 && packet < 3000 ? -5ms : 0ms, 0ms, is_wrong ? -60 : 0);
+  }
+  EXPECT_EQ(link.rings.readable(0, link.packets({3600, 4100})), SampleSet{{link.packets({3600, 4100})}});
 }
 
 TEST(DelayedLink, ShortLivedProcessesAreBelievedAfterAStepBack) {
