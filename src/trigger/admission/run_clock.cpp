@@ -29,9 +29,13 @@ void RunClock::set() {
   const bool was_stepped = by_uptime && std::chrono::abs(*by_uptime - by_detector_time) >= least_step;
   // A write that has timed out may reach etcd at any later time, so two clocks that agree know better.
   const Duration most = by_uptime && !was_stepped ? Duration::max() : most_lag();
-  const Duration lag = std::clamp(was_stepped ? *by_uptime : by_detector_time, 0ns, most);
+  const Duration shown = was_stepped ? *by_uptime : by_detector_time;
+  const Duration lag = std::clamp(shown, 0ns, most);
+  // Either that clock is wrong or the reading was late, and nothing tells which.
+  const bool is_in_dispute = shown - lag >= least_step;
   has_measured_outage_ =
-      has_watched_outage() || (by_uptime && std::chrono::abs(*by_uptime - lag) < longest_transit);
+      !is_in_dispute &&
+      (has_watched_outage() || (by_uptime && std::chrono::abs(*by_uptime - lag) < longest_transit));
   offset_ += lag;
 }
 

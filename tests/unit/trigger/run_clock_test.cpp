@@ -8,8 +8,9 @@
 namespace pluck {
 namespace {
 
-/// The last leader's reading has just appeared in etcd. Returns how old the new leader takes it to be.
-Duration age_of_reading(Duration by_detector_time, Duration by_uptime) {
+/// The last leader's reading has just appeared in etcd. Returns how old the new leader takes it to be, and
+/// whether it is sure.
+std::pair<Duration, bool> age_of_reading(Duration by_detector_time, Duration by_uptime) {
   const Config config{.nodes = sim_nodes({{Role::trigger, 1}})};
   SimLoop loop(1);
   SimNetwork network(loop, config);
@@ -23,16 +24,16 @@ Duration age_of_reading(Duration by_detector_time, Duration by_uptime) {
                                     .boots = {{.id = 1, .at = reading - 100s}}};
   RunClock clock(world, handover, [&] { return reading + by_detector_time; }, {&readout, 1});
   clock.set();
-  return clock.now() - reading;
+  return {clock.now() - reading, clock.has_measured_outage()};
 }
 
 TEST(RunClock, AReadingThatReachedEtcdLateShortensNoRun) {
-  EXPECT_EQ(age_of_reading(3s, 3s), 3s);
+  EXPECT_EQ(age_of_reading(3s, 3s), std::pair(Duration{3s}, true));
 }
 
 TEST(RunClock, OneClockAloneDoesNotShowThatAReadingWasLate) {
-  EXPECT_EQ(age_of_reading(3s, 0s), 0s);
-  EXPECT_EQ(age_of_reading(0s, 3s), 1s);
+  EXPECT_EQ(age_of_reading(3s, 0s), std::pair(Duration{0s}, true));
+  EXPECT_EQ(age_of_reading(0s, 3s), std::pair(Duration{1s}, false));
 }
 
 }  // namespace
