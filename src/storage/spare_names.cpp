@@ -28,6 +28,7 @@ uint32_t SpareNames::wanted() const {
 }
 
 void SpareNames::replenish(uint64_t most) {
+  most = std::min<uint64_t>(most, names_per_block);  // Other nodes may be counting on the same inodes.
   for (const uint32_t count = wanted(); made_ < count && most > 0; ++made_, --most) {
     const int result = made_ == 0 ? ::mknod(name(0).c_str(), S_IFREG | 0600, 0)
                                   : ::link(name(0).c_str(), name(made_).c_str());

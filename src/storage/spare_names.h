@@ -12,7 +12,8 @@ class SpareNames {
  public:
   explicit SpareNames(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
-  /// Makes those that are missing, as far as the filesystem allows, but no more than `most` at a time.
+  /// Makes those that are missing, as far as the filesystem allows, but only a few at a time, and at most
+  /// `most`.
   void replenish(uint64_t most);
   /// Removes all, also those of an earlier process. Says whether there were any.
   bool give_up();
