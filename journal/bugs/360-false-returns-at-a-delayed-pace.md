@@ -8,9 +8,10 @@ Status: fixed
 
 **Cause.** The fixes of 332, 343 and 348 each refined what counts as the skip that undoes a step. But the root is that the old pace was a delayed one, which a clock that stays behind can reach.
 
-**Fix.** If the link's pace at the step is later than the best of the last 30 to 60 s, nothing counts as a return, and the link must keep to one time for a second.
-A delay that is older than that, or that began with a loss, is not known, and is left to the earlier rules. Counting skips in both directions was weighed: each reordered packet would have added to the step.
+**Fix.** If the link's pace at the step is later than the best of the last 30 to 60 s, a return must come at that best pace.
+The first attempt ruled out any return instead. A tester then lost all samples to a brief step every 800 ms, long after a delay of 5 ms had ended, and four far-off packets lifted the ban.
+A delay that the link's watch does not know is left to the earlier rules, which leaves [365](365-a-step-back-under-an-unknown-delay.md). Counting skips in both directions was weighed: each reordered packet would have added to the step.
 
-**Test.** `DelayedLink.NothingPassesForAReturnWhileThePaceIsADelayedOne`.
+**Test.** `DelayedLink.ADelayedPaceIsNoReturn` and `DelayedLink.AClockReturnsAtThePaceFromBeforeTheDelay`.
 
-**Cost.** Reasoned: a brief step back during a lasting delay costs a second, which is listed.
+**Cost.** Reasoned: a brief step back during a lasting delay costs a second, and each further step begins it again while the delay lasts. That is listed.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The node looked at the free inodes once, and then made up to 1,024 links, each of which takes one there.
 
-**Fix.** It makes no more at a time than there are inodes to spare. The finder also saw that a refused folder gets spare names. They hold no data, and the manual now says that its data is left alone.
+**Fix.** It makes no more at a time than there are inodes to spare. Three nodes on one tmpfs then still spent the same inodes, in 3 of 8 starts, so it is also at most eight. The finder also saw that a refused folder gets spare names. They hold no data, and the manual now says that its data is left alone.
 
 **Test.** `test_spare_names_leave_inodes.py`.
 

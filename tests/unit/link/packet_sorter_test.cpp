@@ -639,6 +639,16 @@ TEST(DelayedLink, ADelayedPaceIsNoReturn) {
   }
 }
 
+/// Bug 365, which is open. The link is delayed from its first packet, and the wrong samples are expected.
+TEST(DelayedLink, ASecondStepUnderAnUnknownDelayIsStillBelieved) {
+  PacedLink link;
+  for (int64_t packet = 0; packet < 3800; ++packet) {
+    const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
+    link.send({packet, packet + 1}, -delay, 0ms, packet >= 2900 && packet / 100 != 33 ? -60 : 0);
+  }
+  EXPECT_TRUE(link.rings.ring(0).has(link.packets({3600, 3601}).begin));
+}
+
 TEST(DelayedLink, AClockReturnsAtThePaceFromBeforeTheDelay) {
   PacedLink link;
   for (int64_t packet = 0; packet < 5000; ++packet) {

@@ -1,0 +1,17 @@
+# A step back can still be believed as an unknown delay ends
+
+Status: open
+
+**Found by** a model that wrote none of the code, trying the fix of [360](360-false-returns-at-a-delayed-pace.md).
+
+**How it showed.** The stories of 360 still kept 420 to 700 ms of wrong samples if the link was delayed from its first packet, or if a restart, a loss or an earlier step fell in the delay, in every run.
+And while an outside source served its second, a step back of one piece passed for a repeat, and 480 ms were wrong, in 2 runs of 2.
+
+**Cause.** The pace from before the delay is not known then. On probation, values are not compared.
+
+**Fix.** Five attempts (332, 343, 348, 354, 360) each closed some of these stories. Allowing no return at all after a step back would close the first kind, but then a brief step each second keeps a link out for good,
+as the first attempt at 360 showed. Nothing was tried for the one piece.
+
+**Test.** `DelayedLink.ASecondStepUnderAnUnknownDelayIsStillBelieved` expects the wrong samples.
+
+**Cost.** None.
