@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The ring kept the old pace and the doubt, but not the step, so the new process took the old pace for a return.
 
-**Fix.** The lowest bit of the kept pace says that the doubt began with a step back. A new process then believes the link only after a second at one time.
+**Fix.** The lowest bit of the kept pace says that the doubt began with a step back. A new process then allows no return for a second.
 
 The same was tried after a silence of a second and after a change of sender. It cost the board that outlasts a rival a further second, and was undone. Both cases stay, by reasoning.
 

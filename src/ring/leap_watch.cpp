@@ -161,10 +161,12 @@ bool LeapWatch::shows_hidden_leap(const Packet& packet) {
 
 void LeapWatch::begin_probation() {
   const bool went_back = leap_.is_shown && leap_.size < 0ns;
-  // A clock that stays behind would reach a delayed pace too, when the delay ends.
+  // A clock that stays behind would reach a delayed pace too, when the delay ends. And while the delay may be
+  // changing, no pace shows a return.
   if (const std::optional<Duration> usual = usual_lead_.value();
       went_back && usual && best_lead_.value() > *usual + slack_of(latest_)) {
     usual_lead_.set(best_lead_.value());
+    may_return_at_ = latest_.at + Probation::length;
   }
   usual_lead_.leave(steady_lead(latest_), went_back);
   forget_best_lead();
@@ -184,12 +186,13 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   }
   // Only an earlier process knew the step's size, and so could tell a return from the end of a delay.
   if (latest_.range.empty() && usual_lead_.is_left_by_a_step_back()) {
-    probation_.rule_out_return();
+    may_return_at_ = packet.at + Probation::length;
     usual_lead_.set(usual_lead_.value(),
                     true);  // Or writers that each last under a second would never be believed.
   }
   const Duration earliness = earliness_of(packet, usual_lead_.value());
-  const Probation::Verdict verdict = probation_.judge({packet.range, earliness, slack});
+  const Probation::Verdict verdict =
+      probation_.judge({packet.range, earliness, slack}, packet.at >= may_return_at_);
   if (verdict == Probation::Verdict::misstamped || verdict == Probation::Verdict::undecided) {
     return verdict == Probation::Verdict::undecided ? Verdict::undecided : Verdict::misstamped;
   }

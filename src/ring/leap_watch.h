@@ -144,6 +144,7 @@ class LeapWatch {
   UsualLead usual_lead_;
   UsualLead best_lead_;  ///< It outlasts a long delay, but nothing that may be a step of the clock.
   Instant best_is_sure_at_;
+  Instant may_return_at_{};      ///< Until then, no pace ends a probation.
   Probation probation_;          ///< It counts while the usual lead is left.
   Packet trusted_{};             ///< The last one.
   SampleIndex furthest_;         ///< The end of those that were trusted at the present time of the clock.

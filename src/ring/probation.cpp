@@ -11,11 +11,11 @@ constexpr Duration pace_memory = 125ms;
 
 }  // namespace
 
-Probation::Verdict Probation::judge(const Packet& packet) {
+Probation::Verdict Probation::judge(const Packet& packet, bool may_return) {
   const bool is_repeat = run_.packets > 0 && packet.range.end == run_.end;
   if (!is_repeat) {
     follow_run(packet);
-    const bool only_catches_up = !may_return_ || (run_.was_late && behind_ > packet.slack);
+    const bool only_catches_up = !may_return || (run_.was_late && behind_ > packet.slack);
     if (run_.may_be_true && run_.packets >= proof_ && packet.earliness >= -packet.slack && !only_catches_up) {
       return Verdict::returned;
     }

@@ -29,7 +29,7 @@ class Probation {
   /// It takes `proof` packets in a row to show anything.
   Probation(Duration sample_period, int64_t proof) : sample_period_(sample_period), proof_(proof) {}
 
-  Verdict judge(const Packet& packet);
+  Verdict judge(const Packet& packet, bool may_return);
   /// The packet that began the probation, which cannot end it.
   void note_leap(const Packet& packet) {
     follow_run(packet);
@@ -47,8 +47,6 @@ class Probation {
   Duration usual_earliness() const { return spell_ ? spell_->earliness : 0ns; }
   /// The clock may have been set unseen since the last packet.
   void interrupt() { *this = {sample_period_, proof_}; }
-  /// Until the next interruption, only a second at one time ends the probation.
-  void rule_out_return() { may_return_ = false; }
 
  private:
   /// The packets since the clock's last step.
@@ -91,7 +89,6 @@ class Probation {
   std::optional<Spell> spell_;
   std::optional<Spell> before_going_back_;  ///< Until the link has passed its end.
   Run run_;
-  bool may_return_ = true;
   bool is_ahead_ = false;  ///< A packet has come early, and no run has gone back since.
   Duration behind_{};      ///< What no skip has made up for, of the step back that began the probation.
   SampleIndex reached_;    ///< The furthest end since that step.

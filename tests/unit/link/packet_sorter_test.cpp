@@ -658,6 +658,15 @@ TEST(DelayedLink, AClockReturnsAtThePaceFromBeforeTheDelay) {
   EXPECT_EQ(link.rings.readable(0, link.packets({3600, 4100})), SampleSet{{link.packets({3600, 4100})}});
 }
 
+TEST(DelayedLink, AnOvershootThatTheDelayCoversIsNoReturn) {
+  PacedLink link;
+  for (int64_t packet = 0; packet < 3500; ++packet) {
+    const int64_t shift = packet < 2900 ? -60 : 30;
+    link.send({packet, packet + 1}, packet < 400 ? 0ms : -30ms, 0ms, packet < 2800 ? 0 : shift);
+  }
+  EXPECT_EQ(link.rings.readable(0, link.packets({2800, 3600})), SampleSet{});
+}
+
 TEST(DelayedLink, ShortLivedProcessesAreBelievedAfterAStepBack) {
   PacedLink link;
   link.send({0, 400}, 0ms);
