@@ -9,9 +9,7 @@ Status: fixed
 
 **Cause.** With only one clock to go by, the outage is cut to what the new leader has watched, plus 1 s. That counted as measured.
 
-**Fix.** If the cut is 0.1 s or more, the outage counts as not measured, and `livetime` says that the length is not certain. Nothing tells the true length.
-
-A new leader that hears no readout node and whose clock is up to about a second ahead still lengthens the run by that, with no notice. It showed once, by 0.318 s.
+**Fix.** If the cut is 0.1 s or more, the outage counts as not measured, and `livetime` says that the length is not certain. Nothing tells the true length. It leaves [366](366-a-new-leaders-clock-changes-the-length.md).
 
 **Test.** `RunClock.OneClockAloneDoesNotShowThatAReadingWasLate`.
 

@@ -10,14 +10,16 @@ namespace {
 
 /// The last leader's reading has just appeared in etcd. Returns how old the new leader takes it to be, and
 /// whether it is sure.
-std::pair<Duration, bool> age_of_reading(Duration by_detector_time, Duration by_uptime) {
+std::pair<Duration, bool> age_of_reading(Duration by_detector_time, std::optional<Duration> by_uptime) {
   const Config config{.nodes = sim_nodes({{Role::trigger, 1}})};
   SimLoop loop(1);
   SimNetwork network(loop, config);
   const World& world = network.start(config.nodes.front().id);
   constexpr DetectorTime reading{1000s};
   ReadoutState readout{.read_at = world.now()};
-  readout.last.uptime = {.boot = 1, .length = 100s + by_uptime};
+  if (by_uptime) {
+    readout.last.uptime = {.boot = 1, .length = 100s + *by_uptime};
+  }
   const RunClock::Handover handover{.reading = reading,
                                     .read_before = world.now(),
                                     .read_after = world.now(),
@@ -34,6 +36,11 @@ TEST(RunClock, AReadingThatReachedEtcdLateShortensNoRun) {
 TEST(RunClock, OneClockAloneDoesNotShowThatAReadingWasLate) {
   EXPECT_EQ(age_of_reading(3s, 0s), std::pair(Duration{0s}, true));
   EXPECT_EQ(age_of_reading(0s, 3s), std::pair(Duration{1s}, false));
+}
+
+/// Bug 366, which is open. The reading is new, and the wrong age is expected.
+TEST(RunClock, WithoutAnUptimeAClockThatIsSlightlyAheadIsStillBelieved) {
+  EXPECT_EQ(age_of_reading(900ms, std::nullopt), std::pair(Duration{900ms}, true));
 }
 
 }  // namespace
