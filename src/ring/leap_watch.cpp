@@ -186,7 +186,7 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   }
   // Only an earlier process knew the step's size, and so could tell a return from the end of a delay.
   if (latest_.range.empty() && usual_lead_.is_left_by_a_step_back()) {
-    may_return_at_ = packet.at + Probation::length;
+    may_return_at_ = never;
     usual_lead_.set(usual_lead_.value(),
                     true);  // Or writers that each last under a second would never be believed.
   }
@@ -196,6 +196,7 @@ LeapWatch::Verdict LeapWatch::judge_on_probation(const Packet& packet) {
   if (verdict == Probation::Verdict::misstamped || verdict == Probation::Verdict::undecided) {
     return verdict == Probation::Verdict::undecided ? Verdict::undecided : Verdict::misstamped;
   }
+  may_return_at_ = {};
   const bool has_returned = verdict == Probation::Verdict::returned;
   usual_lead_.set(has_returned ? usual_lead_.value() : steady_lead(packet));
   best_lead_.set(has_returned ? usual_lead_.value()

@@ -678,6 +678,20 @@ TEST(DelayedLink, ShortLivedProcessesAreBelievedAfterAStepBack) {
   EXPECT_EQ(link.rings.readable(0, link.packets({1000, 1400})), SampleSet{{link.packets({1000, 1400})}});
 }
 
+TEST(DelayedLink, ANewProcessRemembersAStepBackThroughASilence) {
+  PacedLink link;
+  for (int64_t packet = 0; packet < 3600; ++packet) {
+    if (packet == 1950) {
+      link.restart();
+    }
+    const Duration delay = std::clamp<Duration>((3110 - packet) * 750us, 0ms, 60ms);
+    if (packet < 2000 || packet >= 2900) {
+      link.send({packet, packet + 1}, -delay, 0ms, packet >= 1900 ? -60 : 0);
+    }
+  }
+  EXPECT_EQ(link.rings.readable(0, link.packets({1900, 3600})), SampleSet{});
+}
+
 TEST(DelayedLink, ANewProcessRemembersAStepBack) {
   PacedLink link;
   for (int64_t packet = 0; packet < 5000; ++packet) {
