@@ -1,8 +1,11 @@
 #!/usr/bin/python3
 """Shows that the simulator has teeth: takes each safety rule out of the product, and requires it to fail.
 
-Each mutation in mutations.toml is applied to a scratch copy of one source file. Only the objects that depend
-on that file are compiled again, and they are linked ahead of the libraries of an existing build.
+Each entry in the folder `mutations` takes out one rule: in `file`, under src, `old` becomes `new`. `old` must
+occur exactly once; line breaks and indentation do not count.
+
+A mutation is applied to a scratch copy of that file. Only the objects that depend on the file are compiled
+again, and they are linked ahead of the libraries of an existing build.
 """
 
 import argparse
@@ -36,7 +39,7 @@ class Mutation:
         pattern = r"\s+".join(re.escape(word) for word in self.old.split())
         changed, count = re.subn(pattern, lambda _: self.new, text)
         if count != 1:
-            raise ValueError(f"{self.file} has {count} places that read `{self.old}`; update mutations.toml")
+            raise ValueError(f"{self.file} has {count} places that read `{self.old}`; update its mutation")
         return changed
 
 
@@ -122,6 +125,17 @@ def hunt(mutation: Mutation, build: Build, only_seeds: bool) -> str | None:
         )
 
 
+def check_quotes(mutations: list[Mutation]) -> int:
+    stale = 0
+    for mutation in mutations:
+        try:
+            mutation.apply()
+        except (OSError, ValueError) as error:
+            print(f"{mutation.rule}, {mutation.fault}: {error}")
+            stale += 1
+    return 1 if stale else 0
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument(
@@ -130,12 +144,19 @@ def main() -> int:
     parser.add_argument("--build", type=Path, default=Path("build"), help="a configured build folder")
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--only-seeds", action="store_true", help="leave out the named scenarios")
+    parser.add_argument("--quotes", action="store_true", help="only check that each still quotes its file")
     arguments = parser.parse_args()
 
-    table = [Mutation(**entry) for entry in tomllib.loads((HERE / "mutations.toml").read_text())["mutation"]]
+    table = [
+        Mutation(**entry)
+        for file in sorted((HERE / "mutations").glob("*.toml"))
+        for entry in tomllib.loads(file.read_text())["mutation"]
+    ]
     mutations = [m for m in table if any(word in f"{m.rule} {m.fault}" for word in arguments.words or [""])]
     if not mutations:
         parser.error("no mutation matches")
+    if arguments.quotes:
+        return check_quotes(mutations)
     mutations.sort(key=lambda m: not m.file.endswith(".h"))  # Those of headers take longest to build.
     build = Build(arguments.build.resolve(), {"simulate", *(m.unit_test or "test_sim" for m in mutations)})
 
