@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "core/config.h"
+#include "format/archive_place.h"
 #include "format/blob.h"
 #include "format/configuration.h"
 #include "format/damaged_records.h"
@@ -313,6 +314,12 @@ struct LogState {
   DamagedRecords damaged;
   /// When the log last went on without its tail. The greatest time until a leader knows the detector time.
   std::optional<DetectorTime> salvaged_at;
+
+  Since<4> version_4;
+  RangeSet<RunNumber> archived;        ///< The released runs whose samples went to an archive.
+  std::vector<ArchivePlace> archives;  ///< Latest last.
+  /// Those of `retired` that have passed their data on, or were given up. No host starts them.
+  std::vector<StorageId> drained;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

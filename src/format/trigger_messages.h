@@ -165,6 +165,10 @@ struct ReleaseRun {
   /// If the exports lack lost data: the storage nodes as they were all through the client's last look at
   /// that.
   ClusterSigns last_look;
+
+  Since<4> version_4;
+  std::vector<ArchiveFolder> archive;  ///< Empty if the copies are exports.
+  bool has_samples = false;            ///< Whether that archive has the run's packs.
 };
 struct SetRetired {
   StorageId storage;
@@ -173,6 +177,9 @@ struct SetRetired {
   Since<3> version_3;
   /// Those that were retired when the client found that the rest can do without this one.
   std::optional<std::vector<StorageId>> beside;
+
+  Since<4> version_4;
+  bool is_gone = false;  ///< It is not at work, so nobody waits for it to pass its data on.
 };
 /// Announces the log's end. Given again with no page in between, it marks that end as clean.
 struct MarkCleanEnd {};

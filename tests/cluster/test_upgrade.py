@@ -9,7 +9,7 @@ from checker.records import check_record
 from harness.client import decision
 from harness.exports import comparable, exported, manifest
 from harness.folders import contents, put_in_place
-from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSION_2, answers, install
+from harness.stored_cluster import GOLDEN, LAYOUT, VERSION_1, VERSION_2, VERSION_3, answers, install
 from harness.waiting import eventually
 
 FOREIGN = GOLDEN / "cluster.1" / "disk"
@@ -48,7 +48,7 @@ def assert_has_earlier_records(cluster, stored=VERSION_1):
         assert_has(cluster.objects("get", "--run", run, f"1-{len(records)}"), records)
 
 
-@pytest.mark.parametrize("stored", [VERSION_1, VERSION_2], ids=["1", "2"])
+@pytest.mark.parametrize("stored", [VERSION_1, VERSION_2, VERSION_3], ids=["1", "2", "3"])
 def test_every_command_works_on_the_runs_of_an_earlier_version(configured, stored):
     cluster = configured(**LAYOUT)
     install(cluster, stored)

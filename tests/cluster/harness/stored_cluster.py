@@ -19,6 +19,7 @@ from .ports import port_block
 GOLDEN = Path(__file__).parents[2] / "golden" / "files"
 VERSION_1 = GOLDEN / "three-nodes.1"
 VERSION_2 = GOLDEN / "three-nodes.2"
+VERSION_3 = GOLDEN / "three-nodes.3"
 LAYOUT = {"detector": Detector(modules=2, buffer_s=2), "readouts": 1, "builders": 1}
 
 
