@@ -1,12 +1,13 @@
 # The C++ library for other projects: find_package(Pluck) gives Pluck::client and Pluck::ring.
 include(CMakePackageConfigHelpers)
 
-set(public_parts blob client config core format log net records ring)
+set(public_parts archive blob client config core format log net records ring)
 
 # Other projects include <pluck/core/config.h>, which cannot be mistaken for a header of their own.
 set(include_dir ${PROJECT_BINARY_DIR}/include)
 foreach(part IN LISTS public_parts)
   file(GLOB headers RELATIVE ${PROJECT_SOURCE_DIR}/src CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${part}/*.h)
+  list(FILTER headers EXCLUDE REGEX _json.h$)  # They need nlohmann's library, and no other header needs them.
   file(MAKE_DIRECTORY ${include_dir}/pluck/${part})
   foreach(header IN LISTS headers)
     set(original ${PROJECT_SOURCE_DIR}/src/${header})

@@ -1,0 +1,122 @@
+#include "archive/archive_folder.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "archive/plain_file.h"
+#include "archive/sealed_json.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Enough for a hundred thousand files.
+constexpr uint64_t max_text_bytes = 1U << 30;
+
+/// What `parse` makes of a file's text, as its disk has it.
+template <class Parse>
+auto load(const fs::path& path, Parse parse) -> decltype(parse("")) {
+  const Result<PlainFile> file = PlainFile::open_past_cache(path);
+  PLUCK_TRY(file);
+  if (file->size() > max_text_bytes) {
+    return loss("{} is damaged: it is too large", path.native());
+  }
+  const Result<Bytes> bytes = file->read({0, file->size()});
+  PLUCK_TRY(bytes);
+  return parse(bytes->text()).map_error([&](const Error& error) {
+    return Error{error.kind, fmt::format("{} {}", path.native(), error.message)};
+  });
+}
+
+}  // namespace
+
+std::string mark_text(uint64_t id) {
+  return sealed_text({{"id", hex_text(id)}});
+}
+
+Result<uint64_t> parse_mark(std::string_view text) {
+  uint64_t id = 0;
+  PLUCK_TRY(read_sealed(text, [&](const nlohmann::ordered_json& mark) {
+    id = from_hex_text(mark.at("id"));
+    return Result<>();
+  }));
+  return id;
+}
+
+Result<uint64_t> read_mark(const fs::path& archive) {
+  return load(archive / mark_file_name, parse_mark);
+}
+
+fs::path run_path(const fs::path& archive, RunNumber run) {
+  return archive / fmt::format("run-{:06}", run);
+}
+
+fs::path volume_path(const fs::path& archive, const VolumeName& name) {
+  return run_path(archive, name.run) /
+         fmt::format("volume-{:06}-{:016x}-{:016x}{}", name.number, name.cluster, name.era,
+                     name.supplement == 0 ? "" : fmt::format("-supplement-{}", name.supplement));
+}
+
+std::optional<VolumeName> parse_volume_name(RunNumber run, std::string_view name) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(name), '-');
+  VolumeName parsed{.run = run};
+  const bool has_numbers = parts.size() >= 4 && absl::SimpleAtoi(parts[1], &parsed.number) &&
+                           absl::SimpleHexAtoi(parts[2], &parsed.cluster.value) &&
+                           absl::SimpleHexAtoi(parts[3], &parsed.era.value) &&
+                           (parts.size() == 4 || absl::SimpleAtoi(parts.back(), &parsed.supplement));
+  return has_numbers && volume_path({}, parsed).filename() == name ? std::optional(parsed) : std::nullopt;
+}
+
+Result<std::vector<RunNumber>> archived_runs(const fs::path& archive) {
+  const Result<std::vector<std::string>> names = names_in(archive);
+  PLUCK_TRY(names);
+  std::vector<RunNumber> runs;
+  for (const std::string& name : *names) {
+    RunNumber run;
+    if (absl::SimpleAtoi(name.substr(name.find('-') + 1), &run.value) && run_path({}, run) == name) {
+      runs.push_back(run);
+    }
+  }
+  std::ranges::sort(runs);
+  return runs;
+}
+
+Result<std::vector<VolumeName>> volumes_of(const fs::path& archive, RunNumber run) {
+  std::vector<VolumeName> volumes;
+  if (std::error_code error; !fs::exists(run_path(archive, run), error) && !error) {
+    return volumes;
+  }
+  const Result<std::vector<std::string>> names = names_in(run_path(archive, run));
+  PLUCK_TRY(names);
+  for (const std::string& name : *names) {
+    if (const std::optional<VolumeName> volume = parse_volume_name(run, name)) {
+      volumes.push_back(*volume);
+    }
+  }
+  std::ranges::sort(volumes);
+  return volumes;
+}
+
+Result<VolumeManifest> load_volume_manifest(const fs::path& archive, const VolumeName& name) {
+  return load(volume_path(archive, name) / manifest_file_name, [&](std::string_view text) {
+    Result<VolumeManifest> manifest = parse_volume_manifest(text);
+    return manifest && manifest->name != name ? loss("belongs to another volume") : std::move(manifest);
+  });
+}
+
+Result<std::vector<std::string>> names_in(const fs::path& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) {
+    return failure("cannot read {}: {}", folder.native(), error.message());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace pluck

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/bytes.h"
+#include "core/range.h"
+
+namespace pluck {
+
+/// An open file of an archive. Errors name it, and are of the kind `lost` if it is missing, too short or
+/// unreadable on its disk, so that a good copy should take its place.
+class PlainFile {
+ public:
+  /// Memory and offsets that are multiples of this let reads and writes pass by the cache.
+  static constexpr uint64_t block_bytes = 4096;
+  /// The part of the memory that begins at such a multiple.
+  static std::span<std::byte> aligned(Buffer& memory);
+
+  static Result<PlainFile> open(const std::filesystem::path& path);
+  /// Syncs it, so that what is read comes from the disk, and will still be there after a crash.
+  static Result<PlainFile> open_past_cache(const std::filesystem::path& path);
+  /// Fails if it exists.
+  static Result<PlainFile> create(const std::filesystem::path& path);
+
+  PlainFile(PlainFile&& other) noexcept;
+  PlainFile& operator=(PlainFile&&) = delete;
+  ~PlainFile();
+
+  const std::filesystem::path& path() const { return path_; }
+  /// When it was opened.
+  uint64_t size() const { return size_; }
+
+  Result<Bytes> read(ByteRange range) const;
+  /// The same into memory of the caller's, which needs room for three blocks more than the range.
+  Result<Bytes> read(ByteRange range, Buffer& memory) const;
+  Result<> append(ByteView bytes) const;
+  Result<> sync() const;
+
+ private:
+  PlainFile(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  /// Says whether that has changed anything. Not every file system can, and none can at every offset.
+  bool pass_by_cache(bool passes) const;
+  tl::unexpected<Error> error(std::string_view verb) const;
+
+  std::filesystem::path path_;
+  int descriptor_;
+  uint64_t size_ = 0;
+};
+
+}  // namespace pluck

@@ -1,0 +1,63 @@
+#include "archive/sealed_json.h"
+
+#include <absl/strings/numbers.h>
+
+#include "archive/volume_file.h"
+
+namespace pluck {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// Printing takes the stack for each level.
+constexpr int most_levels = 16;
+
+std::string seal_of(const Json& object) {
+  const std::string text = json_text(object);
+  return hex_text(static_cast<uint64_t>(checksum(std::as_bytes(std::span(text)))));
+}
+
+}  // namespace
+
+std::string sealed_text(const Json& members) {
+  Json object{{"format_version", archive_format}};
+  object.update(members);
+  object["crc64"] = seal_of(object);
+  return object.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+Result<> read_sealed(std::string_view text, absl::FunctionRef<Result<>(const Json&)> read) {
+  try {
+    Json object = Json::parse(text, [](int level, Json::parse_event_t /*event*/, Json& /*value*/) {
+      return level < most_levels ? true : throw std::invalid_argument("it is nested too deeply");
+    });
+    const std::string seal = object.at("crc64");
+    object.erase("crc64");
+    if (seal != seal_of(object)) {
+      return loss("is damaged: it does not match its checksum");
+    }
+    if (object.at("format_version") != archive_format) {
+      return failure("has format {}, and this version reads format {}",
+                     json_text(object.at("format_version")), archive_format);
+    }
+    return read(object);
+  } catch (const Json::exception& error) {
+    return loss("is damaged: {}", error.what());
+  } catch (const std::invalid_argument& error) {
+    return loss("is damaged: {}", error.what());
+  }
+}
+
+std::string hex_text(uint64_t value) {
+  return fmt::format("{:016x}", value);
+}
+
+uint64_t from_hex_text(const Json& text) {
+  uint64_t value = 0;
+  if (!absl::SimpleHexAtoi(text.get<std::string>(), &value)) {
+    throw std::invalid_argument(json_text(text) + " is not a hexadecimal number");
+  }
+  return value;
+}
+
+}  // namespace pluck
