@@ -120,14 +120,14 @@ Result<SoundFile> inspect_volume_file(const fs::path& path) {
   return sound;
 }
 
-Result<> check_volume_file(const fs::path& path, const VolumeFile& file) {
-  const Result<SoundFile> found = inspect_volume_file(path);
+Result<SoundFile> check_volume_file(const fs::path& path, const VolumeFile& file) {
+  Result<SoundFile> found = inspect_volume_file(path);
   PLUCK_TRY(found);
   if (found->file != file) {
     return loss("{} is damaged: it has {} bytes with the Adler-32 {:08x}, and should have {} with {:08x}",
                 path.native(), found->file.size, found->file.adler32, file.size, file.adler32);
   }
-  return {};
+  return found;
 }
 
 uint32_t adler32_of(ByteView bytes, uint32_t so_far) {

@@ -16,7 +16,7 @@ struct SoundFile {
 /// checksums, so one that no manifest lists yet can be taken over. Its name must be one of a volume's.
 Result<SoundFile> inspect_volume_file(const std::filesystem::path& path);
 /// The same, and it must be as the manifest says.
-Result<> check_volume_file(const std::filesystem::path& path, const VolumeFile& file);
+Result<SoundFile> check_volume_file(const std::filesystem::path& path, const VolumeFile& file);
 
 uint32_t adler32_of(ByteView bytes, uint32_t so_far = 1);
 

@@ -1,0 +1,169 @@
+#include "archive/volume_writer.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t copy_bytes = 1U << 20;
+
+Result<std::unique_ptr<DraftFiles>> begin_blob_file(std::span<const fs::path> folders,
+                                                    std::string_view name) {
+  Result<std::unique_ptr<DraftFiles>> drafts = DraftFiles::create(folders, name);
+  PLUCK_TRY(drafts);
+  PLUCK_TRY((*drafts)->append(blob_file_header().view()));
+  return drafts;
+}
+
+Result<VolumeFile> end_blob_file(DraftFiles& drafts, std::string name, std::vector<BlobEntry> entries) {
+  std::ranges::sort(entries, {}, &BlobEntry::id);
+  PLUCK_CHECK(std::ranges::adjacent_find(entries, {}, &BlobEntry::id) == entries.end());
+  for (const BlobEntry& entry : entries) {
+    PLUCK_TRY(drafts.append(encode_blob_entry(entry).view()));
+  }
+  PLUCK_TRY(drafts.append(blob_file_trailer(entries.size()).view()));
+  VolumeFile file = describe_blobs(std::move(name), entries);
+  file.size = drafts.size();
+  file.adler32 = drafts.adler32();
+  return file;
+}
+
+Result<std::unique_ptr<DraftFiles>> copy_as_index(const PlainFile& source,
+                                                  std::span<const fs::path> folders) {
+  Result<std::unique_ptr<DraftFiles>> drafts = DraftFiles::create(folders, index_file_name);
+  PLUCK_TRY(drafts);
+  for (uint64_t at = 0; at < source.size(); at += copy_bytes) {
+    PLUCK_TRY(source.read({at, std::min(at + copy_bytes, source.size())}).and_then([&](const Bytes& bytes) {
+      return (*drafts)->append(bytes.view());
+    }));
+  }
+  return drafts;
+}
+
+tl::unexpected<Error> beyond_mending() {
+  return loss("no folder has a good copy");
+}
+
+Result<> replace_if_right(DraftFiles& drafts, const VolumeFile& file) {
+  if (drafts.size() != file.size || drafts.adler32() != file.adler32) {
+    return beyond_mending();
+  }
+  return drafts.publish(DraftFiles::Existing::is_replaced);
+}
+
+Result<> mend_index(const VolumeFile& file, std::span<const PlainFile> sources, const fs::path& folder) {
+  for (const PlainFile& source : sources) {
+    Result<> mended = copy_as_index(source, {&folder, 1}).and_then([&](const auto& drafts) {
+      return replace_if_right(*drafts, file);
+    });
+    if (!is_lost(mended)) {
+      return mended;
+    }
+  }
+  return beyond_mending();
+}
+
+/// The sound entries of all copies, in the order of their blobs.
+std::vector<BlobEntry> entries_left(const VolumeFile& file, std::span<const PlainFile> sources) {
+  const ByteRange range = index_range(file.size, file.blobs).value();
+  std::vector<BlobEntry> entries;
+  for (const PlainFile& source : sources) {
+    if (const Result<Bytes> bytes = source.read(range)) {
+      const BlobIndex index = parse_blob_index(bytes->view(), range.begin);
+      entries.insert(entries.end(), index.entries.begin(), index.entries.end());
+    }
+  }
+  std::ranges::stable_sort(entries, {}, &BlobEntry::id);
+  entries.erase(std::ranges::unique(entries, {}, &BlobEntry::id).begin(), entries.end());
+  std::ranges::sort(entries, {}, &BlobEntry::offset);
+  return entries;
+}
+
+Result<Bytes> good_copy(const BlobEntry& entry, std::span<const PlainFile> sources) {
+  for (const PlainFile& source : sources) {
+    if (Result<Bytes> bytes = source.read({entry.offset, entry.offset + entry.size});
+        bytes && checksum(bytes->view()) == entry.checksum) {
+      return bytes;
+    }
+  }
+  return beyond_mending();
+}
+
+Result<> mend_blobs(const VolumeFile& file, std::span<const PlainFile> sources, const fs::path& folder) {
+  std::vector<BlobEntry> entries = entries_left(file, sources);
+  if (entries.size() != file.blobs) {
+    return beyond_mending();
+  }
+  const auto drafts = begin_blob_file({&folder, 1}, file.name);
+  PLUCK_TRY(drafts);
+  for (const BlobEntry& entry : entries) {
+    PLUCK_TRY(good_copy(entry, sources).and_then([&](const Bytes& bytes) {
+      return (*drafts)->append(bytes.view());
+    }));
+  }
+  PLUCK_TRY(end_blob_file(**drafts, file.name, std::move(entries)));
+  return replace_if_right(**drafts, file);
+}
+
+}  // namespace
+
+VolumeWriter::VolumeWriter(std::span<const fs::path> folders, VolumeFileKind kind, uint64_t file_bytes)
+    : folders_(folders.begin(), folders.end()), kind_(kind), file_bytes_(file_bytes) {
+  PLUCK_CHECK(kind != VolumeFileKind::index);
+}
+
+Result<> VolumeWriter::add(const BlobRef& blob, PageNumber page, ByteView bytes) {
+  PLUCK_CHECK(bytes.size() == blob.size && (page != PageNumber{}) == (kind_ == VolumeFileKind::pages));
+  const uint64_t more_bytes = blob.size + (entries_.size() + 1) * blob_entry_bytes + blob_file_trailer_bytes;
+  if (open_ && (open_->size() + more_bytes > file_bytes_ || entries_.size() == max_file_blobs)) {
+    PLUCK_TRY(close_file());
+  }
+  if (!open_) {
+    auto drafts = begin_blob_file(folders_, open_name());
+    PLUCK_TRY(drafts);
+    open_ = std::move(*drafts);
+  }
+  entries_.push_back({blob.id, open_->size(), blob.size, blob.checksum, page});
+  return open_->append(bytes);
+}
+
+Result<> VolumeWriter::close_file() {
+  const std::unique_ptr<DraftFiles> drafts = std::move(open_);
+  Result<VolumeFile> file = end_blob_file(*drafts, open_name(), std::exchange(entries_, {}));
+  PLUCK_TRY(file);
+  PLUCK_TRY(drafts->publish(DraftFiles::Existing::stays));
+  closed_.push_back(std::move(*file));
+  return {};
+}
+
+Result<std::vector<VolumeFile>> VolumeWriter::finish() {
+  if (open_) {
+    PLUCK_TRY(close_file());
+  }
+  return closed_;
+}
+
+Result<VolumeFile> add_index(const fs::path& source, std::span<const fs::path> folders) {
+  const auto drafts =
+      PlainFile::open(source).and_then([&](const PlainFile& file) { return copy_as_index(file, folders); });
+  PLUCK_TRY(drafts);
+  PLUCK_TRY((*drafts)->publish(DraftFiles::Existing::is_replaced));
+  return VolumeFile{std::string(index_file_name), VolumeFileKind::index, (*drafts)->size(),
+                    (*drafts)->adler32()};
+}
+
+Result<> mend_volume_file(const VolumeFile& file, std::span<const fs::path> sources, const fs::path& folder) {
+  std::vector<PlainFile> copies;
+  for (const fs::path& source : sources) {
+    Result<PlainFile> copy = PlainFile::open(source / file.name);
+    if (copy) {
+      copies.push_back(std::move(*copy));
+    } else if (!is_lost(copy)) {
+      return tl::unexpected(copy.error());
+    }
+  }
+  return file.kind == VolumeFileKind::index ? mend_index(file, copies, folder)
+                                            : mend_blobs(file, copies, folder);
+}
+
+}  // namespace pluck
