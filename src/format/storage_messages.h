@@ -195,6 +195,10 @@ struct Surveyed {
   bool follows_down = false;  ///< Its host was started after `pluck down`, and has seen no leader since.
   Since<3> version_3;
   std::optional<ReturnSigns> signs;  ///< Nothing while its disk reads nothing.
+
+  Since<4> version_4;
+  RunNumber latest_run;                 ///< As far as the folder knows it.
+  std::vector<std::string> unreadable;  ///< Some of its files that the node cannot read.
 };
 
 /// What is known of the log's newest surviving page before a lost one. A deposed leader may have left other

@@ -286,6 +286,10 @@ struct TriggerStatus {
   std::vector<StorageId> awaited;
   /// When nobody led before this leader, as times from now. They are negative.
   std::optional<Range<Duration>> outage;
+
+  Since<4> version_4;
+  /// From the leader: folders, bookmarks and notes of a history that no operator has given up.
+  std::vector<std::string> unexplained;
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this
