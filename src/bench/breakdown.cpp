@@ -54,6 +54,29 @@ NetworkUse use_between(const NetworkCounts& before, const NetworkCounts& after) 
           after.connections};
 }
 
+/// A thread that began in between counts from 0.
+void add_threads(ThreadsByName& uses, const NetworkCounts& before, const NetworkCounts& after) {
+  const double length = seconds(std::max(after.age - before.age, 1ns));
+  for (const ThreadTime& last : after.threads) {
+    const auto found = std::ranges::find(before.threads, last.id, &ThreadTime::id);
+    const ThreadTime first = found != before.threads.end() ? *found : ThreadTime{};
+    const double cores = seconds(last.running - first.running) / length;
+    ThreadUse& use = uses[last.name];
+    ++use.threads;
+    use.running += last.running - first.running;
+    use.cores += cores;
+    use.busiest_cores = std::max(use.busiest_cores, cores);
+    use.waiting_cores += seconds(last.waiting - first.waiting) / length;
+  }
+}
+
+std::string part_played(const Node& node, const ClusterStatus& status) {
+  if (node.role != Role::trigger) {
+    return std::string(name_of(node.role));
+  }
+  return node.id == status.leader ? "leader" : "standby";
+}
+
 }  // namespace
 
 void NetworkUse::add(const NetworkUse& other) {
@@ -103,6 +126,7 @@ Breakdown break_down(const Config& config, const ClusterStatus& before, const Cl
       const NetworkUse use = use_between(*first, *last);
       breakdown.roles[std::string(name_of(node.role))].add(use);
       breakdown.leader = node.id == after.leader ? use : breakdown.leader;
+      add_threads(breakdown.threads[part_played(node, after)], *first, *last);
     } else if (node.role != Role::link && !after.is_retired(node.id)) {
       breakdown.uncounted.push_back(node.name);
     }

@@ -21,6 +21,16 @@ struct NetworkUse {
   void add(const NetworkUse& other);
 };
 
+/// Threads of one name, in one node or several.
+struct ThreadUse {
+  uint32_t threads = 0;
+  Duration running{};
+  double cores = 0;
+  double busiest_cores = 0;  ///< Of one thread.
+  double waiting_cores = 0;  ///< The time for which they were ready to run and had no core, over the length.
+};
+using ThreadsByName = std::map<std::string, ThreadUse>;
+
 struct HostStages {
   std::string host;
   BuilderStages stages;  ///< Of all its builders.
@@ -37,6 +47,8 @@ struct Breakdown {
   std::map<std::string, NetworkUse> roles;
   std::optional<NetworkUse> leader;
   std::vector<std::string> uncounted;  ///< Nodes that did not answer both times, or started again between.
+  /// By role, with "leader" and "standby" for the trigger nodes as they were at the end.
+  std::map<std::string, ThreadsByName> threads;
 
   /// Each stage with all groups together, in the order of a wait.
   std::vector<std::pair<std::string_view, CoarseHistogram>> stages() const;

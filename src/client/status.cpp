@@ -70,11 +70,11 @@ void StatusPoll::on_open(Peer peer) {
     return;
   }
   // The answers come in order, and that to AskReport ends the wait for a node.
-  if (detail_ == StatusDetail::counts) {
-    world_.send(peer, AskNetworkCounts{});
+  if (detail_ >= StatusDetail::counts) {
+    world_.send(peer, AskNetworkCounts{.wants_threads = detail_ == StatusDetail::threads});
   }
   if (index_of(peer, config_.nodes_of(Role::trigger))) {
-    if (detail_ == StatusDetail::counts) {
+    if (detail_ >= StatusDetail::counts) {
       world_.send(peer, AskStages{});
     }
     world_.send(peer, AskStatus{});
@@ -94,7 +94,8 @@ bool StatusPoll::on_message(Peer peer, const Message& message) {
   const bool had_answered = has_answered(node);
   const bool understood =
       dispatch<Report>(message, [&](Report report) { reports_[node.id.value] = std::move(report); }) ||
-      dispatch<NetworkCounts>(message, [&](NetworkCounts counts) { network_[node.id.value] = counts; }) ||
+      dispatch<NetworkCounts>(message,
+                              [&](NetworkCounts counts) { network_[node.id.value] = std::move(counts); }) ||
       dispatch<StageTimes>(message,
                            [&](StageTimes times) {
                              if (times.epoch > (stages_ ? stages_->epoch : Epoch{})) {

@@ -14,7 +14,8 @@ namespace pluck {
 
 enum class StatusDetail : uint8_t {
   brief,
-  counts  ///< Also the times of the stages, and what each node has sent and received.
+  counts,  ///< Also the times of the stages, and what each node has sent and received.
+  threads  ///< Also the times of each node's threads.
 };
 
 struct ClusterStatus {
@@ -31,7 +32,7 @@ struct ClusterStatus {
   std::optional<Error> refusal;   ///< As SocketWorld::refusal. StatusPoll leaves it to its owner.
   TimeRange during;               ///< When the nodes were asked and answered, by this host's clock.
 
-  // Only with StatusDetail::counts.
+  // Not with StatusDetail::brief.
   std::optional<StageTimes> stages;
   std::vector<std::optional<NetworkCounts>> network;  ///< By NodeId.
 

@@ -2,11 +2,15 @@
 #pragma once
 
 #include "format/message.h"
+#include "net/thread_times.h"
 
 namespace pluck {
 
 struct AskNetworkCounts {
   static constexpr MessageKind kind = 7;
+
+  Since<4> version_4;
+  bool wants_threads = false;
 };
 
 /// Since the process started.
@@ -20,6 +24,9 @@ struct NetworkCounts {
   uint64_t remote_bytes_sent = 0;
   uint64_t remote_bytes_received = 0;
   uint64_t connections = 0;  ///< Open now.
+
+  Since<4> version_4;
+  std::vector<ThreadTime> threads;  ///< Only if they were asked for.
 };
 
 }  // namespace pluck

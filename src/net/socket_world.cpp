@@ -190,7 +190,10 @@ class AsioWorld final : public SocketWorld {
       const unsigned threads = std::clamp(available_cores() / 4, 1U, max_workers);
       pool.emplace(worker == Worker::any ? threads : 1);
     }
-    asio::post(*pool, [this, work] {
+    asio::post(*pool, [this, work, name = worker == Worker::any ? "worker" : "lone worker"] {
+      if (thread_local bool is_named = false; !std::exchange(is_named, true)) {
+        ::pthread_setname_np(::pthread_self(), name);
+      }
       work();
       post([] {});
     });
@@ -302,11 +305,8 @@ class AsioWorld final : public SocketWorld {
         send(channel->peer, Setup{clock(), settings_});
       } else if (started_with_ && message.kind == AskConfiguration::kind) {
         send(channel->peer, *started_with_);
-      } else if (is_node_ && message.kind == AskNetworkCounts::kind) {
-        counts_.age = now() - started_at_;
-        counts_.connections = channels_.size();
-        send(channel->peer, counts_);
-      } else if (!machine_->on_message(channel->peer, message)) {
+      } else if (!answer_with_counts(channel->peer, message) &&
+                 !machine_->on_message(channel->peer, message)) {
         drop(channel->peer,
              fmt::format("it sent a malformed or unexpected message of kind {}", message.kind));
       }
@@ -322,6 +322,15 @@ class AsioWorld final : public SocketWorld {
     } else {
       close(channel->peer);
     }
+  }
+
+  bool answer_with_counts(Peer peer, const Message& message) {
+    return is_node_ && dispatch<AskNetworkCounts>(message, [&](AskNetworkCounts ask) {
+             counts_.age = now() - started_at_;
+             counts_.connections = channels_.size();
+             counts_.threads = ask.wants_threads ? read_thread_times() : std::vector<ThreadTime>();
+             send(peer, counts_);
+           });
   }
 
   void write_all() {
