@@ -49,7 +49,7 @@ void describe(CommandLine& line) {
                     options->file.empty() ? line.config_file() : std::filesystem::path(options->file));
       });
   command.add_option("file", options->file, "Where to write it, or - to print it (default: as for -c)");
-  command.add_option("--profile", options->profile, "demo, wide, deep or full")->capture_default_str();
+  command.add_option("--profile", options->profile, "demo, wide, deep, full or array")->capture_default_str();
   bind_integer<uint16_t>(command, "--base-port", options->base_port, "The cluster's first port")
       ->default_str(fmt::to_string(options->base_port));
   command.add_option("--waveform", options->waveform, "A file of samples for the simulated links to replay");

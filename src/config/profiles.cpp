@@ -1,5 +1,7 @@
 #include "config/profiles.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 
@@ -29,6 +31,17 @@ constexpr std::array all_profiles{
             3s,
             LinkLayout::striped,
             true},
+    Profile{"array",
+            "600 modules, on 200 hosts in ten racks",
+            {600, 10, 64, 640ns},
+            10s,
+            200,
+            200,
+            203,
+            std::nullopt,
+            LinkLayout::striped,
+            true,
+            10},
 };
 
 constexpr std::string_view pattern = R"(# Pluck's "{name}" profile: {purpose}.
@@ -107,8 +120,10 @@ etcd = 1
 storage = 1
 
 # Each builder reads its own host's links, and stores the first copy there.
-[[host]]
-name = "daq{{001..{:03}}}"
+{})";
+
+constexpr std::string_view rack_pattern = R"([[host]]
+name = "daq{{{:03}..{:03}}}"
 readouts = 1
 builders = 1
 storage = 1
@@ -120,6 +135,17 @@ readouts = {}
 builders = {}
 storage = {}
 )";
+
+/// A table for each rack.
+std::string host_tables(const Profile& profile) {
+  const uint32_t each = profile.readouts / profile.racks;
+  std::vector<std::string> racks;
+  racks.reserve(profile.racks);
+  for (uint32_t rack = 0; rack < profile.racks; ++rack) {
+    racks.push_back(fmt::format(rack_pattern, rack * each + 1, (rack + 1) * each));
+  }
+  return fmt::format(hosts_pattern, fmt::join(racks, "\n"));
+}
 
 std::string waveform_keys(const WaveformFile& waveform) {
   return fmt::format(
@@ -137,7 +163,7 @@ std::span<const Profile> profiles() {
 Result<Profile> find_profile(std::string_view name) {
   const auto* found = std::ranges::find(all_profiles, name, &Profile::name);
   if (found == all_profiles.end()) {
-    return bad_input("there is no profile \"{}\"; choose demo, wide, deep or full", name);
+    return bad_input("there is no profile \"{}\"; choose demo, wide, deep, full or array", name);
   }
   return *found;
 }
@@ -150,8 +176,7 @@ std::string config_text(const Profile& profile, const std::optional<WaveformFile
   const std::string counts =
       profile.has_hosts ? ""
                         : fmt::format(counts_pattern, profile.readouts, profile.builders, profile.storage);
-  const std::string hosts =
-      profile.has_hosts ? fmt::format(hosts_pattern, profile.readouts) : std::string(example_hosts);
+  const std::string hosts = profile.has_hosts ? host_tables(profile) : std::string(example_hosts);
   return fmt::format(
       pattern, "name"_a = profile.name, "purpose"_a = profile.purpose, "modules"_a = detector.modules,
       "links_per_module"_a = detector.links_per_module, "channels"_a = detector.channels,

@@ -25,11 +25,12 @@ struct Profile {
   /// Whether each readout node has a host of its own, with a builder and a storage node, beside three control
   /// hosts. Otherwise all nodes run on this machine.
   bool has_hosts = false;
+  uint32_t racks = 1;  ///< They have equal numbers of those hosts.
   uint16_t base_port = 7000;
   uint32_t seed = 1;
 };
 
-/// demo, wide, deep and full.
+/// demo, wide, deep, full and array.
 std::span<const Profile> profiles();
 Result<Profile> find_profile(std::string_view name);
 

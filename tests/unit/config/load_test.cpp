@@ -204,6 +204,18 @@ TEST(Profiles, FullHasABuilderAndAStorageNodeBesideEachStripeAndTheLogOnControlH
   }
 }
 
+TEST(Profiles, ArrayStripesThirtyLinksOnEachOf200HostsAndEachModuleWithinOneRack) {
+  const Config config = parsed(config_text(find_profile("array").value()));
+  ASSERT_EQ(config.nodes_of(Role::readout).size(), 200);
+  EXPECT_EQ(config.nodes_of(Role::readout).back().host, "daq200");
+  EXPECT_EQ(config.nodes_of(Role::storage).size(), 203);
+  EXPECT_EQ(config.links_of_readout(199).size(), 30);
+  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
+    ASSERT_EQ(runs.size(), 10);
+    EXPECT_EQ(runs.front().readout / 20, runs.back().readout / 20);
+  }
+}
+
 TEST(Profiles, AWaveformReadsBackWithItsChecksumAndIsRefusedWithoutOne) {
   const WaveformFile waveform{"/no such/\"wires'.u16", Checksum{0xab}};
   std::string text = config_text(profiles().front(), waveform);
