@@ -39,9 +39,9 @@ struct HotRegion {
   uint32_t modules = 5;
   uint32_t chosen = 5;
 
-  Source source(const TrafficSpec& spec, DetectorTime origin, Shard shard) const {
-    return [*this, spec, origin, number = uint64_t{shard.index}, shard,
-            random = std::mt19937_64(spec.seed + shard.index)]() mutable {
+  Source source(const TrafficSpec& spec, DetectorTime origin, Slice slice) const {
+    return [*this, spec, origin, number = uint64_t{slice.index}, slice,
+            random = std::mt19937_64(spec.seed + slice.index)]() mutable {
       const DetectorTime end = origin + from_seconds(static_cast<double>(number) / spec.rate_hz);
       ListedModules listed;
       while (listed.modules.size() < std::min(chosen, modules)) {
@@ -49,7 +49,7 @@ struct HotRegion {
         listed.modules = sorted_once_each(std::move(listed.modules));
       }
       const double length_s = std::uniform_real_distribution(window_s / spread, window_s)(random);
-      number += shard.count;
+      number += slice.count;
       return Arrival{end, {}, {std::to_string(number), end, from_seconds(length_s), 0ns, "hot", listed}};
     };
   }
@@ -95,10 +95,10 @@ class Rig {
       cluster_.after(1s + *outage, [this] { hosts_.value().lose_first_host(false); });
     }
     start_ = cluster_.now();
-    std::vector<Source> shards;
-    for (Shard shard{0, clients}; shard.index < clients; ++shard.index) {
-      const auto traffic = std::make_shared<Traffic>(spec, config_.detector, cluster_.clock(), shard);
-      shards.push_back(hot.window_s > 0 ? hot.source(spec, cluster_.clock(), shard)
+    std::vector<Source> slices;
+    for (Slice slice{0, clients}; slice.index < clients; ++slice.index) {
+      const auto traffic = std::make_shared<Traffic>(spec, config_.detector, cluster_.clock(), slice);
+      slices.push_back(hot.window_s > 0 ? hot.source(spec, cluster_.clock(), slice)
                                         : std::bind_front(&Traffic::next, traffic));
     }
     busy_ = longest_ = {};
@@ -109,7 +109,7 @@ class Rig {
     Peak log_peak;
     Peak keeps_peak;
     for (int64_t turn = 0; turn < spec.length / tick; ++turn) {
-      const Submit batch = batch_of(shards[turn % clients]);
+      const Submit batch = batch_of(slices[turn % clients]);
       deliver(turn % clients, message_of(batch));
       deliver_excess(turn % clients, batch);
       run_tick();

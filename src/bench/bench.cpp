@@ -22,11 +22,14 @@ void warn_of(const Result<>& result) {
   }
 }
 
-/// Names the run, so that it cannot stop one that somebody else has started since.
-Result<> stop_run(const Config& config, RunNumber run) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+/// Whoever has asked the program to end is waiting, so it does not wait long.
+Result<> stop_run_at_exit(const Config& config, RunNumber run) {
+  constexpr Duration patience = 5s;
+  const Result<std::unique_ptr<Client>> client = Client::connect(config, patience);
   PLUCK_TRY(client);
-  return (*client)->command(SetPhase{run, RunPhase::stopped});
+  const Result<bool> has_stopped = stop_run(**client, run, patience);
+  PLUCK_TRY(has_stopped);
+  return *has_stopped ? Result<>() : failure("run {} takes no more triggers, but some are unsaved", run);
 }
 
 /// A cluster in a folder of its own.
@@ -130,7 +133,7 @@ Result<Figures> bench_on_running_cluster(const fs::path& config_file, const Tria
   Cleanup cleanup;
   const Result<RunNumber> run = cleanup.uninterrupted([&] {
     return (*client)->start_run().map([&](RunNumber started) {
-      cleanup.on_exit([&config, started] { warn_of(stop_run(*config, started)); });
+      cleanup.on_exit([&config, started] { warn_of(stop_run_at_exit(*config, started)); });
       return started;
     });
   });

@@ -27,6 +27,10 @@ uint64_t Figures::unanswered() const {
   return tally.total(&Second::offered) - tally.total(&Second::saved) - tally.total(&Second::refused);
 }
 
+double Figures::microseconds_per_decision(Duration time) const {
+  return seconds(time) * 1e6 / static_cast<double>(std::max<uint64_t>(tally.total(&Second::offered), 1));
+}
+
 bool Figures::generator_limited() const {
   return tally.send_lag.quantile(0.99) > max_send_lag;
 }
@@ -73,6 +77,9 @@ std::vector<std::string> Figures::failed_checks() const {
   std::vector<std::string> failed;
   if (unanswered() > 0) {
     failed.push_back(fmt::format("{} decisions had no final answer", unanswered()));
+  }
+  if (!has_stopped) {
+    failed.push_back(fmt::format("run {} has not stopped, and `pluck status` says what it waits for", run));
   }
   if (const uint64_t excused = outage ? outage->excused : 0; tally.incomplete > excused) {
     failed.push_back(fmt::format("{} records are incomplete", tally.incomplete - excused));

@@ -46,6 +46,7 @@ struct Figures {
   RunNumber run;
 
   Tally tally;
+  bool has_stopped = true;  ///< Whether the run's accepted triggers were all saved in good time.
   LoggedVolume logged;
   std::optional<uint64_t> stored_bytes;  ///< Both copies and the log. Unknown if a storage node was silent.
   Usage usage;
@@ -62,6 +63,7 @@ struct Figures {
   /// Both copies of each saved sample, before compression. A sample that was fetched again counts once.
   uint64_t sample_bytes() const { return 2 * std::min(logged.union_bytes, logged.fetched_bytes); }
   uint64_t unanswered() const;
+  double microseconds_per_decision(Duration time) const;
   /// Without the triggers that an outage explains.
   const WaitsByKind& judged_waits() const { return outage ? outage->untouched : tally.waits; }
   /// Whether the clients were themselves so late that the waits say too little about the cluster.

@@ -117,6 +117,20 @@ Json network(const Figures& figures) {
           {"uncounted", breakdown.uncounted}};
 }
 
+Json threads(const Figures& figures) {
+  Json json = Json::object();
+  for (const auto& [role, uses] : figures.breakdown.threads) {
+    for (const auto& [name, use] : uses) {
+      json[role][name] = {{"threads", use.threads},
+                          {"cores", use.cores},
+                          {"busiest_cores", use.busiest_cores},
+                          {"waiting_cores", use.waiting_cores},
+                          {"us_per_decision", figures.microseconds_per_decision(use.running)}};
+    }
+  }
+  return json;
+}
+
 Json refusals(const Tally& tally) {
   Json json = Json::object();
   for (const auto& [reason, count] : tally.refusals) {
@@ -201,6 +215,7 @@ std::string to_json(const Figures& figures) {
         {"held_back_s", seconds(tally.held_back)},
         {"limited", figures.generator_limited()}}},
       {"roles", roles(figures.usage)},
+      {"threads", threads(figures)},
       {"died", figures.usage.died},
       {"shared_memory_bytes", figures.usage.shared_memory},
       {"offered", tally.total(&Second::offered)},

@@ -43,6 +43,21 @@ std::string roles(const Usage& usage) {
   return usage.died.empty() ? text : text + fmt::format("died meanwhile: {}\n", fmt::join(usage.died, ", "));
 }
 
+std::string threads(const Figures& figures) {
+  constexpr double least_shown_cores = 0.005;
+  std::string text = "threads on all hosts     count     cores   busiest   waiting  us/decision\n";
+  for (const auto& [role, uses] : figures.breakdown.threads) {
+    for (const auto& [name, use] : uses) {
+      if (role == "leader" || use.cores >= least_shown_cores) {
+        text += fmt::format("{:8} {:14} {:6} {:9.2f} {:9.2f} {:9.2f} {:12.2f}\n", role, name, use.threads,
+                            use.cores, use.busiest_cores, use.waiting_cores,
+                            figures.microseconds_per_decision(use.running));
+      }
+    }
+  }
+  return text;
+}
+
 std::string spread_heading(std::string_view title) {
   return fmt::format("{:14}     count    p50 ms    p99 ms     max ms\n", title);
 }
@@ -207,10 +222,11 @@ std::string headline(const Figures& figures) {
 }
 
 std::string to_text(const Figures& figures) {
-  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}{}{}{}{}{}\n{}", setup(figures), series(figures),
-                     roles(figures.usage), network(figures.breakdown), stages(figures.breakdown),
-                     waits(figures), decisions(figures.tally), volume(figures), overload(figures),
-                     modest(figures), generator(figures), verification(figures), headline(figures));
+  return fmt::format("{}\n{}\n{}\n{}\n{}\n{}\n{}\n{}{}{}{}{}{}\n{}", setup(figures), series(figures),
+                     roles(figures.usage), threads(figures), network(figures.breakdown),
+                     stages(figures.breakdown), waits(figures), decisions(figures.tally), volume(figures),
+                     overload(figures), modest(figures), generator(figures), verification(figures),
+                     headline(figures));
 }
 
 }  // namespace pluck

@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "core/range.h"
 #include "core/units.h"
@@ -23,12 +24,15 @@ enum class Mix : uint8_t {
   roaming,     ///< `hot`, on five modules that change every second.
   giants,      ///< `incast`, with a giant every 2.5 s.
   tails,       ///< `mixed`, with a few long windows, and a giant of varying size every 2.5 s.
-  flood        ///< `mixed`, and for 5 s ten times the rate and the whole detector in slices.
+  flood,       ///< `mixed`, and for 5 s ten times the rate and the whole detector in slices.
+  parts,       ///< Three parts of unequal size, rate and window, and beam triggers across all of them.
+  gathered,    ///< All in one group of modules, which changes every 3 s.
+  spanning     ///< Each in two to ten groups that lie far apart.
 };
 /// In the order of Mix.
-inline constexpr std::array<std::string_view, 13> mix_names{
-    "mixed",  "hot",       "bystanders", "overlap", "incast", "bulk", "overload",
-    "single", "clustered", "roaming",    "giants",  "tails",  "flood"};
+inline constexpr std::array<std::string_view, 16> mix_names{
+    "mixed",     "hot",     "bystanders", "overlap", "incast", "bulk",  "overload", "single",
+    "clustered", "roaming", "giants",     "tails",   "flood",  "parts", "gathered", "spanning"};
 constexpr std::string_view name_of(Mix mix) {
   return mix_names.at(static_cast<size_t>(mix));
 }
@@ -52,6 +56,8 @@ struct TrafficSpec {
   double full_detector_share = 0.001;
   Duration max_late = 2s;
   int64_t min_charge = 0;  ///< No hit has less.
+  /// The modules of each of the cluster's groups. Without any, each module counts as one.
+  std::vector<std::vector<ModuleId>> groups;
 
   /// Whether it is `mixed` or built on that, and so has late and full-detector triggers.
   bool is_mixed() const;

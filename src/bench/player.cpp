@@ -20,10 +20,10 @@ constexpr size_t max_sends_per_step = 2048;
 class Player final : public Machine {
  public:
   Player(std::unique_ptr<SocketWorld> world, const Config& config, const TrafficSpec& spec,
-         DetectorTime origin, Shard shard, bool is_modest, bool keeps_each_wait)
+         DetectorTime origin, Slice slice, bool is_modest, bool keeps_each_wait)
       : world_(std::move(world)),
         session_(*world_, config, {.on_event = [this](const DecisionEvent& event) { count(event); }}),
-        traffic_(is_modest ? spec.modest() : spec, config.detector, origin, shard),
+        traffic_(is_modest ? spec.modest() : spec, config.detector, origin, slice),
         next_(traffic_.next()),
         tally_{.origin = origin, .peak_end = origin + spec.overload_peak().end},
         is_modest_(is_modest),
@@ -134,7 +134,7 @@ Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime o
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
     PLUCK_TRY(world);
     players.push_back(std::make_unique<Player>(std::move(*world), config, spec, origin,
-                                               Shard{index, is_modest ? 1 : clients}, is_modest,
+                                               Slice{index, is_modest ? 1 : clients}, is_modest,
                                                keeps_each_wait));
   }
   std::vector<std::future<Tally>> tallies;

@@ -12,7 +12,7 @@ namespace pluck {
 /// Enough clients that none needs more than a small part of a core.
 uint32_t clients_for(const TrafficSpec& spec);
 
-/// Plays the traffic into the open run, each shard on a thread and a connection of its own. It returns once
+/// Plays the traffic into the open run, each slice on a thread and a connection of its own. It returns once
 /// every decision has its final answer, or the cluster has long given none. `on_second` is called on the
 /// caller's thread, at the origin and at the end of each second of the tally.
 Result<Tally> play(const Config& config, const TrafficSpec& spec, DetectorTime origin, uint32_t clients,

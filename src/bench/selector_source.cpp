@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/result.h"
+
 namespace pluck {
 namespace {
 
@@ -25,7 +27,7 @@ constexpr int64_t charge_spread = 4000;
 
 /// Redraws of a module that is already taken, before the next in rank is used. Steep skews need the bound.
 constexpr int max_redraws = 32;
-/// Above the streams that the shards draw from.
+/// Above the streams that the slices draw from.
 constexpr uint64_t first_ranking_stream = uint64_t{1} << 32;
 
 template <class Weight>
@@ -46,6 +48,11 @@ SelectorSource::SelectorSource(const TrafficSpec& spec, const Geometry& detector
       zipf_(weights(detector.modules, [&](double rank) { return std::pow(rank, -spec.skew); })),
       counts_(weights(max_count, [](double count) { return std::pow(count_ratio, count); })),
       ranking_(detector.modules) {
+  if (spec_.groups.empty()) {
+    for (ModuleId module; module.value < detector.modules; ++module) {
+      spec_.groups.push_back({module});
+    }
+  }
   shuffle_ranking(0);
 }
 
@@ -60,6 +67,9 @@ void SelectorSource::shuffle_ranking(int64_t period) {
   period_ = period;
   std::iota(ranking_.begin(), ranking_.end(), ModuleId{0});
   std::ranges::shuffle(ranking_, Dice(spec_.seed, first_ranking_stream + period).engine());
+  const auto has_first = [&](const auto& group) { return std::ranges::count(group, ranking_.front()) > 0; };
+  first_group_ = std::ranges::find_if(spec_.groups, has_first) - spec_.groups.begin();
+  PLUCK_CHECK(first_group_ < spec_.groups.size());
 }
 
 uint32_t SelectorSource::draw_count() {
@@ -87,6 +97,12 @@ ListedModules SelectorSource::distinct(uint32_t count, Range<uint32_t> ranks, Dr
     }
     listed.modules.push_back(ranking_[rank]);
   }
+  return listed;
+}
+
+ListedModules SelectorSource::listing(Range<ModuleId> modules) {
+  ListedModules listed{ModuleList(modules.size())};
+  std::iota(listed.modules.begin(), listed.modules.end(), modules.begin);
   return listed;
 }
 
@@ -140,14 +156,40 @@ Selector SelectorSource::bystander() {
 Selector SelectorSource::neighbours() {
   const Range<ModuleId> region = around(ranking_.front(), std::min(hot_modules, detector_.modules));
   const uint32_t count = dice_.between(1U, region.size());
-  ListedModules listed{ModuleList(count)};
-  std::iota(listed.modules.begin(), listed.modules.end(),
-            region.begin + dice_.between(0U, region.size() - count));
-  return listed;
+  const ModuleId first = region.begin + dice_.between(0U, region.size() - count);
+  return listing({first, first + count});
 }
 
 Selector SelectorSource::one() {
   return evenly(1, {0, detector_.modules});
+}
+
+Selector SelectorSource::within(Range<double> fractions) {
+  const auto module_at = [&](double fraction) { return static_cast<uint32_t>(fraction * detector_.modules); };
+  const uint32_t begin = module_at(fractions.begin);
+  const uint32_t end = std::max(module_at(fractions.end), begin + 1);
+  const uint32_t count = std::min(draw_count(), end - begin);
+  const ModuleId first{dice_.between(begin, end - count)};
+  return listing({first, first + count});
+}
+
+Selector SelectorSource::in_one_group() {
+  ListedModules listed;
+  std::ranges::sample(spec_.groups[first_group_], std::back_inserter(listed.modules), draw_count(),
+                      dice_.engine());
+  return listed;
+}
+
+Selector SelectorSource::across_groups() {
+  const size_t groups = spec_.groups.size();
+  const size_t count = std::min<size_t>(std::max(draw_count(), 2U), groups);
+  const size_t first = dice_.between<size_t>(0, groups - 1);
+  ListedModules listed;
+  for (size_t i = 0; i < count; ++i) {
+    const std::vector<ModuleId>& group = spec_.groups[(first + i * groups / count) % groups];
+    listed.modules.push_back(group[dice_.between<size_t>(0, group.size() - 1)]);
+  }
+  return listed;
 }
 
 }  // namespace pluck

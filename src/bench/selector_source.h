@@ -11,7 +11,7 @@
 
 namespace pluck {
 
-/// Modules are ranked by popularity. The ranking depends on the seed and the time alone, so all the shards of
+/// Modules are ranked by popularity. The ranking depends on the seed and the time alone, so all the slices of
 /// one traffic agree on it.
 class SelectorSource {
  public:
@@ -30,6 +30,12 @@ class SelectorSource {
   Selector neighbours();
   /// Any one module, whatever its rank.
   Selector one();
+  /// 1 to 10 consecutive modules in that part of the detector, which has at least one.
+  Selector within(Range<double> fractions);
+  /// 1 to 10 modules of the group that has the highest in rank.
+  Selector in_one_group();
+  /// A module in each of 2 to 10 groups, at even distances round the list of groups.
+  Selector across_groups();
 
  private:
   using Weighted = boost::random::discrete_distribution<uint32_t>;
@@ -40,6 +46,7 @@ class SelectorSource {
   ActiveModules activity(Range<ModuleId> modules, TimeRange window);
   template <class DrawRank>
   ListedModules distinct(uint32_t count, Range<uint32_t> ranks, DrawRank draw_rank);
+  static ListedModules listing(Range<ModuleId> modules);
   ListedModules evenly(uint32_t count, Range<uint32_t> ranks);
   void shuffle_ranking(int64_t period);
 
@@ -50,6 +57,7 @@ class SelectorSource {
   Weighted counts_;
   std::vector<ModuleId> ranking_;
   int64_t period_ = 0;
+  size_t first_group_ = 0;  ///< The one with the highest in rank.
 };
 
 }  // namespace pluck

@@ -31,17 +31,28 @@ constexpr double long_window_share = 0.01;
 constexpr Range<Duration> long_windows{3ms, 5ms};
 constexpr Duration flood_slice = 2ms;
 
+struct DetectorPart {
+  Range<double> modules;  ///< As fractions of the detector.
+  double trigger_share;
+  double window_factor;
+};
+/// The smallest part is the busiest, with 30 times the triggers for each module that the largest has.
+constexpr std::array detector_parts{DetectorPart{{0, 0.6}, 0.12, 4}, DetectorPart{{0.6, 0.9}, 0.28, 1},
+                                    DetectorPart{{0.9, 1}, 0.6, 0.5}};
+constexpr double beam_period_s = 0.1;
+constexpr Duration beam_window = 500us;
+
 }  // namespace
 
-Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Shard shard)
+Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Slice slice)
     : spec_(spec),
       origin_(origin),
-      shard_(shard),
-      dice_(spec.seed, 2 * uint64_t{shard.index}),
-      selectors_(spec, detector, Dice(spec.seed, 2 * uint64_t{shard.index} + 1)) {
+      slice_(slice),
+      dice_(spec.seed, 2 * uint64_t{slice.index}),
+      selectors_(spec, detector, Dice(spec.seed, 2 * uint64_t{slice.index} + 1)) {
   PLUCK_CHECK(spec.rate_hz > 0 && spec.spills.duty > 0 && spec.spills.period > 0s && detector.modules > 0);
   next_s_ = arrival_after(0);
-  if (shard.index != 0) {
+  if (slice.index != 0) {
     return;
   }
   if (spec.mix == Mix::incast || spec.mix == Mix::giants || spec.mix == Mix::clustered) {
@@ -53,6 +64,8 @@ Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime
     next_long_s_ = giant_period_s / 2;
   } else if (spec.mix == Mix::flood) {
     next_long_s_ = seconds(spec.overload_peak().begin + flood_slice);
+  } else if (spec.mix == Mix::parts) {
+    next_long_s_ = beam_period_s / 2;
   }
 }
 
@@ -71,7 +84,7 @@ std::optional<Arrival> Traffic::next_of_any_kind() {
   }
   const DetectorTime send = origin_ + from_seconds(due_s);
   if (due_s == next_long_s_) {
-    return long_trigger(send);
+    return spec_.mix == Mix::parts ? beam(send) : long_trigger(send);
   }
   if (due_s == next_extra_s_) {
     return extra_full_detector(send);
@@ -85,7 +98,7 @@ double Traffic::arrival_after(double previous_s) {
   const double peak = spec_.peak_rate();
   double time_s = previous_s;
   do {
-    time_s += dice_.gap(peak / shard_.count);
+    time_s += dice_.gap(peak / slice_.count);
   } while (time_s < seconds(spec_.length) && !dice_.chance(spec_.rate_at(from_seconds(time_s)) / peak));
   return time_s;
 }
@@ -101,7 +114,7 @@ TimeRange Traffic::window_ending(DetectorTime end, Duration median) {
 Arrival Traffic::arrival(DetectorTime send, TriggerKind kind, TimeRange window, Selector selector) {
   const Duration before = window.size() / 5;
   return {send, kind,
-          Decision{.key = fmt::format(FMT_COMPILE("{}-{}"), shard_.index, ++serial_),
+          Decision{.key = fmt::format(FMT_COMPILE("{}-{}"), slice_.index, ++serial_),
                    .t = window.begin + before,
                    .before = before,
                    .after = window.size() - before,
@@ -153,6 +166,13 @@ Arrival Traffic::of_mix(DetectorTime send) {
     case Mix::bulk:
     case Mix::single:
       return arrival(send, TriggerKind::small, window_ending(send, spec_.median_window()), selectors_.one());
+    case Mix::parts:
+      return in_a_part(send);
+    case Mix::gathered:
+    case Mix::spanning:
+      selectors_.shift_ranking(send - origin_);
+      return arrival(send, TriggerKind::small, window_ending(send, spec_.median_window()),
+                     spec_.mix == Mix::gathered ? selectors_.in_one_group() : selectors_.across_groups());
     default:
       return mixed(send);
   }
@@ -178,6 +198,24 @@ Arrival Traffic::hot(DetectorTime send) {
                    selectors_.bystander());
   }
   return arrival(send, TriggerKind::small, window_ending(send, spec_.median_window()), selectors_.hot());
+}
+
+Arrival Traffic::in_a_part(DetectorTime send) {
+  const auto* part = detector_parts.begin();
+  for (double point = dice_.fraction(); part + 1 != detector_parts.end() && point >= part->trigger_share;
+       ++part) {
+    point -= part->trigger_share;
+  }
+  const TimeRange window =
+      window_ending(send, from_seconds(seconds(spec_.median_window()) * part->window_factor));
+  return arrival(send, TriggerKind::small, window, selectors_.within(part->modules));
+}
+
+Arrival Traffic::beam(DetectorTime send) {
+  next_long_s_ += beam_period_s;
+  Arrival spill = arrival(send, TriggerKind::beam, {send - beam_window, send}, AllModules{});
+  spill.decision.type = "beam";
+  return spill;
 }
 
 TimeRange Traffic::chained_window(DetectorTime send) {

@@ -1,6 +1,6 @@
 // Seeded streams of decisions, for benchmarks. They read no clock.
 //
-// A sum of Poisson processes is one too, so several threads can each generate a shard of one traffic without
+// A sum of Poisson processes is one too, so several threads can each generate a slice of one traffic without
 // talking to each other.
 #pragma once
 
@@ -20,11 +20,12 @@ enum class TriggerKind : uint8_t {
   bystander,
   long_window,  ///< Milliseconds of a few modules.
   giant,        ///< Milliseconds of all modules.
-  modest        ///< Any of the modest client's.
+  modest,       ///< Any of the modest client's.
+  beam          ///< All modules, at a steady beat.
 };
 /// In the order of TriggerKind.
-inline constexpr std::array<std::string_view, 6> trigger_kind_names{
-    "small", "full_detector", "bystander", "long_window", "giant", "modest"};
+inline constexpr std::array<std::string_view, 7> trigger_kind_names{
+    "small", "full_detector", "bystander", "long_window", "giant", "modest", "beam"};
 
 struct Arrival {
   DetectorTime send;
@@ -32,7 +33,7 @@ struct Arrival {
   Decision decision;
 };
 
-struct Shard {
+struct Slice {
   uint32_t index = 0;
   uint32_t count = 1;
 };
@@ -40,7 +41,7 @@ struct Shard {
 class Traffic {
  public:
   /// Sends lie from `origin` to `origin + spec.length`. Windows may lie before it: see TrafficSpec::history.
-  Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Shard shard = {});
+  Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Slice slice = {});
 
   /// In the order of sending, and nothing after the last. Every decision is valid and has a key of its own.
   std::optional<Arrival> next();
@@ -58,11 +59,13 @@ class Traffic {
   Arrival of_mix(DetectorTime send);
   Arrival mixed(DetectorTime send);
   Arrival hot(DetectorTime send);
+  Arrival in_a_part(DetectorTime send);
+  Arrival beam(DetectorTime send);
   TimeRange chained_window(DetectorTime send);
 
   TrafficSpec spec_;
   DetectorTime origin_;
-  Shard shard_;
+  Slice slice_;
   Dice dice_;
   SelectorSource selectors_;
   uint64_t serial_ = 0;

@@ -5,12 +5,15 @@
 
 #include "bench/player.h"
 #include "bench/window_union.h"
+#include "core/groups.h"
 
 namespace pluck {
 namespace {
 
 /// The nodes' counts are read this long before the load, so that their rates have little idle time in them.
 constexpr Duration poll_lead = 100ms;
+/// By then the clients have their answers, or have waited long for them.
+constexpr Duration stop_patience = 10s;
 
 /// The links may have only just started, so the traffic begins once the rings hold its oldest window. The
 /// clients connect meanwhile.
@@ -24,6 +27,9 @@ DetectorTime choose_origin(const Config& config, const TrafficSpec& spec) {
 TrafficSpec fit_to(const Config& config, TrafficSpec spec) {
   spec.max_late = std::min(spec.max_late, config.buffer * 2 / 3);
   spec.min_charge = config.selection.min_charge;
+  for (const ReadoutGroup& group : ReadoutGroups(config)) {
+    spec.groups.push_back(group.modules);
+  }
   return spec;
 }
 
@@ -69,14 +75,16 @@ Result<> measure_load(const Config& config, Client& client, Figures& figures) {
   const DetectorTime origin = choose_origin(config, figures.traffic);
   std::future<Result<ClusterStatus>> first_poll = std::async(std::launch::async, [&] {
     std::this_thread::sleep_until(origin - config.links.clock_offset - poll_lead);
-    return client.poll(StatusDetail::counts);
+    return client.poll(StatusDetail::threads);
   });
   UsageMeter meter(config);
   Result<Tally> tally = play(config, figures.traffic, origin, figures.clients, figures.outage.has_value(),
                              [&] { meter.sample(); });
   const Result<ClusterStatus> before = first_poll.get();
-  const Result<ClusterStatus> after = client.poll(StatusDetail::counts);
-  PLUCK_TRY(client.command(SetPhase{figures.run, RunPhase::stopped}));
+  const Result<ClusterStatus> after = client.poll(StatusDetail::threads);
+  const Result<bool> has_stopped = stop_run(client, figures.run, stop_patience);
+  PLUCK_TRY(has_stopped);
+  figures.has_stopped = *has_stopped;
   PLUCK_TRY(tally);
   PLUCK_TRY(before);
   PLUCK_TRY(after);
@@ -100,6 +108,19 @@ Result<> verify(const Config& config, Figures& figures) {
 }
 
 }  // namespace
+
+Result<bool> stop_run(Client& client, RunNumber run, Duration patience) {
+  const Instant deadline = std::chrono::steady_clock::now() + patience;
+  PLUCK_TRY(client.command(SetPhase{run, RunPhase::stopping}));
+  for (;; std::this_thread::sleep_for(10ms)) {
+    const Result<Head> head = client.head();
+    PLUCK_TRY(head);
+    const bool has_stopped = !head->state.draining.contains(run);
+    if (has_stopped || std::chrono::steady_clock::now() >= deadline) {
+      return has_stopped;
+    }
+  }
+}
 
 Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, const TrialOptions& options) {
   Figures figures{.detector = config.detector,

@@ -16,4 +16,8 @@ struct TrialOptions {
 /// shows in the figures; an error means that there are none.
 Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, const TrialOptions& options);
 
+/// Names the run, so that it cannot stop one that somebody else has started since. Says whether its triggers
+/// were saved within that time. The run takes no more either way.
+Result<bool> stop_run(Client& client, RunNumber run, Duration patience);
+
 }  // namespace pluck

@@ -153,7 +153,7 @@ void describe_traffic(CLI::App& group, TrafficSpec& spec) {
 void describe_cluster(CLI::App& group, BenchOptions& options) {
   options.own_cluster_options = &group;
   group.add_option("--profile", options.profile,
-                   "demo, wide, deep or full (default wide, and deep for bulk)");
+                   "demo, wide, deep, full or array (default wide, and deep for bulk)");
   bind_integer<uint32_t>(group, "--readouts", options.readouts, "Readout nodes, instead of the profile's");
   bind_integer<uint32_t>(group, "--builders", options.builders, "Builders, likewise");
   bind_integer<uint32_t>(group, "--storage", options.storage, "Storage nodes, likewise");
@@ -176,7 +176,7 @@ void describe(CommandLine& line) {
       "--no-verify", [options] { options->trial.verify = false; }, "Do not check the saved samples");
   bind_integer<uint32_t>(command, "--clients", options->trial.clients,
                          "Threads that submit (default: to fit the rate)")
-      ->check(within(1, 64));
+      ->check(within(1, 256));
   command
       .add_option("--apart", options->trial.apart,
                   "Readout nodes or hosts that will fail: report the triggers that need them apart")

@@ -16,8 +16,8 @@ constexpr Geometry wide{.modules = 150, .links_per_module = 10, .channels = 1, .
 constexpr DetectorTime origin = detector_time(1'799'145'300'000'000'000);
 using Arrivals = std::vector<Arrival>;
 
-Arrivals generate(const TrafficSpec& spec, const Geometry& detector = wide, Shard shard = {}) {
-  Traffic traffic(spec, detector, origin, shard);
+Arrivals generate(const TrafficSpec& spec, const Geometry& detector = wide, Slice slice = {}) {
+  Traffic traffic(spec, detector, origin, slice);
   Arrivals arrivals;
   while (std::optional<Arrival> arrival = traffic.next()) {
     arrivals.push_back(std::move(*arrival));
@@ -130,6 +130,65 @@ TEST(Traffic, RoamingHeatsFiveOtherModulesEachSecond) {
   EXPECT_GT(popularity(hot).size(), 10);
 }
 
+TEST(Traffic, PartsKeepToThemselvesAtUnequalRatesAndBeamTriggersReadAllOfThem) {
+  const Arrivals all = generate({.mix = Mix::parts, .seed = 1, .length = 2s});
+  const Arrivals beam = of_kind(all, TriggerKind::beam);
+  ASSERT_EQ(beam.size(), 20);
+  EXPECT_EQ(beam.front().decision.type, "beam");
+  EXPECT_EQ(Spread(beam, module_count).at(0), wide.modules);
+  const auto inside = [&](uint32_t begin, uint32_t end) {
+    return Spread(only(all,
+                       [&](const Arrival& arrival) {
+                         const ModuleList modules = *modules_of(arrival);
+                         return modules.front().value >= begin && modules.back().value < end;
+                       }),
+                  window_us);
+  };
+  const Spread large = inside(0, 90);
+  const Spread middle = inside(90, 135);
+  const Spread small = inside(135, 150);
+  EXPECT_EQ(large.count() + middle.count() + small.count(), all.size() - beam.size());
+  EXPECT_NEAR(small.count() / large.count(), 5, 0.3);
+  EXPECT_NEAR(large.at(0.5) / small.at(0.5), 8, 0.5);
+}
+
+TrafficSpec in_striped_groups(Mix mix, uint32_t groups) {
+  TrafficSpec spec{.mix = mix, .seed = 2, .rate_hz = 1000, .length = 12s};
+  spec.groups.resize(groups);
+  for (ModuleId module; module.value < wide.modules; ++module) {
+    spec.groups[module.value % groups].push_back(module);
+  }
+  return spec;
+}
+
+std::set<uint32_t> striped_groups_of(const Arrivals& arrivals, uint32_t groups) {
+  std::set<uint32_t> found;
+  for (const Arrival& arrival : arrivals) {
+    const ModuleList modules = *modules_of(arrival);
+    for (const ModuleId module : modules) {
+      found.insert(module.value % groups);
+    }
+  }
+  return found;
+}
+
+TEST(Traffic, GatheredKeepsEveryClientToOneGroupAtATime) {
+  const TrafficSpec spec = in_striped_groups(Mix::gathered, 15);
+  Arrivals both = generate(spec, wide, {0, 2});
+  std::ranges::move(generate(spec, wide, {1, 2}), std::back_inserter(both));
+  EXPECT_EQ(striped_groups_of(sent_in(both, {3s, 6s}), 15).size(), 1);
+  EXPECT_GT(striped_groups_of(both, 15).size(), 1);
+}
+
+TEST(Traffic, SpanningFitsNoBlockOfHalfTheGroups) {
+  const Arrivals all = generate(in_striped_groups(Mix::spanning, 16));
+  ASSERT_GT(all.size(), 10'000);
+  for (const Arrival& arrival : all) {
+    const std::set<uint32_t> groups = striped_groups_of({arrival}, 16);
+    ASSERT_GE(*groups.rbegin() - *groups.begin(), 8);
+  }
+}
+
 TEST(Traffic, GiantsComeEveryTwoAndAHalfSecondsAndTailsHasLongWindowsToo) {
   const Spread giants(of_kind(generate({.mix = Mix::giants, .length = 10s}), TriggerKind::giant), window_us);
   EXPECT_EQ(giants.count(), 4);
@@ -219,7 +278,7 @@ TEST(Traffic, PopularityFollowsZipfAndShifts) {
   EXPECT_LT(even.front().first / even.back().first, 1.4);
 }
 
-TEST(Traffic, ShardsAddUpAndAgreeOnTheRanking) {
+TEST(Traffic, SlicesAddUpAndAgreeOnTheRanking) {
   const TrafficSpec spec{.seed = 5, .length = 2s};
   const Arrivals first = selected_by<ListedModules>(generate(spec, wide, {0, 2}));
   const Arrivals second = selected_by<ListedModules>(generate(spec, wide, {1, 2}));
@@ -258,7 +317,7 @@ TEST(Traffic, OverlapChainsItsWindows) {
   EXPECT_EQ(popularity(arrivals).size(), 5);
 }
 
-TEST(Traffic, IncastAddsFullDetectorTriggersOnceOverAllShards) {
+TEST(Traffic, IncastAddsFullDetectorTriggersOnceOverAllSlices) {
   const TrafficSpec spec{
       .mix = Mix::incast, .seed = 8, .rate_hz = 100, .length = 20s, .full_detector_share = 0};
   const Arrivals full = of_kind(generate(spec, wide, {0, 2}), TriggerKind::full_detector);
