@@ -5,61 +5,58 @@ import json
 import re
 import subprocess
 import time
+import tomllib
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 # With the 10 s of `wide`, the rings alone take 20 GB.
 BUFFER_S = 4
-STRIPED_HOSTS = """
-[[host]]
-name = "control1"
-address = "127.0.1.1"
-triggers = 1
-etcd = 1
-storage = 1
-monitor = 1
+LOOPBACK_CONTROL = ["127.0.1.1", "127.0.1.2", "127.0.1.3"]
 
-[[host]]
-name = "control{{2..3}}"
-address = "127.0.1.{{2..3}}"
-triggers = 1
-etcd = 1
-storage = 1
 
-[[host]]
-name = "daq{{1..{count}}}"
-address = "127.0.2.{{1..{count}}}"
-readouts = 1
-builders = 1
-storage = 1
-"""
+def loopback_data(hosts: int) -> list[str]:
+    return [f"127.0.{2 + host // 250}.{1 + host % 250}" for host in range(hosts)]
+
+
+def striped_hosts(control: Sequence[str], data: Sequence[str]) -> str:
+    """The [[host]] tables for hosts at those addresses, in the layout of `full`."""
+
+    def table(name: str, address: str, *roles: str) -> str:
+        return f'\n[[host]]\nname = "{name}"\naddress = "{address}"\n' + "".join(f"{r} = 1\n" for r in roles)
+
+    return "".join(
+        table(f"control{n}", address, "triggers", "etcd", "storage", *(["monitor"] if n == 1 else []))
+        for n, address in enumerate(control, 1)
+    ) + "".join(
+        table(f"daq{n}", address, "readouts", "builders", "storage") for n, address in enumerate(data, 1)
+    )
 
 
 class OwnCluster:
     def __init__(self, pluck: Path, folder: Path) -> None:
         self.pluck = pluck.resolve()
         self.config = folder / "pluck.toml"
-        self.hosts: list[str] = []
 
     def init(self, profile: str, base_port: int, hosts: int = 0) -> None:
-        """With `hosts`, the links are striped over that many loopback addresses, in the layout of `full`."""
+        """With `hosts`, the links are striped over that many loopback addresses."""
         text = self.text("init", "--profile", profile, "--base-port", base_port, "-")
         text = text.replace("buffer_s = 10\n", f"buffer_s = {BUFFER_S}\n")
         if hosts:
             text = re.sub(r"(?m)^(readouts|builders|storage) = \d+\n", "", text)
             text = text.replace('# layout = "by_module"', 'layout = "striped"')
-            text += STRIPED_HOSTS.format(count=hosts)
-            self.hosts = [f"control{n + 1}" for n in range(3)] + [f"daq{n + 1}" for n in range(hosts)]
+            text += striped_hosts(LOOPBACK_CONTROL, loopback_data(hosts))
         self.config.write_text(text)
 
+    def hosts(self, address: str | None = None) -> list[str]:
+        """Those at that address, or all."""
+        tables = tomllib.loads(self.config.read_text()).get("host", [])
+        return [table["name"] for table in tables if address in (None, table["address"])]
+
     def on_each_host(self, *arguments: object) -> None:
-        choices = [["--host", host] for host in self.hosts] or [[]]
-        with ThreadPoolExecutor(len(choices)) as pool:
-            commands = [self.command(*arguments, *choice) for choice in choices]
-            for done in pool.map(functools.partial(subprocess.run, capture_output=True, text=True), commands):
-                if done.returncode != 0:
-                    raise RuntimeError(done.stderr)
+        choices = [["--host", host] for host in self.hosts()] or [[]]
+        run_together([self.command(*arguments, *choice) for choice in choices])
 
     def command(self, *arguments: object) -> list[str]:
         return [str(self.pluck), "-c", str(self.config), *map(str, arguments)]
@@ -76,6 +73,13 @@ class OwnCluster:
         began = time.monotonic()
         subprocess.run(self.command(*arguments), stdout=subprocess.DEVNULL, check=True)
         return time.monotonic() - began
+
+
+def run_together(commands: Sequence[Sequence[str]]) -> None:
+    with ThreadPoolExecutor(len(commands)) as pool:
+        for done in pool.map(functools.partial(subprocess.run, capture_output=True, text=True), commands):
+            if done.returncode != 0:
+                raise RuntimeError(done.stderr)
 
 
 def print_row(*cells: object) -> None:
