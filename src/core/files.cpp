@@ -72,6 +72,10 @@ Result<> publish_draft(const fs::path& file) {
 }
 
 Result<> replace_file(const fs::path& file, std::string_view text, std::optional<fs::perms> permissions) {
+  // One that a killed process has left may be another user's.
+  if (access(draft_of(file).c_str(), W_OK) != 0) {
+    unlink(draft_of(file).c_str());
+  }
   std::ofstream draft(draft_of(file));
   hand_to_owner_of(file, draft_of(file));
   if (draft && permissions && chmod(draft_of(file).c_str(), static_cast<mode_t>(*permissions)) != 0) {

@@ -1,9 +1,12 @@
 #include "export/export.h"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "client/run_watch.h"
+#include "core/wording.h"
 #include "export/export_folder.h"
 #include "export/file_tasks.h"
 #include "export/workers.h"
@@ -19,6 +22,7 @@ constexpr Duration follow_every = 250ms;
 constexpr int commit_share = 10;
 /// So that the network and the workers are seen to now and then.
 constexpr size_t records_at_once = 4096;
+constexpr int most_mending_rounds = 3;
 
 RecordQuery from_trigger(uint64_t first, const RecordQuery& selection) {
   RecordQuery query = selection.from(first);
@@ -83,7 +87,9 @@ class Exporter {
           "since, choose another folder.",
           options_.folder.native(), shown.error().message);
     }
-    const Result<> written = mend_listed().and_then([&] { return is_whole ? Result<>() : add_the_rest(); });
+    const Result<> written = mend_all(folder_.take_unchecked())
+                                 .and_then([&] { return is_whole ? Result<>() : add_the_rest(); })
+                                 .and_then([&] { return mend_what_has_changed(); });
     if (!written) {
       // Unfinished drafts go first, so that a full disk has room to list the finished ones.
       workers_.kill_all();
@@ -151,11 +157,29 @@ class Exporter {
     return {};
   }
 
-  Result<> mend_listed() {
-    for (const ExportFile& file : std::vector(folder_.manifest().files)) {
+  Result<> mend_all(const std::vector<ExportFile>& files) {
+    for (const ExportFile& file : files) {
       PLUCK_TRY(start_mending(file));
     }
     return work_until([&] { return workers_.idle(); });
+  }
+
+  /// An export may take days, in which other programs delete, move or overwrite its finished files.
+  Result<> mend_what_has_changed() {
+    for (int round = 0;; ++round) {
+      PLUCK_TRY(folder_.has_drafts() ? folder_.commit(livetime_, is_finished_) : Result<>());
+      const std::vector<ExportFile> changed = folder_.take_unchecked();
+      if (changed.empty()) {
+        return {};
+      }
+      const std::string first = folder_.path_of(changed.front());
+      if (round == most_mending_rounds) {
+        return failure("something keeps changing or deleting the export's files, such as {}", first);
+      }
+      spdlog::warn("checking {} that changed or went meanwhile, such as {}", counted(changed.size(), "file"),
+                   first);
+      PLUCK_TRY(mend_all(changed));
+    }
   }
 
   /// Files that lack no record are not written again, and would keep a live time that they call final.

@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "export/files.h"
 #include "launch/process_lock.h"
 
 namespace pluck {
@@ -118,13 +117,28 @@ Result<> ExportFolder::commit(std::string livetime, bool finished) {
     PLUCK_TRY(keeps_old ? set_aside(path_of(file)) : Result<>());
     PLUCK_TRY(publish_draft(path_of(file)));
     PLUCK_CHECK(file.index <= files.size());
-    file.bytes = fs::file_size(path_of(file));
+    const Result<FileState> state = state_of_file(path_of(file));
+    PLUCK_TRY(state);
+    seen_[file.index] = *state;
+    file.bytes = state->bytes;
     (file.index == files.size() ? files.emplace_back() : files[file.index]) = file;
   }
   PLUCK_TRY(sync_path(folder_));
   manifest_.livetime = std::move(livetime);
   manifest_.finished = finished;
   return save_manifest(folder_, manifest_);
+}
+
+std::vector<ExportFile> ExportFolder::take_unchecked() {
+  std::vector<ExportFile> unchecked;
+  for (const ExportFile& file : manifest_.files) {
+    const Result<FileState> state = state_of_file(path_of(file));
+    if (const FileState before = std::exchange(seen_[file.index], state.value_or(FileState{}));
+        !state || *state != before) {
+      unchecked.push_back(file);
+    }
+  }
+  return unchecked;
 }
 
 void ExportFolder::remove_strays() const {

@@ -5,6 +5,9 @@
 // What is not listed is deleted, and made again, when the export resumes.
 #pragma once
 
+#include <map>
+
+#include "export/files.h"
 #include "export/manifest.h"
 
 namespace pluck {
@@ -34,6 +37,9 @@ class ExportFolder {
   bool has_drafts() const { return !drafts_.empty(); }
   /// Names the drafts that were added, and lists them.
   Result<> commit(std::string livetime, bool finished);
+  /// The listed files that are not as this process has last seen or written them, and so need a check. At
+  /// first that is all of them. They count as seen from now on.
+  std::vector<ExportFile> take_unchecked();
   /// Deletes files that are neither listed nor added.
   void remove_strays() const;
   /// Deletes the drafts for listed files, and nothing else.
@@ -51,6 +57,7 @@ class ExportFolder {
   std::filesystem::path folder_;
   Manifest manifest_;
   std::vector<Added> drafts_;
+  std::map<uint64_t, FileState> seen_;  ///< By index.
 };
 
 }  // namespace pluck

@@ -8,11 +8,14 @@
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <vector>
 
 namespace pluck {
@@ -90,6 +93,21 @@ Result<std::string> sha256_of_file(const fs::path& file) {
     return got == 0;
   }));
   return sum.finish();
+}
+
+Result<FileState> state_of_file(const fs::path& file) {
+  struct statx facts{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_SIZE | STATX_CTIME | STATX_BTIME, &facts) != 0) {
+    return failure("cannot read {}: {}", file.native(), std::strerror(errno));
+  }
+  const auto time_of = [](statx_timestamp time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; };
+  FileState state{{makedev(facts.stx_dev_major, facts.stx_dev_minor), facts.stx_ino},
+                  facts.stx_size,
+                  time_of(facts.stx_ctime)};
+  if ((facts.stx_mask & STATX_BTIME) != 0) {
+    state.born_at = time_of(facts.stx_btime);
+  }
+  return state;
 }
 
 void drop_from_cache(const fs::path& file) {

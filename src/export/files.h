@@ -1,17 +1,38 @@
 // Checksums of whole files, and where they really lie.
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 #include <string_view>
 
 #include "core/files.h"
+#include "core/units.h"
 
 namespace pluck {
 
 /// In hexadecimal, as `sha256sum` prints it.
 std::string sha256_of_text(std::string_view text);
 Result<std::string> sha256_of_file(const std::filesystem::path& file);
+
+/// Which file a name leads to, through any links, and when that last changed.
+struct FileState {
+  std::pair<dev_t, ino_t> identity;
+  uint64_t bytes = 0;
+  Duration changed_at{};
+  std::optional<Duration> born_at;  ///< Not every file system, or every mount of one, tells it.
+  friend bool operator==(const FileState&, const FileState&) = default;
+
+  /// What stays the same through a second mount, which may give the file another device, and as an overlay
+  /// may put a layer's number into the upper half of the inode's. Copying a file gives it a new change time.
+  std::pair<uint32_t, Duration> stamp() const { return {static_cast<uint32_t>(identity.second), changed_at}; }
+  /// Copies on two new disks have the same inode numbers, and one `chmod` gives them the same change time.
+  bool was_born_apart_from(const FileState& other) const {
+    return born_at && other.born_at && born_at != other.born_at;
+  }
+};
+Result<FileState> state_of_file(const std::filesystem::path& file);
 
 /// Drops a synced file from the page cache, so that the next read comes from its disk.
 void drop_from_cache(const std::filesystem::path& file);

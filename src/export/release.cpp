@@ -1,10 +1,7 @@
 #include "export/release.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <cstring>
 #include <map>
 #include <set>
 
@@ -21,21 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr int most_looks = 3;
 
-/// Which file a name leads to, through any links, and when that last changed.
-struct FileState {
-  std::pair<dev_t, ino_t> identity;
-  Duration changed_at{};
-  std::optional<Duration> born_at;  ///< Not every file system, or every mount of one, tells it.
-  friend bool operator==(const FileState&, const FileState&) = default;
-
-  /// What stays the same through a second mount, which may give the file another device, and as an overlay
-  /// may put a layer's number into the upper half of the inode's. Copying a file gives it a new change time.
-  std::pair<uint32_t, Duration> stamp() const { return {static_cast<uint32_t>(identity.second), changed_at}; }
-  /// Copies on two new disks have the same inode numbers, and one `chmod` gives them the same change time.
-  bool was_born_apart_from(const FileState& other) const {
-    return born_at && other.born_at && born_at != other.born_at;
-  }
-};
 using FileStates = std::map<fs::path, FileState>;
 
 struct Copy {
@@ -50,15 +32,9 @@ Result<FileStates> states_of(const fs::path& folder, const Manifest& manifest) {
     states.try_emplace(folder / file_name(manifest.run, file.index));
   }
   for (auto& [path, state] : states) {
-    struct statx facts{};
-    if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_CTIME | STATX_BTIME, &facts) != 0) {
-      return failure("cannot read {}: {}", path.native(), std::strerror(errno));
-    }
-    const auto time_of = [](statx_timestamp time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; };
-    state = {{makedev(facts.stx_dev_major, facts.stx_dev_minor), facts.stx_ino}, time_of(facts.stx_ctime)};
-    if ((facts.stx_mask & STATX_BTIME) != 0) {
-      state.born_at = time_of(facts.stx_btime);
-    }
+    const Result<FileState> found = state_of_file(path);
+    PLUCK_TRY(found);
+    state = *found;
   }
   return states;
 }

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 
 import h5py
@@ -12,6 +13,7 @@ from checker.records import check_record
 from harness.client import decision, window
 from harness.disks import SmallDisk
 from harness.exports import comparable, exported, listed_files, manifest, manifest_file
+from harness.users import NOBODY, as_user
 from harness.waiting import PATIENCE_S, eventually, now
 
 
@@ -208,4 +210,49 @@ def test_damaged_and_lost_files_are_written_again(cluster):
         file.write(b"wrong")
     cluster.kill("storage-0")
     export(cluster, folder)
+    assert exported(folder) == stored(cluster)
+
+
+def test_files_that_are_spoilt_while_it_follows_are_written_again(cluster):
+    folder = cluster.root / "out"
+    follower = cluster.spawn("export", "--run", 1, folder, "--follow", "--delay", 0.1)
+    with cluster.load(rate_hz=50, reader=False):
+        eventually(lambda: len(listed_files(folder)) >= 4, "files of the open run")
+    lost, cut, replaced, linked = (folder / file["name"] for file in listed_files(folder)[:4])
+    lost.unlink()
+    os.truncate(cut, 1000)
+    replaced.write_bytes(bytes(replaced.stat().st_size))
+    os.link(linked, cluster.root / "link")
+    cluster.stop_run()
+    assert follower.wait(PATIENCE_S) == 0
+    assert manifest(folder)["finished"] and exported(folder) == stored(cluster)
+    assert linked.samefile(cluster.root / "link"), "a sound file was written again"
+
+
+def test_a_colleague_resumes_in_a_groups_folder(cluster):
+    def options_of(user):
+        home = cluster.root / f"home-{user}"
+        shutil.copytree(cluster.folder("credentials"), home / "state" / "credentials")
+        shutil.copy(cluster.config, home)
+        for path in home.rglob("*"):
+            os.chown(path, user, NOBODY)
+        return {**as_user(cluster, user), "umask": 0o022, "env": {"PLUCK_CONFIG": str(home / "pluck.toml")}}
+
+    as_user(cluster, NOBODY)
+    first, second = options_of(NOBODY), options_of(NOBODY - 1)
+    folder = cluster.root / "out"
+    folder.mkdir()
+    os.chown(folder, 0, NOBODY)
+    folder.chmod(0o2775)
+    cluster.submit(decision("first"))
+    export(cluster, folder, **first)
+    folder.joinpath(manifest_file(folder).name + ".partial").touch(0o644)  # As after a kill.
+
+    cluster.submit(decision("second"))
+    follower = cluster.spawn("export", "--run", 1, folder, "--follow", "--delay", 0.1, **second)
+    eventually(lambda: len(listed_files(folder)) == 2, "the colleague's file")
+    for rival in (first, second):
+        assert "already running" in export(cluster, folder, expect=1, **rival).stderr
+    cluster.stop_run()
+    assert follower.wait(PATIENCE_S) == 0
     assert exported(folder) == stored(cluster)

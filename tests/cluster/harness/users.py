@@ -8,13 +8,20 @@ import pytest
 NOBODY = 65534
 
 
-def run_as_nobody(cluster):
-    """Before the cluster's first start."""
+def as_user(cluster, user):
+    """The options that run a command as that user, in the group NOBODY."""
     if os.geteuid() != 0:
         pytest.skip("changing users needs root")
-    os.chown(cluster.root, NOBODY, NOBODY)
-    cluster.spawn = functools.partial(cluster.spawn, user=NOBODY, group=NOBODY, extra_groups=[])
+    cluster.root.chmod(0o755)
+    options = {"user": user, "group": NOBODY, "extra_groups": []}
     try:
-        cluster.pluck("--version")
+        cluster.pluck("--version", **options)
     except PermissionError:
         pytest.skip("other users cannot reach the program or the test's folder")
+    return options
+
+
+def run_as_nobody(cluster):
+    """Before the cluster's first start."""
+    cluster.spawn = functools.partial(cluster.spawn, **as_user(cluster, NOBODY))
+    os.chown(cluster.root, NOBODY, NOBODY)
