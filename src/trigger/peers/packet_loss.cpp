@@ -18,11 +18,6 @@ constexpr uint64_t least_heavy_loss = 4;
 constexpr uint64_t heavy_percent = 5;
 constexpr uint64_t slight_percent = 2;
 
-/// A new connection's counters begin again.
-uint32_t rise(uint32_t before, uint32_t after) {
-  return after - std::min(before, after);
-}
-
 }  // namespace
 
 PacketLoss::PacketLoss(const World& world, const Config& config, const Node& self) : world_(world) {
@@ -45,13 +40,7 @@ Instant PacketLoss::step() {
     return lines_.empty() ? never : next_look_;
   }
   for (Line& line : lines_) {
-    const TcpCounters counters = world_.counters(line.peer).value_or(TcpCounters{});
-    const TcpCounters last = std::exchange(line.last, counters);
-    const Reading reading{now, line.host, rise(last.packets_delivered, counters.packets_delivered),
-                          rise(last.packets_lost, counters.packets_lost)};
-    if (reading.delivered > 0 || reading.lost > 0) {
-      readings_.push_back(reading);
-    }
+    read(line, now);
   }
   while (!readings_.empty() && readings_.front().at < now - slight_span) {
     readings_.pop_front();
@@ -59,6 +48,27 @@ Instant PacketLoss::step() {
   is_heavy_ = has_heavy_loss();
   next_look_ = now + look_interval;
   return next_look_;
+}
+
+void PacketLoss::read(Line& line, Instant now) {
+  const TcpCounters counters = world_.counters(line.peer).value_or(TcpCounters{});
+  const TcpCounters last = std::exchange(line.last, counters);
+  if (counters.packets_delivered < last.packets_delivered) {
+    return;  // A new connection's counters begin again.
+  }
+  const uint32_t still_lost = std::min(last.packets_lost, counters.packets_lost);
+  // The kernel takes a loss back once it hears that the packet had arrived.
+  uint32_t taken_back = last.packets_lost - still_lost;
+  for (auto earlier = readings_.rbegin(); taken_back > 0 && earlier != readings_.rend(); ++earlier) {
+    const uint32_t undone = earlier->peer == line.peer ? std::min(taken_back, earlier->lost) : 0;
+    earlier->lost -= undone;
+    taken_back -= undone;
+  }
+  const Reading reading{now, line.peer, line.host, counters.packets_delivered - last.packets_delivered,
+                        counters.packets_lost - still_lost};
+  if (reading.delivered > 0 || reading.lost > 0) {
+    readings_.push_back(reading);
+  }
 }
 
 /// A host that has taken nothing since a loss may be dead, so that loss does not count yet.

@@ -26,6 +26,7 @@ class PacketLoss {
  private:
   struct Reading {
     Instant at;
+    Peer peer;
     size_t host = 0;
     uint32_t delivered = 0;
     uint32_t lost = 0;
@@ -41,6 +42,7 @@ class PacketLoss {
     uint64_t lost = 0;
   };
 
+  void read(Line& line, Instant now);
   Tally tally(Duration span) const;
   bool has_heavy_loss() const;
 
