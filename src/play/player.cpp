@@ -1,5 +1,7 @@
 #include "play/player.h"
 
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -158,6 +160,43 @@ class Player {
   std::optional<Error> lockout_;
 };
 
+/// Tells whether lines have come into a file that were not played.
+class InputWatch {
+ public:
+  /// `name` is empty for standard input.
+  InputWatch(int descriptor, std::string name) : descriptor_(descriptor), name_(std::move(name)) {
+    fstat(descriptor_, &at_start_);
+  }
+
+  /// Only once the source has finished.
+  Result<> check_has_not_grown() const {
+    struct stat now{};
+    // A stream is read to its end of the moment, and a file to that at the start.
+    const off_t played = std::max(at_start_.st_size, lseek(descriptor_, 0, SEEK_CUR));
+    if (S_ISREG(at_start_.st_mode) && fstat(descriptor_, &now) == 0 && now.st_size > played) {
+      return bad_input(
+          "the file grew while it was played, and nothing after its first {} bytes was sent. To follow a "
+          "file, pipe `tail -n +1 -f FILE` into `pluck submit -`",
+          played);
+    }
+    return {};
+  }
+
+  /// As an editor does it, or a script that prepares the next batch.
+  bool was_written_anew() const {
+    struct stat now{};
+    return S_ISREG(at_start_.st_mode) && stat(name_.c_str(), &now) == 0 &&
+           std::tie(now.st_ino, now.st_size, now.st_mtim.tv_sec, now.st_mtim.tv_nsec) !=
+               std::tie(at_start_.st_ino, at_start_.st_size, at_start_.st_mtim.tv_sec,
+                        at_start_.st_mtim.tv_nsec);
+  }
+
+ private:
+  int descriptor_;
+  std::string name_;
+  struct stat at_start_{};
+};
+
 Result<EventCounts> play_source(const Config& config, const PlayOptions& options, int descriptor,
                                 bool is_regular) {
   EventPrinter printer(STDOUT_FILENO);
@@ -167,6 +206,7 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
       SubmitClient::start(config, {.on_event = [&](const DecisionEvent& event) { answers.add(event); }},
                           [&] { printer.print(answers); });
   PLUCK_TRY(client);
+  const InputWatch input(descriptor, is_regular ? options.file : "");
   const Result<std::unique_ptr<LineSource>> source =
       is_regular
           ? open_file_source(descriptor, options.origin.value_or(detector_now(clock_offset)), clock_offset)
@@ -174,7 +214,14 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
   PLUCK_TRY(source);
   PLUCK_TRY(Player(options, clock_offset, **source, printer).run(std::move(*client)));
   printer.close();
-  return printer.status().map([&] { return printer.counts(); });
+  PLUCK_TRY(printer.status());
+  if ((*source)->finished()) {
+    PLUCK_TRY(input.check_has_not_grown());
+  }
+  if (input.was_written_anew()) {
+    spdlog::warn("{} changed while it was played, and none of its new lines was sent", options.file);
+  }
+  return printer.counts();
 }
 
 }  // namespace
