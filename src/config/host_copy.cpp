@@ -32,6 +32,9 @@ struct Contents {
   std::string dir;   ///< Where it was stored.
   Standing standing = Standing::first_proposal;
   std::vector<NodePlace> settled;
+
+  Since<4> version_4;
+  uint64_t folder_number = 0;
 };
 
 struct Envelope {
@@ -39,10 +42,6 @@ struct Envelope {
   Checksum sum{};
   Bytes contents;
 };
-
-fs::path copies_dir(const fs::path& dir) {
-  return dir / "in-force";
-}
 
 fs::path copy_path(const fs::path& dir, const fs::path& file) {
   return copies_dir(dir) / file.filename().concat(in_force_suffix);
@@ -94,7 +93,8 @@ std::optional<HostCopy> open_copy(Contents contents, const fs::path& dir, const 
     return std::nullopt;
   }
   config->standing = contents.standing;
-  return HostCopy{std::move(*config), std::move(contents.settled)};
+  return HostCopy{
+      std::move(*config), std::move(contents.settled), {contents.file, contents.dir, contents.folder_number}};
 }
 
 /// Where the file's hidden link may lie, the usual place first.
@@ -171,6 +171,15 @@ Result<> with_copies_locked(const fs::path& dir, absl::FunctionRef<Result<>()> w
 
 }  // namespace
 
+fs::path copies_dir(const fs::path& dir) {
+  return dir / "in-force";
+}
+
+uint64_t folder_number(const fs::path& dir) {
+  struct stat folder{};
+  return stat(copies_dir(dir).c_str(), &folder) == 0 ? folder.st_ino : 0;
+}
+
 std::string full_path_of(const fs::path& config_file) {
   std::error_code ignored;
   const fs::path folder = fs::absolute(config_file, ignored).parent_path();
@@ -194,6 +203,17 @@ std::optional<HostCopy> trace_copy_in_force(const fs::path& file, const std::str
     }
   }
   return std::nullopt;
+}
+
+std::vector<HostCopy> copies_in_force(const fs::path& dir) {
+  std::vector<HostCopy> copies;
+  for (const fs::path& path : all_copies(dir)) {
+    if (std::optional<HostCopy> copy =
+            path.extension() == in_force_suffix ? copy_in_force(dir, path.stem()) : std::nullopt) {
+      copies.push_back(std::move(*copy));
+    }
+  }
+  return copies;
 }
 
 std::optional<HostCopy> latest_copy(const fs::path& dir, const fs::path& file) {
@@ -242,6 +262,7 @@ Result<> store_copy(const Config& config, const fs::path& file) {
   fs::create_directories(copies_dir(config.dir), ignored);
   return with_copies_locked(config.dir, [&]() -> Result<> {
     Contents contents{config.source, full_path_of(file), config.dir, config.standing, config.source.places};
+    contents.folder_number = folder_number(config.dir);
     if (config.standing != Standing::in_force) {
       contents.settled = latest_copy(config.dir, file).value_or(HostCopy{}).settled;
     }

@@ -19,10 +19,22 @@ namespace pluck {
 /// are relative to where it lies.
 std::string full_path_of(const std::filesystem::path& config_file);
 
+/// Where a copy was made. It may have come elsewhere since, with its folder.
+struct CopyOrigin {
+  std::filesystem::path file;
+  std::filesystem::path dir;
+  uint64_t folder_number = 0;  ///< 0 if it is not known.
+};
+
+std::filesystem::path copies_dir(const std::filesystem::path& dir);
+/// The inode of copies_dir(), which a move within its disk keeps and `cp` does not. 0 if there is none.
+uint64_t folder_number(const std::filesystem::path& dir);
+
 struct HostCopy {
   Config config;
   /// The places that the log was last known to hold. Hosts agree on these, whatever each has tried since.
   std::vector<NodePlace> settled;
+  CopyOrigin origin;
 };
 
 /// The copy in force for the file, if it lies in `dir`.
@@ -30,6 +42,8 @@ std::optional<HostCopy> copy_in_force(const std::filesystem::path& dir, const st
 /// The copy in force that was made of this very file, though the file is gone, is half edited or names
 /// another cluster.dir now. `text` is what the file has.
 std::optional<HostCopy> trace_copy_in_force(const std::filesystem::path& file, const std::string& text);
+/// Those of all files.
+std::vector<HostCopy> copies_in_force(const std::filesystem::path& dir);
 /// The copy that was written last, of any file, whether or not it is in force.
 std::optional<HostCopy> latest_copy(const std::filesystem::path& dir, const std::filesystem::path& file);
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "config/host_copy.h"
+#include "config/copied_folder.h"
 #include "config/inquiry.h"
 #include "config/load.h"
 #include "config/parse.h"
@@ -35,21 +35,28 @@ std::vector<Difference> compare(const KeyValues& in_force, const KeyValues& prop
   return differences;
 }
 
+Result<LoadedConfig> load_from(HostCopy copy, const fs::path& file) {
+  PLUCK_TRY(check_not_a_duplicate(copy, file));
+  PLUCK_TRY(check_is_same_cluster(copy, file));
+  return LoadedConfig{std::move(copy.config), true};
+}
+
 }  // namespace
 
 Result<LoadedConfig> find_config(const fs::path& file) {
   const Result<std::string> text = read_config_file(file);
   if (std::optional<HostCopy> copy = trace_copy_in_force(file, text.value_or(""))) {
-    return LoadedConfig{std::move(copy->config), true};
+    return load_from(std::move(*copy), file);
   }
   PLUCK_TRY(text);
   Result<Config> config = parse_config(*text, file);
   PLUCK_TRY(config);
   if (std::optional<HostCopy> copy = copy_in_force(config->dir, file)) {
-    return LoadedConfig{std::move(copy->config), true};
+    return load_from(std::move(*copy), file);
   }
   PLUCK_TRY(check_copy_is_readable(config->dir, file));
   if (const std::optional<HostCopy> copy = latest_copy(config->dir, file)) {
+    PLUCK_TRY(check_not_a_duplicate(*copy, file));
     config = parse_source({*text, copy->settled}, file);
     PLUCK_TRY(config);
     config->standing = copy->settled.empty() ? Standing::first_proposal : Standing::proposal;

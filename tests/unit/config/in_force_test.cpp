@@ -17,6 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 const std::string detector =
@@ -79,6 +80,13 @@ class InForce : public testing::Test {
   void write(const std::string& rest) const { folder_.write("one/pluck.toml", detector + rest); }
   size_t builders() const { return load_config(file_).value().nodes_of(Role::builder).size(); }
 
+  /// Returns the copy's file.
+  fs::path copy_folder() const {
+    const fs::path other = fs::canonical(folder_.path()) / "two";
+    fs::copy(file_.parent_path(), other, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+    return other / "pluck.toml";
+  }
+
   std::vector<std::string> differing_keys() const {
     std::vector<std::string> keys;
     const Proposal proposal = read_proposal(load_config(file_).value(), file_).value();
@@ -116,11 +124,40 @@ TEST_F(InForce, TheCopyIsFoundFromABrokenFileInAFolderThatCouldTakeNoLink) {
   EXPECT_EQ(builders(), 2);
 }
 
-TEST_F(InForce, ACopiedClusterUsesNoFolderOfTheOriginal) {
-  const fs::path other = fs::canonical(folder_.path()) / "two";
-  fs::copy(file_.parent_path(), other, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
-  const Config config = load_config(other / "pluck.toml").value();
-  EXPECT_EQ(config.nodes_of(Role::storage)[0].dir, other / "data/storage-0");
+TEST_F(InForce, ACopiedFolderIsRefusedWhileTheOriginalExists) {
+  const fs::path copy = copy_folder();
+  EXPECT_THAT(load_config(copy).error().message, HasSubstr("is a copy of"));
+  EXPECT_TRUE(end_copies(copy.parent_path() / "data"));
+  EXPECT_THAT(load_config(copy).error().message, HasSubstr("is a copy of"));
+  EXPECT_EQ(builders(), 2);
+}
+
+TEST_F(InForce, ACopyThatReplacesTheOriginalUsesNoFolderOfIt) {
+  const fs::path copy = copy_folder();
+  fs::remove_all(file_.parent_path());
+  EXPECT_EQ(load_config(copy).value().nodes_of(Role::storage)[0].dir, copy.parent_path() / "data/storage-0");
+}
+
+TEST_F(InForce, AMovedFolderIsNoCopyOfALaterClusterInItsOldPlace) {
+  fs::rename(file_.parent_path(), folder_.path() / "moved");
+  write("[cluster]\ndir = 'data'");
+  EXPECT_TRUE(store_copy(load_config(file_).value(), file_));
+  EXPECT_TRUE(load_config(folder_.path() / "moved/pluck.toml"));
+}
+
+TEST_F(InForce, ACopyAtTheSamePathOnAnotherMachineDoesNotLeadToTheOriginalsPorts) {
+  const fs::path copy = copy_folder();
+  fs::rename(file_.parent_path(), folder_.path() / "out of sight");
+  fs::rename(copy.parent_path(), file_.parent_path());
+  EXPECT_EQ(builders(), 2);
+  write("[cluster]\ndir = 'data'\nbase_port = 7001");
+  EXPECT_THAT(load_config(file_).error().message, HasSubstr("is a copy from"));
+}
+
+TEST_F(InForce, OtherPortsWaitInTheOwnFileAndAreRefusedInAnother) {
+  write("[cluster]\ndir = '../one/data'\nbase_port = 7100");
+  EXPECT_EQ(builders(), 2);
+  EXPECT_THAT(load_config(copy_folder()).error().message, HasSubstr("is in use by"));
 }
 
 TEST_F(InForce, ADamagedCopyIsNotUsed) {
