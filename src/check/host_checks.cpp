@@ -8,7 +8,9 @@
 #include "check/link_checks.h"
 #include "check/storage_checks.h"
 #include "etcd/etcd_program.h"
+#include "launch/limits.h"
 #include "launch/memory.h"
+#include "launch/own_state.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
 #include "launch/up.h"
@@ -100,6 +102,7 @@ Result<> check_readable(const fs::path& folder) {
 }
 
 Result<> check_folders(const Host& host) {
+  PLUCK_TRY(check_owner(host.config(), host.nodes()));
   PLUCK_TRY(check_writable(host.config().dir));
   for (const Node* node : host.nodes()) {
     PLUCK_TRY(check_writable(node->dir));
@@ -120,6 +123,12 @@ Findings check_host(const Host& host) {
     findings.push_back(std::move(*range));
   }
   findings.push_back(finding_of("memory", check_memory(host), "the nodes fit, and their rings fit /dev/shm"));
+  if (const Result<> limits = check_limits(host.config(), host.nodes()); !limits) {
+    findings.push_back({"limits", Verdict::fault, limits.error().message});
+  }
+  if (std::optional<std::string> limit = describe_time_limit()) {
+    findings.push_back({"limits", Verdict::note, std::move(*limit)});
+  }
   findings.push_back(finding_of("folders", check_folders(host), "each node's can be written"));
   if (const Result<> claims = check_left_claims(host); !claims) {
     findings.push_back({"memory", Verdict::fault, claims.error().message});

@@ -6,6 +6,7 @@
 #include "config/in_force.h"
 #include "config/inquiry.h"
 #include "core/wording.h"
+#include "launch/own_state.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -59,6 +60,7 @@ void update_copy(Config config, const std::filesystem::path& file) {
 Result<> apply_file(const Config& own, const std::filesystem::path& file, ApplyOptions options) {
   // A mistake in the file is told at once, and not after a wait for the leader.
   PLUCK_TRY(read_proposal(own, file));
+  PLUCK_TRY(options.dry_run || !copy_in_force(own.dir, file) ? Result<>() : take_charge(own, file));
   std::optional<KnownConfiguration> logged = logged_configuration(own);
   if (!logged) {
     PLUCK_TRY(check_admitted(own));

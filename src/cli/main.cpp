@@ -3,11 +3,13 @@
 
 #include "cli/command_line.h"
 #include "core/standard_streams.h"
+#include "launch/limits.h"
 #include "launch/supervisors_program.h"
 
 // SIGPIPE keeps its default, so `pluck list | head` ends quietly. Sockets never raise it, and nodes ignore
 // it.
 int main(int argc, char** argv) {
+  pluck::reset_inherited_state();
   pluck::occupy_closed_streams();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("pluck"));
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");

@@ -12,6 +12,8 @@
 #include "launch/badge.h"
 #include "launch/copy_keeping.h"
 #include "launch/host.h"
+#include "launch/limits.h"
+#include "launch/own_state.h"
 #include "launch/ports.h"
 #include "launch/process_lock.h"
 #include "launch/up.h"
@@ -60,6 +62,8 @@ Result<> prepare_and_run(const Host& host, const Node& node, const std::filesyst
   const Config& config = host.config();
   std::error_code error;
   std::filesystem::remove(error_file(config, node), error);
+  PLUCK_TRY(check_limits(config, std::array{&node}));
+  PLUCK_TRY(node.role == Role::storage ? claim_storage_folder(node) : Result<>());
   // A storage node whose disk is not mounted starts all the same, raises an alarm and waits for it.
   if (check_mount(config, node) && !std::filesystem::create_directories(node.dir, error) && error) {
     return failure("cannot create {}: {}", node.dir.native(), error.message());
@@ -86,6 +90,7 @@ Result<> run_node(const Config& config, const std::filesystem::path& config_file
   }
   const Node& node = config.node(*id);
   const Host host = Host::find(config, node.host).value();
+  PLUCK_TRY(take_charge(config, config_file, std::array{&node}));
   if (lock != nullptr) {
     PLUCK_TRY(check_before_start(host, config_file));
   }

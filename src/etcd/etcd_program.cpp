@@ -26,6 +26,8 @@ std::vector<std::string> options_for(Version version) {
           "--pre-vote", "--heartbeat-interval=30", "--election-timeout=300",
           // The check refuses all changes for five seconds after a member connects. Rejoin keeps the quorum.
           "--strict-reconfig-check=false",
+          // Without a quota etcd maps 10 GiB, which a limit on address space may forbid.
+          "--quota-backend-bytes=1073741824",
           // These bound the memory that history takes.
           "--auto-compaction-mode=periodic", "--auto-compaction-retention=10s", "--snapshot-count=5000",
           "--max-snapshots=1", "--max-wals=1", "--logger=zap", "--log-level=error"};

@@ -11,6 +11,7 @@
 #include "launch/clean_end.h"
 #include "launch/copy_keeping.h"
 #include "launch/launch_lock.h"
+#include "launch/own_state.h"
 #include "launch/process.h"
 #include "launch/running.h"
 #include "launch/wind_down.h"
@@ -247,6 +248,7 @@ class Shutdown {
 }  // namespace
 
 Result<> bring_down(const Host& host, const DownOptions& options) {
+  PLUCK_TRY(take_charge(host.config(), options.config_file));
   const Result<LaunchLock> lock = LaunchLock::take(host.config().dir, LaunchLock::Purpose::stop, kill_limit);
   PLUCK_TRY(lock);
   return Shutdown(host, options).run();

@@ -15,7 +15,9 @@
 #include "etcd/etcd_program.h"
 #include "format/configuration.h"
 #include "launch/copy_keeping.h"
+#include "launch/limits.h"
 #include "launch/memory.h"
+#include "launch/own_state.h"
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
@@ -74,6 +76,10 @@ Result<> prepare(const Host& host) {
   const Config& config = host.config();
   PLUCK_TRY(check_private_folder(shared_memory_dir(config)));
   PLUCK_TRY(check_memory(host));
+  PLUCK_TRY(check_limits(config, host.nodes()));
+  if (const std::optional<std::string> limit = describe_time_limit()) {
+    spdlog::warn("{}", *limit);
+  }
   PLUCK_TRY(check_second_disk(host));
   for (const Node* node : host.nodes()) {
     PLUCK_TRY(check_node(config, *node));
@@ -168,14 +174,14 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
     for (const Node* node : unready) {
       const std::string error = last_error_of(config, *node);
       if (!error.empty() && now - failing_since.try_emplace(node->id, now).first->second > failing_limit) {
-        return failure("{} cannot start: {}\nThe other nodes are running; `pluck down` stops them.{}",
-                       node->name, error, advice_on(*node));
+        return failure("{} cannot start: {}\n{}The other nodes are running; `pluck down` stops them.{}",
+                       node->name, error, describe_size_limits(), advice_on(*node));
       }
     }
     if (now - started_at > limit) {
       return failure(
-          "after {} s, {}\nThe logs are in {}. The nodes are left running; `pluck down` stops them.",
-          seconds(limit), describe_wait(unready, *status), log_dir(config).native());
+          "after {} s, {}\n{}The logs are in {}. The nodes are left running; `pluck down` stops them.",
+          seconds(limit), describe_wait(unready, *status), describe_size_limits(), log_dir(config).native());
     }
   }
   return failure("stopped before the nodes were ready");
@@ -206,6 +212,7 @@ Result<> check_left_claims(const Host& host) {
 
 Result<pid_t> start_supervisor(const Host& host, const Launcher& launcher) {
   const Config& config = host.config();
+  PLUCK_TRY(take_charge(config, launcher.config_file, host.nodes()));
   PLUCK_TRY(check_before_start(host, launcher.config_file));
   PLUCK_TRY(prepare(host));
   PLUCK_TRY(put_in_force(host, launcher.config_file));

@@ -1,6 +1,8 @@
 #include "net/address_book.h"
 
 #include <pthread.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -42,9 +44,15 @@ Addresses recall(const fs::path& file) {
   return addresses;
 }
 
+/// Root could, but would leave files that the folder's owner cannot replace.
+bool is_root_in_a_users(const fs::path& folder) {
+  struct stat facts{};
+  return geteuid() == 0 && stat(folder.c_str(), &facts) == 0 && facts.st_uid != 0;
+}
+
 /// A client may have no right to write there, and loses nothing by that but time.
 void remember(const fs::path& file, const Addresses& addresses) {
-  if (recall(file) == addresses) {
+  if (recall(file) == addresses || is_root_in_a_users(file.parent_path().parent_path())) {
     return;
   }
   std::string text;

@@ -1,0 +1,84 @@
+"""A cluster's folder is copied for a trial. Nothing that is done in the copy reaches the original."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness import processes
+from harness.ports import port_block
+from test_identity import SMALL, save
+from test_python import pluck  # noqa: F401
+
+COMMANDS = [
+    ("run", "stop"),
+    ("exclude", "--module", 0),
+    ("submit", "-"),
+    ("retire", "storage-0", "--yes"),
+    ("down", "--force"),
+    ("up", "--detach"),
+    ("node", "storage-0"),
+]
+
+
+def copy_folder(cluster, name="trial"):
+    copy = cluster.root / name
+    copy.mkdir()
+    subprocess.run(["cp", "-a", "state", "pluck.toml", ".pluck.toml.in-force", copy], cwd=cluster.root)
+    return copy / "pluck.toml"
+
+
+def give_other_ports(cluster, file, cleanup):
+    port = cleanup.enter_context(port_block()).start
+    file.write_text(file.read_text().replace(f"= {cluster.layout.base_port}", f"= {port}"))
+
+
+def make_it_its_own(file):
+    for name in ("in-force", "credentials"):
+        shutil.rmtree(file.parent / "state" / name)
+
+
+def assert_untouched(cluster, pids):
+    assert cluster.pids(*cluster.nodes()) == pids
+    save(cluster, "afterwards", 3)
+    assert (cluster.status()["run"], cluster.status()["retired"]) == (1, [])
+    cluster.check()
+
+
+def test_a_copy_is_refused_until_it_is_a_cluster_of_its_own(running, cleanup, pluck):  # noqa: F811
+    cluster = running(**SMALL)
+    save(cluster, "before", 3)
+    pids, file = cluster.pids(*cluster.nodes()), copy_folder(cluster)
+    assert "is a copy of" in cluster.pluck("run", "stop", "-c", file, expect=2).stderr
+    give_other_ports(cluster, file, cleanup)
+    for command in COMMANDS:
+        assert "is a copy of" in cluster.pluck(*command, "-c", file, expect=2).stderr
+    with pytest.raises(Exception, match="is a copy of"):
+        pluck.Cluster(file)
+
+    make_it_its_own(file)
+    cluster.pluck("up", "--detach", "-c", file)
+    cluster.shared_memory |= processes.shared_memory_folders(cluster.processes())
+    assert len(cluster.objects("list", "--run", 1, "-c", file)) == 3
+    cluster.pluck("down", "-c", file)
+    assert_untouched(cluster, pids)
+
+
+def test_a_copy_that_names_the_originals_folders_does_not_use_them(running, cleanup):
+    cluster = running(**SMALL)
+    pids, file = cluster.pids(*cluster.nodes()), copy_folder(cluster)
+    give_other_ports(cluster, file, cleanup)
+    make_it_its_own(file)
+    shutil.rmtree(file.parent / "state" / "storage-0")
+    (file.parent / "state" / "storage-0").symlink_to(cluster.folder("storage-0"))
+    assert "another cluster runs in" in cluster.pluck("node", "storage-0", "-c", file, expect=2).stderr
+
+    file = copy_folder(cluster, "absolute")
+    give_other_ports(cluster, file, cleanup)
+    file.write_text(file.read_text().replace('"state"', f'"{cluster.root / "state"}"'))
+    for command in COMMANDS:
+        assert "is in use by" in cluster.pluck(*command, "-c", file, expect=2).stderr
+    renamed = shutil.copy(file, cluster.root / "trial.toml")
+    for command in COMMANDS[-3:]:
+        assert "is in use by" in cluster.pluck(*command, "-c", renamed, expect=2).stderr
+    assert_untouched(cluster, pids)
