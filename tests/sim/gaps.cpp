@@ -1,5 +1,7 @@
 #include "sim/gaps.h"
 
+#include <ranges>
+
 #include "ring/ring_writer.h"
 
 namespace pluck::sim {
@@ -11,6 +13,8 @@ constexpr Duration time_to_reconnect = 1500ms;
 constexpr Duration time_to_tell_lead = 1s;
 /// Clocks that are closer than this may count as equal.
 constexpr Duration least_lead = 200ms;
+/// New rings repeat no time that was recorded by a host which is ahead by no more than this.
+constexpr Duration unnoticed_skew = 100ms;
 /// What a hold area needs beside the lead and the claims.
 constexpr Duration room_beside_lead = 500ms;
 
@@ -82,6 +86,9 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
       readout.clock.was_slow_at({config_.detector.time_of(frame_begin) - origin, taken.end})) {
     return true;
   }
+  if (marks_a_recorded_time(gap, taken.begin, saved_at)) {
+    return true;
+  }
   const Duration claimed_by = std::min(saved_at, trigger.announced_at.value_or(saved_at));
   RangeSet<Duration> explained = unwritten(gap.link, readout, saved_at);
   RangeSet<Duration> troubles = explained;
@@ -105,13 +112,35 @@ Duration GapChecker::claimed_again_by(const Readout& readout, Duration claimed_b
   Duration renewed_by = claimed_by;
   for (const Range<Duration> loss : readout.memory_losses) {
     if (claimed_by <= loss.begin && loss.begin < saved_at) {
-      const auto led = std::ranges::find_if(ledger_.pages(), [&](const LoggedPage& page) {
-        return !page.is_opening && page.committed_at >= loss.end + time_to_reconnect;
-      });
-      renewed_by = std::max(renewed_by, led == ledger_.pages().end() ? saved_at : led->committed_at);
+      renewed_by = std::max(renewed_by, reached_by(loss, saved_at));
     }
   }
-  return std::min(renewed_by, saved_at);
+  return renewed_by;
+}
+
+/// When a leader had surely reached the rings that were made after this loss, if that was before `latest`.
+Duration GapChecker::reached_by(Range<Duration> loss, Duration latest) const {
+  const auto led = std::ranges::find_if(ledger_.pages(), [&](const LoggedPage& page) {
+    return !page.is_opening && page.committed_at >= loss.end + time_to_reconnect;
+  });
+  return led == ledger_.pages().end() ? latest : std::min(latest, led->committed_at);
+}
+
+/// New rings on a host that is behind another take the times that the other has recorded for their own. One
+/// sample of a module's first link on that node then marks each record of those times.
+bool GapChecker::marks_a_recorded_time(const Gap& gap, Duration taken, Duration saved_at) const {
+  const uint32_t node = config_.readout_of(gap.link);
+  LinkId first = config_.detector.links_of(config_.detector.module_of(gap.link)).begin;
+  while (config_.readout_of(first) != node) {
+    ++first;
+  }
+  const Duration behind =
+      std::ranges::max(readouts_ | std::views::transform(&Readout::skew)) - readouts_[node].skew;
+  return gap.reason == GapReason::link_gap && gap.range.size() == 1 && gap.link == first &&
+         behind > unnoticed_skew &&
+         std::ranges::any_of(readouts_[node].memory_losses, [&](Range<Duration> loss) {
+           return loss.end < saved_at && taken < reached_by(loss, saved_at) + behind;
+         });
 }
 
 /// By how much the host's clock may have shortened the buffer for a sample. A node that knows its lead makes

@@ -45,6 +45,8 @@ class GapChecker {
   Range<Duration> from_now(Duration length) const { return {loop_.elapsed(), loop_.elapsed() + length}; }
   bool has_lost_interim(const LoggedTrigger& trigger, LinkId link) const;
   Duration claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const;
+  Duration reached_by(Range<Duration> loss, Duration latest) const;
+  bool marks_a_recorded_time(const Gap& gap, Duration taken, Duration saved_at) const;
   Duration lead_that_costs(const Readout& readout, Duration taken, const LoggedTrigger& trigger) const;
   bool knew_its_lead(const Readout& readout, Range<Duration> during) const;
   Duration most_claimed(Range<Duration> during) const;
