@@ -1,10 +1,13 @@
 """`pluck bench` on a running cluster: its stages and counts, slow hosts, an outage, and waveforms."""
 
 import base64
+import json
+import signal
 import subprocess
 import tomllib
 
 import numpy as np
+import pytest
 
 from checker.detector import Detector
 from harness.client import decision
@@ -12,6 +15,13 @@ from harness.cluster import json_lines
 from harness.layout import HOST_FOR_EACH_NODE, THREE_SERVERS
 from harness.waiting import eventually
 from harness.web import Site
+
+
+@pytest.fixture
+def cluster_without_run(configured):
+    cluster = configured()
+    cluster.up()
+    return cluster
 
 
 def test_the_stages_and_the_bytes_between_hosts_come_from_the_nodes(configured):
@@ -44,6 +54,44 @@ def test_triggers_that_need_a_dead_readout_node_are_reported_apart(configured):
     assert apart["touched"]["small"]["count"] + apart["untouched"]["small"]["count"] == figures["saved"]
     assert apart["untouched"]["small"]["max_ms"] < apart["touched"]["small"]["max_ms"]
     assert figures["network"]["uncounted"] == ["readout-1"]
+
+
+def stall_a_bench(cluster):
+    """Its run cannot stop until the builders, which the returned function resumes, are back."""
+    load = ["bench", "--mix", "single", "--rate", 100, "--seconds", 2, "--json"]
+    bench = cluster.spawn(*load, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    eventually(lambda: cluster.status()["phase"] == "running", "its run")
+    resume = cluster.pause(*cluster.names("builder"))
+    eventually(lambda: (status := cluster.status())["accepted"] > status["saved"], "an unsaved trigger")
+    return bench, resume
+
+
+def test_a_run_that_cannot_stop_holds_up_neither_the_figures_nor_a_signal(cluster_without_run):
+    cluster = cluster_without_run
+    bench, resume = stall_a_bench(cluster)
+    bench.terminate()
+    assert "some are unsaved" in bench.communicate(timeout=cluster.allow(15))[1]
+    assert bench.returncode == -signal.SIGTERM and cluster.status()["phase"] == "stopping"
+    resume()
+    eventually(lambda: cluster.status()["phase"] == "stopped", "the run to stop")
+
+    bench, resume = stall_a_bench(cluster)
+    figures = json.loads(bench.communicate(timeout=cluster.allow(60))[0])
+    assert bench.returncode == 1 and figures["unanswered"] > 0
+    assert any("has not stopped" in check for check in figures["failed_checks"])
+    resume()
+
+
+def test_256_clients_share_a_mix_and_the_leaders_threads_are_timed(cluster_without_run):
+    load = ["--mix", "spanning", "--rate", 500, "--seconds", 2, "--clients", 256]
+    (figures,) = cluster_without_run.objects("bench", *load)
+    assert figures["generator"]["clients"] == 256 and figures["saved"] > 800
+    sequencer = figures["threads"]["leader"]["main"]
+    assert sequencer["threads"] == 1 and figures["threads"]["standby"]["main"]["threads"] == 2
+    # The kernel's count for whole processes, over nearly the same time, is a check from outside.
+    triggers = [use for role in ("leader", "standby") for use in figures["threads"][role].values()]
+    seconds = sum(use["us_per_decision"] for use in triggers) * figures["offered"] / 1e6
+    assert seconds == pytest.approx(figures["roles"]["trigger"]["cpu_s"], rel=0.5)
 
 
 def test_a_modest_client_is_reported_beside_a_peak_of_any_height(configured):
