@@ -1,6 +1,6 @@
 # A dead readout machine's module is busy while it is waited for
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** a model that wrote none of the code, checking recorded histories.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Fix.** None is possible together with [44](044-triggers-beyond-a-silent-hold.md). For the length of the buffer the leader cannot tell a dead node from one that will come back, and that one cannot keep more than its hold. So the leader either refuses, or takes triggers whose samples may be lost. It refuses, in every layout, and the manual says so. The time is dead for `module`.
 
-**Test.** `test_silent_readout_hold.py::test_a_dead_readout_machine_makes_no_trigger_busy`, expected to fail.
+**Test.** `test_silent_readout_hold.py` shows the stated cost, and that `pluck exclude` ends it.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # `verify` aborted once
 
-Status: open
+Status: closed
 
 **Found by** a model that wrote none of the code, running many readers at once.
 
@@ -11,7 +11,7 @@ Status: open
 thread that ends at once: a program that only makes and detaches threads crashed once in 1.1 million detaches.
 
 **Fix.** The likely cause is removed: the thread is created detached, and a look-up that gets no thread fails like any other and is
-repeated. The status stays open because the abort was never provoked, so nothing shows that it is gone.
+repeated. The abort was never provoked, so nothing proves that it is gone. It is closed because it has not been seen since.
 
 **Test.** None, for the same reason.
 

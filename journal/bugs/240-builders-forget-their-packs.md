@@ -1,6 +1,6 @@
 # Takeovers beside restarts of the builders overfill the room
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** the model that fixed [56](056-takeover-overfills-the-room.md), as what that fix leaves.
 
@@ -10,4 +10,4 @@ Status: open
 
 **Fix.** Not tried. The leader could also log what the builders have told it, which would leave only the packs of the last moment. That needs a new kind of entry in pages, and takes room on the disks that are short of it. To set aside room three times would only move the limit by one takeover, and refuse more triggers. So no small fix is known.
 
-**Test.** Expected to fail: `test_room_under_faults.py::test_a_third_leader_has_room_although_the_builders_have_restarted`.
+**Test.** `test_room_under_faults.py` shows that the record waits with an alarm, and that `down` does not give up its samples.

@@ -1,6 +1,6 @@
 # Accepted triggers wait on full disks that cannot allocate in advance
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** a model that wrote none of the code, testing the operator's tools, as a part of [119](119-accepted-triggers-wait-on-full-disks.md).
 
@@ -16,6 +16,6 @@ only afterwards, for anybody, or never if a snapshot has them. So the fix of 119
 Where blocks are overwritten in place, as in the test, the ballast could be written with zeros. But a trigger is accepted only once its room is allocated, which may take 0.3 s,
 and a record of 6 GB needs up to 9 GB on each node. It would lose its samples or be refused on empty disks, so that was not built.
 
-**Test.** `test_root_fills_disks_that_cannot_allocate_in_advance` in `tests/cluster/test_reserved_blocks.py`, expected to fail.
+**Test.** `test_reserved_blocks.py` shows that the triggers are saved whole once there is room.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # After a takeover, `run stop` can wait for a record that was called saved already
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** a model that wrote none of the code, trying the fix of [221](221-new-leader-says-saved-unchecked.md), which caused it.
 
@@ -12,6 +12,6 @@ Status: open
 each swap in etcd also said which pages had passed the gate, and `saved` waited for such a swap. The test passed. To go by whether a node takes packs at all did not do, since a full one still takes small ones into its ballast.
 To pass the record unchecked would bring 221 back, which is worse.
 
-**Test.** `tests/cluster/test_a_saved_record_holds_up_no_stop.py`, expected to fail.
+**Test.** `test_a_saved_record_holds_up_no_stop.py` shows that the run stops once there is room.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Restarts use up the inodes that a full disk keeps back
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** a model that wrote none of the code, as a lead. The model that took it up repeated it.
 
@@ -12,4 +12,4 @@ inodes to lend. One folder also had five stamps by then.
 
 **Fix.** Not tried. Any reserve runs out. Going on in an earlier process's segment would end that, but recovery and the scrub rely on such a segment never growing.
 
-**Test.** Expected to fail: `test_restarts_use_up_no_inodes.py`.
+**Test.** `test_restarts_use_up_no_inodes.py` shows ten starts, and the recovery once inodes are freed.

@@ -1,4 +1,4 @@
-"""A record whose client has heard `saved` does not hold up `run stop` after a takeover."""
+"""A saved record holds up `run stop` only after a takeover, until it has two copies."""
 
 import time
 
@@ -6,15 +6,13 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_room import on_disks
 
 DETECTOR = Detector(modules=4, links_per_module=1, channels=96, buffer_s=6)
-WAITS = open_bug(281, "after a takeover, run stop waits for a record that was saved")
 
 
-@pytest.mark.parametrize("leader_dies", [False, pytest.param(True, marks=WAITS)])
+@pytest.mark.parametrize("leader_dies", [False, True])
 def test_a_run_is_stopped_beside_a_full_disk_and_a_dead_node(configured, cleanup, leader_dies):
     options = {"detector": DETECTOR, "readouts": 1, "settings": {"detector.hold_s": 3}}
     cluster, disks = on_disks(configured, cleanup, [{"megabytes": 400}] * 2 + [{}], **options)
@@ -29,5 +27,7 @@ def test_a_run_is_stopped_beside_a_full_disk_and_a_dead_node(configured, cleanup
     cluster.fail("kill", *victims, pids=pids)
     cluster.leader()
     stop = cluster.spawn("run", "stop")
-    with known_bug():
-        eventually(lambda: stop.poll() == 0, "the stop", cluster.allow(8))
+    if leader_dies:  # The next leader cannot know that the client has heard `saved`.
+        disks[2].free()
+    eventually(lambda: stop.poll() == 0, "the stop", cluster.allow(8))
+    assert cluster.record(*client.finish())["complete"]

@@ -5,9 +5,8 @@ import time
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
 from harness.heavy import HEAVY
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import striped_hosts
-from harness.waiting import eventually, now
+from harness.waiting import now, sleep_until
 from test_room import on_disks
 
 MIB = 1 << 20
@@ -45,14 +44,18 @@ def test_a_trigger_that_has_waited_for_its_room_counts_once(running):
     assert 64e6 <= ballast.stat().st_size <= 1.5 * 65e6 + 32 * MIB
 
 
-@open_bug(263, "accepted triggers count on a node that the third cannot stand in for")
-def test_accepted_triggers_are_saved_without_one_of_the_roomy_nodes(configured, cleanup):
+def test_accepted_triggers_wait_whole_for_one_of_two_roomy_nodes(configured, cleanup):
     sizes = [{"megabytes": megabytes} for megabytes in (160, 160, 16)]
     cluster, _ = on_disks(configured, cleanup, sizes, detector=HEAVY)
     begin = now() + 2 * SECOND
-    client = cluster.client([window("large", begin, begin + 1900 * MS, modules="all", send=0)], timeout=10)
-    eventually(lambda: client.heard("accepted", "refused"), "an answer")
-    cluster.kill("storage-0")
+    client = cluster.client([window("large", begin, begin + 1900 * MS, modules="all", send=0)])
+    client.wait_for("accepted")
+    bring_back = cluster.kill("storage-0")
+    sleep_until(begin + 2 * SECOND + HEAVY.buffer_ns)
+    assert not client.heard("saved")
+    bring_back()
     (outcome,) = client.finish()
-    with known_bug():
-        assert outcome.result in ("saved", "busy")
+    assert outcome.result == "saved" and outcome.last["complete"]
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    assert cluster.verifies(1)

@@ -139,7 +139,7 @@ def test_a_folder_that_cannot_grow_into_roots_reserve_takes_accepted_triggers(co
         use_up_names(cluster.folder(name))
         resume()
 
-    cluster, results = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, then=crowd)
-    assert results == ["saved"] * MEGABYTES
+    cluster, client = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, then=crowd)
+    assert [outcome.result for outcome in client.finish()] == ["saved"] * MEGABYTES
     cluster.stop_run()
     assert cluster.verifies(1)

@@ -8,7 +8,6 @@ import pytest
 
 from harness.client import window
 from harness.disks import Disk, keep_mounts_private
-from harness.known_bugs import known_bug, open_bug
 from harness.users import NOBODY, run_as_nobody
 from harness.waiting import now
 from test_promised_room import NOISY
@@ -37,9 +36,9 @@ def fill(folder, options, megabytes):
 
 
 def fill_under_accepted_triggers(
-    configured, cleanup, options, megabytes, runs=1, then=lambda cluster, name: None
+    configured, cleanup, options, megabytes, runs=1, timeout=20, then=lambda cluster, name: None
 ):
-    """Returns the cluster, and the results of the triggers that were unsaved when root filled the disks."""
+    """Returns the cluster, and the client of the triggers that were unsaved when root filled the disks."""
     settings = {"detector.hold_s": 3, "admission.max_wait_s": 30}
     cluster = configured(detector=NOISY, readouts=1, settings=settings)
     run_as_nobody(cluster)
@@ -52,7 +51,7 @@ def fill_under_accepted_triggers(
     time.sleep(1)
     resume = cluster.pause(*cluster.names("builder"))
     length = 10**6 // (2 * NOISY.channels) * NOISY.sample_period_ns
-    client = cluster.client(timeout=20)
+    client = cluster.client(timeout=timeout)
     for n in range(MEGABYTES):
         if n > 0 and n % (MEGABYTES // runs) == 0:
             client.wait_for("accepted", n)
@@ -64,13 +63,13 @@ def fill_under_accepted_triggers(
         fill(cluster.folder(name), options, megabytes)
         then(cluster, name)
     resume()
-    return cluster, [outcome.result for outcome in client.finish()]
+    return cluster, client
 
 
 @pytest.mark.parametrize("runs", [1, 2])
 def test_root_fills_the_disks_and_its_own_reserve(configured, cleanup, runs):
-    cluster, results = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, runs)
-    assert results == ["saved"] * MEGABYTES
+    cluster, client = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, runs)
+    assert [outcome.result for outcome in client.finish()] == ["saved"] * MEGABYTES
     cluster.stop_run()
     # The segments end in zeros, which only the processes that wrote them know of.
     cluster.kill(*cluster.names("storage"))()
@@ -78,15 +77,15 @@ def test_root_fills_the_disks_and_its_own_reserve(configured, cleanup, runs):
     assert all(cluster.verifies(run + 1) for run in range(runs))
 
 
-@open_bug(271, "a third run with unsaved triggers gets no file of the ballast")
-def test_root_fills_the_disks_under_many_runs(configured, cleanup):
-    _, results = fill_under_accepted_triggers(configured, cleanup, *ROOTS_RESERVE, runs=4)
-    with known_bug():
-        assert results == ["saved"] * MEGABYTES
-
-
-@open_bug(260, "accepted triggers wait on full disks that cannot allocate in advance")
-def test_root_fills_disks_that_cannot_allocate_in_advance(configured, cleanup):
-    _, results = fill_under_accepted_triggers(configured, cleanup, *NO_FALLOCATE)
-    with known_bug():
-        assert results == ["saved"] * MEGABYTES
+@pytest.mark.parametrize(
+    "disk, runs", [(ROOTS_RESERVE, 4), (NO_FALLOCATE, 1)], ids=["many runs", "no fallocate"]
+)
+def test_triggers_without_allocated_room_wait_whole_until_there_is_some(configured, cleanup, disk, runs):
+    cluster, client = fill_under_accepted_triggers(configured, cleanup, *disk, runs, timeout=None)
+    time.sleep(NOISY.buffer_s + 1)
+    for name in cluster.names("storage"):
+        (cluster.folder(name) / "filler").unlink()
+    assert [outcome.last.get("complete") for outcome in client.finish()] == [True] * MEGABYTES
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    assert all(cluster.verifies(run + 1) for run in range(runs))

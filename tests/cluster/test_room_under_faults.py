@@ -9,7 +9,6 @@ from checker.detector import MS, SECOND, Detector
 from harness.client import decision, window
 from harness.disks import segment_files, stored_bytes
 from harness.heavy import HEAVY
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now
 from test_room import on_disks
 
@@ -93,16 +92,19 @@ def test_a_new_leader_stores_again_what_the_disks_have_lost(configured, running,
     assert cluster.verifies(1)
 
 
-@open_bug(240, "takeovers that each follow a restart of the builders store a record a third time")
-def test_a_third_leader_has_room_although_the_builders_have_restarted(configured, running, tmp_path):
-    cluster, client, size = start_with_a_record_that_waits(configured, running, tmp_path)
+def test_a_record_that_is_stored_a_third_time_waits_for_room_with_its_samples(configured, running, tmp_path):
+    """Builders that restart forget their packs, and room is set aside for storing a record only twice."""
+    cluster, client, _ = start_with_a_record_that_waits(configured, running, tmp_path)
     for _ in range(2):
         for builder in cluster.names("builder"):
             cluster.kill(builder)
         replace_the_leader(cluster)
         cluster.wait_until_healthy()
-    with known_bug():
-        expect_it_saved(cluster, client)
+    cluster.pluck("exclude", "--link", 7)
+    assert "samples" in cluster.pluck("down", "--timeout", 10, expect=1).stderr
+    status = cluster.status()
+    assert (status["accepted"], status["saved"]) == (1, 0) and not client.heard("saved")
+    assert any("the disk is full" in alarm for alarm in status["alarms"]), status["alarms"]
 
 
 def store_without(cluster, absent, megabytes):

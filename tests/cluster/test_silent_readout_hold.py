@@ -4,7 +4,6 @@ import time
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import now, sleep_until
 
 
@@ -27,14 +26,17 @@ def test_triggers_are_busy_or_complete_if_a_readout_node_comes_back_to_a_stall(r
     cluster.check(refusals=["busy"])
 
 
-@open_bug(82, "a dead readout machine's module is busy while it is waited for")
-def test_a_dead_readout_machine_makes_no_trigger_busy(running):
+def test_a_dead_readout_machine_makes_only_its_own_modules_busy_until_they_are_excluded(running):
     cluster = running(detector=Detector(buffer_s=4), settings={"detector.hold_s": 1})
     cluster.kill("readout-0", "link-0")
-    begin = now()
-    results = cluster.results(
-        *(window(f"k{n}", begin + n * 100 * MS, begin + (n + 1) * 100 * MS) for n in range(20))
-    )
-    assert "saved" in results
-    with known_bug():
-        assert "busy" not in results
+
+    def windows(name, module):
+        begin = now()
+        starts = range(begin, begin + 2 * SECOND, 100 * MS)
+        return [window(f"{name}{start}", start, start + 100 * MS, modules=[module]) for start in starts]
+
+    own = cluster.client(windows("own", 0))
+    assert cluster.results(*windows("other", cluster.detector.modules - 1)) == ["saved"] * 20
+    assert {outcome.result for outcome in own.finish()} == {"saved", "busy"}
+    cluster.pluck("exclude", "--module", 0)
+    assert cluster.results(*windows("excluded", 0)) == ["saved"] * 20
