@@ -63,8 +63,8 @@ Result<> check_owner(const Config& config, std::span<const Node* const> nodes) {
     struct stat facts{};
     if (stat(folder.c_str(), &facts) == 0 && facts.st_uid != geteuid() &&
         !are_new_files_of(facts.st_uid, folder)) {
-      return bad_input(
-          "{0} belongs to {1}, and one cluster must not be run by two users. Run this as its owner, as with "
+      return failure(
+          "{0} belongs to another user, {1}, and a cluster has only one. Run this as its owner, as with "
           "`sudo -u '{1}' pluck ...`. To hand the cluster to {2} instead, take it down and `chown -R` {3} "
           "and its "
           "storage folders.",
@@ -89,7 +89,8 @@ Result<> claim_storage_folder(const Node& node) {
   const std::string path = fs::weakly_canonical(node.dir, ignored);
   // A name that begins with a NUL is in no file system, and goes with its socket.
   sockaddr_un name{.sun_family = AF_UNIX};
-  fmt::format_to(&name.sun_path[1], "pluck-storage-{:016x}",
+  // Two nodes of one cluster find each other by the folder's stamp.
+  fmt::format_to(&name.sun_path[1], "pluck-{}-{:016x}", node.name,
                  static_cast<uint64_t>(checksum(std::as_bytes(std::span(path)))));
   const int claim = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   const auto is_free = [&] {

@@ -14,7 +14,7 @@ Result<> check_owner(const Config& config, std::span<const Node* const> nodes = 
 Result<> take_charge(const Config& config, const std::filesystem::path& file,
                      std::span<const Node* const> nodes = {});
 
-/// Fails if a storage node of any other cluster.dir runs in the node's folder. It holds until this process
+/// Fails if another cluster's node of the same name runs in the node's folder. It holds until this process
 /// ends, and does not keep the disk from being unmounted.
 Result<> claim_storage_folder(const Node& node);
 

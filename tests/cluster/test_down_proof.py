@@ -32,8 +32,11 @@ def overtake_down(cluster, action, meanwhile, *options):
     """While one of down's commands is on its way, something happens, and a trigger is submitted."""
     with CommandPath(cluster) as path:
         path.hold(action)
+        # Beside the cluster's own file, one with other ports would pass for another cluster's.
+        aside = cluster.config.rename(cluster.root / "aside")
         down = path.spawn("down", *options)
         path.wait_until_caught()
+        aside.rename(cluster.config)
         meanwhile()
         client = submit_an_open_window(cluster)
         eventually(lambda: client.heard("accepted", "refused") or down.poll() is not None, "an answer")

@@ -58,7 +58,7 @@ def test_another_user_is_refused_by_all_that_writes_the_state(cluster):
     def assert_refused(*commands):
         for user in (0, NOBODY - 1):
             for command in commands:
-                assert "sudo -u 'nobody'" in cluster.pluck(*command, user=user, expect=2).stderr
+                assert "sudo -u 'nobody'" in cluster.pluck(*command, user=user, expect=1).stderr
 
     starts = [("up", "--detach"), ("up",), ("node", "storage-0")]
     assert_refused(*starts, ("down",), ("down", "--force"))
@@ -66,7 +66,7 @@ def test_another_user_is_refused_by_all_that_writes_the_state(cluster):
     save(cluster, "later", 3)
     cluster.down()
     assert_refused(*starts)
-    assert "belongs to nobody" in cluster.pluck("check", user=0, expect=1).stdout
+    assert "another user, nobody" in cluster.pluck("check", user=0, expect=1).stdout
     assert_all_is_the_users(cluster)
     cluster.up()
     assert len(cluster.objects("list", "--run", 2)) == 3
@@ -78,13 +78,13 @@ def test_root_begins_nothing_in_a_folder_that_was_prepared_for_a_user(configured
     (cluster.root / "state").mkdir()
     give(NOBODY, [cluster.root / "state"])
     for command in (("up", "--detach"), ("credentials",)):
-        assert "belongs to nobody" in cluster.pluck(*command, user=0, expect=2).stderr
+        assert "another user, nobody" in cluster.pluck(*command, user=0, expect=1).stderr
     assert not list((cluster.root / "state").iterdir())
 
 
 def test_roots_apply_leaves_the_configuration_in_force(cluster):
     cluster.reconfigure(settings={"selection.min_charge": 40})
-    assert "belongs to nobody" in cluster.pluck("apply", user=0, group=0, umask=0o027, expect=2).stderr
+    assert "another user, nobody" in cluster.pluck("apply", user=0, group=0, umask=0o027, expect=1).stderr
     assert_all_is_the_users(cluster)
     cluster.pluck("apply")
     cluster.reconfigure(settings={"selection.min_charge": 40, "simulation.seed": 8})  # For a later restart.
