@@ -74,7 +74,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                       planner_.plan(trigger, inherited_wait(trigger.id), now_);
                     }),
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
-      judge_(context, keys_, log_, sessions_, throttle_, runs_, admission_, readouts_.modules(), budget_,
+      judge_(context, keys_, log_, sessions_, throttle_, reprieve_, runs_, admission_, readouts_.modules(),
+             budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
               .on_retry = std::bind_front(&Leader::answer_retry, this),
               .can_plan =
@@ -151,6 +152,7 @@ void Leader::begin_serving() {
   serving_ = true;
   serving_since_ = last_review_ = now_;
   admission_.review(false);
+  reprieve_.review(now_, is_open(log_.state().phase), std::nullopt);
   if (planner_.is_room_short()) {
     left_packs_.ask();
   }
@@ -456,10 +458,16 @@ void Leader::take_decisions() {
     return;
   }
   has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;
-  if (run_clock_.is_set() && !readouts_.awaits_clocks() && !saved_gate_.is_behind() && !planner_.is_full() &&
-      inbox_.step()) {
-    has_more_to_do_ = true;
+  if (can_judge() && !saved_gate_.is_behind() && !planner_.is_full()) {
+    judge_.judge_reprieved();
+    has_more_to_do_ = inbox_.step() || has_more_to_do_;
   }
+}
+
+/// Whether the takeover is complete.
+bool Leader::can_judge() const {
+  return inheritance_.is_resumed() && inherited_records_.is_read() && run_clock_.is_set() &&
+         !readouts_.awaits_clocks();
 }
 
 /// Decisions that have waited for the planner are taken as soon as it has caught up.
@@ -513,8 +521,7 @@ void Leader::review() {
   const Instant reviewed_before = std::exchange(last_review_, now_);
   const Duration elapsed = now_ - reviewed_before;
   run_loop([this] { announce_accepted(); });
-  throttle_.review(admission_.least_wait());
-  admission_.review(throttle_.is_dead_time());
+  review_intake(reviewed_before);
   wrong_clock_log_.update(readouts_.modules().wrong_clocks(), now_, detector_now_);
 
   const BusyState busy = busy_state(false);
@@ -525,6 +532,17 @@ void Leader::review() {
   }
   const BusyState for_modest = busy.everywhere || !busy.modules.empty() ? busy_state(true) : busy;
   sessions_.publish([&](Peer peer) { return std::cref(throttle_.is_modest(peer) ? for_modest : busy); });
+}
+
+void Leader::review_intake(Instant reviewed_before) {
+  admission_.review(throttle_.is_dead_time());
+  // Read last, so that admission has seen no hold-up that the others do not.
+  const Instant now = context_.world.now();
+  const bool is_held_up =
+      !can_judge() || now - std::min(reviewed_before, log_.confirmed_at()) >= longest_hold_up;
+  reprieve_.review(now, is_held_up && is_open(log_.state().phase), admission_.stalled_since());
+  inbox_.review(now, is_held_up);
+  throttle_.review(reprieve_.is_on() ? 0ns : admission_.least_wait(), is_held_up);
 }
 
 BusyState Leader::busy_state(bool is_modest) const {

@@ -92,7 +92,9 @@ class Leader {
   void take_decisions();
   Instant plan();
   void set_run_clock();
+  bool can_judge() const;
   void review();
+  void review_intake(Instant reviewed_before);
   BusyState busy_state(bool is_modest) const;
   DeadTimeLog::Inhibits inhibits(Instant reviewed_before) const;
 
@@ -112,6 +114,7 @@ class Leader {
   Departures departures_;
   Inbox inbox_;
   Throttle throttle_{context_.world, context_.config, inbox_};
+  Reprieve reprieve_{context_.config};
   StageMeter stages_;
   Dispatcher dispatcher_;
   LeftPacks left_packs_{context_, log_, claims_, readouts_};

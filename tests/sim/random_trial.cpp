@@ -9,6 +9,7 @@
 #include "sim/havoc.h"
 #include "sim/lost_disks.h"
 #include "sim/mishap.h"
+#include "sim/stall.h"
 #include "sim/tight_room.h"
 #include "sim/workload.h"
 
@@ -136,6 +137,9 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   // The disks' size is part of the configuration, so this takes a cluster of its own.
   if (seed % 20 == 7 && outcome.findings.empty()) {
     run(random_tight_config(random), run_tight_room);
+  }
+  if (seed % 20 == 13 && outcome.findings.empty()) {
+    run(stall_config(), run_stall);
   }
   return outcome;
 }

@@ -238,12 +238,24 @@ void Admission::review(bool is_throttling) {
   // share.
   is_stalled_ = log_.delay() > max_wait || gauge_.stall() > max_wait;
   review_groups();
+  review_stall();
   review_waiver();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
     shares_[share].demand.total_size();  // This frees what it has noted of saved triggers.
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
   }
+}
+
+void Admission::review_stall() {
+  const Instant now = context_.world.now();
+  if (std::exchange(committed_page_, log_.committed_place().page) != log_.committed_place().page) {
+    committed_at_ = now;
+  }
+  const Duration standstill = std::max(std::min(log_.delay(), now - committed_at_), gauge_.standstill());
+  const bool is_cause = (is_stalled_ || any_class_is_full_) && standstill > shares_[0].wait / 2;
+  const Instant since = std::min(now - standstill, disks_.late_since());
+  stalled_since_ = is_cause || disks_.late_since() != never ? std::optional(since) : std::nullopt;
 }
 
 void Admission::review_groups() {

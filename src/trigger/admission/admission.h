@@ -77,6 +77,9 @@ class Admission {
   std::vector<Inhibit> inhibits() const;
   /// If triggers are refused after they have waited for their room: since when they have waited.
   std::optional<Instant> refusing_since() const { return disks_.late_for_all_since(); }
+  /// If triggers are turned away because no page is committed, no job finishes or no room is allocated: since
+  /// when that has been so.
+  std::optional<Instant> stalled_since() const { return stalled_since_; }
 
  private:
   /// The first is the common part.
@@ -116,6 +119,7 @@ class Admission {
   const Group& group_of(ModuleId module) const { return groups_[dispatcher_.groups().of(module)]; }
   std::optional<DeadCause> lack_of_room(Asker asker) const;
   bool class_is_full(ModuleId module, Asker asker) const;
+  void review_stall();
   void review_groups();
   void review_waiver();
   bool node_is_full(ModuleId module, uint32_t share) const;
@@ -134,6 +138,9 @@ class Admission {
   std::vector<Share> shares_;
 
   bool is_stalled_ = false;
+  std::optional<Instant> stalled_since_;
+  PageNumber committed_page_;
+  Instant committed_at_;
   bool is_throttling_ = false;
   Duration least_wait_{};
   Duration most_wait_{};

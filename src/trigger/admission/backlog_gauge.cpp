@@ -45,6 +45,7 @@ void BacklogGauge::review() {
   const Instant now = world_.now();
   uint64_t finished = 0;
   Duration reserved_delay{};
+  Duration longest_delay{};
   bytes_per_second_ = 0;
   for (uint32_t group = 0; group < drains_.size(); ++group) {
     for (const JobClass job_class : all_classes) {
@@ -55,6 +56,7 @@ void BacklogGauge::review() {
       const Duration queued = backlog.is_saturated ? time_at(drain.bytes_per_second, backlog.bytes) : 0ns;
       drain.wait = std::max(queued, backlog.delay);
       finished += backlog.bytes_finished;
+      longest_delay = std::max(longest_delay, backlog.delay);
     }
     reserved_delay = std::max(reserved_delay, dispatcher_.backlog(group, JobClass::reserved).delay);
     bytes_per_second_ += drains_[group][JobClass::normal].bytes_per_second;
@@ -63,6 +65,7 @@ void BacklogGauge::review() {
     progress_at_ = now;
   }
   stall_ = std::min(reserved_delay, now - progress_at_);
+  standstill_ = std::min(longest_delay, now - progress_at_);
 }
 
 Duration BacklogGauge::time_for(uint64_t bytes) const {

@@ -21,6 +21,8 @@ class BacklogGauge {
   Duration time_for(uint64_t bytes) const;
   /// For how long reserved jobs have waited while no job at all has finished.
   Duration stall() const { return stall_; }
+  /// The same for jobs of any class.
+  Duration standstill() const { return standstill_; }
 
  private:
   struct Drain {
@@ -37,6 +39,7 @@ class BacklogGauge {
   std::vector<ByClass<Drain>> drains_;  ///< By group.
   double bytes_per_second_ = 1;         ///< Of the normal class, in all groups.
   Duration stall_{};
+  Duration standstill_{};
   Instant progress_at_;
   uint64_t bytes_finished_ = 0;
 };

@@ -42,6 +42,8 @@ class DiskRoom {
   bool is_allocation_late(uint64_t bytes);
   /// If that holds for triggers like those that were taken before: since when the first of them has waited.
   std::optional<Instant> late_for_all_since() const { return late_for_all_since_; }
+  /// The same for any trigger, or `never`.
+  Instant late_since() const { return heard_bytes_ ? awaited_since_ : never; }
   /// Whether every trigger is refused.
   bool is_full() const { return !has_room_for(least_free_bytes / copies); }
   /// Whether triggers are being refused, and none like those that were taken before would fit.

@@ -30,7 +30,13 @@ Inbox::Backlog Inbox::backlog_of(const Queue& queue) const {
   if (queue.items.empty()) {
     return {};
   }
-  return {world_.now() - queue.items.front()->arrived, bytes_ > crowded_bytes && is_large(queue)};
+  return {std::max(0ns, reviewed_at_ - std::max(queue.items.front()->arrived, held_up_at_)),
+          bytes_ > crowded_bytes && is_large(queue)};
+}
+
+void Inbox::review(Instant now, bool is_held_up) {
+  reviewed_at_ = now;
+  held_up_at_ = is_held_up ? now : held_up_at_;
 }
 
 Inbox::Backlog Inbox::backlog_of(Peer peer) const {

@@ -29,7 +29,7 @@ class Inbox {
  public:
   /// How far behind the leader is with one session.
   struct Backlog {
-    Duration delay{};  ///< For how long its oldest item has waited.
+    Duration delay{};  ///< For how long its oldest item has waited for a leader that was not held up.
     /// Whether the inbox is running out of room, and this session has a large part of it.
     bool crowds = false;
   };
@@ -54,6 +54,8 @@ class Inbox {
   /// Passes on a millisecond's worth or so, while the budget lasts. True if more is ready.
   bool step();
 
+  /// Sets the time by which backlogs are measured. "Held up" is as in Reprieve.
+  void review(Instant now, bool is_held_up);
   Backlog backlog_of(Peer peer) const;
   /// Those by which decisions are examined.
   std::shared_ptr<const RunSettings> settings() const { return hooks_.settings(); }
@@ -99,6 +101,8 @@ class Inbox {
   absl::btree_set<std::pair<int64_t, Peer>> turns_;  ///< Of the queues that have items.
   int64_t turn_ = 0;                                 ///< The highest that has been taken.
   size_t bytes_ = 0;
+  Instant reviewed_at_{};
+  Instant held_up_at_{};
   CoarseHistogram stays_;
 };
 

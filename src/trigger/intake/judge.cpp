@@ -15,21 +15,23 @@ constexpr int64_t work_on_old_decisions = Budget::for_a_loop / 16;
 constexpr uint64_t judgments_per_acceptance = 4;
 constexpr size_t traces_per_work = 8;
 
-Refusal over_its_share() {
-  return {RefusalReason::busy, "client backlog"};
+const Refusal& over_its_share() {
+  static const Refusal refusal{RefusalReason::busy, "client backlog"};
+  return refusal;
 }
 
 }  // namespace
 
 Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions,
-             Throttle& throttle, const RunControl& runs, Admission& admission, const ModuleWatch& modules,
-             Budget& budget, Hooks hooks)
+             Throttle& throttle, Reprieve& reprieve, const RunControl& runs, Admission& admission,
+             const ModuleWatch& modules, Budget& budget, Hooks hooks)
     : world_(context.world),
       config_(context.config),
       keys_(keys),
       log_(log),
       sessions_(sessions),
       throttle_(throttle),
+      reprieve_(reprieve),
       runs_(runs),
       admission_(admission),
       modules_(modules),
@@ -51,6 +53,19 @@ bool Judge::step(DetectorTime now) {
   }
   old_decisions_.start_searches_if_needed(log_.head().value(), world_.now());
   return std::exchange(budget_, others).is_spent();
+}
+
+void Judge::judge_reprieved() {
+  reprieve_.judge_again(budget_, [this](Waiter waiter, ByteView decision, bool is_last_chance) {
+    budget_.spend(1);
+    if (!sessions_.is_open(waiter.session)) {
+      return true;
+    }
+    Candidate candidate = read_again(decision);
+    const bool is_done = judge(waiter, candidate, is_last_chance ? Turn::last_chance : Turn::reprieved);
+    pass_on_refusals();
+    return is_done;
+  });
 }
 
 bool Judge::holds(Peer peer) const {
@@ -79,7 +94,7 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
     if (i > first || !has_waited) {
       candidate.is_modest = account.count(candidate);
     }
-    if (!judge({peer, candidate.tag}, candidate, false)) {
+    if (!judge({peer, candidate.tag}, candidate, Turn::first)) {
       awaiting_room_[peer] = admission_.bytes_of(candidate);
       break;
     }
@@ -92,13 +107,15 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
 }
 
 /// A decision whose time is far from the present may deserve another refusal than `busy`, so it is asked for
-/// too.
+/// too. So are all that a client has cut short by a credit that has been lifted since.
 void Judge::on_excess(Peer peer, const Excess& excess) {
   const TimeRange present{now_ - config_.buffer,
                           now_ + max_lead - std::clamp(excess.longest_after, 0ns, max_lead)};
+  Throttle::Account& account = throttle_.account_of(peer);
   Resubmit resubmit{excess.tag};
   for (uint32_t place = 0; const auto [t, trace] : excess.traces) {
-    if (!present.contains(t) || precedes_salvage(t) || !keys_.is_surely_new(t, trace)) {
+    if (!account.has_credit() || !present.contains(t) || precedes_salvage(t) ||
+        !keys_.is_surely_new(t, trace)) {
       resubmit.places.push_back(place);
     }
     ++place;
@@ -113,27 +130,33 @@ void Judge::on_excess(Peer peer, const Excess& excess) {
     world_.send(peer, resubmit);
   }
   const std::optional<Refusal> by_phase = refusal_by_phase();
-  throttle_.count_excess(throttle_.account_of(peer), by_phase ? 0 : refused);
+  throttle_.count_excess(account, by_phase ? 0 : refused);
   if (refused > 0) {
     send_refusal(peer, std::span(&excess.tag, 1), by_phase.value_or(over_its_share()), refused);
   }
 }
 
+Candidate Judge::read_again(ByteView decision) {
+  Decoder decoder(decision);
+  Candidate candidate = read_candidate(decoder, *runs_.settings(), config_).value();
+  budget_.spend(decision.size() / Budget::decoded_bytes_per_unit +
+                complete_selection(candidate, *runs_.settings()));
+  return candidate;
+}
+
 void Judge::on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost) {
   if (sessions_.is_open(waiter.session)) {
-    Decoder decoder(decision);
-    Candidate candidate = read_candidate(decoder, *runs_.settings(), config_).value();
+    Candidate candidate = read_again(decision);
     if (may_be_lost && keys_.find(candidate.id) == nullptr) {
       sessions_.tell_unknown(waiter);
       return;
     }
-    budget_.spend(complete_selection(candidate, *runs_.settings()));
-    judge(waiter, candidate, true);
+    judge(waiter, candidate, Turn::searched);
     pass_on_refusals();
   }
 }
 
-bool Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
+bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn) {
   if (candidate.validity == Candidate::Validity::malformed) {
     refuse(waiter, {RefusalReason::invalid, candidate.problem});
     return true;
@@ -145,20 +168,37 @@ bool Judge::judge(Waiter waiter, Candidate& candidate, bool log_was_searched) {
   const KeyIndex::Entry* known = keys_.find(candidate.id);
   if (known != nullptr && known->matches(candidate.fingerprint)) {
     hooks_.on_retry(waiter, *known);
-  } else if (known == nullptr && !log_was_searched && !keys_.rules_out(candidate.id)) {
+  } else if (known == nullptr && turn != Turn::searched && !keys_.rules_out(candidate.id)) {
     if (!old_decisions_.add(waiter, candidate.id, candidate.encoded)) {
       sessions_.close(waiter.session);
     }
   } else if (const std::optional<Refusal> refusal = reason_to_refuse(candidate, known != nullptr);
              known == nullptr && may_be_from_lost_tail(candidate, refusal)) {
     sessions_.tell_unknown(waiter);
+  } else if (refusal && refusal->reason == RefusalReason::busy && *refusal != over_its_share()) {
+    return on_no_room(waiter, candidate, *refusal, turn);
   } else if (refusal) {
     refuse(waiter, *refusal);
-  } else if (!log_was_searched && admission_.awaits_room(admission_.bytes_of(candidate))) {
-    return false;
+  } else if (turn != Turn::searched && admission_.awaits_room(admission_.bytes_of(candidate))) {
+    return turn != Turn::first &&
+           on_no_room(waiter, candidate, {RefusalReason::busy, "backlog is full"}, turn);
   } else {
     budget_.spend_on_trigger(candidate.modules.size());
     hooks_.on_accept(waiter, candidate);
+  }
+  return true;
+}
+
+bool Judge::on_no_room(Waiter waiter, const Candidate& candidate, const Refusal& refusal, Turn turn) {
+  if (turn == Turn::reprieved) {
+    return false;
+  }
+  const auto samples_last = [&] {
+    return candidate.window.begin + config_.buffer - modules_.clocks_of(candidate.modules, now_).end;
+  };
+  if (turn != Turn::first || !reprieve_.is_on() ||
+      !reprieve_.put_aside(waiter, candidate.encoded, samples_last())) {
+    refuse(waiter, refusal);
   }
   return true;
 }

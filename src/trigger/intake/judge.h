@@ -7,6 +7,7 @@
 
 #include "trigger/admission/admission.h"
 #include "trigger/intake/old_decisions.h"
+#include "trigger/intake/reprieve.h"
 #include "trigger/intake/sessions.h"
 #include "trigger/intake/throttle.h"
 #include "trigger/peers/module_watch.h"
@@ -28,12 +29,14 @@ class Judge {
   };
 
   Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions, Throttle& throttle,
-        const RunControl& runs, Admission& admission, const ModuleWatch& modules, Budget& budget,
-        Hooks hooks);
+        Reprieve& reprieve, const RunControl& runs, Admission& admission, const ModuleWatch& modules,
+        Budget& budget, Hooks hooks);
 
   /// Sets the time for the batches that follow, and attends to the decisions that wait for the log, with
   /// a small budget of their own. True if they have used it up.
   bool step(DetectorTime now);
+  /// Judges the decisions that the Reprieve has put aside, while the budget lasts.
+  void judge_reprieved();
   /// Whether the session's decisions must wait: it has many that wait for the log, or its next one waits for
   /// its room on the disks to be allocated.
   bool holds(Peer peer) const;
@@ -49,9 +52,20 @@ class Judge {
     std::vector<uint64_t> tags;
   };
 
+  /// How a decision comes to be judged.
+  enum class Turn : uint8_t {
+    first,
+    searched,  ///< The log was searched for it. It waits for nothing more.
+    reprieved,
+    last_chance
+  };
+
+  Candidate read_again(ByteView decision);
   void on_old_decision(Waiter waiter, ByteView decision, bool may_be_lost);
-  /// False if it has to wait for its room. One that the log was searched for never does.
-  bool judge(Waiter waiter, Candidate& candidate, bool log_was_searched);
+  /// False if the caller must keep it, since it waits for its room.
+  bool judge(Waiter waiter, Candidate& candidate, Turn turn);
+  /// The same, for one that admission has turned away.
+  bool on_no_room(Waiter waiter, const Candidate& candidate, const Refusal& refusal, Turn turn);
   std::optional<Refusal> reason_to_refuse(const Candidate& candidate, bool conflicts);
   std::optional<Refusal> refusal_by_phase() const;
   bool precedes_salvage(DetectorTime t) const;
@@ -67,6 +81,7 @@ class Judge {
   LogWriter& log_;
   Sessions& sessions_;
   Throttle& throttle_;
+  Reprieve& reprieve_;
   const RunControl& runs_;
   Admission& admission_;
   const ModuleWatch& modules_;

@@ -63,7 +63,7 @@ void Throttle::count_excess(Account& account, size_t refused) {
   refused_at_ = refused > 0 ? world_.now() : refused_at_;
 }
 
-void Throttle::review(Duration wait_ahead) {
+void Throttle::review(Duration wait_ahead, bool is_held_up) {
   const Instant now = world_.now();
   const double elapsed = seconds(now - std::exchange(reviewed_at_, now));
   const double queue_fading = std::exp(-elapsed / seconds(queue_time));
@@ -74,7 +74,7 @@ void Throttle::review(Duration wait_ahead) {
   double judged = 0;
   double refused = refused_excess_;
   for (auto& [peer, account] : accounts_) {
-    review_credit(peer, account, patience);
+    review_credit(peer, account, patience, is_held_up);
     asked += account.asked_;
     asking += account.asked_ >= least_asked ? 1 : 0;
     judged += sum_of(account.judged_);
@@ -99,14 +99,14 @@ void Throttle::review(Duration wait_ahead) {
   fade(saved_, share_fading);
 }
 
-void Throttle::review_credit(Peer peer, Account& account, Duration patience) {
+void Throttle::review_credit(Peer peer, Account& account, Duration patience, bool is_held_up) {
   const Inbox::Backlog backlog = inbox_.backlog_of(peer);
   if (backlog.delay > patience || is_late(account, backlog)) {
     account.pressed_at_ = reviewed_at_;
   } else if (!account.credit_) {
     return;
   }
-  if (reviewed_at_ - account.pressed_at_ > calm_time) {
+  if (reviewed_at_ - account.pressed_at_ > calm_time || (is_held_up && !backlog.crowds)) {
     account.credit_.reset();
     account.burst_window_ = 0;
     world_.send(peer, Credit{});

@@ -33,6 +33,8 @@ class Throttle {
       return is_modest();
     }
 
+    bool has_credit() const { return credit_.has_value(); }
+
    private:
     friend Throttle;
     bool is_modest() const { return asked_ < modest_below_ && !credit_; }
@@ -64,8 +66,10 @@ class Throttle {
   void count_excess(Account& account, size_t refused);
   void count_saved(const Trigger& trigger) { newly_saved_ += weight_of(trigger.samples, trigger.modules); }
 
-  /// Call it every few milliseconds, with the wait that a trigger has ahead of it after the inbox.
-  void review(Duration wait_ahead);
+  /// Call it every few milliseconds, with the wait that a trigger has ahead of it after the inbox. A leader
+  /// that is held up lifts the credits, as a new one would: its clients have gathered more than any credit
+  /// allows.
+  void review(Duration wait_ahead, bool is_held_up);
   /// True for the same part of the time as that of all decisions which is being turned away.
   bool is_dead_time() const { return is_dead_time_; }
 
@@ -74,7 +78,7 @@ class Throttle {
     return static_cast<double>(samples.size() + 1) * static_cast<double>(modules.size());
   }
 
-  void review_credit(Peer peer, Account& account, Duration patience);
+  void review_credit(Peer peer, Account& account, Duration patience, bool is_held_up);
   uint64_t review_window(Account& account, Inbox::Backlog backlog) const;
   Credit credit_for(const Account& account, uint64_t window) const;
 

@@ -184,6 +184,20 @@ TEST_P(Overload, AFloodingClientsRetriesAndReservedTypeAreNeverBusy) {
   }
 }
 
+TEST_P(Overload, ACreditFromBeforeAStallCostsNoneOfItsDecisions) {
+  Trial& trial = begin(many_modules());
+  const SlowLeader slow(trial);
+  Flood flood(trial, on_all_modules);
+  flood.play(3500ms, 100);
+  ASSERT_GT(share_of(flood.flood, RefusalReason::busy), 0);
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.pause(node.id, 1200ms);
+  }
+  flood.play(1200ms, 10);
+  trial.run_for(2s);
+  EXPECT_EQ(share_of(flood.flood, RefusalReason::busy), 0);
+}
+
 TEST_P(Overload, AFloodGoesOnThroughATakeover) {
   Trial& trial = begin(many_modules());
   trial.cluster.world(trial.leader()).set_step_time(tick);
