@@ -1,6 +1,6 @@
 # A new leader's wrong clock changes a run's length if no readout node answers
 
-Status: open
+Status: fixed
 
 **Found by** two models that wrote none of the code, trying the fixes of [362](362-a-late-write-shortens-the-run.md) and [364](364-a-disputed-outage-passes-for-measured.md).
 
@@ -9,8 +9,8 @@ made it 3.0 s short, in 8 of 12 rolls. Neither gave a notice.
 
 **Cause.** Without an uptime the leader has only its own time of day, and an error passes if the outage that it shows fits what the leader has watched.
 
-**Fix.** Not tried. Every outage without an uptime or a readout node's time could count as not measured.
+**Fix.** An outage that neither an uptime nor the readout nodes' clocks have timed counts as not measured, so `livetime` says that the length is not certain. Nothing tells the true length.
 
-**Test.** `RunClock.WithoutAnUptimeAClockThatIsSlightlyAheadIsStillBelieved` expects the wrong length.
+**Test.** `RunClock.AnOutageThatOnlyTheLeadersOwnClockHasTimedIsNotMeasured`.
 
-**Cost.** None.
+**Cost.** Such a takeover gives the notice even if the new leader's clock is right.

@@ -480,7 +480,7 @@ Instant Leader::plan() {
 void Leader::set_run_clock() {
   if (!run_clock_.is_set() && (readouts_.knows_time() || now_ >= serving_since_ + clock_patience)) {
     const DetectorTime leaderless_since = log_.state().accounted_until.value();
-    run_clock_.set();
+    run_clock_.set(readouts_.knows_time());
     dead_time_.take_over(leaderless_since);
     readouts_.take_over(now_ - (run_clock_.at(now_) - leaderless_since),
                         arrears_from_log(log_.state().behind, run_clock_, context_.config.detector));

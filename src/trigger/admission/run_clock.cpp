@@ -22,7 +22,7 @@ RunClock::RunClock(const World& world, const Handover& handover, std::function<D
       readouts_(readouts),
       offset_(handover.reading.time_since_epoch() - handover.read_before.time_since_epoch()) {}
 
-void RunClock::set() {
+void RunClock::set(bool readouts_tell_time) {
   PLUCK_CHECK(!std::exchange(is_set_, true));
   const Duration by_detector_time = handover_.lead - lead();
   const std::optional<Duration> by_uptime = lag_by_uptime();
@@ -33,8 +33,9 @@ void RunClock::set() {
   const Duration lag = std::clamp(shown, 0ns, most);
   // Either that clock is wrong or the reading was late, and nothing tells which.
   const bool is_in_dispute = shown - lag >= least_step;
+  const bool is_timed = by_uptime || readouts_tell_time;
   has_measured_outage_ =
-      !is_in_dispute &&
+      is_timed && !is_in_dispute &&
       (has_watched_outage() || (by_uptime && std::chrono::abs(*by_uptime - lag) < longest_transit));
   offset_ += lag;
 }

@@ -43,10 +43,11 @@ class RunClock {
   bool is_set() const { return is_set_; }
   /// Whether this node has seen for itself how long nobody led, to about a second.
   bool has_watched_outage() const;
-  /// Whether set() knew that, or could tell it from an uptime. Otherwise it had only the time of day.
+  /// Whether an uptime has timed the outage, or else the readout nodes' clocks have, and this node has
+  /// watched it. Otherwise set() had only a time of day that nothing bears out.
   bool has_measured_outage() const { return has_measured_outage_; }
-  /// Call it once, as soon as the detector time is known.
-  void set();
+  /// Call it once, as soon as the detector time is known, or this host's clock has to stand in for it.
+  void set(bool readouts_tell_time);
   /// The time at which a run begins if its predecessor ended at `end`. That is `end`, unless the detector
   /// time has been stepped. Then this clock follows it.
   DetectorTime begin_run(DetectorTime end);

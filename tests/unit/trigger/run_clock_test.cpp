@@ -10,7 +10,8 @@ namespace {
 
 /// The last leader's reading has just appeared in etcd. Returns how old the new leader takes it to be, and
 /// whether it is sure.
-std::pair<Duration, bool> age_of_reading(Duration by_detector_time, std::optional<Duration> by_uptime) {
+std::pair<Duration, bool> age_of_reading(Duration by_detector_time, std::optional<Duration> by_uptime,
+                                         bool readouts_tell_time = true) {
   const Config config{.nodes = sim_nodes({{Role::trigger, 1}})};
   SimLoop loop(1);
   SimNetwork network(loop, config);
@@ -25,7 +26,7 @@ std::pair<Duration, bool> age_of_reading(Duration by_detector_time, std::optiona
                                     .read_after = world.now(),
                                     .boots = {{.id = 1, .at = reading - 100s}}};
   RunClock clock(world, handover, [&] { return reading + by_detector_time; }, {&readout, 1});
-  clock.set();
+  clock.set(readouts_tell_time);
   return {clock.now() - reading, clock.has_measured_outage()};
 }
 
@@ -38,8 +39,14 @@ TEST(RunClock, OneClockAloneDoesNotShowThatAReadingWasLate) {
   EXPECT_EQ(age_of_reading(0s, 3s), std::pair(Duration{1s}, false));
 }
 
-/// Bug 366, which is open. The reading is new, and the wrong age is expected.
-TEST(RunClock, WithoutAnUptimeAClockThatIsSlightlyAheadIsStillBelieved) {
+TEST(RunClock, AnOutageThatOnlyTheLeadersOwnClockHasTimedIsNotMeasured) {
+  for (const Duration shown : {-3000ms, 0ms, 900ms}) {
+    EXPECT_FALSE(age_of_reading(shown, std::nullopt, false).second);
+  }
+}
+
+TEST(RunClock, AnUptimeOrTheReadoutNodesClocksMeasureAnOutage) {
+  EXPECT_EQ(age_of_reading(900ms, 900ms, false), std::pair(Duration{900ms}, true));
   EXPECT_EQ(age_of_reading(900ms, std::nullopt), std::pair(Duration{900ms}, true));
 }
 
