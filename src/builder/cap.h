@@ -11,10 +11,14 @@ namespace pluck {
 /// before compression, which may gain nothing.
 ///
 /// No one figure serves every network. On a short path it is half of a shallow switch queue, which then holds
-/// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap grows
-/// while it is used and replies are prompt. As in TCP, it grows quickly until the first overflow, and each
-/// overflow halves it. A lone loss is not taken for one, since the cap grows back only slowly. Nor are
-/// losses at a rate that has been seen to go on under the least cap. Without a network it grows likewise.
+/// the replies even if all come at once. A long path keeps most of them elsewhere, so there the cap also
+/// has the bytes that were seen to be outside the queue while requests kept waiting for it. So a burst does
+/// not raise it, and nor does a full port.
+///
+/// Sources that stall can still answer together. So the cap also keeps within a window like TCP's, which
+/// grows quickly until the first overflow, and which each overflow halves. A lone loss is not taken for one,
+/// since the window grows back only slowly. Nor are losses at a rate that has been seen to go on under the
+/// least cap. Without a network only that window counts.
 class Cap {
  public:
   static constexpr uint64_t least = 128U << 10;
@@ -37,6 +41,9 @@ class Cap {
   using Loan = std::unique_ptr<Cap, GiveBack>;
   Loan lend(JobClass job_class, uint64_t bytes);
 
+  /// Call it after asking for all that it allows.
+  void on_asked(bool do_more_wait);
+
   struct Reply {
     uint64_t bytes = 0;
     Duration took{};
@@ -46,11 +53,26 @@ class Cap {
   void on_reply(const Reply& reply);
 
  private:
+  /// Replies of twice the cap.
+  struct Round {
+    uint64_t bytes = 0;
+    int64_t replies = 0;
+    Duration took{};  ///< All together.
+    Duration quickest = Duration::max();
+    uint64_t lent = UINT64_MAX;  ///< The least, when all that it allows was asked for.
+    bool had_lull = false;
+  };
+
+  void measure_path(const Reply& reply);
+
   uint64_t fixed_;
   uint64_t lent_ = 0;
   ByClass<uint64_t> lent_to_;
   Duration round_trip_ = no_network;  ///< The least of any connection.
-  uint64_t on_long_path_ = least;
+  uint64_t window_ = least;
+  Round round_;
+  Duration quickest_ = Duration::max();  ///< Of all replies.
+  uint64_t on_path_ = 0;                 ///< The bytes under way that are in no queue.
   uint64_t swift_bytes_ = 0;  ///< What the port has been seen to pass on swiftly. Bulk work may use as much.
   bool has_overflowed_ = false;
   double losses_ = 0;                  ///< Recent ones. They leak away with each reply.

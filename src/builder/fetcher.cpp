@@ -111,16 +111,20 @@ Instant Fetcher::step() {
       world_.close(readouts_.peer(failed));
     }
     hand_back_unreached();
-    if (open_.empty() && std::ranges::all_of(all_classes, [this](JobClass job_class) {
-          return waiting_[job_class].empty();
-        })) {
+    if (open_.empty() && !has_waiting()) {
       timer_.stop();
     }
   }
   for (const JobClass job_class : all_classes) {
     ask_what_cap_allows(job_class, now);
   }
+  cap_.on_asked(has_waiting());
   return timer_.due();
+}
+
+bool Fetcher::has_waiting() const {
+  return std::ranges::any_of(all_classes,
+                             [this](JobClass job_class) { return !waiting_[job_class].empty(); });
 }
 
 void Fetcher::ask_what_cap_allows(JobClass job_class, Instant now) {

@@ -47,6 +47,7 @@ class Fetcher {
   void pull_from_own_host(Pending pending);
   /// False if any sample of the pieces that `reply` has as ready is not in the rings.
   bool copy_from_rings(Pending& pending, Fetched reply);
+  bool has_waiting() const;
   void ask_what_cap_allows(JobClass job_class, Instant now);
   void ask(Pending pending);
   bool receive(uint32_t readout, Fetched reply, const Bytes& payload);

@@ -1,6 +1,5 @@
 #include "builder/cap.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -34,16 +33,22 @@ class Path {
     const uint64_t before = replies;
     for (const Instant end = now_ + length; now_ < end; now_ += tick) {
       deliver();
-      for (Cap::Loan& loan : take_all(cap, job_class)) {
-        send(
-            {now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100, std::move(loan)});
+      wanted_ += now_.time_since_epoch() % burst_interval == 0ns ? requests_per_burst : 0;
+      for (; wanted_ > 0 && cap.allows(job_class, request_bytes); --wanted_) {
+        send({now_, now_ + round_trip_ + jitter * static_cast<int64_t>(dice_() % 100) / 100,
+              cap.lend(job_class, request_bytes)});
       }
+      cap.on_asked(wanted_ > 0);
+      most_waiting = std::max(most_waiting, wanted_);
     }
     return static_cast<double>((replies - before) * request_bytes) / (rate_ * seconds(length));
   }
 
   Cap cap;
   JobClass job_class = first_class;
+  /// By default there is always more to ask for.
+  uint64_t requests_per_burst = 1000;
+  Duration burst_interval = tick;
   /// Sources answer only at multiples of this, as when they wait for their links or a processor.
   Duration bunching = tick;
   /// Each reply takes up to this much longer.
@@ -55,6 +60,7 @@ class Path {
   uint64_t longest_queue = 0;
   uint64_t replies = 0;
   uint64_t losses = 0;
+  uint64_t most_waiting = 0;  ///< Requests.
 
  private:
   struct Reply {
@@ -96,6 +102,7 @@ class Path {
 
   Duration round_trip_;
   double rate_;
+  uint64_t wanted_ = 0;
   std::minstd_rand dice_;
   Instant now_;
   Instant port_free_;
@@ -152,12 +159,42 @@ TEST(Cap, LosesUnderOneInAThousandOnALongPathWithAShallowQueue) {
   }
 }
 
-TEST(Cap, IsExpectedToFailToLoseNothingOnALongPathWithAShallowQueue) {
-  Path path(25e6, 3ms);
+TEST(Cap, FillsALongPathWithoutOverflowingAShallowQueue) {
+  for (const double rate : {10e6, 25e6, 300e6}) {
+    for (const Duration round_trip : {600us, 3000us}) {
+      Path path(rate, round_trip);
+      path.queue_capacity = shallow_queue;
+      EXPECT_GT(path.pull_for(10s), 0.95) << rate << " B/s, " << round_trip.count() << " ns";
+      EXPECT_EQ(path.losses, 0) << rate << " B/s, " << round_trip.count() << " ns";
+    }
+  }
+}
+
+TEST(Cap, BurstsOnALongPathOverflowNothing) {
+  for (const JobClass job_class : all_classes) {
+    for (const uint64_t requests : {5, 20, 200}) {
+      Path path(25e6, 3ms);
+      path.job_class = job_class;
+      path.queue_capacity = shallow_queue;
+      path.jitter = 1ms;
+      path.requests_per_burst = requests;
+      path.burst_interval = static_cast<int64_t>(requests) * 2600us;
+      EXPECT_GT(path.pull_for(10s), 0.48);
+      EXPECT_EQ(path.losses, 0) << "class " << static_cast<int>(job_class) << ", bursts of " << requests;
+    }
+  }
+}
+
+/// A builder of `full` at 20 kHz, for which the least cap is half of what it needs.
+TEST(Cap, GrowsAsFarAsALastingLoadNeeds) {
+  Path path(300e6, 4ms);
+  path.jitter = 2ms;
   path.queue_capacity = shallow_queue;
+  path.requests_per_burst = 16;
+  path.burst_interval = 10ms;
   path.pull_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.losses, 0) << "bug 121: the cap finds the queue by overflowing it",
-                          "bug 121");
+  EXPECT_LT(path.most_waiting, 5 * path.requests_per_burst);
+  EXPECT_EQ(path.losses, 0);
 }
 
 TEST(Cap, ARareLossCostsNothing) {
