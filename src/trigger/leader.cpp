@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/prefetch.h"
 
@@ -24,29 +22,12 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
     : context_(context),
       keys_(std::move(mandate.ledger.keys)),
       unsaved_(std::move(mandate.ledger.unsaved)),
-      inherited_interim_(std::move(mandate.ledger.interim)),
       claims_(context.config, mandate.office.epoch),
       readouts_(context, mandate.office.epoch, claims_, mandate.office.silent_readouts),
       run_clock_(
           context.world, mandate.run_clock, [this] { return readouts_.detector_now(); },
           readouts_.modules().readouts()),
-      log_(context, run_clock_, mandate.office, mandate.ledger.header,
-           {.detector_now = [this] { return readouts_.detector_now(); },
-            .oldest_unsaved_page =
-                [this] {
-                  const Trigger* oldest = unsaved_.first();
-                  return oldest == nullptr ? std::nullopt : std::optional(oldest->page);
-                },
-            .ungated_pages =
-                [this] {
-                  RangeSet<PageNumber> pages = saved_gate_.pages();
-                  pages.add(inherited_records_.unread_pages());
-                  return pages;
-                },
-            .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
-            .silent_readouts = [this] { return readouts_.silent_nodes(); },
-            .unheard_storage = [this] { return storage_out_of_reach(); },
-            .arrears = [this] { return readouts_.arrears(); }}),
+      log_(context, run_clock_, mandate.office, mandate.ledger.header, log_hooks()),
       sessions_(context.world, log_),
       configuration_(context.config, log_, mandate.ledger, mandate.proposes),
       dead_time_(log_, run_clock_, context.config),
@@ -60,19 +41,10 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
               .on_command = std::bind_front(&Leader::on_command, this),
               .on_malformed = std::bind_front(&Sessions::close, &sessions_)}),
       stages_(context.config, mandate.office.epoch),
-      dispatcher_(context, readouts_.modules(), stages_,
-                  [this](Job& job) {
-                    job.epoch = log_.epoch();
-                    job.run_id = log_.state().lineage.id_of(job.run);
-                    job.unreachable = readouts_.unreachable();
-                    job.excluded = log_.state().excluded;
-                  }),
-      planner_(context, dispatcher_, left_packs_, budget_, std::bind_front(&Leader::on_planned, this)),
-      waiting_room_(context.config, readouts_.modules(),
-                    [this](Trigger& trigger) {
-                      stages_.count_ready(now_ - trigger.ripe_at);
-                      planner_.plan(trigger, inherited_wait(trigger.id), now_);
-                    }),
+      dispatcher_(context, readouts_.modules(), stages_, std::bind_front(&Leader::complete, this)),
+      planner_(context, dispatcher_, left_packs_, budget_,
+               std::bind_front(&RecordStage::on_piece, &records_)),
+      waiting_room_(context.config, readouts_.modules(), std::bind_front(&Leader::on_ripe, this)),
       admission_(context, log_, dispatcher_, planner_, claims_, departures_),
       judge_(context, keys_, log_, sessions_, throttle_, reprieve_, runs_, admission_, readouts_.modules(),
              budget_,
@@ -87,53 +59,34 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
           unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
           {.track = std::bind_front(&Leader::track, this),
            .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
-           .give_up = [this](TriggerId id, std::vector<Gap> gaps) { record(id, {}, std::move(gaps)); }}),
-      return_fetch_(
-          context.config, readouts_,
-          {.plan = [this](TriggerId id,
-                          SharedLinks only) { planner_.plan(*unsaved_.find(id), std::move(only), now_); },
-           .record =
-               [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-                 recorded_times_.on_record(*unsaved_.find(id), packs, std::move(missing));
-               }}),
-      recorded_times_(log_, readouts_, mandate.office.lineage.has_value(),
-                      [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-                        second_fetch_.on_record(*unsaved_.find(id), packs, std::move(missing));
-                      }),
-      second_fetch_(context.world, mender_, budget_,
-                    {.plan =
-                         [this](TriggerId id) {
-                           planner_.forget_doubted();
-                           planner_.plan(*unsaved_.find(id), nullptr, now_);
-                         },
-                     .is_room_short = [this] { return planner_.is_room_short(); },
-                     .record = std::bind_front(&Leader::record, this),
-                     .record_mended =
-                         [this](TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-                           if (return_fetch_.is_outdated(missing)) {
-                             return_fetch_.on_record(id, packs, std::move(missing));
-                           } else {
-                             record(id, packs, std::move(missing));
-                           }
-                         }}),
-      inherited_records_(std::move(mandate.ledger.ungated), saved_gate_, sessions_,
-                         std::bind_front(&Leader::inherited_packs_since, this)),
+           .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
+      records_(context, {planner_, readouts_, claims_}, log_, runs_, unsaved_, budget_,
+               std::move(mandate.ledger.interim), mandate.office.lineage.has_value()),
+      inherited_records_(std::move(mandate.ledger.ungated), records_, sessions_),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),
       last_review_(now_),
       counts_(context.config.detector) {
   admission_.inherit(log_.state().last_record_bytes);
-  if (runs_.detector_has_changed()) {
-    inherited_interim_.clear();
-  }
-  // The jobs for the awaited links then wait for their nodes' word, and take no room at the builders.
-  std::set<SharedLinks> awaited;
-  for (const auto& [id, record] : inherited_interim_) {
-    if (awaited.insert(record.awaited).second) {
-      readouts_.modules().note_behind(*record.awaited &
-                                      RangeSet<LinkId>{{{{}, LinkId{context.config.detector.links()}}}});
-    }
-  }
+}
+
+LogWriter::Hooks Leader::log_hooks() {
+  return {.detector_now = [this] { return readouts_.detector_now(); },
+          .oldest_unsaved_page =
+              [this] {
+                const Trigger* oldest = unsaved_.first();
+                return oldest == nullptr ? std::nullopt : std::optional(oldest->page);
+              },
+          .ungated_pages =
+              [this] {
+                RangeSet<PageNumber> pages = records_.ungated_pages();
+                pages.add(inherited_records_.unread_pages());
+                return pages;
+              },
+          .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
+          .silent_readouts = [this] { return readouts_.silent_nodes(); },
+          .unheard_storage = [this] { return storage_out_of_reach(); },
+          .arrears = [this] { return readouts_.arrears(); }};
 }
 
 /// A run whose detector has changed under it is stopped.
@@ -226,12 +179,25 @@ void Leader::track(Trigger& trigger) {
   trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
   const SampleIndex new_samples{claims_.claim(trigger)};
   trigger.new_bytes = context_.config.detector.module_bytes({SampleIndex{0}, new_samples});
-  if (const SharedLinks awaited = inherited_wait(trigger.id)) {
+  if (const SharedLinks awaited = records_.awaited_links(trigger.id)) {
     claims_.narrow(trigger, awaited);
   }
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));
   counts_.count_accepted(trigger);
+}
+
+void Leader::on_ripe(Trigger& trigger) {
+  stages_.count_ready(now_ - trigger.ripe_at);
+  planner_.plan(trigger, records_.awaited_links(trigger.id), now_);
+}
+
+/// With what is known only when it goes out.
+void Leader::complete(Job& job) const {
+  job.epoch = log_.epoch();
+  job.run_id = log_.state().lineage.id_of(job.run);
+  job.unreachable = readouts_.unreachable();
+  job.excluded = log_.state().excluded;
 }
 
 void Leader::on_job_done(JobDone report) {
@@ -244,73 +210,15 @@ void Leader::on_job_done(JobDone report) {
   }
 }
 
-SharedLinks Leader::inherited_wait(TriggerId id) const {
-  const auto found = inherited_interim_.empty() ? inherited_interim_.end() : inherited_interim_.find(id);
-  return found == inherited_interim_.end() ? nullptr : found->second.awaited;
-}
-
-/// The packs are younger than the window, by any readout node's clock.
-Instant Leader::inherited_packs_since(DetectorTime begin) const {
-  return now_ - std::max(0ns, detector_now_ - begin) - context_.config.buffer;
-}
-
 std::optional<TriggerId> Leader::oldest_not_called_saved() {
   const std::optional<TriggerId> inherited = inherited_records_.first();
   const Trigger* own = unsaved_.first();
   return own == nullptr ? inherited : std::min(own->id, inherited.value_or(own->id));
 }
 
-void Leader::on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
-                        const SharedLinks& awaited) {
-  if (awaited != nullptr) {
-    // It would end the claims on a node that is to be asked again, or have gaps that a first record lacks.
-    // And if a pack may be gone, the claims must last until the SecondFetch has seen the final record.
-    if (!return_fetch_.is_outdated(missing) && !second_fetch_.is_under_way(id) &&
-        !mender_.is_in_doubt(packs, unsaved_.find(id)->packs_since)) {
-      log_.append_interim(id, packs, std::move(missing), awaited);
-    }
-  } else if (inherited_wait(id) == nullptr) {
-    return_fetch_.on_record(id, packs, std::move(missing));
-  } else {
-    Trigger& trigger = *unsaved_.find(id);
-    trigger.packs_since = std::min(trigger.packs_since, inherited_packs_since(trigger.window.begin));
-    InterimRecord interim = std::move(inherited_interim_.extract(id).mapped());
-    interim.lists.insert(interim.lists.end(), packs.lists.begin(), packs.lists.end());
-    missing.insert(missing.end(), interim.missing.begin(), interim.missing.end());
-    return_fetch_.on_record(id, {packs.own, interim.lists}, std::move(missing));
-  }
-}
-
-void Leader::record(TriggerId id, RecordPacks packs, std::vector<Gap> missing) {
-  // Only a window without samples has empty gaps, and one for each link at most.
-  if (missing.size() <= max_entry_gaps) {
-    std::erase_if(missing, [](const Gap& gap) { return gap.range.empty(); });
-  }
-  Trigger& trigger = *unsaved_.find(id);
-  if (missing.empty()) {
-    missing = readouts_.modules().gaps_for_repeats(trigger.modules, trigger.samples);
-  }
-  trigger.complete = missing.empty();
-  if (trigger.complete && !trigger.samples.empty()) {
-    recorded_times_.add(trigger.window);
-  }
-  if (missing.size() > max_entry_gaps) {
-    long_records_.add(id, packs, std::move(missing));
-    return;
-  }
-  log_.append(id, packs, std::move(missing));
-  on_appended(id, packs);
-}
-
-void Leader::on_appended(TriggerId id, RecordPacks packs) {
-  saved_gate_.on_appended(*unsaved_.find(id), packs);
-  runs_.on_saved(run_of(id));
-}
-
 /// With only one, every pack has a copy that the PackMender can read.
 std::vector<StorageId> Leader::storage_out_of_reach() const {
-  const bool waits = saved_gate_.withholds() || second_fetch_.awaits_mender();
-  std::vector<StorageId> nodes = waits ? context_.blobs.unheard() : std::vector<StorageId>{};
+  std::vector<StorageId> nodes = records_.withholds() ? context_.blobs.unheard() : std::vector<StorageId>{};
   return nodes.size() > 1 ? nodes : std::vector<StorageId>{};
 }
 
@@ -319,17 +227,7 @@ void Leader::on_commit(const LogWriter::Commit& commit) {
   if (!commit.saved.empty()) {
     stages_.count_commit(context_.world.now() - commit.since);
   }
-  saved_gate_.on_committed(commit.page, commit.saved);
-  to_narrow_.insert(to_narrow_.end(), commit.interim.begin(), commit.interim.end());
-}
-
-void Leader::narrow_claims() {
-  for (; !to_narrow_.empty() && !budget_.is_spent(); to_narrow_.pop_front()) {
-    if (const Trigger* trigger = unsaved_.find(to_narrow_.front().first)) {
-      claims_.narrow(*trigger, to_narrow_.front().second);
-      budget_.spend_on_trigger(trigger->modules.size());
-    }
-  }
+  records_.on_commit(commit);
 }
 
 void Leader::release_saved() {
@@ -337,7 +235,8 @@ void Leader::release_saved() {
   std::vector<Trigger*> saved;
   do {
     saved.clear();
-    for (std::optional<SavedGate::Passed> next; saved.size() < most_at_once && (next = saved_gate_.take());) {
+    for (std::optional<RecordStage::Passed> next;
+         saved.size() < most_at_once && (next = records_.take_saved());) {
       if (Trigger* trigger = unsaved_.find(next->id)) {
         trigger->complete = trigger->complete && next->is_whole;
         saved.push_back(trigger);
@@ -398,10 +297,9 @@ Instant Leader::step() {
   if (!serving_) {
     begin_serving();
   }
-  mender_.step();
+  records_.begin_step();
   run_loop([this] { release_saved(); });
-  run_loop([this] { narrow_claims(); });
-  run_loop([this] { recorded_times_.step(budget_); });
+  run_loop([this] { records_.tell_readouts(); });
   Instant due = readouts_.step(log_.state().excluded, log_.can_commit());
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
   if (readouts_.take_reuse()) {
@@ -417,9 +315,7 @@ Instant Leader::step() {
   run_loop([this] { dispatcher_.hand_out(budget_); });
   due = std::min(due, plan());
   run_loop([this] { dispatcher_.hand_out(budget_); });
-  run_loop([&] { due = std::min(due, second_fetch_.step()); });
-  run_loop([&] { due = std::min(due, saved_gate_.step()); });
-  has_more_to_do_ = long_records_.step() || has_more_to_do_;
+  run_loop([&] { due = std::min(due, records_.end_step()); });
   runs_.step(oldest_not_called_saved());
   departures_.step();
   due = std::min(due, log_.step());
@@ -458,7 +354,7 @@ void Leader::take_decisions() {
     return;
   }
   has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;
-  if (can_judge() && !saved_gate_.is_behind() && !planner_.is_full()) {
+  if (can_judge() && !records_.is_behind() && !planner_.is_full()) {
     judge_.judge_reprieved();
     has_more_to_do_ = inbox_.step() || has_more_to_do_;
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -8,10 +7,8 @@
 #include "trigger/admission/dead_time_log.h"
 #include "trigger/admission/departures.h"
 #include "trigger/commit/log_writer.h"
-#include "trigger/commit/long_records.h"
 #include "trigger/configuration_log.h"
 #include "trigger/inheritance.h"
-#include "trigger/inherited_records.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
 #include "trigger/intake/sessions.h"
@@ -20,11 +17,9 @@
 #include "trigger/planning/dispatcher.h"
 #include "trigger/planning/planning_desk.h"
 #include "trigger/planning/waiting_room.h"
-#include "trigger/recorded_times.h"
-#include "trigger/return_fetch.h"
+#include "trigger/record/inherited_records.h"
+#include "trigger/record/record_stage.h"
 #include "trigger/run_control.h"
-#include "trigger/saved_gate.h"
-#include "trigger/second_fetch.h"
 #include "trigger/stage_meter.h"
 #include "trigger/standby/standby.h"
 #include "trigger/status_counts.h"
@@ -35,7 +30,8 @@ namespace pluck {
 /// A trigger node for the length of one epoch. This class is a trigger's path, and its parts do the work:
 ///
 ///     Inbox -> Judge -> accept -> WaitingRoom -> Planner -> Dispatcher -> (builder)
-///               -> on_job_done -> Planner -> record -> LogWriter -> on_commit -> SavedGate -> Sessions
+///               -> on_job_done -> Planner -> RecordStage <-> LogWriter
+///               -> release_saved -> Sessions
 ///
 /// It works ahead of its commits, but says nothing to a client that is not committed. When it is deposed all
 /// of it is thrown away.
@@ -65,6 +61,7 @@ class Leader {
   const ConfigurationLog& configuration() const { return configuration_; }
 
  private:
+  LogWriter::Hooks log_hooks();
   void track_inheritance();
   void begin_serving();
 
@@ -72,15 +69,9 @@ class Leader {
   void answer_retry(Waiter waiter, const KeyIndex::Entry& known);
   void accept(Waiter waiter, Candidate& candidate);
   void track(Trigger& trigger);
-  void record(TriggerId id, RecordPacks packs, std::vector<Gap> missing);
-  void on_appended(TriggerId id, RecordPacks packs);
-  void on_planned(TriggerId id, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited);
-  /// Null unless an earlier leader has logged an interim record of the trigger.
-  SharedLinks inherited_wait(TriggerId id) const;
-  /// Trigger::packs_since for an earlier leader's packs of a window that began then.
-  Instant inherited_packs_since(DetectorTime begin) const;
+  void complete(Job& job) const;
+  void on_ripe(Trigger& trigger);
   std::optional<TriggerId> oldest_not_called_saved();
-  void narrow_claims();
   void on_commit(const LogWriter::Commit& commit);
   void release_saved();
   /// For Office::unheard_storage.
@@ -102,7 +93,6 @@ class Leader {
   Budget budget_;  ///< Of the loop in hand.
   KeyIndex keys_;
   TriggerTable unsaved_;
-  InterimRecords inherited_interim_;  ///< Until their triggers have records.
   ClaimBook claims_;
   ReadoutWatch readouts_;
   RunClock run_clock_;
@@ -123,18 +113,12 @@ class Leader {
   Admission admission_;
   Judge judge_;
   Inheritance inheritance_;
-  ReturnFetch return_fetch_;
-  RecordedTimes recorded_times_;
-  PackMender mender_{context_, log_, budget_};
-  SecondFetch second_fetch_;
-  SavedGate saved_gate_{context_, log_, mender_, budget_};
+  RecordStage records_;
   InheritedRecords inherited_records_;
-  LongRecords long_records_{context_.world, log_, std::bind_front(&Leader::on_appended, this)};
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;
   bool has_more_to_do_ = false;
-  std::deque<std::pair<TriggerId, SharedLinks>> to_narrow_;  ///< Their interim records are committed.
   Instant serving_since_;
   uint32_t exclusion_changes_ = 0;
   /// The clocks, as read at the start of the event in hand.

@@ -27,25 +27,25 @@ struct RecordPacks {
 
 /// A copy of RecordPacks that outlasts the call.
 struct KeptPacks {
-  explicit KeptPacks(RecordPacks packs) : lists(packs.lists.begin(), packs.lists.end()) {
-    own.reserve(packs.own.size());
+  void add(RecordPacks packs) {
+    own.reserve(own.size() + packs.own.size());
     for (const PackRef* pack : packs.own) {
       own.push_back(*pack);
     }
+    lists.insert(lists.end(), packs.lists.begin(), packs.lists.end());
+  }
+
+  /// It overwrites `pointers`, and lasts as long as they do.
+  RecordPacks view(std::vector<const PackRef*>& pointers) const {
+    pointers.clear();
+    for (const PackRef& pack : own) {
+      pointers.push_back(&pack);
+    }
+    return {pointers, lists};
   }
 
   absl::InlinedVector<PackRef, 2> own;
   std::vector<ListedPacks> lists;
 };
-
-/// For RecordPacks::own.
-inline std::vector<const PackRef*> pointers_to(std::span<const PackRef> packs) {
-  std::vector<const PackRef*> pointers;
-  pointers.reserve(packs.size());
-  for (const PackRef& pack : packs) {
-    pointers.push_back(&pack);
-  }
-  return pointers;
-}
 
 }  // namespace pluck

@@ -1,4 +1,4 @@
-"""`busy` means that there is no room now, so a short stall costs no decision whose samples are still there."""
+"""A short stall costs no decision whose samples are still there: `busy` means that there is no room now."""
 
 import time
 

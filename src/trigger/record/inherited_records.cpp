@@ -1,11 +1,12 @@
-#include "trigger/inherited_records.h"
+#include "trigger/record/inherited_records.h"
 
 namespace pluck {
 
 void InheritedRecords::read_more(const BlobStore& blobs, Budget& budget) {
   for (; !unread_.empty() && !budget.is_spent(); unread_.erase(unread_.begin())) {
     const auto& [page, earliest_window] = unread_.begin()->second;
-    const Instant since = earliest_window ? packs_since_(*earliest_window) : Instant::min() + 1ns;
+    const Instant since =
+        earliest_window ? stage_.inherited_packs_since(*earliest_window) : Instant::min() + 1ns;
     if (blobs.last_doubt() < since) {
       continue;
     }
@@ -14,8 +15,8 @@ void InheritedRecords::read_more(const BlobStore& blobs, Budget& budget) {
     PagePacks packs(body);
     for (const Saved& record : body.saved) {
       budget.spend_on_trigger(record.packs.size());
-      if (in_gate_.try_emplace(record.trigger).second) {
-        gate_.inherit(page.header.number, record.trigger, since, {{}, packs.of(record)});
+      if (in_stage_.try_emplace(record.trigger).second) {
+        stage_.inherit(page.header.number, record.trigger, since, {{}, packs.of(record)});
       }
     }
   }
@@ -31,9 +32,9 @@ RangeSet<PageNumber> InheritedRecords::unread_pages() const {
 
 void InheritedRecords::tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps) {
   PLUCK_CHECK(is_read());
-  const auto found = in_gate_.find(id);
-  if (found == in_gate_.end()) {
-    if (const std::optional<bool> lacks_samples = has_no_gaps ? gate_.damaged().has(id) : true) {
+  const auto found = in_stage_.find(id);
+  if (found == in_stage_.end()) {
+    if (const std::optional<bool> lacks_samples = has_no_gaps ? stage_.damaged().has(id) : true) {
       sessions_.tell_saved(waiter, id, !*lacks_samples);
     } else {
       sessions_.tell_unknown(waiter);
@@ -47,8 +48,8 @@ void InheritedRecords::tell_saved(Waiter waiter, TriggerId id, bool has_no_gaps)
   retries.push_back({waiter, has_no_gaps});
 }
 
-void InheritedRecords::on_passed(SavedGate::Passed passed) {
-  const auto entry = in_gate_.extract(passed.id);
+void InheritedRecords::on_passed(RecordStage::Passed passed) {
+  const auto entry = in_stage_.extract(passed.id);
   PLUCK_CHECK(!entry.empty());
   for (const Retry& retry : entry.mapped()) {
     sessions_.tell_saved(retry.waiter, passed.id, retry.has_no_gaps && passed.is_whole);
@@ -56,7 +57,7 @@ void InheritedRecords::on_passed(SavedGate::Passed passed) {
 }
 
 std::optional<TriggerId> InheritedRecords::first() const {
-  return in_gate_.empty() ? std::nullopt : std::optional(in_gate_.begin()->first);
+  return in_stage_.empty() ? std::nullopt : std::optional(in_stage_.begin()->first);
 }
 
 }  // namespace pluck

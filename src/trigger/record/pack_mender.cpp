@@ -1,4 +1,4 @@
-#include "trigger/pack_mender.h"
+#include "trigger/record/pack_mender.h"
 
 namespace pluck {
 namespace {

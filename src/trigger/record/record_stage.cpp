@@ -1,0 +1,323 @@
+#include "trigger/record/record_stage.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+namespace {
+
+using Verdict = PackMender::Verdict;
+
+constexpr Duration round_interval = 10ms;
+/// To compare more holds up the leader, so such a record is fetched again only as a last resort.
+constexpr size_t most_compared_gaps = 4096;
+constexpr size_t most_remembered_sets = 256;
+/// Each window counts as recorded from this long before its beginning, so that those of a steady run make one
+/// range. Its end is exact: with right clocks no recorded time lies ahead.
+constexpr Duration run_up = 1s;
+
+}  // namespace
+
+RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
+                         TriggerTable& unsaved, Budget& budget, InterimRecords inherited, bool is_cold_start)
+    : context_(context), sources_(sources), log_(log), runs_(runs), unsaved_(unsaved), budget_(budget) {
+  for (const TimeRange range : log.state().recorded.ranges) {
+    inherited_times_.add(range & TimeRange{{}, end_of_time});
+  }
+  inherited_times_.coarsen(max_recorded_ranges);
+  recorded_ = {inherited_times_, is_cold_start};
+  sources_.readouts.note_recorded(recorded_);
+  if (runs.detector_has_changed()) {
+    return;
+  }
+  // The jobs for the awaited links then wait for their nodes' word, and take no room at the builders.
+  std::set<SharedLinks> awaited;
+  fetching_.reserve(inherited.size());
+  for (auto& [id, interim] : inherited) {
+    if (awaited.insert(interim.awaited).second) {
+      sources_.readouts.modules().note_behind(
+          *interim.awaited & RangeSet<LinkId>{{{{}, LinkId{context.config.detector.links()}}}});
+    }
+    fetching_[id] = {.id = id,
+                     .packs = {.lists = std::move(interim.lists)},
+                     .missing = std::move(interim.missing),
+                     .links = std::move(interim.awaited)};
+  }
+}
+
+SharedLinks RecordStage::awaited_links(TriggerId id) const {
+  const auto found = fetching_.empty() ? fetching_.end() : fetching_.find(id);
+  return found == fetching_.end() ? nullptr : found->second.links;
+}
+
+/// The packs are younger than the window, by any readout node's clock.
+Instant RecordStage::inherited_packs_since(DetectorTime begin) const {
+  const Instant now = context_.world.now();
+  return now - std::max(0ns, sources_.readouts.detector_now() - begin) - context_.config.buffer;
+}
+
+void RecordStage::inherit(PageNumber page, TriggerId id, Instant packs_since, RecordPacks packs) {
+  waiting_.push_back({.id = id, .awaits = Awaits::copies, .packs_since = packs_since, .page = page});
+  waiting_.back().packs.add(packs);
+  ++left_in_page_[page];
+}
+
+void RecordStage::on_piece(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
+                           const SharedLinks& awaited) {
+  Trigger& trigger = *unsaved_.find(id);
+  const auto earlier = fetching_.empty() ? fetching_.end() : fetching_.find(id);
+  if (awaited != nullptr) {
+    // An interim record ends claims. They must last if anything may yet be fetched again, or if the record
+    // would have gaps that an earlier fetch lacks.
+    if (earlier == fetching_.end() && nodes_back(missing).empty() &&
+        !mender_.is_in_doubt(packs, trigger.packs_since)) {
+      log_.append_interim(id, packs, std::move(missing), awaited);
+    }
+    return;
+  }
+  Draft draft{.id = id};
+  if (earlier != fetching_.end()) {
+    draft = std::move(fetching_.extract(earlier).mapped());
+    if (draft.awaits == Awaits::samples) {
+      trigger.packs_since = std::min(trigger.packs_since, inherited_packs_since(trigger.window.begin));
+    }
+  }
+  draft.packs_since = trigger.packs_since;
+  draft.join(packs, std::move(missing));
+  advance(draft);
+}
+
+Draft::Awaits RecordStage::awaits(Draft& draft) {
+  if (draft.awaits >= Awaits::commit) {
+    const Verdict verdict = judge(draft);
+    // The record's gaps do not show a lost pack. So it waits until the log's state does, and no later leader
+    // calls it complete.
+    draft.has_lost_pack = verdict == Verdict::lost;
+    if (draft.has_lost_pack && !log_.state().damaged.may_have(draft.id)) {
+      log_.change_state().damaged.add(draft.id);
+    }
+    const bool is_settled = draft.has_lost_pack ? damaged().may_have(draft.id) : verdict != Verdict::pending;
+    return is_settled ? Awaits::nothing : Awaits::copies;
+  }
+  const bool was_mending = draft.awaits == Awaits::mending;
+  if (const Verdict verdict = was_mending ? judge(draft) : Verdict::two_copies;
+      verdict != Verdict::two_copies) {
+    const bool has_failed = verdict == Verdict::lost || mender_.is_hopeless(draft.mending_since);
+    return has_failed ? Awaits::second_fetch : Awaits::mending;
+  }
+  // A builder gives samples up on the leader's word, which is as old as its job. Since then the node may have
+  // acknowledged the claim, so that the client has heard `accepted`.
+  budget_.spend(was_mending ? draft.missing.size() : 0);
+  if (!draft.missing.empty() && !nodes_back(draft.missing).empty()) {
+    return Awaits::returned_links;
+  }
+  if (draft.first != nullptr) {
+    draft.end_second_fetch();
+  }
+  // A node whose clock is before a recorded time reports that as repeated, but only once it has answered.
+  const Trigger& trigger = *unsaved_.find(draft.id);
+  if (draft.missing.empty() && inherited_times_.overlaps(trigger.window) &&
+      !sources_.readouts.modules().unheard_nodes_of(trigger.modules).empty()) {
+    budget_.spend_on_trigger(trigger.modules.size());
+    return Awaits::nodes_word;
+  }
+  // A pack may be seconds old by now. To fetch its samples again is quickest, but takes room.
+  if (!was_mending && !draft.is_second &&
+      mender_.is_in_doubt(draft.packs.view(pointers_), draft.packs_since)) {
+    draft.mending_since = context_.world.now();
+    const bool is_dear = draft.missing.size() > most_compared_gaps || sources_.planner.is_room_short();
+    return is_dear ? Awaits::mending : Awaits::second_fetch;
+  }
+  return Awaits::entry;
+}
+
+std::optional<RecordStage::Passed> RecordStage::advance(Draft& draft) {
+  draft.awaits = awaits(draft);
+  switch (draft.awaits) {
+    case Awaits::returned_links:
+      draft.links = links_of(nodes_back(draft.missing));
+      fetch(std::move(draft));
+      return std::nullopt;
+    case Awaits::second_fetch:
+      draft.begin_again();
+      sources_.planner.forget_doubted();
+      fetch(std::move(draft));
+      return std::nullopt;
+    case Awaits::entry:
+      log(std::move(draft));
+      return std::nullopt;
+    case Awaits::nothing:
+      break;
+    default:
+      waiting_.push_back(std::move(draft));
+      return std::nullopt;
+  }
+  if (draft.has_lost_pack && context_.world.now() >= next_warning_) {
+    next_warning_ = context_.world.now() + 1s;
+    spdlog::warn("a record of run {} has a pack of which no node has a copy", run_of(draft.id));
+  }
+  if (--left_in_page_.at(draft.page) == 0) {
+    left_in_page_.erase(draft.page);
+  }
+  return Passed{draft.id, !draft.has_lost_pack && !damaged().exact.contains(draft.id)};
+}
+
+Verdict RecordStage::judge(const Draft& draft) {
+  budget_.spend(1);
+  return mender_.judge(draft.packs, run_of(draft.id), draft.packs_since);
+}
+
+/// Those that the gaps blame, but that are no longer given up.
+std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) const {
+  std::set<uint32_t> nodes;
+  for (const Gap& gap : missing) {
+    if (gap.reason == GapReason::readout_unreachable && !gap.range.empty()) {
+      if (const uint32_t node = context_.config.readout_of(gap.link); !sources_.readouts.is_given_up(node)) {
+        nodes.insert(node);
+      }
+    }
+  }
+  return nodes;
+}
+
+SharedLinks RecordStage::links_of(const std::set<uint32_t>& nodes) {
+  if (links_by_nodes_.size() > most_remembered_sets) {
+    links_by_nodes_.clear();
+  }
+  SharedLinks& links = links_by_nodes_[nodes];
+  if (links == nullptr) {
+    links = std::make_shared<const RangeSet<LinkId>>(
+        sources_.readouts.links_of([&](uint32_t node) { return nodes.contains(node); }));
+  }
+  return links;
+}
+
+void RecordStage::fetch(Draft&& draft) {
+  Trigger& trigger = *unsaved_.find(draft.id);
+  const auto [entry, is_new] = fetching_.emplace(trigger.id, std::move(draft));
+  PLUCK_CHECK(is_new);
+  sources_.planner.plan(trigger, entry->second.links, context_.world.now());
+}
+
+void RecordStage::log(Draft&& draft) {
+  // Only a window without samples has empty gaps, and one for each link at most.
+  if (draft.missing.size() <= max_entry_gaps) {
+    std::erase_if(draft.missing, [](const Gap& gap) { return gap.range.empty(); });
+  }
+  Trigger& trigger = *unsaved_.find(draft.id);
+  if (draft.missing.empty()) {
+    draft.missing = sources_.readouts.modules().gaps_for_repeats(trigger.modules, trigger.samples);
+  }
+  trigger.complete = draft.missing.empty();
+  if (trigger.complete && !trigger.samples.empty()) {
+    recorded_.times.add({trigger.window.begin - run_up, trigger.window.end});
+    recorded_.times.coarsen(max_recorded_ranges);
+    recorded_.is_from_before_cold_start = false;
+    log_.change_state().recorded = recorded_.times;
+  }
+  if (draft.missing.size() > max_entry_gaps) {
+    long_.push_back(std::move(draft));
+    next_gap_page_at_ = log_.after_confirmation();
+  } else {
+    log_.append(draft.id, draft.packs.view(pointers_), std::move(draft.missing));
+    await_commit(std::move(draft));
+  }
+}
+
+void RecordStage::await_commit(Draft&& draft) {
+  draft.awaits = Awaits::commit;
+  mends_uncommitted_ = mends_uncommitted_ || context_.blobs.last_doubt() >= draft.packs_since;
+  runs_.on_saved(run_of(draft.id));
+  appended_.push_back(std::move(draft));
+}
+
+/// A page for each write to etcd, since millions of gaps take longer to encode than a standby waits. Other
+/// entries may come between a record's pages, but not the parts of another such record, which a GapCollector
+/// could not tell apart from a broken series.
+bool RecordStage::append_page_of_gaps() {
+  if (long_.empty() || !log_.has_reached(next_gap_page_at_)) {
+    return false;
+  }
+  next_gap_page_at_ = log_.after_confirmation();
+  Draft& draft = long_.front();
+  if (draft.missing.size() > 2 * max_entry_gaps) {
+    log_.append_gap_part(draft.id, gap_parts_++, draft.missing);
+    return true;
+  }
+  log_.append_with_last_part(draft.id, std::exchange(gap_parts_, 0), draft.packs.view(pointers_),
+                             draft.missing);
+  // The vector still has the memory of all the gaps, which takes long to give back.
+  context_.world.offload(Worker::any, [spent = std::make_shared<std::vector<Gap>>(std::move(draft.missing))] {
+    *spent = std::vector<Gap>();
+  });
+  await_commit(std::move(draft));
+  long_.pop_front();
+  return !long_.empty();
+}
+
+void RecordStage::on_commit(const LogWriter::Commit& commit) {
+  for (const TriggerId id : commit.saved) {
+    PLUCK_CHECK(appended_.at(committed_).id == id);
+    appended_[committed_++].page = commit.page;
+  }
+  if (!commit.saved.empty()) {
+    left_in_page_[commit.page] = commit.saved.size();
+  }
+  to_narrow_.insert(to_narrow_.end(), commit.interim.begin(), commit.interim.end());
+}
+
+std::optional<RecordStage::Passed> RecordStage::take_saved() {
+  std::optional<Passed> passed;
+  for (; !passed && committed_ > 0 && !budget_.is_spent(); --committed_) {
+    passed = advance(appended_.front());
+    appended_.pop_front();
+    next_uncommitted_ -= next_uncommitted_ > 0 ? 1 : 0;
+  }
+  for (; !passed && left_in_round_ > 0 && !budget_.is_spent(); --left_in_round_) {
+    passed = advance(waiting_.front());
+    waiting_.pop_front();
+  }
+  return passed;
+}
+
+void RecordStage::tell_readouts() {
+  for (; !to_narrow_.empty() && !budget_.is_spent(); to_narrow_.pop_front()) {
+    if (const Trigger* trigger = unsaved_.find(to_narrow_.front().first)) {
+      sources_.claims.narrow(*trigger, to_narrow_.front().second);
+      budget_.spend_on_trigger(trigger->modules.size());
+    }
+  }
+  sources_.readouts.note_recorded(recorded_);
+}
+
+Instant RecordStage::end_step() {
+  const bool has_more_gaps = append_page_of_gaps();
+  const Instant now = context_.world.now();
+  for (; next_uncommitted_ < appended_.size(); ++next_uncommitted_) {
+    if (budget_.is_spent()) {
+      return now;
+    }
+    mends_uncommitted_ = judge(appended_[next_uncommitted_]) == Verdict::pending || mends_uncommitted_;
+  }
+  next_uncommitted_ = SIZE_MAX;
+  if (!mends_uncommitted_ && waiting_.empty() && context_.blobs.last_doubt() < round_began_) {
+    return has_more_gaps ? now : never;
+  }
+  if (left_in_round_ == 0 && now >= round_began_ + round_interval) {
+    round_began_ = now;
+    left_in_round_ = waiting_.size();
+    next_uncommitted_ = 0;
+    mends_uncommitted_ = false;
+    return now;
+  }
+  return has_more_gaps ? now : round_began_ + round_interval;
+}
+
+RangeSet<PageNumber> RecordStage::ungated_pages() const {
+  RangeSet<PageNumber> pages;
+  for (const auto& [page, left] : left_in_page_) {
+    pages.add({page, page + 1});
+  }
+  return pages;
+}
+
+}  // namespace pluck

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "trigger/peers/readout_watch.h"
+#include "trigger/planning/planning_desk.h"
+#include "trigger/record/draft.h"
+#include "trigger/record/pack_mender.h"
+#include "trigger/run_control.h"
+#include "trigger/trigger_table.h"
+
+namespace pluck {
+
+/// Joins each trigger's pieces into a Draft, logs it, and says when it may be called `saved`.
+///
+/// Much may have changed since a piece was fetched, so awaits() looks at all of it anew whenever a draft
+/// moves on, and last in the step that appends it. Others pass a draft that waits. A record cannot be changed
+/// once it is appended, so from then on it can only wait for the PackMender. That begins at once and not at
+/// the commit, since a stall of etcd may end with another leader, which would have to begin it then.
+class RecordStage {
+ public:
+  /// All that it knows of the side that fetches. It only asks them to plan and to narrow, and for facts.
+  struct Sources {
+    PlanningDesk& planner;
+    ReadoutWatch& readouts;
+    ClaimBook& claims;
+  };
+  struct Passed {
+    TriggerId id;
+    bool is_whole = true;  ///< False if a pack is lost.
+  };
+
+  RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
+              TriggerTable& unsaved, Budget& budget, InterimRecords inherited, bool is_cold_start);
+
+  /// Null unless an earlier leader has logged an interim record of the trigger. Only these links are fetched.
+  SharedLinks awaited_links(TriggerId id) const;
+  /// Trigger::packs_since for an earlier leader's packs of a window that began then.
+  Instant inherited_packs_since(DetectorTime begin) const;
+  /// For a record that an earlier leader has committed.
+  void inherit(PageNumber page, TriggerId id, Instant packs_since, RecordPacks packs);
+  /// For a trigger whose samples went with an earlier detector.
+  void give_up(TriggerId id, std::vector<Gap> missing) { log({.id = id, .missing = std::move(missing)}); }
+
+  /// As PlanningDesk::OnRecord.
+  void on_piece(TriggerId id, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited);
+  void on_commit(const LogWriter::Commit& commit);
+
+  // The parts of a step, in their order. Each goes on while the budget lasts.
+  void begin_step() { mender_.step(); }
+  /// The next trigger that is saved, if there is one for now.
+  std::optional<Passed> take_saved();
+  /// Narrows the claims of committed interim records (R6), and passes on the recorded times.
+  void tell_readouts();
+  Instant end_step();
+
+  /// Whether take_saved() has yet to look at some committed records.
+  bool is_behind() const { return committed_ > 0; }
+  /// Whether some draft waits for a node, and not for a fetch or the log.
+  bool withholds() const { return !waiting_.empty(); }
+  /// Those of the committed records that are not called `saved` yet.
+  RangeSet<PageNumber> ungated_pages() const;
+  /// Has each record that any leader has called `saved` with a lost pack.
+  const DamagedRecords& damaged() const { return log_.committed_state().damaged; }
+
+ private:
+  using Awaits = Draft::Awaits;
+
+  Awaits awaits(Draft& draft);
+  /// Moves the draft to where it waits, unless it is saved.
+  std::optional<Passed> advance(Draft& draft);
+  PackMender::Verdict judge(const Draft& draft);
+  std::set<uint32_t> nodes_back(const std::vector<Gap>& missing) const;
+  SharedLinks links_of(const std::set<uint32_t>& nodes);
+  void fetch(Draft&& draft);
+  void log(Draft&& draft);
+  void await_commit(Draft&& draft);
+  /// True if it has, and more are left.
+  bool append_page_of_gaps();
+
+  TriggerContext context_;
+  Sources sources_;
+  LogWriter& log_;
+  RunControl& runs_;
+  TriggerTable& unsaved_;
+  Budget& budget_;
+  PackMender mender_{context_, log_, budget_};
+
+  // Each draft is in one of these four.
+  absl::flat_hash_map<TriggerId, Draft> fetching_;
+  std::deque<Draft> waiting_;   ///< For a node's word, mending or copies. Each round looks at all.
+  std::deque<Draft> long_;      ///< With more gaps than one entry may list.
+  std::deque<Draft> appended_;  ///< In the log's order.
+
+  size_t committed_ = 0;  ///< So many of the first in `appended_`.
+  std::map<PageNumber, size_t> left_in_page_;
+  std::deque<std::pair<TriggerId, SharedLinks>> to_narrow_;
+  Instant round_began_{};
+  size_t left_in_round_ = 0;
+  size_t next_uncommitted_ = SIZE_MAX;  ///< The round's place in `appended_`.
+  bool mends_uncommitted_ = false;
+  uint32_t gap_parts_ = 0;  ///< Of the first in `long_`.
+  LogWriter::Mark next_gap_page_at_;
+
+  /// Rings know which timestamps they have used, but not those of the rings before them. So the log's state
+  /// has the times of all complete records, and each Keep passes them on.
+  Recorded recorded_;
+  RangeSet<DetectorTime> inherited_times_;
+  /// Triggers share jobs if they want the same object's links.
+  std::map<std::set<uint32_t>, SharedLinks> links_by_nodes_;
+  std::vector<const PackRef*> pointers_;  ///< For KeptPacks::view().
+  Instant next_warning_{};
+};
+
+}  // namespace pluck
