@@ -21,18 +21,29 @@ Result<> write_ramps(const Config& config, uint32_t readout) {
 
   const Geometry& detector = config.detector;
   std::vector<uint16_t> values;
-  for (SampleIndex next = detector.sample_from(detector_now(config.links.clock_offset));;) {
+  // Hardware has a count of its own. This stand-in counts from its start, and from each step of the host's
+  // clock.
+  HostTime booted_at;
+  SampleIndex boot_began;
+  for (SampleIndex next;;) {
     std::this_thread::sleep_for(1ms);
     PLUCK_TRY(rings->check());
-    const DetectorTime host_now = std::chrono::system_clock::now();
-    const DetectorTime now = host_now + config.links.clock_offset;
+    const HostTime host = HostTime::now();
+    const DetectorTime now = host.clock + config.links.clock_offset;
+    if (host.has_stepped_since(booted_at)) {
+      booted_at = host;
+      next = boot_began = detector.sample_from(now);
+    }
     const SampleIndex first = std::max(next, detector.sample_from(now - config.buffer));
+    // The steady clock makes a boot number that also rises when this program is started again.
+    const SampleCount count{.boot = static_cast<uint64_t>(booted_at.steady.time_since_epoch().count()),
+                            .count = static_cast<uint64_t>(first - boot_began)};
     values.clear();
     for (next = first; next < detector.sample_from(now); ++next) {
       values.insert(values.end(), detector.channels, next.value % 4096);
     }
     for (RingWriter& writer : writers) {
-      writer.write(first, std::as_bytes(std::span(values)), host_now);
+      writer.write(first, count, std::as_bytes(std::span(values)), host);
     }
   }
 }

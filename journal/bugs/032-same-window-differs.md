@@ -12,9 +12,11 @@ Status: fixed
 
 **Across `down` or a reboot.** The rings were the only memory of which times were used. Now the log's state has the times of all complete records, as four ranges, and each Keep passes them on. At their first Keep, rings count those as repeated if any lies ahead of their clock, which with right clocks none does. After a cold start they compare with their own beginning instead. If the clock later goes back to before that beginning, the recorded times from before it are repeated too. A new leader holds a complete record of a recorded time back until it has heard its nodes.
 
+**A link's own clock.** One that goes back while there are no rings looks like a lag. So the recorded times from before the rings, which a link brings that began over 0.1 s behind, count as repeated too, from the next Keep on.
+
 **What was tried.** An earlier build of this shifted the simulator's timing, which exposed [301](301-false-restore-after-failed-stamps.md) and a test of overload with no margin. Both were mended first. To compare every new ring with its own beginning would mark good records, since other modules' records go on while a node is unreached. That was only reasoned.
 
-**What remains,** by reasoning. Nothing is marked if the clock has passed all recorded times but 0.1 s when the rings are compared, so the repeated samples are then only those from before that moment. Nor if only a link's own clock goes back while there are no rings, which looks like a lag. Records of earlier releases are not known. A record whose node is given up before it has answered a new leader is not marked.
+**What remains,** by reasoning. Nothing is marked if the clock has passed all recorded times but 0.1 s when the rings are compared, so the repeated samples are then only those from before that moment. Records of earlier releases are not known. A record whose node is given up before it has answered a new leader is not marked.
 
 **Test.** `test_two_passes.py::test_two_complete_records_of_one_window_are_the_same` and the one after it, and four scenarios in `clock_steps_test.cpp`. One cluster test and three scenarios demanded a complete record of the second pass, and now demand all of its samples but one.
 

@@ -1,6 +1,6 @@
 # Lost IP fragments silence a host that lacks the package's settings
 
-Status: open
+Status: fixed
 
 **Found by** the model that fixed [118](118-lost-packet-costs-its-frame.md), of which it is a remainder.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The kernel drops all fragments while incomplete packets fill its 4 MB, which it frees after 30 s.
 
-**Fix.** None is possible in an unprivileged process: the packets never reach a socket, and the limits are the host's. The package sets them from the next boot on.
+**Fix.** A host whose settings cannot hold `ipfrag_time` of its links refuses fragments from the first one, with an alarm that has the remedy. No unprivileged process can do more: the packets never reach a socket. See [the decision](../links-carry-a-count.md#ip-fragments).
 
-**Test.** Expected to fail: `test_link_faults.py::test_lost_fragments_cost_only_their_own_packets[False]`.
+**Before that.** None is possible in an unprivileged process: the packets never reach a socket, and the limits are the host's. The package sets them from the next boot on.
+
+**Test.** `IntakeTest.FragmentsAreRefusedFromTheFirstUntilTheHostIsSetUpForThem`, and the tests of fragments in `test_link_faults.py`.

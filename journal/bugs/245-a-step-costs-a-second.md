@@ -1,6 +1,6 @@
 # A step of a link's clock costs a second of samples
 
-Status: open
+Status: fixed
 
 **Found by** the model that fixed [118](118-lost-packet-costs-its-frame.md), of which it is a remainder.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** A new time is believed only after a second of packets, which are dropped. A link that follows its host back waits for longer, until the leader has heard which times will be used again.
 
-**Fix.** None. The probation's packets could be kept in memory and written once it is served. That was rejected by reasoning: a clock that is wrong for 1.2 s would then leave 1.2 s of wrong samples instead of 0.2 s, and a listed gap is the lesser harm. It would also take 200 MB for each link at the full rate.
+**Fix.** [Links now carry a count](../links-carry-a-count.md). A step with the host, or towards it, costs the 0.2 s of its proof, and a brief one only its own samples. A lasting step away from the host's clock is dropped on purpose, until a clock is mended or an operator trusts it. The wait of a link that follows its host far back stays. Both are limits in the promises.
 
-**Test.** Expected to fail: `test_good_samples_beside_faults.py::test_a_link_whose_clock_is_stepped_keeps_its_samples`.
+**Before that.** None. The probation's packets could be kept in memory and written once it is served. That was rejected by reasoning: a clock that is wrong for 1.2 s would then leave 1.2 s of wrong samples instead of 0.2 s, and a listed gap is the lesser harm. It would also take 200 MB for each link at the full rate.
+
+**Test.** `LinkClockTest`, and the stories of `LinkStories`.

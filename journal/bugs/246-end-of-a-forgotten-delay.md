@@ -1,6 +1,6 @@
 # The end of a delay costs a second if the pace from before it is forgotten
 
-Status: open
+Status: fixed
 
 **Found by** the model that fixed [189](189-end-of-a-delay.md), of which it is a remainder.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** `LeapWatch` forgets the best pace at a loss after which the link is later, since a step back may hide there. The end of the delay then looks like a leap that the second loss hid.
 
-**Fix.** None. A clock that is corrected in the first loss and leaps in the second gives the same packets at the same times, so to keep these samples would mean to keep wrong ones too.
+**Fix.** [Links now carry a count](../links-carry-a-count.md), so the end of a delay changes no offset.
 
-**Test.** Expected to fail: `test_the_end_of_a_delay_is_no_leap.py::test_good_packets_are_kept_when_a_delay_ends_that_began_with_a_loss`.
+**Before that.** None. A clock that is corrected in the first loss and leaps in the second gives the same packets at the same times, so to keep these samples would mean to keep wrong ones too.
+
+**Test.** The stories of `LinkStories`, and the same fault on real processes.

@@ -1,6 +1,6 @@
 # A step back that three losses nearly cover is believed
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the clients and links. It is what the fix of [314](314-step-back-over-two-losses.md) leaves.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** By reading: only one to three true packets are there to be contradicted. They wait behind the hole that the wrong ones fill, and look like strays that came a little early.
 
-**Fix.** None. The rule of 314 without its demand that the link had passed the held packet leaves two of the four patterns, but then a single stray takes a true packet with it.
+**Fix.** [Links now carry a count](../links-carry-a-count.md), so no loss hides a step.
 
-**Test.** Expected to fail: the last case of `test_a_step_back_into_a_hole_replaces_no_true_packets.py`.
+**Before that.** None. The rule of 314 without its demand that the link had passed the held packet leaves two of the four patterns, but then a single stray takes a true packet with it.
+
+**Test.** The stories of `LinkStories`, and the same fault on real processes.

@@ -1,6 +1,6 @@
 # After several steps, a wrong time can be believed before it has lasted a second
 
-Status: open
+Status: fixed
 
 **Found by** the project's own `TrueClock` stories, with `--gtest_random_seed` from 1 to 100. CI runs none of these seeds.
 
@@ -22,10 +22,12 @@ Status: open
 | 29409, 42335, 48744 | A wrong time had been believed. A delay brought the packets of a later wrong time to that pace, which counts as a return. | Open |
 | 28542 | The clock left a wrong time and came back to it, and all but two packets in between were lost. Both stays were added up. | Open |
 
-**Fix.** In part. A restart of the second is not undone by a packet that is over half its length earlier than the spell's best. And two packets that come a second time begin the second again, if the link goes on from them and is later than before. Of the 102,000 stories of seeds 0 to 50,999, those that break the rule fell from 14 to 12, and none is new. In each that is left, a loss or a delay at a time that was or would be believed gives the same timestamps and arrivals, but for two strays. No rule for those was found.
+**Fix.** [Links now carry a count](../links-carry-a-count.md). Only fresh samples of one offset vote for it.
+
+**Before that.** In part. A restart of the second is not undone by a packet that is over half its length earlier than the spell's best. And two packets that come a second time begin the second again, if the link goes on from them and is later than before. Of the 102,000 stories of seeds 0 to 50,999, those that break the rule fell from 14 to 12, and none is new. In each that is left, a loss or a delay at a time that was or would be believed gives the same timestamps and arrivals, but for two strays. No rule for those was found.
 
 Two attempts failed. Allowing the packet after the repeats to be early by the slack did not mend 16730. Letting the two packets also show that the clock is no longer ahead kept a wrong packet in story 12112.
 
-**Test.** In `TrueClock`: `AStepBackWhileABacklogDrainsIsNoRepeat`, `AStepBackOverALostPacketBeginsTheSecondAgain` and `AFewStragglersBeforeADelayAreNoReturn`. `AfterSeveralStepsANewTimeIsStillBelievedTooSoon` expects two of the open stories to fail.
+**Test.** The stories of `LinkStories`, and the same fault on real processes.
 
 **Cost.** Reasoned: repeats or two strays that come just as a delay changes may begin the second again. In a tester's 1,000 stories with repeated packets, no more lost samples than before, with changing or with constant values.

@@ -15,3 +15,5 @@ A first attempt without the last two conditions kept more strays in 35 of 4,000 
 **Test.** `ReorderingPath.StragglersBehindABacklogCostNothing`. The finder's case lost nothing on real processes.
 
 **Cost.** Reasoned: up to 16 bytes for each packet in `reorder_s`. The backlog is still dropped, and listed, if a packet within `reorder_s` of the stragglers is lost too, or if they are longer than `reorder_s` in a row.
+
+**Later.** [Links now carry a count](../links-carry-a-count.md), and no true packet is dropped for its order unless its hole has been given up. That ends the cost above. The test is now `LinkStories`.

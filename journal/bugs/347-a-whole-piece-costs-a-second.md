@@ -1,6 +1,6 @@
 # An outside source's piece that is wrong by a whole piece costs a second
 
-Status: open
+Status: fixed
 
 **Found by** two models that wrote none of the code, trying the fixes of [332](332-end-of-a-delay-passes-for-a-return.md) and [345](345-step-back-by-one-piece.md). It is their price.
 
@@ -9,9 +9,11 @@ Since the fix of [348](348-a-loss-undoes-a-step-back.md), so does a piece that i
 
 **Cause.** A whole piece is contradicted, which counts as a step back, and no skip undoes it.
 
-**Fix.** The first fix of [342](342-one-piece-costs-a-second.md) passed the repeated piece, and let in the wrong samples of 345, whose packets are the same. For the piece that is stamped ahead, the skip just before
+**Fix.** [Links now carry a count](../links-carry-a-count.md). A piece with a wrong timestamp costs only itself.
+
+**Before that.** The first fix of [342](342-one-piece-costs-a-second.md) passed the repeated piece, and let in the wrong samples of 345, whose packets are the same. For the piece that is stamped ahead, the skip just before
 could be taken off the step. That was not tried.
 
-**Test.** `TrueClock.APieceThatIsStampedAWholePieceAheadStillCostsASecond` expects the loss.
+**Test.** The stories of `LinkStories`, and the same fault on real processes.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A link that repeats old samples is blamed on its clock
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the links and clients.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** `LinkWatch` takes any repeated samples for a clock that is behind.
 
-**Fix.** Not tried. Leaving out the repeats that agree with the ring would need a further counter there, and would miss a step back of a link whose values never change, or beyond the ring.
+**Fix.** [Links now carry a count](../links-carry-a-count.md). Samples whose count has been passed are repeats, and say nothing of a clock.
 
-**Test.** Expected to fail: `test_a_replay_is_no_wrong_clock.py`.
+**Before that.** Not tried. Leaving out the repeats that agree with the ring would need a further counter there, and would miss a step back of a link whose values never change, or beyond the ring.
+
+**Test.** `LinkDoubts.AReplayBlamesNoClock`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A small leap's return costs a second if two packets change places
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, checking recorded requests against the promises.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** A clock that was ahead must be seen to go back, by four packets in sequence that begin more than the slack below the wrong ones. The swap breaks that run, and the next begins within the slack.
 
-**Fix.** Tried, and undone. A run inherited "has gone back" from the one before, and the case passed. But a few stragglers then passed for a return, and two `TrueClock` tests kept wrong samples. That is worse than a listed gap.
+**Fix.** [Links now carry a count](../links-carry-a-count.md). The first packet with the old offset is kept, in whatever order.
 
-**Test.** `PacedLinkTest.ASwapAtASmallLeapsReturnStillCostsASecond` expects the loss.
+**Before that.** Tried, and undone. A run inherited "has gone back" from the one before, and the case passed. But a few stragglers then passed for a return, and two `TrueClock` tests kept wrong samples. That is worse than a listed gap.
+
+**Test.** The stories of `LinkStories`, and the same fault on real processes.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A step back can still be believed as an unknown delay ends
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fix of [360](360-false-returns-at-a-delayed-pace.md).
 
@@ -11,9 +11,11 @@ wrong samples from 49 to 17 of 540. An overshoot that outlasts that second is ke
 
 **Cause.** The pace from before the delay is not known then. On probation, values are not compared.
 
-**Fix.** Five attempts (332, 343, 348, 354, 360) each closed some of these stories. Allowing no return at all after a step back would close the first kind, but then a brief step each second keeps a link out for good,
+**Fix.** [Links now carry a count](../links-carry-a-count.md), so no delay hides a step.
+
+**Before that.** Five attempts (332, 343, 348, 354, 360) each closed some of these stories. Allowing no return at all after a step back would close the first kind, but then a brief step each second keeps a link out for good,
 as the first attempt at 360 showed. Dropping every packet of that second was tried for the further step, and kept more wrong samples.
 
-**Test.** `DelayedLink.ASecondStepUnderAnUnknownDelayIsStillBelieved` expects the wrong samples.
+**Test.** The stories of `LinkStories`, and the same fault on real processes.
 
 **Cost.** None.

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "format/link_packet.h"
+#include "link/fragment_limits.h"
 #include "link/link_port.h"
 
 namespace pluck {
@@ -59,18 +60,26 @@ Interface narrowest_interface(const UdpAddress& bound, const UdpSocket& socket) 
 }
 
 /// Only the boards know what they send, so this is no fault. An alarm tells when fragments do come.
-Finding check_mtu(const Geometry& geometry, const Interface& interface) {
-  const size_t frame_packet = udp_header_bytes + link_packet_overhead(1) + geometry.frame_bytes();
+Finding check_mtu(const Config& config, uint32_t readout, const Interface& interface) {
+  const Geometry& geometry = config.detector;
+  const size_t frame_packet = udp_header_bytes + link_packet_overhead + geometry.frame_bytes();
   if (frame_packet <= interface.mtu) {
     return {"links", Verdict::ok, "a packet of one frame fits the MTU, and needs no IP fragments"};
   }
+  const FragmentLimits limits = FragmentLimits::read();
+  const std::string fate =
+      limits.are_safe(config, readout)
+          ? "and is lost with any of them; send"
+          : fmt::format(
+                "and is refused, since a little loss would silence all links for this host's "
+                "net.ipv4.ipfrag_time of {} s; as root run {}, or send",
+                limits.time.count(), fragment_remedy());
   return {
       "links", Verdict::note,
       fmt::format(
-          "a packet of one frame has {} bytes and the MTU of {} is {}, so it comes in IP fragments, and "
-          "a little loss can silence all links for net.ipv4.ipfrag_time (30 s, or 1 s with Pluck's package); "
-          "send version 2 packets of {} samples, or raise the MTU",
-          frame_packet, interface.name, interface.mtu, samples_fitting_mtu(geometry, interface.mtu))};
+          "a packet of one frame has {} bytes and the MTU of {} is {}, so it comes in IP fragments, {} "
+          "packets of {} samples, or raise the MTU",
+          frame_packet, interface.name, interface.mtu, fate, samples_fitting_mtu(geometry, interface.mtu))};
 }
 
 }  // namespace
@@ -95,7 +104,7 @@ Findings check_links(const Host& host) {
   Findings findings{queue_finding(config, fullest, links)};
   // An address that cannot be used is a fault of the ports.
   if (const Result<UdpAddress> bound = link_port_to_bind(config, fullest)) {
-    findings.push_back(check_mtu(config.detector, narrowest_interface(*bound, *socket)));
+    findings.push_back(check_mtu(config, fullest, narrowest_interface(*bound, *socket)));
   }
   return findings;
 }

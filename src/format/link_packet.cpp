@@ -18,63 +18,69 @@ uint32_t crc_of(ByteView datagram) {
                         : crc32_gzip_refl_base(0, const_cast<unsigned char*>(data), size);
 }
 
-template <class T>
-T load(ByteView bytes) {
-  T value;
-  std::memcpy(&value, bytes.data(), sizeof value);
-  return value;
+bool is_whole(ByteView datagram) {
+  uint32_t crc = 0;
+  std::memcpy(&crc, datagram.last(sizeof crc).data(), sizeof crc);
+  return crc == crc_of(datagram);
+}
+
+/// Nothing, unless it has the fields that all versions share. A short one leaves the others zero.
+std::optional<LinkPacketHeader> header_of(ByteView datagram) {
+  if (datagram.size() < offsetof(LinkPacketHeader, board)) {
+    return std::nullopt;
+  }
+  std::array<std::byte, sizeof(LinkPacketHeader)> bytes{};
+  std::memcpy(bytes.data(), datagram.data(), std::min(datagram.size(), bytes.size()));
+  const auto header = std::bit_cast<LinkPacketHeader>(bytes);
+  return header.magic == LinkPacketHeader{}.magic ? std::optional(header) : std::nullopt;
 }
 
 }  // namespace
 
 std::optional<LinkId> link_named_in(ByteView datagram) {
-  if (datagram.size() < sizeof(LinkPacketHeader)) {
-    return std::nullopt;
-  }
-  const auto header = load<LinkPacketHeader>(datagram);
-  return header.magic == LinkPacketHeader{}.magic ? std::optional(LinkId{header.link}) : std::nullopt;
+  const std::optional<LinkPacketHeader> header = header_of(datagram);
+  return header ? std::optional(LinkId{header->link}) : std::nullopt;
+}
+
+bool is_outdated_link_packet(ByteView datagram) {
+  const std::optional<LinkPacketHeader> header = header_of(datagram);
+  return header && (header->version == 1 || header->version == 2) && is_whole(datagram);
 }
 
 std::optional<LinkPacket> parse_link_packet(ByteView datagram, const Geometry& geometry) {
-  if (!link_named_in(datagram)) {
+  const std::optional<LinkPacketHeader> header = header_of(datagram);
+  if (!header) {
     return std::nullopt;
   }
-  const auto header = load<LinkPacketHeader>(datagram);
-  const bool has_whole_frames = header.count % frame_samples == 0 && header.first % frame_samples == 0;
-  const bool is_known = header.version == 2 || (header.version == 1 && has_whole_frames);
-  const uint64_t sample_bytes = header.count * geometry.sample_bytes();
-  if (!is_known || header.channels != geometry.channels || header.count == 0 ||
-      header.first > INT64_MAX / 2 ||
-      datagram.size() != link_packet_overhead(header.version) + sample_bytes ||
-      load<uint32_t>(datagram.last(sizeof(uint32_t))) != crc_of(datagram)) {
+  const uint64_t sample_bytes = header->samples * geometry.sample_bytes();
+  if (header->version != LinkPacketHeader{}.version || header->channels != geometry.channels ||
+      header->samples == 0 || header->first > INT64_MAX / 2 ||
+      datagram.size() != link_packet_overhead + sample_bytes || !is_whole(datagram)) {
     return std::nullopt;
   }
-  const SampleIndex first{static_cast<int64_t>(header.first)};
-  return LinkPacket{.version = header.version,
-                    .link = LinkId{header.link},
-                    .board = header.version == 1 ? 0 : load<uint64_t>(datagram.subspan(sizeof header)),
-                    .range = {first, first + header.count},
-                    .samples = datagram.subspan(link_packet_header_bytes(header.version), sample_bytes)};
+  const SampleIndex first{static_cast<int64_t>(header->first)};
+  return LinkPacket{.link = LinkId{header->link},
+                    .board = header->board,
+                    .count = header->count,
+                    .range = {first, first + header->samples},
+                    .samples = datagram.subspan(sizeof *header, sample_bytes)};
 }
 
 void seal_link_packet(std::span<std::byte> datagram, const Geometry& geometry, const LinkPacket& packet) {
-  PLUCK_CHECK(datagram.size() ==
-              link_packet_overhead(packet.version) + packet.range.size() * geometry.sample_bytes());
-  const LinkPacketHeader header{.version = packet.version,
-                                .channels = static_cast<uint16_t>(geometry.channels),
+  PLUCK_CHECK(datagram.size() == link_packet_overhead + packet.range.size() * geometry.sample_bytes());
+  const LinkPacketHeader header{.channels = static_cast<uint16_t>(geometry.channels),
                                 .link = packet.link.value,
-                                .count = static_cast<uint32_t>(packet.range.size()),
-                                .first = static_cast<uint64_t>(packet.range.begin.value)};
+                                .samples = static_cast<uint32_t>(packet.range.size()),
+                                .first = static_cast<uint64_t>(packet.range.begin.value),
+                                .board = packet.board,
+                                .count = packet.count};
   std::memcpy(datagram.data(), &header, sizeof header);
-  if (packet.version != 1) {
-    std::memcpy(&datagram[sizeof header], &packet.board, sizeof packet.board);
-  }
   const uint32_t crc = crc_of(datagram);
   std::memcpy(datagram.last(sizeof crc).data(), &crc, sizeof crc);
 }
 
 int64_t samples_fitting_mtu(const Geometry& geometry, size_t mtu) {
-  const size_t overhead = udp_header_bytes + link_packet_overhead(2);
+  const size_t overhead = udp_header_bytes + link_packet_overhead;
   const uint64_t fitting = (std::max(mtu, overhead) - overhead) / geometry.sample_bytes();
   return static_cast<int64_t>(std::bit_floor(std::max<uint64_t>(fitting, 1)));
 }

@@ -4,6 +4,11 @@
 
 namespace pluck {
 
+std::string fragment_remedy() {
+  return fmt::format("`sysctl -w net.ipv4.ipfrag_time={} net.ipv4.ipfrag_high_thresh={}`",
+                     packaged_fragment_time.count(), packaged_fragment_bytes);
+}
+
 std::string name_of(PacketSource source) {
   const auto byte = [&](int place) { return source.address >> (8 * place) & 0xff; };
   const std::string board = source.board == 0 ? "" : fmt::format(" (board {})", source.board);

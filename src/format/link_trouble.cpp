@@ -1,6 +1,6 @@
 #include "format/link_trouble.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>
@@ -17,6 +17,8 @@ constexpr Duration same_offset = 500ms;
 
 struct Group {
   LinkTrouble trouble;
+  Doubt doubt;
+  bool is_trustable;
   Duration offset;
   std::vector<LinkId> links;
 };
@@ -24,20 +26,29 @@ struct Group {
 std::vector<Group> group_by_clock(std::span<const LinkProgress> links) {
   std::vector<Group> groups;
   for (const LinkProgress& link : links) {
-    if (!link.trouble || !(is_wrong_clock(*link.trouble) || link.trouble == LinkTrouble::late)) {
+    if (!link.trouble ||
+        !(is_wrong_clock(*link.trouble) || link.trouble == LinkTrouble::late || link.doubt != Doubt::none)) {
       continue;
     }
     const auto alike = std::ranges::find_if(groups, [&](const Group& group) {
-      return group.trouble == link.trouble &&
+      return group.trouble == link.trouble && group.doubt == link.doubt &&
+             group.is_trustable == link.is_trustable &&
              std::abs(seconds(group.offset) - seconds(link.offset)) < seconds(same_offset);
     });
     if (alike != groups.end()) {
       alike->links.push_back(link.link);
     } else if (groups.size() < max_sentences) {
-      groups.push_back({*link.trouble, link.offset, {link.link}});
+      groups.push_back({*link.trouble, link.doubt, link.is_trustable, link.offset, {link.link}});
     }
   }
   return groups;
+}
+
+std::string trust_advice(const Group& group) {
+  const auto named = std::span(group.links).first(std::min(group.links.size(), max_links_named));
+  return group.is_trustable ? fmt::format("; if the link's time is right, run `pluck trust --link {}`",
+                                          fmt::join(named, " --link "))
+                            : "";
 }
 
 std::string describe(const Group& group, Duration clock_offset) {
@@ -49,14 +60,35 @@ std::string describe(const Group& group, Duration clock_offset) {
         "until those have passed or no trigger needs them",
         links, -seconds(group.offset));
   }
+  if (group.doubt == Doubt::unsteady) {
+    return fmt::format(
+        "the timestamps of {} do not keep step with the count, so records lack those samples; both must "
+        "advance "
+        "by one for each sample, and the boot number must stay",
+        links);
+  }
+  if (group.doubt == Doubt::count_went_back) {
+    return fmt::format(
+        "the count of {} has gone back without a higher boot number, so records lack those samples; have the "
+        "sender raise that number{}",
+        links, trust_advice(group));
+  }
   const std::string fact =
       fmt::format("the clock of {} is {} the host's", links, offset_in_words(group.offset));
   if (group.trouble == LinkTrouble::late) {
     return fact + ", so triggers wait that long";
   }
-  return fmt::format(
-      "{}, so records lack those samples; if all links are meant to be, set links.clock_offset_s = {:.0f}",
-      fact, seconds(clock_offset) + seconds(group.offset));
+  if (group.doubt == Doubt::stepped) {
+    return fmt::format("{} after a step, so records lack those samples; mend the clock that is wrong{}", fact,
+                       trust_advice(group));
+  }
+  const double meant = std::round(seconds(clock_offset) + seconds(group.offset));
+  const std::string setting =
+      std::abs(meant - seconds(clock_offset)) < 1
+          ? ""
+          : fmt::format("; if all links are meant to be, set links.clock_offset_s = {:.0f}", meant + 0.0);
+  return fmt::format("{}, so records lack those samples; mend the clock that is wrong{}{}", fact, setting,
+                     trust_advice(group));
 }
 
 }  // namespace

@@ -25,6 +25,18 @@ constexpr bool is_wrong_clock(LinkTrouble trouble) {
   return trouble >= LinkTrouble::clock_behind;
 }
 
+/// Why a link's timestamps are not believed. See LinkClock.
+enum class Doubt : uint8_t {
+  none,
+  unsteady,         ///< They have not kept step with the count for long enough.
+  out_of_reach,     ///< They are too far from the host's clock.
+  stepped,          ///< They have stepped against the count, and not to the host's clock.
+  count_went_back,  ///< They are new, but their boot and count are not.
+};
+constexpr Doubt last_of(Doubt /*type*/) {
+  return Doubt::count_went_back;
+}
+
 /// A link that is further behind is named to the leader, which may have excluded it.
 inline constexpr Duration usual_link_lag = 40ms;
 
@@ -52,10 +64,20 @@ struct LinkProgress {
   /// For a new leader: the last long gaps that earlier ones were told of, and may have died with. They are
   /// given as times from now, so they are negative.
   std::vector<Range<Duration>> retold;
+
+  Since<4> version_4;
+  Doubt doubt = Doubt::none;  ///< While it writes nothing.
+  bool is_trustable = false;  ///< Whether TrustLink would end that.
 };
 
 struct AskLinkTroubles {
   static constexpr MessageKind kind = 26;
+};
+
+/// An operator's word that the link's present time is right. It has no answer.
+struct TrustLink {
+  static constexpr MessageKind kind = 28;
+  LinkId link;
 };
 
 struct LinkTroubles {

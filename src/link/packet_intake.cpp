@@ -10,8 +10,8 @@ PacketIntake::PacketIntake(const RingLayout& layout, Memory memory, Duration pat
   }
 }
 
-bool PacketIntake::take(const Datagrams& datagrams, Moment moment) {
-  moment.queued = std::max(Duration{}, moment.clock - datagrams.arrived_at.value_or(moment.clock));
+bool PacketIntake::take(const Datagrams& datagrams, HostTime now) {
+  const Duration queued = std::max(Duration{}, now.clock - datagrams.arrived_at.value_or(now.clock));
   // It is kept from packet to packet, since unlocking waits for all stores into the ring's cold memory.
   std::unique_lock<std::mutex> lock;
   std::optional<size_t> last;
@@ -26,7 +26,7 @@ bool PacketIntake::take(const Datagrams& datagrams, Moment moment) {
       lock = {};
     }
     if (!packet) {
-      count_damaged(datagram, datagrams.source);
+      count_unparsed(datagram, datagrams.source);
       continue;
     }
     const PacketSource source{datagrams.source.address, datagrams.source.port, packet->board};
@@ -41,30 +41,34 @@ bool PacketIntake::take(const Datagrams& datagrams, Moment moment) {
     is_mixed = is_mixed || (last && last != index);
     last = index;
     link.sorter.health().packets_fragmented.add(datagrams.was_fragmented ? 1 : 0);
-    take(link, *packet, source, moment);
+    if (datagrams.was_fragmented && !allows_fragments_.load(std::memory_order_relaxed)) {
+      link.sorter.health()[LinkCount::packets_fragments_refused].add(1);
+    } else {
+      take(link, *packet, source, now, queued);
+    }
   } while (!rest.empty());
   return is_mixed;
 }
 
-void PacketIntake::take(Link& link, const LinkPacket& packet, PacketSource source, Moment moment) {
+void PacketIntake::take(Link& link, const LinkPacket& packet, PacketSource source, HostTime now,
+                        Duration queued) {
   const SenderGate::Verdict verdict =
-      link.gate.judge(source, packet.range.size() * geometry_.sample_period, moment.now);
+      link.gate.judge(source, packet.range.size() * geometry_.sample_period, now.steady);
   if (verdict == SenderGate::Verdict::new_sender) {
-    link.sorter.break_stream(moment);
+    link.sorter.change_sender(now);
   }
   if (verdict != SenderGate::Verdict::refused) {
     // The kernel notes the time of day, so a step of that clock would pass for time in the queue.
-    moment.queued = std::min(moment.queued, std::max(moment.now - link.caught_up_at, 0ns));
-    link.sorter.add(packet.range, packet.samples, moment);
+    link.sorter.add(packet, now, std::min(queued, std::max(now.steady - link.caught_up_at, 0ns)));
   }
 }
 
-void PacketIntake::caught_up(size_t index, Moment moment) {
+void PacketIntake::caught_up(size_t index, HostTime now) {
   Link& link = links_[index];
   const std::lock_guard lock(link.mutex);
-  link.caught_up_at = moment.now;
-  link.gate.caught_up(moment.now);
-  link.sorter.expire(moment);
+  link.caught_up_at = now.steady;
+  link.gate.caught_up(now.steady);
+  link.sorter.expire(now);
 }
 
 void PacketIntake::count_queue_overflow(std::optional<size_t> index, uint64_t packets) {
@@ -81,15 +85,23 @@ void PacketIntake::count_fragment_failures(uint64_t packets) {
   port_.fragment_failures.add(packets);
 }
 
+void PacketIntake::allow_fragments(bool allowed, std::chrono::seconds time) {
+  port_.fragment_time_s = time.count();
+  allows_fragments_ = allowed;
+}
+
 std::optional<size_t> PacketIntake::place_of(std::optional<LinkId> link) const {
   const auto found = link ? std::ranges::lower_bound(ids_, *link) : ids_.end();
   return found != ids_.end() && *found == link ? std::optional<size_t>(found - ids_.begin()) : std::nullopt;
 }
 
-void PacketIntake::count_damaged(ByteView datagram, PacketSource source) {
+void PacketIntake::count_unparsed(ByteView datagram, PacketSource source) {
   if (const std::optional<size_t> index = place_of(link_named_in(datagram))) {
     const std::lock_guard lock(links_[*index].mutex);
-    links_[*index].sorter.health()[LinkCount::packets_damaged].add(1);
+    const bool is_outdated = is_outdated_link_packet(datagram);
+    links_[*index]
+        .sorter.health()[is_outdated ? LinkCount::packets_outdated : LinkCount::packets_damaged]
+        .add(1);
     return;
   }
   const std::lock_guard lock(port_mutex_);

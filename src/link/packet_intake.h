@@ -21,13 +21,15 @@ class PacketIntake {
                const CurrentHolds* holds = nullptr);
 
   /// Returns whether they had sound packets of more than one of the node's links.
-  bool take(const Datagrams& datagrams, Moment moment);
-  /// Says that all packets of the link at this place that had come by `moment.now` have been taken.
-  void caught_up(size_t index, Moment moment);
+  bool take(const Datagrams& datagrams, HostTime now);
+  /// Says that all packets of the link at this place that had come by `now` have been taken.
+  void caught_up(size_t index, HostTime now);
 
   /// `index` is the place of the queue's link, if it has only one.
   void count_queue_overflow(std::optional<size_t> index, uint64_t packets);
   void count_fragment_failures(uint64_t packets);
+  /// `time` is as in FragmentLimits. Until this is called, packets that came in fragments are refused.
+  void allow_fragments(bool allowed, std::chrono::seconds time);
 
  private:
   struct alignas(64) Link {
@@ -42,13 +44,14 @@ class PacketIntake {
   };
 
   std::optional<size_t> place_of(std::optional<LinkId> link) const;
-  void take(Link& link, const LinkPacket& packet, PacketSource source, Moment moment);
-  void count_damaged(ByteView datagram, PacketSource source);
+  void take(Link& link, const LinkPacket& packet, PacketSource source, HostTime now, Duration queued);
+  void count_unparsed(ByteView datagram, PacketSource source);
   void count_stray(LinkId link, PacketSource source);
 
   Geometry geometry_;
   std::vector<LinkId> ids_;
   std::deque<Link> links_;
+  std::atomic<bool> allows_fragments_ = false;
   std::mutex port_mutex_;
   PortHealth& port_;
   size_t next_stray_ = 0;

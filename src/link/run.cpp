@@ -16,7 +16,7 @@ namespace {
 
 void write_in_step(const std::stop_token& stop, SimulatedLinks& links, Duration interval) {
   for (Instant wake = std::chrono::steady_clock::now(); !stop.stop_requested();) {
-    links.write_until(std::chrono::system_clock::now());
+    links.write_until(HostTime::now());
     // Wake-ups that were missed are not made up for.
     wake += ((std::chrono::steady_clock::now() - wake) / interval + 1) * interval;
     std::this_thread::sleep_until(wake);
@@ -49,7 +49,7 @@ class Files {
 /// This and the next return with no error when another file has taken the rings' place.
 Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacing& pacing,
                         const RingLayout& layout, Files& files) {
-  const HostTime start = std::chrono::system_clock::now();
+  const HostTime start = HostTime::now();
   std::vector<SimulatedLinks> shares;
   for (size_t thread = 0; thread < pacing.threads; ++thread) {
     const Range<size_t> share{layout.links.size() * thread / pacing.threads,
@@ -75,7 +75,7 @@ Result<> simulate_links(const Config& config, const Bytes& waveform, const Pacin
 Result<> receive_links(const Config& config, uint32_t readout, const RingLayout& layout, Files& files) {
   Result<LinkPort> port = LinkPort::listen(config, readout);
   PLUCK_TRY(port);
-  UdpReceiver receiver(config, layout, files.rings().memory(), files.holds(), std::move(*port));
+  UdpReceiver receiver(config, readout, layout, files.rings().memory(), files.holds(), std::move(*port));
   PLUCK_TRY(files.rings().announce_writing());
   while (files.keep()) {
     receiver.count_losses();

@@ -31,8 +31,15 @@ SimulatedLinks::SimulatedLinks(const Config& config, const RingLayout& layout, M
 
 void SimulatedLinks::write_until(HostTime now) {
   const SampleIndex due = due_at(geometry_, now.clock + clock_offset_);
-  if (due < next_ || due - next_ > catch_up_samples_) {
+  const bool is_interrupted = due < next_ || due - next_ > catch_up_samples_;
+  if (is_interrupted) {
     next_ = start_of_frame(due - 1);
+  }
+  if (is_interrupted || !booted_at_ || now.has_stepped_since(*booted_at_)) {
+    booted_at_ = now;
+    for (Link& link : links_) {
+      link.boot = link.writer.next_boot();
+    }
   }
   // Frame by frame across the links, which is the order of the rings' memory.
   while (next_ < due) {
@@ -48,15 +55,16 @@ void SimulatedLinks::write(Link& link, SampleRange part, HostTime now) {
   const auto fill = [&](SampleRange range, Memory room) {
     simulate_samples(recipe_, geometry_, link.id, range, room);
   };
+  const SampleCount count{link.boot, static_cast<uint64_t>(part.begin.value)};
   const auto fault = std::ranges::find_if(
       link.faults, [&](const LinkFault& candidate) { return affects(candidate, frame_of(part.begin)); });
   if (fault == link.faults.end()) {
-    link.writer.write(part, now, fill);
+    link.writer.write(part, count, now, fill);
   } else if (fault->kind == LinkFault::Kind::drop) {
-    link.writer.skip(part, now);
+    link.writer.skip(part, count, now);
   } else if (fault->kind == LinkFault::Kind::clock_jump) {
     const int64_t shift = fault->offset / geometry_.frame_period() * frame_samples;
-    link.writer.write({part.begin + shift, part.end + shift}, now, fill);
+    link.writer.write({part.begin + shift, part.end + shift}, count, now, fill);
   }
 }
 

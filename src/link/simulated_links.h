@@ -18,7 +18,8 @@ class SimulatedLinks {
                  DetectorTime start, Bytes waveform = {}, const CurrentHolds* holds = nullptr);
 
   /// Writes every sample whose time has come. It catches up after a pause of up to Config::buffer, and goes
-  /// on from the present after a longer one or a jump of the clock.
+  /// on from the present after a longer one or a jump of the clock. Each start and each step of the host's
+  /// clock begins a new boot.
   void write_until(HostTime now);
 
  private:
@@ -26,6 +27,7 @@ class SimulatedLinks {
     LinkId id;
     RingWriter writer;
     std::vector<LinkFault> faults;
+    uint64_t boot = 0;
   };
 
   void write(Link& link, SampleRange part, HostTime now);
@@ -37,6 +39,7 @@ class SimulatedLinks {
   int64_t catch_up_samples_;
   DetectorTime start_;
   SampleIndex next_;
+  std::optional<HostTime> booted_at_;
   std::vector<Link> links_;
 };
 

@@ -34,9 +34,11 @@ uint64_t host_fragment_failures() {
 
 }  // namespace
 
-UdpReceiver::UdpReceiver(const Config& config, const RingLayout& layout, Memory memory,
+UdpReceiver::UdpReceiver(const Config& config, uint32_t readout, const RingLayout& layout, Memory memory,
                          const CurrentHolds* holds, LinkPort port)
-    : links_(layout.links.size()),
+    : config_(config),
+      readout_(readout),
+      links_(layout.links.size()),
       health_(layout.health.in(memory)),
       port_(std::move(port)),
       intake_(layout, memory, config.links.reorder, std::chrono::steady_clock::now(), holds),
@@ -47,6 +49,7 @@ UdpReceiver::UdpReceiver(const Config& config, const RingLayout& layout, Memory 
   spdlog::info("receiving {} links on the UDP port {}, with {} threads and {} queues of {} bytes", links_,
                port_.name, threads, port_.sockets.size(), port_.queue_bytes);
   log_losses();
+  follow_fragment_limits();
   for (size_t thread = 0; thread < threads; ++thread) {
     threads_.emplace_back([=, this](const std::stop_token& stop) { receive(thread, threads, stop); });
   }
@@ -61,7 +64,7 @@ void UdpReceiver::receive(size_t thread, size_t threads, const std::stop_token& 
   ReceiveBatch batch;
   while (!stop.stop_requested()) {
     // Only an empty queue shows that a packet had not come by `before`, however long this thread was held up.
-    const Instant before = std::chrono::steady_clock::now();
+    const HostTime before = HostTime::now();
     const int readable = ::poll(polled.data(), polled.size(), idle_poll_ms);
     bool has_more = false;
     for (size_t place = 0; place < polled.size() && readable >= 0; ++place) {
@@ -70,13 +73,12 @@ void UdpReceiver::receive(size_t thread, size_t threads, const std::stop_token& 
         has_more = true;
         continue;
       }
-      const Moment moment{before, std::chrono::system_clock::now()};
       for (size_t link = socket; link < links_; link += sockets) {
-        intake_.caught_up(link, moment);
+        intake_.caught_up(link, before);
       }
     }
     if (!has_more) {
-      std::this_thread::sleep_until(before + nap_);
+      std::this_thread::sleep_until(before.steady + nap_);
     }
   }
 }
@@ -84,9 +86,9 @@ void UdpReceiver::receive(size_t thread, size_t threads, const std::stop_token& 
 /// Returns whether more may be queued.
 bool UdpReceiver::receive_batch(size_t socket, ReceiveBatch& batch) {
   const std::span<const Datagrams> entries = batch.receive(port_.sockets[socket]);
-  const Moment moment{std::chrono::steady_clock::now(), std::chrono::system_clock::now()};
+  const HostTime now = HostTime::now();
   for (const Datagrams& entry : entries) {
-    if (intake_.take(entry, moment) && is_joining_.exchange(false)) {
+    if (intake_.take(entry, now) && is_joining_.exchange(false)) {
       spdlog::info("{} sends several links from one port, so packets are now received one by one",
                    name_of(entry.source));
       port_.allow_joining(false);
@@ -104,14 +106,25 @@ void UdpReceiver::count_losses() {
   }
   const uint64_t failures = std::max(host_fragment_failures(), fragment_failures_);
   intake_.count_fragment_failures(failures - std::exchange(fragment_failures_, failures));
+  follow_fragment_limits();
   if (std::chrono::steady_clock::now() >= log_at_) {
     log_losses();
+  }
+}
+
+void UdpReceiver::follow_fragment_limits() {
+  if (const FragmentLimits limits = FragmentLimits::read();
+      std::exchange(fragment_limits_, limits) != limits) {
+    intake_.allow_fragments(limits.are_safe(config_, readout_), limits.time);
   }
 }
 
 void UdpReceiver::log_losses() {
   std::vector<std::string> losses;
   for (size_t count = static_cast<size_t>(LinkCount::samples_lost); count < logged_.size(); ++count) {
+    if (count == static_cast<size_t>(LinkCount::samples_unproven)) {
+      continue;  // Every start has some.
+    }
     uint64_t total = 0;
     for (const LinkHealth& link : health_) {
       total += link.counts[count].value();

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "link/fragment_limits.h"
 #include "link/link_port.h"
 #include "link/packet_intake.h"
 
@@ -11,17 +12,21 @@ namespace pluck {
 class UdpReceiver {
  public:
   /// attach_block() has accepted `memory`. The threads run until the receiver is destroyed.
-  UdpReceiver(const Config& config, const RingLayout& layout, Memory memory, const CurrentHolds* holds,
-              LinkPort port);
+  UdpReceiver(const Config& config, uint32_t readout, const RingLayout& layout, Memory memory,
+              const CurrentHolds* holds, LinkPort port);
 
-  /// Counts what the kernel has dropped, and now and then logs the losses. Call it a few times a second.
+  /// Counts what the kernel has dropped, follows its settings, and now and then logs the losses. Call it a
+  /// few times a second.
   void count_losses();
 
  private:
   void receive(size_t thread, size_t threads, const std::stop_token& stop);
   bool receive_batch(size_t socket, ReceiveBatch& batch);
   void log_losses();
+  void follow_fragment_limits();
 
+  const Config& config_;
+  uint32_t readout_;
   size_t links_;
   std::span<const LinkHealth> health_;
   LinkPort port_;
@@ -31,6 +36,7 @@ class UdpReceiver {
 
   std::vector<uint32_t> drops_;  ///< By socket, as last counted.
   uint64_t fragment_failures_;
+  std::optional<FragmentLimits> fragment_limits_;
   std::array<uint64_t, link_count_names.size()> logged_{};
   Instant log_at_;
 

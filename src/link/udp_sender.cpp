@@ -10,6 +10,7 @@
 #include "format/link_packet.h"
 #include "link/link_port.h"
 #include "ring/frame.h"
+#include "ring/host_time.h"
 
 namespace pluck {
 namespace {
@@ -23,13 +24,12 @@ constexpr Duration misstamp_lead = 90ms;
 struct Plan {
   UdpAddress to;
   SampleRecipe recipe;
-  uint16_t version = 1;
   int64_t samples = 0;  ///< In each packet.
   size_t packet_bytes = 0;
   size_t packets_per_call = 1;
 };
 
-/// Whole frames in version 1 where they fit, and otherwise parts of one in version 2.
+/// Whole frames where they fit, and otherwise parts of one.
 Result<Plan> make_plan(const Config& config, uint32_t readout, const SenderOptions& options) {
   const Result<UdpAddress> to = link_port_to_reach(config, readout);
   PLUCK_TRY(to);
@@ -38,17 +38,16 @@ Result<Plan> make_plan(const Config& config, uint32_t readout, const SenderOptio
   const size_t mtu = options.mtu != 0 ? options.mtu : std::min(*route_mtu, jumbo_mtu);
   const Geometry& geometry = config.detector;
   const auto frames =
-      static_cast<int64_t>((mtu - udp_header_bytes - link_packet_overhead(1)) / geometry.frame_bytes());
+      static_cast<int64_t>((mtu - udp_header_bytes - link_packet_overhead) / geometry.frame_bytes());
   const Result<SampleRecipe> recipe = load_recipe(config);
   PLUCK_TRY(recipe);
   Plan plan{.to = *to, .recipe = *recipe};
   if (frames > 0) {
     plan.samples = std::clamp<int64_t>(longest_packet / geometry.frame_period(), 1, frames) * frame_samples;
   } else {
-    plan.version = 2;
     plan.samples = samples_fitting_mtu(geometry, mtu);
   }
-  plan.packet_bytes = link_packet_overhead(plan.version) + plan.samples * geometry.sample_bytes();
+  plan.packet_bytes = link_packet_overhead + plan.samples * geometry.sample_bytes();
   if (options.batched && plan.packet_bytes + udp_header_bytes <= *route_mtu) {
     plan.packets_per_call = std::min(max_link_packet_bytes / plan.packet_bytes, UdpSocket::max_segments);
   }
@@ -75,14 +74,19 @@ class Sender {
   Result<> run(DetectorTime end) {
     const Geometry& geometry = config_.detector;
     const int64_t most = plan_.samples * std::max<int64_t>(plan_.packets_per_call, 8);
+    HostTime booted_at;
     for (SampleIndex first;;) {
-      if (std::chrono::system_clock::now() >= end) {
+      const HostTime host = HostTime::now();
+      if (host.clock >= end) {
         return {};
       }
-      const DetectorTime now = detector_now(config_.links.clock_offset);
-      if (now - geometry.time_of(first + plan_.samples) >
-          config_.buffer) {  // At the start, or after a long pause.
+      const DetectorTime now = host.clock + config_.links.clock_offset;
+      // At the start, after a step of the host's clock, or after a long pause.
+      if (host.has_stepped_since(booted_at) ||
+          now - geometry.time_of(first + plan_.samples) > config_.buffer) {
+        booted_at = host;
         first = start_of_frame(geometry.sample_from(now));
+        reboot(first);
       }
       const int64_t due = std::min((geometry.sample_from(now) - first) / plan_.samples * plan_.samples, most);
       for (Link& link : links_) {
@@ -100,6 +104,14 @@ class Sender {
     LinkId id;
     std::optional<SampleRange> delayed;
   };
+
+  void reboot(SampleIndex first) {
+    ++boot_;
+    boot_began_ = first;
+    for (Link& link : links_) {
+      link.delayed.reset();
+    }
+  }
 
   bool happens(double chance) { return chance > 0 && std::bernoulli_distribution(chance)(dice_); }
 
@@ -130,12 +142,15 @@ class Sender {
     const Geometry& geometry = config_.detector;
     const std::span<std::byte> datagram = std::span(batch_).subspan(used_, plan_.packet_bytes);
     const std::span<std::byte> samples =
-        datagram.subspan(link_packet_header_bytes(plan_.version), range.size() * geometry.sample_bytes());
+        datagram.subspan(sizeof(LinkPacketHeader), range.size() * geometry.sample_bytes());
     simulate_samples(plan_.recipe, geometry, link, range, samples);
     const int64_t lead =
         happens(mistreatment_.misstamp) ? geometry.frames_in(misstamp_lead) * frame_samples : 0;
     seal_link_packet(datagram, geometry,
-                     {plan_.version, link, board_, {range.begin + lead, range.end + lead}});
+                     {link,
+                      board_,
+                      {boot_, static_cast<uint64_t>(range.begin - boot_began_)},
+                      {range.begin + lead, range.end + lead}});
     if (happens(mistreatment_.damage)) {
       samples.front() ^= std::byte{1};
     }
@@ -153,6 +168,8 @@ class Sender {
   Mistreatment mistreatment_;
   UdpSocket socket_;
   uint64_t board_;
+  uint64_t boot_ = 0;
+  SampleIndex boot_began_;
   std::mt19937_64 dice_;
   std::vector<Link> links_;
   std::vector<std::byte> batch_;

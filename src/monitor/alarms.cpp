@@ -35,7 +35,8 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
     {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
     {"readout_cut_off", critical, "Repair the path from the builders, or `pluck exclude` the node's links."},
-    {"readout_trouble", critical, "Check the link and its process, or lower the rate on its module."},
+    {"readout_trouble", critical,
+     "Do what it says. Otherwise check the link and its process, or lower the rate on its module."},
     {"storage_trouble", critical,
      "Free space or check the disk. Others take the copies, unless cannot_save shows."},
     {"nothing_recorded", warning, "Look at the trigger source, and at the answers that it gets."},
@@ -260,9 +261,8 @@ class AlarmFinder {
         links.add({report.link, report.link + 1});
       }
     }
-    raise_for(
-        range_names(links), "links_fragmented",
-        "packets of link {} come in IP fragments, so a little loss can silence their host's links for 30 s");
+    raise_for(range_names(links), "links_fragmented",
+              "packets of link {} come in IP fragments, and are lost with any one of them");
   }
 
   void check_exclusions() {

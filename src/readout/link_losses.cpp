@@ -17,6 +17,7 @@ struct Cause {
   LinkCount count;
   std::string_view unit;
   std::string_view befell;
+  std::string_view advice = "";
 };
 constexpr std::array causes{
     Cause{LinkCount::samples_lost, "sample", "lost"},
@@ -24,6 +25,8 @@ constexpr std::array causes{
     Cause{LinkCount::samples_misstamped, "sample",
           "dropped for a wrong timestamp, or for contradicting others with the same timestamp,"},
     Cause{LinkCount::packets_damaged, "packet", "damaged, malformed or made for another detector"},
+    Cause{LinkCount::packets_outdated, "packet", "of version 1 or 2 refused",
+          ": upgrade the sender to version 3, which adds a boot number and a count of samples"},
 };
 
 std::string links_named(const std::vector<LinkId>& links) {
@@ -108,8 +111,8 @@ void LinkLosses::add_alarms(std::vector<std::string>& alarms) const {
       }
     }
     if (!named.empty()) {
-      alarms.push_back(
-          fmt::format("{} {} on {}", counted(sum, cause.unit), cause.befell, links_named(named)));
+      alarms.push_back(fmt::format("{} {} on {}{}", counted(sum, cause.unit), cause.befell,
+                                   links_named(named), cause.advice));
     }
   }
 }
@@ -153,11 +156,14 @@ void LinkLosses::add_port_alarms(std::vector<std::string>& alarms) const {
   }
   std::vector<LinkId> overflowing;
   std::vector<LinkId> fragmented;
+  std::vector<LinkId> refused;
   for (const Link& link : links_) {
     if (link.recent(LinkCount::packets_queue_overflow) > 0) {
       overflowing.push_back(link.id);
     }
-    if (link.fragmented.recent() > 0) {
+    if (link.recent(LinkCount::packets_fragments_refused) > 0) {
+      refused.push_back(link.id);
+    } else if (link.fragmented.recent() > 0) {
       fragmented.push_back(link.id);
     }
   }
@@ -168,12 +174,19 @@ void LinkLosses::add_port_alarms(std::vector<std::string>& alarms) const {
                     counted(queue_overflow_.recent(), "packet"),
                     overflowing.empty() ? "" : " on " + links_named(overflowing)));
   }
-  if (fragment_failures_.recent() > 0 && !fragmented.empty()) {
+  if (!refused.empty()) {
     alarms.push_back(
-        fmt::format("the kernel has failed to reassemble {} from IP fragments, which can silence {} for 30 "
-                    "s: send packets "
-                    "that fit the MTU",
-                    counted(fragment_failures_.recent(), "packet"), links_named(fragmented)));
+        fmt::format("packets of {} come in IP fragments and are refused, since a little loss would silence "
+                    "this host's links "
+                    "for its net.ipv4.ipfrag_time of {} s: send packets that fit the MTU, or as root run {}",
+                    links_named(refused), port_.fragment_time_s.load(), fragment_remedy()));
+  }
+  if (fragment_failures_.recent() > 0 && !fragmented.empty()) {
+    alarms.push_back(fmt::format(
+        "the kernel has failed to reassemble {} from IP fragments, which can silence {} for up to {} s: send "
+        "packets that fit the MTU",
+        counted(fragment_failures_.recent(), "packet"), links_named(fragmented),
+        port_.fragment_time_s.load()));
   }
 }
 

@@ -78,25 +78,26 @@ bool LinkWatch::Rise::is_rising(Instant now) const {
 }
 
 // A link that is not stalled sends at least twice in `link_wait`.
-LinkWatch::LinkWatch(const Config& config)
+LinkWatch::LinkWatch(const Config& config, Range<Duration> trustable)
     : geometry_(config.detector),
       buffer_(config.buffer),
       link_wait_(config.link_wait),
       longest_lag_(config.longest_lag()),
+      trustable_(trustable),
       early_(link_wait_ / 2),
-      passed_(link_wait_ / 2),
+      dropped_(link_wait_ / 2),
       lost_(after_a_loss) {}
 
 void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
   const SampleIndex written = ring.written();
   const Duration watched = std::min(now - last_look_, 2 * look_interval());
   const Duration overdue = clock - geometry_.time_of(written);
-  const Duration lag_by_steady_clock = std::max(overdue_, 0ns) + (now - last_look_);
+  const Duration lag_by_steady_clock =
+      (written == written_ ? real_lag_ : std::max(overdue_, 0ns)) + (now - last_look_);
   const Duration all_along = std::min(overdue, std::exchange(overdue_, overdue));
   note_start(ring, written, now, clock);
   const LinkHealth& health = ring.health();
-  passed_.observe(health[LinkCount::samples_late].value() + health[LinkCount::samples_repeated].value(),
-                  last_look_, now);
+  dropped_.observe(health.samples_out_of_time.value(), last_look_, now);
   note_wait_for_used_times(written, now, clock);
   const bool has_moved = std::exchange(written_, written) != written;
   silent_for_ = has_moved ? 0ns : silent_for_ + watched;
@@ -125,6 +126,8 @@ void LinkWatch::observe(const Ring& ring, Instant now, DetectorTime clock) {
       static_cast<int64_t>(std::min<uint64_t>(losses_.end - *told_losses_, lost_until_.value));
   is_scattered_ = !has_untold_wait_ && has_some(ring, {lost_until_ - untold, lost_until_});
   dropped_offset_ = health.dropped_offset();
+  const Doubt doubt = dropped_.is_rising(now) && !has_moved ? health.doubt() : Doubt::none;
+  doubt_lasted_ = std::exchange(doubt_, doubt) == doubt ? doubt_lasted_ + watched : 0ns;
   last_look_ = now;
 
   if (is_stalled() || is_too_far_behind()) {
@@ -163,7 +166,7 @@ void LinkWatch::note_wait_for_used_times(SampleIndex written, Instant now, Detec
   const Duration fell_behind = std::max(overdue - std::exchange(overdue_at_move_, overdue), 0ns);
   const Duration elapsed = now - std::exchange(moved_at_, now);
   const Duration wait = elapsed - (written - written_) * geometry_.sample_period - fell_behind;
-  if (written_ > SampleIndex{0} && written > written_ && wait > usual_link_lag && passed_.is_rising(now) &&
+  if (written_ > SampleIndex{0} && written > written_ && wait > usual_link_lag && dropped_.is_rising(now) &&
       !has_told_of_stall_) {
     waited_ += wait / geometry_.sample_period;
     waited_until_ = written_;
@@ -243,19 +246,35 @@ std::optional<LinkProgress> LinkWatch::progress(LinkId link) const {
 
 /// It sends the samples of the host's time, and they are dropped.
 bool LinkWatch::has_gone_back_with_host() const {
-  return passed_.is_rising(last_look_) && silent_for_ > 0ns &&
+  return dropped_.is_rising(last_look_) && silent_for_ > 0ns &&
          std::chrono::abs(dropped_offset_) <= notable_lag;
 }
 
 LinkProgress LinkWatch::diagnose_stall() const {
-  if (-overdue_ > max_link_clock_lead && has_gone_back_with_host()) {
+  const bool is_believed = doubt_ == Doubt::none;
+  if (is_believed && -overdue_ > max_link_clock_lead && has_gone_back_with_host()) {
     return {.trouble = LinkTrouble::clock_set_back, .lasted = silent_for_, .offset = overdue_};
   }
-  if ((early_.is_rising(last_look_) || passed_.is_rising(last_look_)) &&
-      std::chrono::abs(dropped_offset_) > max_link_clock_lead) {
+  const bool is_trustable = trustable_.contains(dropped_offset_);
+  if (doubt_ == Doubt::count_went_back) {
+    return {.trouble = LinkTrouble::stalled,
+            .lasted = silent_for_,
+            .offset = dropped_offset_,
+            .doubt = doubt_,
+            .is_trustable = is_trustable};
+  }
+  // Every new time is unsteady until its proof is over.
+  if (doubt_ == Doubt::unsteady) {
+    const bool has_lasted = doubt_lasted_ > link_clock_proof + link_wait_ / 2;
+    return {
+        .trouble = LinkTrouble::stalled, .lasted = silent_for_, .doubt = has_lasted ? doubt_ : Doubt::none};
+  }
+  if (!is_believed || (dropped_.is_rising(last_look_) && -dropped_offset_ > max_link_clock_lead)) {
     return {.trouble = dropped_offset_ > 0ns ? LinkTrouble::clock_ahead : LinkTrouble::clock_behind,
             .lasted = silent_for_,
-            .offset = dropped_offset_};
+            .offset = dropped_offset_,
+            .doubt = doubt_,
+            .is_trustable = !is_believed && is_trustable};
   }
   return {.trouble = LinkTrouble::stalled, .lasted = silent_for_};
 }

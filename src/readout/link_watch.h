@@ -13,7 +13,7 @@ namespace pluck {
 
 class LinkWatch {
  public:
-  explicit LinkWatch(const Config& config);
+  LinkWatch(const Config& config, Range<Duration> trustable);
 
   /// The clocks were read before this call reads the ring.
   void observe(const Ring& ring, Instant now, DetectorTime clock);
@@ -64,6 +64,7 @@ class LinkWatch {
   Duration buffer_;
   Duration link_wait_;
   Duration longest_lag_;
+  Range<Duration> trustable_;  ///< As in RingLayout.
   SampleIndex written_{-1};
   SampleIndex given_up_;
   Instant last_look_;
@@ -71,8 +72,8 @@ class LinkWatch {
   Duration silent_for_{};
   Duration behind_for_{};
   Duration far_behind_for_{};
-  Rise early_;   ///< Samples dropped for being ahead of the clock.
-  Rise passed_;  ///< Samples dropped for being behind `written_`.
+  Rise early_;    ///< Samples dropped for being ahead of the clock.
+  Rise dropped_;  ///< Samples dropped for their timestamps, whatever the cause.
   Rise lost_;
   std::optional<Instant> empty_since_;  ///< While the link has never written.
   bool has_told_of_stall_ = false;
@@ -97,6 +98,8 @@ class LinkWatch {
   Epoch told_leader_;
   SampleIndex lost_until_;
   Duration dropped_offset_{};
+  Doubt doubt_ = Doubt::none;  ///< Why they are dropped.
+  Duration doubt_lasted_{};
 };
 
 }  // namespace pluck

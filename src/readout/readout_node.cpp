@@ -8,11 +8,17 @@
 #include "readout/link_losses.h"
 #include "readout/rescuer.h"
 #include "readout/reuse_mark.h"
+#include "ring/link_clock.h"
 
 namespace pluck {
 namespace {
 
 constexpr size_t max_links_named = 10;
+/// A source of an earlier release ends without a trace, and its own message says only that versions differ.
+constexpr const char* source_advice =
+    "; no source has opened the rings: start it, and if it was built with an earlier Pluck, build it again "
+    "and "
+    "give `write` a boot number and a count";
 
 class ReadoutNode final : public Machine {
  public:
@@ -23,6 +29,8 @@ class ReadoutNode final : public Machine {
         is_warm_(std::move(is_warm)),
         hold_slots_(holds.slots),
         lost_before_(rings.lost_before.in(ring_memory).front()),
+        pace_(rings.pace.in(ring_memory).front()),
+        clocks_(rings.clocks.in(ring_memory)),
         links_(config, rings, ring_memory, holds, hold_memory),
         losses_(rings, ring_memory),
         claims_(holds, hold_memory),
@@ -38,7 +46,7 @@ class ReadoutNode final : public Machine {
 
   bool on_message(Peer peer, const Message& message) override {
     bool valid = false;
-    dispatch<Fetch, Keep, AskLinkTroubles, AskReport, AskLinks>(
+    dispatch<Fetch, Keep, AskLinkTroubles, TrustLink, AskReport, AskLinks>(
         message, [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;
   }
@@ -83,7 +91,7 @@ class ReadoutNode final : public Machine {
     meet_cluster(keep.through);
     rescuer_.note_lead(keep.lead);
     if (!links_.all().empty()) {
-      reuse_mark_.note_recorded(keep.recorded, clock(),
+      reuse_mark_.note_recorded(keep.recorded, links_.all(), clock(),
                                 world_.now() - links_.all().front().ring.served_since());
     }
     Kept kept{.epoch = keep.epoch, .serial = keep.serial};
@@ -174,6 +182,17 @@ class ReadoutNode final : public Machine {
     return true;
   }
 
+  bool handle(Peer /*peer*/, TrustLink trust) {
+    const auto found = std::ranges::find(links_.all(), trust.link, &ServedLink::id);
+    if (found == links_.all().end()) {
+      return false;
+    }
+    spdlog::warn("an operator trusts the present time of link {}", trust.link);
+    const Instant until = world_.now() + 2 * (link_clock_proof + config_.link_wait);
+    clocks_[found - links_.all().begin()].trust_until = until.time_since_epoch().count();
+    return true;
+  }
+
   bool is_valid(const Keep& keep) const {
     if (keep.recorded.times.ranges.size() > max_recorded_ranges) {
       return false;
@@ -212,13 +231,13 @@ class ReadoutNode final : public Machine {
     int64_t fullest_hold = 0;
     for (const ServedLink& link : links_.all()) {
       const Duration behind = report.clock - config_.detector.time_of(link.ring.written());
-      const std::optional<LinkTrouble> trouble =
-          link.watch.progress(link.id).value_or(LinkProgress{}).trouble;
+      const LinkProgress progress = link.watch.progress(link.id).value_or(LinkProgress{});
+      const std::optional<LinkTrouble> trouble = progress.trouble;
       const bool flows = behind < config_.link_wait || (trouble && !link.watch.is_stalled());
       report.ready = report.ready || (flows && is_warm_());
       wrong_clocks += trouble && is_wrong_clock(*trouble) ? 1 : 0;
       fullest_hold = std::max(fullest_hold, link.hold.frames());
-      if (trouble == LinkTrouble::stalled) {
+      if (trouble == LinkTrouble::stalled && progress.doubt == Doubt::none) {
         stalled.push_back(link.id);
       }
     }
@@ -259,10 +278,12 @@ class ReadoutNode final : public Machine {
     std::vector<std::string> alarms =
         describe_clocks(links_.troubles(world_.clock()), config_.links.clock_offset);
     if (!stalled.empty()) {
+      const bool awaits_source = config_.links.source == LinkSettings::Source::external && pace_ == 0;
       const auto named = stalled.first(std::min(stalled.size(), max_links_named));
-      alarms.push_back(fmt::format("no data for over {} s from {} {}{}", seconds(config_.link_wait),
+      alarms.push_back(fmt::format("no data for over {} s from {} {}{}{}", seconds(config_.link_wait),
                                    stalled.size() == 1 ? "link" : "links", fmt::join(named, ", "),
-                                   named.size() < stalled.size() ? " and others" : ""));
+                                   named.size() < stalled.size() ? " and others" : "",
+                                   awaits_source ? source_advice : ""));
     }
     if (rescuer_.is_overflowing()) {
       alarms.emplace_back("a hold area is full, so samples of accepted triggers may be overwritten");
@@ -275,6 +296,8 @@ class ReadoutNode final : public Machine {
   std::function<bool()> is_warm_;
   int64_t hold_slots_;
   SharedWord& lost_before_;
+  const SharedWord& pace_;
+  std::span<LinkClockState> clocks_;
   ServedLinks links_;
   LinkLosses losses_;
   Claims claims_;

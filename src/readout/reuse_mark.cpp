@@ -35,23 +35,25 @@ ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
       needed_at_(now) {}
 
 /// Once the rings have had a Keep, what is recorded after their beginning may be their own or another node's.
-void ReuseMark::note_recorded(const Recorded& recorded, DetectorTime clock, Duration age) {
+void ReuseMark::note_recorded(const Recorded& recorded, std::span<const ServedLink> links, DetectorTime clock,
+                              Duration age) {
   const bool is_first = began_at_.load() == 0;
   const DetectorTime until = is_first ? end_of_time : std::min(detector_time(began_at_.load()), end_of_time);
   const DetectorTime present = is_first && recorded.is_from_before_cold_start ? clock - age : clock;
   if (recorded.times.overlaps({present + greatest_skew, until})) {
-    SampleSet again;
-    for (const TimeRange times : recorded.times.ranges) {
-      if (const TimeRange part = times & TimeRange{present - reach_, until}; !part.empty()) {
-        again.add(geometry_.samples_in(part));
-      }
-    }
-    add_repeated(std::move(again));
+    add_repeated(recorded, {present - reach_, until});
     // What is recorded of those times from now on is these rings' own.
     began_at_ = (present - reach_).time_since_epoch().count();
   }
   if (is_first) {
     began_at_ = (clock - age).time_since_epoch().count();
+  }
+  // Nothing tells a link that lags from one whose clock went back while there were no rings.
+  for (const ServedLink& link : links) {
+    if (const Duration lag = std::min(link.ring.take_first_lag(), reach_); lag > greatest_skew) {
+      const DetectorTime first = geometry_.time_of(link.ring.started());
+      add_repeated(recorded, {first, std::min(first + lag, detector_time(began_at_.load()))});
+    }
   }
 }
 
@@ -88,6 +90,16 @@ void ReuseMark::note_repeats(std::span<const ServedLink> links, SampleIndex from
     reusable.add(link.ring.reusable_from(from));
   }
   add_repeated(std::move(reusable));
+}
+
+void ReuseMark::add_repeated(const Recorded& recorded, TimeRange within) {
+  SampleSet again;
+  for (const TimeRange times : recorded.times.ranges) {
+    if (const TimeRange part = times & within; !part.empty()) {
+      again.add(geometry_.samples_in(part));
+    }
+  }
+  add_repeated(std::move(again));
 }
 
 void ReuseMark::add_repeated(SampleSet more) {

@@ -20,9 +20,10 @@ class ReuseMark {
   ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, std::span<SampleRange> repeated,
             SharedWord& began_at, Instant now);
 
-  /// Counts as repeated those times that earlier rings gave to complete records, and that the clock has still
-  /// to reach. `age` is how long these rings have been served.
-  void note_recorded(const Recorded& recorded, DetectorTime clock, Duration age);
+  /// Counts as repeated those times that earlier rings gave to complete records, and that the clock or a link
+  /// that began behind it has still to reach. `age` is how long these rings have been served.
+  void note_recorded(const Recorded& recorded, std::span<const ServedLink> links, DetectorTime clock,
+                     Duration age);
   /// Call it after each Keep, before that is answered.
   void update(const Claims& claims, std::span<const ServedLink> links, Instant now, DetectorTime clock);
   /// As in Kept.
@@ -36,6 +37,7 @@ class ReuseMark {
   };
 
   void note_repeats(std::span<const ServedLink> links, SampleIndex from);
+  void add_repeated(const Recorded& recorded, TimeRange within);
   void add_repeated(SampleSet more);
 
   Geometry geometry_;

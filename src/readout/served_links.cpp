@@ -80,8 +80,8 @@ ServedLinks::ServedLinks(const Config& config, const RingLayout& rings, Memory r
   links_.reserve(rings.links.size());
   for (const LinkId id : rings.links) {
     const size_t index = links_.size();
-    links_.push_back(
-        {Ring(rings, ring_memory, index), id, LinkWatch(config), HoldArea(rings, holds, hold_memory, index)});
+    links_.push_back({Ring(rings, ring_memory, index), id, LinkWatch(config, rings.trustable),
+                      HoldArea(rings, holds, hold_memory, index)});
     place_of_.resize(id.value + 1, index);
     if (modules_.empty() || modules_.back().id != geometry_.module_of(id)) {
       modules_.push_back({geometry_.module_of(id), {&links_.back(), 0}});

@@ -1,6 +1,7 @@
 #include "ring/layout.h"
 
 #include "format/message.h"
+#include "ring/link_clock.h"
 
 namespace pluck {
 namespace {
@@ -38,30 +39,27 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
       // One frame is being written, and the ring's length may begin anywhere in another.
       slots(geometry.frames_in(config.ring_length()) + 2),
       frame_bytes(geometry.sample_bytes() * frame_samples),
-      has_hole_chains(config.links.source == LinkSettings::Source::external) {
+      is_simulated(config.links.are_simulated()),
+      trustable{-config.longest_lag(), std::max(config.buffer, max_link_clock_lead)} {
   Carver carver;
   carver.carve(pace, 1);
   carver.carve(reuse_mark, 1);
-  lost_before = {reuse_mark.offset + sizeof(SharedWord), 1};  // Sources of earlier releases leave it alone.
-  served_since = {lost_before.offset + sizeof(SharedWord), 1};
-  began_at = {served_since.offset + sizeof(SharedWord), 1};
+  carver.carve(lost_before, 1);
+  carver.carve(served_since, 1);
+  carver.carve(began_at, 1);
   carver.carve(written, links.size());
   carver.carve(started, links.size());
   carver.carve(slot_offsets, slot_offsets_kept * links.size());
   carver.carve(history, links.size());
+  carver.carve(clocks, links.size());
   carver.carve(health, links.size());
   carver.carve(port, 1);
   carver.carve(stamps, slots * links.size());
   carver.carve(samples, slots * links.size() * frame_bytes);
-  const bool is_udp = config.links.source == LinkSettings::Source::udp;
-  carver.carve(usual_leads, is_udp ? links.size() : 0);
-  carver.carve(holes, is_udp ? stamps.count : 0);
+  carver.carve(holes, is_simulated ? 0 : stamps.count);
   size = carver.size();
   identity = identity_of(geometry, links, slots, config.simulation.seed, config.simulation.tracks_hz,
-                         config.links.are_simulated(), clock_offset);
-  if (is_udp) {
-    identity = identity_of(identity, usual_leads.count, holes.count);
-  }
+                         config.links.source == LinkSettings::Source::udp, is_simulated, clock_offset);
   if (config.simulation.waveform) {
     identity = identity_of(identity, config.simulation.waveform->checksum);
   }
@@ -111,7 +109,7 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   carver.carve(copied_to, rings.slots * rings.links.size());
   carver.carve(repeated, WriterHistory::max_stretches);
   carver.carve(stamps, all_slots() * rings.links.size());
-  carver.carve(holes, rings.holes.count > 0 || rings.has_hole_chains ? stamps.count : 0);
+  carver.carve(holes, rings.is_simulated ? 0 : stamps.count);
   carver.carve(samples, all_slots() * rings.links.size() * frame_bytes);
   size = carver.size();
   identity = identity_of(rings.identity, slots, hold_memory_format);

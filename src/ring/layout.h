@@ -18,7 +18,7 @@
 namespace pluck {
 
 /// Raise it with any change to what the rings' block holds. Outside sources must then be built again.
-inline constexpr uint32_t shared_memory_format = 2;
+inline constexpr uint32_t shared_memory_format = 3;
 /// The same for the block of claims and hold areas.
 inline constexpr uint32_t hold_memory_format = 5;
 
@@ -46,8 +46,27 @@ struct WriterHistory {
   };
   SharedWord version;  ///< Its lowest bit says which of the two counts.
   std::array<Version, 2> versions;
-  SharedWord kept_skew_ns;  ///< See LinkClock.
 };
+
+/// What a LinkClock remembers.
+struct LinkClockState {
+  struct Track {
+    SharedWord is_set;
+    SharedWord boot;
+    SharedWord offset;  ///< In samples.
+    SharedWord pace_ns;
+    SharedWord next;  ///< The first count that has not been passed.
+  };
+  SharedWord trusted;  ///< Its lowest bit says which track that is. The other is the rival.
+  std::array<Track, 2> tracks;
+  SharedWord votes;    ///< For the rival, in samples.
+  SharedWord skew_ns;  ///< The host's, with `clock_offset_s`, when the trusted track was believed.
+  /// By the steady clock. It is the only word that the readout node writes, at `pluck trust`.
+  SharedWord trust_until;
+  SharedWord heeded;  ///< The last value of it that the writer has seen.
+  int64_t padding;
+};
+static_assert(sizeof(LinkClockState) % 64 == 0, "as LinkHealth");
 
 /// How many of a ring's offsets (see ring.h) are remembered. A clock that leaps and returns needs three.
 inline constexpr size_t slot_offsets_kept = 4;
@@ -62,7 +81,10 @@ struct RingLayout {
   std::vector<LinkId> links;  ///< Ascending.
   int64_t slots = 0;          ///< The frames in each ring.
   uint64_t frame_bytes = 0;
-  bool has_hole_chains = false;  ///< In place of `holes`, for outside sources. See HoleChain.
+  bool is_simulated = false;
+  /// The leads over the host's clock at which a link can be believed. At any other, no trigger would get its
+  /// samples.
+  Range<Duration> trustable;
 
   Region<SharedWord> pace;        ///< One: the nanoseconds between the link process's writes, as a hint.
   Region<SharedWord> reuse_mark;  ///< One: no trigger needs this sample or later ones. 0 if that is unknown.
@@ -73,17 +95,16 @@ struct RingLayout {
   /// One: the detector time at which they were first served, in nanoseconds, or the earliest that a step back
   /// has brought into their reach. 0 until they have had a Keep.
   Region<SharedWord> began_at;
-  Region<SharedWord> written;       ///< By link.
-  Region<SharedWord> started;       ///< By link.
-  Region<SharedWord> slot_offsets;  ///< By age, the newest first, then link.
-  Region<WriterHistory> history;    ///< By link.
-  Region<LinkHealth> health;        ///< By link.
-  Region<PortHealth> port;          ///< One.
-  Region<SharedWord> stamps;        ///< By slot, then link.
-  Region<std::byte> samples;        ///< By slot, then link.
-  Region<SharedWord> usual_leads;   ///< By link, for UDP only. See UsualLead.
-  /// As `stamps`, for UDP only: outside sources that were built with an earlier release lack it. See Stamp.
-  Region<std::atomic<FrameBits>> holes;
+  Region<SharedWord> written;            ///< By link.
+  Region<SharedWord> started;            ///< By link.
+  Region<SharedWord> slot_offsets;       ///< By age, the newest first, then link.
+  Region<WriterHistory> history;         ///< By link.
+  Region<LinkClockState> clocks;         ///< By link.
+  Region<LinkHealth> health;             ///< By link.
+  Region<PortHealth> port;               ///< One.
+  Region<SharedWord> stamps;             ///< By slot, then link.
+  Region<std::byte> samples;             ///< By slot, then link.
+  Region<std::atomic<FrameBits>> holes;  ///< As `stamps`, unless the links are simulated. See Stamp.
 
   uint64_t size = 0;
   Checksum identity{};  ///< Covers all that the layout and the samples depend on.

@@ -1,50 +1,175 @@
 #include "ring/link_clock.h"
 
+#include <absl/numeric/int128.h>
+
 namespace pluck {
 namespace {
 
-/// A link shows a new time by offering no other for this long. A step that is no longer goes unnoticed.
-constexpr Duration proof_time = max_link_clock_lead / 2;
-/// A link that is further behind a clock does not follow it. No link is waited for longer by default.
-constexpr Duration longest_lag = 11s;
+/// Nearer to the host's clock than this, all offsets are equally good.
+constexpr Duration slack = 2ms;
+/// A board's crystal may be slower than its host's by one part in this many.
+constexpr int64_t drift = 10'000;
+constexpr Duration longest = end_of_time.time_since_epoch();
+
+/// Paces are measured against this, so that an old one sinks and cannot outrun its board.
+Duration slow_clock(Instant steady) {
+  return steady.time_since_epoch() - steady.time_since_epoch() / drift;
+}
+
+void store(SharedWord& word, int64_t value) {
+  word.store(value, std::memory_order_release);
+}
+
+void raise(SharedWord& word, int64_t value) {
+  store(word, std::max(word.load(), value));
+}
 
 }  // namespace
 
-bool LinkClock::observe(DetectorTime end, bool goes_back, HostTime now) {
-  const Duration host = skew_at(now);
-  const Duration kept = kept_skew();
-  const Duration link = end.time_since_epoch() - since_boot(now);
-  const auto follows = [&](Duration skew) {
-    return skew - longest_lag < link && link <= skew + max_link_clock_lead;
-  };
-  const bool is_early = link > std::max(host, kept) + max_link_clock_lead;
-  if (has_lasted(returns_since_, is_early && left_skew_ && follows(*left_skew_), now.steady)) {
-    keep(*std::exchange(left_skew_, std::nullopt));
-  } else if (has_lasted(follows_since_, goes_back && kept - host > proof_time && follows(host), now.steady)) {
-    left_skew_ = kept;
-    keep(host);
-    return true;
-  } else if (!is_early && std::min(link, host) > kept) {
-    keep(std::min(link, host));
+LinkClock::LinkClock(const RingLayout& layout, Memory memory, size_t index)
+    : state_(&layout.clocks.in(memory)[index]),
+      period_(layout.geometry.sample_period),
+      clock_offset_(layout.clock_offset),
+      trustable_(layout.trustable),
+      end_(layout.geometry.sample_from(end_of_time).value - 1),
+      proof_((link_clock_proof + period_ - 1ns) / period_),
+      is_simulated_(layout.is_simulated) {}
+
+LinkClock::Judgement LinkClock::judge(SampleRange range, SampleCount count, HostTime now, Duration queued) {
+  heed_operator(now.steady);
+  if (range.begin.value < 0 || range.end.value > end_) {
+    const Duration time = range.begin.value < 0 ? 0ns : longest;
+    return {Verdict::misstamped, Doubt::out_of_reach, time - (now.clock + clock_offset_).time_since_epoch()};
   }
-  return false;
+  if (count.count > static_cast<uint64_t>(end_ - range.size())) {
+    return {Verdict::misstamped, Doubt::unsteady};
+  }
+  const auto first = static_cast<int64_t>(count.count);
+  const Range<int64_t> counts{first, first + range.size()};
+  const Piece piece{count.boot, range.begin.value - first, counts,
+                    (counts.end - 1) * period_ - slow_clock(now.steady)};
+  const auto dropped = [&](Verdict verdict, Doubt doubt) {
+    return Judgement{verdict, doubt, lead_of(piece.offset, piece.pace, now)};
+  };
+
+  Track& track = trusted();
+  const bool is_trusted = has(track, piece);
+  if (track.is_set != 0 &&
+      std::pair(piece.boot, counts.end) <= std::pair(boot_of(track), track.next.load())) {
+    return is_trusted ? Judgement{Verdict::repeated} : dropped(Verdict::superseded, Doubt::count_went_back);
+  }
+  vote(piece);
+  if (!is_trusted) {
+    return judge_rival(piece, now);
+  }
+  if (DetectorTime{(range.end.value - 1) * period_} >= limit(now) - queued) {
+    return {Verdict::early, Doubt::out_of_reach, lead_of(piece.offset, piece.pace, now) + queued};
+  }
+  raise(track.pace_ns, piece.pace.count());
+  return {};
+}
+
+/// After `pluck trust` the link is as new, and for a while its first offset may also be ahead.
+void LinkClock::heed_operator(Instant now) {
+  if (const int64_t until = state_->trust_until; until != state_->heeded) [[unlikely]] {
+    if (now < Instant{Duration{until}}) {
+      forget();
+    }
+    store(state_->heeded, until);
+  }
+}
+
+void LinkClock::vote(const Piece& piece) {
+  Track& track = rival();
+  if (!has(track, piece)) {
+    // A simulated link has its time from the host, so a new boot of it has nothing to prove.
+    const bool is_vouched_for = is_simulated_ && is_new_boot(piece.boot);
+    store(state_->votes, is_vouched_for ? proof_ : std::max<int64_t>(votes() - piece.counts.size(), 0));
+    if (has(trusted(), piece) || (votes() > 0 && !is_vouched_for)) {
+      return;
+    }
+    store(track.is_set, 0);
+    store(track.boot, static_cast<int64_t>(piece.boot));
+    store(track.offset, piece.offset);
+    store(track.pace_ns, piece.pace.count());
+    store(track.next, piece.counts.begin);
+    store(track.is_set, 1);
+  }
+  raise(track.pace_ns, piece.pace.count());
+  if (piece.counts.begin >= track.next) {
+    store(track.next, piece.counts.end);
+    store(state_->votes, std::min(votes() + piece.counts.size(), proof_));
+  }
+}
+
+LinkClock::Judgement LinkClock::judge_rival(const Piece& piece, HostTime now) const {
+  const bool is_rival = has(rival(), piece);
+  const bool is_new = is_new_boot(piece.boot);
+  const Duration pace = is_rival ? Duration{rival().pace_ns} : piece.pace;
+  const Duration lead = lead_of(piece.offset, pace, now);
+  if (!is_credible(piece, is_new ? pace : std::max(pace, Duration{trusted().pace_ns}), now)) {
+    return {Verdict::misstamped, is_new ? Doubt::out_of_reach : Doubt::stepped, lead};
+  }
+  if (is_rival && votes() >= proof_) {
+    return {Verdict::proven};
+  }
+  return {is_new ? Verdict::unproven : Verdict::misstamped, Doubt::unsteady, lead};
+}
+
+bool LinkClock::is_credible(const Piece& piece, Duration pace, HostTime now) const {
+  const Duration lead = lead_of(piece.offset, pace, now);
+  if (is_new_boot(piece.boot)) {
+    const bool is_operators_word = trusted().is_set == 0 && now.steady < Instant{Duration{state_->heeded}};
+    return trustable_.begin <= lead && lead < (is_operators_word ? trustable_.end : max_link_clock_lead);
+  }
+  const Duration distance = std::chrono::abs(lead);
+  const bool is_nearer = distance < std::chrono::abs(lead_of(trusted().offset, pace, now));
+  return distance < max_link_clock_lead && (is_nearer || distance <= slack);
+}
+
+/// One store makes the rival the trusted track.
+void LinkClock::believe(SampleIndex first, HostTime now) {
+  Track& track = rival();
+  PLUCK_CHECK(track.is_set != 0);
+  if (!is_new_boot(boot_of(track))) {
+    raise(track.pace_ns, trusted().pace_ns);
+  }
+  const Duration lead = lead_of(track.offset, Duration{track.pace_ns}, now);
+  store(track.next, first.value - track.offset);
+  store(state_->skew_ns, (now.skew() + clock_offset_ + (lead < max_link_clock_lead ? 0ns : lead)).count());
+  store(state_->votes, 0);
+  store(state_->trusted, ~state_->trusted & 1);
+  store(rival().is_set, 0);
+}
+
+void LinkClock::forget() {
+  store(state_->votes, 0);
+  store(rival().is_set, 0);
+  store(trusted().is_set, 0);
+}
+
+void LinkClock::pass(SampleIndex end) {
+  raise(trusted().next, end.value - bounded(trusted().offset));
 }
 
 DetectorTime LinkClock::limit(HostTime now) const {
-  const Duration skew = std::max(skew_at(now), kept_skew());
-  return std::min(DetectorTime{since_boot(now) + skew + max_link_clock_lead}, end_of_time);
+  const Duration skew = std::max(now.skew() + clock_offset_, std::min(Duration{state_->skew_ns}, longest));
+  return std::min(DetectorTime{now.steady.time_since_epoch() + skew + max_link_clock_lead}, end_of_time);
 }
 
-/// No word of damaged memory may make a sum overflow.
-Duration LinkClock::kept_skew() const {
-  const Duration word{kept_skew_->load(std::memory_order_relaxed)};
-  const Duration most = end_of_time.time_since_epoch();
-  return word == 0ns ? -most : std::clamp(word, -most, most);
+uint64_t LinkClock::next_boot() const {
+  return std::max(boot_of(trusted()), boot_of(rival())) + 1;
 }
 
-bool LinkClock::has_lasted(std::optional<Instant>& since, bool holds, Instant now) {
-  since = holds ? std::optional(since.value_or(now)) : std::nullopt;
-  return since && now - *since >= proof_time;
+bool LinkClock::has(const Track& track, const Piece& piece) {
+  return track.is_set != 0 && boot_of(track) == piece.boot && track.offset == piece.offset;
+}
+
+Duration LinkClock::lead_of(int64_t offset, Duration pace, HostTime now) const {
+  const absl::int128 link =
+      absl::int128(offset) * period_.count() + pace.count() + slow_clock(now.steady).count();
+  const absl::int128 lead = link - (now.clock + clock_offset_).time_since_epoch().count();
+  return Duration{static_cast<int64_t>(std::clamp<absl::int128>(lead, -longest.count(), longest.count()))};
 }
 
 }  // namespace pluck

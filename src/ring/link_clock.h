@@ -1,59 +1,102 @@
-// Tells a ring's writer how late a link's timestamps may be, also after its host's clock has been set back.
+// Decides which of a link's timestamps are believed.
 //
-// The steady clock is never set, so the time of day less the steady time, the *skew*, changes only at a step.
-// The highest skew that the link has kept up with is remembered. It gives the time of a link that goes on
-// when its host is set back, however late or seldom the link's samples come, and whatever further steps the
-// host makes. Lateness never lowers it: only a link that sends the host's new time again and again does.
+// A step back and a delay give the same timestamps at the same moments. So each piece of samples also has a
+// SampleCount, which no setting of a clock changes. Then a step is known exactly: it changes the *offset*,
+// which is the timestamp less the count. The *pace* is the highest count less steady time of arrival in this
+// boot, which no delay lowers. An offset's *lead* is how far it puts the link ahead of its host at that pace.
+//
+//  1. A piece whose boot and count have been passed is dropped.
+//  2. A piece with the trusted boot and offset is kept, unless it is 100 ms ahead both of the host's clock,
+//     and of that clock as it ran when the offset was believed.
+//  3. Every other piece is dropped. None is given another timestamp.
+//  4. One rival boot and offset is tracked. Its fresh samples vote for it, and all others against it.
+//  5. The rival is believed at a net 0.2 s of votes, if it is within 100 ms of the host's clock, and nearer
+//     than the trusted offset or within 2 ms. A boot's first offset may instead lag by the longest lag.
+//
+// So a step away from the host's clock is dropped however long it lasts, and the first piece after its return
+// is kept. A step towards it is a correction. All state lies in the rings, so a restart forgets nothing, and
+// a writer may be killed between any two stores. See journal/links-carry-a-count.md.
 #pragma once
 
-#include <optional>
-
-#include "core/geometry.h"
-#include "ring/link_health.h"
+#include "format/link_packet.h"
+#include "format/link_trouble.h"
+#include "ring/host_time.h"
+#include "ring/layout.h"
 
 namespace pluck {
 
 /// How far a link's clock may run ahead of its host's. It comes out of the margin of Config::ring_length.
 inline constexpr Duration max_link_clock_lead = 100ms;
+/// The net votes that a new offset needs.
+inline constexpr Duration link_clock_proof = 200ms;
 
-/// Both of the host's clocks, read together.
-struct HostTime {
-  HostTime() = default;
-  HostTime(DetectorTime time_of_day, Instant steady_time) : clock(time_of_day), steady(steady_time) {}
-  /// For a time of day that has just been read.
-  template <class Unit>
-  // NOLINTNEXTLINE(google-explicit-constructor): a source passes only the time of day.
-  HostTime(std::chrono::sys_time<Unit> time_of_day)
-      : HostTime(time_of_day, std::chrono::steady_clock::now()) {}
-
-  DetectorTime clock;
-  Instant steady;
-};
-
+/// A view, cheap to copy, for the ring's one writer.
 class LinkClock {
  public:
-  /// `kept_skew` outlives the process, and is 0 at first. `offset` is LinkSettings::clock_offset.
-  LinkClock(SharedWord& kept_skew, Duration offset) : kept_skew_(&kept_skew), offset_(offset) {}
+  enum class Verdict : uint8_t {
+    kept,
+    proven,      ///< Finish with the pieces that were kept before it, call believe(), and keep it.
+    repeated,    ///< It has the trusted offset, and has been passed.
+    superseded,  ///< It has another, and has been passed.
+    early,
+    unproven,  ///< It is of a new boot that lacks only votes.
+    misstamped
+  };
+  struct Judgement {
+    Verdict verdict = Verdict::kept;
+    Doubt doubt = Doubt::none;
+    Duration lead{};  ///< Of a piece that is not kept, as well as it is known.
+  };
 
-  /// The link offers samples that end at `end`. `goes_back` says that it has passed their beginning before.
-  /// Returns whether this shows that the link has followed its host's clock back.
-  bool observe(DetectorTime end, bool goes_back, HostTime now);
+  /// That of `layout.links[index]`.
+  LinkClock(const RingLayout& layout, Memory memory, size_t index);
+
+  /// The piece reached the host at `now` or earlier, perhaps by as much as `queued`.
+  Judgement judge(SampleRange range, SampleCount count, HostTime now, Duration queued);
+  /// The piece that was judged last, which begins at `first`, was `proven`.
+  void believe(SampleIndex first, HostTime now);
+  /// For another sender, whose boots have nothing to do with the last one's.
+  void forget();
+
+  /// The first sample of the trusted offset that has not been passed.
+  SampleIndex next() const { return SampleIndex{bounded(trusted().next) + bounded(trusted().offset)}; }
+  void pass(SampleIndex end);
   /// Later timestamps are too far ahead.
   DetectorTime limit(HostTime now) const;
+  /// A number above that of every boot which is remembered.
+  uint64_t next_boot() const;
+  bool is_new_boot(uint64_t boot) const { return trusted().is_set == 0 || boot_of(trusted()) != boot; }
 
  private:
-  Duration skew_at(HostTime now) const { return now.clock.time_since_epoch() + offset_ - since_boot(now); }
-  static Duration since_boot(HostTime now) { return now.steady.time_since_epoch(); }
-  Duration kept_skew() const;
-  void keep(Duration skew) { kept_skew_->store(skew.count(), std::memory_order_relaxed); }
-  static bool has_lasted(std::optional<Instant>& since, bool holds, Instant now);
+  using Track = LinkClockState::Track;
+  struct Piece {
+    uint64_t boot = 0;
+    int64_t offset = 0;
+    Range<int64_t> counts;
+    Duration pace{};
+  };
 
-  SharedWord* kept_skew_;
-  Duration offset_;
-  std::optional<Duration> left_skew_;  ///< What was kept before the link went back, in case it returns.
-  /// Since when the link has offered nothing but the host's new time, and nothing but the time that it left.
-  std::optional<Instant> follows_since_;
-  std::optional<Instant> returns_since_;
+  Track& trusted() const { return state_->tracks[state_->trusted & 1]; }
+  Track& rival() const { return state_->tracks[~state_->trusted & 1]; }
+  static uint64_t boot_of(const Track& track) { return static_cast<uint64_t>(track.boot.load()); }
+  static bool has(const Track& track, const Piece& piece);
+  /// No word of damaged memory may make a sum overflow.
+  int64_t bounded(const SharedWord& samples) const { return std::clamp(samples.load(), -end_, end_); }
+  int64_t votes() const { return std::clamp<int64_t>(state_->votes, 0, proof_); }
+  Duration lead_of(int64_t offset, Duration pace, HostTime now) const;
+
+  void heed_operator(Instant now);
+  void vote(const Piece& piece);
+  Judgement judge_rival(const Piece& piece, HostTime now) const;
+  bool is_credible(const Piece& piece, Duration pace, HostTime now) const;
+
+  LinkClockState* state_;
+  Duration period_;
+  Duration clock_offset_;
+  Range<Duration> trustable_;
+  int64_t end_;    ///< Of time, in samples.
+  int64_t proof_;  ///< In samples.
+  bool is_simulated_;
 };
 
 }  // namespace pluck

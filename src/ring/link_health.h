@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "format/link_report.h"
+#include "format/link_trouble.h"
 
 namespace pluck {
 
@@ -37,7 +38,6 @@ class SharedPacketSource {
     return {static_cast<uint32_t>(word >> 16), static_cast<uint16_t>(word),
             static_cast<uint64_t>(board_.load(std::memory_order_relaxed))};
   }
-  SharedWord& board_word() { return board_; }
 
  private:
   std::atomic<uint64_t> word_;
@@ -48,23 +48,31 @@ struct LinkHealth {
   SharedCounter& operator[](LinkCount count) { return counts[static_cast<size_t>(count)]; }
   const SharedCounter& operator[](LinkCount count) const { return counts[static_cast<size_t>(count)]; }
 
-  /// The time of the last samples that were dropped as early, late or repeated, less the host's clock at that
-  /// moment. It is positive for a link that is ahead, and is news only while one of those counts rises.
+  /// How far the last of `samples_out_of_time` were ahead of the host's clock.
   Duration dropped_offset() const {
     constexpr int64_t limit = INT64_MAX / 2;  // So that damaged memory cannot make a sum overflow.
     return Duration{std::clamp(dropped_offset_ns.load(std::memory_order_relaxed), -limit, limit)};
   }
 
-  /// For the UsualLead of an outside source, which has no second sender. A word of its own would shut out the
-  /// sources that were built with an earlier release.
-  SharedWord& outside_lead() { return second_sender.board_word(); }
+  /// Why they were dropped. With no doubt, their timestamps had been used.
+  Doubt doubt() const {
+    return static_cast<Doubt>(std::clamp<int64_t>(doubt_word.load(std::memory_order_relaxed), 0,
+                                                  static_cast<int64_t>(last_of(Doubt{}))));
+  }
 
   std::array<SharedCounter, link_count_names.size()> counts;
+  SharedCounter
+      samples_out_of_time;  ///< New ones that were dropped for their timestamps, whatever the cause.
   SharedWord dropped_offset_ns;
+  SharedWord doubt_word;
   SharedPacketSource sender;
   SharedPacketSource second_sender;  ///< The last whose packets were dropped.
-  SharedCounter packets_fragmented;  ///< Those that came in IP fragments, and were used all the same.
+  SharedCounter packets_fragmented;  ///< Those that came in IP fragments.
   SharedWord lost_until;             ///< The sample after the last that was lost.
+  /// How far behind the host's clock the ring's first samples were. The readout node clears it. See
+  /// ReuseMark.
+  SharedWord first_lag_ns;
+  std::array<int64_t, 2> padding;
 };
 static_assert(sizeof(LinkHealth) % 64 == 0,
               "links are written by different threads, so they share no cache line");
@@ -85,6 +93,7 @@ struct PortHealth {
   SharedCounter
       packets_queue_overflow;       ///< Of all links, also those that share a queue and cannot be told apart.
   SharedCounter fragment_failures;  ///< Packets that the host's kernel could not put together again.
+  SharedWord fragment_time_s;       ///< The host's net.ipv4.ipfrag_time.
 };
 
 }  // namespace pluck

@@ -16,8 +16,7 @@ Ring::Ring(const RingLayout& layout, Memory memory, size_t index)
       health_(&layout.health.in(memory)[index]),
       stamps_(&layout.stamps.in(memory)[index]),
       samples_(&layout.samples.in(memory)[index * layout.frame_bytes]),
-      holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index] : nullptr),
-      chain_stride_(layout.has_hole_chains ? sample_bytes_ : 0) {}
+      holes_(layout.holes.count > 0 ? &layout.holes.in(memory)[index] : nullptr) {}
 
 Stamp Ring::extend_copy(Stamp copied, std::byte* out) const {
   const Slot slot = slot_of(copied.frame);

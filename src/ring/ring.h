@@ -7,9 +7,6 @@
 // since its timestamps are not written twice, so this holds however long either side is paused. The samples
 // are plain bytes, as C++20 has no atomic memcpy; a copy that is kept never raced with a write.
 //
-// A source of an earlier release empties a frame with holes if it goes on in it (see hole_chain.h). So the
-// second load must show the same samples as well as the same frame.
-//
 // A frame's slot is its number plus the ring's offset. When timestamps leap, the writer changes the offset so
 // that it still goes on to the next slot, and overwrites the oldest frame and not one that the readout node
 // has yet to hold. Readers also look under the last few offsets. A wrong one finds a wrong stamp, and no
@@ -22,7 +19,6 @@
 #include "format/pack.h"
 #include "format/read_ahead.h"
 #include "ring/frame.h"
-#include "ring/hole_chain.h"
 #include "ring/layout.h"
 
 namespace pluck {
@@ -44,6 +40,10 @@ class Ring {
   Instant served_since() const { return Instant{Duration{served_since_->load(std::memory_order_relaxed)}}; }
 
   const LinkHealth& health() const { return *health_; }
+  /// As in LinkHealth, once the link has started, and only once.
+  Duration take_first_lag() const {
+    return Duration{written() > SampleIndex{0} ? health_->first_lag_ns.exchange(0) : 0};
+  }
 
   /// Those of the frame that the ring has.
   FrameBits samples_in(FrameIndex frame) const { return slot_of(frame).load_stamp().present(frame); }
@@ -98,19 +98,12 @@ class Ring {
     std::byte* samples;
     uint64_t place;
     std::atomic<FrameBits>* holes;
-    uint64_t chain_stride;  ///< The bytes of a sample if the holes are in a HoleChain, and otherwise 0.
 
-    bool may_have_holes() const { return holes != nullptr || chain_stride != 0; }
-    Stamp load_stamp() const {
-      return chain_stride != 0 ? HoleChain(*stamp, samples, chain_stride).load() : Stamp::load(*stamp, holes);
-    }
+    bool may_have_holes() const { return holes != nullptr; }
+    Stamp load_stamp() const { return Stamp::load(*stamp, holes); }
     void store_stamp(Stamp next) const {
-      if (chain_stride != 0) {
-        HoleChain(*stamp, samples, chain_stride).store(next);
-      } else {
-        next.store_holes(holes);
-        stamp->store(next.word(), std::memory_order_release);
-      }
+      next.store_holes(holes);
+      stamp->store(next.word(), std::memory_order_release);
     }
   };
 
@@ -129,7 +122,7 @@ class Ring {
   Slot slot_at(FrameIndex frame, uint64_t offset) const {
     const uint64_t place = (static_cast<uint64_t>(frame.value) + offset) % slots_;
     return {stamps_ + place * links_, samples_ + place * links_ * frame_samples * sample_bytes_, place,
-            holes_ == nullptr ? nullptr : holes_ + place * links_, chain_stride_};
+            holes_ == nullptr ? nullptr : holes_ + place * links_};
   }
   uint64_t slot_offset(size_t age) const {
     return static_cast<uint64_t>(slot_offsets_[age * links_].load(std::memory_order_acquire));
@@ -151,8 +144,7 @@ class Ring {
   LinkHealth* health_;
   SharedWord* stamps_;
   std::byte* samples_;
-  std::atomic<FrameBits>* holes_;  ///< Null unless it is a UDP link's.
-  uint64_t chain_stride_;
+  std::atomic<FrameBits>* holes_;  ///< Null if the link is simulated.
 };
 
 }  // namespace pluck

@@ -20,9 +20,10 @@ RingWriter::RingWriter(const RingLayout& layout, Memory memory, size_t index, co
     : ring_(layout, memory, index),
       geometry_(layout.geometry),
       clock_offset_(layout.clock_offset),
+      is_simulated_(layout.is_simulated),
       reuse_mark_(layout.reuse_mark.in(memory).data()),
       history_(&layout.history.in(memory)[index]),
-      link_clock_(history_->kept_skew_ns, clock_offset_),
+      clock_(layout, memory, index),
       hold_(holds, index) {
   const WriterHistory::Version& current = history_->versions[history_->version.load() & 1];
   stretch_begin_ = ring_.bounded(current.stretch_begin.value);
@@ -41,23 +42,71 @@ RingWriter::RingWriter(const CurrentRings& rings, size_t index, const CurrentHol
   holds_ = holds;
   index_ = index;
   lease_ = std::move(lease);
-  watch_.emplace(geometry_, ring_, health().outside_lead());
 }
 
-void RingWriter::write(SampleIndex first, ByteView samples, HostTime now) {
-  const uint64_t sample_bytes = ring_.sample_bytes();
-  PLUCK_CHECK(samples.size() % sample_bytes == 0);
-  first = std::min(first, geometry_.sample_from(end_of_time));
-  const SampleRange range{first, first + static_cast<int64_t>(samples.size() / sample_bytes)};
-  write(range, now, [&](SampleRange part, Memory room) {
-    std::memcpy(room.data(), &samples[(part.begin - first) * sample_bytes], room.size());
+void RingWriter::write(SampleIndex first, SampleCount count, ByteView samples, HostTime now) {
+  if (is_kept(range_of(first, samples), count, now)) {
+    put(first, samples, now);
+  }
+}
+
+void RingWriter::write(SampleRange range, SampleCount count, HostTime now, Fill fill) {
+  if (is_kept(range, count, now)) {
+    put(range, now, fill);
+  }
+}
+
+void RingWriter::skip(SampleRange range, SampleCount count, HostTime now) {
+  if (const SampleRange admitted = is_kept(range, count, now) ? admit(range, now) : SampleRange{};
+      !admitted.empty()) {
+    count_lost(admitted);
+    set_written(admitted.end);
+  }
+}
+
+SampleRange RingWriter::range_of(SampleIndex first, ByteView samples) const {
+  PLUCK_CHECK(samples.size() % ring_.sample_bytes() == 0);
+  first = std::min(first, ring_.end_);
+  return {first, first + static_cast<int64_t>(samples.size() / ring_.sample_bytes())};
+}
+
+bool RingWriter::is_kept(SampleRange range, SampleCount count, HostTime now) {
+  return follow_rings() && !range.empty() && screen(range, count, now, {}, [] {}) == LinkClock::Verdict::kept;
+}
+
+LinkClock::Verdict RingWriter::screen(SampleRange range, SampleCount count, HostTime now, Duration queued,
+                                      absl::FunctionRef<void()> put_the_rest) {
+  using enum LinkClock::Verdict;
+  const auto [verdict, doubt, lead] = clock_.judge(range, count, now, queued);
+  if (verdict == proven) {
+    put_the_rest();
+    // A simulated link's samples depend on their timestamps alone, so one boot may go on from another.
+    if (!is_simulated_ || !clock_.is_new_boot(count.boot) || range.begin < ring_.written()) {
+      break_stream();
+    }
+    clock_.believe(range.begin, now);
+    return kept;
+  }
+  if (verdict == repeated ||
+      (verdict == superseded && SampleRange{ring_.started(), ring_.written()}.contains(range.begin))) {
+    count_passed(range);
+  } else if (verdict != kept) {
+    const LinkCount cause = verdict == early      ? LinkCount::samples_early
+                            : verdict == unproven ? LinkCount::samples_unproven
+                                                  : LinkCount::samples_misstamped;
+    health()[cause].add(range.size());
+    note_out_of_time(range, doubt, lead);
+  }
+  return verdict;
+}
+
+void RingWriter::put(SampleIndex first, ByteView samples, HostTime now) {
+  put(range_of(first, samples), now, [&](SampleRange part, Memory room) {
+    std::memcpy(room.data(), &samples[(part.begin - first) * ring_.sample_bytes()], room.size());
   });
 }
 
-void RingWriter::write(SampleRange range, HostTime now, Fill fill) {
-  if (!follow_rings() || (rings_ != nullptr && !is_believed(range, now, fill))) {
-    return;
-  }
+void RingWriter::put(SampleRange range, HostTime now, Fill fill) {
   for (SampleRange rest = admit(range, now); !rest.empty();) {
     const SampleRange part = first_frame_part(rest);
     // It must not even adjoin an earlier stretch, which is of another pass of the clock, or another sender.
@@ -71,51 +120,29 @@ void RingWriter::write(SampleRange range, HostTime now, Fill fill) {
   }
 }
 
-void RingWriter::skip(SampleRange range, HostTime now) {
-  if (!follow_rings()) {
-    return;
-  }
-  if (const SampleRange admitted = admit(range, now); !admitted.empty()) {
-    count_lost(admitted);
-    set_written(admitted.end);
-  }
-}
-
 void RingWriter::count_lost(SampleRange range) {
   health().lost_until.store(range.end.value, std::memory_order_relaxed);
   health()[LinkCount::samples_lost].add(range.size());
 }
 
-void RingWriter::count_dropped(LinkCount cause, SampleRange range, DetectorTime now) {
+/// They are repeated if the ring has them, or else late.
+void RingWriter::count_passed(SampleRange range) {
   if (!range.empty()) {
-    health()[cause].add(range.size());
-    const Duration offset = geometry_.time_of(ring_.bounded(range.end.value)) - (now + clock_offset_);
-    health().dropped_offset_ns.store(offset.count(), std::memory_order_relaxed);
+    health()[ring_.has(range.begin) ? LinkCount::samples_repeated : LinkCount::samples_late].add(
+        range.size());
   }
 }
 
-void RingWriter::count_passed(SampleRange range, DetectorTime now) {
-  if (!range.empty()) {
-    const bool is_repeat = ring_.has(ring_.bounded(range.begin.value));
-    count_dropped(is_repeat ? LinkCount::samples_repeated : LinkCount::samples_late, range, now);
-  }
+void RingWriter::note_out_of_time(SampleRange range, Doubt doubt, Duration lead) {
+  health().dropped_offset_ns.store(lead.count(), std::memory_order_relaxed);
+  health().doubt_word.store(static_cast<int64_t>(doubt), std::memory_order_relaxed);
+  health().samples_out_of_time.add(range.size());
 }
 
 void RingWriter::break_stream() {
   if (const SampleIndex written = ring_.written(); stretch_begin_ < written) {
     begin_stretch(written);
   }
-}
-
-SampleIndex RingWriter::limit(SampleRange offered, HostTime now) {
-  const SampleIndex written = ring_.written();
-  const bool has_gone_back =
-      link_clock_.observe(geometry_.time_of(ring_.bounded(offered.end.value)), offered.begin < written, now);
-  const SampleIndex limit = geometry_.sample_from(link_clock_.limit(now));
-  if (has_gone_back || written > limit) {
-    break_stream();
-  }
-  return limit;
 }
 
 /// False while there are none.
@@ -126,31 +153,24 @@ bool RingWriter::follow_rings() {
   return !lease_.is_released;
 }
 
-bool RingWriter::is_believed(SampleRange range, HostTime now, Fill fill) {
-  const SourceWatch::Verdict verdict =
-      watch_->judge(range, fill, limit(range, now), {now.clock + clock_offset_, now.steady});
-  if (verdict == SourceWatch::Verdict::new_time) {
-    break_stream();
-  } else if (verdict == SourceWatch::Verdict::misstamped) {
-    health()[LinkCount::samples_misstamped].add(range.size());
-  }
-  return verdict != SourceWatch::Verdict::misstamped;
-}
-
 /// The part of the range that may be written. Unless that is nothing, `written` is moved to its beginning.
 SampleRange RingWriter::admit(SampleRange range, HostTime now) {
-  const SampleIndex limit = this->limit(range, now);
-  count_dropped(LinkCount::samples_early, {std::max(range.begin, limit), range.end}, now.clock);
-  range = range & SampleRange{SampleIndex{0}, limit};
-  if (!range.empty()) {
-    forget_unneeded(range.begin, limit);
+  const SampleIndex fresh = std::clamp(clock_.next(), range.begin, range.end);
+  count_passed({std::exchange(range.begin, fresh), fresh});
+  if (range.empty()) {
+    return range;
   }
+  clock_.pass(range.end);
+  const SampleIndex limit = std::max(geometry_.sample_from(clock_.limit(now)), range.end);
+  forget_unneeded(range.begin, limit);
   const SampleIndex written = ring_.written();
   const bool host_clock_returned =
       written > limit && range.begin < stretch_begin_ && !earlier_.contains(range.begin);
-  if (!host_clock_returned) {
-    count_passed({range.begin, std::min(range.end, written)}, now.clock);
-    range.begin = std::max(range.begin, written);
+  if (const SampleRange used{range.begin, std::min(range.end, written)};
+      !host_clock_returned && !used.empty()) {
+    count_passed(used);
+    note_out_of_time(used, Doubt::none, geometry_.time_of(used.end) - (now.clock + clock_offset_));
+    range.begin = used.end;
   }
   if (range.empty() || range.begin == written) {
     return range;
@@ -159,6 +179,9 @@ SampleRange RingWriter::admit(SampleRange range, HostTime now) {
   if (host_clock_returned || leaps) {
     begin_stretch(range.begin);
     give_next_slot_to(frame_of(range.begin));
+  }
+  if (written == SampleIndex{0}) {
+    health().first_lag_ns = (now.clock + clock_offset_ - geometry_.time_of(range.end)).count();
   }
   if (written == SampleIndex{0} || range.begin < ring_.started()) {
     ring_.started_->store(range.begin.value, std::memory_order_release);

@@ -7,15 +7,14 @@
 #include "ring/hold_writer.h"
 #include "ring/link_clock.h"
 #include "ring/ring.h"
-#include "ring/source_watch.h"
 
 namespace pluck {
 
 /// The one writer of one ring, for one thread. It may be killed at any point, and another may then carry on.
 ///
 /// Give it samples in the order of their time; whatever is left out becomes a gap. It drops, without harm,
-///  - samples that it has already passed, such as repeats and those of a link whose own clock jumps back;
-///  - samples more than max_link_clock_lead ahead of `now`, so a link's wild clock cannot wipe the buffer;
+///  - samples whose count it has passed, such as repeats;
+///  - samples whose timestamps a LinkClock does not believe, so a wrong clock makes no record wrong;
 ///  - the rest of a frame that has too many holes, or any hole if the links are simulated.
 ///
 /// Every `now` is the host's own clock, to which the writer adds `clock_offset_s`. If that clock is set back
@@ -31,35 +30,52 @@ class RingWriter {
 
   /// The writer of `layout.links[index]`, in memory that attach_block() has accepted.
   RingWriter(const RingLayout& layout, Memory memory, size_t index, const CurrentHolds* holds = nullptr);
-  /// The same, but it moves with `rings` to each new file, and drops all samples while there is none. This is
-  /// an outside source's writer, so it also drops what a SourceWatch does not believe.
+  /// The same, but it moves with `rings` to each new file, and drops all samples while there is none.
   RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds);
 
-  /// Copies whole samples, of which the first has the number `first`. `now` is the host's clock.
-  void write(SampleIndex first, ByteView samples, HostTime now);
+  /// Copies whole samples. The first has the timestamp `first` and the count `count`. `now` is a
+  /// HostTime::now() from after the last was taken.
+  void write(SampleIndex first, SampleCount count, ByteView samples, HostTime now);
   /// The same, but has `fill` produce the samples in place.
-  void write(SampleRange range, HostTime now, Fill fill);
-  /// Says that these samples will never come, so that readers need not wait for the next ones to learn it.
-  void skip(SampleRange range, HostTime now);
+  void write(SampleRange range, SampleCount count, HostTime now, Fill fill);
+  /// Says that the link has dropped these samples, so that readers need not wait for the next ones to learn
+  /// it.
+  void skip(SampleRange range, SampleCount count, HostTime now);
+  template <class First = SampleIndex, class Second, class Third>
+  void write(First /*first*/, Second&& /*second*/, Third&& /*third*/) {
+    static_assert(
+        sizeof(First) == 0,
+        "RingWriter::write now needs the link's boot number and count of samples: call write(first, "
+        "SampleCount{boot, count}, samples, HostTime::now()). See docs/links.md.");
+  }
+
+  /// write() in two steps, for a source that undoes reordering. It screens each piece as it comes, and puts
+  /// those that are `kept` in order. `put_the_rest` is called when all that it still has must be put.
+  LinkClock::Verdict screen(SampleRange range, SampleCount count, HostTime now, Duration queued,
+                            absl::FunctionRef<void()> put_the_rest);
+  void put(SampleIndex first, ByteView samples, HostTime now);
+  /// A piece that begins here or earlier leaves no hole.
+  SampleIndex next() const { return clock_.next(); }
+
   /// Leaves a gap before whatever is written next, so that no complete record has samples from both sides.
   void break_stream();
-
-  /// The first sample that is too far ahead to be written, now that the link has offered these.
-  SampleIndex limit(SampleRange offered, HostTime now);
+  /// As in LinkClock.
+  void forget_clock() { clock_.forget(); }
+  uint64_t next_boot() const { return clock_.next_boot(); }
 
   /// The writer keeps the counts of samples. A source adds what only it can see, such as damaged packets.
   LinkHealth& health() { return *ring_.health_; }
-  /// Counts samples that a source drops itself, as early, late or repeated, and notes their clock offset.
-  void count_dropped(LinkCount cause, SampleRange range, DetectorTime now);
-  /// The same for samples whose place has been passed, which are repeated if the ring has them, or else late.
-  void count_passed(SampleRange range, DetectorTime now);
 
  private:
   RingWriter(const CurrentRings& rings, size_t index, const CurrentHolds* holds, CurrentRings::Lease lease);
 
+  SampleRange range_of(SampleIndex first, ByteView samples) const;
+  bool is_kept(SampleRange range, SampleCount count, HostTime now);
+  void put(SampleRange range, HostTime now, Fill fill);
   SampleRange admit(SampleRange range, HostTime now);
   bool follow_rings();
-  bool is_believed(SampleRange range, HostTime now, Fill fill);
+  void count_passed(SampleRange range);
+  void note_out_of_time(SampleRange range, Doubt doubt, Duration lead);
   void count_lost(SampleRange range);
   void forget_unneeded(SampleIndex offered, SampleIndex limit);
   void begin_stretch(SampleIndex begin);
@@ -73,9 +89,10 @@ class RingWriter {
   Ring ring_;
   Geometry geometry_;
   Duration clock_offset_;
+  bool is_simulated_;
   const SharedWord* reuse_mark_;
   WriterHistory* history_;
-  LinkClock link_clock_;
+  LinkClock clock_;
   HoldWriter hold_;
   SampleIndex stretch_begin_;
   SampleSet earlier_;  ///< Covers every timestamp that was written before the current stretch.
@@ -84,7 +101,6 @@ class RingWriter {
   const CurrentHolds* holds_ = nullptr;
   size_t index_ = 0;
   CurrentRings::Lease lease_;
-  std::optional<SourceWatch> watch_;
 };
 
 }  // namespace pluck

@@ -7,7 +7,7 @@ namespace pluck::fuzz {
 namespace {
 
 constexpr size_t max_patches = 8;
-constexpr size_t areas = 13;
+constexpr size_t areas = 14;
 
 struct Patch {
   uint8_t area = 0;
@@ -26,7 +26,7 @@ Memory area_of(ReadoutRig& rig, size_t area) {
       hold(holds.slots_used),         hold(holds.fetch_claims).first(2 * sizeof(FetchClaim)),
       hold(holds.keeps[1]).first(32), hold(holds.stamps),
       ring(rig.layout.health),        ring(rig.layout.port),
-      ring(rig.layout.slot_offsets)};
+      ring(rig.layout.slot_offsets),  ring(rig.layout.clocks)};
   return all[area % areas];
 }
 
@@ -64,6 +64,13 @@ void restart_on(ByteView input) {
     word = patch.change.applied_to(word);
   }
   rig.restart();
+  // A piece of the boot that was trusted, and one of its rival.
+  RingWriter writer(rig.layout, rig.memory, 0);
+  for (const int64_t step : {0, 1}) {
+    const SampleRange range = at(1300 + step, 1301 + step);
+    writer.write(range.begin, {2, 1000}, true_samples(rig.config, LinkId{0}, range),
+                 never_set(rig.config.detector.time_of(range.end)));
+  }
   fetch(rig, 0, 1300);
   skip(rig, 500);
   rig.deliver(rig.next_keep({at(640, 960)}, 5));

@@ -109,7 +109,7 @@ std::set<std::string> schemas(FormatVersion version) {
   return describe_all<PageHeader, PageBody, FolderStamp, Job, JobDone, AskBuilder, BuilderState, KeepVia,
                       KeptVia, AskStoredParts, StoredPartList, MakePart, PartDone, AskConfiguration,
                       KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd, AskLinks, LinkReports,
-                      AskLinkTroubles, LinkTroubles, AskReport, Report, Fetch, Fetched, Keep, Kept,
+                      AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report, Fetch, Fetched, Keep, Kept,
                       AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound, AskSurvey,
                       Surveyed, FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader, Submit,
                       Credit, Excess, Resubmit, Answers, Command, CommandDone, AskHead, Head, BusyState,

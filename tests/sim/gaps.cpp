@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "ring/ring_writer.h"
-
 namespace pluck::sim {
 namespace {
 
@@ -217,11 +215,10 @@ RangeSet<Duration> GapChecker::unwritten(LinkId link, const Readout& readout, Du
     times.add({-24h, loss.begin < saved_at ? loss.end : -24h});
   }
   for (const LinkFault& fault : config_.simulation.faults) {
-    const Duration after = frame + (fault.kind == LinkFault::Kind::clock_jump ? max_link_clock_lead : 0ns);
     for (const Duration start : fault.link == link ? readout.link_starts : std::vector<Duration>{}) {
       const Range<Duration> offsets = readout.clock.offsets_at(start);  // The fault counts from its stamp.
       const Duration begin = start + fault.start;
-      times.add({begin + offsets.begin - frame, begin + offsets.end + fault.length + after});
+      times.add({begin + offsets.begin - frame, begin + offsets.end + fault.length + frame});
     }
   }
   return times;

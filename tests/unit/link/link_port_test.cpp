@@ -56,7 +56,7 @@ TEST(LinkPort, OneSendersPacketsEachGoToTheirLinksSocket) {
     ReceiveBatch batch;
     size_t place = 0;
     for (const LinkId link : config.links_of_readout(1)) {
-      const auto datagram = link_datagram(config, {1, link, 0, samples_of(FrameIndex{1})}, link);
+      const auto datagram = link_datagram(config, {link, 0, {}, samples_of(FrameIndex{1})}, link);
       ASSERT_TRUE(sender.send(link_port_to_reach(config, 1).value(), datagram, datagram.size()));
       const UdpSocket& socket = port.sockets[place++ % port.sockets.size()];
       pollfd readable{.fd = socket.descriptor(), .events = POLLIN};

@@ -1,7 +1,9 @@
 #include "link/packet_intake.h"
 
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
+#include "link/fragment_limits.h"
 #include "readout/link_losses.h"
 #include "unit/link/link_datagrams.h"
 
@@ -24,9 +26,14 @@ struct IntakeTest : testing::Test {
     PacketSource source;
     LinkId values_of;
     LinkId link{0};
+    uint64_t boot = 1;
+    bool is_fragmented = false;
   };
 
-  Moment moment() const { return {Instant{(next - start) * 1ms}, rings.config.detector.time_of(next)}; }
+  HostTime moment() const { return {rings.config.detector.time_of(next), Instant{(next - start) * 1ms}}; }
+  static SampleCount count_of(SampleRange range, uint64_t boot = 1) {
+    return {boot, static_cast<uint64_t>(range.begin - start)};
+  }
 
   /// The boards send in turn for that long.
   void play(Duration length, const std::vector<Board>& boards) {
@@ -34,22 +41,24 @@ struct IntakeTest : testing::Test {
       const SampleRange range{next, next + packet_samples};
       next = range.end;
       for (const Board& board : boards) {
-        const LinkPacket packet{2, board.link, board.source.board, range};
-        intake->take({link_datagram(rings.config, packet, board.values_of), board.source}, moment());
+        const LinkPacket packet{board.link, board.source.board, count_of(range, board.boot), range};
+        intake->take({link_datagram(rings.config, packet, board.values_of), board.source, SIZE_MAX,
+                      board.is_fragmented},
+                     moment());
       }
       intake->caught_up(0, moment());
-      losses.observe(moment().now, false);
+      losses.observe(moment().steady, false);
     }
   }
   /// It also checks that they are the values of link 0.
   std::vector<SampleRange> readable() { return rings.readable(0, {start, next}).ranges; }
   std::vector<std::string> alarms() {
-    losses.observe(moment().now, true);
+    losses.observe(moment().steady, true);
     std::vector<std::string> raised;
     losses.add_alarms(raised);
     return raised;
   }
-  void restart() { intake.emplace(rings.layout, rings.memory, 20ms, moment().now); }
+  void restart() { intake.emplace(rings.layout, rings.memory, 20ms, moment().steady); }
   void SetUp() override { restart(); }
 
   static Config long_buffer() {
@@ -85,9 +94,9 @@ TEST_F(IntakeTest, NeitherAHiccupNorARestartOfTheReceiverHandsTheLinkToTheSecond
 
 TEST_F(IntakeTest, AReceiverThatWasHeldUpDoesNotTakeThatForSilence) {
   play(1s, {right});
-  const LinkPacket packet{2, LinkId{0}, cloned_board.board, {next, next + packet_samples}};
+  const LinkPacket packet{LinkId{0}, cloned_board.board, {}, {next, next + packet_samples}};
   intake->take({link_datagram(rings.config, packet, LinkId{1}), cloned_board},
-               {moment().now + 1min, moment().clock + 1min});
+               {moment().clock + 1min, moment().steady + 1min});
   EXPECT_EQ(rings.ring(0).health().sender.load(), first_board);
 }
 
@@ -100,9 +109,45 @@ TEST_F(IntakeTest, ABoardOnANewPortIsTakenUpQuicklyAndIsNoSecondSender) {
   EXPECT_THAT(alarms(), ElementsAre(HasSubstr("to 10.0.0.1:4001"), HasSubstr("lost on link 0")));
 }
 
+TEST_F(IntakeTest, ANewSenderMayHaveALowerBootNumber) {
+  play(1s, {{first_board, LinkId{0}, LinkId{0}, 9}});
+  play(1s, {{restarted_board, LinkId{0}}});
+  EXPECT_EQ(readable().back().end, next);
+}
+
+TEST_F(IntakeTest, OutdatedPacketsAreRefusedWithTheStepToTake) {
+  const std::string of_version_2 = absl::HexStringToBytes(
+      "504c4e4b020003000000000001000000010000000000000001000000000000000000000000007ee2ceb5");
+  intake->take({std::as_bytes(std::span(of_version_2)), first_board}, moment());
+  EXPECT_THAT(alarms(), ElementsAre(HasSubstr("refused on link 0: upgrade the sender to version 3")));
+}
+
+TEST_F(IntakeTest, FragmentsAreRefusedFromTheFirstUntilTheHostIsSetUpForThem) {
+  const Board fragmenting{.source = first_board, .values_of = LinkId{0}, .is_fragmented = true};
+  intake->allow_fragments(false, 45s);
+  play(640ms, {fragmenting});
+  EXPECT_THAT(readable(), IsEmpty());
+  EXPECT_THAT(alarms(), ElementsAre(HasSubstr("net.ipv4.ipfrag_time of 45 s")));
+  intake->allow_fragments(true, 1s);
+  play(11s, {fragmenting});
+  EXPECT_THAT(readable(), ElementsAre(SampleRange{start + 640, next}));
+  EXPECT_THAT(alarms(), IsEmpty());
+}
+
+TEST(FragmentLimits, AreSafeIfTheyAreThePackagesOrHoldAllOfTheHostsLinks) {
+  Config config = small_detector();
+  EXPECT_TRUE(FragmentLimits{}.are_safe(config, 0));
+  config.detector.sample_period = 100us;
+  EXPECT_FALSE(FragmentLimits{}.are_safe(config, 0));
+  EXPECT_TRUE((FragmentLimits{.time = 1s}).are_safe(config, 0));
+  config.detector.sample_period = 10ns;
+  EXPECT_FALSE((FragmentLimits{.bytes = packaged_fragment_bytes}).are_safe(config, 0));
+  EXPECT_TRUE((FragmentLimits{packaged_fragment_time, packaged_fragment_bytes}).are_safe(config, 0));
+}
+
 TEST_F(IntakeTest, TwoSendersSamplesNeverAdjoin) {
   play(640ms, {right});
-  intake->caught_up(0, {moment().now + 1s, moment().clock});
+  intake->caught_up(0, {moment().clock, moment().steady + 1s});
   play(640ms, {{restarted_board, LinkId{0}}});
   EXPECT_THAT(readable(), ElementsAre(SampleRange{start, start + 640}, SampleRange{start + 704, next}));
 }
@@ -118,14 +163,14 @@ TEST_F(IntakeTest, PacketsThatTheKernelHasJoinedAreEachJudgedAlone) {
   next = frame.end + 1;
   std::vector<std::byte> joined;
   for (const uint32_t link : {0, 9, 1, 2}) {
-    std::ranges::copy(link_datagram(rings.config, {1, LinkId{link}, 0, frame}, LinkId{link}),
+    std::ranges::copy(link_datagram(rings.config, {LinkId{link}, 0, {}, frame}, LinkId{link}),
                       std::back_inserter(joined));
   }
   const size_t each = joined.size() / 4;
   joined.pop_back();
   EXPECT_TRUE(intake->take({joined, first_board, each}, moment()));
   for (const uint32_t link : {0, 1, 2}) {
-    intake->caught_up(link, {moment().now + 1s, moment().clock});
+    intake->caught_up(link, {moment().clock, moment().steady + 1s});
     EXPECT_EQ(rings.readable(link, frame).empty(), link == 2);
   }
   EXPECT_THAT(alarms(), ElementsAre(HasSubstr("link 9"), HasSubstr("damaged")));

@@ -71,7 +71,7 @@ TEST(SimulatedLinks, AHostClockThatJumpsBackIsWaitedFor) {
   EXPECT_EQ(links.has(0), (SampleSet{{at(0, 500), at(512, 600)}}));
 }
 
-TEST(SimulatedLinks, AHostClockThatJumpsFarAheadAndBackCostsOnlyTheTimeAwayAndTheTimeToNoticeTheReturn) {
+TEST(SimulatedLinks, AHostClockThatJumpsFarAheadAndBackCostsOnlyTheTimeAway) {
   const int64_t ahead = int64_t{26} * frame_samples * 1000;
   Links links;
   links.run(0, 640);
@@ -79,7 +79,29 @@ TEST(SimulatedLinks, AHostClockThatJumpsFarAheadAndBackCostsOnlyTheTimeAwayAndTh
   links.run(ahead + 640, ahead + 768);
   links.set_clock(768);
   links.run(768, 1000);
-  EXPECT_EQ(links.has(0), (SampleSet{{at(0, 640), at(832, 1000)}}));
+  EXPECT_EQ(links.has(0), (SampleSet{{at(0, 640), at(768, 1000)}}));
+}
+
+TEST(SimulatedLinks, AHostClockThatJumpsALittleAheadCostsNothing) {
+  Links links;
+  links.run(0, 100);
+  links.set_clock(600);
+  links.run(600, 700);
+  EXPECT_EQ(links.has(0), SampleSet{{at(0, 700)}});
+}
+
+TEST(SimulatedLinks, AStepOfTheHostThatAPauseHidesMakesNoWrongClockLookRight) {
+  Links links({{LinkFault::Kind::clock_jump, LinkId{0}, 512ms, 512ms, 0s, -64ms}});
+  links.run(0, 100);
+  links.set_clock(36);
+  links.run(100, 1280);
+  EXPECT_EQ(links.has(0), (SampleSet{{at(0, 512), at(1024, 1280)}}));
+}
+
+TEST(SimulatedLinks, ALinkClockThatIsBehindFromTheStartIsALag) {
+  Links links({{LinkFault::Kind::clock_jump, LinkId{0}, 0s, 1h, 0s, -6400ms}});
+  links.run(0, 100);
+  EXPECT_EQ(links.has(0), SampleSet{{at(-6400, -6300)}});
 }
 
 TEST(SimulatedLinks, DropsRepeatAndHitOneLinkInWholeFrames) {

@@ -159,7 +159,8 @@ TEST(StripedFetch, OnlyTheNodesOwnLinksAreServed) {
   config.layout = LinkLayout::striped;
   config.nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}});
   ReadoutRig rig(config);
-  RingWriter(rig.layout, rig.memory, 1).write(t0, true_samples(config, LinkId{2}, at(0, 10)), end_of_time);
+  RingWriter(rig.layout, rig.memory, 1)
+      .write(t0, {}, true_samples(config, LinkId{2}, at(0, 10)), never_set(config.detector.time_of(t0)));
   EXPECT_EQ(rig.fetch(on_link(2, 0, 10)), complete);
   EXPECT_FALSE(rig.deliver(Fetch{.pieces = {on_link(1, 0, 10)}}));
   EXPECT_FALSE(rig.deliver(Fetch{.pieces = {{{LinkId{0}, LinkId{2}}, {at(0, 10)}}}}));

@@ -137,9 +137,11 @@ struct Race : testing::Test {
 
   void write() {
     RingWriter writer(layout, ring_block.memory, 0, &holds);
+    const uint64_t boot = writer.next_boot();
     for (SampleIndex next = std::max(ring.written(), t0); next < end; next = ring.written()) {
       const SampleRange range = first_frame_part({next, end});
-      writer.write(next, true_samples(config, LinkId{0}, range), never_set(config.detector.time_of(end)));
+      writer.write(next, {boot, static_cast<uint64_t>(next - t0)}, true_samples(config, LinkId{0}, range),
+                   never_set(config.detector.time_of(range.end)));
     }
   }
   /// It aims at the frames that the writer is about to overwrite.

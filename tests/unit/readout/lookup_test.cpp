@@ -19,7 +19,9 @@ class ModelledLink {
     rig.silent = {0, 1, 2, 3};
     for (int64_t sample = 0; sample < end; ++sample) {
       if (lost.contains(sample)) {
-        RingWriter(rig.layout, rig.memory, 0).skip(at(sample, sample + 1), end_of_time);
+        RingWriter writer(rig.layout, rig.memory, 0);
+        writer.skip(at(sample, sample + 1), {writer.next_boot()},
+                    never_set(rig.config.detector.time_of(t0 + sample)));
         continue;
       }
       rig.write(0, at(sample, sample + 1));

@@ -29,14 +29,21 @@ inline HostTime never_set(DetectorTime clock) {
 
 struct HeapRings {
   explicit HeapRings(Config configuration = small_detector())
-      : config(std::move(configuration)), layout(config, 0), memory(layout.size) {}
+      : config(std::move(configuration)), layout(config, 0), memory(layout.size), simulated_(layout) {
+    simulated_.is_simulated = true;
+  }
 
   Ring ring(uint32_t link) { return {layout, memory, link}; }
 
-  /// Each call uses a new writer, as if the link process had been restarted in between.
+  /// Each call uses a new writer and a new boot, which is believed at once, as a simulated link's is.
+  void write(uint32_t link, SampleRange range, HostTime now, RingWriter::Fill fill) {
+    RingWriter writer(simulated_, memory, link, writers_holds);
+    writer.write(range, {writer.next_boot()}, now, fill);
+  }
   void write(uint32_t link, SampleRange range, HostTime now) {
-    RingWriter(layout, memory, link, writers_holds)
-        .write(range.begin, true_samples(config, LinkId{link}, range), now);
+    write(link, range, now, [&](SampleRange part, Memory room) {
+      simulate_samples({config.simulation.seed}, config.detector, LinkId{link}, part, room);
+    });
   }
   /// For a host whose clock the link has always kept to.
   void write(uint32_t link, SampleRange range, DetectorTime now) { write(link, range, never_set(now)); }
@@ -62,6 +69,9 @@ struct HeapRings {
   RingLayout layout;
   std::vector<std::byte> memory;
   const CurrentHolds* writers_holds = nullptr;
+
+ private:
+  RingLayout simulated_;
 };
 
 }  // namespace pluck

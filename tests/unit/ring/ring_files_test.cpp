@@ -123,9 +123,11 @@ TEST_F(RingFiles, AReaderThatRacesTheWriterForTheOldestFrameNeverKeepsATornCopy)
   std::jthread link([&](const std::stop_token& stop) {
     RingWriter writer(layout, writers_file->memory(), 0);
     for (FrameIndex frame{1}; !stop.stop_requested(); ++frame) {
-      writer.write(samples_of(frame), end_of_time, [&](SampleRange /*part*/, Memory room) {
-        std::ranges::fill(room, static_cast<std::byte>(frame.value));
-      });
+      const SampleRange range = samples_of(frame);
+      writer.write(range, {1, static_cast<uint64_t>(range.begin.value)},
+                   never_set(config.detector.time_of(range.end)), [&](SampleRange /*part*/, Memory room) {
+                     std::ranges::fill(room, static_cast<std::byte>(frame.value));
+                   });
     }
   });
 

@@ -18,10 +18,6 @@ SampleRange at(int64_t begin, int64_t end) {
 class RingWriterTest : public testing::Test, public HeapRings {
  public:
   DetectorTime time_at(int64_t sample) const { return config.detector.time_of(t0 + sample); }
-  /// The host's clock is `behind` the true time.
-  HostTime host_at(int64_t sample, int64_t behind = 0) const {
-    return {time_at(sample - behind), Instant{1h + sample * 1ms}};
-  }
 };
 
 TEST_F(RingWriterTest, SamplesAreReadableBeforeTheirFrameIsFull) {
@@ -73,8 +69,8 @@ TEST_F(RingWriterTest, ALinkClockFarAheadChangesNothing) {
 TEST_F(RingWriterTest, TimestampsAtTheEndsOfTheirTypeAreDropped) {
   const std::vector<std::byte> samples(600);
   RingWriter writer(layout, memory, 0);
-  writer.write(SampleIndex{std::numeric_limits<int64_t>::max()}, samples, time_at(0));
-  writer.write(SampleIndex{std::numeric_limits<int64_t>::min()}, samples, time_at(0));
+  writer.write(SampleIndex{std::numeric_limits<int64_t>::max()}, {}, samples, never_set(time_at(0)));
+  writer.write(SampleIndex{std::numeric_limits<int64_t>::min()}, {}, samples, never_set(time_at(0)));
   EXPECT_EQ(ring(0).written(), SampleIndex{0});
 }
 
@@ -85,9 +81,8 @@ TEST_F(RingWriterTest, TheWriterReturnsWithAHostClockThatLeaptAhead) {
   EXPECT_EQ(readable(0, at(512, 2000)), (SampleSet{{at(512, 640), at(768, 1024)}}));
 
   SampleSet filled;
-  RingWriter(layout, memory, 0)
-      .write(at(hour - 128, hour + 256), time_at(hour + 256),
-             [&](SampleRange part, Memory /*room*/) { filled.add(part); });
+  write(0, at(hour - 128, hour + 256), never_set(time_at(hour + 256)),
+        [&](SampleRange part, Memory /*room*/) { filled.add(part); });
   EXPECT_EQ(filled, (SampleSet{{at(hour - 128, hour - 64), at(hour + 192, hour + 256)}}));
 }
 
@@ -106,9 +101,7 @@ TEST_F(RingWriterTest, AWriterKilledJustAfterStampingIsNotRepeated) {
   write(0, at(0, 30));
   layout.written.in(memory)[0] = (t0 + 10).value;
   SampleSet filled;
-  RingWriter(layout, memory, 0).write(at(10, 40), time_at(40), [&](SampleRange part, Memory /*room*/) {
-    filled.add(part);
-  });
+  write(0, at(10, 40), never_set(time_at(40)), [&](SampleRange part, Memory /*room*/) { filled.add(part); });
   EXPECT_EQ(filled, SampleSet{{at(30, 40)}});
 }
 
@@ -116,7 +109,7 @@ TEST_F(RingWriterTest, AWriterPausedInMidFrameShowsNeitherTheOldFrameNorTheNew) 
   const int64_t lap = layout.slots * frame_samples;
   write(0, at(0, lap));
   int pauses = 0;
-  RingWriter(layout, memory, 0).write(at(lap, lap + 64), time_at(lap + 64), [&](SampleRange, Memory room) {
+  write(0, at(lap, lap + 64), never_set(time_at(lap + 64)), [&](SampleRange, Memory room) {
     std::ranges::fill(room.first(room.size() / 2), std::byte{0xff});
     EXPECT_EQ(readable(0, at(0, lap + 64)), SampleSet{{at(64, lap)}});
     EXPECT_EQ(ring(0).why_missing(t0), GapReason::overwritten);
@@ -127,36 +120,13 @@ TEST_F(RingWriterTest, AWriterPausedInMidFrameShowsNeitherTheOldFrameNorTheNew) 
 
 TEST_F(RingWriterTest, TheHostsClockIsShiftedByTheClockOffset) {
   const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
-  RingWriter(layout, memory, 0).write(at(0, 64), time_at(64) - 37s, leave_as_is);
+  write(0, at(0, 64), never_set(time_at(63) - 37s), leave_as_is);
   EXPECT_EQ(ring(0).written(), SampleIndex{0});
   EXPECT_EQ(ring(0).health().dropped_offset(), 37s);
   RingLayout on_tai = layout;
   on_tai.clock_offset = 37s;
-  RingWriter(on_tai, memory, 0).write(at(0, 64), time_at(64) - 37s, leave_as_is);
+  RingWriter(on_tai, memory, 0).write(at(0, 64), {}, never_set(time_at(63) - 37s), leave_as_is);
   EXPECT_EQ(ring(0).written(), t0 + 64);
-}
-
-TEST_F(RingWriterTest, ALinkGoesOnWhenTheHostsClockIsSetBackUnderItButMayStillNotLeap) {
-  const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
-  RingWriter writer(layout, memory, 0);
-  writer.write(at(0, 64), host_at(64), leave_as_is);
-  writer.write(at(64, 128), host_at(128, hour), leave_as_is);
-  writer.write(at(128, 192), host_at(192, hour), leave_as_is);
-  EXPECT_EQ(ring(0).written(), t0 + 192);
-  writer.write(at(1024, 1088), host_at(256, hour), leave_as_is);
-  EXPECT_EQ(ring(0).written(), t0 + 192);
-
-  writer.write(at(192, 256), host_at(256), leave_as_is);
-  writer.write(at(hour, hour + 64), host_at(320), leave_as_is);
-  EXPECT_EQ(ring(0).written(), t0 + 256);
-}
-
-TEST_F(RingWriterTest, ALinkThatWasAheadStaysRefusedWhenItGoesBackWithTheHost) {
-  const auto leave_as_is = [](SampleRange /*part*/, Memory /*room*/) {};
-  RingWriter writer(layout, memory, 0);
-  writer.write(at(3008, 3072), host_at(64), leave_as_is);
-  writer.write(at(3072 - hour, 3136 - hour), host_at(128, hour), leave_as_is);
-  EXPECT_EQ(ring(0).written(), SampleIndex{0});
 }
 
 RC_GTEST_PROP(RingWriterProperty, NoTimestampIsWrittenTwiceWhateverTheClocksDo,
@@ -170,14 +140,13 @@ RC_GTEST_PROP(RingWriterProperty, NoTimestampIsWrittenTwiceWhateverTheClocksDo,
     const int64_t link_error = *rc::gen::element<int64_t>(0, 0, 0, -100, 64, hour);
     const int64_t begin = true_time + host_error + link_error;
     true_time += length;
-    RingWriter(rings.layout, rings.memory, 0)
-        .write(at(begin, begin + length),
-               never_set(rings.config.detector.time_of(t0 + true_time + host_error)),
-               [&](SampleRange part, Memory room) {
-                 RC_ASSERT(!filled.overlaps(part));
-                 filled.add(part);
-                 simulate_samples({}, rings.config.detector, LinkId{0}, part, room);
-               });
+    rings.write(0, at(begin, begin + length),
+                never_set(rings.config.detector.time_of(t0 + true_time + host_error)),
+                [&](SampleRange part, Memory room) {
+                  RC_ASSERT(!filled.overlaps(part));
+                  filled.add(part);
+                  simulate_samples({}, rings.config.detector, LinkId{0}, part, room);
+                });
   }
   for (const SampleRange range : filled.ranges) {
     RC_ASSERT((rings.readable(0, whole_frames(range)) - filled).empty());
