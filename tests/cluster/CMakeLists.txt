@@ -1,2 +1,2 @@
-add_executable(misstamping_writer misstamping_writer.cpp)
-target_link_libraries(misstamping_writer PRIVATE Pluck::ring)
+add_executable(piped_writer piped_writer.cpp)
+target_link_libraries(piped_writer PRIVATE Pluck::ring)

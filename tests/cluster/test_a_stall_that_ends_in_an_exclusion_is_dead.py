@@ -5,7 +5,7 @@ import time
 import pytest
 
 from checker.detector import SECOND
-from test_link_faults import SLOW, UDP, Board, packet, wait_for_samples
+from harness.boards import SLOW, UDP, Board, packet, wait_for_samples
 from test_livetime import livetime
 
 

@@ -17,7 +17,7 @@ def first_complete(cluster, lag=0, may_lack=0):
     """Sends fresh decisions on all modules until one lacks no more than that, and returns its record."""
 
     def attempt():
-        (outcome,) = cluster.submit(decision(f"at {now()}", now() - lag - 20 * MS, modules="all"))
+        (outcome,) = cluster.submit(decision(f"at {now()}", now() - lag - 20 * MS, send=0, modules="all"))
         record = outcome.last["event"] == "saved" and cluster.record(outcome)
         return record and sum(gap.count for gap in gaps(record)) <= may_lack and record
 

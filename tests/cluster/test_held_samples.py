@@ -7,9 +7,10 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import check_record, gaps
+from harness.boards import FRAME, ring_writer, wait_for_samples
 from harness.client import decision, window
 from harness.waiting import eventually, now, sleep_until
-from test_link_faults import FRAME, delete_rings, ring_writer, wait_for_samples
+from test_link_faults import delete_rings
 from test_wrong_clocks import start_on_one_clock
 
 

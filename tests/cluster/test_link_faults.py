@@ -1,17 +1,13 @@
 """What befalls real links: other senders, wrong timestamps, full rates, small MTUs, and rings that vanish."""
 
-import contextlib
 import dataclasses
 import errno
-import functools
 import os
 import shutil
 import socket
-import struct
 import subprocess
-import threading
 import time
-import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -19,100 +15,29 @@ import pytest
 from checker.detector import MS, SECOND, Detector
 from checker.records import Gap, check_record, gaps
 from harness import processes
+from harness.boards import (
+    EXTERNAL,
+    FRAME,
+    SLOW,
+    UDP,
+    Board,
+    Sender,
+    frame_at,
+    introduce,
+    packet,
+    read,
+    ring_writer,
+    wait_for_alarm,
+    wait_for_samples,
+)
 from harness.client import window
 from harness.cluster import BINARY
-from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually, now, on_time, sleep_until
+from harness.waiting import eventually, now, sleep_until
 from harness.web import Site
 
-FRAME = 64
-BLOCK = 16 * FRAME
-UDP_SEGMENT = 103
-SLOW = Detector(modules=2, sample_period_ns=50_000)
 FULL_RATE = Detector(modules=1, links_per_module=10, channels=64, sample_period_ns=640, buffer_s=1)
-UDP = {"links.source": "udp"}
 FAST_UDP = {**UDP, "detector.hold_s": 0.1}
-EXTERNAL = {"links.source": "external"}
-
-
-# Reckoning each packet's values alone takes most of a sender's time.
-block_of_values = functools.lru_cache(16)(SLOW.values)
-
-
-def values(link, first, count):
-    offset, size = first % BLOCK, 2 * SLOW.channels
-    return block_of_values(link, first - offset, BLOCK + count)[offset * size : (offset + count) * size]
-
-
-def packet(link, first, count=FRAME, values_of=None, board=None, stamp=None):
-    """As docs/links.md describes it: of version 2 if it has a board."""
-    version, stamp = 1 if board is None else 2, stamp or first
-    body = struct.pack("<4sHHIIQ", b"PLNK", version, SLOW.channels, link, count, stamp)
-    body += b"" if board is None else struct.pack("<Q", board)
-    body += values(link if values_of is None else values_of, first, count)
-    return body + struct.pack("<I", zlib.crc32(body))
-
-
-def frame_at(moment):
-    return moment // SLOW.sample_period_ns // FRAME * FRAME
-
-
-class Board:
-    """Sends what `packets(first)` gives for each frame, in real time, to link-0."""
-
-    def __init__(self, cluster, packets=lambda first: [packet(0, first), packet(1, first)]):
-        self.packets = packets
-        self._to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
-        self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self._socket.bind(("127.0.0.1", 0))
-        self.name = "{}:{}".format(*self._socket.getsockname())
-        self._ended = threading.Event()
-        self._thread = threading.Thread(target=self._run, args=[frame_at(now())])
-
-    def __enter__(self):
-        self._thread.start()
-        return self
-
-    def __exit__(self, *error):
-        self._ended.set()
-        self._thread.join()
-        self._socket.close()
-
-    def send(self, datagram):
-        self._socket.sendto(datagram, self._to)
-
-    def send_together(self, *datagrams):
-        """They are of one length, and nothing can delay one of them alone."""
-        segment = socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", len(datagrams[0]))
-        self._socket.sendmsg(datagrams, [segment], 0, self._to)
-
-    @on_time()
-    def _run(self, first):
-        while not self._ended.is_set():
-            sleep_until((first + FRAME) * SLOW.sample_period_ns)
-            for datagram in self.packets(first):
-                self.send(datagram)
-            first += FRAME
-
-
-def read(cluster, begin, end):
-    """The record of module 0, with every value checked."""
-    record = cluster.record(*cluster.submit(window(f"{begin}", begin, end)))
-    check_record(record, cluster.detector)
-    return record
-
-
-def wait_for_samples(cluster):
-    eventually(lambda: "readout-0" not in cluster.status()["not_ready"], "samples to flow", 20)
-    time.sleep(0.2)
-
-
-def wait_for_alarm(cluster, *words):
-    def find():
-        return [alarm for alarm in cluster.alarms_of("readout-0") if all(word in alarm for word in words)]
-
-    return eventually(find, f"an alarm with {words}", 10)
 
 
 def metrics(cluster):
@@ -195,10 +120,9 @@ def test_several_links_from_one_port_may_come_joined(running):
     # The links send nothing until then, and records do not wait for a link that has stalled.
     cluster = running(detector=detector, settings={**UDP, "detector.link_wait_s": 90})
     first = now() // detector.sample_period_ns // FRAME * FRAME - 20 * FRAME
-    packets = [packet(link, first + frame * FRAME) for frame in range(20) for link in (0, 1)]
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, len(packets[0]))
-        sender.sendto(b"".join(packets), ("127.0.0.1", cluster.nodes()["readout-0"]["port"]))
+    with Sender(cluster) as sender:
+        introduce(cluster, sender, [0, 1], first)
+        sender.send_together(*(packet(link, first + frame * FRAME) for frame in range(20) for link in (0, 1)))
     begin = first * detector.sample_period_ns
     assert read(cluster, begin, begin + 20 * FRAME * detector.sample_period_ns)["complete"]
 
@@ -210,7 +134,7 @@ def test_the_kernels_full_queue_is_named(running):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
         sender.connect(("127.0.0.1", cluster.nodes()["readout-0"]["port"]))
         for _ in range(2500):  # 160 MB
-            sender.send(packet(1, 0).ljust(64_000))
+            sender.send(packet(1, 0, count=0).ljust(64_000))
     resume()
     wait_for_alarm(cluster, "kernel's full queue on link 1:", "rmem_max")
 
@@ -256,15 +180,11 @@ def on_ethernet(configured):
     """Wide links that come over an MTU of 1,500."""
     detector = Detector(modules=2, links_per_module=1, channels=64, sample_period_ns=10_000, buffer_s=4)
     settings = {**UDP, "links.listen": "host"}
-
-    def make(*sending):
-        cluster = configured(detector=detector, hosts=THREE_SERVERS, isolated=True, settings=settings)
-        cluster.spawn("send-links", *sending)
-        cluster.up()
-        cluster.start_run()
-        return cluster
-
-    return make
+    cluster = configured(detector=detector, hosts=THREE_SERVERS, isolated=True, settings=settings)
+    sender = cluster.spawn("send-links")
+    cluster.up()
+    cluster.start_run()
+    return cluster, sender
 
 
 def lose_packets_briefly(cluster):
@@ -277,44 +197,31 @@ def lose_packets_briefly(cluster):
 
 
 def test_packets_that_fit_the_mtu_cost_only_what_the_network_loses(on_ethernet):
-    cluster = on_ethernet()
+    cluster, _ = on_ethernet
     lose_packets_briefly(cluster)
     assert read(cluster, now() + 200 * MS, now() + 300 * MS)["complete"]
     assert "links_fragmented" not in cluster.status()["alarm_kinds"]
     assert "IP fragments" in cluster.pluck("check", "--host", "detector", host="detector", expect=None).stdout
 
 
-def test_fragments_are_named_before_and_while_they_silence_the_links(on_ethernet):
-    cluster = on_ethernet("--mtu", 9000)
-    assert read(cluster, now(), now() + 50 * MS)["complete"]
-    assert "links_fragmented" in cluster.status()["alarm_kinds"]
-    lose_packets_briefly(cluster)
-    wait_for_alarm(cluster, "IP fragments", "link 0")
-
-
-@pytest.mark.parametrize(
-    "is_packaged", [True, pytest.param(False, marks=open_bug(244, "lost fragments silence an untuned host"))]
-)
-def test_lost_fragments_cost_only_their_own_packets(on_ethernet, is_packaged):
-    cluster = on_ethernet("--mtu", 9000)
+def tune_as_the_package_does(cluster):
     lines = (Path(__file__).parents[2] / "packaging" / "30-pluck.conf").read_text().splitlines()
-    for name, value in (line.split(" = ") for line in lines if is_packaged and line.startswith("net.ipv4.")):
+    for name, value in (line.split(" = ") for line in lines if line.startswith("net.ipv4.")):
         setting = ["tee", "/proc/sys/" + name.replace(".", "/")]  # Each namespace has its own.
         subprocess.run(cluster.network.enter("detector") + setting, input=value, text=True, check=True)
+
+
+def test_fragments_are_refused_until_the_host_is_tuned_and_then_cost_only_their_own_packets(on_ethernet):
+    cluster, sender = on_ethernet
+    sender.kill()
+    cluster.spawn("send-links", "--mtu", 9000)
+    wait_for_alarm(cluster, "IP fragments", "link 0", "ipfrag")
+    assert not read(cluster, now(), now() + 50 * MS)["fragments"][0]["spans"]
+    tune_as_the_package_does(cluster)
+    eventually(lambda: read(cluster, now(), now() + 50 * MS)["complete"], "a complete record", 10)
+    assert "links_fragmented" in cluster.status()["alarm_kinds"]
     lose_packets_briefly(cluster)
-    record = read(cluster, now() + 200 * MS, now() + 300 * MS)
-    with known_bug():
-        assert record["complete"]
-
-
-@contextlib.contextmanager
-def ring_writer(config, log):
-    with open(log, "w") as errors:
-        with subprocess.Popen([BINARY.with_name("ring_writer"), config, "0"], stderr=errors) as writer:
-            try:
-                yield writer
-            finally:
-                writer.kill()
+    assert read(cluster, now() + 200 * MS, now() + 300 * MS)["complete"]
 
 
 def is_complete(cluster, begin, end):
@@ -390,3 +297,54 @@ def test_a_ring_writer_with_a_copy_of_the_file_is_told(configured, writer_first)
             cluster.up()
         assert writer.wait(10) == 1
     assert "another cluster.dir" in log.read_text()
+
+
+@pytest.mark.parametrize("command", [["check"], ["up", "--detach"], ["node", "link-0"]], ids=lambda c: c[0])
+def test_a_queue_that_is_too_short_for_the_rate_is_refused(configured, command):
+    with open("/proc/sys/net/core/rmem_max") as setting:
+        if int(setting.read()) > 32 << 20:
+            pytest.skip("rmem_max is large enough here")
+    cluster = configured(detector=FULL_RATE, readouts=1, settings=FAST_UDP)
+    without_privilege = ["setpriv", "--bounding-set=-net_admin"] if os.geteuid() == 0 else []
+    done = subprocess.run(
+        [*without_privilege, BINARY, *command, "-c", cluster.config],
+        capture_output=True,
+        text=True,
+        timeout=60,
+        env={**os.environ, "PLUCK_TEST": str(cluster.root)},
+    )
+    assert done.returncode == 1 and "sysctl -w net.core.rmem_max=67108864" in done.stdout + done.stderr
+    assert not cluster.processes()
+    cluster.down()  # Frees the rings, which a node that is started by hand leaves.
+
+
+def test_a_lost_packet_costs_only_its_own_samples(running):
+    cluster = running(detector=SLOW, settings=UDP)
+    count, lost = 8, None
+
+    def packets(first):
+        parts = [part for part in range(first, first + FRAME, count) if part != lost]
+        return [*(packet(0, part, count) for part in parts), packet(1, first)]
+
+    with Board(cluster, packets):
+        wait_for_samples(cluster)
+        lost = frame_at(now() + SECOND)
+        begin = lost * SLOW.sample_period_ns - 50 * MS
+        record = read(cluster, begin, begin + 100 * MS)
+    assert gaps(record) == [Gap(0, lost, count, "link_gap")]
+
+
+def test_a_loss_on_a_link_with_long_packets_costs_only_that_packet(running):
+    """A packet lasts 1.6 s. So the link may miss one, but cannot wait for a further one as well."""
+    detector = dataclasses.replace(SLOW, sample_period_ns=8 * SLOW.sample_period_ns)
+    cluster = running(detector=detector, settings={**UDP, "detector.link_wait_s": 4.4})
+    count, period = 4096, detector.sample_period_ns
+    first = now() // period // FRAME * FRAME - count
+    lost = first + 4 * count
+    with Board(cluster, lambda first: []) as board, ThreadPoolExecutor() as pool:
+        record = pool.submit(read, cluster, (lost - FRAME) * period, (lost + count + FRAME) * period)
+        for begin in range(first, lost + 3 * count, count):
+            sleep_until((begin + count) * period)
+            for link in (1,) if begin == lost else (0, 1):
+                board.send(packet(link, begin, count))
+        assert gaps(record.result()) == [Gap(0, lost, count, "link_gap")]

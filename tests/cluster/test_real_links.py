@@ -2,31 +2,22 @@
 
 import base64
 import random
-import socket
 import struct
 import subprocess
 import time
-import zlib
 
 import numpy as np
 import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import Gap, check_record, gaps
+from harness.boards import FRAME, SLOW, Board, Sender, introduce, packet, sealed, values, wait_for_alarm
 from harness.client import window
 from harness.cluster import BINARY
 from harness.waiting import eventually, now
 
-FRAME = 64
 DETECTOR = Detector(modules=2, sample_period_ns=200_000)
 UDP = {"links.source": "udp", "links.reorder_s": 1, "detector.link_wait_s": 30}
-
-
-def packet(link, first, count=FRAME, values_of=None, version=1, channels=DETECTOR.channels):
-    """As docs/links.md describes it."""
-    samples = DETECTOR.values(link if values_of is None else values_of, first, count)
-    body = struct.pack("<4sHHIIQ", b"PLNK", version, channels, link, count, first) + samples
-    return body + struct.pack("<I", zlib.crc32(body))
 
 
 def garbage_for(first):
@@ -36,14 +27,16 @@ def garbage_for(first):
         b"",
         random.Random(first).randbytes(300),
         wrong[:-9],
-        wrong[:30] + bytes([wrong[30] ^ 1]) + wrong[31:],
-        packet(0, first, values_of=1, version=2),
-        packet(0, first, values_of=1, channels=3),
-        packet(0, first, count=63, values_of=1),
-        packet(0, first + 1, values_of=1),
+        wrong[:54] + bytes([wrong[54] ^ 1]) + wrong[55:],
+        *(sealed(wrong[:4] + struct.pack("<H", version) + wrong[6:-4]) for version in (0, 1, 2, 4)),
+        sealed(wrong[:-8]),
+        packet(0, first, payload=bytes(6 * FRAME)),
         packet(0, first + FRAME * 10**6),
-        packet(0, 2**64 - FRAME, count=0),
-        packet(0, 2**63),
+        packet(0, first, values_of=1, count=2**64 - 1),
+        packet(0, first, values_of=1, boot=2**64 - 1),
+        packet(0, first, values_of=1, boot=0),
+        packet(0, first, 0, stamp=2**64 - FRAME),
+        packet(0, first, stamp=2**63),
         packet(2, first),
         packet(2**32 - 1, first),
     ]
@@ -55,15 +48,20 @@ def udp(running):
 
 
 @pytest.fixture
-def send(udp):
+def sender(udp):
     """To link-0, which has the links of module 0."""
-    port = udp.nodes()["readout-0"]["port"]
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
-        yield lambda datagrams: [sender.sendto(datagram, ("127.0.0.1", port)) for datagram in datagrams]
+    with Sender(udp) as sender:
+        yield sender
 
 
-def past_frames(count):
+def send(sender, datagrams):
+    for datagram in datagrams:
+        sender.send(datagram)
+
+
+def past_frames(cluster, sender, count):
     start = (now() - SECOND) // DETECTOR.sample_period_ns // FRAME - count
+    introduce(cluster, sender, [0, 1], start * FRAME)
     return [(start + n) * FRAME for n in range(count)]
 
 
@@ -75,36 +73,51 @@ def read(cluster, first, end):
     return record
 
 
-def test_loss_is_an_exact_gap_and_disorder_and_garbage_do_no_harm(udp, send):
-    frames = past_frames(40)
+def test_loss_is_an_exact_gap_and_disorder_and_garbage_do_no_harm(udp, sender):
+    frames = past_frames(udp, sender, 40)
     lost = {(0, frames[7]), (0, frames[8]), (0, frames[20]), (1, frames[1])}
     datagrams = [packet(link, first) for link in (0, 1) for first in frames if (link, first) not in lost]
-    datagrams += datagrams[::5] + garbage_for(frames[20]) + [packet(1, frames[30], count=3 * FRAME)]
+    datagrams += datagrams[::5] + garbage_for(frames[20]) + [packet(1, frames[30], 3 * FRAME)]
     random.Random(1).shuffle(datagrams)
-    send(datagrams)
+    send(sender, datagrams)
     wanted = [Gap(0, frames[7], 2 * FRAME, "link_gap"), Gap(0, frames[20], FRAME, "link_gap")]
     wanted.append(Gap(1, frames[1], FRAME, "link_gap"))
     assert gaps(read(udp, frames[0] + 5, frames[-1] + 9)) == wanted
 
-    send([packet(0, frames[7]), packet(0, frames[3], values_of=1)])  # Too late to change anything.
+    send(sender, [packet(0, frames[7]), packet(0, frames[3], values_of=1)])  # Too late to change anything.
     assert gaps(read(udp, frames[0], frames[-1])) == wanted
     udp.stop_run()
     (report,) = udp.objects("verify", "--run", 1)
     assert report["ok"] and not report["values_checked"]
 
 
-def test_a_restarted_receiver_keeps_what_it_had_written(udp, send):
-    frames = past_frames(12)
-    send(packet(link, first) for first in frames[:4] for link in (0, 1))
+def test_a_restarted_receiver_keeps_what_it_had_written(udp, sender):
+    frames = past_frames(udp, sender, 12)
+    send(sender, [packet(link, first) for first in frames[:4] for link in (0, 1)])
     assert not gaps(read(udp, frames[0], frames[4]))
     udp.kill("link-0")
     udp.up()
     send(
-        [packet(0, frames[2], values_of=1)] + [packet(link, first) for first in frames[6:] for link in (0, 1)]
+        sender,
+        [packet(0, frames[2], values_of=1)]
+        + [packet(link, first) for first in frames[6:] for link in (0, 1)],
     )
     assert gaps(read(udp, frames[1], frames[-1])) == [
         Gap(link, frames[4], 2 * FRAME, "link_gap") for link in (0, 1)
     ]
+
+
+@pytest.mark.parametrize("version, board", [(1, b""), (2, struct.pack("<Q", 1))], ids=["1", "2"])
+def test_packets_of_an_earlier_version_are_refused_with_the_upgrade_step(running, version, board):
+    def packets(first):
+        header = struct.pack("<4sHHIIQ", b"PLNK", version, SLOW.channels, 0, FRAME, first)
+        return [sealed(header + board + values(0, first, FRAME)), packet(1, first)]
+
+    cluster = running(detector=SLOW, settings={"links.source": "udp"})
+    with Board(cluster, packets):
+        wait_for_alarm(cluster, "link 0", "version 3")
+        record = cluster.record(*cluster.submit(window("a", now() + 500 * MS, now() + 600 * MS)))
+    assert [bool(fragment["spans"]) for fragment in record["fragments"]] == [False, True]
 
 
 def test_the_receiver_listens_on_loopback_only(udp):

@@ -3,17 +3,15 @@
 import contextlib
 import ctypes
 import random
-import socket
-import struct
 import subprocess
 import threading
 import time
-import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from checker.detector import MS, Detector
+from harness.boards import Sender, introduce, packet
 from harness.client import decision, window
 from harness.disks import Disk, SmallDisk
 from harness.heavy import HEAVY, play
@@ -35,13 +33,13 @@ def on_disks(configured, cleanup, disks, **options):
 
 def send_noise(cluster, frames):
     """Samples that do not compress, from a moment ago. Returns their time."""
-    detector, port = cluster.detector, cluster.nodes()["readout-0"]["port"]
+    detector = cluster.detector
     first = (now() // detector.sample_period_ns // 64 - frames) * 64
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+    with Sender(cluster) as sender:
+        introduce(cluster, sender, [0], first)
         for frame in range(frames):
-            body = struct.pack("<4sHHIIQ", b"PLNK", 1, detector.channels, 0, 64, first + 64 * frame)
-            body += random.Random(frame).randbytes(128 * detector.channels)
-            sender.sendto(body + struct.pack("<I", zlib.crc32(body)), ("127.0.0.1", port))
+            noise = random.Random(frame).randbytes(128 * detector.channels)
+            sender.send(packet(0, first + 64 * frame, payload=noise))
             time.sleep(0.001)
     return first * detector.sample_period_ns
 

@@ -2,20 +2,17 @@
 
 import base64
 import dataclasses
-import socket
 import struct
-import threading
 import time
-import zlib
 
 import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
+from harness.boards import FRAME, UDP, Board, packet
 from harness.client import window
-from harness.waiting import now, on_time, sleep_until
+from harness.waiting import now, sleep_until
 from test_clocks import start_with_skews
-from test_link_faults import FRAME, UDP
 from test_wrong_clocks import start_on_one_clock, why_missing
 
 ONE_LINK = Detector(modules=1, links_per_module=1, channels=1, sample_period_ns=200_000, buffer_s=1)
@@ -29,33 +26,22 @@ class Source:
     lag: int = 0
 
 
-class Link:
-    """Sends link 0 from whichever `source` is set, starting at that one's present. None is silent."""
+class Link(Board):
+    """Sends link 0 from whichever `source` is set. Its count goes on through a step of its clock."""
 
-    def __init__(self, cluster, cleanup, count=FRAME):
+    def __init__(self, cluster, cleanup, samples=FRAME):
+        super().__init__(cluster, self._packets, samples=samples)
         self.source = Source(1)
-        self._count, self._period = count, cluster.detector.sample_period_ns
-        self._to = "127.0.0.1", cluster.nodes()["readout-0"]["port"]
-        self._ended = threading.Event()
-        thread = threading.Thread(target=self._run)
-        thread.start()
-        cleanup.callback(thread.join)
-        cleanup.callback(self._ended.set)
+        cleanup.enter_context(self)
 
-    def _run(self):
-        with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
-            first, last = 0, None
-            while not self._ended.wait(0.002):
-                if source := self.source:
-                    due = (now() + source.offset - source.lag) // self._period // self._count * self._count
-                    for begin in range(first if source == last else due, due, self._count):
-                        sender.sendto(self._packet(source, begin), self._to)
-                    first, last = due, source
-
-    def _packet(self, source, first):
-        body = struct.pack("<4sHHIIQQ", b"PLNK", 2, 1, 0, self._count, first, source.board)
-        body += struct.pack("<H", source.value) * self._count
-        return body + struct.pack("<I", zlib.crc32(body))
+    def _packets(self, first):
+        source = self.source
+        first -= source.lag // self._period
+        stamp, payload = (
+            first + source.offset // self._period,
+            struct.pack("<H", source.value) * self._samples,
+        )
+        return [packet(0, first, self._samples, stamp=stamp, board=source.board, payload=payload)]
 
 
 def values_in(record):
@@ -140,6 +126,21 @@ def test_two_complete_records_of_one_window_are_the_same_across_down_and_up(runn
     assert save(cluster, "later", later, later + 10 * MS, send=later + back * SECOND)["complete"]
 
 
+@pytest.mark.parametrize("back", [9, 15])
+def test_a_link_that_goes_back_while_there_are_no_rings_repeats_no_complete_record(running, cleanup, back):
+    """The shorter step passes for a lag."""
+    cluster = running(detector=dataclasses.replace(ONE_LINK, buffer_s=10), readouts=1, settings=UDP)
+    link = Link(cluster, cleanup)
+    cluster.wait_until_healthy()
+    begin = now() + 200 * MS
+    assert save(cluster, "first", begin, begin + 10 * MS)["complete"]
+    cluster.down()
+    link.source = Source(2, offset=-back * SECOND)
+    cluster.up()
+    cluster.start_run()
+    assert not save(cluster, "second", begin, begin + 10 * MS)["complete"]
+
+
 def test_a_step_back_after_down_and_up_marks_no_unused_times(running, cleanup):
     back = 3600
     cluster = running(detector=dataclasses.replace(ONE_LINK, buffer_s=4), readouts=1, settings=UDP)
@@ -165,7 +166,7 @@ def test_a_change_of_board_leaves_a_gap_also_in_a_long_frame(running, cleanup):
     cluster = running(
         detector=dataclasses.replace(ONE_LINK, sample_period_ns=period, buffer_s=10), readouts=1, settings=UDP
     )
-    link = Link(cluster, cleanup, count=2)
+    link = Link(cluster, cleanup, samples=2)
     change = (now() + 3 * SECOND) // (FRAME * period) * (FRAME * period) + 50 * MS
     sleep_until(change)
     link.source = Source(2, board=2, lag=400 * MS)

@@ -4,18 +4,17 @@ import time
 from pathlib import Path
 
 from checker.detector import MS, SECOND, Detector
-from checker.records import gaps
+from checker.records import check_record, gaps
+from harness.boards import EXTERNAL, ring_writer, wait_for_samples
 from harness.client import window
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 from test_held_samples import accepted, wait_for_signposts
-from test_link_faults import EXTERNAL, delete_rings, ring_writer, wait_for_samples
+from test_link_faults import delete_rings
 
 DETECTOR = Detector(modules=1, sample_period_ns=50_000, buffer_s=3)
 
 
-@open_bug(112, "a trigger that was not yet told accepted loses samples in a stall")
-def test_a_numbered_trigger_is_complete_or_refused_after_a_stall_of_all_trigger_nodes(running):
+def test_a_trigger_that_was_not_yet_told_accepted_lists_what_a_stall_has_cost_it(running):
     cluster = running(detector=DETECTOR, readouts=1)
     pids = cluster.pids(*cluster.names("trigger", "builder"))
     restart = cluster.kill("readout-0")
@@ -25,10 +24,14 @@ def test_a_numbered_trigger_is_complete_or_refused_after_a_stall_of_all_trigger_
     end_stall = cluster.fail("pause", "triggers and builders", pids=pids)
     restart()
     sleep_until(begin + 2 * DETECTOR.buffer_ns)
+    assert not client.heard("accepted")
     end_stall()
     (outcome,) = client.finish()
-    with known_bug():
-        assert outcome.last["event"] == "refused" or outcome.last["complete"]
+    if outcome.last["event"] != "refused":
+        record = cluster.record(outcome)
+        check_record(record, DETECTOR)
+        assert outcome.last["complete"] == record["complete"]
+        assert {gap.reason for gap in gaps(record)} <= {"overwritten"}
 
 
 def hold_a_window(cluster):

@@ -1,20 +1,19 @@
 """Links and hosts whose clocks are far off, or are set back: what is saved, and what the operator is told."""
 
 import re
-import socket
 import statistics
-import threading
 import time
 
 import pytest
 
 from checker.detector import MS, SECOND, Detector
 from checker.records import gaps
+from harness.boards import Board, packet
 from harness.client import decision, window
 from harness.layout import THREE_SERVERS
-from harness.waiting import eventually, now, on_time, sleep_until
+from harness.waiting import eventually, now, sleep_until
 from test_clocks import skewed, start_with_skews
-from test_real_links import DETECTOR, FRAME, packet
+from test_real_links import DETECTOR
 
 HOUR = 3600 * SECOND
 TAI = 37 * SECOND
@@ -154,38 +153,21 @@ def test_one_of_two_readout_hosts_with_a_wrong_clock_costs_only_its_own_links(co
 
 @pytest.fixture
 def hardware(cleanup):
-    """Starts links that send over UDP by this process's clock and an offset.
-
-    The start returns a list, which gets the time by which each frame was sent late.
-    """
-    stop = threading.Event()
-
-    def send(ports, offset, delays):
-        period = DETECTOR.sample_period_ns
-        first = (now() + offset) // period // FRAME * FRAME
-        with on_time(), socket.socket(type=socket.SOCK_DGRAM) as sender:
-            while not stop.is_set():
-                sleep_until((first + FRAME) * period - offset)
-                for link in range(DETECTOR.links):
-                    sender.sendto(packet(link, first), ("127.0.0.1", ports[link // 2]))
-                first += FRAME
-                delays.append(now() + offset - first * period)
+    """Starts and returns a board for each readout node. They go by this process's clock and an offset."""
 
     def start(cluster, offset=0):
-        ports = [cluster.nodes()[name]["port"] for name in cluster.names("readout")]
-        delays = []
-        thread = threading.Thread(target=send, args=(ports, offset, delays))
-        thread.start()
-        cleanup.callback(thread.join)
-        cleanup.callback(stop.set)
-        return delays
+        def board(readout):
+            links, lead = cluster.layout.links_of_readout(readout), offset // DETECTOR.sample_period_ns
+            return Board(cluster, lambda first: [packet(link, first + lead) for link in links], readout)
+
+        return [cleanup.enter_context(board(readout)) for readout in range(cluster.layout.readouts)]
 
     return start
 
 
 def test_links_on_tai_are_named_with_their_offset(running, hardware):
     cluster = running(detector=DETECTOR, settings={"links.source": "udp"})
-    delays = hardware(cluster, TAI)
+    board, _ = hardware(cluster, TAI)
     assert "clock_offset_s = 37" in alarm(cluster, r"links 0, 1 is 3(7\.0|6\.9) s ahead")
     assert not any("no data" in text for text in cluster.status()["alarms"])
     assert "clock_offset_s = 37" in clock_faults(cluster)
@@ -193,7 +175,7 @@ def test_links_on_tai_are_named_with_their_offset(running, hardware):
     cause, text = why_missing(cluster, "a")
     # The log keeps the lead of one packet, and one that was sent or read late is less far ahead.
     logged_s = float(re.search(r"([\d.]+) s ahead", text)[1])
-    assert cause == "wrong_clock" and 37 - cluster.allow(0.1) - max(delays) / SECOND <= logged_s <= 37
+    assert cause == "wrong_clock" and 37 - cluster.allow(0.1) - board.longest_delay / SECOND <= logged_s <= 37
 
 
 @pytest.mark.parametrize("source", ["udp", "simulated"])
