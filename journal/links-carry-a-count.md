@@ -26,7 +26,7 @@ The price is a new packet and a new `write`, and a lasting wrong step is a gap u
 
 - **Reading two clocks.** A thread that is held up for 25 ms between them sees a step of the host's clock. A rival that is 50 ms off and has all its votes would be believed at that one packet. So `HostTime::now()` reads again,
   and a time of day no longer converts to a `HostTime`, which read the steady clock whenever the conversion happened. This was found by reading.
-- **The kernel's time of arrival** is a time of day, and can be too early after a step. Too early an arrival raises the pace for good, so the pace uses the time of reading. Only the test for early packets uses the kernel's.
+- **The kernel's time of arrival** is a time of day, and can be too early after a step. Too early an arrival raises the pace for good, so the pace uses the time of reading. Only the tests for being ahead use the kernel's.
 - **Drift.** The pace is stored against a steady clock that runs 100 ppm slow, so it sinks with no further state. The cost: a step ahead by X under a delay of X is believed once the delay has lasted 5,000 X.
 - **Killed writers.** There are two tracks, and one store says which is trusted.
 - **Simulated links** take their time from the host, so a proof would show nothing, and a host clock that runs slow would begin a new one for ever. Their new boots need no votes, and leave a gap only where they go back.
@@ -44,6 +44,8 @@ To believe the present rival instead would have missed the last two, whose packe
 - A first offset may lag, so a board whose clock went back while there were no rings still gave a second complete record of a window ([32](bugs/032-same-window-differs.md)). Recorded times that a link brings to new rings now count as repeated.
   To go by the link's first timestamp alone would also mark links that merely start before their readout node, so the writer notes how late that timestamp was.
 - Two boards with one address, number and count were mixed once `RivalWatch` was gone. A packet that contradicts the ring now leaves a gap. The first version compared only packets that were wholly passed.
+- A change of sender cleared both tracks. A board that had stepped 0.3 s back then only had to come from another port, and passed for a link that lags. Now the tracks stay if the same board goes on with its count.
+- A boot that was 150 ms ahead was believed if its first packets had waited for a paused link process. The kernel's time of arrival now counts against it.
 
 ## IP fragments
 

@@ -104,8 +104,10 @@ std::vector<std::string> describe_clocks(const LinkTroubles& troubles, Duration 
     sentences.push_back(describe(group, clock_offset));
   }
   if (troubles.host_lag > 0ns) {
-    sentences.push_back(fmt::format("the host's clock was set back, and is {} its links, which go on",
-                                    offset_in_words(-troubles.host_lag)));
+    sentences.push_back(
+        fmt::format("either the host's clock was set back, and is {} its links, which go on, or an operator "
+                    "has trusted their time",
+                    offset_in_words(-troubles.host_lag)));
   }
   return sentences;
 }

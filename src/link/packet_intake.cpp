@@ -54,8 +54,8 @@ void PacketIntake::take(Link& link, const LinkPacket& packet, PacketSource sourc
                         Duration queued) {
   const SenderGate::Verdict verdict =
       link.gate.judge(source, packet.range.size() * geometry_.sample_period, now.steady);
-  if (verdict == SenderGate::Verdict::new_sender) {
-    link.sorter.change_sender(now);
+  if (verdict == SenderGate::Verdict::same_board || verdict == SenderGate::Verdict::other_board) {
+    link.sorter.change_sender(packet, verdict == SenderGate::Verdict::same_board, now);
   }
   if (verdict != SenderGate::Verdict::refused) {
     // The kernel notes the time of day, so a step of that clock would pass for time in the queue.

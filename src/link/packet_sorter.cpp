@@ -45,10 +45,12 @@ void PacketSorter::expire(HostTime now) {
   release(now, now.steady - patience_);
 }
 
-void PacketSorter::change_sender(HostTime now) {
+void PacketSorter::change_sender(const LinkPacket& first, bool is_same_board, HostTime now) {
   release(now, never);
   writer_.break_stream();
-  writer_.forget_clock();
+  if (!is_same_board || writer_.clock().has_passed(first.count, first.range.size())) {
+    writer_.clock().forget();
+  }
 }
 
 void PacketSorter::hold(const LinkPacket& packet, HostTime now) {

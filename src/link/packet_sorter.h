@@ -23,8 +23,9 @@ class PacketSorter {
   void add(const LinkPacket& packet, HostTime now, Duration queued = {});
   /// Gives up the holes that have been waited for long enough. All that had come by then has been added.
   void expire(HostTime now);
-  /// The next packets are of another sender.
-  void change_sender(HostTime now);
+  /// Call it before the first packet of another sender is added. The link's clock is forgotten, unless it is
+  /// the same board and goes on with its count.
+  void change_sender(const LinkPacket& first, bool is_same_board, HostTime now);
 
   LinkHealth& health() { return writer_.health(); }
 

@@ -13,6 +13,7 @@ constexpr Duration contest_memory = 10s;
 
 SenderGate::Verdict SenderGate::judge(PacketSource source, Duration length, Instant now) {
   const bool is_new = source != sender_;
+  const Verdict if_new = source.board == sender_.board ? Verdict::same_board : Verdict::other_board;
   if (is_new) {
     const Duration wait =
         (now < contested_until_ ? silence_before_rival : silence_before_restart) + 2 * packet_length_;
@@ -31,7 +32,7 @@ SenderGate::Verdict SenderGate::judge(PacketSource source, Duration length, Inst
   }
   heard_at_ = now;
   packet_length_ = length;
-  return is_new ? Verdict::new_sender : Verdict::same_sender;
+  return is_new ? if_new : Verdict::same_sender;
 }
 
 }  // namespace pluck

@@ -11,7 +11,7 @@ namespace pluck {
 
 class SenderGate {
  public:
-  enum class Verdict : uint8_t { same_sender, new_sender, refused };
+  enum class Verdict : uint8_t { same_sender, same_board, other_board, refused };
 
   /// The sender that an earlier process left in `health` keeps the link, as if it had been heard at `now`.
   SenderGate(LinkHealth& health, Instant now)

@@ -121,7 +121,8 @@ void LinkLosses::add_sender_alarms(std::vector<std::string>& alarms) const {
   std::vector<std::string> rivals;
   std::vector<std::string> changes;
   for (const Link& link : links_) {
-    if (link.recent(LinkCount::packets_second_sender) > 0) {
+    if (link.recent(LinkCount::packets_second_sender) > 0 &&
+        link.health->second_sender.load() != link.sender) {
       rivals.push_back(fmt::format("link {} from {} beside {}", link.id,
                                    name_of(link.health->second_sender.load()), name_of(link.sender)));
     }

@@ -54,13 +54,12 @@ LinkClock::Judgement LinkClock::judge(SampleRange range, SampleCount count, Host
 
   Track& track = trusted();
   const bool is_trusted = has(track, piece);
-  if (track.is_set != 0 &&
-      std::pair(piece.boot, counts.end) <= std::pair(boot_of(track), track.next.load())) {
+  if (has_passed(count, range.size())) {
     return is_trusted ? Judgement{Verdict::repeated} : dropped(Verdict::superseded, Doubt::count_went_back);
   }
   vote(piece);
   if (!is_trusted) {
-    return judge_rival(piece, now);
+    return judge_rival(piece, now, queued);
   }
   if (DetectorTime{(range.end.value - 1) * period_} >= limit(now) - queued) {
     return {Verdict::early, Doubt::out_of_reach, lead_of(piece.offset, piece.pace, now) + queued};
@@ -102,10 +101,13 @@ void LinkClock::vote(const Piece& piece) {
   }
 }
 
-LinkClock::Judgement LinkClock::judge_rival(const Piece& piece, HostTime now) const {
+LinkClock::Judgement LinkClock::judge_rival(const Piece& piece, HostTime now, Duration queued) const {
   const bool is_rival = has(rival(), piece);
   const bool is_new = is_new_boot(piece.boot);
-  const Duration pace = is_rival ? Duration{rival().pace_ns} : piece.pace;
+  // A new boot is no less ahead for having waited in the kernel. That wait is not sure enough to be
+  // remembered.
+  const Duration own_pace = piece.pace + (is_new ? queued : 0ns);
+  const Duration pace = is_rival ? std::max(own_pace, Duration{rival().pace_ns}) : own_pace;
   const Duration lead = lead_of(piece.offset, pace, now);
   if (!is_credible(piece, is_new ? pace : std::max(pace, Duration{trusted().pace_ns}), now)) {
     return {Verdict::misstamped, is_new ? Doubt::out_of_reach : Doubt::stepped, lead};
@@ -150,6 +152,12 @@ void LinkClock::forget() {
 
 void LinkClock::pass(SampleIndex end) {
   raise(trusted().next, end.value - bounded(trusted().offset));
+}
+
+bool LinkClock::has_passed(SampleCount count, int64_t samples) const {
+  const auto next = static_cast<uint64_t>(trusted().next.load());
+  return trusted().is_set != 0 &&
+         std::pair(count.boot, count.count + samples) <= std::pair(boot_of(trusted()), next);
 }
 
 DetectorTime LinkClock::limit(HostTime now) const {

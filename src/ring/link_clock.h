@@ -61,6 +61,7 @@ class LinkClock {
   /// The first sample of the trusted offset that has not been passed.
   SampleIndex next() const { return SampleIndex{bounded(trusted().next) + bounded(trusted().offset)}; }
   void pass(SampleIndex end);
+  bool has_passed(SampleCount count, int64_t samples) const;
   /// Later timestamps are too far ahead.
   DetectorTime limit(HostTime now) const;
   /// A number above that of every boot which is remembered.
@@ -87,7 +88,7 @@ class LinkClock {
 
   void heed_operator(Instant now);
   void vote(const Piece& piece);
-  Judgement judge_rival(const Piece& piece, HostTime now) const;
+  Judgement judge_rival(const Piece& piece, HostTime now, Duration queued) const;
   bool is_credible(const Piece& piece, Duration pace, HostTime now) const;
 
   LinkClockState* state_;

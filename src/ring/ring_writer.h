@@ -59,8 +59,7 @@ class RingWriter {
 
   /// Leaves a gap before whatever is written next, so that no complete record has samples from both sides.
   void break_stream();
-  /// As in LinkClock.
-  void forget_clock() { clock_.forget(); }
+  LinkClock& clock() { return clock_; }
   uint64_t next_boot() const { return clock_.next_boot(); }
 
   /// The writer keeps the counts of samples. A source adds what only it can see, such as damaged packets.

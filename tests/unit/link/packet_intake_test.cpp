@@ -28,6 +28,7 @@ struct IntakeTest : testing::Test {
     LinkId link{0};
     uint64_t boot = 1;
     bool is_fragmented = false;
+    int64_t error = 0;  ///< Of its clock.
   };
 
   HostTime moment() const { return {rings.config.detector.time_of(next), Instant{(next - start) * 1ms}}; }
@@ -41,7 +42,10 @@ struct IntakeTest : testing::Test {
       const SampleRange range{next, next + packet_samples};
       next = range.end;
       for (const Board& board : boards) {
-        const LinkPacket packet{board.link, board.source.board, count_of(range, board.boot), range};
+        const LinkPacket packet{board.link,
+                                board.source.board,
+                                count_of(range, board.boot),
+                                {range.begin + board.error, range.end + board.error}};
         intake->take({link_datagram(rings.config, packet, board.values_of), board.source, SIZE_MAX,
                       board.is_fragmented},
                      moment());
@@ -113,6 +117,13 @@ TEST_F(IntakeTest, ANewSenderMayHaveALowerBootNumber) {
   play(1s, {{first_board, LinkId{0}, LinkId{0}, 9}});
   play(1s, {{restarted_board, LinkId{0}}});
   EXPECT_EQ(readable().back().end, next);
+}
+
+TEST_F(IntakeTest, ABoardThatHasSteppedIsNoMoreBelievedFromAnotherPort) {
+  play(640ms, {right});
+  play(1s, {{.source = first_board, .values_of = LinkId{0}, .error = -300}});
+  play(1s, {{.source = restarted_board, .values_of = LinkId{0}, .error = -300}});
+  EXPECT_THAT(readable(), ElementsAre(SampleRange{start, start + 640}));
 }
 
 TEST_F(IntakeTest, OutdatedPacketsAreRefusedWithTheStepToTake) {

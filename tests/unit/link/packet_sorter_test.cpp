@@ -113,6 +113,13 @@ TEST_F(SorterTest, APacketThatCameTooEarlyIsDroppedHoweverLongItWasQueued) {
   EXPECT_EQ(frames(LinkCount::samples_early), 1);
 }
 
+TEST_F(SorterTest, NorIsABootBelievedForHavingBeenQueued) {
+  set_clock(100);
+  ++boot;
+  add(samples_of(start + 100), LinkId{0}, 1s);
+  EXPECT_EQ(readable(90), Frames{});
+}
+
 TEST_F(SorterTest, WhatIsHeldIsWrittenBeforeANewBootIsBelieved) {
   add(2);
   ++boot;
