@@ -47,3 +47,8 @@ whether room is short, the gaps for repeated timestamps, and the detector time. 
 - **R4 needs order.** A node's return must reach the stage no later than its acknowledgement reaches `accepted`, so both belong in one queue.
 
 Claims already narrow only after the interim record's commit, in `tell_readouts`.
+
+## Tests
+
+The three mutations of these classes moved with them. New ones for a node that is back and for the wait for copies passed every scenario, since only cluster tests covered those rules.
+`record_stage_test.cpp` now catches them, and one for the second fetch. Calling a record with a lost pack complete is still caught by no scenario.
