@@ -1,35 +1,13 @@
 // What writing and comparing HDF5 files have in common. Only their sources include this.
 #pragma once
 
-#include <hdf5.h>
-
 #include <optional>
 #include <vector>
 
 #include "export/object_tree.h"
+#include "tables/hdf5_basics.h"
 
 namespace pluck {
-
-/// Owns an HDF5 identifier whose closing cannot lose data.
-class Hdf5Id {
- public:
-  explicit Hdf5Id(hid_t id = H5I_INVALID_HID) : id_(id) {}
-  Hdf5Id(Hdf5Id&& other) noexcept : id_(std::exchange(other.id_, H5I_INVALID_HID)) {}
-  Hdf5Id& operator=(Hdf5Id&& other) noexcept {
-    std::swap(id_, other.id_);
-    return *this;
-  }
-  ~Hdf5Id() {
-    if (id_ > 0) {
-      H5Idec_ref(id_);
-    }
-  }
-
-  hid_t operator*() const { return id_; }
-
- private:
-  hid_t id_;
-};
 
 class Hdf5Tree : public ObjectTree {
  public:
