@@ -1,14 +1,10 @@
 #include "export/release.h"
 
-#include <sys/sysmacros.h>
-
-#include <map>
-#include <set>
-
 #include "client/run_watch.h"
-#include "core/mounts.h"
 #include "export/file_tasks.h"
 #include "export/files.h"
+#include "export/last_look.h"
+#include "export/separate_copies.h"
 #include "export/workers.h"
 
 namespace pluck {
@@ -16,14 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int most_looks = 3;
-
-using FileStates = std::map<fs::path, FileState>;
-
-struct Copy {
-  fs::path folder;
+struct Copy : CopyOnDisk {
   Manifest manifest;
-  FileStates files;
 };
 
 Result<FileStates> states_of(const fs::path& folder, const Manifest& manifest) {
@@ -100,125 +90,9 @@ Result<Copy> open_copy(Client& client, const RunInfo& run, const fs::path& folde
   }
   Result<FileStates> files = states_of(folder, *manifest);
   PLUCK_TRY(files);
-  Copy copy{folder, std::move(*manifest), std::move(*files)};
+  Copy copy{{folder, std::move(*files)}, std::move(*manifest)};
   PLUCK_TRY(check_covers_run(client, run, copy));
   return copy;
-}
-
-/// Where its files really are, since any may be a symbolic link.
-std::set<fs::path> folders_of(const Copy& copy) {
-  std::set<fs::path> folders;
-  for (const auto& [path, state] : copy.files) {
-    folders.insert(fs::canonical(path).parent_path());
-  }
-  return folders;
-}
-
-/// Whether the test holds for one of each copy's folders.
-bool holds_for_any_folders(const Copy& first, const Copy& second,
-                           bool (*test)(const fs::path&, const fs::path&)) {
-  const std::set<fs::path> others = folders_of(second);
-  return std::ranges::any_of(folders_of(first), [&](const fs::path& folder) {
-    return std::ranges::any_of(others, [&](const fs::path& other) { return test(folder, other); });
-  });
-}
-
-/// Puts the manifest and every name on the disk. Each other file is synced just before it is read.
-Result<> make_lasting(const Config& config, const Copy& copy) {
-  std::set<fs::path> folders = folders_of(copy);
-  folders.insert(fs::canonical(copy.folder));
-  const bool has_disks = !std::ranges::all_of(config.nodes_of(Role::storage), is_in_memory, &Node::dir);
-  const MountTable mounts;
-  for (const fs::path& folder : folders) {
-    if (has_disks && std::ranges::any_of(mounts.with_images(folder), is_in_memory)) {
-      return failure("{} is in memory, and a reboot would empty it; copy it to a disk", folder.native());
-    }
-    PLUCK_TRY(sync_folder_and_parents(folder));
-  }
-  return sync_path(copy.folder / manifest_name(copy.manifest.run));
-}
-
-Result<> check_separate(const Copy& first, const Copy& second) {
-  if (are_one_folder(first.folder, second.folder)) {
-    return failure("{} and {} are the same folder, so there is only one copy", first.folder.native(),
-                   second.folder.native());
-  }
-  std::map<std::pair<uint32_t, Duration>, fs::path> by_stamp;
-  for (const auto& [path, state] : first.files) {
-    by_stamp.emplace(state.stamp(), path);
-  }
-  for (const auto& [path, state] : second.files) {
-    const auto twin = by_stamp.find(state.stamp());
-    if (twin == by_stamp.end() || state.was_born_apart_from(first.files.at(twin->second))) {
-      continue;
-    }
-    if (first.files.at(twin->second).identity == state.identity) {
-      return failure("{} and {} are links to the same file, so there is only one copy", twin->second.native(),
-                     path.native());
-    }
-    return failure(
-        "{} and {} have the same inode number and times, as the same file has through two mounts or in a "
-        "snapshot; if they are on two disks, `touch` the files of one copy",
-        twin->second.native(), path.native());
-  }
-  for (const auto& [path, state] : first.files) {
-    if (const fs::path other = second.folder / path.filename(); is_overlay_of_same_bytes(path, other)) {
-      return failure(
-          "{} and {} have the same blocks, one of them through an overlay, so there is only one copy; "
-          "if they are on two disks, copy that file anew",
-          path.native(), other.native());
-    }
-  }
-  if (holds_for_any_folders(first, second, are_one_folder)) {
-    return failure("links in {} and {} lead into the same folder, so there may be only one copy",
-                   first.folder.native(), second.folder.native());
-  }
-  return {};
-}
-
-std::set<std::string> disks_of(const Copy& copy, const MountTable& mounts) {
-  std::set<std::string> disks;
-  for (const fs::path& folder : folders_of(copy)) {
-    for (const fs::path& path : mounts.with_images(folder)) {
-      disks.merge(mounts.disks_under(path));
-    }
-  }
-  return disks;
-}
-
-/// These also tell of a filesystem that the list of mounts leaves out, as it does in a chroot.
-std::set<std::string> devices_of(const Copy& copy) {
-  std::set<std::string> devices;
-  for (const auto& [path, state] : copy.files) {
-    devices.insert(fmt::format("device {}:{}", major(state.identity.first), minor(state.identity.first)));
-  }
-  return devices;
-}
-
-std::optional<std::string> shared_disk(const Copy& first, const Copy& second) {
-  if (is_overlay_on_other(first.folder, second.folder)) {
-    return "beneath an overlay, to judge by its size";
-  }
-  const MountTable mounts;
-  const std::optional<std::string> disk = common_disk(disks_of(first, mounts), disks_of(second, mounts));
-  return disk ? disk : common_disk(devices_of(first), devices_of(second));
-}
-
-Result<> check_disks_differ(const Copy& first, const Copy& second) {
-  if (holds_for_any_folders(first, second, may_be_one_folder)) {
-    return failure(
-        "{} and {} may be two mounts of one folder, which only a new file could show; make one of them "
-        "writable, or give --same-filesystem if they are safe there",
-        first.folder.native(), second.folder.native());
-  }
-  if (const std::optional<std::string> disk = shared_disk(first, second)) {
-    return failure(
-        "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to "
-        "another "
-        "disk, or give --same-filesystem if they are safe there",
-        first.folder.native(), second.folder.native(), *disk);
-  }
-  return {};
 }
 
 /// A file with the same bytes and the same place in its manifest needs no comparison of its own.
@@ -264,27 +138,6 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   return work_until(&Workers::idle).map([&] { return workers.progress(); });
 }
 
-/// Nothing if a node in service is absent: it could come, hand data over and go without changing any.
-Result<std::optional<ClusterSigns>> signs_of_returns(const Config& config, Client& client) {
-  return client.status().map([&](const ClusterStatus& status) -> std::optional<ClusterSigns> {
-    ClusterSigns signs;
-    for (const Node& node : config.nodes_of(Role::storage)) {
-      const auto metric = [&](std::string_view name) {
-        return find_metric(status.reports.at(node.id.value).value(), name).value_or(0);
-      };
-      if (!is_absent(status, node)) {
-        signs.emplace_back(
-            ReturnSigns{metric("start_time_seconds"), static_cast<uint64_t>(metric("found_blobs_total"))});
-      } else if (status.is_retired(node.id)) {
-        signs.emplace_back();
-      } else {
-        return std::nullopt;
-      }
-    }
-    return signs;
-  });
-}
-
 Result<> check_still_lost(const Config& config, ReleaseOptions options, Client& client, const RunWatch& watch,
                           std::vector<Copy> copies) {
   for (Copy& copy : copies) {
@@ -295,9 +148,7 @@ Result<> check_still_lost(const Config& config, ReleaseOptions options, Client& 
   return compare_files(config, options, client, watch, copies).map([](const Progress& /*progress*/) {});
 }
 
-/// The check of a large run takes long, and what the copies lack may have come back meanwhile. It may also do
-/// so during a second look, so only a look counts during which no storage node has regained anything.
-/// Gives the signs of that look, for the leader to go on from. None if the copies lack nothing.
+/// Gives no signs if the copies lack nothing.
 Result<ClusterSigns> check_nothing_is_back(const Config& config, const ReleaseOptions& options,
                                            Client& client, const RunWatch& watch,
                                            const std::vector<Copy>& copies) {
@@ -309,20 +160,8 @@ Result<ClusterSigns> check_nothing_is_back(const Config& config, const ReleaseOp
   if (!options.accept_losses || std::ranges::all_of(copies, is_whole)) {
     return ClusterSigns{};
   }
-  auto before = signs_of_returns(config, client);
-  PLUCK_TRY(before);
-  for (int look = 0; look < most_looks; ++look) {
-    PLUCK_TRY(check_still_lost(config, options, client, watch, copies));
-    auto after = signs_of_returns(config, client);
-    PLUCK_TRY(after);
-    if (after->has_value() && *after == *before) {
-      return after->value();
-    }
-    before = std::move(after);
-  }
-  return failure(
-      "storage nodes are away, or keep coming, going or finding data; repeat this once all are steady or "
-      "retired");
+  return take_last_look(config, client,
+                        [&] { return check_still_lost(config, options, client, watch, copies); });
 }
 
 struct Checked {
@@ -349,21 +188,18 @@ Result<Checked> check_copies(const Config& config, const ReleaseOptions& options
     PLUCK_TRY(watch.lost_tail(copy->manifest.next_trigger()).and_then([&](const Losses& tail) {
       return check_accepted(tail, options);
     }));
+    // Each other file is synced just before it is read.
     PLUCK_TRY(make_lasting(config, *copy));
+    PLUCK_TRY(sync_path(folder / manifest_name(run.number)));
     copies.push_back(std::move(*copy));
   }
-  PLUCK_TRY(check_separate(copies[0], copies[1]));
-  if (!options.same_filesystem) {
-    PLUCK_TRY(check_disks_differ(copies[0], copies[1]));
-  }
+  PLUCK_TRY(check_separate(copies[0], copies[1], options.same_filesystem));
   const Result<Progress> checked = compare_files(config, options, client, watch, copies);
   PLUCK_TRY(checked);
   const Result<ClusterSigns> last_look = check_nothing_is_back(config, options, client, watch, copies);
   PLUCK_TRY(last_look);
   for (const Copy& copy : copies) {
-    if (states_of(copy.folder, copy.manifest) != copy.files) {
-      return failure("the files in {} changed while they were checked", copy.folder.native());
-    }
+    PLUCK_TRY(check_unchanged(copy));
   }
   return Checked{*checked, *last_look};
 }
