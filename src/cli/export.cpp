@@ -1,12 +1,9 @@
 // pluck export and pluck release
 #include "export/export.h"
 
-#include <unistd.h>
-
-#include <charconv>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "cli/copy_options.h"
 #include "cli/read_options.h"
 #include "core/wording.h"
 #include "export/release.h"
@@ -15,40 +12,13 @@
 namespace pluck {
 namespace {
 
-constexpr double min_file_bytes = 1e6;
-constexpr double max_file_bytes = 1e15;
 constexpr unsigned max_workers = 256;
 
-/// Rewrites one line of a terminal. Elsewhere it prints a line now and then.
-class ProgressReport {
- public:
-  explicit ProgressReport(std::string_view verb) : verb_(verb) {}
-
-  void operator()(Progress progress) {
-    const Instant now = std::chrono::steady_clock::now();
-    if (now - shown_at_ < (is_terminal_ ? 200ms : 5s)) {
-      return;
-    }
-    shown_at_ = now;
-    const std::string text =
-        fmt::format("{}: {} records, {:.0f} MB of samples, {:.0f} s", verb_, progress.records,
-                    megabytes(progress.sample_bytes), seconds(now - began_));
-    if (is_terminal_) {
-      line_.show(text);
-    } else {
-      fmt::print(stderr, "{}\n", text);
-    }
-  }
-
-  void clear() { line_.clear(); }
-
- private:
-  std::string_view verb_;
-  bool is_terminal_ = isatty(STDERR_FILENO) == 1;
-  Instant began_ = std::chrono::steady_clock::now();
-  Instant shown_at_ = began_;
-  ProgressLine line_;
-};
+OnProgress shown_in(ProgressReport& report, std::string_view verb) {
+  return [&report, verb](Progress progress) {
+    report.show(verb, progress.records, progress.sample_bytes, " of samples");
+  };
+}
 
 void print_summary(const Manifest& manifest, const std::filesystem::path& folder, bool json) {
   uint64_t records = 0;
@@ -79,10 +49,10 @@ void print_summary(const Manifest& manifest, const std::filesystem::path& folder
 Result<> export_command(const Config& config, const ReadOptions& reading, ExportOptions options) {
   const Result<RecordQuery> selection = reading.query();
   PLUCK_TRY(selection);
-  ProgressReport progress("Exporting");
+  ProgressReport progress;
   options.run = reading.run;
   options.selection = *selection;
-  options.on_progress = std::ref(progress);
+  options.on_progress = shown_in(progress, "Exporting");
   const Result<Manifest> manifest = export_run(config, options);
   progress.clear();
   PLUCK_TRY(manifest);
@@ -97,9 +67,9 @@ Result<> export_command(const Config& config, const ReadOptions& reading, Export
 }
 
 Result<> release_command(const Config& config, const RunOptions& run, ReleaseOptions options) {
-  ProgressReport progress("Comparing");
+  ProgressReport progress;
   options.run = run.run;
-  options.on_progress = std::ref(progress);
+  options.on_progress = shown_in(progress, "Comparing");
   const Result<ReleaseReport> report = release_run(config, options);
   progress.clear();
   PLUCK_TRY(report);
@@ -116,40 +86,6 @@ Result<> release_command(const Config& config, const RunOptions& run, ReleaseOpt
                options.dry_run ? "It can be released." : "It is released.");
   }
   return {};
-}
-
-void add_folder(CLI::App& command, const std::string& name, std::filesystem::path& folder,
-                const std::string& purpose) {
-  const auto take = [name, &folder](const std::string& text) {
-    if (std::error_code ignored;
-        text.empty() || (std::filesystem::exists(text, ignored) && !std::filesystem::is_directory(text))) {
-      throw CLI::ValidationError(name, fmt::format("{:?} is not a folder", text));
-    }
-    folder = text;
-  };
-  command.add_option_function<std::string>(name, take, purpose)->required()->type_name("DIR");
-}
-
-/// CLI11 knows the units, but takes only whole numbers of them.
-std::optional<double> bytes_in(const std::string& size) {
-  double count = 0;
-  const auto [unit, error] = std::from_chars(size.data(), size.data() + size.size(), count);
-  try {
-    std::string one = fmt::format("1{}", unit);
-    CLI::AsSizeValue(true)(one);
-    return error == std::errc() ? std::optional(count * std::stod(one)) : std::nullopt;
-  } catch (const CLI::ValidationError&) {
-    return std::nullopt;
-  }
-}
-
-uint64_t parse_file_size(const std::string& text) {
-  if (const std::optional<double> bytes = bytes_in(text);
-      bytes && *bytes >= min_file_bytes && *bytes <= max_file_bytes) {
-    return std::llround(*bytes);
-  }
-  throw CLI::ValidationError(
-      "--file-size", fmt::format("{:?} is not a size from 1MB to 1PB, such as 1.5GB or 512MiB", text));
 }
 
 void add_workers(CLI::App& command, unsigned& workers) {
