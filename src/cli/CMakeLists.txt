@@ -1,6 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(pluck ${sources})
 target_link_libraries(pluck PRIVATE
+  pluck_archiver
   pluck_bench
   pluck_builder
   pluck_check

@@ -9,6 +9,7 @@
 #include "config/in_force.h"
 #include "core/wording.h"
 #include "launch/draining.h"
+#include "log/archive_places.h"
 #include "monitor/alarms.h"
 #include "output/json.h"
 
@@ -63,6 +64,7 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
                                     {"bytes_fetched", &RunCounts::bytes_fetched}}) {
     json[name] = state != nullptr ? Json(state->counts.*count) : Json();
   }
+  json["archived"] = state != nullptr ? Json(archived_records(*state)) : Json();
   json["single_copy_blobs"] = status.single_copy_blobs;
   json["repair_left_s"] = time_left(status, config, "repair_left_seconds");
   json["scrub_left_s"] = time_left(status, config, "scrub_left_seconds");

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/archive_places.h"
 #include "log/hole.h"
 #include "log/reserve.h"
 
@@ -401,7 +402,14 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
   if (!has_stopped(log_.state(), release.run)) {
     return failure("run {} is still open", release.run);
   }
-  log_.change_state().released.add({release.run, release.run + 1});
+  LogState& state = log_.change_state();
+  state.released.add({release.run, release.run + 1});
+  if (!release.archive.empty()) {
+    note_archived(state, release.run, std::move(release.archive));
+  }
+  if (release.has_samples) {
+    state.archived.add({release.run, release.run + 1});
+  }
   return {};
 }
 

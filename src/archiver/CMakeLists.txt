@@ -1,0 +1,1 @@
+pluck_library(archiver pluck_archive pluck_export pluck_storage pluck_tables)

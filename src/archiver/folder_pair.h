@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "core/config.h"
+#include "core/result.h"
+#include "format/archive_place.h"
+
+namespace pluck {
+
+using Folders = std::array<std::filesystem::path, 2>;
+using OnNote = std::function<void(const std::string&)>;
+
+/// Makes the paths absolute. Fails unless both are folders, and as far as that shows before anything is
+/// written, two that no one fault could take.
+Result<Folders> check_folders(const Config& config, const Folders& folders, bool same_filesystem);
+
+/// Marks a folder that has no sound mark. `known` is where the log has archives.
+Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::span<const ArchivePlace> known,
+                                                const OnNote& on_note);
+
+/// It may exist, and its parent must.
+Result<> make_folder(const std::filesystem::path& folder);
+
+/// Keeps others from doing a run's work at the same time, where the file system has locks. That saves time
+/// and room. No data depends on it.
+class RunLock {
+ public:
+  /// Makes the run's folders, and waits for whoever holds them.
+  static Result<std::unique_ptr<RunLock>> take(std::span<const ArchiveFolder> folders, RunNumber run,
+                                               const OnNote& on_note);
+  RunLock(const RunLock&) = delete;
+  RunLock& operator=(const RunLock&) = delete;
+  ~RunLock();
+
+ private:
+  RunLock() = default;
+
+  std::vector<int> descriptors_;
+};
+
+}  // namespace pluck

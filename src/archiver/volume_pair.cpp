@@ -1,0 +1,237 @@
+#include "archiver/volume_pair.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <future>
+#include <ranges>
+#include <set>
+#include <thread>
+
+#include "archive/archive_folder.h"
+#include "archive/file_check.h"
+#include "archive/volume_writer.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array<size_t, 2> both{0, 1};
+
+bool is_there(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(path, ignored);
+}
+
+std::vector<std::string> names_if_any(const fs::path& folder) {
+  return names_in(folder).value_or(std::vector<std::string>());
+}
+
+void discard(const fs::path& file) {
+  std::error_code ignored;
+  fs::remove(file, ignored);
+}
+
+void note_held(BlobSet& held, const SoundFile& sound) {
+  for (const BlobEntry& entry : sound.entries) {
+    held.insert(entry.id);
+  }
+}
+
+/// Files that were written together on two new disks have the same inode numbers and times, as one file has
+/// through two mounts. Touching one of them changes both only in the second case.
+void set_times_apart(std::array<CopyOnDisk, 2>& copies) {
+  // Some file systems count only seconds.
+  for (const Duration pause : {20ms, 2000ms}) {
+    std::set<std::pair<uint32_t, Duration>> stamps;
+    for (const auto& [path, state] : copies[0].files) {
+      stamps.insert(state.stamp());
+    }
+    const auto has_twin = [&](const auto& file) { return stamps.contains(file.second.stamp()); };
+    if (std::ranges::none_of(copies[1].files, has_twin)) {
+      return;
+    }
+    std::this_thread::sleep_for(pause);
+    for (const auto& [path, state] : copies[1].files | std::views::filter(has_twin)) {
+      utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+    }
+    for (CopyOnDisk& copy : copies) {
+      for (auto& [path, state] : copy.files) {
+        state = state_of_file(path).value_or(state);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+VolumePair::VolumePair(const Folders& archives, const VolumeName& name)
+    : archives_(archives),
+      name_(name),
+      folders_{volume_path(archives[0], name), volume_path(archives[1], name)},
+      copies_{{{folders_[0]}, {folders_[1]}}} {}
+
+bool VolumePair::has_a_folder() const {
+  return std::ranges::any_of(folders_, is_there);
+}
+
+Result<> VolumePair::make_folders() const {
+  return make_folder(folders_[0]).and_then([this] { return make_folder(folders_[1]); });
+}
+
+Result<bool> VolumePair::load_manifests() {
+  for (const size_t copy : both) {
+    // What killed attempts have left may be all that fills the disk. One that lives fails, and loses nothing.
+    for (const std::string& name : names_if_any(folders_.at(copy))) {
+      if (is_draft(name)) {
+        discard(folders_.at(copy) / name);
+      }
+    }
+    Result<VolumeManifest> manifest = load_volume_manifest(archives_.at(copy), name_);
+    if (manifest) {
+      manifests_.at(copy) = std::move(*manifest);
+    } else if (!is_lost(manifest)) {
+      return tl::unexpected(manifest.error());
+    } else if (is_there(folders_.at(copy) / manifest_file_name)) {
+      manifest_damage_.at(copy) = manifest.error();
+    }
+  }
+  for (const size_t copy : both) {
+    if (!manifests_.at(copy)) {
+      manifests_.at(copy) = manifests_.at(1 - copy);
+    }
+  }
+  return manifests_[0].has_value();
+}
+
+Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) const {
+  std::vector<VolumeFile> files;
+  std::set<std::string> taken;
+  for (const fs::path& folder : folders_) {
+    for (const std::string& name : names_if_any(folder)) {
+      if (kind_of_file(name).value_or(VolumeFileKind::index) == VolumeFileKind::index ||
+          taken.contains(name)) {
+        continue;
+      }
+      const Result<SoundFile> sound = inspect_volume_file(folder / name);
+      if (is_lost(sound)) {
+        continue;
+      }
+      PLUCK_TRY(sound);
+      note_held(held[0], *sound);
+      note_held(held[1], *sound);
+      taken.insert(name);
+      files.push_back(sound->file);
+    }
+  }
+  return files;
+}
+
+Result<> VolumePair::make_whole(HeldBlobs& held, const Observer& observer) {
+  std::atomic<uint64_t> bytes = 0;
+  std::array<std::future<Result<>>, 2> checks;
+  for (const size_t copy : both) {
+    checks.at(copy) =
+        std::async(std::launch::async, [&, copy] { return check_files(copy, held.at(copy), bytes); });
+  }
+  std::array<Result<>, 2> results;
+  for (const size_t copy : both) {
+    while (checks.at(copy).wait_for(100ms) != std::future_status::ready) {
+      observer.on_progress(bytes);
+    }
+    results.at(copy) = checks.at(copy).get().and_then([&] { return publish_manifest(copy); });
+    std::ranges::for_each(mended_.at(copy), observer.on_mended);
+  }
+  PLUCK_TRY(results[0]);
+  PLUCK_TRY(results[1]);
+  for (const size_t copy : both) {
+    remove_leftovers(copy);
+  }
+  return {};
+}
+
+Result<> VolumePair::check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes) {
+  PLUCK_TRY(make_folder(folders_.at(copy)));
+  Result<> all;
+  for (const VolumeFile& file : manifest(copy).files) {
+    Result<> checked = check_file(copy, file, held);
+    if (!is_lost(checked)) {
+      PLUCK_TRY(checked);
+    } else if (all) {
+      all = std::move(checked);
+    }
+    bytes += file.size;
+  }
+  return all;
+}
+
+Result<> VolumePair::check_file(size_t copy, const VolumeFile& file, BlobSet& held) {
+  const fs::path path = folders_.at(copy) / file.name;
+  const auto check = [&]() -> Result<> {
+    const Result<FileState> before = state_of_file(path);
+    const Result<SoundFile> sound = check_volume_file(path, file);
+    PLUCK_TRY(sound);
+    PLUCK_TRY(before);
+    copies_.at(copy).files[path] = *before;
+    note_held(held, *sound);
+    return {};
+  };
+  const Result<> first = check();
+  if (!is_lost(first)) {
+    return first;
+  }
+  const std::string fault = is_there(path) ? first.error().message : path.native() + " is missing";
+  if (const Result<> mended = mend_volume_file(file, folders_, folders_.at(copy)).and_then(check); !mended) {
+    return tl::unexpected(
+        Error{mended.error().kind, fmt::format("{}, and is not mended: {}", fault, mended.error().message)});
+  }
+  mended_.at(copy).push_back(fault);
+  return {};
+}
+
+Result<> VolumePair::publish_manifest(size_t copy) {
+  const fs::path path = folders_.at(copy) / manifest_file_name;
+  const std::string text = volume_manifest_text(manifest(copy));
+  if (const std::optional<Error>& damage = manifest_damage_.at(copy)) {
+    PLUCK_TRY(write_text(path, text, DraftFiles::Existing::is_replaced));
+    mended_.at(copy).push_back(damage->message);
+  } else if (!is_there(path)) {
+    PLUCK_TRY(write_text(path, text, DraftFiles::Existing::stays));
+  }
+  const Result<FileState> state = state_of_file(path);
+  PLUCK_TRY(state);
+  copies_.at(copy).files[path] = *state;
+  const Result<VolumeManifest> written = load_volume_manifest(archives_.at(copy), name_);
+  PLUCK_TRY(written);
+  if (volume_manifest_text(*written) != text) {
+    return failure("another `pluck archive` has written {} meanwhile; repeat this", path.native());
+  }
+  return {};
+}
+
+/// A whole volume gains no file, so one that neither manifest lists is of an attempt that came to nothing.
+void VolumePair::remove_leftovers(size_t copy) const {
+  std::set<std::string_view> listed;
+  for (const size_t each : both) {
+    for (const VolumeFile& file : manifest(each).files) {
+      listed.insert(file.name);
+    }
+  }
+  for (const std::string& name : names_if_any(folders_.at(copy))) {
+    if (kind_of_file(name) && !listed.contains(name)) {
+      discard(folders_.at(copy) / name);
+    }
+  }
+}
+
+Result<> VolumePair::check_two_copies(const Config& config, bool same_filesystem) {
+  for (const CopyOnDisk& copy : copies_) {
+    PLUCK_TRY(check_unchanged(copy));
+    PLUCK_TRY(make_lasting(config, copy));
+  }
+  set_times_apart(copies_);
+  return check_separate(copies_[0], copies_[1], same_filesystem);
+}
+
+}  // namespace pluck

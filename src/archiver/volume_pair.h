@@ -1,0 +1,64 @@
+// One volume in both folders.
+//
+// Every way to a whole volume ends in the same step: each file of the manifest is read from each disk, and
+// mended from the other folder if need be. Only then is the manifest written. So a first attempt, a resumed
+// one and a later check differ only in where the manifest comes from.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "archive/volume_manifest.h"
+#include "archiver/folder_pair.h"
+#include "export/separate_copies.h"
+#include "storage/blob_set.h"
+
+namespace pluck {
+
+/// The blobs of the sound files in each folder.
+using HeldBlobs = std::array<BlobSet, 2>;
+
+class VolumePair {
+ public:
+  VolumePair(const Folders& archives, const VolumeName& name);
+
+  const Folders& folders() const { return folders_; }
+  bool has_a_folder() const;
+  Result<> make_folders() const;
+
+  /// Says whether either folder has a sound manifest. A folder without one gets the other's. Two that were
+  /// written apart are both right, and each folder keeps its own.
+  Result<bool> load_manifests();
+  /// Or else the manifest is made anew, from the files that earlier attempts have closed and more. This gives
+  /// those of which either folder has a sound copy.
+  Result<std::vector<VolumeFile>> take_over_files(HeldBlobs& held) const;
+  void set_manifest(const VolumeManifest& manifest) { manifests_ = {manifest, manifest}; }
+  const VolumeManifest& manifest(size_t copy = 0) const { return manifests_.at(copy).value(); }
+
+  struct Observer {
+    OnNote on_mended;
+    std::function<void(uint64_t bytes)> on_progress;  ///< Called many times a second.
+  };
+  /// It mends all that it can before it fails. The error is of the kind `lost` if a file has no good copy.
+  Result<> make_whole(HeldBlobs& held, const Observer& observer);
+
+  /// For a volume that is whole: its files are those that were read, and no one fault could take both copies.
+  Result<> check_two_copies(const Config& config, bool same_filesystem);
+
+ private:
+  Result<> check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes);
+  Result<> check_file(size_t copy, const VolumeFile& file, BlobSet& held);
+  Result<> publish_manifest(size_t copy);
+  void remove_leftovers(size_t copy) const;
+
+  Folders archives_;
+  VolumeName name_;
+  Folders folders_;
+  std::array<std::optional<VolumeManifest>, 2> manifests_;
+  std::array<std::optional<Error>, 2> manifest_damage_;
+  std::array<CopyOnDisk, 2> copies_;
+  std::array<std::vector<std::string>, 2> mended_;  ///< What was wrong with each such file.
+};
+
+}  // namespace pluck

@@ -1,0 +1,346 @@
+"""`pluck archive` frees a stopped run only once two separate folders have all of it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import h5py
+import pytest
+
+from harness import blobs
+from harness.archives import (
+    archive,
+    arguments,
+    assert_hold,
+    blobs_in,
+    contents,
+    faults,
+    flip,
+    folders,
+    held_before_rename,
+    logged_packs,
+    manifest,
+    volumes,
+)
+from harness.client import decision
+from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_private
+from harness.heavy import HEAVY, play
+from harness.stored_cluster import LAYOUT, VERSION_1, VERSION_2, VERSION_3, answers, install
+from harness.waiting import PATIENCE_S, eventually
+from test_holes import cold_start_without
+from test_identity import SMALL, back_up_all, release, restore, save
+
+SMALL_FILES = ("--file-size", "1MB")
+
+
+def stopped_run(running, records=12):
+    """A cluster whose run 1 fills a few small files, and that run's packs."""
+    cluster = running(detector=HEAVY)
+    assert set(play(cluster, records)) == {"saved"}
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    return cluster, logged_packs(cluster)
+
+
+def assert_kept(cluster):
+    assert cluster.status()["archived"] == 0 and cluster.verifies(1)
+
+
+def assert_freed(cluster, run=1):
+    eventually(lambda: not blobs.packs(cluster, run), "the packs to go")
+
+
+def keys_in_index(volume):
+    with h5py.File(volume / "index.hdf5") as index:
+        return [key.decode() for key in index["records/key"]]
+
+
+@pytest.mark.smoke
+def test_a_run_moves_to_both_folders_and_a_retry_is_still_known(running):
+    cluster = running(**SMALL)
+    pair = folders(cluster)
+    lines = [decision(f"key{n}", modules="all") for n in range(5)]
+    first = cluster.submit(*lines)
+    assert "still open" in archive(cluster, pair, expect=1).stderr
+    cluster.pluck("run", "roll")
+    save(cluster, "later", 2)
+    packs = logged_packs(cluster)
+
+    report = json.loads(archive(cluster, pair, "--json").stdout)
+    assert (report["run"], report["records"], report["mended"]) == (1, 5, 0)
+    assert_freed(cluster)
+    assert_hold(pair, packs)
+    assert contents(pair[0]) == contents(pair[1])
+    (volume,) = volumes(pair[0])
+    said = manifest(volume)
+    pages = blobs.pages(cluster)
+    assert said["pages"]["begin"] == 1 and said["configuration"] == cluster.config.read_text()
+    assert_hold(pair, [pages[number] for number in range(1, said["pages"]["end"])])
+    assert keys_in_index(volume) == [line["key"] for line in lines]
+    assert cluster.status()["archived"] == 0 and cluster.verifies(2)
+
+    cluster.stop_run()
+    cluster.pluck("archive", "--same-filesystem", *pair)
+    assert manifest(*volumes(pair[0], 2))["pages"]["begin"] <= said["pages"]["end"]
+    cluster.down()
+    cluster.up()
+    assert cluster.status()["archived"] == 2
+    before = contents(pair[0])
+    assert "already freed" in archive(cluster, pair).stdout
+    assert contents(pair[0]) == contents(pair[1]) == before
+    cluster.start_run()
+    assert [again.trigger for again in cluster.submit(*lines)] == [outcome.trigger for outcome in first]
+
+
+def test_a_kill_at_any_step_costs_only_time(running):
+    cluster, packs = stopped_run(running)
+    pair = folders(cluster)
+    # Each attempt names one to three files, so it is also killed between the two copies of one.
+    kills = 0
+    while process := held_before_rename(cluster, 2 + kills % 3, pair, *SMALL_FILES):
+        process.kill()
+        process.communicate()
+        assert cluster.status()["archived"] == 0
+        kills += 1
+        assert kills < 40
+    assert kills >= 4
+    assert_freed(cluster)
+    assert_hold(pair, packs)
+    said = manifest(*volumes(pair[0]))
+    assert sum(file.get("blobs", 0) for file in said["files"]) == len(blobs_in(pair[0]))
+    assert max(file["size"] for file in said["files"]) <= 1_000_000
+
+
+def test_a_second_command_waits_for_the_first(running):
+    cluster, packs = stopped_run(running)
+    pair = folders(cluster)
+    first = held_before_rename(cluster, 5, pair, *SMALL_FILES)
+    second = cluster.spawn(*arguments(pair[::-1]), stderr=subprocess.PIPE)
+    assert b"Waiting for another" in second.stderr.readline()
+    first.send_signal(signal.SIGCONT)
+    assert first.wait(PATIENCE_S) == second.wait(PATIENCE_S) == 0
+    assert_hold(pair, packs)
+
+
+@pytest.mark.parametrize("last_step", [0, 1, 2, 3, 5])
+def test_one_that_wakes_without_locks_spoils_nothing(running, last_step):
+    cluster, packs = stopped_run(running, 4)
+    pair = folders(cluster)
+    # Both copies of the mark, the pages, the packs, the index and the manifest.
+    frozen = held_before_rename(cluster, 10 - last_step, pair, no_locks=1)
+    archive(cluster, pair[::-1], env=faults(no_locks=1))
+    whole = [contents(folder) for folder in pair]
+    frozen.send_signal(signal.SIGCONT)
+    assert frozen.wait(PATIENCE_S) in (0, 1)
+    assert [contents(folder) for folder in pair] == whole
+    assert_hold(pair, packs)
+
+
+def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
+    cluster, _ = stopped_run(running)
+    a, b, c, d = folders(cluster, *"abcd")
+    archive(cluster, (a, b), *SMALL_FILES)
+    assert_freed(cluster)
+    whole = contents(a)
+    (in_a,), (in_b,) = volumes(a), volumes(b)
+    first, second, third = sorted(file.name for file in in_a.glob("packs-*"))[:3]
+
+    flip(in_a / first, 100)
+    flip(in_b / first, -20)
+    os.truncate(in_a / second, 5000)
+    (in_b / third).unlink()
+    flip(in_a / "index.hdf5", 500)
+    (in_b / "manifest.json").write_text(
+        (in_b / "manifest.json").read_text().replace('"records": 12', '"records": 13')
+    )
+    done = archive(cluster, (a, b), "--json")
+    assert json.loads(done.stdout)["mended"] == 6
+    assert f"{in_b / third} is missing" in done.stderr and f"{in_a / first} is damaged" in done.stderr
+    assert contents(a) == contents(b) == whole
+
+    shutil.rmtree(b)
+    assert "mount its disk" in archive(cluster, (a, b), expect=1).stderr and not b.exists()
+    b.mkdir()
+    assert "had no mark" in archive(cluster, (a, b)).stderr
+    for folder in (a, b):
+        (volumes(folder)[0] / "manifest.json").unlink()
+    archive(cluster, (a, b))
+    assert blobs_in(a) == blobs_in(b) and len(keys_in_index(in_b)) == 12
+
+    assert str(a) in archive(cluster, (c, d), expect=1).stderr
+    archive(cluster, (c, a))
+    assert contents(c) == contents(a)
+    (volumes(c)[0] / second).unlink()
+    for folder in (a, c):
+        flip(volumes(folder)[0] / first, 100)
+    assert "no folder has a good copy" in archive(cluster, (a, c), expect=1).stderr
+    assert (volumes(c)[0] / second).read_bytes() == (in_a / second).read_bytes()
+
+
+def test_folders_that_fail_cost_nothing(running, cleanup):
+    cluster, packs = stopped_run(running)
+    a, b = folders(cluster)
+
+    def assert_refused(pair, cause, **how):
+        assert cause in archive(cluster, pair, expect=1, **how).stderr
+        assert not list(cluster.root.glob("*/run-*/*/*.partial"))
+        assert_kept(cluster)
+
+    assert "same filesystem" in cluster.pluck("archive", a, b, expect=1).stderr
+    (cluster.root / "alias").symlink_to(a)
+    assert_refused((a, "alias"), "same folder")
+    assert_refused((a, *folders(cluster, "a/inner")), "lies in the other")
+    assert_refused((a, "nowhere"), "No such file")
+    assert not (a / "pluck-archive.json").exists()
+    assert_refused((a, b), "is not mended", env=faults(spoil=b))
+    assert not list(b.rglob("manifest.json"))
+    disk = FailingDisk(cluster.root)
+    with disk.fault("sync-fails"):
+        assert_refused((a, b), "cannot sync", env=disk.env)
+    shutil.copytree(a, cluster.root / "copy")
+    assert_refused((a, "copy"), "same mark")
+    shutil.rmtree(volumes(b)[0])
+    volumes(a)[0].with_name("kept").symlink_to(volumes(a)[0])
+    (a / "run-000001" / "kept").rename(b / volumes(a)[1].relative_to(a))
+    assert_refused((a, b), "same folder")
+    volumes(b)[0].unlink()
+
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    keep_mounts_private()
+    bind(cleanup, b, *folders(cluster, "locked"), "-o", "ro")
+    assert_refused((a, "locked"), "Read-only file system")
+    small = cleanup.enter_context(ImageDisk(cluster.root / "small", 32))
+    small.fill(leaving=1 << 20)
+    assert_refused(("small", *folders(cluster, "c")), "No space left")
+    small.free()
+    archive(cluster, pair := (cluster.root / "small", cluster.root / "c"))
+    assert_freed(cluster)
+    small.cut_power()
+    small.restore_power()
+    assert_hold(pair, packs)
+
+
+def test_two_new_disks_are_two_copies(configured, cleanup):
+    cluster = configured(**SMALL)
+    pair = cluster.root / "a", cluster.root / "b"
+    for folder in (*pair, *map(cluster.folder, ("storage-0", "storage-1", "storage-2"))):
+        cleanup.enter_context(SmallDisk(folder))
+    cluster.up()
+    cluster.start_run()
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    cluster.pluck("archive", *pair)
+    assert_freed(cluster)
+
+
+def test_the_loss_of_a_node_or_the_leader_only_delays_it(running):
+    cluster, packs = stopped_run(running)
+    pair = folders(cluster)
+    process = held_before_rename(cluster, 3, pair, *SMALL_FILES)
+    restart = cluster.kill(cluster.leader(), "storage-1")
+    process.send_signal(signal.SIGCONT)
+    assert process.wait(PATIENCE_S) == 0
+    restart()
+    assert_freed(cluster)
+    assert_hold(pair, packs)
+
+
+@pytest.mark.parametrize("what", ["pack", "page"])
+@pytest.mark.parametrize("returns", ["before", "during the last steps", "never"])
+def test_what_is_lost_is_given_up_only_by_an_operator(running, what, returns):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    blobs.wait_for_third_copies(cluster)
+    lost = blobs.packs(cluster, 1)[0] if what == "pack" else blobs.page_with(cluster, "key1")
+    cold_start_without(cluster, lost)
+    pair = folders(cluster)
+
+    def bring_back():
+        restart = cluster.kill(*cluster.names("storage"))
+        lost.mend()
+        restart()
+        cluster.wait_until_healthy()
+        eventually(lambda: cluster.verifies(1), "the run to be whole")
+
+    if returns == "during the last steps":
+        process = held_before_rename(cluster, 10, pair, "--accept-losses")
+        bring_back()
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(PATIENCE_S) == 0
+    else:
+        assert "--accept-losses" in archive(cluster, pair, expect=1).stderr
+        assert cluster.status()["archived"] == 0 and blobs.packs(cluster, 1)
+    listed = manifest(volumes(pair[0])[0])["lost"]
+    assert listed["samples_of_records" if what == "pack" else "records"]
+    if returns == "never":
+        assert json.loads(archive(cluster, pair, "--accept-losses", "--json").stdout)["lost"] == listed
+        assert "Lost: " in archive(cluster, pair).stdout
+    else:
+        if returns == "before":
+            bring_back()
+        assert "lost" not in json.loads(archive(cluster, pair, "--json").stdout)
+        assert_hold(pair, [lost])
+        assert keys_in_index(volumes(pair[1])[1]) == ["key0", "key1", "key2"]
+    assert_freed(cluster)
+
+
+def test_other_histories_of_a_run_get_volumes_of_their_own(running):
+    cluster, other = running(**SMALL), running(**SMALL)
+    pair = folders(cluster)
+    save(cluster, "common", 1)
+    backups = back_up_all(cluster, "--keep-run")
+    save(cluster, "abandoned", 1)
+    cluster.stop_run()
+    archive(cluster, pair)
+    restore(cluster, backups)
+    for each, key in ((cluster, "kept"), (other, "foreign")):
+        save(each, key, 1)
+        each.stop_run()
+        archive(each, pair)
+    assert sorted(map(keys_in_index, volumes(pair[1]))) == [
+        ["common0", "abandoned0"],
+        ["common0", "kept0"],
+        ["foreign0"],
+    ]
+
+
+def test_runs_without_samples(running):
+    cluster = running(**SMALL)
+    pair = folders(cluster)
+    save(cluster, "key", 2)
+    cluster.stop_run()
+    release(cluster, 1)
+    assert "only in its exports" in archive(cluster, pair).stdout
+    assert not manifest(*volumes(pair[0]))["has_samples"] and keys_in_index(*volumes(pair[0])) == [
+        "key0",
+        "key1",
+    ]
+    assert "released" in cluster.pluck("get", "--run", 1, 1, expect=1).stderr
+    cluster.start_run()
+    cluster.stop_run()
+    assert "0 records" in archive(cluster, pair, run=2).stdout
+    assert "no run 3" in archive(cluster, pair, run=3, expect=1).stderr
+
+
+@pytest.mark.parametrize("stored", [VERSION_1, VERSION_2, VERSION_3], ids=["1", "2", "3"])
+def test_the_runs_of_an_earlier_version(configured, stored):
+    cluster = configured(**LAYOUT)
+    install(cluster, stored)
+    cluster.up()
+    cluster.stop_run()
+    pair = folders(cluster)
+    packs = {run: logged_packs(cluster, run) for run in (2, 3)}
+    for run, lines in answers(stored)["list"].items():
+        archive(cluster, pair, run=run)
+        (volume,) = volumes(pair[1], run)
+        assert keys_in_index(volume) == [line["key"] for line in lines]
+        assert manifest(volume)["has_samples"] == (run != 1)
+    assert manifest(*volumes(pair[0], 2))["incomplete"] == 1
+    for run in (2, 3):
+        assert_freed(cluster, run)
+        assert_hold(pair, packs[run], run)
