@@ -14,10 +14,10 @@ namespace fs = std::filesystem;
 /// Enough for a hundred thousand files.
 constexpr uint64_t max_text_bytes = 1U << 30;
 
-/// What `parse` makes of a file's text, as its disk has it.
+/// What `parse` makes of a file's text.
 template <class Parse>
 auto load(const fs::path& path, Parse parse) -> decltype(parse("")) {
-  const Result<PlainFile> file = PlainFile::open_past_cache(path);
+  const Result<PlainFile> file = PlainFile::open(path);
   PLUCK_TRY(file);
   if (file->size() > max_text_bytes) {
     return loss("{} is damaged: it is too large", path.native());

@@ -147,7 +147,7 @@ Result<VolumeFile> add_index(const fs::path& source, std::span<const fs::path> f
   const auto drafts =
       PlainFile::open(source).and_then([&](const PlainFile& file) { return copy_as_index(file, folders); });
   PLUCK_TRY(drafts);
-  PLUCK_TRY((*drafts)->publish(DraftFiles::Existing::is_replaced));
+  PLUCK_TRY((*drafts)->publish(DraftFiles::Existing::stays));
   return VolumeFile{std::string(index_file_name), VolumeFileKind::index, (*drafts)->size(),
                     (*drafts)->adler32()};
 }

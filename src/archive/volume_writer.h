@@ -39,7 +39,7 @@ class VolumeWriter {
   std::vector<VolumeFile> closed_;
 };
 
-/// Copies a file into the folders as their index, in place of any that an unfinished volume has.
+/// Copies a file into the folders as their index. One that is there already stays, and may differ.
 Result<VolumeFile> add_index(const std::filesystem::path& source,
                              std::span<const std::filesystem::path> folders);
 

@@ -102,13 +102,14 @@ Result<bool> VolumePair::load_manifests() {
       manifests_.at(copy) = manifests_.at(1 - copy);
     }
   }
-  return manifests_[0].has_value();
+  return was_whole_ = manifests_[0].has_value();
 }
 
 Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) const {
   std::vector<VolumeFile> files;
   std::set<std::string> taken;
   for (const fs::path& folder : folders_) {
+    discard(folder / index_file_name);  // It has no checksum of its own.
     for (const std::string& name : names_if_any(folder)) {
       if (kind_of_file(name).value_or(VolumeFileKind::index) == VolumeFileKind::index ||
           taken.contains(name)) {
@@ -177,7 +178,7 @@ Result<> VolumePair::check_file(size_t copy, const VolumeFile& file, BlobSet& he
     note_held(held, *sound);
     return {};
   };
-  const Result<> first = check();
+  Result<> first = check();
   if (!is_lost(first)) {
     return first;
   }
@@ -198,10 +199,15 @@ Result<> VolumePair::publish_manifest(size_t copy) {
     mended_.at(copy).push_back(damage->message);
   } else if (!is_there(path)) {
     PLUCK_TRY(write_text(path, text, DraftFiles::Existing::stays));
+    if (was_whole_) {
+      mended_.at(copy).push_back(path.native() + " is missing");
+    }
   }
   const Result<FileState> state = state_of_file(path);
   PLUCK_TRY(state);
   copies_.at(copy).files[path] = *state;
+  PLUCK_TRY(sync_path(path));
+  drop_from_cache(path);
   const Result<VolumeManifest> written = load_volume_manifest(archives_.at(copy), name_);
   PLUCK_TRY(written);
   if (volume_manifest_text(*written) != text) {

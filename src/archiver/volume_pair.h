@@ -57,6 +57,7 @@ class VolumePair {
   Folders folders_;
   std::array<std::optional<VolumeManifest>, 2> manifests_;
   std::array<std::optional<Error>, 2> manifest_damage_;
+  bool was_whole_ = false;
   std::array<CopyOnDisk, 2> copies_;
   std::array<std::vector<std::string>, 2> mended_;  ///< What was wrong with each such file.
 };

@@ -1,4 +1,6 @@
 // pluck archive
+#include <csignal>
+
 #include "archiver/archive_run.h"
 #include "cli/copy_options.h"
 #include "core/wording.h"
@@ -33,6 +35,7 @@ void print_text(const ArchiveReport& report) {
 }
 
 Result<> archive_command(const Config& config, ArchiveOptions options, bool json) {
+  std::signal(SIGXFSZ, SIG_IGN);  // So that `ulimit -f` gives a message.
   ProgressReport progress;
   options.on_progress = [&](const ArchiveProgress& now) { progress.show(now.doing, now.records, now.bytes); };
   options.on_note = [&](const std::string& note) {
