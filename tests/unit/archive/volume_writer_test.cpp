@@ -79,6 +79,18 @@ TEST(VolumeWriter, BlobsMayBeLargerThanItsBuffers) {
   expect_round_trip(Written({(2U << 20) - 16, 1, 5'000'001, 4096}), default_archive_file_bytes);
 }
 
+TEST(VolumeWriter, AFileHasABoundedIndex) {
+  const TemporaryFolder folder;
+  VolumeWriter writer(std::array{folder.path()}, VolumeFileKind::packs);
+  const Bytes bytes = Bytes::copy_of("b");
+  for (uint64_t serial = 0; serial <= max_file_blobs; ++serial) {
+    ASSERT_TRUE(writer.add({{1, serial}, 1, checksum(bytes.view())}, {}, bytes.view()));
+  }
+  const std::vector<VolumeFile> files = writer.finish().value();
+  ASSERT_EQ(files.size(), 2U);
+  EXPECT_TRUE(check_volume_file(folder.path() / files[0].name, files[0]));
+}
+
 TEST(VolumeWriter, AFileThatIsNotFinishedLeavesNothing) {
   const TemporaryFolder folder;
   const Bytes bytes = Bytes::copy_of("blob");
