@@ -1,17 +1,20 @@
-"""Pluck's client: run control, decisions, the busy state, records and waveforms. Start from Cluster.
+"""Pluck's client: run control, decisions, the busy state, records and waveforms. Start from Cluster
+or Archive.
 
 Times are integer nanoseconds, and detector time counts from the Unix epoch. Cluster.now() reads it.
 """
 
+from ._archive import Archive
 from ._cluster import Cluster
 from ._decisions import Activity, Decision, Hit, Outcome, Random, Sequential
 from ._errors import BadInput, PluckError
 from ._records import Detector, Gap, Query, Record, Waveforms
-from ._state import BusyState, RunState
+from ._state import BusyState, Run, RunState
 from ._submitter import Batch, Submitter
 
 __all__ = [
     "Activity",
+    "Archive",
     "BadInput",
     "Batch",
     "BusyState",
@@ -25,6 +28,7 @@ __all__ = [
     "Query",
     "Random",
     "Record",
+    "Run",
     "RunState",
     "Sequential",
     "Submitter",

@@ -3,23 +3,25 @@
 import os
 from collections.abc import Iterable, Iterator
 from contextlib import closing
-from typing import Any
 
 from . import _native
 from ._decisions import Decision, Outcome
 from ._errors import check_seconds
-from ._records import Detector, Query, Record, Waveforms
+from ._reader import Reader
+from ._records import Detector
 from ._state import BusyState, RunState
 from ._submitter import Batch, Submitter
 
 
-class Cluster:
+class Cluster(Reader):
     """The cluster of a configuration file: by default PLUCK_CONFIG, or else pluck.toml.
 
     It holds no connection, so threads may share it. Calls wait through a takeover, and raise PluckError once
     no leader has answered for `patience` seconds. Only waiting for sent decisions, or watching the busy
     state, outlasts that. Ctrl-C interrupts any call.
     """
+
+    _target: _native.Target
 
     def __init__(self, config: str | os.PathLike[str] | None = None, *, patience: float = 30) -> None:
         check_seconds("patience", patience)
@@ -74,17 +76,3 @@ class Cluster:
         with closing(_native.Submitter(self._target)) as submitter:
             while True:
                 yield submitter.next_busy_state()
-
-    def records(self, run: int, query: Query = Query(), *, follow: bool = False) -> Iterator[Record]:
-        """The run's saved records, ascending. With `follow`, also those to come, until the run stops."""
-        return _unbatch(_native.RecordStream(self._target, run, query, False, follow))
-
-    def waveforms(self, run: int, query: Query = Query(), *, follow: bool = False) -> Iterator[Waveforms]:
-        """As records(), with their samples."""
-        return _unbatch(_native.RecordStream(self._target, run, query, True, follow))
-
-
-def _unbatch(stream: _native.RecordStream) -> Iterator[Any]:
-    """A generator cannot be entered twice or go on after an exception, and neither may the stream."""
-    while batch := stream.next_batch():
-        yield from batch

@@ -2,11 +2,17 @@
 
 from ._decisions import Decision, Outcome
 from ._records import Detector, Query, Record, Waveforms
-from ._state import BusyState, RunState
+from ._state import BusyState, Run, RunState
 
 MAX_LISTED: int
 
-class Target:
+class ReadTarget:
+    def runs(self) -> list[Run]: ...
+
+class ArchiveTarget(ReadTarget):
+    def __init__(self, folder: bytes, origin: str, /) -> None: ...
+
+class Target(ReadTarget):
     def __init__(self, file: bytes, patience: float, /) -> None: ...
     def detector(self) -> Detector: ...
     def now(self) -> int: ...
@@ -19,7 +25,7 @@ class Target:
 
 class RecordStream:
     def __init__(
-        self, target: Target, run: int, query: Query, with_samples: bool, follow: bool, /
+        self, target: ReadTarget, run: int, query: Query, with_samples: bool, follow: bool, /
     ) -> None: ...
     def next_batch(self) -> list[Record] | list[Waveforms]: ...
 

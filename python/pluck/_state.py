@@ -18,6 +18,22 @@ class RunState:
 
 
 @dataclass(frozen=True, slots=True)
+class Run:
+    """A line of `pluck runs`. What has been lost is None, and `lacks` then says why."""
+
+    run: int
+    phase: Phase | None
+    started_at: int | None
+    stopped_at: int | None  # Also None while it takes triggers.
+    saved: int | None  # Of an Archive: in the volumes that it has.
+    incomplete: int | None
+    samples: Literal["stored", "archived", "released"]
+    cut_short: bool  # Whether a salvage ended it.
+    origin: str  # Of an Archive: what tells it from other runs of its number.
+    lacks: str
+
+
+@dataclass(frozen=True, slots=True)
 class BusyState:
     """What the leader would refuse as of the detector time `at`. It is advice; only an Outcome is certain."""
 

@@ -5,9 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/range.h"
-#include "core/result.h"
-#include "format/storage_messages.h"
+#include "blob/blob_source.h"
 #include "net/world.h"
 
 namespace pluck {
@@ -40,8 +38,12 @@ struct ReadSettings {
 /// The storage nodes, as builders, trigger nodes and readers use them.
 ///
 /// It is part of its owner's Machine, which passes on to it step() and the events of the peers that it
-/// owns(). Callbacks come later, never from inside the call that asked, and may make further calls.
-class BlobStore : public Machine {
+/// owns().
+///
+/// A get() tries the two named nodes and then all others. It fails when each has said that it has no good
+/// copy or been silent for some seconds. The error is `lost` only if all but the retired ones have said so
+/// (S2). Likewise find_page() fails unless all but the retired nodes answer.
+class BlobStore : public Machine, public BlobSource {
  public:
   /// Dials the storage nodes. `world` and `config` must outlive the store.
   static std::unique_ptr<BlobStore> create(World& world, const Config& config, ReadSettings reading = {});
@@ -77,22 +79,6 @@ class BlobStore : public Machine {
     put_again(ref, label, std::move(bytes), std::move(done));
   }
 
-  using GetCallback = std::function<void(Result<Bytes>)>;
-  /// Bytes that the caller can check: parts of a blob, one after another, and a test that they must pass.
-  struct Read {
-    ByteRange range;
-    std::function<bool(const Bytes&)> is_intact;
-  };
-  /// Tries the two named nodes and then all others, until one returns bytes that pass the test. Fails when
-  /// each has said that it has no good copy or been silent for some seconds. The error is `lost` only if all
-  /// but the retired ones have said so (S2).
-  virtual void get(const BlobRef& ref, Read read, GetCallback done) = 0;
-  /// The whole blob, checked against its checksum.
-  void get(const BlobRef& ref, GetCallback done) {
-    const auto is_intact = [sum = ref.checksum](const Bytes& bytes) { return checksum(bytes.view()) == sum; };
-    get(ref, Read{{0, ref.size}, is_intact}, std::move(done));
-  }
-
   /// Has the nodes read the blob from their disks, and lists those with a good copy, stopping at two that
   /// are apart.
   virtual void find_copies(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) = 0;
@@ -100,17 +86,11 @@ class BlobStore : public Machine {
   virtual void find_copies_at_hand(const BlobRef& ref, std::function<void(std::vector<StorageId>)> done) {
     find_copies(ref, std::move(done));
   }
-  struct Copies {
-    std::vector<StorageId> good;
-    std::vector<StorageId> unheard;  ///< If those are too few: the nodes in service that gave no answer.
-  };
   /// As find_copies, for a report. It bears with the silence of a node that the blob's name gives for
   /// `patience`, if that is longer than usual.
-  virtual void check_copies(const BlobRef& ref, Duration /*patience*/, std::function<void(Copies)> done) {
+  void check_copies(const BlobRef& ref, Duration /*patience*/, std::function<void(Copies)> done) override {
     find_copies(ref, [done = std::move(done)](std::vector<StorageId> good) { done({std::move(good), {}}); });
   }
-  /// Whether two of the nodes are in different failure domains, so that their copies count as two.
-  virtual bool are_apart(std::span<const StorageId> nodes) const { return nodes.size() >= 2; }
   /// When there was last reason to doubt that the node has all that it had acknowledged, as when it died.
   virtual Instant doubted_at(StorageId /*node*/) const { return Instant::min(); }
   /// The latest of those.
@@ -124,10 +104,6 @@ class BlobStore : public Machine {
   /// Call it on learning that another process has stored something on the node. One that is not heard was
   /// doubted before that, and may die unnoticed, so it is doubted anew.
   virtual void doubt_if_unheard(StorageId /*node*/) {}
-
-  using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
-  /// Finds a log page whose name was only in a lost one. Fails unless all but the retired nodes answer.
-  virtual void find_page(const PageSearch& search, FindCallback done) = 0;
 
   /// Asks one node, again and again until it answers. The answer reflects its disk at some time after the
   /// call.

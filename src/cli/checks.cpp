@@ -1,8 +1,7 @@
 // pluck replay and pluck verify
 #include <fmt/ranges.h>
 
-#include "cli/terminal.h"
-#include "client/client.h"
+#include "cli/reading.h"
 #include "core/wording.h"
 #include "output/json.h"
 #include "output/losses_json.h"
@@ -26,8 +25,8 @@ void print_selection(const Record& record, const ModuleList& modules, bool json)
   print_bulk({text.data(), text.size()});
 }
 
-Result<> replay(const Config& config, const RunOptions& options) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+Result<> replay(const Source& source, const RunOptions& options) {
+  const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   const Result<RunInfo> run = (*client)->find_run(options.run);
   PLUCK_TRY(run);
@@ -44,7 +43,7 @@ Result<> replay(const Config& config, const RunOptions& options) {
       },
       &losses));
   if (selections.faults().count == 0 || losses.settings) {
-    PLUCK_TRY(losses.check(options.run));
+    PLUCK_TRY(check_whole(*run, losses));
   }
   if (!options.json && selections.faults().count == 0) {
     print_bulk(
@@ -65,6 +64,7 @@ void print_json(const VerifyReport& report, RunNumber run) {
                                        {"values_checked", report.values_checked},
                                        {"pages", report.pages},
                                        {"packs", report.packs},
+                                       {"archive_files", report.archive_files},
                                        {"lost", losses_json(report.losses)},
                                        {"faults", report.faults.count},
                                        {"first_faults", report.faults.described}};
@@ -79,8 +79,10 @@ void print_readable(const VerifyReport& report, RunNumber run, VerifyPart part) 
              counted(report.accepted, "accepted trigger"), report.incomplete);
   fmt::print("  {} fragments with {:.1f} MB of samples, checked by {}\n", report.fragments,
              megabytes(report.sample_bytes), report.values_checked ? "checksum and value" : "checksum");
-  fmt::print("  {} and {}, checked for two good copies\n", counted(report.pages, "log page"),
-             counted(report.packs, "pack"));
+  fmt::print("  {} and {}, checked {}\n", counted(report.pages, "log page"), counted(report.packs, "pack"),
+             report.archive.empty()
+                 ? "for two good copies"
+                 : fmt::format("with {} of {}", counted(report.archive_files, "file"), report.archive));
 }
 
 struct VerifyArguments : RunOptions {
@@ -98,11 +100,11 @@ VerifyPart parse_part(const std::string& text) {
   return {place - 1, count};
 }
 
-Result<> verify(const Config& config, const VerifyArguments& options) {
+Result<> verify(const Source& source, const VerifyArguments& options) {
   ProgressLine progress;
   const auto show = [&](uint64_t records) { progress.show(fmt::format("Verifying: {} records", records)); };
   const Result<VerifyReport> report =
-      verify_run(config, options.run, {.part = options.part, .on_progress = show});
+      verify_run(source, options.run, {.part = options.part, .on_progress = show});
   progress.clear();
   PLUCK_TRY(report);
   if (options.json) {
@@ -115,12 +117,12 @@ Result<> verify(const Config& config, const VerifyArguments& options) {
 
 void describe(CommandLine& line) {
   auto replaying = std::make_shared<RunOptions>();
-  replaying->add_to(line.add("replay", "Compute a run's selections again from its log",
-                             [replaying](const Config& config) { return replay(config, *replaying); }));
+  add_run_reading(line, "replay", "Compute a run's selections again from its log", replaying,
+                  [replaying](const Source& source) { return replay(source, *replaying); });
   auto verifying = std::make_shared<VerifyArguments>();
-  CLI::App& command = line.add("verify", "Check a run's records, copies and samples",
-                               [verifying](const Config& config) { return verify(config, *verifying); });
-  verifying->add_to(command);
+  CLI::App& command =
+      add_run_reading(line, "verify", "Check a run's records, copies and samples", verifying,
+                      [verifying](const Source& source) { return verify(source, *verifying); });
   command
       .add_option_function<std::string>(
           "--part", [verifying](const std::string& text) { verifying->part = parse_part(text); },

@@ -71,14 +71,16 @@ CLI::App& CommandLine::add(const std::string& name, const std::string& purpose, 
 
 CLI::App& CommandLine::add(CLI::App& group, const std::string& name, const std::string& purpose,
                            Action action) {
-  return attach(group, name, purpose, [this, action = std::move(action)]() -> Result<> {
-    const Result<Config> config = load_config(config_file());
-    if (!config && !has_config_file() && !std::filesystem::exists(config_file())) {
-      return bad_input("there is no {} here: give -c FILE, set PLUCK_CONFIG, or run `pluck init`",
-                       config_file_);
-    }
-    return config.and_then(action);
-  });
+  return attach(group, name, purpose, [this, action = std::move(action)] { return with_config(action); });
+}
+
+Result<> CommandLine::with_config(const Action& action) const {
+  const Result<Config> config = load_config(config_file());
+  if (!config && !has_config_file() && !std::filesystem::exists(config_file())) {
+    return bad_input("there is no {} here: give -c FILE, set PLUCK_CONFIG, or run `pluck init`",
+                     config_file_);
+  }
+  return config.and_then(action);
 }
 
 CLI::App& CommandLine::add_group(const std::string& name, const std::string& purpose) {

@@ -40,6 +40,9 @@ class CommandLine {
   CLI::App& add_without_config(const std::string& name, const std::string& purpose,
                                std::function<Result<>()> action);
 
+  /// Loads the configuration, and gives it to `action`.
+  Result<> with_config(const Action& action) const;
+
   /// From -c, or else PLUCK_CONFIG, or else "pluck.toml". Known once a command runs.
   std::filesystem::path config_file() const { return config_file_; }
   /// Whether the user named the configuration.

@@ -61,6 +61,7 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->committed_at())) : Json();
   json["lost"] = trace.record.lost;
   json["released"] = run.released;
+  json["archived"] = run.archive != nullptr;
   json["delays"] = json["missing"] = json["blobs"] = Json::array();
   for (const Conclusion& delay : explanation.delays) {
     json["delays"].push_back({{"cause", delay.cause}, {"text", delay.text}});
@@ -71,6 +72,9 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   for (const TriggerTrace::Blob& blob : trace.blobs) {
     json["blobs"].push_back(
         {{"holds", name_of(blob.holds)}, {"bytes", blob.ref.size}, {"copies", names_of(blob.copies)}});
+    if (!blob.folders.empty()) {
+      json["blobs"].back()["folders"] = blob.folders;
+    }
     if (!blob.unheard.empty()) {
       json["blobs"].back()["unanswered"] = names_of(blob.unheard);
     }
@@ -129,7 +133,7 @@ void print_losses(std::span<const Loss> losses) {
 }
 
 std::string describe_copies(const TriggerTrace::Blob& blob) {
-  const std::vector<std::string> holders = names_of(blob.copies);
+  const std::vector<std::string> holders = blob.folders.empty() ? names_of(blob.copies) : blob.folders;
   const std::string found = holders.empty() ? "no node that answers has a good copy"
                                             : fmt::format("on {}", fmt::join(holders, " and "));
   if (!blob.unheard.empty()) {
@@ -152,6 +156,8 @@ void print_copies(const TriggerTrace& trace, const RunInfo& run) {
   }
   if (run.released) {
     print_row("", "samples: deleted when the run was released, and now only in its exports");
+  } else if (run.archive && !run.archive->lacks.empty()) {
+    print_row("", fmt::format("The run is in {}, but {}.", run.archive->place, run.archive->lacks));
   }
 }
 
@@ -161,7 +167,7 @@ Result<> note_losses(Client& client, const RunInfo& run, Record& record, Losses&
   if (record.lost) {
     losses.records.add(own);
   }
-  if (!record.saved || run.released) {
+  if (!record.saved || !check_not_released(run)) {
     return {};
   }
   HeaderSink sink([&](Record&& found) { record.missing = std::move(found.missing); });
@@ -238,7 +244,7 @@ Result<> explain(const Config& config, const ExplainOptions& options) {
     }
     PLUCK_TRY(explain_one(client, config, *run, std::move(record), options.json, losses));
   }
-  return losses.check(run->number);
+  return check_whole(*run, losses);
 }
 
 void describe(CommandLine& line) {

@@ -5,6 +5,7 @@
 
 #include "cli/copy_options.h"
 #include "cli/read_options.h"
+#include "cli/reading.h"
 #include "core/wording.h"
 #include "export/release.h"
 #include "output/losses_json.h"
@@ -46,18 +47,18 @@ void print_summary(const Manifest& manifest, const std::filesystem::path& folder
   }
 }
 
-Result<> export_command(const Config& config, const ReadOptions& reading, ExportOptions options) {
+Result<> export_command(const Source& source, const ReadOptions& reading, ExportOptions options) {
   const Result<RecordQuery> selection = reading.query();
   PLUCK_TRY(selection);
   ProgressReport progress;
   options.run = reading.run;
   options.selection = *selection;
   options.on_progress = shown_in(progress, "Exporting");
-  const Result<Manifest> manifest = export_run(config, options);
+  const Result<Exported> exported = export_run(source, options);
   progress.clear();
-  PLUCK_TRY(manifest);
-  print_summary(*manifest, options.folder, reading.json);
-  if (const Result<> whole = manifest->losses.check(manifest->run); !whole) {
+  PLUCK_TRY(exported);
+  print_summary(exported->manifest, options.folder, reading.json);
+  if (const Result<>& whole = exported->whole; !whole) {
     return loss(
         "{}\nThis export has those gaps. If the data comes back, repeat the command or export to a new "
         "folder.",
@@ -98,10 +99,10 @@ void describe_export(CommandLine& line) {
   auto reading = std::make_shared<ReadOptions>();
   auto options = std::make_shared<ExportOptions>();
   CLI::App& command =
-      line.add("export", "Write a run as HDF5 files, or resume doing so",
-               [=](const Config& config) { return export_command(config, *reading, *options); });
+      add_run_reading(line, "export", "Write a run as HDF5 files, or resume doing so", reading,
+                      [=](const Source& source) { return export_command(source, *reading, *options); });
   add_folder(command, "folder", options->folder, "Where to write");
-  reading->add_to(command);
+  reading->add_filters_to(command);
   CLI::Option* follow = command.add_flag("--follow", options->follow, "Go on until the run has stopped");
   command
       .add_option_function<double>(

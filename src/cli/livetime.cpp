@@ -1,5 +1,5 @@
 // pluck livetime
-#include "cli/terminal.h"
+#include "cli/reading.h"
 #include "client/run_watch.h"
 #include "output/livetime_json.h"
 #include "output/text.h"
@@ -57,8 +57,8 @@ void print_readable(const Livetime& livetime) {
   }
 }
 
-Result<> livetime(const Config& config, const RunOptions& options) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+Result<> livetime(const Source& source, const RunOptions& options) {
+  const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
@@ -67,7 +67,7 @@ Result<> livetime(const Config& config, const RunOptions& options) {
   } else {
     print_readable(watch->livetime());
   }
-  if (const Result<> whole = watch->losses().check(options.run); !whole) {
+  if (const Result<> whole = check_whole(watch->run(), watch->losses()); !whole) {
     return loss("{}. These figures lack the dead time and pauses that may have been logged there",
                 whole.error().message);
   }
@@ -76,8 +76,8 @@ Result<> livetime(const Config& config, const RunOptions& options) {
 
 void describe(CommandLine& line) {
   auto options = std::make_shared<RunOptions>();
-  options->add_to(line.add("livetime", "Show a run's live and dead time by module, type and cause",
-                           [options](const Config& config) { return livetime(config, *options); }));
+  add_run_reading(line, "livetime", "Show a run's live and dead time by module, type and cause", options,
+                  [options](const Source& source) { return livetime(source, *options); });
 }
 
 const Registration registration(describe);

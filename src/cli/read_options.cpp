@@ -22,8 +22,7 @@ Result<RecordQuery> ReadOptions::query() const {
   return query;
 }
 
-void ReadOptions::add_to(CLI::App& command) {
-  RunOptions::add_to(command);
+void ReadOptions::add_filters_to(CLI::App& command) {
   command.add_option("numbers", numbers_, "Trigger numbers, or inclusive ranges such as 1-500")
       ->type_name("N");
   CLI::Option* from =

@@ -8,7 +8,7 @@ namespace pluck {
 /// Adds the arguments that choose among a run's records.
 class ReadOptions : public RunOptions {
  public:
-  void add_to(CLI::App& command);
+  void add_filters_to(CLI::App& command);
 
   Result<RecordQuery> query() const;
   /// Whether records are chosen by anything but their numbers.

@@ -2,7 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/read_options.h"
-#include "client/client.h"
+#include "cli/reading.h"
 #include "core/wording.h"
 #include "output/record_json.h"
 
@@ -32,11 +32,11 @@ std::string describe_fragments(const Record& record, const Geometry& detector) {
   return text;
 }
 
-Result<> list(const Config& config, const ReadOptions& options) {
+Result<> list(const Source& source, const ReadOptions& options) {
   Result<RecordQuery> query = options.query();
   PLUCK_TRY(query);
   query->with_packs = false;
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+  const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   const Result<RunInfo> run = (*client)->find_run(options.run);
   PLUCK_TRY(run);
@@ -105,7 +105,7 @@ Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64
   return failure("run {} has no record {}", run, some_of(range_names(missing), max_named_ranges));
 }
 
-Result<> check_all_exist(Client& client, const RunInfo& run, const RangeSet<uint64_t>& numbers) {
+Result<> check_all_exist(Reader& client, const RunInfo& run, const RangeSet<uint64_t>& numbers) {
   if (numbers.empty()) {
     return {};
   }
@@ -123,13 +123,13 @@ struct GetOptions : ReadOptions {
   bool with_damaged = false;
 };
 
-Result<> get(const Config& config, const GetOptions& options) {
+Result<> get(const Source& source, const GetOptions& options) {
   const Result<RecordQuery> query = options.query();
   PLUCK_TRY(query);
   if (query->numbers.empty() && !options.has_filter()) {
     return bad_input("say which records to get: trigger numbers, ranges such as 1-500, or a filter");
   }
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+  const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   const Result<RunInfo> run = (*client)->find_run(options.run);
   PLUCK_TRY(run);
@@ -144,9 +144,9 @@ Result<> get(const Config& config, const GetOptions& options) {
   }));
   if (options.json && !options.with_damaged && !losses.damaged.empty()) {
     return loss("{}. --with-damaged prints what is left of records that lack samples",
-                losses.check(options.run).error().message);
+                check_whole(*run, losses).error().message);
   }
-  PLUCK_TRY(losses.check(options.run));
+  PLUCK_TRY(check_whole(*run, losses));
   if (!options.has_filter()) {
     return check_all_found(query->numbers, printer.printed(), options.run);
   }
@@ -158,12 +158,13 @@ Result<> get(const Config& config, const GetOptions& options) {
 
 void describe(CommandLine& line) {
   auto listing = std::make_shared<ReadOptions>();
-  listing->add_to(line.add("list", "List a run's saved records",
-                           [listing](const Config& config) { return list(config, *listing); }));
+  listing->add_filters_to(
+      add_run_reading(line, "list", "List a run's saved records", listing,
+                      [listing](const Source& source) { return list(source, *listing); }));
   auto getting = std::make_shared<GetOptions>();
-  CLI::App& command = line.add("get", "Print records; with --json, their samples too",
-                               [getting](const Config& config) { return get(config, *getting); });
-  getting->add_to(command);
+  CLI::App& command = add_run_reading(line, "get", "Print records; with --json, their samples too", getting,
+                                      [getting](const Source& source) { return get(source, *getting); });
+  getting->add_filters_to(command);
   command.add_flag("--with-damaged", getting->with_damaged,
                    "With --json, also print records that have lost samples from storage");
 }

@@ -8,7 +8,7 @@
 
 namespace pluck {
 
-/// Adds --run and --json.
+/// Adds --run, which is required, and --json.
 struct RunOptions {
   RunNumber run;
   bool json = false;

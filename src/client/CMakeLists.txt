@@ -1,1 +1,1 @@
-pluck_library(client pluck_records)
+pluck_library(client pluck_recall pluck_records)

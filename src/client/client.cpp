@@ -1,10 +1,9 @@
 #include "client/client.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "client/lockout.h"
+#include "client/run_list.h"
 #include "core/standard_streams.h"
 #include "log/reserve.h"
 #include "net/address_book.h"
@@ -12,10 +11,8 @@
 namespace pluck {
 namespace {
 
-/// A call's deadline and a part's last callbacks are noticed at least this often.
-constexpr Duration look_every = 20ms;
-/// So that the network is served now and then, and storage nodes are not taken for slow.
-constexpr size_t records_at_once = 4096;
+/// It outlasts a takeover. Without a leader, reads that the storage nodes have failed wait no longer.
+constexpr Duration inquiry_patience = 2s;
 /// A lookup descends the log's catalog up to three times, mostly through the same pages.
 constexpr uint64_t remembered_page_bytes = 4U << 20;
 
@@ -36,12 +33,8 @@ class Client::Driver final : public Machine {
  public:
   using Route = std::function<Machine*(Peer)>;
 
-  Driver(SocketWorld& world, Route route, std::function<Instant()> step_parts,
-         const std::function<void()>& while_waiting)
-      : world_(world),
-        route_(std::move(route)),
-        step_parts_(std::move(step_parts)),
-        while_waiting_(while_waiting) {}
+  Driver(SocketWorld& world, Route route, std::function<Instant()> step_parts, const Client& client)
+      : world_(world), route_(std::move(route)), step_parts_(std::move(step_parts)), client_(client) {}
 
   void run_until(const std::function<bool()>& done) {
     done_ = &done;
@@ -55,9 +48,7 @@ class Client::Driver final : public Machine {
   }
 
   Instant step() override {
-    if (while_waiting_) {
-      while_waiting_();
-    }
+    client_.look();
     step_parts_();
     if (done_ != nullptr && (*done_)()) {
       done_ = nullptr;
@@ -70,7 +61,7 @@ class Client::Driver final : public Machine {
   SocketWorld& world_;
   Route route_;
   std::function<Instant()> step_parts_;
-  const std::function<void()>& while_waiting_;
+  const Client& client_;
   const std::function<bool()>* done_ = nullptr;
 };
 
@@ -86,10 +77,46 @@ Client::Client(const Config& config, Duration patience, std::unique_ptr<SocketWo
   const auto route = [this](Peer peer) -> Machine* {
     return session_ && session_->owns(peer) ? static_cast<Machine*>(session_.get()) : blobs_.get();
   };
-  const auto step_parts = [this] {
-    return std::min(session_ ? session_->step() : never, blobs_ ? blobs_->step() : never);
-  };
-  driver_ = std::make_unique<Driver>(*world_, route, step_parts, while_waiting_);
+  driver_ = std::make_unique<Driver>(*world_, route, [this] { return step_parts(); }, *this);
+}
+
+Instant Client::step_parts() {
+  see_to_held_reads();
+  if (read_from_folders()) {
+    work_again();
+  }
+  return std::min(session_ ? session_->step() : never, blobs_ ? blobs_->step() : never);
+}
+
+void Client::see_to_held_reads() {
+  if (inquiry_ && inquiry_->answer) {
+    const Inquiry answered = *std::exchange(inquiry_, std::nullopt);
+    for (const auto& [run, count] : answered.held) {
+      RunBlobs& blobs = run_blobs().at(run);
+      blobs.use(blobs.has_archive() ? nullptr : archive_of(run, answered.answer->state));
+      blobs.resume(std::min(count, blobs.held()));
+    }
+  }
+  const bool is_new = !inquiry_;
+  for (auto& [run, blobs] : run_blobs()) {
+    if (blobs.held() == 0) {
+      continue;
+    }
+    if (!inquiry_) {
+      inquiry_ = {.overdue_at = world_->now() + inquiry_patience};
+      session().ask_head([this](Head head) { inquiry_->answer = std::move(head); });
+    }
+    if (is_new) {
+      inquiry_->held[run] = blobs.held();
+    } else if (world_->now() >= inquiry_->overdue_at) {
+      has_failed_reads_unasked_ = true;
+      blobs.resume(blobs.held());
+    }
+  }
+}
+
+std::shared_ptr<const InArchive> Client::archive_of(RunNumber run, const LogState& state) {
+  return find_archived(state, run, patience_, [this] { look(); });
 }
 
 Client::~Client() = default;
@@ -134,6 +161,7 @@ Result<> Client::await_leader(const std::function<bool()>& answered, bool may_ta
     return {};
   }
   session().give_up();
+  inquiry_.reset();
   if (const UnknownEnd* end = session().unknown_end()) {
     return failure("the end of the log is unknown ({}); see `pluck salvage`", end->cause);
   }
@@ -164,12 +192,6 @@ Result<Head> Client::ask_head(bool wants_new_page) {
   }
   PLUCK_TRY(waited);
   return std::move(*answer);
-}
-
-void Client::warn_once(const std::string& text) {
-  if (warnings_.insert(text).second) {
-    spdlog::warn("{}", text);
-  }
 }
 
 Result<> Client::command(Action action) {
@@ -256,7 +278,7 @@ Result<ClusterStatus> Client::poll(StatusDetail detail) {
     status_poll_ = std::make_unique<StatusPoll>(*status_world_, config_);
     status_driver_ = std::make_unique<Driver>(
         *status_world_, [this](Peer) { return status_poll_.get(); }, [this] { return status_poll_->step(); },
-        while_waiting_);
+        *this);
   }
   status_poll_->start(detail);
   status_driver_->run_until([&] { return status_poll_->finished(); });
@@ -275,106 +297,48 @@ Result<Head> Client::readable_head() {
   return is_lost(*page) ? ask_head(true) : now;
 }
 
+Result<std::vector<RunSummary>> Client::runs() {
+  return readable_head().and_then([this](const Head& now) { return list_runs(*this, now); });
+}
+
+Result<RunNumber> Client::latest_run() {
+  const Result<Head> now = head();
+  PLUCK_TRY(now);
+  if (now->state.run == RunNumber{0}) {
+    return failure("no run has been started");
+  }
+  return now->state.run;
+}
+
 Result<RunInfo> Client::find_run(RunNumber run) {
   const Result<Head> now = readable_head();
   PLUCK_TRY(now);
   if (now->state.skipped.contains(run)) {
     return failure("there is no run {}: its number was skipped when the end of the log was lost", run);
   }
-  if (now->state.cut_short.contains(run)) {
-    warn_once(
-        fmt::format("the end of run {} was lost with the end of the log; it may have had more records", run));
-  }
-  RunLookup lookup(blobs(), *now, run, settings_of(config_));
+  const std::shared_ptr<const InArchive> archive = archive_of(run, now->state);
+  RunLookup lookup(blobs_of({.number = run, .archive = archive}), *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
-  if (*answer) {
-    (*answer)->is_cut_short = now->state.cut_short.contains(run);
-  }
-  return std::move(*answer);
-}
-
-Result<> Client::read_records(const RunInfo& run, RecordQuery query,
-                              const std::function<Result<>(Record&&)>& visit, Losses* losses) {
-  RecordScan scan(blobs(), run, std::move(query));
-  const auto note_losses = [&] {
-    if (losses != nullptr) {
-      losses->add(scan.take_losses());
-    }
-  };
-  Result<> result;
-  work_until([&] {
-    size_t visited = 0;
-    for (std::optional<Record> record; result && visited < records_at_once && (record = scan.next());
-         ++visited) {
-      note_losses();
-      result = visit(std::move(*record));
-    }
-    if (visited == records_at_once) {
-      work_again();
-    }
-    return !result || scan.finished();
-  });
-  note_losses();
-  return result.and_then([&] { return scan.status(); });
-}
-
-Result<> Client::read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses) {
-  PLUCK_TRY(check_not_released(run));
-  RecordScan scan(blobs(), run, std::move(query));
-  const std::unique_ptr<SampleReader> reader = SampleReader::create(blobs(), run.settings.detector);
-  const Result<> delivered = deliver_all(*reader, sink, [&] {
-    for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
-      if (record->saved) {
-        reader->add(std::move(*record));
-      }
-    }
-    return scan.finished();
-  });
-  Losses found = reader->losses();
-  if (!found.empty() || is_lost(delivered)) {
-    PLUCK_TRY(check_still_stored(run));
-  }
-  found.add(scan.take_losses());
-  if (losses != nullptr) {
-    losses->add(std::exchange(found, {}));
-  }
-  PLUCK_TRY(delivered);
-  PLUCK_TRY(scan.status());
-  return found.check(run.number);
+  PLUCK_TRY(*answer);
+  RunInfo& found = **answer;
+  found.is_cut_short = now->state.cut_short.contains(run);
+  found.archive = archive;
+  warn_if_cut_short(found);
+  return std::move(found);
 }
 
 Result<> Client::check_still_stored(const RunInfo& run) {
-  return head().and_then([&](const Head& now) {
-    return check_not_released({.number = run.number, .released = now.state.released.contains(run.number)});
-  });
-}
-
-Result<> Client::read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
-                            const std::function<void(const Page&, const PageBody&)>& visit, OnHole on_hole) {
-  PatientScan scan(blobs(), run.head, from, std::move(wanted), std::move(on_hole));
-  Result<> result;
-  work_until([&] {
-    for (std::optional<Page> page; result && (page = scan.next());) {
-      result = page->body().map([&](const PageBody& body) { visit(*page, body); });
-    }
-    return !result || scan.finished();
-  });
-  return scan.error() ? tl::unexpected(*scan.error()) : result;
-}
-
-Result<> Client::deliver_all(SampleReader& reader, SampleSink& sink,
-                             const std::function<Result<bool>()>& feed) {
-  Result<bool> got_further;
-  work_until([&] {
-    const Result<bool> fed_all = feed();
-    got_further = fed_all.and_then([&](bool) { return reader.deliver(sink); });
-    if (got_further.value_or(false)) {
-      work_again();
-    }
-    return !got_further || (*fed_all && reader.idle());
-  });
-  return got_further.map([](bool) {});
+  const Result<Head> now = head();
+  PLUCK_TRY(now);
+  PLUCK_TRY(check_not_released({.number = run.number, .released = is_released(now->state, run.number)}));
+  if (run.archive || !now->state.archived.contains(run.number)) {
+    return {};
+  }
+  if (has_failed_reads_unasked_) {
+    return failure("run {} was archived while it was being read; read it again", run.number);
+  }
+  return check_not_released({.number = run.number, .archive = archive_of(run.number, now->state)});
 }
 
 }  // namespace pluck

@@ -2,23 +2,23 @@
 
 namespace pluck {
 
-RunWatch::RunWatch(Client& client, RunInfo run)
-    : client_(client),
+RunWatch::RunWatch(Reader& reader, RunInfo run)
+    : reader_(reader),
       run_(std::move(run)),
       history_(run_.number, run_.started_at, run_.settings.detector),
       losses_{.settings = run_.start_is_lost},
       next_page_(run_.first_page) {}
 
-Result<RunWatch> RunWatch::open(Client& client, RunNumber run) {
-  Result<RunInfo> found = client.find_run(run);
+Result<RunWatch> RunWatch::open(Reader& reader, RunNumber run) {
+  Result<RunInfo> found = reader.find_run(run);
   PLUCK_TRY(found);
-  RunWatch watch(client, std::move(*found));
+  RunWatch watch(reader, std::move(*found));
   PLUCK_TRY(watch.refresh());
   return watch;
 }
 
 Result<> RunWatch::refresh() {
-  const Result<Head> head = client_.head();
+  const Result<Head> head = reader_.head_for(run_);
   PLUCK_TRY(head);
   if (head->state.lineage != run_.lineage && !head->state.lineage.includes(run_.position())) {
     return failure(
@@ -34,19 +34,33 @@ Result<> RunWatch::refresh() {
   run_.head = head->page;
   run_.lineage = head->state.lineage;
   run_.head_place = head->place;
-  run_.released = head->state.released.contains(run_.number);
+  run_.released = run_.released || (!run_.archive && is_released(head->state, run_.number));
   as_of_ = head->run_clock;
   PLUCK_TRY(read_events());
   // A head without a place calls every run stopped, whether or not it was.
   if (is_placed(head->place) && pluck::has_stopped(head->state, run_.number) && !history_.has_stopped() &&
-      !losses_.pages.empty()) {
+      !losses_.pages.empty() && !run_.stands_alone()) {
     PLUCK_TRY(stop_at_last_hole());
+  }
+  if (run_.stands_alone()) {
+    end_with_archive(*run_.archive);
   }
   run_.open = !history_.has_stopped();
   return {};
 }
 
+/// Its head may be short of the run's end, and the manifest knows more.
+void RunWatch::end_with_archive(const InArchive& archive) {
+  losses_.pages.add(archive.tail.pages);
+  if (archive.stopped_at && !history_.has_stopped()) {
+    history_.add({run_.number, *archive.stopped_at, PhaseChanged{RunPhase::stopped}});
+  }
+}
+
 Result<> RunWatch::check_can_follow() const {
+  if (!has_stopped() && run_.stands_alone()) {
+    return failure("run {} cannot be followed further: {}", run_.number, run_.archive->lacks);
+  }
   if (has_stopped() || is_placed(run_.head_place)) {
     return {};
   }
@@ -67,7 +81,7 @@ Result<Losses> RunWatch::lost_tail(uint64_t from, const RangeSet<uint64_t>& amon
     return Result<>();
   };
   Losses in_holes;
-  PLUCK_TRY(client_.read_records(run_, rest, pass, &in_holes));
+  PLUCK_TRY(reader_.read_records(run_, rest, pass, &in_holes));
   in_holes.records.add({from, max_trigger_number + 1});
   return Losses{.records = among.empty() ? in_holes.records : in_holes.records & among};
 }
@@ -78,7 +92,7 @@ Result<> RunWatch::stop_at_last_hole() {
   const auto stop = [this](const Page& page, const PageBody& /*body*/) {
     history_.add({run_.number, page.header.written_at, PhaseChanged{RunPhase::stopped}});
   };
-  return client_.read_pages(run_, losses_.pages.ranges.back().end, until_stopped, stop,
+  return reader_.read_pages(run_, losses_.pages.ranges.back().end, until_stopped, stop,
                             [](const Hole& /*hole*/) {});
 }
 
@@ -93,7 +107,7 @@ Result<> RunWatch::read_events() {
     }
     std::ranges::for_each(body.events, [&](const RunEvent& event) { history_.add(event); });
   };
-  return client_.read_pages(run_, next_page_, has_events, on_page, [this](const Hole& hole) {
+  return reader_.read_pages(run_, next_page_, has_events, on_page, [this](const Hole& hole) {
     next_page_ = hole.contents.pages.end;
     losses_.pages.add(hole.contents.pages);
   });

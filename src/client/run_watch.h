@@ -13,8 +13,8 @@ inline bool is_placed(LogPlace head) {
 /// A run and its events, as of one head of the log, which can be moved on. It reads each page once.
 class RunWatch {
  public:
-  /// The client must outlive it.
-  static Result<RunWatch> open(Client& client, RunNumber run);
+  /// The reader must outlive it.
+  static Result<RunWatch> open(Reader& reader, RunNumber run);
 
   /// Moves on to the latest head. Fails if that is of another history.
   Result<> refresh();
@@ -37,11 +37,12 @@ class RunWatch {
   Result<Losses> lost_tail(uint64_t from, const RangeSet<uint64_t>& among = {}) const;
 
  private:
-  RunWatch(Client& client, RunInfo run);
+  RunWatch(Reader& reader, RunInfo run);
   Result<> read_events();
   Result<> stop_at_last_hole();
+  void end_with_archive(const InArchive& archive);
 
-  Client& client_;
+  Reader& reader_;
   RunInfo run_;
   RunHistory history_;
   Losses losses_;

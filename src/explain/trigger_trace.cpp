@@ -100,15 +100,16 @@ Result<> find_wrong_clocks(Client& client, const RunInfo& run, TriggerTrace& tra
   return {};
 }
 
-void find_copies(Client& client, std::span<TriggerTrace::Blob> blobs) {
+void find_copies(Client& client, const RunInfo& run, std::span<TriggerTrace::Blob> blobs) {
   size_t asked = 0;
   size_t answered = 0;
   client.work_until([&] {
     for (; asked < std::min(blobs.size(), answered + checks_at_once); ++asked) {
-      client.blobs().check_copies(blobs[asked].ref, 0s, [&, place = asked](BlobStore::Copies copies) {
+      client.blobs_of(run).check_copies(blobs[asked].ref, 0s, [&, place = asked](BlobSource::Copies copies) {
         std::ranges::sort(copies.good);
         blobs[place].copies = std::move(copies.good);
         blobs[place].unheard = std::move(copies.unheard);
+        blobs[place].folders = std::move(copies.folders);
         ++answered;
       });
     }
@@ -130,7 +131,7 @@ Result<TriggerTrace> trace_trigger(Client& client, const RunInfo& run, Record re
       trace.blobs.push_back({TriggerTrace::Blob::Holds::samples, pack.blob});
     }
   }
-  find_copies(client, trace.blobs);
+  find_copies(client, run, trace.blobs);
   return trace;
 }
 

@@ -24,6 +24,8 @@ struct TriggerTrace {
     BlobRef ref;
     std::vector<StorageId> copies;   ///< Those who have just read a good one from their disks. Two at most.
     std::vector<StorageId> unheard;  ///< If those are too few, the nodes that did not answer.
+    std::vector<std::string>
+        folders;  ///< Those of an archive with a good copy. No node is asked if there are any.
   };
 
   Record record;

@@ -60,9 +60,9 @@ uint64_t earliest_trigger(const Manifest& manifest, const ExportFile& file) {
 /// Reads the log, cuts the records into files, and has a worker write each.
 class Exporter {
  public:
-  Exporter(const Config& config, const ExportOptions& options, Client& client, RunWatch& watch,
+  Exporter(const Source& source, const ExportOptions& options, Reader& client, RunWatch& watch,
            ExportFolder& folder)
-      : config_(config),
+      : source_(source),
         options_(options),
         client_(client),
         watch_(watch),
@@ -225,7 +225,7 @@ class Exporter {
     is_finished_ = false;
     PLUCK_TRY(find_unwanted().map(
         [&](const RangeSet<uint64_t>& unwanted) { folder_.review_losses(keeps_livetime_, unwanted); }));
-    RecordScan scan(client_.blobs(), watch_.run(),
+    RecordScan scan(client_.blobs_of(watch_.run()), watch_.run(),
                     from_trigger(folder_.manifest().next_trigger(), options_.selection));
     PLUCK_TRY(take_records(scan));
     while (options_.follow && !watch_.has_stopped() && watch_.check_can_follow()) {
@@ -331,7 +331,7 @@ class Exporter {
     if (options_.follow && !watch_.has_stopped() && !keeps_livetime_) {
       livetime_ = livetime_json(watch_.livetime());
     }
-    const FileTask task{config_, watch_.run(), options_.selection, file, folder_.path_of(file)};
+    const FileTask task{source_, watch_.run(), options_.selection, file, folder_.path_of(file)};
     return client_.without_threads([&] {
       return workers_.start(task.path, [&](SharedProgress& progress) { return work(task, progress); }, done);
     });
@@ -358,9 +358,9 @@ class Exporter {
     return {};
   }
 
-  const Config& config_;
+  const Source& source_;
   const ExportOptions& options_;
-  Client& client_;
+  Reader& client_;
   RunWatch& watch_;
   ExportFolder& folder_;
   bool is_this_history_;  ///< Whether the listed files are known to be of the cluster's.
@@ -375,8 +375,8 @@ class Exporter {
 
 }  // namespace
 
-Result<Manifest> export_run(const Config& config, const ExportOptions& options) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
+Result<Exported> export_run(const Source& source, const ExportOptions& options) {
+  const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
@@ -390,8 +390,11 @@ Result<Manifest> export_run(const Config& config, const ExportOptions& options) 
   Result<ExportFolder> folder =
       ExportFolder::open(options.folder, run, options.selection, livetime_json(watch->livetime()));
   PLUCK_TRY(folder);
-  PLUCK_TRY(Exporter(config, options, **client, *watch, *folder).run());
-  return folder->manifest();
+  if (run.archive && !folder->manifest().losses.empty()) {
+    run.archive->volumes->check_whole_blobs();  // Or a damaged pack would seem to be back.
+  }
+  PLUCK_TRY(Exporter(source, options, **client, *watch, *folder).run());
+  return Exported{folder->manifest(), check_whole(run, folder->manifest().losses)};
 }
 
 }  // namespace pluck

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/source.h"
 #include "export/file_cutter.h"
 #include "export/manifest.h"
 #include "export/progress.h"
@@ -18,8 +19,13 @@ struct ExportOptions {
   OnProgress on_progress = [](Progress) {};
 };
 
+struct Exported {
+  Manifest manifest;
+  Result<> whole;  ///< Names what the manifest lists as lost.
+};
+
 /// Writes a run as HDF5 files, or resumes doing so. Listed files that are damaged or gone are written again.
 /// Of an open run it writes the records before the first trigger that is not saved yet.
-Result<Manifest> export_run(const Config& config, const ExportOptions& options);
+Result<Exported> export_run(const Source& source, const ExportOptions& options);
 
 }  // namespace pluck

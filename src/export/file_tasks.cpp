@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "client/client.h"
 #include "export/files.h"
 #include "export/record_layout.h"
 #include "output/losses_json.h"
@@ -51,7 +50,7 @@ Losses of_records_alone(Losses losses) {
   return {.records = std::move(losses.records), .damaged = std::move(losses.damaged)};
 }
 
-Result<Losses> tell_records(const FileTask& task, Client& client, LostData lost, ObjectTree& tree,
+Result<Losses> tell_records(const FileTask& task, Reader& client, LostData lost, ObjectTree& tree,
                             RecordLayout& layout) {
   RecordQuery query = query_of(task);
   if (lost == LostData::may_be_back) {
@@ -61,8 +60,9 @@ Result<Losses> tell_records(const FileTask& task, Client& client, LostData lost,
   // A trigger whose page was lost when the file was cut may be back, and still unsaved.
   query.unsaved = RecordQuery::Unsaved::include;
   Losses lacking;
-  RecordScan scan(client.blobs(), task.run, std::move(query));
-  const auto reader = SampleReader::create(client.blobs(), task.run.settings.detector, cache_bytes);
+  RecordScan scan(client.blobs_of(task.run), task.run, std::move(query));
+  const auto reader =
+      SampleReader::create(client.blobs_of(task.run), task.run.settings.detector, cache_bytes);
   const auto feed = [&] {
     for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
       if (record->saved) {
@@ -101,7 +101,7 @@ tl::unexpected<Error> miscounted(const FileTask& task, uint64_t stored) {
 
 /// Tells the tree all that the file holds, and closes it.
 Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, SharedProgress& progress) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
+  const Result<std::unique_ptr<Reader>> client = task.source.open();
   PLUCK_TRY(client);
   describe_file(task, lost, tree);
   RecordLayout layout(tree, task.run.settings.detector, lost, progress);
@@ -119,7 +119,7 @@ Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, 
 
 /// What the cluster now lacks of the file's range.
 Result<Losses> present_losses(const FileTask& task) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
+  const Result<std::unique_ptr<Reader>> client = task.source.open();
   PLUCK_TRY(client);
   HeaderSink ignore([](const Record& /*record*/) {});
   Losses found;
@@ -137,7 +137,7 @@ bool exceeds(const Losses& losses, const Losses& other) {
 /// The file's entry with the records that the run has for it now, from that trigger on. Fails unless losses
 /// explain the difference.
 Result<ExportFile> recount(const FileTask& task, uint64_t from) {
-  const Result<std::unique_ptr<Client>> client = Client::connect(task.config);
+  const Result<std::unique_ptr<Reader>> client = task.source.open();
   PLUCK_TRY(client);
   ExportFile file = task.file;
   file.first_trigger = from;

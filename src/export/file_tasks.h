@@ -1,6 +1,7 @@
 // What a worker process does with one file of an export.
 #pragma once
 
+#include "client/source.h"
 #include "export/manifest.h"
 #include "export/progress.h"
 #include "export/record_layout.h"
@@ -8,14 +9,14 @@
 namespace pluck {
 
 struct FileTask {
-  const Config& config;
+  Source source;
   const RunInfo& run;
   const RecordQuery& selection;
   const ExportFile& file;
   std::filesystem::path path;
   Losses lost_tail;  ///< What a salvage has given up of the run, and a file from before that may have.
 
-  FileTask with(const ExportFile& entry) const { return {config, run, selection, entry, path, lost_tail}; }
+  FileTask with(const ExportFile& entry) const { return {source, run, selection, entry, path, lost_tail}; }
 };
 
 struct Draft {

@@ -59,13 +59,13 @@ std::optional<BlobRef> first_entry_from(const PageHeader& page, PageNumber first
 
 }  // namespace
 
-LogScan::LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole)
+LogScan::LogScan(BlobSource& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole)
     : blobs_(blobs), wanted_(std::move(wanted)), on_hole_(std::move(on_hole)) {
   pending_.push_back(std::make_shared<Subtree>(Subtree{.entry = {.last_page = head}}));
   read_ahead();
 }
 
-LogScan::LogScan(OnePage /*tag*/, BlobStore& blobs, const BlobRef& page)
+LogScan::LogScan(OnePage /*tag*/, BlobSource& blobs, const BlobRef& page)
     : LogScan(blobs, page, [](const PageContents& /*contents*/) { return true; }) {
   pending_.front()->entry.contents.pages.begin = PageNumber{std::numeric_limits<uint64_t>::max()};
 }

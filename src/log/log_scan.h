@@ -23,10 +23,10 @@ class LogScan {
   /// Must hold for a set of pages if it holds for one of them.
   using Wanted = std::function<bool(const PageContents&)>;
 
-  LogScan(BlobStore& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole = {});
+  LogScan(BlobSource& blobs, const BlobRef& head, Wanted wanted, OnHole on_hole = {});
   /// Reads just the page that is named.
   struct OnePage {};
-  LogScan(OnePage tag, BlobStore& blobs, const BlobRef& page);
+  LogScan(OnePage tag, BlobSource& blobs, const BlobRef& page);
 
   /// The next page, if it has arrived. Call it again after each event, until finished().
   std::optional<Page> next();
@@ -67,7 +67,7 @@ class LogScan {
   void fail(Subtree& subtree, const Error& error);
   void expand(size_t place);
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   Wanted wanted_;
   OnHole on_hole_;
   bool passes_unreachable_ = false;

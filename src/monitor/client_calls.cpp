@@ -101,14 +101,14 @@ Result<Record> find_record(Client& client, const RunInfo& run, uint64_t number) 
   Losses losses;
   PLUCK_TRY(client.read_samples(run, {.numbers = {{{number, number + 1}}}}, sink, &losses));
   if (!found) {
-    PLUCK_TRY(losses.check(run.number));
+    PLUCK_TRY(check_whole(run, losses));
   }
   return found;
 }
 
-Result<> paint(Client& client, const Geometry& detector, Picture& picture) {
+Result<> paint(Client& client, const RunInfo& run, Picture& picture) {
   const std::unique_ptr<SampleReader> reader =
-      SampleReader::create(client.blobs(), detector, picture_cache_bytes);
+      SampleReader::create(client.blobs_of(run), run.settings.detector, picture_cache_bytes);
   reader->add(picture.part());
   return client.deliver_all(*reader, picture, [] { return true; });
 }
@@ -121,7 +121,7 @@ Result<Json> draw(Client& client, RunNumber number, uint64_t trigger, const View
   PLUCK_TRY(record);
   const Geometry& detector = run->settings.detector;
   Picture picture(detector, *record, view);
-  PLUCK_TRY(paint(client, detector, picture));
+  PLUCK_TRY(paint(client, *run, picture));
   return picture_json(*record, picture, detector);
 }
 

@@ -37,11 +37,24 @@ void translate(std::exception_ptr exception) {  // NOLINT(performance-unnecessar
 }
 
 SharedTarget load_target(const std::string& file, double patience) {
-  return std::make_shared<Target>(Target{or_raise(load_config(file)), from_seconds(patience)});
+  return std::make_shared<Target>(or_raise(load_config(file)), from_seconds(patience));
+}
+
+void bind_read_targets(py::module_& module) {
+  py::class_<ReadTarget, std::shared_ptr<ReadTarget>>(module, "ReadTarget")
+      .def("runs", [](const ReadTarget& target) {
+        return to_python(unlocked([&] { return or_raise(interruptible_reader(target)->runs()); }));
+      });
+  py::class_<ArchiveTarget, ReadTarget, std::shared_ptr<ArchiveTarget>>(module, "ArchiveTarget")
+      .def(py::init([](const std::string& folder, const std::string& origin) {
+        auto target = std::make_shared<ArchiveTarget>(ArchiveAddress{folder, origin});
+        unlocked([&] { or_raise(target->open()); });
+        return target;
+      }));
 }
 
 void bind_target(py::module_& module) {
-  py::class_<Target, SharedTarget>(module, "Target")
+  py::class_<Target, ReadTarget, SharedTarget>(module, "Target")
       .def(py::init(&load_target))
       .def("detector", [](const Target& target) { return to_python(target.config.detector); })
       .def("now",
@@ -54,7 +67,7 @@ void bind_target(py::module_& module) {
       .def("stop_run", [](const Target& target) { call(target, &Client::stop_run); });
 }
 
-std::unique_ptr<BoundStream> open_stream(const SharedTarget& target, const py::handle& run,
+std::unique_ptr<BoundStream> open_stream(const std::shared_ptr<ReadTarget>& target, const py::handle& run,
                                          const py::handle& query, bool with_samples, bool follow) {
   const RunNumber number = run_from(run);
   const RecordQuery wanted = query_from(query);
@@ -112,6 +125,7 @@ PYBIND11_MODULE(_native, module) {
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::stderr_sink_mt>()};
   pybind11::register_local_exception_translator(pluck::translate);
   module.attr("MAX_LISTED") = pluck::max_listed;
+  pluck::bind_read_targets(module);
   pluck::bind_target(module);
   pluck::bind_stream(module);
   pluck::bind_submitter(module);

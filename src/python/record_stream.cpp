@@ -18,17 +18,18 @@ RecordQuery for_stream(RecordQuery query, RecordStream::Options options) {
 
 }  // namespace
 
-RecordStream::RecordStream(SharedTarget target, RunNumber run, RecordQuery query, Options options)
+RecordStream::RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, RecordQuery query,
+                           Options options)
     : target_(std::move(target)),
       options_(options),
-      client_(interruptible_client(*target_)),
+      client_(interruptible_reader(*target_)),
       watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, run))) : std::nullopt),
       run_(watch_ ? watch_->run() : or_raise(client_->find_run(run))),
       numbers_(query.numbers),
-      scan_(client_->blobs(), run_, for_stream(std::move(query), options)) {
+      scan_(client_->blobs_of(run_), run_, for_stream(std::move(query), options)) {
   if (options.with_samples) {
     or_raise(check_not_released(run_));
-    reader_ = SampleReader::create(client_->blobs(), detector());
+    reader_ = SampleReader::create(client_->blobs_of(run_), detector());
   }
 }
 
@@ -41,7 +42,7 @@ std::vector<StreamedRecord> RecordStream::next_batch() {
   if (batch_.empty()) {
     losses_.add(scan_.take_losses());
     note_lost_tail();
-    or_raise(losses_.check(run_.number));
+    or_raise(check_whole(run_, losses_));
   } else if (options_.with_samples) {
     or_raise(again_after_loss([this] { return read_samples(); }));
   }
@@ -100,7 +101,7 @@ Result<> RecordStream::read_samples() {
   const Losses known = losses_;
   losses_.add(reader_->losses());
   if (!result) {
-    reader_ = SampleReader::create(client_->blobs(), detector());
+    reader_ = SampleReader::create(client_->blobs_of(run_), detector());
   }
   return losses_ == known ? result : client_->check_still_stored(run_).and_then([&] { return result; });
 }

@@ -27,7 +27,7 @@ class RecordStream final : private SampleSink {
     bool follow = false;  ///< Whether to go on until the run has stopped.
   };
 
-  RecordStream(SharedTarget target, RunNumber run, RecordQuery query, Options options);
+  RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, RecordQuery query, Options options);
 
   const Geometry& detector() const { return run_.settings.detector; }
   /// Waits for at least one record. Empty at the end, where it throws if anything was lost.
@@ -42,9 +42,9 @@ class RecordStream final : private SampleSink {
   void on_samples(const Record& slice, LinkId link, SampleRange range, ByteView samples) override;
   uint64_t sample_bytes_of(const Record& record) const;
 
-  SharedTarget target_;
+  std::shared_ptr<ReadTarget> target_;
   Options options_;
-  std::unique_ptr<Client> client_;
+  std::unique_ptr<Reader> client_;
   std::optional<RunWatch> watch_;
   RunInfo run_;
   RangeSet<uint64_t> numbers_;  ///< Those that were asked for. Empty for all.

@@ -1,6 +1,7 @@
 #include "python/to_python.h"
 
 #include <pybind11/numpy.h>
+#include <pybind11/stl.h>
 
 namespace pluck {
 namespace {
@@ -84,6 +85,20 @@ py::object to_python(const BusyState& state) {
   const py::object everywhere = state.everywhere ? py::cast(name_of(*state.everywhere)) : py::none();
   return class_named("BusyState")(nanoseconds(state.at), name_of(state.phase), everywhere,
                                   py::frozenset(tuple_of(state.modules)));
+}
+
+py::list to_python(const std::vector<RunSummary>& runs) {
+  const py::object make = class_named("Run");
+  const auto time_of = [](std::optional<DetectorTime> time) {
+    return time ? py::cast(nanoseconds(*time)) : py::none();
+  };
+  py::list result;
+  for (const RunSummary& run : runs) {
+    result.append(make(run.run.value, run.phase ? py::cast(name_of(*run.phase)) : py::none(),
+                       time_of(run.started_at), time_of(run.stopped_at), run.saved, run.incomplete,
+                       name_of(run.samples), run.is_cut_short, run.origin, to_python(run.lacks)));
+  }
+  return result;
 }
 
 py::list to_python(std::span<const Outcome> outcomes, const py::list& decisions) {

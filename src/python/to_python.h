@@ -15,6 +15,7 @@ py::str to_python(std::string_view text);
 py::object to_python(const Geometry& detector);
 py::object to_python(const LogState& state);
 py::object to_python(const BusyState& state);
+py::list to_python(const std::vector<RunSummary>& runs);
 py::list to_python(std::span<const Outcome> outcomes, const py::list& decisions);
 /// A Waveforms, which takes over the samples, for each record that has them, and else a Record.
 py::list to_python(std::vector<StreamedRecord> records, const Geometry& detector);

@@ -40,6 +40,17 @@ void run_signal_handlers() {
   }
 }
 
+template <class Kind>
+std::unique_ptr<Kind> interruptible(std::unique_ptr<Kind> reader) {
+  reader->while_waiting([looked_at = now()]() mutable {
+    if (now() >= looked_at + look_for_signals_every) {
+      run_signal_handlers();
+      looked_at = now();
+    }
+  });
+  return reader;
+}
+
 }  // namespace
 
 Unlocked::Unlocked() {
@@ -51,14 +62,11 @@ Unlocked::~Unlocked() {
 }
 
 std::unique_ptr<Client> interruptible_client(const Target& target) {
-  std::unique_ptr<Client> client = or_raise(Client::connect(target.config, target.patience));
-  client->while_waiting([looked_at = now()]() mutable {
-    if (now() >= looked_at + look_for_signals_every) {
-      run_signal_handlers();
-      looked_at = now();
-    }
-  });
-  return client;
+  return interruptible(or_raise(Client::connect(target.config, target.patience)));
+}
+
+std::unique_ptr<Reader> interruptible_reader(const ReadTarget& target) {
+  return interruptible(or_raise(target.open()));
 }
 
 bool wait_interruptibly(Instant deadline, const std::function<bool(Instant)>& attempt) {

@@ -5,7 +5,7 @@
 #include <memory>
 #include <stdexcept>
 
-#include "client/client.h"
+#include "client/source.h"
 
 namespace pluck {
 
@@ -29,10 +29,26 @@ T or_raise(Result<T> result) {
   }
 }
 
+/// What records are read from.
+struct ReadTarget {
+  virtual ~ReadTarget() = default;
+  virtual Result<std::unique_ptr<Reader>> open() const = 0;
+};
+
+struct ArchiveTarget final : ReadTarget {
+  explicit ArchiveTarget(ArchiveAddress where) : address(std::move(where)) {}
+  Result<std::unique_ptr<Reader>> open() const override { return Archive::open(address); }
+
+  ArchiveAddress address;
+};
+
 /// A configuration, and how long to wait for a leader. Whatever refers to the former shares it.
-struct Target {
+struct Target final : ReadTarget {
+  Target(Config loaded, Duration wait) : config(std::move(loaded)), patience(wait) {}
+  Result<std::unique_ptr<Reader>> open() const override { return Client::connect(config, patience); }
+
   Config config;
-  Duration patience{};
+  Duration patience;
 };
 using SharedTarget = std::shared_ptr<Target>;
 
@@ -49,6 +65,7 @@ class Unlocked {
 
 /// A client whose calls throw what Python's signal handlers raise.
 std::unique_ptr<Client> interruptible_client(const Target& target);
+std::unique_ptr<Reader> interruptible_reader(const ReadTarget& target);
 
 /// Repeats `attempt`, which waits until a given moment at the latest, until it is true or the deadline has
 /// come. It throws what Python's signal handlers raise.

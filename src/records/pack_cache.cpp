@@ -240,7 +240,7 @@ void PackCache::evict_blocks() {
   }
 }
 
-void PackCache::read(const BlobRef& blob, const BlobStore::Read& part, BlobStore::GetCallback done,
+void PackCache::read(const BlobRef& blob, const BlobSource::Read& part, BlobSource::GetCallback done,
                      int attempt) {
   blobs_.get(blob, part,
              lifetime_.guard([this, blob, part, attempt, done = std::move(done)](Result<Bytes> bytes) {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "blob/blob_store.h"
+#include "blob/blob_source.h"
 #include "core/lifetime.h"
 #include "records/open_pack.h"
 
@@ -15,7 +15,7 @@ namespace pluck {
 /// Reads the indexes and blocks of packs, and keeps the latest ones for the records that share them.
 class PackCache {
  public:
-  PackCache(BlobStore& blobs, const Geometry& detector, uint64_t budget_bytes)
+  PackCache(BlobSource& blobs, const Geometry& detector, uint64_t budget_bytes)
       : blobs_(blobs), detector_(detector), budget_bytes_(budget_bytes) {}
 
   uint64_t budget_bytes() const { return budget_bytes_; }
@@ -66,10 +66,10 @@ class PackCache {
   void read_neighbours_together(const std::shared_ptr<OpenPack>& pack, std::vector<uint32_t> blocks);
   void make_place(const std::shared_ptr<OpenPack>& pack, uint32_t number);
   void read_blocks(const std::shared_ptr<OpenPack>& pack, Range<uint32_t> stretch);
-  void read(const BlobRef& blob, const BlobStore::Read& part, BlobStore::GetCallback done, int attempt = 1);
+  void read(const BlobRef& blob, const BlobSource::Read& part, BlobSource::GetCallback done, int attempt = 1);
   void evict_blocks();
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   Geometry detector_;
   uint64_t budget_bytes_;
   absl::flat_hash_map<BlobId, std::shared_ptr<OpenPack>> packs_;

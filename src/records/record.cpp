@@ -13,7 +13,20 @@ Result<> check_not_released(const RunInfo& run) {
   if (run.released) {
     return failure("run {} has been released, so its samples are only in its exports", run.number);
   }
+  if (run.archive && !run.archive->has_volumes) {
+    return failure("the samples of run {} are in {}, but {}", run.number, run.archive->place,
+                   run.archive->lacks);
+  }
   return {};
+}
+
+Result<> check_whole(const RunInfo& run, const Losses& losses) {
+  if (!run.archive || losses.empty()) {
+    return losses.check(run.number);
+  }
+  const std::string& lacks = run.archive->lacks;
+  return loss("run {} lacks data, of which {} has no good copy: {}{}{}", run.number, run.archive->place,
+              losses.in_words(), lacks.empty() ? "" : "; ", lacks);
 }
 
 std::span<const Gap> Record::missing_on(LinkId link) const {

@@ -7,8 +7,25 @@
 #include <vector>
 
 #include "format/page.h"
+#include "records/losses.h"
 
 namespace pluck {
+
+class RunVolumes;
+
+/// What a reader has found of a run in an archive.
+struct InArchive {
+  std::shared_ptr<RunVolumes> volumes;
+  std::string place;  ///< Such as "the archive in /a and /b".
+  /// Names each volume that is missing or cannot be read. Empty if there is none.
+  std::string lacks;
+  bool has_volumes = true;
+
+  /// Whether it is read without the cluster. Only then do the next two count.
+  bool stands_alone = false;
+  Losses tail;  ///< The pages after the head, and their records, if the run goes on beyond it.
+  std::optional<DetectorTime> stopped_at;
+};
 
 /// What a reader needs to know of a run, as of one head of the log.
 struct RunInfo {
@@ -17,20 +34,30 @@ struct RunInfo {
   DetectorTime started_at;
   PageNumber first_page;
   BlobRef head;
-  bool open = false;  ///< Whether it may still gain records.
-  bool released = false;
+  bool open = false;      ///< Whether it may still gain records.
+  bool released = false;  ///< Whether its samples have been deleted, and are in no archive.
   /// Whether the log has lost the run's start. The settings are then the configured ones, and `started_at` is
   /// the time of the first page that survives.
   bool start_is_lost = false;
   RunId id;
   Lineage lineage;  ///< Of the head.
   LogPlace head_place;
-  bool is_cut_short = false;  ///< Whether a salvage ended it where the log that was left did.
+  bool is_cut_short = false;                 ///< Whether a salvage ended it where the log that was left did.
+  std::shared_ptr<const InArchive> archive;  ///< Null unless it is archived.
 
+  bool stands_alone() const { return archive && archive->stands_alone; }
   LogPosition position() const { return lineage.position(head_place); }
 };
 
+/// Whether the run's samples have been deleted from the storage nodes with no archive to take them.
+inline bool is_released(const LogState& state, RunNumber run) {
+  return state.released.contains(run) && !state.archived.contains(run);
+}
+
+/// Also fails if the samples are in an archive of which nothing can be read.
 Result<> check_not_released(const RunInfo& run);
+/// As Losses::check, and it says what an archive lacks.
+Result<> check_whole(const RunInfo& run, const Losses& losses);
 
 /// Readers try each blob this often. An attempt also fails when the reader itself was held up, as by a pager,
 /// and storage nodes only seemed silent.

@@ -43,7 +43,7 @@ size_t footprint_of_lists(const PageBody& body) {
 
 }  // namespace
 
-PatientScan::PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
+PatientScan::PatientScan(BlobSource& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
                          OnHole on_hole)
     : blobs_(blobs), head_(head), from_(from), wanted_(std::move(wanted)), on_hole_(std::move(on_hole)) {
   start();
@@ -82,14 +82,14 @@ std::optional<Error> PatientScan::error() const {
   return Error{scan_->error()->kind, "cannot read the run log: " + scan_->error()->message};
 }
 
-RunLookup::RunLookup(BlobStore& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in)
+RunLookup::RunLookup(BlobSource& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in)
     : blobs_(blobs),
       stand_in_(std::move(stand_in)),
       latest_(head.state.run),
       run_{.number = run,
            .head = head.page,
            .open = !has_stopped(head.state, run),
-           .released = head.state.released.contains(run),
+           .released = is_released(head.state, run),
            .lineage = head.state.lineage,
            .head_place = head.place} {
   if (run > RunNumber{0} && run <= latest_) {
@@ -149,16 +149,37 @@ std::optional<Result<RunInfo>> RunLookup::find_start(const Page& page) {
   return std::nullopt;
 }
 
-RecordScan::RecordScan(BlobStore& blobs, const RunInfo& run, RecordQuery query)
+RecordScan::RecordScan(BlobSource& blobs, const RunInfo& run, RecordQuery query)
     : blobs_(blobs),
-      run_(run.number),
-      detector_(run.settings.detector),
+      run_(run),
       query_(std::move(query)),
       triggers_(triggers_of(run.number, query_.numbers)),
       first_page_(run.first_page),
       next_page_(run.first_page),
       losses_{.settings = run.start_is_lost} {
+  if (run.stands_alone()) {
+    leave_out(run.archive->tail);
+  }
   continue_to(run.head);
+}
+
+void RecordScan::leave_out(const Losses& tail) {
+  const RangeSet<TriggerId> absent =
+      tail.records.empty() ? RangeSet<TriggerId>{} : triggers_of(run_.number, tail.records) & triggers_;
+  if (!absent.empty()) {
+    note_lost(absent, tail.has_open_end());
+    triggers_ = triggers_ - absent;
+  }
+}
+
+void RecordScan::note_lost(const RangeSet<TriggerId>& lost, bool has_open_end) {
+  const TriggerId zero = trigger_id(run_.number, 0);
+  for (const TriggerRange triggers : lost.ranges) {
+    losses_.records.add({triggers.begin - zero, triggers.end - zero});
+  }
+  if (has_open_end) {
+    losses_.records.add({lost.ranges.back().begin - zero, max_trigger_number + 1});
+  }
 }
 
 void RecordScan::continue_to(const BlobRef& head) {
@@ -181,18 +202,13 @@ void RecordScan::on_hole(const Hole& hole) {
     return;
   }
   losses_.pages.add(hole.contents.pages);
-  const TriggerId zero = trigger_id(run_, 0);
-  for (const TriggerRange triggers : lost.ranges) {
-    losses_.records.add({triggers.begin - zero, triggers.end - zero});
-  }
-  if (hole.contents.accepted.contains(zero + max_trigger_number)) {
-    losses_.records.add({lost.ranges.back().begin - zero, max_trigger_number + 1});
-  }
+  note_lost(lost, hole.contents.accepted.contains(trigger_id(run_.number, max_trigger_number)));
 }
 
-/// Only for a record that has been looked up.
+/// Only for a record that has been looked up. A volume is closed only once all its triggers are saved.
 bool RecordScan::is_lost(const Record& record) const {
-  return !record.saved && is_settled(head_state_, record.accepted.trigger, record.accepted_in);
+  return !record.saved &&
+         (run_.stands_alone() || is_settled(head_state_, record.accepted.trigger, record.accepted_in));
 }
 
 std::optional<Record> RecordScan::next() {
@@ -304,7 +320,7 @@ void RecordScan::hold(std::span<Accepted> entries, PageNumber page) {
     if (!triggers_.contains(accepted.trigger)) {
       continue;
     }
-    if (!is_possible(accepted, detector_)) {
+    if (!is_possible(accepted, run_.settings.detector)) {
       error_ = failure("the log gives trigger {} an impossible window or module", number_of(accepted.trigger))
                    .value();
     } else if (query_.matches(accepted)) {
@@ -338,7 +354,7 @@ void RecordScan::join(PageBody& body) {
     if (record == nullptr || std::exchange(record->saved, true)) {
       continue;
     }
-    if (!is_possible(saved, record->accepted, detector_)) {
+    if (!is_possible(saved, record->accepted, run_.settings.detector)) {
       error_ = failure("the log gives record {} a gap outside its window", record->number()).value();
     }
     held_bytes_ -= footprint(*record);

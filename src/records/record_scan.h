@@ -15,7 +15,8 @@ namespace pluck {
 /// A LogScan that starts again from where it was when a read fails, up to read_attempts times.
 class PatientScan {
  public:
-  PatientScan(BlobStore& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted, OnHole on_hole);
+  PatientScan(BlobSource& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
+              OnHole on_hole);
 
   std::optional<Page> next();
   bool finished() const;
@@ -25,7 +26,7 @@ class PatientScan {
  private:
   void start();
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   BlobRef head_;
   PageNumber from_;
   LogScan::Wanted wanted_;
@@ -37,7 +38,7 @@ class PatientScan {
 class RunLookup {
  public:
   /// `stand_in` is for a run whose settings are lost. Without it, that is an error.
-  RunLookup(BlobStore& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in = {});
+  RunLookup(BlobSource& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in = {});
   RunLookup(const RunLookup&) = delete;
   RunLookup& operator=(const RunLookup&) = delete;
 
@@ -48,7 +49,7 @@ class RunLookup {
   /// Nothing if the page does not have the run's start.
   std::optional<Result<RunInfo>> find_start(const Page& page);
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   std::optional<RunSettings> stand_in_;
   std::optional<Range<PageNumber>> first_hole_;
   RunNumber latest_;
@@ -65,7 +66,7 @@ class RunLookup {
 /// It goes on across holes, and notes the records that they may have cost.
 class RecordScan {
  public:
-  RecordScan(BlobStore& blobs, const RunInfo& run, RecordQuery query);
+  RecordScan(BlobSource& blobs, const RunInfo& run, RecordQuery query);
   RecordScan(const RecordScan&) = delete;
   RecordScan& operator=(const RecordScan&) = delete;
 
@@ -75,7 +76,7 @@ class RecordScan {
   bool finished() const;
   const std::optional<Error>& error() const { return error_; }
   /// An error() if there is one, or else the losses that have not been taken.
-  Result<> status() const { return error_ ? tl::unexpected(*error_) : losses_.check(run_); }
+  Result<> status() const { return error_ ? tl::unexpected(*error_) : check_whole(run_, losses_); }
   /// They include all before the last record that was returned.
   Losses take_losses() { return std::exchange(losses_, {}); }
 
@@ -86,6 +87,8 @@ class RecordScan {
   bool read_more();
   bool read_page(PatientScan& scan, bool take_accepted);
   void on_hole(const Hole& hole);
+  void leave_out(const Losses& tail);
+  void note_lost(const RangeSet<TriggerId>& lost, bool has_open_end);
   void look_up_stragglers();
   bool is_lost(const Record& record) const;
   void hold(std::span<Accepted> entries, PageNumber page);
@@ -93,9 +96,8 @@ class RecordScan {
   void join(PageBody& body);
   void write_out_lists(Record& record);
 
-  BlobStore& blobs_;
-  RunNumber run_;
-  Geometry detector_;
+  BlobSource& blobs_;
+  RunInfo run_;
   RecordQuery query_;
   RangeSet<TriggerId> triggers_;
   BlobRef head_;

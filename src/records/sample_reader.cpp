@@ -250,7 +250,7 @@ class PipelinedReader final : public SampleReader {
 
 }  // namespace
 
-std::unique_ptr<SampleReader> SampleReader::create(BlobStore& blobs, const Geometry& detector,
+std::unique_ptr<SampleReader> SampleReader::create(BlobSource& blobs, const Geometry& detector,
                                                    uint64_t cache_bytes) {
   const auto cache = std::make_shared<PackCache>(blobs, detector, cache_bytes);
   return with_lost_packs_as_gaps(

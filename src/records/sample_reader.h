@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "blob/blob_store.h"
+#include "blob/blob_source.h"
 #include "records/losses.h"
 #include "records/record.h"
 
@@ -63,7 +63,7 @@ class SampleReader {
  public:
   static constexpr uint64_t default_cache_bytes = 256U << 20;
 
-  static std::unique_ptr<SampleReader> create(BlobStore& blobs, const Geometry& detector,
+  static std::unique_ptr<SampleReader> create(BlobSource& blobs, const Geometry& detector,
                                               uint64_t cache_bytes = default_cache_bytes);
   virtual ~SampleReader() = default;
 

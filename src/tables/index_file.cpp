@@ -5,9 +5,9 @@
 
 namespace pluck {
 
-Result<Losses> write_index(Client& client, const RunInfo& run, Range<uint64_t> triggers,
+Result<Losses> write_index(Reader& reader, const RunInfo& run, Range<uint64_t> triggers,
                            const std::filesystem::path& path, bool find_lost_samples) {
-  const Result<RunWatch> watch = RunWatch::open(client, run.number);
+  const Result<RunWatch> watch = RunWatch::open(reader, run.number);
   PLUCK_TRY(watch);
   TableFile file(path);
   RecordTables tables(file, run);
@@ -19,8 +19,8 @@ Result<Losses> write_index(Client& client, const RunInfo& run, Range<uint64_t> t
     return file.status();
   };
   if (!triggers.empty()) {
-    PLUCK_TRY(query.with_packs ? client.read_samples(run, query, sink, &losses)
-                               : client.read_records(run, query, add, &losses));
+    PLUCK_TRY(query.with_packs ? reader.read_samples(run, query, sink, &losses)
+                               : reader.read_records(run, query, add, &losses));
   }
   write_livetime_table(file, watch->livetime());
   write_lost_table(file, losses);

@@ -13,7 +13,7 @@ namespace pluck {
 /// may be lost, or such a pack's records would be called complete.
 ///
 /// The file must not exist, and is not synced. TableFile says what a failure means for the process.
-Result<Losses> write_index(Client& client, const RunInfo& run, Range<uint64_t> triggers,
+Result<Losses> write_index(Reader& reader, const RunInfo& run, Range<uint64_t> triggers,
                            const std::filesystem::path& path, bool find_lost_samples = false);
 
 }  // namespace pluck

@@ -63,7 +63,8 @@ class TableFile {
   template <std::integral Cell>
   Column& numbers(std::string path) {
     using enum CellType::Kind;
-    return add_column(std::move(path), {std::is_signed_v<Cell> ? signed_integer : unsigned_integer, sizeof(Cell)});
+    return add_column(std::move(path),
+                      {std::is_signed_v<Cell> ? signed_integer : unsigned_integer, sizeof(Cell)});
   }
   Column& texts(std::string path, size_t most_bytes) {
     return add_column(std::move(path), {CellType::Kind::text, most_bytes});

@@ -11,7 +11,7 @@ constexpr Duration check_patience = 15s;
 /// Records share a pack only for the length of the buffer, in which far fewer than this are written.
 constexpr size_t remembered_packs = 1U << 20;
 
-std::string describe_too_few(BlobStore::Copies found) {
+std::string describe_too_few(BlobSource::Copies found) {
   std::vector<StorageId>& copies = found.good;
   std::ranges::sort(copies);
   if (copies.size() > 1) {
@@ -29,7 +29,7 @@ std::string describe_too_few(BlobStore::Copies found) {
 
 }  // namespace
 
-LogAudit::LogAudit(BlobStore& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report)
+LogAudit::LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report)
     : blobs_(blobs),
       run_(run),
       part_(part),
@@ -94,7 +94,7 @@ void LogAudit::check_page(const Page& page) {
     }
   }
   for (const uint32_t pack : body->packs_of(run_.number)) {
-    if (is_new_pack(body->packs[pack].blob.id)) {
+    if (!run_.released && is_new_pack(body->packs[pack].blob.id)) {
       note_blob({body->packs[pack].blob, page.header.number, true});
     }
   }
@@ -129,7 +129,9 @@ void LogAudit::check_saved(const Saved& saved) {
 void LogAudit::note_blob(const Blob& blob) {
   if (part_.has_page(blob.page.value)) {
     ++(blob.is_pack ? report_.packs : report_.pages);
-    unchecked_.push_back(blob);
+    if (!blobs_.is_archived(blob.ref)) {
+      unchecked_.push_back(blob);
+    }
   }
 }
 
@@ -143,7 +145,7 @@ bool LogAudit::is_new_pack(const BlobId& id) {
 void LogAudit::check_copies(const Blob& blob) {
   ++checking_;
   blobs_.check_copies(
-      blob.ref, check_patience, lifetime_.guard([this, blob](const BlobStore::Copies& copies) {
+      blob.ref, check_patience, lifetime_.guard([this, blob](const BlobSource::Copies& copies) {
         --checking_;
         if (!blobs_.are_apart(copies.good)) {
           report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,

@@ -16,7 +16,7 @@ namespace pluck {
 class LogAudit {
  public:
   /// Fills in the counts of the log and of blobs, and adds to the faults.
-  LogAudit(BlobStore& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report);
+  LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report);
 
   /// Call it after each event, until it returns true.
   bool poll();
@@ -38,7 +38,7 @@ class LogAudit {
   void check_copies(const Blob& blob);
   void check_totals();
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   RunInfo run_;
   VerifyPart part_;
   VerifyReport& report_;

@@ -16,7 +16,7 @@ bool has_entries(const PageContents& pages) {
 
 }  // namespace
 
-LossAudit::LossAudit(BlobStore& blobs, const Head& head)
+LossAudit::LossAudit(BlobSource& blobs, const Head& head)
     : blobs_(blobs),
       unreleased_(RangeSet<RunNumber>{{{RunNumber{1}, head.state.run + 1}}} - head.state.released),
       scan_(

@@ -23,7 +23,7 @@ class LossAudit {
     RangeSet<RunNumber> runs;             ///< Those that have lost either.
   };
 
-  LossAudit(BlobStore& blobs, const Head& head);
+  LossAudit(BlobSource& blobs, const Head& head);
   LossAudit(const LossAudit&) = delete;
   LossAudit& operator=(const LossAudit&) = delete;
 
@@ -43,7 +43,7 @@ class LossAudit {
   void take(const Page& page);
   void check(const BlobRef& pack, RunNumber run);
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   RangeSet<RunNumber> unreleased_;
   RunNumber latest_run_;  ///< Of the last page that was read.
   absl::flat_hash_set<BlobId> seen_;

@@ -6,11 +6,11 @@
 #include <future>
 #include <mutex>
 
-#include "client/client.h"
 #include "core/cores.h"
 #include "core/waveform.h"
 #include "verify/log_audit.h"
 #include "verify/sample_check.h"
+#include "verify/volume_audit.h"
 
 namespace pluck {
 namespace {
@@ -24,7 +24,7 @@ constexpr Duration progress_every = 200ms;
 
 /// The run's length rounded down to a power of two, or less if the log is damaged, which is reported
 /// elsewhere.
-uint64_t rough_length(Client& client, const RunInfo& run) {
+uint64_t rough_length(Reader& client, const RunInfo& run) {
   RecordQuery powers_of_two{.unsaved = RecordQuery::Unsaved::include};
   for (uint64_t number = least_share; number <= max_trigger_number; number *= 2) {
     powers_of_two.numbers.add({number, number + 1});
@@ -67,9 +67,9 @@ class Shares {
 };
 
 /// False if the share lies beyond the end of the run.
-Result<bool> check_share(Client& client, const RunInfo& run, Shares& shares, SampleReader& reader,
+Result<bool> check_share(Reader& client, const RunInfo& run, Shares& shares, SampleReader& reader,
                          SampleCheck& check, Losses& losses) {
-  RecordScan scan(client.blobs(), run,
+  RecordScan scan(client.blobs_of(run), run,
                   {.numbers = {{shares.take()}}, .unsaved = RecordQuery::Unsaved::include});
   bool found_any = false;
   PLUCK_TRY(client.deliver_all(reader, check, [&] {
@@ -91,40 +91,40 @@ Result<bool> check_share(Client& client, const RunInfo& run, Shares& shares, Sam
 }
 
 /// What the run's links replayed, which is empty for noise. Nothing if its samples cannot be computed again.
-Result<std::optional<Bytes>> waveform_of(const Config& config, const RunInfo& run) {
+Result<std::optional<Bytes>> waveform_of(const Config* config, const RunInfo& run) {
   const RunSettings& settings = run.settings;
-  if (!settings.simulated || run.start_is_lost) {
+  if (!settings.simulated || run.start_is_lost || run.released) {
     return std::nullopt;
   }
   if (!settings.waveform) {
     return Bytes{};
   }
-  if (settings.waveform != config.simulation.waveform_checksum() || settings.detector != config.detector) {
+  if (config == nullptr || settings.waveform != config->simulation.waveform_checksum() ||
+      settings.detector != config->detector) {
     spdlog::warn(
         "run {} replayed the waveform with the checksum {}, which is no longer configured for its "
         "detector, so only the samples' checksums are checked",
         run.number, checksum_text(*settings.waveform));
     return std::nullopt;
   }
-  return load_recipe(config).map([](const SampleRecipe& recipe) { return std::optional(recipe.waveform); });
+  return load_recipe(*config).map([](const SampleRecipe& recipe) { return std::optional(recipe.waveform); });
 }
 
-VerifyReport check_samples(const Config& config, const RunInfo& run, const std::optional<Bytes>& waveform,
+VerifyReport check_samples(const Source& source, const RunInfo& run, const std::optional<Bytes>& waveform,
                            Shares& shares, uint64_t cache_bytes) {
   VerifyReport report;
-  const Result<> result =
-      Client::connect(config).and_then([&](const std::unique_ptr<Client>& client) -> Result<> {
-        const auto reader = SampleReader::create(client->blobs(), run.settings.detector, cache_bytes);
-        RunSettings settings = run.settings;
-        settings.simulated = waveform.has_value();
-        SampleCheck check(settings, report, waveform.value_or(Bytes{}));
-        Result<bool> more = true;
-        while (more.value_or(false)) {
-          more = check_share(*client, run, shares, *reader, check, report.losses);
-        }
-        report.losses.add(reader->losses());
-        return more.map([](bool) {});
-      });
+  const Result<> result = source.open().and_then([&](const std::unique_ptr<Reader>& client) -> Result<> {
+    const auto reader = SampleReader::create(client->blobs_of(run), run.settings.detector, cache_bytes);
+    RunSettings settings = run.settings;
+    settings.simulated = waveform.has_value();
+    SampleCheck check(settings, report, waveform.value_or(Bytes{}));
+    Result<bool> more = true;
+    while (more.value_or(false)) {
+      more = check_share(*client, run, shares, *reader, check, report.losses);
+    }
+    report.losses.add(reader->losses());
+    return more.map([](bool) {});
+  });
   if (!result) {
     report.faults.add(result.error().message);
   }
@@ -133,6 +133,7 @@ VerifyReport check_samples(const Config& config, const RunInfo& run, const std::
 
 void add_up(VerifyReport& total, VerifyReport part) {
   total.fragments += part.fragments;
+  total.archive_files += part.archive_files;
   total.sample_bytes += part.sample_bytes;
   total.losses.add(part.losses);
   const uint64_t undescribed = part.faults.count - part.faults.described.size();
@@ -144,24 +145,26 @@ void add_up(VerifyReport& total, VerifyReport part) {
 
 }  // namespace
 
-Result<VerifyReport> verify_run(const Config& config, RunNumber run, const VerifyOptions& options) {
-  const Result<std::unique_ptr<Client>> connected = Client::connect(config);
+Result<VerifyReport> verify_run(const Source& source, RunNumber run, const VerifyOptions& options) {
+  const Result<std::unique_ptr<Reader>> connected = source.open();
   PLUCK_TRY(connected);
-  Client& client = **connected;
+  Reader& client = **connected;
   const Result<RunInfo> info = client.find_run(run);
   PLUCK_TRY(info);
-  PLUCK_TRY(check_not_released(*info));
-  const Result<std::optional<Bytes>> waveform = waveform_of(config, *info);
+  // The archive of a released run has its log, which can be damaged too.
+  const bool has_samples = !info->released || !info->stands_alone();
+  PLUCK_TRY(has_samples ? check_not_released(*info) : Result<>());
+  const Result<std::optional<Bytes>> waveform = waveform_of(source.config(), *info);
   PLUCK_TRY(waveform);
 
   const unsigned threads =
       options.threads != 0 ? options.threads : std::clamp(available_cores(), 1U, max_threads);
   const uint64_t cache_bytes = std::min(cache_bytes_in_all / threads, max_cache_bytes_per_thread);
   Shares shares(rough_length(client, *info), threads, options.part);
-  std::vector<std::future<VerifyReport>> parts(threads);
+  std::vector<std::future<VerifyReport>> parts(has_samples ? threads : 0);
   for (std::future<VerifyReport>& part : parts) {
     part = std::async(std::launch::async,
-                      [&] { return check_samples(config, *info, *waveform, shares, cache_bytes); });
+                      [&] { return check_samples(source, *info, *waveform, shares, cache_bytes); });
   }
 
   Instant show_at = std::chrono::steady_clock::now() + progress_every;
@@ -172,7 +175,13 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
     }
   };
   VerifyReport report{.values_checked = waveform->has_value()};
-  LogAudit audit(client.blobs(), *info, options.part, report);
+  if (info->archive) {
+    report.archive = info->archive->place;
+    report.losses = info->archive->tail;
+    parts.push_back(
+        std::async(std::launch::async, [&] { return audit_volumes(*info->archive->volumes, options.part); }));
+  }
+  LogAudit audit(client.blobs_of(*info), *info, options.part, report);
   client.work_until([&] {
     show_progress();
     return audit.poll();
@@ -187,9 +196,11 @@ Result<VerifyReport> verify_run(const Config& config, RunNumber run, const Verif
     PLUCK_TRY(client.check_still_stored(*info));
   }
   if (!report.losses.empty()) {
-    report.faults.add_first("no storage node has a copy of " + report.losses.in_words());
+    report.faults.add_first(
+        (info->archive ? report.archive + " has no good copy of " : "no storage node has a copy of ") +
+        report.losses.in_words());
   }
-  if (report.ok() && shares.records_read != report.records_checked) {
+  if (report.ok() && has_samples && shares.records_read != report.records_checked) {
     report.faults.add(fmt::format("the log holds {} records, but looking them up by number finds {}",
                                   report.records_checked, shares.records_read.load()));
   }

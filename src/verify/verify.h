@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/config.h"
+#include "client/source.h"
 #include "core/result.h"
 #include "records/losses.h"
 
@@ -50,6 +50,8 @@ struct VerifyReport {
   uint64_t packs = 0;
   uint64_t fragments = 0;
   uint64_t sample_bytes = 0;
+  std::string archive;          ///< Such as "the archive in /a", if the run is in one.
+  uint64_t archive_files = 0;   ///< How many of its files were checked, in all folders.
   bool values_checked = false;  ///< Whether the links were simulated, so that each sample was recomputed.
   Losses losses;                ///< They count as one fault.
   Faults faults;
@@ -65,7 +67,8 @@ struct VerifyOptions {
 };
 
 /// Checks that each accepted trigger has one record, that each page and pack has two good copies, and every
-/// sample. What it finds is in the report; an error means that it could not start.
-Result<VerifyReport> verify_run(const Config& config, RunNumber run, const VerifyOptions& options = {});
+/// sample. Of an archived run it checks each file in each folder, in place of the copies. What it finds is in
+/// the report; an error means that it could not start.
+Result<VerifyReport> verify_run(const Source& source, RunNumber run, const VerifyOptions& options = {});
 
 }  // namespace pluck

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/range.h"
+#include "core/result.h"
+#include "format/storage_messages.h"
+
+namespace pluck {
+
+/// Where readers get log pages and packs: the storage nodes, an archive's folders, or both.
+///
+/// Callbacks come later, never from inside the call that asked, and may make further calls.
+class BlobSource {
+ public:
+  virtual ~BlobSource() = default;
+
+  using GetCallback = std::function<void(Result<Bytes>)>;
+  /// Bytes that the caller can check: parts of a blob, one after another, and a test that they must pass.
+  struct Read {
+    ByteRange range;
+    std::function<bool(const Bytes&)> is_intact;
+
+    /// The whole blob, checked against its checksum.
+    static Read whole(const BlobRef& ref) {
+      return {{0, ref.size},
+              [sum = ref.checksum](const Bytes& bytes) { return checksum(bytes.view()) == sum; }};
+    }
+  };
+  /// Looks for bytes that pass the test. The error is `lost` only if there certainly are none.
+  virtual void get(const BlobRef& ref, Read read, GetCallback done) = 0;
+  void get(const BlobRef& ref, GetCallback done) { get(ref, Read::whole(ref), std::move(done)); }
+
+  using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
+  /// Finds a log page whose name was only in a lost one.
+  virtual void find_page(const PageSearch& search, FindCallback done) = 0;
+
+  struct Copies {
+    std::vector<StorageId> good;
+    std::vector<StorageId> unheard;    ///< If those are too few: the nodes in service that gave no answer.
+    std::vector<std::string> folders;  ///< Those of an archive that have a good one.
+  };
+  /// Has the copies read from their disks, for a report.
+  virtual void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) = 0;
+  /// Whether two of the nodes are in different failure domains, so that their copies count as two.
+  virtual bool are_apart(std::span<const StorageId> nodes) const { return nodes.size() >= 2; }
+  /// Whether a volume of an archive lists it, so that the storage nodes need not have it.
+  virtual bool is_archived(const BlobRef& /*ref*/) { return false; }
+};
+
+}  // namespace pluck

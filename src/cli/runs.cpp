@@ -1,0 +1,99 @@
+// pluck runs
+#include <fmt/ranges.h>
+
+#include "cli/reading.h"
+#include "core/wording.h"
+#include "output/json.h"
+
+namespace pluck {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t max_named_runs = 20;
+
+template <class T, class Convert = std::identity>
+Json json_or_null(const std::optional<T>& value, Convert convert = {}) {
+  return value ? Json(convert(*value)) : Json();
+}
+
+void print_json(const RunSummary& run) {
+  Json line{{"run", run.run.value},
+            {"phase", json_or_null(run.phase, [](RunPhase phase) { return name_of(phase); })},
+            {"started_at", json_or_null(run.started_at, nanoseconds)},
+            {"stopped_at", json_or_null(run.stopped_at, nanoseconds)},
+            {"saved", json_or_null(run.saved)},
+            {"incomplete", json_or_null(run.incomplete)},
+            {"samples", name_of(run.samples)},
+            {"cut_short", run.is_cut_short}};
+  if (!run.origin.empty()) {
+    line["origin"] = run.origin;
+  }
+  if (!run.lacks.empty()) {
+    line["lacks"] = run.lacks;
+  }
+  print_bulk(json_text(line) + "\n");
+}
+
+void print_row(const std::array<std::string, 8>& cells) {
+  const auto& [run, started, length, phase, saved, incomplete, samples, remarks] = cells;
+  std::string row = fmt::format("{:>6}  {:<20}  {:>12}  {:<8}  {:>12}  {:>10}  {:<8}  {}", run, started,
+                                length, phase, saved, incomplete, samples, remarks);
+  row.erase(row.find_last_not_of(' ') + 1);
+  print_bulk(row + "\n");
+}
+
+void print_readable(const RunSummary& run, bool with_origin) {
+  constexpr size_t to_the_second = std::string_view("2027-01-05 12:30:00").size();
+  const auto count = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "?"; };
+  std::vector<std::string> remarks;
+  if (with_origin) {
+    remarks.push_back("origin " + run.origin);
+  }
+  if (run.is_cut_short) {
+    remarks.emplace_back("cut short");
+  }
+  if (!run.lacks.empty()) {
+    remarks.emplace_back("not whole");
+  }
+  print_row({fmt::to_string(run.run.value),
+             run.started_at ? in_utc(*run.started_at).substr(0, to_the_second) + "Z" : "?",
+             run.started_at && run.stopped_at
+                 ? fmt::format("{:.3f}", seconds(*run.stopped_at - *run.started_at))
+             : run.lacks.empty() ? "-"
+                                 : "?",
+             std::string(run.phase ? name_of(*run.phase) : "?"), count(run.saved), count(run.incomplete),
+             std::string(name_of(run.samples)), fmt::to_string(fmt::join(remarks, ", "))});
+}
+
+Result<> list_runs(const Source& source, bool json) {
+  const Result<std::vector<RunSummary>> runs = source.open().and_then(&Reader::runs);
+  PLUCK_TRY(runs);
+  const bool is_ambiguous = std::ranges::adjacent_find(*runs, {}, &RunSummary::run) != runs->end();
+  if (!json) {
+    print_row({"run", "started", "length s", "phase", "saved", "incomplete", "samples", ""});
+  }
+  std::vector<std::string> lacking;
+  for (const RunSummary& run : *runs) {
+    json ? print_json(run) : print_readable(run, is_ambiguous);
+    if (!run.lacks.empty()) {
+      lacking.push_back(fmt::format("run {} ({})", run.run, run.lacks));
+    }
+  }
+  if (!lacking.empty()) {
+    return loss("not whole: {}", some_of(lacking, max_named_runs));
+  }
+  return {};
+}
+
+void describe(CommandLine& line) {
+  auto json = std::make_shared<bool>();
+  add_reading(line, "runs", "List the runs, with their times and counts", [json](const Source& source) {
+    return list_runs(source, *json);
+  }).add_flag("--json", *json, "Print one JSON object a line");
+}
+
+const Registration registration(describe);
+
+}  // namespace
+}  // namespace pluck

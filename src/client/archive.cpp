@@ -1,0 +1,205 @@
+#include "client/archive.h"
+
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
+#include <thread>
+
+#include "core/standard_streams.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+RunSummary summarise(const Candidate& candidate, const FolderSearch& search) {
+  RunSummary summary{.run = candidate.newest.run,
+                     .samples = RunSummary::Samples::archived,
+                     .origin = candidate.origin(),
+                     .lacks = take_stock(candidate, {&search, 1}).lacks};
+  const VolumeManifest* newest = candidate.newest_manifest();
+  if (newest == nullptr) {
+    return summary;
+  }
+  summary.phase = newest->is_last() ? std::optional(RunPhase::stopped) : std::nullopt;
+  summary.started_at = newest->run.start_is_lost ? std::nullopt : std::optional(newest->run.started_at);
+  summary.stopped_at = newest->stopped_at;
+  summary.samples = newest->has_samples() ? summary.samples : RunSummary::Samples::released;
+  summary.is_cut_short = newest->run.is_cut_short;
+  for (const FoundVolume& volume : candidate.volumes) {
+    if (volume.manifest && volume.name.supplement == 0) {
+      summary.saved = summary.saved.value_or(0) + volume.manifest->records;
+      summary.incomplete = summary.incomplete.value_or(0) + volume.manifest->incomplete;
+    }
+  }
+  return summary;
+}
+
+std::string describe_all(const FolderSearch& search) {
+  std::string text;
+  for (const Candidate& candidate : candidates_among({&search, 1})) {
+    const RunSummary summary = summarise(candidate, search);
+    text += fmt::format("\n  {}", summary.origin);
+    if (summary.started_at && summary.saved) {
+      text += fmt::format("  started {:%F %T}Z, {} saved",
+                          fmt::gmtime(summary.started_at->time_since_epoch() / 1s), *summary.saved);
+    }
+  }
+  return text;
+}
+
+/// For a search that has no candidate at all. Empty if it has no volume either.
+std::string name_unfinished(const FolderSearch& search) {
+  return search.volumes->empty() ? "" : take_stock({*search.volumes}, {&search, 1}).lacks;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Archive>> Archive::open(ArchiveAddress address) {
+  occupy_closed_streams();
+  const Result<std::vector<RunNumber>> runs = archived_runs(address.folder);
+  if (!runs) {
+    return bad_input("{}", runs.error().message);
+  }
+  if (std::error_code ignored; runs->empty() && !fs::exists(address.folder / mark_file_name, ignored)) {
+    return bad_input("{} is no archive: it has neither {} nor a folder such as {}", address.folder.native(),
+                     mark_file_name, run_path({}, RunNumber{1}).native());
+  }
+  return std::unique_ptr<Archive>(new Archive(std::move(address)));
+}
+
+std::vector<Candidate> Archive::candidates_in(const FolderSearch& search) const {
+  std::vector<Candidate> candidates = candidates_among({&search, 1});
+  std::erase_if(candidates,
+                [&](const Candidate& each) { return !each.origin().starts_with(address_.origin); });
+  return candidates;
+}
+
+Result<std::vector<RunSummary>> Archive::runs() {
+  const Result<std::vector<RunNumber>> numbers = archived_runs(address_.folder);
+  PLUCK_TRY(numbers);
+  std::vector<RunSummary> summaries;
+  for (const RunNumber run : *numbers) {
+    look();
+    const FolderSearch search = search_folder(address_.folder, run);
+    const std::vector<Candidate> candidates = candidates_in(search);
+    for (const Candidate& candidate : candidates) {
+      summaries.push_back(summarise(candidate, search));
+    }
+    if (candidates.empty() && address_.origin.empty()) {
+      std::string lacks = search.volumes ? name_unfinished(search) : search.volumes.error().message;
+      if (!lacks.empty()) {
+        summaries.push_back(
+            {.run = run, .samples = RunSummary::Samples::archived, .lacks = std::move(lacks)});
+      }
+    }
+  }
+  return summaries;
+}
+
+Result<RunNumber> Archive::latest_run() {
+  const Result<std::vector<RunNumber>> numbers = archived_runs(address_.folder);
+  PLUCK_TRY(numbers);
+  for (const RunNumber run : *numbers | std::views::reverse) {
+    const FolderSearch search = search_folder(address_.folder, run);
+    PLUCK_TRY(search.volumes);
+    // One that is not whole is the latest all the same, so that nobody gets an earlier run in its place.
+    if (address_.origin.empty() ? !search.volumes->empty() : !candidates_in(search).empty()) {
+      return run;
+    }
+  }
+  return failure("the archive in {} has no run{}{}", address_.folder.native(),
+                 address_.origin.empty() ? "" : " of the origin ", address_.origin);
+}
+
+Result<RunInfo> Archive::find_run(RunNumber run) {
+  const std::string& folder = address_.folder.native();
+  const FolderSearch search = search_folder(folder, run);
+  PLUCK_TRY(search.volumes);
+  const std::vector<Candidate> candidates = candidates_in(search);
+  if (candidates.size() > 1) {
+    return bad_input(
+        "{} has several runs {}, from different clusters or histories. Choose one by its origin "
+        "(--origin):{}",
+        folder, run, describe_all(search));
+  }
+  if (candidates.empty()) {
+    const std::string others = describe_all(search);
+    if (!others.empty()) {
+      return failure("{} has no run {} of the origin {}, but these:{}", folder, run, address_.origin, others);
+    }
+    return search.volumes->empty() ? failure("the archive in {} has no volume of run {}", folder, run)
+                                   : loss("run {} cannot be read: {}", run, name_unfinished(search));
+  }
+  InArchive archive = take_stock(candidates.front(), {&search, 1});
+  const VolumeManifest* newest = candidates.front().newest_manifest();
+  if (newest == nullptr) {
+    return loss("run {} cannot be read: {}", run, archive.lacks);
+  }
+  RunInfo info = newest->run;
+  PLUCK_TRY(find_head(*newest, info, archive));
+  archive.stands_alone = true;
+  archive.stopped_at = newest->stopped_at;
+  info.archive = std::make_shared<InArchive>(std::move(archive));
+  warn_if_cut_short(info);
+  return info;
+}
+
+Result<> Archive::find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive) {
+  FolderReader reader(*archive.volumes, archive_files());
+  Result<Page> head = reader.read_page(run.head);
+  if (is_lost(head)) {
+    const Result<std::optional<Page>> earlier = reader.newest_page({run.first_page, newest.pages.end});
+    PLUCK_TRY(earlier);
+    const std::optional<Page>& page = *earlier;
+    if (!page) {
+      return loss("run {} cannot be read: the files of its log pages in {} are damaged or missing",
+                  run.number, volume_path(address_.folder, newest.name).native());
+    }
+    head = *page;
+  }
+  PLUCK_TRY(head);
+  const PageHeader& header = head->header;
+  run.head = head->ref;
+  run.head_place = {header.epoch, header.number};
+  if (!header.state.lineage.eras.empty()) {
+    run.lineage = header.state.lineage;
+  }
+  archive.tail.pages.add({header.number + 1, newest.pages.end});
+  // After a roll the page counts the next run's triggers, and has all of this one's behind it.
+  if (header.state.run == run.number && !archive.tail.pages.empty()) {
+    archive.tail.records.add({header.state.counts.accepted + 1, newest.triggers.end});
+  }
+  if (!newest.is_last()) {
+    archive.tail.pages.add({newest.pages.end, PageNumber{max_trigger_number + 1}});
+    archive.tail.records.add({newest.triggers.end, max_trigger_number + 1});
+  }
+  return {};
+}
+
+Result<Head> Archive::head_for(const RunInfo& run) {
+  PLUCK_CHECK(run.stands_alone());
+  const Result<Page> page = FolderReader(*run.archive->volumes, archive_files()).read_page(run.head);
+  PLUCK_TRY(page);
+  const PageHeader& header = page->header;
+  Head head{.page = run.head,
+            .state = header.state,
+            .run_clock = header.state.accounted_until.value_or(header.written_at),
+            .place = run.head_place};
+  head.state.lineage = run.lineage;
+  if (run.is_cut_short) {
+    head.state.cut_short.add({run.number, run.number + 1});
+  }
+  return head;
+}
+
+void Archive::work_until(const std::function<bool()>& done) {
+  for (look(); !done(); look()) {
+    if (!read_from_folders() && !std::exchange(works_again_, false)) {
+      std::this_thread::sleep_for(look_every);
+    }
+  }
+}
+
+}  // namespace pluck

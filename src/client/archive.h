@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/reader.h"
+
+namespace pluck {
+
+struct ArchiveAddress {
+  std::filesystem::path folder;
+  /// Chooses among runs of one number: the beginning of a RunSummary::origin. Empty for any.
+  std::string origin;
+};
+
+/// One folder of an archive, read with no cluster and no configuration. It changes nothing in it.
+///
+/// The records of a missing or damaged volume are lost, as far as this reader is concerned, and the error
+/// names the volume. A run of which the folder has several, from two clusters or histories, is refused.
+class Archive final : public Reader {
+ public:
+  /// Fails unless the folder has an archive's mark, or the folder of a run.
+  static Result<std::unique_ptr<Archive>> open(ArchiveAddress address);
+
+  /// Each of the runs that share a number has its own entry.
+  Result<std::vector<RunSummary>> runs() override;
+  Result<RunNumber> latest_run() override;
+  Result<RunInfo> find_run(RunNumber run) override;
+  Result<Head> head_for(const RunInfo& run) override;
+
+  void work_until(const std::function<bool()>& done) override;
+  void work_again() override { works_again_ = true; }
+
+ private:
+  explicit Archive(ArchiveAddress address) : address_(std::move(address)) {}
+  BlobSource* storage_nodes() override { return nullptr; }
+  /// Those of the chosen origin.
+  std::vector<Candidate> candidates_in(const FolderSearch& search) const;
+  /// Moves the head back to a page that can be read, and notes what lies beyond it.
+  Result<> find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive);
+
+  ArchiveAddress address_;
+  bool works_again_ = false;
+};
+
+}  // namespace pluck

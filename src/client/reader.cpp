@@ -1,0 +1,123 @@
+#include "client/reader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+namespace {
+
+/// So that the network is served now and then, and storage nodes are not taken for slow.
+constexpr size_t records_at_once = 4096;
+
+}  // namespace
+
+BlobSource& Reader::blobs_of(const RunInfo& run) {
+  RunBlobs& blobs = run_blobs_.try_emplace(run.number, storage_nodes(), archive_files_).first->second;
+  blobs.use(run.archive);
+  return blobs;
+}
+
+bool Reader::read_from_folders() {
+  bool has_read = false;
+  for (auto& [run, blobs] : run_blobs_) {
+    has_read = blobs.step() || has_read;
+  }
+  return has_read;
+}
+
+void Reader::look() const {
+  if (while_waiting_) {
+    while_waiting_();
+  }
+}
+
+void Reader::warn_if_cut_short(const RunInfo& run) {
+  if (run.is_cut_short) {
+    warn_once(fmt::format("the end of run {} was lost with the end of the log; it may have had more records",
+                          run.number));
+  }
+}
+
+void Reader::warn_once(const std::string& text) {
+  if (warnings_.insert(text).second) {
+    spdlog::warn("{}", text);
+  }
+}
+
+Result<> Reader::read_records(const RunInfo& run, RecordQuery query,
+                              const std::function<Result<>(Record&&)>& visit, Losses* losses) {
+  RecordScan scan(blobs_of(run), run, std::move(query));
+  const auto note_losses = [&] {
+    if (losses != nullptr) {
+      losses->add(scan.take_losses());
+    }
+  };
+  Result<> result;
+  work_until([&] {
+    size_t visited = 0;
+    for (std::optional<Record> record; result && visited < records_at_once && (record = scan.next());
+         ++visited) {
+      note_losses();
+      result = visit(std::move(*record));
+    }
+    if (visited == records_at_once) {
+      work_again();
+    }
+    return !result || scan.finished();
+  });
+  note_losses();
+  return result.and_then([&] { return scan.status(); });
+}
+
+Result<> Reader::read_samples(const RunInfo& run, RecordQuery query, SampleSink& sink, Losses* losses) {
+  PLUCK_TRY(check_not_released(run));
+  RecordScan scan(blobs_of(run), run, std::move(query));
+  const std::unique_ptr<SampleReader> reader = SampleReader::create(blobs_of(run), run.settings.detector);
+  const Result<> delivered = deliver_all(*reader, sink, [&] {
+    for (std::optional<Record> record; reader->has_room() && (record = scan.next());) {
+      if (record->saved) {
+        reader->add(std::move(*record));
+      }
+    }
+    return scan.finished();
+  });
+  Losses found = reader->losses();
+  if (!found.empty() || is_lost(delivered)) {
+    PLUCK_TRY(check_still_stored(run));
+  }
+  found.add(scan.take_losses());
+  if (losses != nullptr) {
+    losses->add(std::exchange(found, {}));
+  }
+  PLUCK_TRY(delivered);
+  PLUCK_TRY(scan.status());
+  return check_whole(run, found);
+}
+
+Result<> Reader::read_pages(const RunInfo& run, PageNumber from, LogScan::Wanted wanted,
+                            const std::function<void(const Page&, const PageBody&)>& visit, OnHole on_hole) {
+  PatientScan scan(blobs_of(run), run.head, from, std::move(wanted), std::move(on_hole));
+  Result<> result;
+  work_until([&] {
+    for (std::optional<Page> page; result && (page = scan.next());) {
+      result = page->body().map([&](const PageBody& body) { visit(*page, body); });
+    }
+    return !result || scan.finished();
+  });
+  return scan.error() ? tl::unexpected(*scan.error()) : result;
+}
+
+Result<> Reader::deliver_all(SampleReader& reader, SampleSink& sink,
+                             const std::function<Result<bool>()>& feed) {
+  Result<bool> got_further;
+  work_until([&] {
+    const Result<bool> fed_all = feed();
+    got_further = fed_all.and_then([&](bool) { return reader.deliver(sink); });
+    if (got_further.value_or(false)) {
+      work_again();
+    }
+    return !got_further || (*fed_all && reader.idle());
+  });
+  return got_further.map([](bool) {});
+}
+
+}  // namespace pluck

@@ -1,0 +1,193 @@
+#include "client/run_list.h"
+
+namespace pluck {
+namespace {
+
+constexpr uint64_t first_reach = 16;
+constexpr uint64_t reach_factor = 4;
+
+class RunLister {
+ public:
+  RunLister(Reader& reader, const Head& head) : reader_(reader), head_(head), log_{.head = head.page} {
+    for (RunNumber run{1}; run <= head.state.run; ++run) {
+      if (!head.state.skipped.contains(run)) {
+        runs_[run].summary.run = run;
+      }
+    }
+  }
+
+  Result<std::vector<RunSummary>> list() {
+    PLUCK_TRY(find_starts());
+    PLUCK_TRY(count_records());
+    PLUCK_TRY(find_ends());
+    std::vector<RunSummary> summaries;
+    summaries.reserve(runs_.size());
+    for (auto& [number, run] : runs_) {
+      summaries.push_back(finish(std::move(run.summary)));
+    }
+    return summaries;
+  }
+
+ private:
+  struct Run {
+    RunSummary summary;
+    std::optional<PageNumber> first_page;
+    /// The page that starts the next run, or else the one after the head. The run ends there at the latest.
+    std::optional<PageNumber> next_start;
+    bool has_end = false;  ///< Whether no earlier page can change `stopped_at`.
+  };
+
+  using Visit = std::function<void(const Page&, const PageBody&)>;
+  Result<> read(LogScan::Wanted wanted, const Visit& visit, OnHole on_hole = [](const Hole& /*hole*/) {}) {
+    return reader_.read_pages(log_, {}, std::move(wanted), visit, std::move(on_hole));
+  }
+
+  Run* find(RunNumber run) {
+    const auto found = runs_.find(run);
+    return found == runs_.end() ? nullptr : &found->second;
+  }
+
+  Result<> find_starts() {
+    RangeSet<TriggerId> starts;
+    for (const auto& [number, run] : runs_) {
+      starts.add({trigger_id(number, 0), trigger_id(number, 1)});
+    }
+    PageNumber end;
+    const auto has_start = [&](const PageContents& pages) {
+      end = std::max(end, pages.pages.end);
+      return starts.overlaps(pages.accepted);
+    };
+    PLUCK_TRY(read(has_start, [&](const Page& page, const PageBody& body) {
+      for (const RunEvent& event : body.events) {
+        const std::optional<RunEvent> start = as_restatement(event, page.header.number);
+        if (Run* run = find(event.run); start && run != nullptr) {
+          run->summary.started_at = event.at;
+          run->first_page = std::get<RunRestated>(start->what).first_page;
+        }
+      }
+    }));
+    std::optional<PageNumber> next_start = end;
+    for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
+      run->second.next_start = std::exchange(next_start, run->second.first_page);
+    }
+    return {};
+  }
+
+  /// Pages count only the latest run, so each run has the counts of the page before the next one's start, and
+  /// the records that were saved from there on.
+  Result<> count_records() {
+    RangeSet<PageNumber> last_pages;
+    for (auto& [number, run] : runs_) {
+      if (run.next_start && run.next_start == run.first_page) {
+        run.summary.saved = run.summary.incomplete = 0;
+      } else if (run.next_start) {
+        last_pages.add({*run.next_start - 1, *run.next_start});
+      }
+    }
+    const auto runs_saved_late = [&](const PageContents& pages) {
+      std::vector<Run*> late;
+      for (auto each = pages.saved.empty() ? runs_.end()
+                                           : runs_.lower_bound(run_of(pages.saved.ranges[0].begin));
+           each != runs_.end() && each->second.next_start < pages.pages.end; ++each) {
+        if (pages.saved.overlaps(TriggerRange{trigger_id(each->first, 0), trigger_id(each->first + 1, 0)})) {
+          late.push_back(&each->second);
+        }
+      }
+      return late;
+    };
+    const auto is_wanted = [&](const PageContents& pages) {
+      return last_pages.overlaps(pages.pages) || !runs_saved_late(pages).empty();
+    };
+    return read(is_wanted, std::bind_front(&RunLister::count_in, this), [&](const Hole& hole) {
+      for (Run* run : runs_saved_late(hole.contents)) {
+        run->summary.saved = run->summary.incomplete = std::nullopt;
+      }
+    });
+  }
+
+  void count_in(const Page& page, const PageBody& body) {
+    const LogState& state = page.header.state;
+    if (Run* run = find(state.run); run != nullptr && run->next_start == page.header.number + 1) {
+      run->summary.saved = state.counts.saved;
+      run->summary.incomplete = state.counts.incomplete;
+    }
+    for (const Saved& saved : body.saved) {
+      Run* run = run_of(saved.trigger) < state.run ? find(run_of(saved.trigger)) : nullptr;
+      if (run != nullptr && run->summary.saved && run->summary.incomplete) {
+        ++*run->summary.saved;
+        *run->summary.incomplete += saved.missing.empty() ? 0 : 1;
+      }
+    }
+  }
+
+  /// A run may have dead time in millions of pages, so this looks back from the next start in growing steps.
+  Result<> find_ends() {
+    for (uint64_t searched = 0, reach = first_reach;; searched = reach, reach *= reach_factor) {
+      RangeSet<PageNumber> stretches;
+      RangeSet<RunNumber> sought;
+      for (const auto& [number, run] : runs_) {
+        const uint64_t length =
+            run.next_start ? *run.next_start + 1 - run.first_page.value_or(PageNumber{}) : 0;
+        if (!run.has_end && searched < length && !is_open(phase_of(number))) {
+          stretches.add({*run.next_start + 1 - std::min(reach, length), *run.next_start + 1 - searched});
+          sought.add({number, number + 1});
+        }
+      }
+      if (sought.empty()) {
+        return {};
+      }
+      const auto is_wanted = [&](const PageContents& pages) {
+        return stretches.overlaps(pages.pages) && sought.overlaps(pages.events);
+      };
+      PLUCK_TRY(read(is_wanted, std::bind_front(&RunLister::note_ends_in, this)));
+    }
+  }
+
+  void note_ends_in(const Page& page, const PageBody& body) {
+    for (const RunEvent& event : body.events) {
+      const auto* change = std::get_if<PhaseChanged>(&event.what);
+      if (Run* run = find(event.run); run != nullptr && change != nullptr && !is_open(change->phase)) {
+        const DetectorTime at = std::max(event.at, run->summary.started_at.value_or(event.at));
+        run->summary.stopped_at = std::min(at, run->summary.stopped_at.value_or(at));
+        run->has_end = run->has_end || change->phase == RunPhase::stopping;
+      }
+    }
+    if (Run* run = find(page.header.state.run); run != nullptr && is_open(page.header.state.phase)) {
+      run->has_end = run->has_end || run->summary.stopped_at;
+    }
+  }
+
+  RunPhase phase_of(RunNumber run) const {
+    return run == head_.state.run          ? head_.state.phase
+           : has_stopped(head_.state, run) ? RunPhase::stopped
+                                           : RunPhase::stopping;
+  }
+
+  RunSummary finish(RunSummary summary) const {
+    using enum RunSummary::Samples;
+    const LogState& state = head_.state;
+    const RunPhase phase = phase_of(summary.run);
+    summary.phase = phase;
+    summary.samples = is_released(state, summary.run)        ? released
+                      : state.archived.contains(summary.run) ? archived
+                                                             : stored;
+    summary.is_cut_short = state.cut_short.contains(summary.run);
+    if (!summary.started_at || !summary.saved || (!summary.stopped_at && !is_open(phase))) {
+      summary.lacks = "the log has lost the pages that tell its start, its end or its counts";
+    }
+    return summary;
+  }
+
+  Reader& reader_;
+  const Head& head_;
+  RunInfo log_;
+  std::map<RunNumber, Run> runs_;
+};
+
+}  // namespace
+
+Result<std::vector<RunSummary>> list_runs(Reader& reader, const Head& head) {
+  return RunLister(reader, head).list();
+}
+
+}  // namespace pluck

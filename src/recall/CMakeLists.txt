@@ -1,0 +1,1 @@
+pluck_library(recall pluck_archive)

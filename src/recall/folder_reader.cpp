@@ -1,0 +1,106 @@
+#include "recall/folder_reader.h"
+
+#include <ranges>
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_remembered_whole = 1U << 16;
+
+}  // namespace
+
+Result<Bytes> FolderReader::read_copy(const RunVolumes::File& file, const BlobRef& ref,
+                                      const BlobSource::Read& part) {
+  const Result<std::optional<BlobEntry>> found = files_.find(file, ref.id);
+  PLUCK_TRY(found);
+  const std::optional<BlobEntry>& entry = *found;
+  if (!entry || entry->size != ref.size || part.range.begin > part.range.end || part.range.end > ref.size) {
+    return loss("no volume has it");
+  }
+  Result<Bytes> bytes = files_.read(file, {entry->offset + part.range.begin, entry->offset + part.range.end});
+  return !bytes || part.is_intact(*bytes) ? bytes : loss("{} is damaged", file.path);
+}
+
+Result<Bytes> FolderReader::read_any_copy(const BlobRef& ref, const BlobSource::Read& part) {
+  std::optional<Error> passing;
+  for (const RunVolumes::File* file : volumes_.files_that_may_hold(ref.id)) {
+    Result<Bytes> bytes = read_copy(*file, ref, part);
+    if (bytes) {
+      return bytes;
+    }
+    passing = is_lost(bytes) ? passing : bytes.error();
+  }
+  return passing ? tl::unexpected(*passing) : loss("the archive has no good copy");
+}
+
+Result<Bytes> FolderReader::read(const BlobRef& ref, const BlobSource::Read& part) {
+  if (volumes_.checks_whole_blobs() && part.range.size() < ref.size && !whole_.contains(ref.id)) {
+    PLUCK_TRY(read_any_copy(ref, BlobSource::Read::whole(ref)));
+    if (whole_.size() == max_remembered_whole) {
+      whole_.clear();
+    }
+    whole_.insert(ref.id);
+  }
+  Result<Bytes> bytes = read_any_copy(ref, part);
+  if (is_lost(bytes) && part.range.size() < ref.size && lists(ref)) {
+    whole_.erase(ref.id);
+    volumes_.check_whole_blobs();
+  }
+  return bytes;
+}
+
+Result<Page> FolderReader::read_page(const BlobRef& ref) {
+  return read(ref, BlobSource::Read::whole(ref)).and_then(std::bind_front(parse_page, ref));
+}
+
+Result<std::optional<Page>> FolderReader::newest_page_in(const RunVolumes::File& file,
+                                                         Range<PageNumber> pages) {
+  Result<BlobIndex> index = read_blob_index(file.path, file.listed->size, file.listed->blobs);
+  if (is_lost(index)) {
+    return std::nullopt;
+  }
+  PLUCK_TRY(index);
+  std::erase_if(index->entries, [&](const BlobEntry& entry) { return !pages.contains(entry.page); });
+  std::ranges::sort(index->entries, std::greater(), &BlobEntry::page);
+  for (const BlobEntry& entry : index->entries) {
+    Result<Page> page = read_page({entry.id, entry.size, entry.checksum});
+    if (!is_lost(page)) {
+      return page.map([](const Page& sound) { return std::optional(sound); });
+    }
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<Page>> FolderReader::newest_page(Range<PageNumber> pages) {
+  std::optional<Page> newest;
+  for (const RunVolumes::File& file : volumes_.files() | std::views::reverse) {
+    if (file.listed->pages.overlaps(pages)) {
+      Result<std::optional<Page>> found = newest_page_in(file, pages);
+      PLUCK_TRY(found);
+      if (std::optional<Page>& page = *found) {
+        pages.begin = page->header.number + 1;
+        newest = std::move(page);
+      }
+    }
+  }
+  return newest;
+}
+
+bool FolderReader::lists(const BlobRef& ref) {
+  return std::ranges::any_of(volumes_.files_that_may_hold(ref.id), [&](const RunVolumes::File* file) {
+    return files_.find(*file, ref.id).value_or(std::nullopt).has_value();
+  });
+}
+
+std::vector<std::string> FolderReader::folders_with_good_copy(const BlobRef& ref) {
+  std::vector<std::string> folders;
+  for (const RunVolumes::File* file : volumes_.files_that_may_hold(ref.id)) {
+    const std::string& folder = file->volume->folder.native();
+    if (std::ranges::count(folders, folder) == 0 && read_copy(*file, ref, BlobSource::Read::whole(ref))) {
+      folders.push_back(folder);
+    }
+  }
+  return folders;
+}
+
+}  // namespace pluck

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "blob/blob_source.h"
+#include "recall/open_files.h"
+
+namespace pluck {
+
+/// Reads a run's blobs from its volumes, from whichever folder has a good copy. Its calls block.
+///
+/// It trusts no index or manifest for the bytes: they must pass the caller's test, which comes from the log.
+class FolderReader {
+ public:
+  /// Both must outlive it.
+  FolderReader(const RunVolumes& volumes, OpenArchiveFiles& files) : volumes_(volumes), files_(files) {}
+
+  /// The error is `lost` unless a file could not be read for a reason that may pass, such as its permissions.
+  Result<Bytes> read(const BlobRef& ref, const BlobSource::Read& part);
+  Result<Page> read_page(const BlobRef& ref);
+  /// The newest of these pages that is sound. Volumes hold only committed pages, so a number is enough.
+  Result<std::optional<Page>> newest_page(Range<PageNumber> pages);
+
+  /// Whether the index of some file has it.
+  bool lists(const BlobRef& ref);
+  std::vector<std::string> folders_with_good_copy(const BlobRef& ref);
+
+ private:
+  Result<Bytes> read_copy(const RunVolumes::File& file, const BlobRef& ref, const BlobSource::Read& part);
+  Result<Bytes> read_any_copy(const BlobRef& ref, const BlobSource::Read& part);
+  /// As newest_page(), within one file.
+  Result<std::optional<Page>> newest_page_in(const RunVolumes::File& file, Range<PageNumber> pages);
+
+  const RunVolumes& volumes_;
+  OpenArchiveFiles& files_;
+  absl::flat_hash_set<BlobId> whole_;  ///< Blobs that have lately been found whole.
+};
+
+}  // namespace pluck

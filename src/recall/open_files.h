@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "archive/blob_file.h"
+#include "archive/plain_file.h"
+#include "recall/run_volumes.h"
+
+namespace pluck {
+
+/// One thread's open files of blobs, and the parts of their indexes that it has read lately.
+///
+/// An index is searched where it lies, a block at a time. So one record costs a few small reads, and a scan
+/// that takes from hundreds of files in turn needs little memory.
+class OpenArchiveFiles {
+ public:
+  /// Nothing if the index has no sound entry for it.
+  Result<std::optional<BlobEntry>> find(const RunVolumes::File& file, const BlobId& id);
+  Result<Bytes> read(const RunVolumes::File& file, ByteRange range);
+
+ private:
+  using Blocks = absl::node_hash_map<uint64_t, BlobIndex>;
+
+  Result<const BlobIndex*> block_of(const RunVolumes::File& file, Blocks& blocks, uint64_t number);
+
+  absl::flat_hash_map<std::string, PlainFile> open_;  ///< By path, as is the next.
+  absl::flat_hash_map<std::string, Blocks> blocks_;
+  size_t cached_blocks_ = 0;
+};
+
+}  // namespace pluck

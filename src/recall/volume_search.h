@@ -1,0 +1,48 @@
+// Finding a run's volumes in folders, and telling apart the runs that share its number.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "archive/archive_folder.h"
+
+namespace pluck {
+
+/// One folder's copy of a volume.
+struct FoundVolume {
+  std::filesystem::path folder;
+  VolumeName name;
+  Result<VolumeManifest> manifest;
+  bool is_unfinished = false;  ///< It has no manifest.
+
+  std::filesystem::path path() const { return volume_path(folder, name); }
+};
+
+/// What one folder has under a run's number.
+struct FolderSearch {
+  std::filesystem::path folder;
+  Result<std::vector<FoundVolume>> volumes;
+};
+
+FolderSearch search_folder(const std::filesystem::path& folder, RunNumber run);
+/// Searches them side by side, since a mount may hang. It gives up on one after `patience`, or sooner once
+/// another has volumes, and leaves that one's thread behind. Meanwhile it calls `look` many times a second.
+std::vector<FolderSearch> search_folders(std::span<const std::filesystem::path> folders, RunNumber run,
+                                         Duration patience, const std::function<void()>& look);
+
+/// The volumes of one cluster's run, in one of its histories.
+struct Candidate {
+  std::vector<FoundVolume> volumes;  ///< Ascending by number.
+  VolumeName newest;                 ///< Of those with a manifest, and with a sound one if there is any.
+
+  /// Null if no manifest can be read.
+  const VolumeManifest* newest_manifest() const;
+  /// Its cluster and its last era, as the name of its newest volume has them.
+  std::string origin() const { return fmt::format("{:016x}-{:016x}", newest.cluster, newest.era); }
+};
+
+/// A volume that was closed before two histories parted belongs to both. One without a manifest makes no
+/// candidate by itself.
+std::vector<Candidate> candidates_among(std::span<const FolderSearch> searches);
+
+}  // namespace pluck
