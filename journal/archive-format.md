@@ -78,4 +78,6 @@ other folder's mark, and is refused for that.
 ## Wrong guesses
 
 - The test that kills the command at each step first allowed each attempt two renames, and never ended. The last steps take three, since the index is written again by each attempt.
+- An empty folder at a known path was at first marked anew with a warning, as a replaced disk. A model that wrote none of the code pointed out that it is more
+  likely a bare mount point, where the copy vanishes once the disk is back. It now takes `--new-folder`.
 - Manifests were at first synced and read past the cache by every reader. A filesystem that has given up writing fails that sync, and is just the one that must still be read.

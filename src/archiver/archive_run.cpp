@@ -116,9 +116,8 @@ class RunArchiver {
       return {};
     }
     return loss(
-        "both folders have all that is left, but no storage node has a copy of {}. Repeat this once a disk "
-        "with "
-        "one has come back; if none will, give --accept-losses",
+        "both folders have all that is left, but no storage node has a copy of {}. Repeat this once a "
+        "disk with one has come back; if none will, give --accept-losses",
         report_.losses.empty() ? counted(lost_packs_, "pack") : report_.losses.in_words());
   }
 
@@ -283,7 +282,8 @@ Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Clie
   const Result<Folders> folders = check_folders(config, options.folders, options.same_filesystem);
   PLUCK_TRY(folders);
   options.folders = *folders;
-  const auto marked = mark_folders(options.folders, head.state.archives, options.on_note);
+  const auto marked =
+      mark_folders(options.folders, head.state.archives, options.new_folders, options.on_note);
   PLUCK_TRY(marked);
   const auto lock = RunLock::take(*marked, watch.run().number, options.on_note);
   PLUCK_TRY(lock);

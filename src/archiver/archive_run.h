@@ -23,6 +23,8 @@ struct ArchiveOptions {
   Folders folders;
   bool same_filesystem = false;  ///< As in ReleaseOptions, as is the next.
   bool accept_losses = false;
+  /// An operator's word that these are not bare mount points, although runs were archived at their paths.
+  std::vector<std::filesystem::path> new_folders;
   uint64_t file_bytes = default_archive_file_bytes;
   std::function<void(const ArchiveProgress&)> on_progress = [](const ArchiveProgress&) {};
   OnNote on_note = [](const std::string&) {};

@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "archive/archive_folder.h"
 #include "archive/draft_files.h"
 #include "core/mounts.h"
@@ -26,13 +28,18 @@ Result<fs::path> absolute_folder(const fs::path& folder) {
   return fs::equivalent(plain, real, error) ? plain : real;
 }
 
-bool had_a_mark(const fs::path& folder, std::span<const ArchivePlace> known) {
-  return std::ranges::any_of(known, [&](const ArchivePlace& place) {
-    return std::ranges::count(place.folders, folder.native(), &ArchiveFolder::path) > 0;
-  });
+/// The identity of the folder that was last used at this path.
+std::optional<uint64_t> logged_id(const fs::path& folder, std::span<const ArchivePlace> known) {
+  for (const ArchivePlace& place : known | std::views::reverse) {
+    if (const auto same = std::ranges::find(place.folders, folder.native(), &ArchiveFolder::path);
+        same != place.folders.end()) {
+      return same->id;
+    }
+  }
+  return std::nullopt;
 }
 
-Result<uint64_t> mark_folder(const fs::path& folder, std::span<const ArchivePlace> known,
+Result<uint64_t> mark_folder(const fs::path& folder, std::span<const ArchivePlace> known, bool is_new,
                              const OnNote& on_note) {
   Result<uint64_t> id = read_mark(folder);
   if (!is_lost(id)) {
@@ -40,16 +47,18 @@ Result<uint64_t> mark_folder(const fs::path& folder, std::span<const ArchivePlac
   }
   std::error_code ignored;
   const bool is_damaged = fs::exists(folder / mark_file_name, ignored);
-  PLUCK_TRY(write_text(folder / mark_file_name, mark_text(random_id()),
+  const std::optional<uint64_t> logged = is_new ? std::nullopt : logged_id(folder, known);
+  // What is written to a bare mount point is out of sight once the disk is back.
+  if (logged && !is_damaged && archived_runs(folder).value_or(std::vector<RunNumber>()).empty()) {
+    return failure(
+        "runs were archived in {0}, and now it has neither them nor its mark. Mount its disk; if that was "
+        "replaced or emptied, give --new-folder {0}",
+        folder.native());
+  }
+  PLUCK_TRY(write_text(folder / mark_file_name, mark_text(logged.value_or(random_id())),
                        is_damaged ? DraftFiles::Existing::is_replaced : DraftFiles::Existing::stays));
-  if (is_damaged) {
-    on_note(fmt::format("{}. It has been written anew.", id.error().message));
-  } else if (had_a_mark(folder, known)) {
-    on_note(fmt::format(
-        "{} had no mark, though runs were archived there, so it is taken for a new folder. If its disk is "
-        "only "
-        "not mounted, mount it and repeat this. Otherwise archive those runs again, to give each two copies.",
-        folder.native()));
+  if (is_damaged || logged) {
+    on_note(fmt::format("{}. It has been written again.", id.error().message));
   }
   return read_mark(folder);
 }
@@ -74,10 +83,15 @@ Result<Folders> check_folders(const Config& config, const Folders& folders, bool
 }
 
 Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::span<const ArchivePlace> known,
+                                                std::span<const fs::path> new_folders,
                                                 const OnNote& on_note) {
   std::vector<ArchiveFolder> marked;
   for (const fs::path& folder : folders) {
-    const Result<uint64_t> id = mark_folder(folder, known, on_note);
+    const bool is_new = std::ranges::any_of(new_folders, [&](const fs::path& named) {
+      std::error_code ignored;
+      return fs::equivalent(named, folder, ignored);
+    });
+    const Result<uint64_t> id = mark_folder(folder, known, is_new, on_note);
     PLUCK_TRY(id);
     marked.push_back({*id, folder});
   }

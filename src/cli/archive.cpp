@@ -64,6 +64,11 @@ void describe(CommandLine& line) {
   command.add_flag("--accept-losses", options->accept_losses,
                    "Free a run of which the cluster has lost a part");
   command
+      .add_option("--new-folder", options->new_folders,
+                  "Accept this empty folder in place of one that held runs")
+      ->allow_extra_args(false)
+      ->type_name("DIR");
+  command
       .add_option_function<std::string>(
           "--file-size", [=](const std::string& text) { options->file_bytes = parse_file_size(text); },
           "Start a new file before one exceeds this (default 4GB)")

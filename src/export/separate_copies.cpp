@@ -112,8 +112,7 @@ Result<> check_disks_differ(const CopyOnDisk& first, const CopyOnDisk& second) {
   if (const std::optional<std::string> disk = shared_disk(first, second)) {
     return failure(
         "{} and {} are on the same filesystem or disk ({}), so one fault could take both; copy one to "
-        "another "
-        "disk, or give --same-filesystem if they are safe there",
+        "another disk, or give --same-filesystem if they are safe there",
         first.folder.native(), second.folder.native(), *disk);
   }
   return {};

@@ -163,7 +163,15 @@ def test_a_damaged_or_missing_copy_is_mended_from_the_other(running):
     shutil.rmtree(b)
     assert "mount its disk" in archive(cluster, (a, b), expect=1).stderr and not b.exists()
     b.mkdir()
-    assert "had no mark" in archive(cluster, (a, b)).stderr
+    for options in ((), ("--new-folder", a)):  # It may be a bare mount point.
+        assert f"--new-folder {b}" in archive(cluster, (a, b), *options, expect=1).stderr
+    assert not list(b.iterdir())
+    archive(cluster, (a, b), "--new-folder", "b")
+    marks = {(mark := folder / "pluck-archive.json"): mark.read_bytes() for folder in (a, b)}
+    (a / "pluck-archive.json").unlink()
+    flip(b / "pluck-archive.json", 40)
+    archive(cluster, (a, b))
+    assert {mark: mark.read_bytes() for mark in marks} == marks
     for folder in (a, b):
         (volumes(folder)[0] / "manifest.json").unlink()
     archive(cluster, (a, b))
@@ -246,6 +254,18 @@ def test_the_loss_of_a_node_or_the_leader_only_delays_it(running):
     restart()
     assert_freed(cluster)
     assert_hold(pair, packs)
+
+
+def test_data_taking_goes_on_beside_it(cluster):
+    pair = folders(cluster)
+    with cluster.load() as load:
+        load.run_for(1)
+        cluster.runs.append(int(cluster.pluck("run", "roll").stdout))
+        load.run_for(0.5)
+        archive(cluster, pair)
+        assert_freed(cluster)
+        load.run_for(1)
+    cluster.check()
 
 
 @pytest.mark.parametrize("what", ["pack", "page"])
