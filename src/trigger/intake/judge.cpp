@@ -62,6 +62,7 @@ void Judge::judge_reprieved() {
       return true;
     }
     Candidate candidate = read_again(decision);
+    candidate.is_modest = throttle_.is_modest(waiter.session);
     const bool is_done = judge(waiter, candidate, is_last_chance ? Turn::last_chance : Turn::reprieved);
     pass_on_refusals();
     return is_done;

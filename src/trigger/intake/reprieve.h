@@ -35,25 +35,37 @@ class Reprieve {
 
   /// `samples_last` is for how much longer the rings have its whole window. False if it must be refused now.
   bool put_aside(Waiter waiter, ByteView decision, Duration samples_last);
-  /// Goes through them while the budget lasts, the most urgent first, until one has to wait for a review.
+  /// Goes through them while the budget lasts, the most urgent first. Once one has to wait for a review, a
+  /// round through the others goes on for a part of the budget.
   void judge_again(const Budget& budget, JudgeAgain judge);
 
  private:
+  struct Place {
+    Instant last_chance;
+    uint64_t arrival = 0;
+    friend auto operator<=>(const Place&, const Place&) = default;
+  };
   struct Waiting {
     Waiter waiter;
     std::vector<std::byte> decision;
   };
+  using Queue = absl::btree_map<Place, Waiting>;
 
   static size_t bytes_of(ByteView decision) { return 2 * sizeof(Waiting) + decision.size(); }
+  /// False if it stays.
+  bool settle(Queue::iterator entry, JudgeAgain judge);
 
   Duration wait_;
   Instant now_ = Instant::min();
   Instant until_ = Instant::min();
   Instant held_up_at_ = Instant::min();
   bool is_stalled_ = false;
-  absl::btree_multimap<Instant, Waiting> waiting_;  ///< By the moment of their last chance.
+  Queue waiting_;
+  uint64_t arrivals_ = 0;
   size_t bytes_ = 0;
-  bool awaits_review_ = false;
+  bool first_has_no_room_ = false;  ///< Since the last review.
+  Place round_at_;                  ///< The last that the round has looked at.
+  int64_t work_left_in_vain_ = 0;
 };
 
 }  // namespace pluck

@@ -54,6 +54,18 @@ TEST_P(Stalls, DecisionsThatTogetherOverfillTheHoldAreaAreTakenInTurn) {
   }
 }
 
+TEST_P(Stalls, AModuleThatStaysFullAfterOneCostsTheOthersNoDecision) {
+  Config config = stall_config();
+  config.hold = 2s;
+  Trial& trial = begin(config);
+  accepted(trial.submit(decision(module(1), 9s, 900ms)));
+  begin_stall(trial, Stall::etcd, 4s);
+  const Attempt& beyond = trial.submit(decision(module(1), 0s, 500ms));
+  play(trial, 5s, 10ms);
+  EXPECT_EQ(count_lost(), 0);
+  EXPECT_EQ(answered(beyond).refusal, RefusalReason::busy);
+}
+
 TEST_P(Stalls, ALastingOneGivesBusyAfterTwoWaitsAndNoLongerThanItLasts) {
   Trial& trial = begin(stall_config());
   for (const Stall stall : {Stall::storage, Stall::builders}) {
