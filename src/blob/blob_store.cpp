@@ -103,7 +103,7 @@ class RemoteBlobStore final : public BlobStore {
     view_.announce(orders);
   }
 
-  void take_back(StorageId node) override { view_.take_back(node); }
+  bool is_unconfirmed(StorageId node) const override { return view_.is_unconfirmed(node); }
 
   bool can_store(BlobKind kind) const override {
     view_.watch_closely();

@@ -20,8 +20,10 @@ struct PageSurvey {
   FolderIdentity folder;
   Lineage lineage;  ///< As far as the folder knows it.
   std::optional<Bookmark> bookmark;
-  bool follows_down = false;  ///< As in Surveyed, as is the next.
+  bool follows_down = false;  ///< As in Surveyed, as are the rest.
   std::optional<ReturnSigns> signs;
+  RunNumber latest_run;
+  std::vector<std::string> unreadable;
 };
 
 struct ReadSettings {
@@ -116,9 +118,8 @@ class BlobStore : public Machine, public BlobSource {
   /// The same, and for a moment gives the nodes these orders. Only for committed state, from a leader that
   /// etcd has just confirmed.
   virtual void announce(StorageOrders orders) = 0;
-  /// Writes to a retired node again, for as long as it takes to commit that it is reinstated. Only if
-  /// just two others are left, since only then does the search for the log's end allow for it (T9).
-  virtual void take_back(StorageId /*node*/) {}
+  /// Whether the node has last said that it obeys no leader.
+  virtual bool is_unconfirmed(StorageId /*node*/) const { return false; }
 
   /// Whether a blank folder gets no orders until one more page has been written and committed.
   virtual bool awaits_new_page() const { return false; }

@@ -12,7 +12,7 @@ void KnownHistory::follow(const StorageOrders& orders) {
     return;
   }
   followed_ = orders;
-  if (orders.as_of >= position_.place || !orders.lineage.may_include(position_)) {
+  if (orders.as_of >= position_.place || !orders.lineage.includes(position_)) {
     take(orders.position(), orders.retired);
   }
 }

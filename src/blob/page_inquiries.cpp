@@ -46,7 +46,7 @@ void PageInquiries::on_answer(StorageId node, const Surveyed& answer) {
   if (const auto* done = hear<SurveyCallback>(node, answer.request)) {
     const auto over = inquiries_.extract(answer.request);
     (*done)({answer.newest, answer.highest_epoch, answer.custody, answer.folder, answer.lineage,
-             answer.bookmark, answer.follows_down, answer.signs});
+             answer.bookmark, answer.follows_down, answer.signs, answer.latest_run, answer.unreadable});
   }
 }
 

@@ -27,8 +27,6 @@ constexpr uint64_t room_ratio = 4;
 constexpr Duration unusable_silence = 1s;
 /// A connection can die without a word, and a new one recovers from a cut sooner than TCP's backoff does.
 constexpr Duration redial_silence = 8s;
-/// Enough to start the node, and to free a cold start that waits for another.
-constexpr Duration take_back_lease = 2min;
 /// For how long after announce(). A leader that is deposed, or cannot know, stops calling it.
 constexpr Duration orders_lease = 500ms;
 /// While the log grows, the folders' stamps are at most this far behind it.
@@ -289,7 +287,7 @@ void StorageView::expect_answer(StorageId node) {
 
 bool StorageView::would_leave_its_history(const StorageOrders& orders) const {
   const std::optional<StorageOrders>& followed = history_.followed();
-  return followed && followed->lineage != orders.lineage && !orders.lineage.may_include(followed->position());
+  return followed && followed->lineage != orders.lineage && !orders.lineage.includes(followed->position());
 }
 
 void StorageView::follow(const StorageOrders& orders) {
@@ -355,17 +353,7 @@ bool StorageView::awaits_new_page() const {
   });
 }
 
-void StorageView::take_back(StorageId node) {
-  if (orders().is_retired(node) && size() - orders().retired.size() == 2) {
-    taken_back_ = node;
-    taken_back_until_ = world_.now() + take_back_lease;
-  }
-}
-
 void StorageView::review_domains() {
-  if (taken_back_ && (!orders().is_retired(*taken_back_) || world_.now() >= taken_back_until_)) {
-    taken_back_.reset();
-  }
   if (orders().retired != domains_without_) {
     domains_without_ = orders().retired;
     domains_ = failure_domains(config_, orders());

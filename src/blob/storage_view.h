@@ -56,7 +56,7 @@ class StorageView {
   /// Whether that clock has stood still for long since the node last showed life, so that silence() says
   /// little.
   bool is_overlooked(StorageId node) const;
-  bool is_retired(StorageId node) const { return orders().is_retired(node) && taken_back_ != node; }
+  bool is_retired(StorageId node) const { return orders().is_retired(node); }
   /// Whether its folder is of another history than the one that this client follows.
   bool is_stranger(StorageId node) const { return !history_.admits(links_[node.value].state.folder); }
   /// Whether it is connected, neither retired nor a stranger, and last said that it takes this kind.
@@ -103,8 +103,10 @@ class StorageView {
   /// As in BlobStore.
   bool awaits_new_page() const;
 
-  /// As BlobStore::take_back.
-  void take_back(StorageId node);
+  /// As in BlobStore.
+  bool is_unconfirmed(StorageId node) const {
+    return links_[node.value].first_new_page && !links_[node.value].state.confirmed;
+  }
 
   void on_open(StorageId node);
   void on_close(StorageId node);
@@ -181,8 +183,6 @@ class StorageView {
   LogPlace next_page_;
   std::vector<uint32_t> domains_;
   std::vector<StorageId> domains_without_;  ///< The retired nodes that `domains_` allows for.
-  std::optional<StorageId> taken_back_;
-  Instant taken_back_until_{};
   Instant began_at_;
   Instant last_round_ = began_at_;
   uint64_t rounds_ = 0;

@@ -1,1 +1,1 @@
-pluck_library(builder pluck_blob pluck_ring)
+pluck_library(builder pluck_note pluck_blob pluck_ring)

@@ -18,8 +18,8 @@ second copies of what it held, and the cluster starts without waiting for it.
 
 The risk: until those copies are made, {0} counts as the one disk that may be lost. If another storage disk
 was wiped or rolled back as well, samples that were only on those two are lost, and so may be the end of the
-log. A start without {0} then asks for `pluck salvage`, unless the other disk is an old copy that no folder
-shows to be old. If {0} can be brought back with its data, do that instead.
+log. A start without {0} then asks for `pluck salvage`, unless no host that answers has heard of the
+lost pages. If {0} can be brought back with its data, do that instead.
 )";
 
 constexpr std::string_view etcd_risk =
@@ -77,13 +77,9 @@ Result<> retire(const Config& config, const Node& node, bool confirmed, const st
   return {};
 }
 
-Result<> reinstate(const Config& config, const Node& node, const std::string& without,
-                   const std::string& host) {
-  const Result<const Node*> given_up = without.empty() ? nullptr : find_retirable(config, without);
-  PLUCK_TRY(given_up);
-  // First, so that a supervisor starts the node: the commit may need it.
+Result<> reinstate(const Config& config, const Node& node, const std::string& host) {
   PLUCK_TRY(mark_retired(config, node, false));
-  PLUCK_TRY(reinstate_node(config, node, *given_up));
+  PLUCK_TRY(reinstate_node(config, node));
   fmt::print("{} is in service again, and a cold start waits for it. `pluck up` starts it.\n", node.name);
   advise_on_other_host(config, node, host, "if it was retired there");
   return {};
@@ -101,17 +97,13 @@ void describe(CommandLine& line) {
   retiring.add_option("name", *name, "Such as storage-2")->required();
   retiring.add_flag("--yes", *confirmed, "Accept the risk without being asked");
 
-  auto without = std::make_shared<std::string>();
   CLI::App& reinstating = line.add("reinstate", "Take a retired node, or its replacement, into service",
                                    [=, &line](const Config& config) {
                                      return find_retirable(config, *name).and_then([&](const Node* node) {
-                                       return reinstate(config, *node, *without, line.host());
+                                       return reinstate(config, *node, line.host());
                                      });
                                    });
   reinstating.add_option("name", *name, "Such as storage-2")->required();
-  reinstating.add_option("--without", *without,
-                         "A storage node that a cold start waits for and that is gone for good; the risk is "
-                         "that of `pluck retire`");
 }
 
 const Registration registration(describe);

@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3 REQUIRED GLOBAL)
-pluck_library(etcd pluck_net OpenSSL::SSL nlohmann_json::nlohmann_json)
+pluck_library(etcd pluck_note pluck_net OpenSSL::SSL nlohmann_json::nlohmann_json)

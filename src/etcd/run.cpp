@@ -7,6 +7,7 @@
 #include "etcd/gateway_membership.h"
 #include "etcd/impatience.h"
 #include "net/tcp.h"
+#include "note/note_file.h"
 
 namespace pluck {
 namespace {
@@ -67,7 +68,7 @@ Result<> run_etcd(const Config& config, const Node& node) {
     spdlog::info("this system forbids pidfd_getfd, so etcd will be slower to recover from a cut");
   }
   WhileMemberLives guarded(**process, *machine);
-  (*world)->run(guarded);
+  run_with_note(**world, config, node, guarded);
   return (*process)->check();
 }
 

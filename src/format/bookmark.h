@@ -14,8 +14,7 @@ struct Bookmark {
   /// stamp once that is synced. So the folder has been there.
   LogPlace acknowledged;
   RunNumber run;  ///< The latest.
-  /// `pluck down` has ended the log since that run started, and the run has not gone on after that.
-  bool saw_down = false;
+  bool unused = false;
 
   Since<3> version_3;
   std::vector<StorageId> retired;

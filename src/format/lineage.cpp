@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <ranges>
+#include <utility>
 
 namespace pluck {
 namespace {
@@ -13,6 +15,39 @@ uint64_t derive(EraId era, uint64_t number) {
   return static_cast<uint64_t>(checksum(std::as_bytes(std::span(words)))) | 1U;
 }
 
+bool share_an_era(const LogPosition& one, const LogPosition& other) {
+  return one.cluster == other.cluster && one.era == other.era;
+}
+
+bool any_reaches(const std::vector<LogPosition>& heads, const LogPosition& position) {
+  return std::ranges::any_of(heads, [&](const LogPosition& head) {
+    return share_an_era(head, position) && position.place <= head.place;
+  });
+}
+
+/// Keeps one head for each era.
+void add_last(std::vector<LogPosition>& heads, LogPosition head) {
+  if (const auto same = std::ranges::find_if(heads, std::bind_front(share_an_era, head));
+      same != heads.end()) {
+    head.place = std::max(head.place, same->place);
+    heads.erase(same);
+  }
+  heads.push_back(head);
+}
+
+void add_earlier(std::vector<LogPosition>& heads, const std::vector<LogPosition>& earlier) {
+  if (earlier != heads) {
+    for (const LogPosition& head : std::exchange(heads, earlier)) {
+      add_last(heads, head);
+    }
+  }
+}
+
+template <class T>
+std::vector<T> latest_of(const std::vector<T>& all) {
+  return {all.end() - static_cast<ptrdiff_t>(std::min(all.size(), max_eras)), all.end()};
+}
+
 }  // namespace
 
 LogPosition Lineage::position(LogPlace place) const {
@@ -20,30 +55,21 @@ LogPosition Lineage::position(LogPlace place) const {
 }
 
 bool Lineage::includes(const LogPosition& position) const {
-  const auto reaches_it = [&](const LogPosition& proven) {
-    return proven.cluster == position.cluster && proven.era == position.era && position.place <= proven.place;
-  };
-  if (std::ranges::any_of(adopted, reaches_it)) {
-    return true;
-  }
-  const auto era = std::ranges::find(eras, position.era, &Era::id);
-  return position.cluster == cluster && era != eras.end() &&
-         (std::next(era) == eras.end() || position.place <= std::next(era)->after);
+  const auto era = std::ranges::find(eras.rbegin(), eras.rend(), position.era, &Era::id);
+  return (position.cluster == cluster && era != eras.rend() &&
+          (era == eras.rbegin() || position.place <= std::prev(era)->after)) ||
+         any_reaches(adopted, position);
 }
 
-bool Lineage::may_include(const LogPosition& position) const {
-  return includes(position) ||
-         (position.cluster == cluster && eras.size() == max_eras && position.place <= eras.front().after);
+bool Lineage::explains(const LogPosition& position) const {
+  return includes(position) || any_reaches(given_up, position);
 }
 
-bool Lineage::left_out(EraId era, LogPlace page) const {
-  const auto own = std::ranges::find(eras, era, &Era::id);
-  if (own == eras.end() || std::next(own) == eras.end()) {
-    return false;
-  }
+bool Lineage::left_out(const LogPosition& page) const {
+  const auto own = std::ranges::find(eras, page.era, &Era::id);
   // A page of a higher epoch may be one of the next era's.
-  const LogPlace end = std::next(own)->after;
-  return page.epoch == end.epoch && page > end;
+  return own != eras.end() && std::next(own) != eras.end() &&
+         page.place.epoch == std::next(own)->after.epoch && !explains(page);
 }
 
 std::optional<std::string> Lineage::objection_to(const LogPosition& position) const {
@@ -56,17 +82,11 @@ std::optional<std::string> Lineage::objection_to(const LogPosition& position) co
   if (position.cluster != cluster) {
     return fmt::format("belongs to another cluster, {:016x}", position.cluster);
   }
-  if (may_include(position)) {
-    return fmt::format(
-        "has missed {} starts of the cluster, and may be from another history (keep it: if it is from this "
-        "one, `pluck down` and `up` admit it)",
-        max_eras);
-  }
   return "is from another history of this cluster, such as the one that a restored backup replaced";
 }
 
 RunId Lineage::id_of(RunNumber run) const {
-  for (const Era& era : eras | std::views::reverse) {
+  for (const Era& era : eras | std::views::reverse | std::views::take(max_eras)) {
     if (era.first_run <= run) {
       return RunId{derive(era.id, run.value)};
     }
@@ -74,14 +94,45 @@ RunId Lineage::id_of(RunNumber run) const {
   return {};
 }
 
+Lineage Lineage::recent() const {
+  return {.cluster = cluster,
+          .eras = latest_of(eras),
+          .adopted = eras.size() > max_eras ? std::vector<LogPosition>{} : adopted,
+          .given_up = latest_of(given_up)};
+}
+
 void Lineage::begin(const Era& era) {
   if (cluster == ClusterId{}) {
     cluster = ClusterId{derive(era.id, 0)};
   }
   eras.push_back(era);
-  if (eras.size() > max_eras) {
-    eras.erase(eras.begin());
-    std::erase_if(adopted, [](const LogPosition& proven) { return proven.cluster == ClusterId{}; });
+}
+
+void Lineage::learn(const Lineage& other) {
+  if (eras.empty() || other.eras.empty() || &other == this) {
+    return;
+  }
+  if (const auto first = std::ranges::find(other.eras, eras.front()); first != other.eras.end()) {
+    eras.insert(eras.begin(), other.eras.begin(), first);
+    add_earlier(adopted, other.adopted);
+  }
+  // Another branch may have given up this one's future.
+  if (includes(other.beginning())) {
+    add_earlier(given_up, other.given_up);
+  }
+}
+
+void Lineage::give_up(const LogPosition& head, const Lineage& other) {
+  std::vector<LogPosition> heads = other.given_up;
+  std::ranges::copy(other.adopted, std::back_inserter(heads));
+  for (size_t next = 1; next < other.eras.size(); ++next) {
+    heads.push_back({other.cluster, other.eras[next - 1].id, other.eras[next].after});
+  }
+  heads.push_back(head);
+  for (const LogPosition& each : heads) {
+    if (!includes(each)) {
+      add_last(given_up, each);
+    }
   }
 }
 

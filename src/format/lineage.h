@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "format/blob.h"
+#include "format/version.h"
 
 namespace pluck {
 
@@ -45,33 +46,47 @@ struct Era {
   friend bool operator==(const Era&, const Era&) = default;
 };
 
-/// Every page's header has this many at most, at about 17 bytes each.
+/// A page lists only this many eras, at about 17 bytes each, and as many heads that were given up.
 inline constexpr size_t max_eras = 16;
 
+/// Stamps, bookmarks and notes hold it whole. An era's identity fixes all before it, so a page's recent part
+/// can be completed from any of them, and no old page is needed.
 struct Lineage {
   ClusterId cluster;
-  std::vector<Era> eras;  ///< The latest, oldest first. None in a log of version 1.
-  /// Positions before those eras that the log was found to go through: the newest pages of the version 1
-  /// folders that the cluster began with, one for each writer, and the stamps of folders that were long away.
+  std::vector<Era> eras;  ///< Oldest first. None in a log of version 1.
+  /// Positions before those eras that the log was found to go through, such as the newest pages of the
+  /// version 1 folders that the cluster began with, one for each writer.
   std::vector<LogPosition> adopted;
+
+  Since<4> version_4;
+  /// How far each era had got that an operator has given up, in whole or in part. Latest word last.
+  std::vector<LogPosition> given_up;
 
   /// In the latest era.
   LogPosition position(LogPlace place) const;
-  /// Whether this history certainly went through the position. It is taken to reach all of its latest era.
+  /// Where the latest era began. There must be one.
+  LogPosition beginning() const { return position(eras.back().after); }
+  /// Whether this history went through the position. It is taken to reach all of its latest era.
   bool includes(const LogPosition& position) const;
-  /// The same, or the position is of this cluster and older than the eras that are listed.
-  bool may_include(const LogPosition& position) const;
-  /// Whether this history certainly left `era` before that page. A disk has such a page if it is from another
-  /// history, or was not heard when the next era began.
-  bool left_out(EraId era, LogPlace page) const;
+  /// The same, or the position lies on the way to a head that was given up.
+  bool explains(const LogPosition& position) const;
+  /// Whether this history left the era before that page, and nobody has given the page up. A disk has such a
+  /// page if it is from another history, or if its leader was deposed before it could commit it.
+  bool left_out(const LogPosition& page) const;
   /// Why a folder that has reached the position may not serve this history, as the end of a sentence about
   /// it.
   std::optional<std::string> objection_to(const LogPosition& position) const;
-  /// 0 if the run is older than the eras that are listed.
+  /// 0 if the run is older than the eras that a page lists.
   RunId id_of(RunNumber run) const;
+  /// The part that a page lists.
+  Lineage recent() const;
 
   /// Adds an era. The first also gives the cluster its identity.
   void begin(const Era& era);
+  /// Adds what `other` knows of this history's past. It may be of any history.
+  void learn(const Lineage& other);
+  /// Gives up a head of the history `other`, the way to it, and all that had been given up there.
+  void give_up(const LogPosition& head, const Lineage& other);
 
   friend bool operator==(const Lineage&, const Lineage&) = default;
 };

@@ -16,7 +16,7 @@ namespace {
 /// A refill after a lost disk can take days, and goes on after the next start.
 constexpr Duration longest_wait = 10s;
 constexpr Duration leader_limit = 5s;
-constexpr Duration bookmark_limit = 2s;
+constexpr Duration notes_limit = 2s;
 constexpr Duration poll_interval = 50ms;
 
 bool is_repairing(const Config& config, const ClusterStatus& status) {
@@ -26,13 +26,13 @@ bool is_repairing(const Config& config, const ClusterStatus& status) {
   });
 }
 
-/// Without such a bookmark, folders that are then emptied or restored would pass for lost ones.
-Result<> await_bookmark(const Config& config) {
-  const auto one_has_it = [](const std::map<uint32_t, Report>& reports) {
+/// The next `up` reads in its host's note whether a run is open, and a cold start how the log ended.
+Result<> await_notes(const Config& config) {
+  const auto all_have_it = [](const std::map<uint32_t, Report>& reports) {
     return std::ranges::any_of(
-        reports, [](const auto& entry) { return find_metric(entry.second, "end_bookmarked") == 1; });
+        reports, [](const auto& entry) { return find_metric(entry.second, "notes_behind") == 0; });
   };
-  PLUCK_TRY((Errand<AskReport, Report>::run(config, Role::storage, {}, bookmark_limit, one_has_it)));
+  PLUCK_TRY((Errand<AskReport, Report>::run(config, Role::trigger, {}, notes_limit, all_have_it)));
   return {};
 }
 
@@ -59,7 +59,7 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
   }
   PLUCK_TRY((*client)->command(MarkCleanEnd{}));
   PLUCK_TRY((*client)->command(MarkCleanEnd{}));
-  return await_bookmark(config);
+  return await_notes(config);
 }
 
 }  // namespace pluck

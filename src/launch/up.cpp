@@ -21,7 +21,6 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
-#include "launch/retirement.h"
 #include "launch/systemd.h"
 #include "link/link_port.h"
 #include "net/credentials.h"
@@ -163,7 +162,7 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
     }
     const Instant now = std::chrono::steady_clock::now();
     const auto is_trigger = [](const Node* node) { return node->role == Role::trigger; };
-    if (!status->trigger || !status->trigger->unknown_end || is_beginning_anew(host, *status)) {
+    if (!status->trigger || !status->trigger->unknown_end) {
       end_known_at = now;
     } else if (now - end_known_at > 1s && std::ranges::all_of(unready, is_trigger)) {
       return failure(

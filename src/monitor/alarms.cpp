@@ -28,7 +28,9 @@ constexpr Duration clock_tolerance = 500ms;
 
 using enum Severity;
 constexpr std::array kinds = std::to_array<AlarmKind>({
-    {"log_end_unknown", critical, "Bring back the lost storage disks, or run `pluck salvage`."},
+    {"log_end_unknown", critical,
+     "Put the right storage folders back, or see what `pluck salvage` would give up."},
+    {"other_history", critical, "Empty nothing. See what `pluck salvage` would give up, and call an expert."},
     {"data_lost", critical, "Bring back any lost storage disk. `pluck verify` names the records."},
     {"no_leader", critical, "Wait 10 s for a takeover. Then check the trigger, etcd and storage nodes."},
     {"cannot_save", critical, "Restart or replace a storage node that it names. Accepted triggers are kept."},
@@ -61,6 +63,7 @@ class AlarmFinder {
 
   std::vector<Alarm> find() && {
     check_leader();
+    check_witnesses();
     check_nodes();
     check_reports();
     check_paths();
@@ -141,6 +144,14 @@ class AlarmFinder {
                                 seconds(recent_span)));
     } else {
       check_lull();
+    }
+  }
+
+  void check_witnesses() {
+    if (status_.leader) {
+      raise_for(
+          status_.trigger->unexplained, "other_history",
+          "the log lacks commits that are told of by {}, and the next start will wait for `pluck salvage`");
     }
   }
 

@@ -4,6 +4,7 @@
 #include "monitor/site.h"
 #include "net/address_book.h"
 #include "net/socket_world.h"
+#include "note/note_file.h"
 
 namespace pluck {
 
@@ -22,7 +23,7 @@ Result<> run_monitor(const Config& config, const Node& node) {
   Monitor monitor(**world, config);
   Site site(config, monitor, *token);
   HttpServer server(io, std::move(*acceptor), std::bind_front(&Site::answer, &site));
-  (*world)->run(monitor);
+  run_with_note(**world, config, node, monitor);
   return {};
 }
 

@@ -8,6 +8,7 @@
 
 #include "net/credentials.h"
 #include "net/socket_world.h"
+#include "note/note_file.h"
 #include "readout/readout_node.h"
 #include "ring/ring_files.h"
 
@@ -44,7 +45,7 @@ Result<> serve(const Config& config, const Node& node, const RingLayout& layout,
     (*world)->stop();
     return warmed;
   });
-  (*world)->run(**machine);
+  run_with_note(**world, config, node, **machine);
   return keeping.get();
 }
 

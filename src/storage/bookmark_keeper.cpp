@@ -8,19 +8,11 @@ namespace {
 /// For the news of pages, which can come every few milliseconds. Orders and stamps are rare, and are written
 /// at once.
 constexpr Duration write_interval = 250ms;
-/// Pages follow the end until the nodes have stopped. A run that is open for longer has only lost one host.
-constexpr Duration longest_shutdown = 10s;
 
 }  // namespace
 
 void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
-  if (orders.is_ending) {
-    ended_at_ = world_.now();
-  }
-  const bool run_goes_on = orders.run_is_open && world_.now() > ended_at_ + longest_shutdown;
   const bool is_same_era = current_ && current_->position().era == orders.position().era;
-  const bool saw_down =
-      has_obeyed_ && current_->saw_down && current_->run == orders.latest_run && is_same_era && !run_goes_on;
   // A place from another era stays only if this history went through it. The orders' own place is no
   // substitute: a folder whose stamp cannot be written would seem to have gone back from there.
   const auto kept = [&](LogPlace Bookmark::* field) {
@@ -34,7 +26,6 @@ void BookmarkKeeper::on_obeyed(const StorageOrders& orders) {
               .committed = orders.as_of,
               .acknowledged = acknowledged,
               .run = orders.latest_run,
-              .saw_down = saw_down || orders.is_ending,
               .retired = orders.retired,
               .is_exact = true,
               .stamped = kept(&Bookmark::stamped),
@@ -86,11 +77,9 @@ Instant BookmarkKeeper::store_if_due() {
   is_stale_ = false;
   writing_ = true;
   next_write_ = world_.now() + write_interval;
-  store_.store(*current_, [this, bookmark = *current_](const Result<>& written) {
+  store_.store(*current_, [this](const Result<>& written) {
     writing_ = false;
-    if (written) {
-      stored_ = bookmark;
-    } else if (!is_failing_) {
+    if (!written && !is_failing_) {
       spdlog::warn("the bookmark stays behind the log: {}", written.error().message);
     }
     is_failing_ = !written;

@@ -16,11 +16,9 @@ namespace pluck {
 class BookmarkKeeper {
  public:
   BookmarkKeeper(World& world, BookmarkStore& store)
-      : world_(world), store_(store), note_(world, store), current_(store.load()), stored_(current_) {}
+      : world_(world), store_(store), note_(world, store), current_(store.load()) {}
 
   const std::optional<Bookmark>& current() const { return current_; }
-  /// Whether the bookmark on the disk says that `pluck down` has ended the log.
-  bool has_stored_down() const { return has_obeyed_ && stored_ && stored_->saw_down; }
 
   /// Why the node can acknowledge no page, if it cannot.
   std::optional<std::string> trouble() const { return note_.trouble(); }
@@ -39,9 +37,7 @@ class BookmarkKeeper {
   BookmarkStore& store_;
   PageNoteKeeper note_;
   std::optional<Bookmark> current_;
-  std::optional<Bookmark> stored_;
-  LogPlace synced_;     ///< The newest page since the node started.
-  Instant ended_at_{};  ///< When orders last said that the log is ending.
+  LogPlace synced_;  ///< The newest page since the node started.
   bool has_obeyed_ = false;
   bool is_stale_ = false;  ///< Whether `current_` awaits a write.
   bool writing_ = false;

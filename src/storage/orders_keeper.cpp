@@ -21,16 +21,22 @@ LogPosition position_of_packs(const Inventory& inventory) {
 
 }  // namespace
 
-void OrdersKeeper::hear(const StorageOrders& orders) {
-  if (!is_identified() || fault_ || orders.lineage.eras.empty()) {
+void OrdersKeeper::hear(const StorageOrders& heard, const std::optional<Bookmark>& bookmark) {
+  if (!is_identified() || fault_ || heard.lineage.eras.empty()) {
     return;
   }
+  StorageOrders orders = heard;
+  orders.lineage.learn(orders_.lineage);
   const LogPosition position = orders.position();
   if (reached_ && (position.era == reached_->era ? position.place < reached_->place
                                                  : orders_.lineage.includes(position))) {
     return;  // Its leader has been deposed.
   }
   objection_ = reached_ ? orders.lineage.objection_to(*reached_) : std::nullopt;
+  awaits_salvage_ = !objection_ && bookmark && !orders.lineage.explains(bookmark->position());
+  if (awaits_salvage_) {
+    objection_ = "lies beside a bookmark of another history";
+  }
   const bool was_confirmed = std::exchange(confirmed_, !objection_);
   if (confirmed_ && (!was_confirmed || orders != orders_)) {
     has_obeyed_ = true;
@@ -39,6 +45,18 @@ void OrdersKeeper::hear(const StorageOrders& orders) {
     file_.keep({self_, orders_});
     on_change_();
   }
+}
+
+std::pair<FolderIdentity, Lineage> OrdersKeeper::identity_with(const Bytes& newest_page) const {
+  Lineage logged = parse_page({}, newest_page).value_or(Page{}).header.state.lineage;
+  Lineage own = orders_.lineage;
+  logged.learn(own);
+  if (logged.eras.empty() ||
+      (reached_ && (reached_->era == logged.beginning().era || !logged.includes(*reached_)))) {
+    own.learn(logged);
+    return {identity(), own};
+  }
+  return {{logged.beginning(), fault_}, logged};
 }
 
 bool OrdersKeeper::on_listed(std::span<const Disk::File> files, bool has_new_segments) {
@@ -144,14 +162,9 @@ void OrdersKeeper::review() {
 
 std::optional<std::string> OrdersKeeper::find_fault(const std::vector<FolderStamp>& stamps) const {
   const auto is_foreign = [this](const FolderStamp& stamp) {
-    return !orders_.lineage.may_include(stamp.orders.position());
+    return !orders_.lineage.includes(stamp.orders.position());
   };
-  // Stamps that were never cleared away may be older than the listed eras, but not all of them.
-  const auto is_own = [this](const FolderStamp& stamp) {
-    return orders_.lineage.includes(stamp.orders.position());
-  };
-  if (std::ranges::any_of(stamps, is_foreign) ||
-      (stamps.empty() ? has_new_segments_ : std::ranges::none_of(stamps, is_own))) {
+  if (stamps.empty() ? has_new_segments_ : std::ranges::any_of(stamps, is_foreign)) {
     return "has been given files from elsewhere";
   }
   // Of two nodes that have stamped one folder at once, the lower keeps it.

@@ -26,11 +26,20 @@ class OrdersKeeper {
   LogPlace stamped() const { return file_.synced(); }
   bool has_fault() const { return fault_.has_value(); }
   FolderIdentity identity() const { return {reached_, fault_}; }
+  /// The same with the folder's lineage, given its newest page. An era is in its first pages before it is in
+  /// any stamp.
+  std::pair<FolderIdentity, Lineage> identity_with(const Bytes& newest_page) const;
   /// Why the folder is not used, if it is not.
   const std::optional<std::string>& refusal() const { return fault_ ? fault_ : objection_; }
   bool frees(RunNumber run, RunId id) const { return is_confirmed() && orders_.frees(run, id); }
 
-  void hear(const StorageOrders& orders);
+  /// Whether it is refused only for the node's bookmark.
+  bool awaits_salvage() const { return awaits_salvage_ && !fault_; }
+  /// Its own stamps that cannot be read.
+  const std::set<std::string>& unreadable() const { return file_.unreadable(); }
+
+  /// A bookmark that the orders do not explain may be all that tells of what they would delete (T11).
+  void hear(const StorageOrders& orders, const std::optional<Bookmark>& bookmark);
 
   /// `has_new_segments` says whether the listing has segments that the node has neither written nor seen.
   /// Returns whether to load them.
@@ -55,6 +64,7 @@ class OrdersKeeper {
   std::optional<LogPosition> reached_;
   std::optional<std::string> fault_;
   std::optional<std::string> objection_;  ///< From the last leader that gave orders.
+  bool awaits_salvage_ = false;
   bool confirmed_ = false;
   bool has_obeyed_ = false;
   bool review_is_due_ = false;

@@ -2,6 +2,7 @@
 
 #include "core/heap.h"
 #include "net/socket_world.h"
+#include "note/note_file.h"
 #include "storage/bookmark_file.h"
 #include "storage/folder_disk.h"
 #include "storage/storage_node.h"
@@ -19,7 +20,7 @@ Result<> run_storage(const Config& config, const Node& self) {
   const std::unique_ptr<Disk> disk = open_folder_disk(**world, config, self);
   const std::unique_ptr<BookmarkStore> bookmarks = open_bookmark_file(**world, config, self);
   const std::unique_ptr<Machine> node = make_storage_node(**world, *disk, *bookmarks, config, self);
-  (*world)->run(*node);
+  run_with_note(**world, config, self, *node);
   return {};
 }
 

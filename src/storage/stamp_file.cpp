@@ -26,6 +26,8 @@ void StampFile::on_listed(std::span<const Disk::File> files) {
     }
   }
   std::erase_if(read_, [this](const auto& file) { return std::ranges::count(listed_, file.first) == 0; });
+  std::erase_if(unreadable_,
+                [this](const std::string& name) { return std::ranges::count(listed_, name) == 0; });
   if (std::ranges::count(listed_, file_) == 0) {
     file_.clear();
   }
@@ -39,6 +41,9 @@ void StampFile::read(const Disk::File& file) {
                --reading_;
                if (bytes) {
                  read_[name] = open_envelope<FolderStamp>(bytes->view());
+                 unreadable_.erase(name);
+               } else {
+                 unreadable_.insert(name);
                }
              });
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "format/storage_messages.h"
 #include "net/world.h"
@@ -27,6 +28,7 @@ class StampFile {
   bool is_reading() const { return reading_ > 0; }
   /// The good stamps of the last listing.
   std::vector<FolderStamp> found() const;
+  const std::set<std::string>& unreadable() const { return unreadable_; }
 
   /// Writes the stamp, unless the last listing showed it. Call it again after each listing.
   void keep(const FolderStamp& stamp);
@@ -43,6 +45,7 @@ class StampFile {
   Disk& disk_;
   std::map<std::string, std::optional<FolderStamp>> read_;  ///< By file. Nothing: it is damaged.
   std::vector<std::string> listed_;                         ///< With the files of version 1's orders.
+  std::set<std::string> unreadable_;
   size_t reading_ = 0;
   FolderStamp wanted_;
   LogPlace synced_;

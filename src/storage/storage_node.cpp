@@ -31,6 +31,7 @@ constexpr Duration release_pause = 5ms;
 constexpr Duration loss_memory = 10s;
 constexpr Duration stranger_memory = 2s;
 constexpr Duration sharing_review_interval = 250ms;
+constexpr size_t max_named_files = 100;
 
 class StorageNode final : public Machine {
  public:
@@ -180,7 +181,7 @@ class StorageNode final : public Machine {
       return;
     }
     if (ask.orders) {
-      orders_.hear(*ask.orders);
+      orders_.hear(*ask.orders, bookmark_.current());
     }
     listeners_.insert(peer);
     if (ask.keep && !orders_.refusal() && space_.keep(*ask.keep) && !allocation_asker_) {
@@ -350,19 +351,30 @@ class StorageNode final : public Machine {
     if (!newest || (!*newest && inspector_.may_miss_pages())) {
       return;
     }
-    describe(*newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page) {
-      const bool follows_down = config_.standing != Standing::in_force && !orders_.is_confirmed();
-      world_.send(peer, Surveyed{ask.request,
-                                 page,
-                                 inventory_.highest_epoch(),
-                                 custody,
-                                 orders_.identity(),
-                                 orders_.current().lineage,
-                                 bookmark_.current(),
-                                 follows_down,
-                                 {},
-                                 signs()});
-    });
+    describe(
+        *newest, [this, peer, ask, custody](const std::optional<LabelledBlob>& page, const Bytes& bytes) {
+          Surveyed survey{.request = ask.request,
+                          .newest = page,
+                          .highest_epoch = inventory_.highest_epoch(),
+                          .custody = custody,
+                          .bookmark = bookmark_.current(),
+                          .follows_down = config_.standing != Standing::in_force && !orders_.is_confirmed(),
+                          .signs = signs(),
+                          .latest_run = orders_.current().latest_run,
+                          .unreadable = unreadable_files()};
+          std::tie(survey.folder, survey.lineage) = orders_.identity_with(bytes);
+          world_.send(peer, survey);
+        });
+  }
+
+  std::vector<std::string> unreadable_files() const {
+    std::vector<std::string> files(orders_.unreadable().begin(), orders_.unreadable().end());
+    for (const auto& [id, segment] : inventory_.segments()) {
+      if (segment.unreadable && files.size() < max_named_files) {
+        files.push_back(segment.file);
+      }
+    }
+    return files;
   }
 
   double start_time() const { return seconds(started_at_.time_since_epoch()); }
@@ -374,23 +386,24 @@ class StorageNode final : public Machine {
   void answer(Peer peer, const FindPage& find) {
     if (can_read_for(peer) && knows_what_it_lacks()) {
       describe(inventory_.find_page(find.search),
-               [this, peer, find](const std::optional<LabelledBlob>& page) {
+               [this, peer, find](const std::optional<LabelledBlob>& page, const Bytes& /*bytes*/) {
                  world_.send(peer, PageFound{find.request, page});
                });
     }
   }
 
   /// Does not call back if the blob turns out to be unreadable.
-  void describe(const std::optional<BlobId>& id, std::function<void(std::optional<LabelledBlob>)> done) {
+  void describe(const std::optional<BlobId>& id,
+                std::function<void(std::optional<LabelledBlob>, const Bytes&)> done) {
     if (!id) {
-      done(std::nullopt);
+      done(std::nullopt, {});
       return;
     }
     reader_.read_checked(*id, [this, done = std::move(done)](const auto& copy) {
       if (copy && *copy) {
         const SegmentEntry& entry = (*copy)->entry;
         const BlobRef ref{entry.id, entry.size, entry.checksum, inventory_.self(), entry.partner};
-        done(LabelledBlob{ref, entry.label});
+        done(LabelledBlob{ref, entry.label}, (*copy)->blob);
       }
     });
   }
@@ -437,7 +450,6 @@ class StorageNode final : public Machine {
     }
     add("covered_partners", repairs() ? repair_->covered_partners() : 0);
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
-    add("end_bookmarked", bookmark_.has_stored_down() ? 1 : 0);
     add("writable", takes(BlobKind::page, 0) && !orders_.refusal() ? 1 : 0);
     all.push_back({"start_time_seconds", start_time()});
     add("stored_blobs", inventory_.size());
@@ -465,8 +477,10 @@ class StorageNode final : public Machine {
   std::vector<std::string> alarms() const {
     std::vector<std::string> all;
     if (const std::optional<std::string> cause = orders_.refusal()) {
-      all.push_back(fmt::format(
-          "its folder is refused, as it {}: restart the node on its own folder, or on an empty one", *cause));
+      all.push_back(fmt::format("its folder is refused, as it {}: {}", *cause,
+                                orders_.awaits_salvage()
+                                    ? "see `pluck salvage`"
+                                    : "restart the node on its own folder, or on an empty one"));
     }
     if (const std::optional<std::string> cause = writer_.trouble()) {
       all.push_back("writes to the disk fail: " + *cause);

@@ -8,7 +8,8 @@
 
 namespace pluck {
 
-class OldStamps;
+class LateWitnesses;
+class NoteWatch;
 
 /// With less room than this on the disks, every trigger is refused.
 inline constexpr uint64_t least_free_bytes = 1U << 20;
@@ -20,7 +21,8 @@ struct TriggerContext {
   BlobStore& blobs;
   BuilderWatch& builders;
   const PacketLoss& packet_loss;
-  OldStamps& old_stamps;
+  NoteWatch& notes;
+  LateWitnesses& late_witnesses;
   const Config& config;
   const Node& self;
 

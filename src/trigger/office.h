@@ -12,10 +12,20 @@
 namespace pluck {
 
 inline constexpr uint32_t office_format = 2;
+/// From this version on, the value begins with the version that it is written in.
+inline constexpr FormatVersion marked_office_format = 4;
 
 struct RefusalCount {
   RunNumber run;
   uint64_t count = 0;
+};
+
+/// What a salvage takes over from the witnesses of the pages that it gives up.
+struct Bequest {
+  /// No page is missing after all, so the unsaved triggers can get their records, and none gets a second.
+  bool is_whole = false;
+  std::optional<RangeSet<LinkId>> excluded;
+  std::vector<StorageId> retired;  ///< Only for a log that has no page yet.
 };
 
 /// The value in etcd: who leads, and where the log ends. Every write swaps the whole value, so it is
@@ -58,11 +68,19 @@ struct Office {
   /// The storage nodes that the holder does not hear, if they are several and a record waits for its copies.
   std::vector<StorageId> unheard_storage;
 
+  Since<4> version_4;
+  std::optional<Bequest> bequest;  ///< It goes with `lineage`.
+
   /// Version 3 may end before `refusals`. From there on each field that is empty is a zero byte.
   static constexpr size_t optional_fields = 5;
 
   /// In the oldest version that holds it, which more trigger nodes can read.
   std::string text() const {
+    if (bequest || (lineage && !lineage->given_up.empty())) {
+      Office marked = *this;
+      marked.format = marked_office_format;
+      return std::string(encode(marked, marked_office_format).text());
+    }
     const bool ends_early =
         !refusals && !loses_packets && slow_commits.empty() && slowed_runs.empty() && unheard_storage.empty();
     const FormatVersion version = silent_readouts.empty() && ends_early ? 2 : 3;
@@ -77,6 +95,13 @@ struct Office {
     const auto read = [](const std::string& whole, FormatVersion version) {
       return decode<Office>(std::as_bytes(std::span(whole)), version);
     };
+    if (text.starts_with(static_cast<char>(marked_office_format))) {
+      std::optional<Office> office = read(text, marked_office_format);
+      if (office) {
+        office->format = office_format;
+      }
+      return office;
+    }
     std::optional<Office> office = read(text, 2);
     office = office ? office : read(text, 3);
     office = office ? office : read(text + std::string(optional_fields, '\0'), 3);

@@ -4,6 +4,7 @@
 
 #include "etcd/etcd_register.h"
 #include "net/socket_world.h"
+#include "note/note_file.h"
 #include "trigger/peers/packet_loss.h"
 #include "trigger/trigger_node.h"
 
@@ -27,7 +28,7 @@ Result<> run_trigger(const Config& config, const Node& node) {
     return loss.is_heavy();
   });
   PLUCK_TRY(etcd);
-  (*world)->run(*make_trigger_node(**world, **etcd, config, node, processor_time));
+  run_with_note(**world, config, node, *make_trigger_node(**world, **etcd, config, node, processor_time));
   return {};
 }
 

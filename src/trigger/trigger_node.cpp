@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "core/wording.h"
+#include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
-#include "trigger/standby/old_stamps.h"
 #include "trigger/standby/standby.h"
 
 namespace pluck {
@@ -17,12 +17,18 @@ class TriggerNode : public Machine {
       : blobs_(BlobStore::create(world, config)),
         builders_(world, config),
         packet_loss_(world, config, self),
-        context_{world, etcd, *blobs_, builders_, packet_loss_, old_stamps_, config, self},
+        notes_(world, config),
+        late_witnesses_(world, config, *blobs_, notes_),
+        context_{world, etcd, *blobs_, builders_, packet_loss_, notes_, late_witnesses_, config, self},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {}
 
   void on_open(Peer peer) override {
+    notes_.on_open(peer);
+    if (NoteWatch::owns(peer)) {
+      return;
+    }
     if (blobs_->owns(peer)) {
       blobs_->on_open(peer);
     } else if (const auto builder = index_of(peer, builders_.nodes())) {
@@ -35,6 +41,9 @@ class TriggerNode : public Machine {
   }
 
   void on_close(Peer peer) override {
+    if (NoteWatch::owns(peer)) {
+      return;
+    }
     const std::optional<uint32_t> builder = index_of(peer, builders_.nodes());
     if (blobs_->owns(peer)) {
       blobs_->on_close(peer);
@@ -55,6 +64,9 @@ class TriggerNode : public Machine {
   }
 
   bool on_message(Peer peer, const Message& message) override {
+    if (message.kind == Noted::kind || NoteWatch::owns(peer)) {
+      return notes_.on_message(peer, message);
+    }
     if (blobs_->owns(peer)) {
       return blobs_->on_message(peer, message);
     }
@@ -72,7 +84,7 @@ class TriggerNode : public Machine {
     if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
       return true;
     }
-    if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, TakeBack, Salvage, Detour>(
+    if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, AskSalvage, Detour>(
             message, [&](auto body) { answer(peer, body); })) {
       return true;
     }
@@ -90,7 +102,8 @@ class TriggerNode : public Machine {
     change_role_if_due();
     Instant due = std::min(builders_.step(), packet_loss_.step());
     due = std::min(due, leader_ ? leader_->step() : standby_->step());
-    return std::min(due, blobs_->step());
+    late_witnesses_.step();
+    return std::min({due, notes_.step(), blobs_->step()});
   }
 
  private:
@@ -105,7 +118,6 @@ class TriggerNode : public Machine {
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
-      emptied_after_ = mandate->emptied_after;
       took_office_at_ = context_.world.now();
       // The earlier leader may have heard them, and hands down packs on them.
       for (const StorageId node : blobs_->unheard()) {
@@ -149,6 +161,9 @@ class TriggerNode : public Machine {
     }
     TriggerStatus status = leader_->status();
     status.led_for = context_.world.now() - took_office_at_;
+    for (const Witness& witness : late_witnesses_.unexplained()) {
+      status.unexplained.push_back(witness.name);
+    }
     return status;
   }
 
@@ -156,14 +171,6 @@ class TriggerNode : public Machine {
 
   void answer(Peer peer, AskStages /*ask*/) {
     context_.world.send(peer, leader_ ? leader_->stage_times() : StageTimes{});
-  }
-
-  void answer(Peer peer, TakeBack word) {
-    blobs_->take_back(word.storage);
-    if (word.storage.value < context_.config.nodes_of(Role::storage).size()) {
-      old_stamps_.look_at(word.storage);
-    }
-    context_.world.send(peer, status());
   }
 
   void answer(Peer peer, AskConfiguration ask) {
@@ -186,11 +193,8 @@ class TriggerNode : public Machine {
     context_.world.send(peer, status());
   }
 
-  void answer(Peer peer, Salvage word) {
-    if (standby_) {
-      standby_->salvage(word.last_page);
-    }
-    context_.world.send(peer, status());
+  void answer(Peer peer, const AskSalvage& ask) {
+    context_.world.send(peer, standby_ ? standby_->on_salvage(ask) : late_witnesses_.on_salvage(ask));
   }
 
   void answer(Peer peer, const Detour& detour) {
@@ -208,13 +212,8 @@ class TriggerNode : public Machine {
     if (!report.ready && !now.unknown_end) {
       report.alarms.push_back(now.activity);
     }
-    if (emptied_after_ > RunNumber{0} && now.leading && now.state->run == RunNumber{0} &&
-        now.state->skipped.empty()) {
-      report.alarms.push_back(
-          fmt::format("the storage folders had reached run {} and are all empty since `pluck down`, so the "
-                      "next run is run 1; "
-                      "if that is not meant, put them back first",
-                      *emptied_after_));
+    if (now.leading) {
+      report.metrics.push_back({"notes_behind", static_cast<double>(notes_.behind())});
     }
     if (const auto names =
             leader_ ? leader_->readouts().reached_by_detour() : std::vector<std::string_view>();
@@ -228,14 +227,14 @@ class TriggerNode : public Machine {
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
   PacketLoss packet_loss_;
-  OldStamps old_stamps_{*blobs_};
+  NoteWatch notes_;
+  LateWitnesses late_witnesses_;
   TriggerContext context_;
   std::span<const Node> readouts_;
   Checksum shape_ = shape_of(context_.config);
   Checksum addresses_ = addresses_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
   bool proposes_ = context_.config.standing != Standing::in_force;
-  std::optional<RunNumber> emptied_after_;
   Instant took_office_at_;
   StepMeter step_meter_;
   /// Exactly one of these two exists.

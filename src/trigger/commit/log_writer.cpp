@@ -6,7 +6,7 @@
 #include "log/reserve.h"
 #include "log/selection.h"
 #include "trigger/commit/logged_arrears.h"
-#include "trigger/standby/old_stamps.h"
+#include "trigger/late_witnesses.h"
 
 namespace pluck {
 namespace {
@@ -68,7 +68,15 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
       firmly_retired_(head.firmly_retired) {
   state_.accounted_until = office.served_at.value_or(state_.accounted_until.value_or(head.written_at));
   state_.version = std::max(state_.version, written_page_version);
-  state_.lineage = committed_state_.lineage = office.lineage.value_or(state_.lineage);
+  if (office.lineage) {
+    state_.lineage = committed_state_.lineage = context.notes.complete(*office.lineage).recent();
+  }
+  if (const std::optional<Bequest>& bequest = office.bequest) {
+    state_.excluded = bequest->excluded.value_or(state_.excluded);
+    if (!office.head) {
+      state_.retired = state_.drained = committed_state_.retired = bequest->retired;
+    }
+  }
   state_.storage_nodes = context.config.nodes_of(Role::storage).size();
   state_.readout = {context.config.buffer, context.config.layout,
                     static_cast<uint32_t>(context.config.nodes_of(Role::readout).size())};
@@ -94,7 +102,7 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
 /// deposed while it waited for etcd's reply.
 void LogWriter::announce() {
   const LogState& state = committed_state_;
-  StorageOrders orders{context_.old_stamps.extend(state.lineage, office_.head),
+  StorageOrders orders{context_.notes.complete(state.lineage),
                        committed_place(),
                        state.released,
                        state.retired,
@@ -105,6 +113,7 @@ void LogWriter::announce() {
                        state.commands.count};
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
+    context_.notes.offer(state, committed_place());
   } else {
     context_.blobs.follow(orders);
   }
@@ -300,6 +309,11 @@ void LogWriter::seal() {
 Instant LogWriter::step() {
   const Instant now = context_.world.now();
   stepped_at_ = now;
+  if (const std::vector<Witness> heads = context_.late_witnesses.take_given_up(); !heads.empty()) {
+    Lineage& lineage = change_state().lineage;
+    give_up_unexplained(lineage, heads);
+    lineage = lineage.recent();
+  }
   const Instant page_due = write_next_page(now);
   return std::min(page_due, swap_if_due(now));
 }
@@ -404,6 +418,7 @@ Instant LogWriter::swap_if_due(Instant now) {
   if (written_page_ > committed_page_) {
     desired.head = uncommitted_[written_page_ - committed_page_ - 1].ref;
     desired.lineage.reset();
+    desired.bequest.reset();
   }
   date(desired);
   add_refusals(desired);

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "core/wording.h"
-#include "trigger/standby/bookmarks.h"
 
 namespace pluck {
 namespace {
@@ -21,25 +20,23 @@ std::optional<LogPlace> reached_by(const PageSurvey& survey) {
                                                                        : std::nullopt;
 }
 
-/// What the nodes that were heard say together.
-struct Summary {
-  Epoch highest_epoch;
-  std::optional<LogPlace> reached;  ///< The furthest place that a leader has reported as committed.
-};
-
-Summary summarise(const Surveys& surveys) {
-  Summary all;
-  for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
-    if (survey) {
-      all.highest_epoch = std::max(all.highest_epoch, survey->highest_epoch);
-      all.reached = std::max(all.reached, reached_by(*survey));
-    }
+/// A page that the history has left out may rank below its newest. It was there, and was passed over, if the
+/// folder has gone from the same era to a later epoch.
+bool has_acknowledged_more(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
+  if (!survey || !survey->bookmark) {
+    return false;
   }
-  return all;
+  const LogPosition page = survey->bookmark->lineage.position(survey->bookmark->acknowledged);
+  const bool was_passed_over =
+      survey->highest_epoch > page.place.epoch && survey->lineage.position({}).era == page.era;
+  return page.place > LogPlace{newest.epoch, newest.number} ||
+         (newest.state.lineage.left_out(page) && !was_passed_over);
 }
 
-bool has_acknowledged_more(const std::optional<PageSurvey>& survey, const PageHeader& newest) {
-  return survey && survey->bookmark && survey->bookmark->acknowledged > LogPlace{newest.epoch, newest.number};
+bool has_pages_left_out(const PageSurvey& survey, const PageHeader& newest) {
+  return survey.newest && survey.highest_epoch == survey.newest->label.epoch &&
+         newest.state.lineage.left_out(
+             survey.lineage.position({survey.highest_epoch, survey.newest->label.page}));
 }
 
 /// Whether the newest page names the node as a holder of a later page than that.
@@ -68,20 +65,13 @@ bool has_damaged_tail(const PageHeader& newest, const Surveys& surveys) {
   return false;
 }
 
-std::optional<std::string> doubt_from(std::optional<LogPlace> committed, const PageHeader& newest) {
-  if (committed > LogPlace{newest.epoch, newest.number}) {
-    return fmt::format("it had reached page {}, which no storage node has", committed->page);
-  }
-  return std::nullopt;
-}
-
 bool has_lost_pages(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
   return has_held_more(node, known_to(survey), newest) || has_acknowledged_more(survey, newest);
 }
 
-/// Why the node is no witness.
+/// Why the node is not sound.
 std::optional<std::string_view> flaw_of(StorageId node, const std::optional<PageSurvey>& survey,
-                                        const PageHeader& newest, const Summary& all) {
+                                        const PageHeader& newest, bool are_any_stamped) {
   if (!survey) {
     return "is gone";
   }
@@ -89,8 +79,11 @@ std::optional<std::string_view> flaw_of(StorageId node, const std::optional<Page
     return "cannot read all of its pages";
   }
   // Until the first folder is stamped, some may be empty only because the log is short.
-  if (!survey->newest && !reached_by(*survey) && all.reached) {
+  if (!survey->newest && !reached_by(*survey) && are_any_stamped) {
     return "is empty";
+  }
+  if (has_pages_left_out(*survey, newest)) {
+    return "has pages that the history of the newest one has left out";
   }
   return has_lost_pages(node, *survey, newest) ? std::optional("has lost its newest pages") : std::nullopt;
 }
@@ -107,25 +100,6 @@ bool has_exact_bookmark(StorageId node, const std::optional<PageSurvey>& survey,
                         newest);
 }
 
-/// Where only two nodes are left and one is down, a retired node takes the pages that reinstate it, and the
-/// one that was down never hears of them. So the retired nodes together are a witness like any other, unless
-/// the bookmarks of both the others show that there were no such pages.
-std::optional<std::string> flaw_of_retired(const Surveys& surveys, const PageHeader& newest,
-                                           const Summary& all) {
-  const auto serves = [&](const auto& entry) { return !is_retired(entry.first, newest); };
-  if (std::ranges::count_if(surveys, serves) != 2 || is_surely_whole(newest, surveys)) {
-    return std::nullopt;
-  }
-  for (const auto& [node, survey] : surveys) {
-    if (is_retired(node, newest) && flaw_of(node, survey, newest, all)) {
-      return fmt::format(
-          "storage-{} is retired, and may have had later pages (start it on its own folder, if that is left)",
-          node);
-    }
-  }
-  return std::nullopt;
-}
-
 /// In a large cluster most nodes hold none of the latest pages, and only their stamps can show it.
 bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& newest) {
   const Bookmark bookmark = survey.bookmark.value_or(Bookmark{});
@@ -136,71 +110,17 @@ bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& n
          (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
 }
 
-/// With every run stopped, only a command changes anything. A page beyond the furthest bookmark's count of
-/// them cannot have been committed unless two nodes have acknowledged it.
-bool has_idle_tail(const PageHeader& newest, const Surveys& surveys) {
-  const LogState& state = newest.state;
-  const Bookmark furthest = furthest_bookmark(surveys).value_or(Bookmark{});
-  if (state.ending != LogEnding::clean || state.phase != RunPhase::stopped || !state.draining.empty() ||
-      furthest.committed <= LogPlace{newest.epoch, newest.number} || !furthest.saw_down ||
-      furthest.commands != state.commands.count || furthest.run != state.run ||
-      furthest.position().era != state.lineage.position({}).era || state.storage_nodes > surveys.size()) {
-    return false;
-  }
-  size_t in_service = 0;
-  size_t beyond = 0;
-  for (const auto& [node, survey] : surveys) {
-    if (is_retired(node, newest)) {
-      continue;
-    }
-    if (!has_exact_bookmark(node, survey, newest) || !survey->follows_down) {
-      return false;
-    }
-    ++in_service;
-    beyond += survey->bookmark->acknowledged > furthest.committed ? 1 : 0;
-  }
-  // Beside only two, a retired node may take pages.
-  return in_service > 2 && beyond < 2;
-}
-
-}  // namespace
-
-bool has_unrestored_folder(const Surveys& surveys) {
-  const std::optional<LogPlace> furthest = summarise(surveys).reached;
-  return std::ranges::any_of(surveys | std::views::values, [&](const std::optional<PageSurvey>& survey) {
-    return survey && survey->bookmark && survey->bookmark->stamped != LogPlace{} &&
-           reached_by(*survey) == furthest && furthest >= survey->bookmark->stamped;
-  });
-}
-
-std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, Surveys& surveys) {
-  if (!has_idle_tail(newest, surveys)) {
-    return std::nullopt;
-  }
-  const LogPlace end{newest.epoch, newest.number};
-  LogPlace furthest = end;
-  for (std::optional<PageSurvey>& survey : surveys | std::views::values) {
-    if (survey && survey->bookmark) {
-      for (LogPlace* place : {&survey->bookmark->committed, &survey->bookmark->acknowledged}) {
-        furthest = std::max(furthest, *place);
-        *place = std::min(*place, end);
-      }
-    }
-  }
-  return furthest;
-}
-
 /// Two old folders after a clean end may be disks that were rolled back, and should catch up. But if they are
 /// half of all, they may as well be a restore that missed the others, whose releases would delete what it
 /// brought back.
 std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys) {
-  const Summary all = summarise(surveys);
+  const std::optional<LogPlace> furthest = furthest_stamp(surveys);
   std::vector<std::string> old;
   size_t in_service = 0;
   for (const auto& [node, survey] : surveys) {
     if (!is_retired(node, newest)) {
       ++in_service;
-      if (survey && reached_by(*survey) < all.reached && has_gone_back(node, *survey, newest)) {
+      if (survey && reached_by(*survey) < furthest && has_gone_back(node, *survey, newest)) {
         old.push_back(fmt::format("storage-{}", node));
       }
     }
@@ -210,8 +130,57 @@ std::optional<std::string> doubt_about_restore(const PageHeader& newest, const S
   }
   return fmt::format(
       "the folders of {} have gone back to an earlier time, and the rest have not (to restore a backup, "
-      "restore every folder; a salvage goes on with the later history)",
-      some_of(old, max_named));
+      "restore every folder, or salvage --from {}; a plain salvage goes on with the later history and its "
+      "releases)",
+      some_of(old, max_named), old.front());
+}
+
+/// With every run stopped, only a command changes anything. A page beyond the furthest count of them cannot
+/// have been committed unless two nodes have acknowledged it.
+bool has_idle_tail(const PageHeader& newest, const Witness& furthest, const Surveys& surveys) {
+  const LogState& state = newest.state;
+  if (state.ending != LogEnding::clean || state.phase != RunPhase::stopped || !state.draining.empty() ||
+      furthest.committed.place <= LogPlace{newest.epoch, newest.number} ||
+      furthest.commands != state.commands.count || furthest.run != state.run ||
+      furthest.committed.era != state.lineage.position({}).era || state.storage_nodes > surveys.size()) {
+    return false;
+  }
+  size_t beyond = 0;
+  for (const auto& [node, survey] : surveys) {
+    if (!is_retired(node, newest)) {
+      if (!has_exact_bookmark(node, survey, newest)) {
+        return false;
+      }
+      beyond += survey->bookmark->acknowledged > furthest.committed.place ? 1 : 0;
+    }
+  }
+  return beyond < 2;
+}
+
+}  // namespace
+
+std::optional<LogPlace> furthest_stamp(const Surveys& surveys) {
+  std::optional<LogPlace> furthest;
+  for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
+    furthest = std::max(furthest, survey ? reached_by(*survey) : std::nullopt);
+  }
+  return furthest;
+}
+
+std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, const Witness& furthest,
+                                            Surveys& surveys) {
+  if (!has_idle_tail(newest, furthest, surveys)) {
+    return std::nullopt;
+  }
+  LogPlace tail = furthest.committed.place;
+  for (std::optional<PageSurvey>& survey : surveys | std::views::values) {
+    if (survey && survey->bookmark) {
+      LogPlace& acknowledged = survey->bookmark->acknowledged;
+      tail = std::max(tail, acknowledged);
+      acknowledged = std::min(acknowledged, {newest.epoch, newest.number});
+    }
+  }
+  return tail;
 }
 
 bool is_surely_whole(const PageHeader& newest, const Surveys& surveys) {
@@ -222,60 +191,50 @@ bool is_surely_whole(const PageHeader& newest, const Surveys& surveys) {
       return false;
     }
   }
-  const auto has_no_more = [&](const auto& entry) {
+  return std::ranges::all_of(surveys, [&](const auto& entry) {
     const auto& [node, survey] = entry;
     return (is_retired(node, newest) || has_exact_bookmark(node, survey, newest)) &&
            !has_acknowledged_more(survey, newest);
-  };
-  return std::ranges::all_of(surveys, has_no_more) && !doubt_from(summarise(surveys).reached, newest) &&
-         !doubt_from(furthest_bookmark(surveys).value_or(Bookmark{}).committed, newest) &&
-         !doubt_about_history(&newest, surveys);
+  });
 }
 
-std::optional<std::string> doubt_about_end(const PageHeader* newest, const Surveys& surveys) {
-  const Summary all = summarise(surveys);
-  const std::optional<Bookmark> bookmark = furthest_bookmark(surveys);
-  if (newest == nullptr) {
-    return all.reached || bookmark ? std::optional("no storage node has a page of it") : std::nullopt;
-  }
-  if (std::optional<std::string> cause = doubt_from(all.reached, *newest)) {
-    return cause;
+std::optional<std::string> doubt_about_end(const PageHeader& newest, const Surveys& surveys) {
+  const std::optional<LogPlace> stamped = furthest_stamp(surveys);
+  if (stamped > LogPlace{newest.epoch, newest.number}) {
+    return fmt::format("it had reached page {}, which no storage node has", stamped->page);
   }
   // A page whose first copies were late is on its way to three nodes at once, and may be torn on all.
-  if (has_damaged_tail(*newest, surveys) && !is_surely_whole(*newest, surveys)) {
+  if (has_damaged_tail(newest, surveys) && !is_surely_whole(newest, surveys)) {
     return "every copy of its newest pages is damaged";
   }
 
-  const bool has_successor = all.highest_epoch > newest->epoch;
-  const uint32_t members = newest->state.storage_nodes;
+  const bool has_successor = std::ranges::any_of(
+      surveys, [&](const auto& entry) { return entry.second && entry.second->highest_epoch > newest.epoch; });
+  const uint32_t members = newest.state.storage_nodes;
   std::vector<std::string> flaws;
-  size_t witnesses = 0;
+  size_t sound = 0;
   for (const auto& [node, survey] : surveys) {
     // The first page that a new node could have is an opening page, which waits for its third copy.
     const bool is_new = members > 0 && node.value >= members && !has_successor;
-    if (is_retired(node, *newest) || is_new) {
+    if (is_retired(node, newest) || is_new) {
       continue;
     }
-    if (const std::optional<std::string_view> flaw = flaw_of(node, survey, *newest, all)) {
+    if (const std::optional<std::string_view> flaw = flaw_of(node, survey, newest, stamped.has_value())) {
       flaws.push_back(fmt::format("storage-{} {}", node, *flaw));
     } else {
-      ++witnesses;
+      ++sound;
     }
   }
-  const std::optional<std::string> retired_flaw = flaw_of_retired(surveys, *newest, all);
-  if (retired_flaw) {
-    flaws.push_back(*retired_flaw);
-  }
-  const bool went_on = std::ranges::any_of(
-      surveys, [&](const auto& entry) { return has_acknowledged_more(entry.second, *newest); });
+  const bool went_on = std::ranges::any_of(surveys, [&](const auto& entry) {
+    return has_acknowledged_more(entry.second, newest) ||
+           (entry.second && has_pages_left_out(*entry.second, newest));
+  });
   const bool has_ended_cleanly =
-      newest->state.ending == LogEnding::clean && !has_successor && !went_on && witnesses > 0;
-  // A retired node that stands in makes only a second copy, even of the pages after a clean end.
-  if (flaws.size() <= (has_ended_cleanly && !retired_flaw ? 2U : 1U)) {
-    const std::optional<std::string> cause = doubt_from(bookmark.value_or(Bookmark{}).committed, *newest);
-    return cause ? cause : doubt_about_restore(*newest, surveys);
+      newest.state.ending == LogEnding::clean && !has_successor && !went_on && sound > 0;
+  if (flaws.size() > (has_ended_cleanly ? 2U : 1U)) {
+    return some_of(flaws, max_named);
   }
-  return some_of(flaws, max_named);
+  return doubt_about_restore(newest, surveys);
 }
 
 }  // namespace pluck

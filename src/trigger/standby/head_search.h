@@ -5,10 +5,9 @@
 #include <vector>
 
 #include "core/lifetime.h"
-#include "format/trigger_messages.h"
 #include "trigger/context.h"
-#include "trigger/standby/census.h"
-#include "trigger/standby/end_verdict.h"
+#include "trigger/standby/adoption.h"
+#include "trigger/standby/verdict.h"
 
 namespace pluck {
 
@@ -17,85 +16,54 @@ namespace pluck {
 ///
 /// A page is written only when its predecessor is on two disks, and an epoch writes a second page only when
 /// its opening page is committed. So the newest page that is not an opening page has every answered commit
-/// behind it, unless too many disks are lost (T9). Then the search changes nothing on any disk, so the real
-/// end is still found if those disks come back. It hears from every node, but for those that an operator has
-/// declared gone, and takes a folder of another history for an empty one.
+/// behind it, unless too many disks are lost (T9) or a witness tells of others (T11). The search changes
+/// nothing on any disk before go_on(), so the real end is still found if those disks come back.
 class HeadSearch {
  public:
-  /// What operators have said.
-  struct Consent {
-    std::set<StorageId> gone;       ///< Nodes not to wait for.
-    std::optional<BlobId> salvage;  ///< The page to go on from, although the log may have gone further.
-  };
-  struct Found {
-    std::optional<BlobRef> head;  ///< On two disks, unless it is salvaged.
-    Epoch epoch;                  ///< For the next leader.
-    Lineage lineage;              ///< With a new era.
-    /// The latest run of the log that the folders had, if they have all been emptied on purpose.
-    std::optional<RunNumber> emptied_after;
+  struct Terms {
+    std::optional<Epoch> lost_head;  ///< As in Evidence.
+    Instant since;                   ///< When the first search of this kind began.
   };
 
-  /// A doubt in which the bookmarks show that no page is missing, so that no trigger can get a second record.
-  struct WholeEnd {
-    BlobId last_page;
-    Epoch epoch;  ///< Of the salvage that goes on from it.
+  HeadSearch(const TriggerContext& context, const Terms& terms, SalvageChoice choice);
 
-    /// Whether a leader in that epoch goes on from this salvage, and not from a later one.
-    bool is_behind(Epoch leader, const std::optional<BlobRef>& head) const;
-  };
+  /// Hears from every storage node in service, but for those that an operator has declared `gone`.
+  void advance(const std::set<StorageId>& gone);
+  const std::optional<Verdict>& verdict() const { return verdict_; }
+  /// Only if the verdict has no doubt, or an operator has agreed to its plan.
+  void go_on();
+  bool is_going_on() const { return is_going_on_; }
+  /// Null until then. The head is on two disks, unless it is salvaged.
+  const NextEra* found() const { return has_found_ ? &verdict_->next : nullptr; }
 
-  /// `lost_head` is the epoch of a living etcd cluster whose head no storage node has. That ends in doubt.
-  HeadSearch(const TriggerContext& context, std::optional<Epoch> lost_head);
-
-  std::optional<Found> advance(const Consent& consent);
+  /// Whether it takes a new search: the newest page could not be read after all, or the verdict has grown
+  /// old.
+  bool is_spent() const;
   /// Whether all nodes that have answered were started after `pluck down`, and none after a power cut.
   bool follows_down() const;
-  bool has_found() const { return found_.has_value(); }
-  /// Set if it has heard all and cannot tell.
-  const std::optional<UnknownEnd>& doubt() const { return doubt_; }
-  const std::optional<WholeEnd>& whole_end() const { return whole_end_; }
-  /// Set if it has heard all, and the folders do not belong together.
-  const std::optional<std::string>& refusal() const { return refusal_; }
-
-  /// Whether it takes a new search: the newest page could not be read after all, or a doubt or a refusal has
-  /// grown old.
-  bool is_spent() const;
-
-  /// The nodes that it is waiting for.
+  const SalvageChoice& choice() const { return evidence_.choice; }
+  bool has_page() const { return evidence_.newest.has_value(); }
   std::vector<StorageId> awaited(const std::set<StorageId>& gone) const;
-  bool has_page() const { return page_.has_value(); }
+  std::vector<std::string_view> awaited_hosts(const std::set<StorageId>& gone) const;
 
  private:
-  std::optional<LabelledBlob> newest() const;
-  Epoch highest_epoch() const;
-  Epoch salvage_epoch() const;
-  void read(const BlobRef& ref);
-  void count_folders(const std::set<StorageId>& gone);
-  void count_as_empty(StorageId stranger);
-  void adopt();
-  void conclude();
-  void review_bookmarks(const PageHeader* newest);
-  Found salvage(const UnknownEnd& end);
-  Found go_on(const std::optional<BlobRef>& head, Epoch epoch, RunNumber last_run);
+  std::vector<StorageId> out_of_service(const std::set<StorageId>& gone) const;
+  void read(const LabelledBlob& head);
+  void conclude(const Result<Side>& side);
 
-  World& world_;
-  BlobStore& blobs_;
-  std::optional<Epoch> lost_head_;
-  Surveys heard_;
-  Census census_;
-  Surveys surveys_;  ///< With strangers' folders as empty ones.
+  TriggerContext context_;
+  Instant since_;
+  std::set<StorageId> running_on_;  ///< They have not restarted since they obeyed a leader.
+  Evidence evidence_;
   std::optional<Adoption> adoption_;
-  Lineage lineage_;
-  std::optional<std::string> refusal_;
   bool reading_ = false;
   bool has_failed_ = false;
-  std::optional<Page> page_;  ///< The newest that has been read.
-  Bytes page_bytes_;
-  std::optional<Instant> concluded_at_;
-  std::optional<RunNumber> emptied_after_;
-  std::optional<UnknownEnd> doubt_;
-  std::optional<WholeEnd> whole_end_;
-  std::optional<Found> found_;
+  BlobLabel newest_label_;
+  Bytes newest_bytes_;
+  std::optional<Verdict> verdict_;
+  Instant concluded_at_;
+  bool is_going_on_ = false;
+  bool has_found_ = false;
   Lifetime lifetime_;
 };
 

@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "core/wording.h"
 #include "log/reserve.h"
-#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -14,6 +14,10 @@ constexpr Duration takeover_delay = 600ms;
 /// After etcd itself was away, the leader gets this long to write again.
 constexpr Duration grace = 250ms;
 constexpr Duration older_nodes_precedence = 2s;
+/// The lost pages may have accepted a decision this far ahead. Once it is over, every one of theirs lies
+/// before the salvage, where a retry ends in `unknown`.
+constexpr Duration wait_before_salvage = max_lead + 250ms;
+constexpr size_t max_named_hosts = 6;
 
 }  // namespace
 
@@ -56,7 +60,6 @@ void Standby::observe(const Register::Reply& reply) {
   }
   if (!same_cluster) {
     context_.blobs.follow({});
-    whole_end_.reset();
   }
   if (!office || !office->run_clock) {
     run_clock_.reset();
@@ -73,17 +76,37 @@ void Standby::observe(const Register::Reply& reply) {
 }
 
 void Standby::end_search() {
+  context_.notes.stop_seeking();
   search_.reset();
+  operators_search_.reset();
   unknown_end_.reset();
-  refusal_.reset();
-  emptied_after_.reset();
-  consent_.salvage.reset();
 }
 
-void Standby::salvage(const BlobId& last_page) {
-  if (unknown_end_) {
-    consent_.salvage = last_page;
+SalvageState Standby::on_salvage(const AskSalvage& ask) {
+  SalvageState state{.activity = activity()};
+  // Beginning anew needs no page, and so need not wait for the nodes that some old page names.
+  if (!etcd_answers_ || !search_ || search_->is_going_on() ||
+      (!unknown_end_ && ask.choice.kind != SalvageChoice::Kind::empty)) {
+    return state;
   }
+  if (!operators_search_ || operators_search_->choice() != ask.choice || operators_search_->is_spent()) {
+    operators_search_ = std::make_unique<HeadSearch>(context_, terms_, ask.choice);
+  }
+  state.doubt = unknown_end_ ? std::optional(unknown_end_->cause) : std::nullopt;
+  const std::optional<Verdict>& verdict = operators_search_->verdict();
+  if (!verdict) {
+    return state;
+  }
+  const SalvagePlan& plan = state.plan.emplace(verdict->plan);
+  if (plan.next_run && !plan.saves_unsaved) {
+    state.wait = std::max(0ns, terms_.since + wait_before_salvage - context_.world.now());
+  }
+  if (ask.consent == plan.digest && !plan.obstacle && state.wait == 0ns) {
+    spdlog::warn("salvaging on an operator's word");
+    search_ = std::move(operators_search_);
+    search_->go_on();
+  }
+  return state;
 }
 
 std::optional<Office> Standby::next_claim() {
@@ -93,16 +116,15 @@ std::optional<Office> Standby::next_claim() {
   Office desired = *office_;
   desired.holder = context_.self.index;
   desired.stalled = desired.loses_packets = false;
-  if (office_->epoch == Epoch{0} || (search_ && search_->has_found())) {
+  if (office_->epoch == Epoch{0} || (search_ && search_->is_going_on())) {
     return claim_after_search(desired);
   }
   const bool caught_up = follower_.advance_to(office_->head, context_.world.now());
   if (caught_up) {
     const PageHeader& head = follower_.ledger().header;
-    context_.blobs.follow(
-        {.lineage = context_.old_stamps.extend(office_->lineage.value_or(head.state.lineage), office_->head),
-         .as_of = {head.epoch, head.number},
-         .retired = head.state.retired});
+    context_.blobs.follow({.lineage = context_.notes.complete(office_->lineage.value_or(head.state.lineage)),
+                           .as_of = {head.epoch, head.number},
+                           .retired = head.state.retired});
   }
   const bool is_vacant = leader_has_failed(*office_);
   vacant_since_ = is_vacant ? std::min(vacant_since_, context_.world.now()) : never;
@@ -110,7 +132,7 @@ std::optional<Office> Standby::next_claim() {
     return claim_after_search(desired);
   }
   end_search();
-  consent_.gone.clear();
+  gone_.clear();
   const bool can_lead = is_vacant && context_.blobs.can_store(BlobKind::page);
   is_rereading_ = is_rereading_ && can_lead;
   if (!can_lead || !caught_up || leaves_it_to_older_nodes() || must_reread()) {
@@ -137,31 +159,35 @@ bool Standby::must_reread() {
 }
 
 std::optional<Office> Standby::claim_after_search(Office desired) {
+  const Instant now = context_.world.now();
+  if (!search_) {
+    context_.notes.seek();
+    terms_ = {office_->epoch == Epoch{0} ? std::nullopt : std::optional(office_->epoch), now};
+  }
   if (!search_ || search_->is_spent()) {
-    const bool is_new_cluster = office_->epoch == Epoch{0};
-    search_ =
-        std::make_unique<HeadSearch>(context_, is_new_cluster ? std::nullopt : std::optional(office_->epoch));
+    search_ = std::make_unique<HeadSearch>(context_, terms_, SalvageChoice{});
   }
-  const std::optional<HeadSearch::Found> found = search_->advance(consent_);
-  if (search_->doubt() && !unknown_end_) {
-    spdlog::error("the end of the log is unknown: {}", search_->doubt()->cause);
+  if (operators_search_) {
+    operators_search_->advance(gone_);
   }
-  if (search_->refusal() && search_->refusal() != refusal_) {
-    spdlog::error("{}", *search_->refusal());
+  search_->advance(gone_);
+  if (const std::optional<Verdict>& verdict = search_->verdict(); verdict && !search_->is_going_on()) {
+    if (!verdict->doubt) {
+      search_->go_on();
+    } else if (!unknown_end_ || unknown_end_->cause != verdict->doubt->cause) {
+      spdlog::error("the end of the log is unknown: {}", verdict->doubt->cause);
+    }
+    unknown_end_ = verdict->doubt;
   }
-  if (search_->refusal() || search_->doubt() || found) {
-    refusal_ = search_->refusal();
-    unknown_end_ = search_->doubt();
-    whole_end_ = search_->whole_end();
-  }
-  if (!found || !follower_.advance_to(found->head, context_.world.now()) || must_reread()) {
+  const NextEra* const found = search_->found();
+  if (found == nullptr || !follower_.advance_to(found->head, now) || must_reread()) {
     return std::nullopt;
   }
-  emptied_after_ = found->emptied_after;
   desired.epoch = found->epoch;
   desired.head = found->head;
   desired.served_at.reset();
   desired.lineage = found->lineage;
+  desired.bequest = found->bequest;
   desired.follows_down = search_->follows_down();
   return desired;
 }
@@ -187,9 +213,11 @@ void Standby::claim(const Office& desired) {
           if (desired.epoch != Epoch{0}) {
             spdlog::info("taking over in epoch {}", desired.epoch);
             mandate_ = {desired, follower_.take_ledger()};
-            mandate_->emptied_after = emptied_after_;
+            context_.notes.stop_seeking();
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);
-            if (is_salvage(desired.epoch, mandate_->ledger.header) && may_lack_records(desired)) {
+            // A page that is gone may have saved a trigger that the head shows as unsaved.
+            if (is_salvage(desired.epoch, mandate_->ledger.header) &&
+                !desired.bequest.value_or(Bequest{}).is_whole) {
               mandate_->ledger.give_up({{}, trigger_id(mandate_->ledger.header.state.run + 1, 0)});
             }
             return;
@@ -197,11 +225,6 @@ void Standby::claim(const Office& desired) {
         }
         observe(reply);
       }));
-}
-
-/// Whether a page that is gone may have saved a trigger that the head shows as unsaved.
-bool Standby::may_lack_records(const Office& office) const {
-  return !whole_end_ || !whole_end_->is_behind(office.epoch, office.head);
 }
 
 RunClock::Handover Standby::run_clock_after(const PageHeader& head) const {
@@ -238,7 +261,7 @@ TriggerStatus Standby::status() const {
   }
   status.unknown_end = unknown_end();
   if (search_ && search_->has_page()) {
-    status.awaited = search_->awaited(consent_.gone);
+    status.awaited = search_->awaited(gone_);
   }
   if (!status.state && unknown_end_ && unknown_end_->last) {
     status.state = unknown_end_->last->state;
@@ -253,18 +276,19 @@ std::string Standby::activity() const {
   if (!office_ && value_ != "") {
     return "etcd holds a value that this version cannot read";
   }
-  if (refusal_) {
-    return *refusal_;
-  }
-  if (unknown_end_ && !consent_.salvage) {
+  if (unknown_end_ && !(search_ && search_->is_going_on())) {
     return "the end of the log is unknown; see `pluck salvage`";
   }
-  if (search_ && !search_->awaited(consent_.gone).empty()) {
-    const std::vector<StorageId> awaited = search_->awaited(consent_.gone);
+  if (search_ && !search_->awaited(gone_).empty()) {
+    const std::vector<StorageId> awaited = search_->awaited(gone_);
     const bool is_left_out = awaited.back().value >= context_.config.nodes_of(Role::storage).size();
     return fmt::format("looking for the end of the log, and waiting for storage-{}{}",
                        fmt::join(awaited, ", storage-"),
                        is_left_out ? ", which the log names and the configuration leaves out" : "");
+  }
+  if (search_ && !search_->awaited_hosts(gone_).empty()) {
+    return "looking for the end of the log, and waiting a moment for the hosts " +
+           some_of(search_->awaited_hosts(gone_), max_named_hosts);
   }
   if (follower_.error()) {
     return fmt::format("cannot read the log: {}", follower_.error()->message);

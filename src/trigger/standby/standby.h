@@ -26,7 +26,6 @@ class Standby {
     Office office;  ///< As it now stands in etcd.
     Ledger ledger;
     RunClock::Handover run_clock;
-    std::optional<RunNumber> emptied_after;  ///< As in HeadSearch::Found.
     bool proposes = false;  ///< Whether the node's own configuration is to replace the log's.
   };
 
@@ -36,8 +35,8 @@ class Standby {
   /// Something once this node has won the office.
   std::optional<Mandate> take_mandate() { return std::exchange(mandate_, std::nullopt); }
 
-  void go_on_without(StorageId storage) { consent_.gone.insert(storage); }
-  void salvage(const BlobId& last_page);
+  void go_on_without(StorageId storage) { gone_.insert(storage); }
+  SalvageState on_salvage(const AskSalvage& ask);
   /// Nothing unless etcd confirms that no node leads.
   std::optional<UnknownEnd> unknown_end() const { return etcd_answers_ ? unknown_end_ : std::nullopt; }
   void on_detour(Peer client, const Detour& detour);
@@ -62,18 +61,16 @@ class Standby {
   bool leader_has_failed(const Office& office);
   bool leaves_it_to_older_nodes() const;
   void claim(const Office& desired);
-  bool may_lack_records(const Office& office) const;
   std::string activity() const;
 
   TriggerContext context_;
   Follower follower_;
   std::unique_ptr<HeadSearch> search_;
-  HeadSearch::Consent consent_;
-  std::optional<RunNumber> emptied_after_;
+  std::unique_ptr<HeadSearch> operators_search_;  ///< It takes the other's place once its plan is agreed to.
+  HeadSearch::Terms terms_;
+
+  std::set<StorageId> gone_;
   std::optional<UnknownEnd> unknown_end_;  ///< From the last search that came to an end.
-  std::optional<std::string> refusal_;     ///< From the last search that ended.
-  /// From the last search in this etcd cluster. It outlasts that, in case the salvage's first leader dies.
-  std::optional<HeadSearch::WholeEnd> whole_end_;
   Relay relay_;
   Challenge challenge_;
   Forbearance forbearance_;

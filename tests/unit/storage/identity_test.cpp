@@ -26,6 +26,7 @@ SimDisk::Files folder_of(const Lineage& lineage, PageNumber as_of = {}) {
   SimulatedStorage other("abc", 77);
   other.leader->orders = {.lineage = lineage, .as_of = {.page = as_of}};
   for (uint32_t node = 0; node < other.size(); ++node) {
+    other.bookmarks[node].stored.reset();
     other.restart(node, [](SimDisk& disk) { disk.wipe(); });
   }
   for (uint32_t place = 0; place < 20; ++place) {
@@ -80,22 +81,23 @@ TEST(Identity, AnotherNodesFolderIsRefused) {
   expect_refused(storage, 1, folder_of(lineage_of()), "belongs to storage-0");
 }
 
-TEST(Identity, AFolderFromBeforeTheListedErasCatchesUpOnlyOnceItIsAdopted) {
+TEST(Identity, AFolderFromBeforeTheErasThatAPageListsCatchesUpOnceTheLeaderKnowsThem) {
   SimulatedStorage storage;
-  const LogPosition stamp = storage.leader->orders.value().position();
   const SimDisk::Files old = storage.disks[0].files;
   for (uint64_t era = 2; era < 2 * max_eras; ++era) {
     StorageOrders& orders = storage.next_orders();
     orders.lineage = continued(orders.lineage, era, orders.as_of.page - 1);
     storage.loop.run_for(200ms);
   }
+  const Lineage whole = storage.leader->orders.value().lineage;
+  storage.next_orders().lineage = whole.recent();
   storage.put_many(40);
   storage.restart(0, [&](SimDisk& disk) { disk.roll_back(old); });
   storage.loop.run_for(2s);
-  EXPECT_THAT(storage.report(0).alarms, Contains(HasSubstr("has missed 16 starts")));
+  EXPECT_THAT(storage.report(0).alarms, Contains(HasSubstr("is refused")));
   EXPECT_EQ(contents_of(storage.disks[0].files), contents_of(old));
 
-  storage.next_orders().lineage.adopted.push_back(stamp);
+  storage.next_orders().lineage = whole;
   EXPECT_TRUE(storage.within(5s, [&] { return storage.all_on_two_disks(); }));
   EXPECT_THAT(storage.report(0).alarms, IsEmpty());
 }

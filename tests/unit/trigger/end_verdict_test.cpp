@@ -30,17 +30,17 @@ class DamagedOnThreeNodes : public testing::Test {
 };
 
 TEST_F(DamagedOnThreeNodes, IsATornWriteIfNoneHasAcknowledgedIt) {
-  EXPECT_EQ(doubt_about_end(&newest, surveys), std::nullopt);
+  EXPECT_EQ(doubt_about_end(newest, surveys), std::nullopt);
 }
 
 TEST_F(DamagedOnThreeNodes, IsADoubtIfOneHas) {
   first_bookmark().acknowledged = damaged;
-  EXPECT_NE(doubt_about_end(&newest, surveys), std::nullopt);
+  EXPECT_NE(doubt_about_end(newest, surveys), std::nullopt);
 }
 
 TEST_F(DamagedOnThreeNodes, IsADoubtIfOneCannotTell) {
   first_bookmark().is_exact = false;
-  EXPECT_NE(doubt_about_end(&newest, surveys), std::nullopt);
+  EXPECT_NE(doubt_about_end(newest, surveys), std::nullopt);
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+pluck_library(note pluck_net absl::cleanup)
