@@ -61,7 +61,9 @@ void Cluster::start(const Node& node) {
   SimWorld& world = network.start(node.id);
   Process& process = processes_[node.id.value];
   process.machine = make_machine(node, world, process);
-  world.run(*process.machine);
+  process.note = std::make_unique<SimNoteStore>(world, notes[node.host]);
+  process.keeper = std::make_unique<NoteKeeper>(world, *process.note, *process.machine);
+  world.run(*process.keeper);
   if (on_start) {
     on_start(node);
   }
@@ -108,6 +110,12 @@ void Cluster::crash(const Node& node) {
   if (is_running(node)) {
     world(node).crash();
     processes_[node.id.value].machine.reset();
+  }
+}
+
+void Cluster::lose_notes() {
+  for (auto& [host, note] : notes) {
+    note.reset();
   }
 }
 

@@ -11,6 +11,7 @@
 #include "ring/current_rings.h"
 #include "support/sim_bookmark_store.h"
 #include "support/sim_disk.h"
+#include "support/sim_note_store.h"
 #include "support/sim_register.h"
 
 namespace pluck::sim {
@@ -33,9 +34,11 @@ class Cluster {
   SimWorld& world(const Node& node) const { return network.world(node.id); }
   SimDisk& disk(StorageId node) { return disks_[node.value]; }
   std::optional<Bookmark>& bookmark(StorageId node) { return bookmarks_[node.value].stored; }
+  void lose_notes();
 
   SimNetwork network;
   SimEtcd etcd;
+  std::map<std::string, std::optional<HostNote>> notes;  ///< By host. Entries must not be erased.
   /// What trigger nodes start from, if that is not the cluster's configuration.
   std::optional<Config> trigger_config;
   /// Hears of each node as it starts.
@@ -46,6 +49,8 @@ class Cluster {
     std::unique_ptr<Config> config;
     std::unique_ptr<Register> etcd;
     std::unique_ptr<Machine> machine;
+    std::unique_ptr<SimNoteStore> note;
+    std::unique_ptr<NoteKeeper> keeper;
   };
   struct SharedMemory {
     std::vector<std::byte> rings;

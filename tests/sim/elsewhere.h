@@ -5,11 +5,34 @@
 #include <vector>
 
 #include "format/storage_messages.h"
-#include "support/sim_disk.h"
+#include "sim/clients.h"
+#include "sim/cluster.h"
 
 namespace pluck::sim {
 
 using Folders = std::vector<SimDisk::Files>;  ///< By storage node.
+
+/// A cluster without a trial's checkers, which know only one history.
+class BareCluster {
+ public:
+  /// Starts on the backup, or on empty folders.
+  BareCluster(const Config& cluster_config, uint64_t seed, const Folders& backup = {});
+
+  Head head();
+  void command(Action action);
+  void restart_leader();
+  /// Stops the open run, and saves a record in the next.
+  void take_run();
+  /// Cuts the power of every host.
+  Folders shut_down();
+
+  const Config& config;
+  SimLoop loop;
+  Cluster cluster{loop, config};
+
+ private:
+  Sender sender_{cluster.network, config, "client", [](const Attempt& /*attempt*/) {}};
+};
 
 struct Elsewhere {
   Folders folders;

@@ -6,50 +6,29 @@
 
 namespace pluck::sim {
 
-Salvager::Salvager(Trial& trial)
-    : trial_(trial), world_(trial.cluster.network.start(trial.cluster.network.add_client("salvage"))) {
-  world_.run(*this);
-}
-
 std::optional<UnknownEnd> Salvager::await_verdict() {
-  one_leads_ = false;
-  doubt_.reset();
-  trial_.await("a leader or a doubt", [this] { return one_leads_ || doubt_; }, 60s);
-  return one_leads_ ? std::nullopt : doubt_;
+  command_.ask();
+  trial_.await("a leader or a doubt", [this] { return command_.one_leads() || command_.doubt(); }, 60s);
+  return command_.one_leads() ? std::nullopt : command_.doubt();
 }
 
-void Salvager::salvage() {
+SalvagePlan Salvager::plan(SalvageChoice choice) {
+  command_.ask(choice);
+  trial_.await("a plan", [this] { return command_.plan().has_value(); }, 60s);
+  return command_.plan().value_or(SalvagePlan{});
+}
+
+void Salvager::salvage(SalvageChoice choice) {
   trial_.ledger.allow_salvage();
-  consents_ = true;
-  trial_.await("a leader after the salvage", [this] { return one_leads_; }, 60s);
-  consents_ = false;
+  command_.ask(choice, true);
+  trial_.await(
+      "a leader after the salvage",
+      [this] { return command_.one_leads() && command_.plan() && command_.plan()->given_up.empty(); }, 60s);
+  command_.ask();
   const auto has_two = [this](const BlobRef& page) { return trial_.copies.hosts_with(page) >= 2; };
   trial_.await(
       "second copies of the salvaged pages",
       [&] { return std::ranges::all_of(trial_.ledger.salvaged_pages(), has_two); }, 60s);
-}
-
-bool Salvager::on_message(Peer /*peer*/, const Message& message) {
-  return dispatch<TriggerStatus>(message, [&](const TriggerStatus& status) {
-    one_leads_ = one_leads_ || status.leading;
-    doubt_ = status.unknown_end ? status.unknown_end : doubt_;
-  });
-}
-
-Instant Salvager::step() {
-  if (world_.now() < next_round_) {
-    return next_round_;
-  }
-  next_round_ = world_.now() + 100ms;
-  for (const Node& node : trial_.config.nodes_of(Role::trigger)) {
-    world_.dial(node.id);
-    if (consents_ && doubt_) {
-      world_.send(peer_of(node), Salvage{doubt_->last_page()});
-    } else {
-      world_.send(peer_of(node), AskStatus{});
-    }
-  }
-  return next_round_;
 }
 
 void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes, Bookmarks bookmarks) {
@@ -58,6 +37,7 @@ void wipe_disks(Trial& trial, std::initializer_list<StorageId> nodes, Bookmarks 
     trial.faults.lose_disk(node, Faults::DiskLoss::wiped, 100ms);
     if (bookmarks == Bookmarks::lost) {
       trial.cluster.bookmark(node).reset();
+      trial.cluster.lose_notes();
     }
   }
   for (Sender& sender : trial.senders) {

@@ -4,32 +4,28 @@
 #include <optional>
 
 #include "sim/loss.h"
+#include "sim/salvage_command.h"
 
 namespace pluck::sim {
 
-/// Asks the trigger nodes how they are, as `pluck salvage` does.
-class Salvager final : public Machine {
+/// The operator of a trial.
+class Salvager {
  public:
-  explicit Salvager(Trial& trial);
-  ~Salvager() override { world_.crash(); }
+  explicit Salvager(Trial& trial) : trial_(trial), command_(trial.cluster.network, trial.config) {}
 
   /// Waits until a trigger node leads, or says that the log's end is unknown. Returns that doubt.
   std::optional<UnknownEnd> await_verdict();
-  /// Gives its word for whichever page is offered, until a trigger node leads.
-  void salvage();
-
-  bool on_message(Peer peer, const Message& message) override;
-  Instant step() override;
+  /// What a salvage would do.
+  SalvagePlan plan(SalvageChoice choice = {});
+  /// Gives its word for whichever plan is offered, until a trigger node leads and has no witness against it.
+  void salvage(SalvageChoice choice = {});
 
  private:
   Trial& trial_;
-  SimWorld& world_;
-  Instant next_round_{};
-  bool consents_ = false;
-  bool one_leads_ = false;
-  std::optional<UnknownEnd> doubt_;
+  SalvageCommand command_;
 };
 
+/// `lost` takes the notes of all hosts too, so that only the folders can tell of the loss.
 enum class Bookmarks : uint8_t { lost, kept };
 
 /// Their nodes are down for a moment. The clients die too, and so forget what they have heard.

@@ -29,8 +29,9 @@ struct SimDiskConditions {
   bool read_only = false;
   double write_errors = 0;  ///< The chance that an append fails, in its write or in its sync.
   double read_errors = 0;
-  uint64_t longest_read = UINT64_MAX;  ///< Longer ones fail.
-  uint64_t filesystem = 0;             ///< 0: one of its own.
+  std::optional<std::string> unreadable;  ///< The files whose names begin so.
+  uint64_t longest_read = UINT64_MAX;     ///< Longer ones fail.
+  uint64_t filesystem = 0;                ///< 0: one of its own.
   std::vector<Disk::Neighbour> neighbours;
 };
 
@@ -120,7 +121,8 @@ class SimDisk final : public Disk {
         process_->post_after(10ms, [=, this] { read(file, range, done); });
         return;
       }
-      if (loop_.random().chance(conditions.read_errors) || range.size() > conditions.longest_read) {
+      if (loop_.random().chance(conditions.read_errors) || range.size() > conditions.longest_read ||
+          (conditions.unreadable && file.starts_with(*conditions.unreadable))) {
         done(failure("cannot read {}: Input/output error", file));
         return;
       }

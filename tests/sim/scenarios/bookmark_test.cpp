@@ -1,4 +1,4 @@
-// Losses of the log's end that the folders do not show, and folders that are replaced on purpose.
+// Losses of the log's end that only bookmarks and notes show, and folders that are replaced on purpose.
 #include "log/reserve.h"
 #include "sim/elsewhere.h"
 #include "sim/lost_disks.h"
@@ -65,11 +65,6 @@ class Bookmarked : public Scenario {
     trial->run_for(200ms);
     return salvager->await_verdict().value_or(UnknownEnd{}).cause;
   }
-  /// The checkers know only one history, so the trial ends here.
-  void expect_another_history() {
-    loss.reset();
-    EXPECT_EQ(doubt_at_cold_start(), "");
-  }
 
   Trial* trial = nullptr;
   std::optional<Loss> loss;
@@ -87,6 +82,7 @@ TEST_P(Bookmarked, OldFoldersAfterACrashWaitForAnOperator) {
   restore({first, second, third});
   trial->cluster.bookmark(first).reset();
   trial->cluster.bookmark(second).reset();
+  trial->cluster.lose_notes();
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
   trial->run_for(10s);
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("it had reached page"));
@@ -141,28 +137,109 @@ TEST_P(Bookmarked, FoldersOfAnAbandonedHistoryAreNoRestoreWithoutADown) {
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("is of another history"));
 }
 
-TEST_P(Bookmarked, FoldersThatAreAllRestoredAfterADownGoOn) {
+TEST_P(Bookmarked, FoldersThatAreAllRestoredAfterADownGoOnAtAnOperatorsWord) {
   start();
   back_up();
   roll_run();
   go_down();
   restore({first, second, third});
-  expect_another_history();
+  EXPECT_NE(doubt_at_cold_start(), "");
+  salvager->salvage();
+  EXPECT_EQ(trial->ledger.state().run, RunNumber{1});
+  EXPECT_EQ(doubt_at_cold_start(), "");
 }
 
-TEST_P(Bookmarked, FoldersThatAreAllEmptiedAfterADownBeginAnew) {
+TEST_P(Bookmarked, OneNoteIsEnoughAgainstAllStorageHosts) {
   start();
-  go_down();
-  wipe_disks(*trial, {first, second, third}, Bookmarks::kept);
-  expect_another_history();
+  back_up();
+  const auto notes = trial->cluster.notes;
+  answered(trial->submit(decision()));
+  carry_out(SetExcluded{{LinkId{0}, LinkId{1}}, true});
+  trial->run_for(50ms);
+  restore({first, second, third});
+  const Node& late = trial->node(Role::builder, 0);
+  for (auto& [host, note] : trial->cluster.notes) {
+    note = host == late.host ? note : notes.at(host);
+  }
+  for (const StorageId node : {first, second, third}) {
+    trial->cluster.bookmark(node).reset();
+  }
+  trial->faults.power_off(late.host, 5s);
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("the note of host builder-0"));
+  salvager->salvage();
+  EXPECT_TRUE(trial->ledger.state().excluded.contains(LinkId{0}));
 }
 
-TEST_P(Bookmarked, ABookmarkOfAnotherClusterRaisesNoDoubt) {
+TEST_P(Bookmarked, ASilentHostHoldsUpAStartForTenSeconds) {
+  start();
+  trial->faults.power_off(trial->node(Role::builder, 0).host, 1h);
+  const Duration since = trial->loop.elapsed();
+  EXPECT_EQ(doubt_at_cold_start(), "");
+  EXPECT_LT(trial->loop.elapsed() - since, 12s);
+}
+
+Bookmark foreign_bookmark() {
+  return {.lineage = {ClusterId{1}, {{EraId{1}}}}, .committed = {Epoch{9}, PageNumber{9}}};
+}
+
+TEST_P(Bookmarked, ABookmarkOfAnotherClusterIsGivenUpAndTheRunGoesOn) {
   start();
   trial->cluster.crash(trial->node(Role::storage, third.value));
-  trial->cluster.bookmark(third) = {.lineage = {ClusterId{1}, {{EraId{1}}}},
-                                    .committed = {Epoch{9}, PageNumber{9}}};
+  trial->cluster.bookmark(third) = foreign_bookmark();
+  EXPECT_THAT(doubt_at_cold_start(), HasSubstr("the bookmark of storage-2 is of another cluster"));
+  salvager->salvage();
+  EXPECT_EQ(trial->ledger.state().phase, RunPhase::running);
   EXPECT_EQ(doubt_at_cold_start(), "");
+}
+
+TEST_P(Bookmarked, LateWitnessesStayAsTheyAreAndDeleteNothingUntilTheyAreGivenUp) {
+  start();
+  roll_run();
+  const Node& node = trial->node(Role::storage, third.value);
+  const HostNote foreign{{ClusterId{2}, {{EraId{2}}}}, {Epoch{9}, PageNumber{9}}};
+  trial->faults.crash(node, 100ms);
+  trial->cluster.bookmark(third) = foreign_bookmark();
+  trial->cluster.notes[node.host] = foreign;
+  const auto has_first_run = [this] {
+    return std::ranges::any_of(trial->cluster.disk(third).files,
+                               [](const auto& file) { return file.first.starts_with("run1-"); });
+  };
+  const bool had_first_run = has_first_run();
+  carry_out(ReleaseRun{RunNumber{1}, trial->ledger.state().lineage.position({})});
+  trial->run_for(3s);
+  EXPECT_EQ(answered(trial->submit(decision())).complete, true);
+  EXPECT_EQ(trial->cluster.notes[node.host], foreign);
+  EXPECT_EQ(trial->cluster.bookmark(third).value().position(), foreign_bookmark().position());
+  EXPECT_EQ(has_first_run(), had_first_run);
+  EXPECT_EQ(salvager->plan().given_up.size(), 2U);
+
+  const Epoch epoch = trial->office().epoch;
+  salvager->salvage();
+  trial->run_for(2s);
+  EXPECT_EQ(trial->office().epoch, epoch);
+  EXPECT_EQ(trial->ledger.state().phase, RunPhase::running);
+  EXPECT_EQ(trial->cluster.notes[node.host].value().lineage, trial->ledger.state().lineage);
+  EXPECT_FALSE(has_first_run());
+}
+
+TEST_P(Bookmarked, NothingIsGivenUpWhileAFileCannotBeRead) {
+  start();
+  for (int count = 0; count < 10; ++count) {
+    answered(trial->submit(decision()));
+  }
+  trial->run_for(100ms);
+  wipe_disks(*trial, {first, second}, Bookmarks::kept);
+  const std::string name = GetParam() == 1 ? "stamp-" : "run1-";
+  trial->cluster.disk(third).conditions.unreadable = name;
+  EXPECT_NE(doubt_at_cold_start(), "");
+  EXPECT_THAT(salvager->plan().obstacle.value_or(""), HasSubstr(name));
+  SalvageCommand insisting(trial->cluster.network, trial->config);
+  insisting.ask({}, true);
+  trial->run_for(15s);
+  EXPECT_FALSE(insisting.one_leads());
+  insisting.ask();
+  trial->cluster.disk(third).conditions = {};
+  salvager->salvage();
 }
 
 TEST_P(Bookmarked, ACleanEndOnANodeThatStayedAwayHidesNoLaterRecord) {

@@ -45,48 +45,17 @@ TEST_P(Scenario, UnevenDisksSaveEveryTriggerThatTheyAccept) {
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
 }
 
-/// What `pluck reinstate` says to the trigger nodes before its command.
-class TakeBackSender final : public Machine {
- public:
-  TakeBackSender(Trial& trial, StorageId node)
-      : world_(trial.cluster.network.start(trial.cluster.network.add_client("reinstate"))), node_(node) {
-    for (const Node& trigger : trial.config.nodes_of(Role::trigger)) {
-      world_.dial(trigger.id);
-    }
-    world_.run(*this);
-  }
-  ~TakeBackSender() override { world_.crash(); }
-
-  void on_open(Peer peer) override { world_.send(peer, TakeBack{node_}); }
-  bool on_message(Peer /*peer*/, const Message& /*message*/) override { return true; }
-  Instant step() override { return never; }
-
- private:
-  SimWorld& world_;
-  StorageId node_;
-};
-
-TEST_P(Scenario, PagesThatARetiredNodeTookBackAreNotOverlooked) {
+/// Otherwise the node that is out would not know where the log went on.
+TEST_P(Scenario, ARetiredNodeTakesNoPageThatWouldReinstateIt) {
   Trial& trial = begin();
   carry_out(SetRetired{second, true});
   answered(trial.submit(decision()));
   trial.run_for(1s);
-  trial.faults.crash(trial.node(Role::storage, first.value), 1h);
-  const TakeBackSender word(trial, second);
-  carry_out(SetRetired{second, false});
-  trial.run_for(500ms);  // The leader offers its room only once the node has heard that it is reinstated.
-  EXPECT_EQ(answered(trial.submit(decision())).complete, true);
-
-  // Now only the second node, which the first takes for retired, has the end of the log.
-  trial.faults.crash(trial.node(Role::storage, second.value), 8s);
-  trial.faults.lose_disk(third, Faults::DiskLoss::wiped, 100ms);
-  trial.cluster.bookmark(third).reset();
-  lose_trigger_nodes_and_etcd();
-  trial.run_for(200ms);
-  trial.cluster.start(trial.node(Role::storage, first.value));
-  const Attempt& attempt = trial.submit(decision());
-  trial.run_for(7s);
-  EXPECT_TRUE(attempt.is_open() && !attempt.trigger);
+  trial.faults.crash(trial.node(Role::storage, first.value), 5s);
+  trial.command(SetRetired{second, false});
+  trial.run_for(4s);
+  EXPECT_THAT(trial.ledger.state().retired, testing::ElementsAre(second));
+  trial.await("the reinstatement", [&] { return trial.ledger.state().retired.empty(); });
 }
 
 }  // namespace

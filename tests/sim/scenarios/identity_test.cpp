@@ -1,5 +1,7 @@
 // Folders, leaders and clients from another cluster or another history, and what a release may delete.
+#include "log/reserve.h"
 #include "sim/elsewhere.h"
+#include "sim/lost_disks.h"
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -65,14 +67,57 @@ TEST_P(Scenario, AFolderThatNoLeaderReachesTakesNoPacks) {
   trial.run_for(3s);
 }
 
-TEST_P(Scenario, AFolderWithHigherEpochsFromElsewhereIsNotTakenForTheEndOfTheLog) {
+/// The start waits until an operator has chosen the first node's history. No record is lost by that.
+void expect_a_choice(Trial& trial) {
+  Salvager salvager(trial);
+  trial.run_for(200ms);
+  EXPECT_TRUE(salvager.await_verdict());
+  EXPECT_THAT(salvager.plan().obstacle.value_or(""), testing::HasSubstr("--from"));
+  trial.run_for(2s);
+  EXPECT_EQ(trial.office().epoch, Epoch{0});
+  const size_t pages = trial.ledger.pages().size();
+  const BlobId last = trial.ledger.pages().back().ref.id;
+  salvager.salvage({SalvageChoice::Kind::from, StorageId{0}});
+  EXPECT_EQ(trial.ledger.pages().at(pages - 1).ref.id, last);
+}
+
+/// The run numbers after a salvage must be reserved on three nodes.
+void go_on_with_three(Trial& trial) {
+  trial.faults.heal();
+  trial.await("the next run", [&] {
+    if (trial.answers.open_commands() == 0) {
+      trial.command(StartRun{next_run(trial.ledger.state())});
+    }
+    return trial.ledger.state().phase == RunPhase::running;
+  });
+}
+
+TEST_P(Scenario, AnotherClustersFolderIsGivenUpOnceAndTheRunGoesOn) {
   Trial& trial = begin();
+  answered(trial.submit(decision()));
+  trial.run_for(100ms);
+  trial.faults.misplace_folder(third, another_cluster(trial).folders[third.value], 1h);
+  lose_trigger_nodes_and_etcd();
+  expect_a_choice(trial);
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s)), 4s).complete, true);
+  // Its epochs are higher than this history's.
+  lose_trigger_nodes_and_etcd();
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s)), 4s).complete, true);
+}
+
+TEST_P(Scenario, AFolderFromElsewhereIsGivenUpUnderTheLeaderAndIsNotTakenForTheEndOfTheLog) {
+  Trial& trial = begin();
+  Salvager salvager(trial);
   answered(trial.submit(decision()));
   for (const auto elsewhere : {another_cluster, another_history}) {
     const SimDisk::Files folder = elsewhere(trial).folders[third.value];
     carry_out(RollRun{trial.ledger.state().run + 1});
     trial.run_for(100ms);
-    trial.faults.misplace_folder(third, folder, 5s);
+    trial.faults.misplace_folder(third, folder, 7s);
+    trial.run_for(1500ms);
+    EXPECT_THAT(salvager.plan().given_up,
+                testing::ElementsAre(testing::StartsWith("the folder of storage-2")));
+    salvager.salvage();
     lose_trigger_nodes_and_etcd();
     EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s)), 4s).complete, true);
     trial.run_for(10s);
@@ -80,34 +125,42 @@ TEST_P(Scenario, AFolderWithHigherEpochsFromElsewhereIsNotTakenForTheEndOfTheLog
 }
 
 /// The other history began with a copy that was made in the run, and this one has only gone on taking data.
-TEST_P(Scenario, FoldersThatWentOnInTheSameRunOutvoteACopyThatWasStartedElsewhere) {
+TEST_P(Scenario, FoldersThatWentOnInTheSameRunStopACopyThatWasStartedElsewhere) {
   Trial& trial = begin();
   const SimDisk::Files folder = another_history(trial).folders[third.value];
   answered(trial.submit(decision()));
   trial.run_for(7s);
   trial.faults.misplace_folder(third, folder, 1h);
   lose_trigger_nodes_and_etcd();
-  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s))).complete, true);
+  expect_a_choice(trial);
+  go_on_with_three(trial);
 }
 
 /// The stamps are still from before the copy.
-TEST_P(Scenario, PagesAloneOutvoteACopyThatWasStartedElsewhere) {
+TEST_P(Scenario, PagesAloneStopACopyThatWasStartedElsewhere) {
   Trial& trial = begin();
   const SimDisk::Files folder = another_history(trial).folders[third.value];
   answered(trial.submit(decision()));
   trial.run_for(100ms);
   trial.faults.misplace_folder(third, folder, 1h);
-  lose_trigger_nodes_and_etcd();
-  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s))).complete, true);
+  start_cold(trial);
+  trial.cluster.lose_notes();
+  for (const Node& node : trial.config.nodes_of(Role::storage)) {
+    trial.cluster.bookmark(StorageId{node.index}).reset();
+  }
+  expect_a_choice(trial);
+  go_on_with_three(trial);
 }
 
-TEST_P(Scenario, WithoutAMajorityOfFoldersNoLeaderStarts) {
+TEST_P(Scenario, BesideAnotherClustersFolderNoLeaderStarts) {
   Trial& trial = begin(small_config({.storage = 2}));
   answered(trial.submit(decision()));
   trial.faults.misplace_folder(StorageId{0}, another_cluster(trial).folders[0], 1h);
   lose_trigger_nodes_and_etcd();
   trial.run_for(5s);
   EXPECT_EQ(trial.office().epoch, Epoch{0});
+  EXPECT_THAT(Salvager(trial).plan({SalvageChoice::Kind::from, StorageId{1}}).obstacle.value_or(""),
+              testing::HasSubstr("empty the folder of storage-0"));
 }
 
 TEST_P(Scenario, TheOrdersOfALeaderFromElsewhereAreNotObeyed) {

@@ -114,6 +114,7 @@ TEST_P(TwoDisks, NoLeaderRefusesOrRenumbersWhatALostTailHadAccepted) {
   EXPECT_TRUE(lose_two_and_start_cold());
   salvager->salvage();
   EXPECT_TRUE(answered(trial->submit(saved)).is_unknown);
+  EXPECT_TRUE(answered(trial->submit(ahead.decision)).is_unknown);
   EXPECT_EQ(answered(trial->submit(decision())).refusal, RefusalReason::no_run);
 
   carry_out(StartRun{next_run(trial->ledger.state())});
@@ -153,6 +154,7 @@ TEST_P(TwoDisks, ThatAreRolledBackAreNoticedByWhatTheThirdHas) {
     trial->faults.lose_disk(node, Faults::DiskLoss::rolled_back, 100ms);
     trial->cluster.bookmark(node).reset();
   }
+  trial->cluster.lose_notes();
   start_cold(*trial);
   trial->run_for(200ms);
   EXPECT_THAT(salvager->await_verdict().value_or(UnknownEnd{}).cause, HasSubstr("lost its newest pages"));
