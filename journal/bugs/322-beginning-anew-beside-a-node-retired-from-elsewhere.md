@@ -1,6 +1,6 @@
 # Beginning anew ends in `log_end_unknown` if `retire` was typed on another machine than the node's
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The node's machine has no `.retired` note, so it starts the node on its old folder. `was_left_on_purpose` (`launch/retirement.cpp`) ends such a node only if it has the note, and the other machine repeats the retirement only for a silent node.
 
-**Fix.** None was tried. The node's supervisor could write the note itself, if its own bookmark and the latest of the others list it as retired. That would turn a refusal into a new beginning beside a folder that may hold all that is left of the log. It would also leave a note that a `reinstate` on the first machine does not remove.
+**Fix.** Nothing infers a fresh start any more. Under [the new rule](../witnesses.md) the operator says `pluck salvage --empty`, which gives up the retired node's log by name, wherever `retire` was typed, and takes the retirement from the hosts' notes.
 
-**Test.** Expected to fail: `test_beginning_anew_beside_a_node_retired_from_elsewhere.py`.
+**Test.** `test_beginning_anew.py`.
 
-**Cost.** None.
+**Cost.** Beginning anew takes one more command.

@@ -9,9 +9,8 @@ and the stand-in booted 5 s late. A leader started on the old log with no alarm,
 
 **Cause.** A clean end excuses two nodes that are no witnesses, since later pages go to three. The pages of a stand-in go to two.
 
-**Fix.** A clean end excuses only one if a retired node that could have stood in is no witness. The doubt ends when that node answers.
+**Fix.** At first a clean end excused one node less beside a retired one, which left [359](359-a-disk-goes-back-beside-a-late-stand-in.md). Under [the new rule](../witnesses.md) there are no stand-ins: a retired node takes no page until the nodes in service have committed its return.
 
-**Test.** `test_an_old_clean_end_outruns_no_stand_in.py`.
+**Test.** `test_last_two_nodes.py`, and the scenario `ARetiredNodeTakesNoPageThatWouldReinstateIt`.
 
-**Cost.** With two nodes in service, a start after `down` without one of them, or without its disk and bookmark, now waits until every retired node runs on its own folder, as it does after a crash.
-If one cannot, it needs `salvage`. A tester showed that for `reinstate --without` beside a new disk or a second retired node. The alarm says what to start. The fix leaves [359](359-a-disk-goes-back-beside-a-late-stand-in.md).
+**Cost.** If one of the last two nodes dies, it must be started again, on an empty folder if need be, before `reinstate` can succeed.

@@ -1,6 +1,6 @@
 # Two hosts that go back to another history outvote the third
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, testing storage and the operator's tools.
 
@@ -9,9 +9,8 @@ folders and bookmarks. The third folder is refused with an alarm and stays as it
 
 **Cause.** Two bookmarks that fit the folders outvote one that does not.
 
-**Fix.** None. The disks are just as they would be had the cluster gone on with those two folders while the third host was away. Doubting both would make that start need an operator,
-which the manual's restore and beginning anew promise that it does not.
+**Fix.** Under [the new rule](../witnesses.md) nothing votes. One folder, bookmark or note that the history does not explain stops the start.
 
-**Test.** Expected to fail: `test_old_bookmarks_outvote_no_true_one.py`.
+**Test.** `test_witnesses.py`, and the scenarios `Histories` and `OneNoteIsEnoughAgainstAllStorageHosts`.
 
-**Cost.** None.
+**Cost.** A restore, a fresh start and a start beside one foreign folder need `pluck salvage`.

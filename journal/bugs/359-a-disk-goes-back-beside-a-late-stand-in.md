@@ -1,6 +1,6 @@
 # A disk that goes back beside a late stand-in hides the later runs
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying the fix of [350](350-an-old-clean-end-outruns-a-stand-in.md).
 
@@ -8,9 +8,8 @@ Status: open
 
 **Cause.** Both nodes that the old log has in service show exact bookmarks of its end, and a retired node is not awaited.
 
-**Fix.** None. What the start hears is just what it heard after that `down`, as in [231](231-disks-that-go-back-together.md). Only waiting for retired nodes would tell, and then `retire` could never replace a dead one.
-An alarm once the stand-in answers was suggested, and not built.
+**Fix.** Under [the new rule](../witnesses.md) there are no stand-ins, so the later pages are on the nodes that the old log has in service. Every host's note tells of them too, and one that answers late raises `other_history`.
 
-**Test.** Expected to fail: `test_an_old_clean_end_outruns_no_stand_in.py::test_no_leader_starts_if_that_disk_goes_back_instead`.
+**Test.** `test_last_two_nodes.py`.
 
-**Cost.** None.
+**Cost.** As in [350](350-an-old-clean-end-outruns-a-stand-in.md).
