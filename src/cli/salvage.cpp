@@ -17,8 +17,7 @@ namespace {
 using Answers = std::map<uint32_t, SalvageState>;
 
 constexpr size_t max_listed = 12;
-/// A cold start may wait 10 s for silent hosts before it knows more.
-constexpr Duration patience = Client::default_patience + 5s;
+constexpr Duration patience = Client::default_patience;
 
 /// The leader's, or else the first that has a plan.
 const SalvageState* find_plan(const Answers& answers) {
@@ -39,33 +38,38 @@ Result<ClusterStatus> status_of(const Config& config) {
       [](const std::unique_ptr<Client>& client) { return client->status(); });
 }
 
-/// A node that can read none of its pages does not answer the search, and only its alarm names the files.
-std::string storage_alarms(const Config& config) {
-  std::string text;
+/// A node that cannot even tell whose its folder is does not answer the search.
+Result<> check_folders_can_be_read(const Config& config) {
   const Result<ClusterStatus> status = status_of(config);
   for (const Node& node : status ? config.nodes_of(Role::storage) : std::span<const Node>{}) {
-    for (const std::string& alarm : status->reports.at(node.id.value).value_or(Report{}).alarms) {
-      text += fmt::format("\n{}: {}", node.name, alarm);
+    const Report report = status->reports.at(node.id.value).value_or(Report{});
+    if (!report.ready && !report.alarms.empty() && !status->is_retired(node.id)) {
+      return failure("nothing was changed: the folder of {} cannot be read ({})", node.name,
+                     fmt::join(report.alarms, "; "));
     }
   }
-  return text;
+  return {};
 }
 
 Result<SalvageState> ask_for_plan(const Config& config, SalvageChoice choice) {
+  const Instant began = std::chrono::steady_clock::now();
   // A standby may be a moment behind the one that has just taken over, so all get time to answer.
-  const Instant earliest = std::chrono::steady_clock::now() + 300ms;
   const auto is_decided = [&](const Answers& answers) {
     const SalvageState* state = find_plan(answers);
-    return state != nullptr && (state->leading || std::chrono::steady_clock::now() >= earliest);
+    return state != nullptr && (state->leading || std::chrono::steady_clock::now() >= began + 300ms);
   };
-  const Result<Answers> answers =
-      Errand<AskSalvage, SalvageState>::run(config, Role::trigger, {choice}, patience, is_decided);
-  PLUCK_TRY(answers);
-  if (!is_decided(*answers)) {
-    return failure("it is not known yet what is left of the log ({}){}", activity_of(*answers),
-                   storage_alarms(config));
+  for (;;) {
+    const Result<Answers> answers =
+        Errand<AskSalvage, SalvageState>::run(config, Role::trigger, {choice}, 3s, is_decided);
+    PLUCK_TRY(answers);
+    if (is_decided(*answers)) {
+      return *find_plan(*answers);
+    }
+    PLUCK_TRY(check_folders_can_be_read(config));
+    if (std::chrono::steady_clock::now() >= began + patience) {
+      return failure("it is not known yet what is left of the log ({})", activity_of(*answers));
+    }
   }
-  return *find_plan(*answers);
 }
 
 void list_given_up(const SalvagePlan& plan) {

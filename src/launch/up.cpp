@@ -161,10 +161,12 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
       return {};
     }
     const Instant now = std::chrono::steady_clock::now();
-    const auto is_trigger = [](const Node* node) { return node->role == Role::trigger; };
+    const auto needs_a_log = [](const Node* node) {
+      return node->role == Role::trigger || node->role == Role::builder;
+    };
     if (!status->trigger || !status->trigger->unknown_end) {
       end_known_at = now;
-    } else if (now - end_known_at > 1s && std::ranges::all_of(unready, is_trigger)) {
+    } else if (now - end_known_at > 1s && std::ranges::all_of(unready, needs_a_log)) {
       return failure(
           "the end of the log is unknown: {}\nThe nodes are running, and records can be read; see `pluck "
           "salvage`.",

@@ -347,8 +347,7 @@ class StorageNode final : public Machine {
     const PageCustody custody{inventory_.highest_page(),
                               inspector_.may_miss_pages() || inventory_.has_lost_newest_page(),
                               inventory_.newest_damaged_page()};
-    // A disk that yields no page at all is failing as a whole, and may do better later.
-    if (!newest || (!*newest && inspector_.may_miss_pages())) {
+    if (!newest) {
       return;
     }
     describe(

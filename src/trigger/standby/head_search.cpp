@@ -27,7 +27,10 @@ std::optional<LabelledBlob> newest_page(const Surveys& surveys) {
 }  // namespace
 
 HeadSearch::HeadSearch(const TriggerContext& context, const Terms& terms, SalvageChoice choice)
-    : context_(context), since_(terms.since), evidence_{choice, terms.lost_head} {
+    : context_(context),
+      since_(terms.since),
+      began_at_(context.world.now()),
+      evidence_{choice, terms.lost_head} {
   for (const Node& node : context.config.nodes_of(Role::storage)) {
     const StorageId id{node.index};
     evidence_.surveys[id];
@@ -71,9 +74,19 @@ std::vector<std::string_view> HeadSearch::awaited_hosts(const std::set<StorageId
     return !running_on_.contains(node) && std::ranges::count(retired, node) == 0;
   };
   const bool is_booting = std::ranges::count_if(evidence_.surveys | std::views::keys, may_have_forgotten) > 1;
-  return context_.world.now() < since_ + (is_booting ? wait_for_booting_hosts : wait_for_running_hosts)
-             ? context_.notes.unheard(out_of_service(gone))
-             : std::vector<std::string_view>{};
+  const Instant now = context_.world.now();
+  const bool waits = now < since_ + (is_booting ? wait_for_booting_hosts : wait_for_running_hosts);
+  std::vector<std::string_view> hosts =
+      waits ? context_.notes.unheard(out_of_service(gone)) : std::vector<std::string_view>{};
+  // A retired node that runs is a witness like any other.
+  for (const Node& node : context_.config.nodes_of(Role::storage)) {
+    const StorageId id{node.index};
+    if (!evidence_.surveys.at(id) && !gone.contains(id) && context_.world.is_open(peer_of(node)) &&
+        (waits || now < began_at_ + wait_for_running_hosts)) {
+      hosts.push_back(node.host);
+    }
+  }
+  return hosts;
 }
 
 bool HeadSearch::follows_down() const {

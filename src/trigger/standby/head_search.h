@@ -53,6 +53,7 @@ class HeadSearch {
 
   TriggerContext context_;
   Instant since_;
+  Instant began_at_;
   std::set<StorageId> running_on_;  ///< They have not restarted since they obeyed a leader.
   Evidence evidence_;
   std::optional<Adoption> adoption_;
