@@ -12,8 +12,8 @@
 #include "instant_cluster.h"
 #include "model_hosts.h"
 #include "striped_config.h"
+#include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
-#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -69,7 +69,9 @@ class Rig {
       : cluster_(delays),
         builders_(cluster_, config),
         packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
-        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, old_stamps_, config,
+        notes_(cluster_, config),
+        late_witnesses_(cluster_, config, cluster_, notes_),
+        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, notes_, late_witnesses_, config,
                  config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
@@ -239,7 +241,8 @@ class Rig {
   InstantCluster cluster_;
   BuilderWatch builders_;
   PacketLoss packet_loss_;
-  OldStamps old_stamps_{cluster_};
+  NoteWatch notes_;
+  LateWitnesses late_witnesses_;
   Leader leader_;
   const Config& config_;
   size_t excess_;

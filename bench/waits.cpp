@@ -10,8 +10,8 @@
 #include "instant_cluster.h"
 #include "model_network.h"
 #include "striped_config.h"
+#include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
-#include "trigger/standby/old_stamps.h"
 
 namespace pluck {
 namespace {
@@ -127,7 +127,9 @@ class ModelLeader final : public Machine {
         cluster_({.store_ms = 5, .swap_ms = 5}),
         builders_(cluster_, config),
         packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
-        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, old_stamps_, config,
+        notes_(cluster_, config),
+        late_witnesses_(cluster_, config, cluster_, notes_),
+        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, notes_, late_witnesses_, config,
                  config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}) {
     for (const Node& builder : builders_.nodes()) {
@@ -248,7 +250,8 @@ class ModelLeader final : public Machine {
   InstantCluster cluster_;
   BuilderWatch builders_;
   PacketLoss packet_loss_;
-  OldStamps old_stamps_{cluster_};
+  NoteWatch notes_;
+  LateWitnesses late_witnesses_;
   Leader leader_;
   Duration stepped_at_{};
   std::optional<Traffic> traffic_;
