@@ -60,7 +60,7 @@ builders and storage nodes, and dial only hosts with neither. A leader offers it
 
 ## Size and cost
 
-SIZES
+The cold start went from 1,257 lines to about 1,200, and `launch/retirement.cpp` lost 213. The notes and the late witnesses are about 660 new lines elsewhere, so `src` as a whole has grown.
 
 A host syncs its note once a second while the log grows, and only reads it otherwise. That has not been measured apart.
 A start with a silent host takes 10 s longer, and a salvage that may have lost pages waits until 10.25 s after the search began.
