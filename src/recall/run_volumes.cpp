@@ -2,6 +2,7 @@
 
 #include "core/wording.h"
 #include "log/archive_places.h"
+#include "recall/listed_eras.h"
 
 namespace pluck {
 namespace {
@@ -42,11 +43,11 @@ void name_problems(const Candidate& candidate, const fs::path& folder, uint32_t 
 /// Version 1 gave a cluster no identity, so its volumes count only if there are no others.
 Candidate own_candidate(std::vector<Candidate> candidates, const Lineage& lineage) {
   const auto has_era = [&](const Candidate& candidate) {
-    return lineage.may_include({candidate.newest.cluster, candidate.newest.era, {}});
+    return may_include(lineage, {candidate.newest.cluster, candidate.newest.era, {}});
   };
   const auto has_last_page = [&](const Candidate& candidate) {
     const VolumeManifest* newest = candidate.newest_manifest();
-    return newest != nullptr && lineage.may_include(newest->run.position());
+    return newest != nullptr && may_include(lineage, newest->run.position());
   };
   auto own = std::ranges::find_if(candidates, has_last_page);
   own = own != candidates.end() ? own : std::ranges::find_if(candidates, has_era);

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "recall/folder_reader.h"
+#include "recall/listed_eras.h"
 
 namespace pluck {
 namespace {
@@ -29,7 +30,7 @@ struct Branch {
       return false;
     }
     return volume.manifest ? volume.manifest->run.started_at == newest->manifest->run.started_at &&
-                                 lineage.may_include(volume.manifest->run.position())
+                                 may_include(lineage, volume.manifest->run.position())
                            : lineage.includes({name.cluster, name.era, {}});
   }
 };
