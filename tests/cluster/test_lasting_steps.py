@@ -22,7 +22,7 @@ from harness.boards import (
     with_link_0_off,
 )
 from harness.client import window
-from harness.stories import ALWAYS, Stage, Story, during, frames, ms
+from harness.stories import ALWAYS, BEGIN, Stage, Story, during, frames, ms
 from harness.waiting import eventually, now
 from test_wrong_clocks import HOUR, why_missing
 
@@ -128,6 +128,34 @@ def test_no_restart_or_pause_lets_a_wrong_time_in(running, mishap):
         bring_back()
 
     stage.play(meanwhile)
+
+
+def test_a_board_that_boots_ahead_is_not_believed_while_its_packets_wait_for_the_receiver(running):
+    def ahead(error_ms):
+        return Story(5000).misstamp(range(BEGIN, ms(3000)), ms(error_ms)).may_lose(during(3000, 3460))
+
+    stage = Stage(running, {f"{error} ms": ahead(error) for error in (150, 500, 2000)}, 0.02)
+    resume = stage.cluster.pause("link-0")
+
+    def meanwhile():
+        stage.wait_until(2000)
+        resume()
+
+    stage.play(meanwhile)
+
+
+def test_a_step_is_not_forgotten_when_the_boards_packets_come_from_another_port(running):
+    cluster = running(detector=SLOW, readouts=1, settings=UDP)
+    with Board(cluster) as board:
+        wait_for_samples(cluster)
+        board.packets = with_link_0_off(-300 * MS)
+        time.sleep(0.5)
+    with Board(cluster, board.packets) as board:
+        wait_for_alarm(cluster, "link 0", "behind", "after a step")
+        assert {gap.link for gap in fresh_gaps(cluster)} == {0}
+        board.packets = true_packets
+        time.sleep(0.5)
+        assert fresh_gaps(cluster) == []
 
 
 @pytest.fixture

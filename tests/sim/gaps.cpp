@@ -78,10 +78,15 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
              outage.size() >= config_.buffer;
     });
   }
-  // The window may hold only the end of that frame.
-  const SampleIndex frame_begin = start_of_frame(gap.range.begin);
-  if (gap.reason == GapReason::link_gap && gap.range.end <= frame_begin + frame_samples &&
-      readout.clock.was_slow_at({config_.detector.time_of(frame_begin) - origin, taken.end})) {
+  // Each frame of the gap needs its own step. The window may hold only the end of the first.
+  bool was_slow = gap.reason == GapReason::link_gap;
+  for (SampleIndex frame = start_of_frame(gap.range.begin); was_slow && frame < gap.range.end;
+       frame = frame + frame_samples) {
+    const Duration frame_end = config_.detector.time_of(frame + frame_samples) - origin;
+    was_slow =
+        readout.clock.was_slow_at({config_.detector.time_of(frame) - origin, std::min(frame_end, taken.end)});
+  }
+  if (was_slow) {
     return true;
   }
   if (marks_a_recorded_time(gap, taken.begin, saved_at)) {

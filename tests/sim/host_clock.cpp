@@ -6,6 +6,11 @@ namespace {
 /// Steps back that are no longer than this make a slow clock.
 constexpr Duration longest_drift = 1ms;
 
+/// How exactly a step shows in the stamps.
+Duration blur_of(const Config& config) {
+  return config.detector.sample_period * frame_samples + link_turn;
+}
+
 }  // namespace
 
 void HostClock::set(Duration now, Duration offset) {
@@ -52,7 +57,7 @@ RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> lif
 }
 
 RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_by, Duration saved_at) const {
-  const Duration blur = config.detector.sample_period * frame_samples + link_turn;
+  const Duration blur = blur_of(config);
   RangeSet<Duration> stamps;
   Range<Duration> kept;  // From the pass of the claim. No later step may cost these.
   for (size_t next = 1; next < periods_.size() && periods_[next].moments.begin <= saved_at; ++next) {
@@ -89,14 +94,15 @@ RangeSet<Duration> HostClock::confused(const Config& config, const RangeSet<Dura
                                        Duration claimed_by, Duration saved_at) const {
   RangeSet<Duration> stamps;
   for (const Range<Duration> spell : spells(config).ranges) {
-    Range<Duration> near{spell.begin - config.ring_length(), spell.end};
-    const bool met_trouble = troubles.overlaps(near);
+    Range<Duration> near{spell.begin - config.ring_length(), spell.begin};
+    const bool met_trouble = troubles.overlaps({near.begin, spell.end});
     int settings = 0;
     for (const Period& period : periods_) {
       if (spell.contains(period.moments.begin) && period.is_wrong()) {
         ++settings;
-        near = {std::min(near.begin, spell.begin + period.last_offset - config.ring_length()),
-                std::max(near.end, spell.end + period.first_offset)};
+        near = {
+            std::min(near.begin, spell.begin + period.last_offset - config.ring_length()),
+            std::max(near.end, period.moments.end + std::max(period.first_offset, 0ns) + blur_of(config))};
       }
     }
     if (spell.begin <= saved_at && (settings > 1 || met_trouble)) {

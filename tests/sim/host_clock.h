@@ -26,7 +26,8 @@ class HostClock {
   /// The stamps that its steps may have cost a trigger that had its claim and its record at these moments.
   RangeSet<Duration> disturbed(const Config& config, Duration claimed_by, Duration saved_at) const;
   /// The manual says what one wrong setting costs. Where it met another, or one of the host's other
-  /// `troubles`, all stamps near it may be lost, but for those that were claimed and written before.
+  /// `troubles`, the stamps that the rings had or the clock used may be lost, but for those that were claimed
+  /// and written before. None is lost after those.
   RangeSet<Duration> confused(const Config& config, const RangeSet<Duration>& troubles, Duration claimed_by,
                               Duration saved_at) const;
   /// The least and the most that it was ahead in the period of this moment.

@@ -90,7 +90,17 @@ TEST_P(Excuses, TwoStepsAtOnceCostOnlyUnclaimedSamplesNearThem) {
   }
   EXPECT_TRUE(is_excused({link_gap, 11s, 11s, 12s}));
   EXPECT_FALSE(is_excused({link_gap, 7800ms, 8s, 12s}));
+  EXPECT_FALSE(is_excused({link_gap, 13300ms, 13300ms, 14s}));
   EXPECT_FALSE(is_excused({link_gap, 25s, 25s, 26s}));
+}
+
+TEST_P(Excuses, AStepOfALinksClockCostsNothingAfterItsReturn) {
+  Config config = small_config({.readouts = 1});
+  config.simulation.faults = {
+      {.kind = LinkFault::Kind::clock_jump, .start = 5s, .length = 1s, .offset = 80ms}};
+  begin_until_the_fault(std::move(config));
+  EXPECT_TRUE(is_excused({link_gap, 5500ms, 5500ms, 7s}));
+  EXPECT_FALSE(is_excused({link_gap, 6050ms, 6050ms, 7s}));
 }
 
 TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
