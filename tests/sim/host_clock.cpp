@@ -47,13 +47,21 @@ RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> lif
     // Links that wait after a step back are silent, and so lack what is due by the steady clock.
     const Duration moment = period.moments.begin;
     const Duration left_offset = periods_[index - 1].last_offset;
-    const Duration step = left_offset - period.first_offset;
-    const Range<Duration> silence{moment, std::min({moment + step, period.moments.end, life.end})};
+    const Range<Duration> silence{moment, std::min(reaches(moment + left_offset, index), life.end)};
     if (silence.size() >= config.link_wait - link_turn) {
       stamps.add({moment + left_offset - link_turn, silence.end + left_offset + link_turn});
     }
   }
   return stamps;
+}
+
+Duration HostClock::reaches(Duration stamp, size_t from) const {
+  for (const Period& period : std::span(periods_).subspan(from)) {
+    if (const Duration moment = stamp - period.last_offset; moment < period.moments.end) {
+      return std::max(moment, period.moments.begin);
+    }
+  }
+  return never;
 }
 
 RangeSet<Duration> HostClock::disturbed(const Config& config, Duration claimed_by, Duration saved_at) const {

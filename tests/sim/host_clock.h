@@ -47,6 +47,8 @@ class HostClock {
     bool is_wrong() const { return first_offset != 0ns || last_offset != 0ns; }
   };
 
+  /// The moment by which it shows that stamp or a later one, from that period on.
+  Duration reaches(Duration stamp, size_t from) const;
   /// The moments in which it was wrong, and some time for the links to settle after each.
   RangeSet<Duration> spells(const Config& config) const;
 
