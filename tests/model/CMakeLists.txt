@@ -41,3 +41,13 @@ rule_tests(lost_tail SIZE ${runs}
 rule_tests(lost_tail SIZE ${ends}
            RULES clean_end announcing_the_end waiting_after_a_clean_end waiting_after_a_search
                  looking_for_a_successor)
+
+set(backups PAGES=4 FAULTS=2 BACKUP TRIAL)
+set(retirements PAGES=4 FAULTS=2 RETIRE ENDS)
+model_test(backups holds witnesses ${backups})
+model_test(retirements holds witnesses ${retirements})
+rule_tests(witnesses SIZE ${backups}
+           RULES notes naming_heads remembering_heads inheriting_heads outranking passing_over_given_up_pages
+                 placing_acknowledgements keeping_unexplained_notes)
+rule_tests(witnesses SIZE ${retirements}
+           RULES hearing_retired_nodes keeping_to_nodes_in_service a_witness_of_the_clean_end)
