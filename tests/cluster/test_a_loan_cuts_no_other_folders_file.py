@@ -7,6 +7,7 @@ from checker.detector import SECOND
 from harness.client import window
 from harness.disks import SmallDisk
 from harness.folders import back_up
+from harness.histories import BOOKMARKS, NOTES, forget
 from harness.waiting import now
 
 
@@ -35,6 +36,7 @@ def records_after_a_restore_is_undone(configured, cleanup, has_room):
         folder.rename(folder.with_name("later"))
         shutil.copytree(backup, folder)
         disk.fill(leaving=(40 if has_room else 6) << 20)
+    forget(cluster, BOOKMARKS, NOTES)  # So that the backup's run goes on.
     cluster.up()
     time.sleep(1)
     for folder in folders:  # The operator thinks better of it.

@@ -6,30 +6,27 @@ import h5py
 import pytest
 
 from harness.exports import listed_files, manifest
-from harness.folders import back_up, put_in_place
-from test_identity import SMALL, STORAGE, save
+from harness.histories import SMALL, back_up_all, restart_with, restore, restore_on_new_hosts, save
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_files_and_manifest_agree_on_the_final_live_time(running, is_restored):
+@pytest.mark.parametrize("restored", ["no", "by a salvage", "on new hosts"])
+def test_files_and_manifest_agree_on_the_final_live_time(running, restored):
     cluster = running(**SMALL)
     save(cluster, "early", 3)
-    cluster.pluck("down", "--keep-run")
-    backups = {name: back_up(cluster, name) for name in STORAGE}
-    cluster.up()
+    backups = back_up_all(cluster, "--keep-run")
     cluster.stop_run()
     cluster.pluck("export", "--run", 1, "a")
-    cluster.down()
-    if is_restored:
-        for name, backup in backups.items():
-            put_in_place(cluster, name, backup)
-    cluster.up()
-    if is_restored:  # The run is open again.
+    if restored == "no":
+        restart_with(cluster, {})
+    elif restored == "by a salvage":
+        restore(cluster, backups)
+    else:
+        restore_on_new_hosts(cluster, backups)
         save(cluster, "late", 3)
-        cluster.stop_run()
+    cluster.stop_run()
 
     if cluster.pluck("export", "--run", 1, "a", expect=None).returncode != 0:
-        assert is_restored  # A refusal keeps the promise too.
+        assert restored != "no"  # A refusal keeps the promise too.
         return
     folder = cluster.root / "a"
     for listed in listed_files(folder):

@@ -5,8 +5,8 @@ import shutil
 from harness import blobs
 from harness.exports import comparable, exported, manifest
 from harness.folders import back_up, contents
+from harness.histories import SMALL, STORAGE, back_up_all, restore_on_new_hosts, save
 from test_holes import release
-from test_identity import SMALL, STORAGE, back_up_all, restore, save
 
 FIRST_FILE = "run000001_000000.hdf5"
 
@@ -28,7 +28,7 @@ def test_a_file_that_was_away_at_one_try_is_still_compared(running):
     backups = back_up_all(cluster, "--keep-run")
     save(cluster, "abandoned", 3)
     cluster.pluck("export", "--run", 1, "a")
-    restore(cluster, backups, "--keep-run")
+    restore_on_new_hosts(cluster, backups, "--keep-run")
 
     file, elsewhere = cluster.root / "a" / FIRST_FILE, cluster.root / "tape"
     shutil.copy(file, file.with_name("run000001_000001.hdf5"))  # Whole, and not listed yet.
@@ -65,7 +65,7 @@ def test_an_export_from_while_the_end_of_the_log_was_unknown_is_compared(running
     for name, disk in disks.items():
         shutil.copytree(disk, cluster.folder(name) / "blobs")
     cluster.up()
-    restore(cluster, backups, "--keep-run")
+    restore_on_new_hosts(cluster, backups, "--keep-run")
     go_on(cluster)
     assert_refused_as_it_is(cluster)
 

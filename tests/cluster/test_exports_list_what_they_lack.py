@@ -3,10 +3,8 @@
 from checker.detector import SECOND
 from harness import blobs
 from harness.client import decision
-from harness.folders import put_in_place
+from harness.histories import SMALL, TWO, back_up_all, restore_on_new_hosts, start_in_doubt
 from harness.waiting import now
-from test_identity import SMALL, back_up_all
-from test_salvage import TWO, start_in_doubt
 
 
 def test_over_a_thousand_lost_ranges_are_listed_exactly(running):
@@ -29,9 +27,6 @@ def test_over_a_thousand_lost_ranges_are_listed_exactly(running):
     cluster.pluck("salvage", "--yes")
     backups = back_up_all(cluster)
     cluster.pluck("export", "--run", 1, "a", expect=1)
-    cluster.down()
-    for name, backup in backups.items():
-        put_in_place(cluster, name, backup)
-    cluster.up()
+    restore_on_new_hosts(cluster, backups)
 
     assert "cannot be resumed" not in cluster.pluck("export", "--run", 1, "a", expect=1).stderr

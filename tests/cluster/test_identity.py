@@ -10,85 +10,42 @@ import time
 
 import pytest
 
-from checker.detector import Detector
+from harness import processes
 from harness.client import decision
 from harness.cluster import BINARY
+from harness.disks import SmallDisk
 from harness.exports import comparable, exported, manifest
 from harness.folders import back_up, contents, put_in_place
+from harness.histories import (
+    GOSSIP_S,
+    SMALL,
+    STORAGE,
+    alarms,
+    assert_in_doubt,
+    assert_refused,
+    assert_takes_data,
+    back_up_all,
+    begin_anew,
+    listed,
+    release,
+    release_arguments,
+    restart_on,
+    restart_with,
+    restore,
+    restore_on_new_hosts,
+    salvage,
+    save,
+    start_in_doubt,
+    take_run,
+)
+from harness.layout import THREE_SERVERS
 from harness.waiting import PATIENCE_S, eventually
-
-SMALL = {"detector": Detector(modules=2, buffer_s=2), "readouts": 1, "builders": 1}
-STORAGE = ("storage-0", "storage-1", "storage-2")
-# Longer than it takes storage nodes to compare what they hold, and to delete what they are told to.
-GOSSIP_S = 3
-
-
-def save(cluster, prefix, count=12):
-    for n in range(count):
-        assert cluster.results(decision(f"{prefix}{n}", modules="all")) == ["saved"]
-
-
-def take_run(cluster, prefix):
-    """Returns its records."""
-    run = cluster.start_run()
-    save(cluster, prefix)
-    cluster.stop_run()
-    return cluster.read_run(run).records
-
-
-def release_arguments(cluster, run, folder):
-    cluster.pluck("export", "--run", run, folder)
-    shutil.copytree(cluster.root / folder, cluster.root / f"{folder}-copy")
-    # The released version has no such option, and these tests must fail there for their own reasons.
-    option = [
-        word for word in cluster.pluck("release", "--help").stdout.split() if word == "--same-filesystem"
-    ]
-    return "release", "--run", run, *option[:1], folder, f"{folder}-copy"
-
-
-def release(cluster, run, folder="export"):
-    cluster.pluck(*release_arguments(cluster, run, folder))
-
-
-def start_afresh(cluster, *down_options):
-    cluster.pluck("down", *down_options)
-    cluster.wipe(*STORAGE)
-    cluster.up()
-
-
-def restore(cluster, backups, *down_options):
-    cluster.pluck("down", *down_options)
-    for name, backup in backups.items():
-        put_in_place(cluster, name, backup)
-    cluster.up()
-
-
-def back_up_all(cluster, *down_options):
-    cluster.pluck("down", *down_options)
-    backups = {name: back_up(cluster, name) for name in STORAGE}
-    cluster.up()
-    return backups
-
-
-def restart_on(cluster, name, folder):
-    restart = cluster.kill(name)
-    put_in_place(cluster, name, folder)
-    restart()
+from test_separate_machines import machine
 
 
 def assert_whole(cluster, run, records):
     assert cluster.read_run(run).records == records
     assert cluster.verifies(run)
-
-
-def assert_refused(cluster, name, folder, cause):
-    assert any(cause in alarm for alarm in cluster.alarms_of(name)), cluster.status()["alarms"]
-    assert contents(cluster.folder(name) / "blobs") == contents(folder)
-
-
-def refuse_to_start(cluster):
-    """Returns what `up` says."""
-    return cluster.pluck("up", "--detach", "--timeout", 8, expect=1).stderr
 
 
 @pytest.fixture
@@ -123,6 +80,7 @@ def test_the_folder_of_a_cluster_that_has_released_a_run_deletes_nothing(small):
     cluster.wait_for_two_copies()
     assert_whole(cluster, 1, records)
     assert cluster.alarms_of("storage-2") == []
+    eventually(lambda: cluster.status()["alarms"] == [], "the alarms to clear")
 
 
 def test_the_folder_of_a_cluster_with_more_leaders_does_not_pass_for_the_end_of_the_log(small):
@@ -138,13 +96,15 @@ def test_the_folder_of_a_cluster_with_more_leaders_does_not_pass_for_the_end_of_
 
     restart_on(cluster, "storage-2", foreign)
     time.sleep(GOSSIP_S)
-    restore(cluster, {"storage-2": own})
+    restart_with(cluster, {"storage-2": own})
     assert_whole(cluster, 1, records)
 
-    restore(cluster, {"storage-2": foreign})
-    assert cluster.objects("get", "--run", 1, "1-12") == records
-    assert cluster.start_run() == 2
-    assert_refused(cluster, "storage-2", foreign, "another cluster")
+    restore(cluster, {"storage-2": foreign}, "--from", "storage-0")
+    for run in (2, 3):  # Once it has been given up, it is in no start's way.
+        assert cluster.objects("get", "--run", 1, "1-12") == records
+        assert cluster.start_run() == run
+        assert_refused(cluster, "storage-2", foreign, "another cluster")
+        restart_with(cluster, {})
 
 
 def test_one_own_folder_against_one_foreign_one_is_not_called_the_foreign_one(small):
@@ -152,11 +112,20 @@ def test_one_own_folder_against_one_foreign_one_is_not_called_the_foreign_one(sm
     take_run(other, "other")
     other.down()
     take_run(cluster, "own")
+    own = listed(cluster, 1)
     cluster.down()
-    put_in_place(cluster, "storage-0", back_up(other, "storage-0"))
+    foreign = back_up(other, "storage-0")
+    put_in_place(cluster, "storage-0", foreign)
     cluster.wipe("storage-1")
-    errors = refuse_to_start(cluster)
-    assert "cannot tell which" in errors and "storage-0" in errors and "storage-2" in errors
+    start_in_doubt(cluster)
+    assert all(words in alarms(cluster) for words in ("do not belong together", "storage-0", "storage-2"))
+    assert "--from" in cluster.pluck("salvage", "--yes", expect=1).stderr
+    assert_in_doubt(cluster)
+
+    salvage(cluster, "--from", "storage-2")
+    assert listed(cluster, 1) == own
+    assert_takes_data(cluster)
+    assert_refused(cluster, "storage-0", foreign, "another cluster")
 
 
 def test_folders_that_have_changed_nodes_stop_the_start_with_the_cause(small):
@@ -167,11 +136,90 @@ def test_folders_that_have_changed_nodes_stop_the_start_with_the_cause(small):
     for n, name in enumerate(STORAGE):
         put_in_place(cluster, name, backups[(n + 1) % 3])
 
-    assert "the folder of storage-0 belongs to storage-1" in refuse_to_start(cluster)
+    errors = cluster.pluck("up", "--detach", "--timeout", 8, expect=1).stderr
+    assert "the folder of storage-0 belongs to storage-1" in errors
+    for options in ([], ["--from", "storage-0"], ["--empty"]):
+        assert "belongs to" in cluster.pluck("salvage", *options, "--yes", expect=1).stderr
     for n, name in enumerate(STORAGE):
         assert contents(cluster.folder(name) / "blobs") == contents(backups[(n + 1) % 3])
-    restore(cluster, dict(zip(STORAGE, backups)))
+    restart_with(cluster, dict(zip(STORAGE, backups)))
     assert_whole(cluster, 1, records)
+
+
+@pytest.mark.parametrize("was_full", [False, True])
+def test_a_foreign_folder_keeps_its_lent_files(configured, cleanup, was_full):
+    other = configured(storage=2)
+    disks = [cleanup.enter_context(SmallDisk(other.folder(name), 64)) for name in other.names("storage")]
+    other.up()
+    other.start_run()
+    assert other.results(decision("k")) == ["saved"]
+    for disk in disks if was_full else []:
+        disk.fill()
+    other.stop_run()
+    other.down()
+    other.up()
+    other.down()
+    foreign = back_up(other, "storage-0")
+
+    cluster = configured()
+    cluster.up()
+    restore(cluster, {"storage-0": foreign}, "--from", "storage-1")
+    eventually(lambda: cluster.alarms_of("storage-0"), "the folder to be refused")
+    time.sleep(2)
+    assert_refused(cluster, "storage-0", foreign, "another cluster")
+
+
+def test_a_foreign_folder_that_is_swapped_in_gets_no_files(running):
+    other, cluster = running(**SMALL), running(**SMALL, storage=2)
+    save(other, "other", 1)
+    other.down()
+    foreign, own = back_up(other, "storage-0"), cluster.folder("storage-0") / "blobs"
+    before = contents(foreign)
+    client = cluster.client(timeout=4)
+    resume = cluster.pause("storage-0")
+    own.rename(own.with_name("aside"))
+    foreign.rename(own)
+    client.feed(decision("first"))
+    time.sleep(0.05)
+    resume()
+    time.sleep(GOSSIP_S)
+    assert contents(own) == before
+
+
+def test_a_blank_folder_does_not_go_to_a_cluster_that_names_its_host_by_mistake(configured):
+    rest = [name for names in THREE_SERVERS.values() for name in names if name != "storage-2"]
+    hosts = {"server": rest, "store": ["storage-2"]}
+    owner, copy = configured(hosts=hosts), configured(hosts=hosts)
+    owner.pluck("credentials")
+    shutil.copytree(owner.root / "state" / "credentials", copy.root / "state" / "credentials")
+    copy.config.write_text(owner.config.read_text().replace(owner.layout.addresses()["server"], "127.0.0.9"))
+    owner.pluck("up", "--detach", "--no-restart", "--host", "store")
+
+    copy.pluck("up", "--detach", "--no-restart", "--host", "server", expect=None)
+    copy.shared_memory |= processes.shared_memory_folders(copy.processes())
+
+    def taken():
+        return [
+            file for kind in ("stamp", "pages") for file in owner.folder("storage-2").glob(f"blobs/{kind}-*")
+        ]
+
+    eventually(lambda: taken() or "is kept from" in " ".join(copy.alarms_of("storage-2")), "the alarm")
+    time.sleep(GOSSIP_S)
+    assert not taken()
+
+
+def test_a_blank_folder_goes_to_its_own_cluster_though_the_files_differ_in_an_address(configured):
+    rest = [name for names in THREE_SERVERS.values() for name in names if name != "storage-2"]
+    rest.remove("monitor-0")
+    cluster = configured(hosts={"server": rest, "store": ["storage-2"], "screen": ["monitor-0"]})
+    files = {host: machine(cluster, host) for host in ("server", "store")}
+    address = cluster.layout.addresses()["screen"]
+    files["store"].write_text(files["store"].read_text().replace(address, "127.0.0.19"))
+    # By hand, since a supervisor would take up the leader's addresses.
+    cluster.spawn("node", "storage-2", "-c", files["store"])
+    cluster.pluck("up", "--detach", "--host", "server", "-c", files["server"])
+    cluster.shared_memory |= processes.shared_memory_folders(cluster.processes())
+    eventually(lambda: list(files["store"].parent.glob("**/blobs/stamp-*")), "a stamp")
 
 
 def test_a_reader_from_before_a_reset_deletes_nothing_and_is_told(small):
@@ -188,7 +236,7 @@ def test_a_reader_from_before_a_reset_deletes_nothing_and_is_told(small):
     with subprocess.Popen([sys.executable, "-c", script], env=environment, **pipes) as reader:
         try:
             assert [reader.stdout.readline() for _ in range(12)] == [f"followed{n}\n" for n in range(12)]
-            start_afresh(cluster, "--keep-run")
+            begin_anew(cluster, "--keep-run")
             assert cluster.start_run() == 1
             save(cluster, "new")
             time.sleep(GOSSIP_S)
@@ -230,38 +278,15 @@ def test_a_slow_release_does_not_reach_into_the_next_history(small, replacement)
         slow = cluster.spawn(*arguments, "--jobs", 1, stderr=subprocess.PIPE, text=True)
         eventually(last_file.is_awaited, "the release to reach its last file")
         if replacement == "emptied":
-            start_afresh(cluster)
+            begin_anew(cluster)
             cluster.start_run()
         else:
-            restore(cluster, backups)
+            restore_on_new_hosts(cluster, backups)
         save(cluster, "new")
         cluster.stop_run()
     errors = slow.communicate(timeout=PATIENCE_S)[1]
     assert slow.returncode == 1 and "emptied or restored" in errors
     assert len(cluster.read_run(1).records) == 12 and cluster.verifies(1)
-
-
-def test_a_folder_from_before_a_restore_deletes_nothing(small):
-    cluster = small()
-    first = take_run(cluster, "first")
-    backups = back_up_all(cluster)
-    take_run(cluster, "abandoned")
-    cluster.kill(cluster.leader())()
-    release(cluster, 1, "one")
-    release(cluster, 2, "two")
-    take_run(cluster, "abandoned too")
-    later = back_up(cluster, "storage-2")
-    restore(cluster, backups)
-    second = take_run(cluster, "second")
-
-    restart_on(cluster, "storage-2", later)
-    time.sleep(GOSSIP_S)
-    for _ in ("now", "and after a restart"):
-        assert cluster.objects("get", "--run", 2, "1-12") == second
-        assert cluster.objects("get", "--run", 1, "1-12") == first
-        assert_refused(cluster, "storage-2", later, "another history")
-        restore(cluster, {})
-    assert cluster.start_run() == 3
 
 
 def test_an_export_is_resumed_after_a_restore_only_if_the_run_still_has_its_records(small):
@@ -273,7 +298,7 @@ def test_an_export_is_resumed_after_a_restore_only_if_the_run_still_has_its_reco
     save(cluster, "abandoned", 3)
     cluster.pluck("export", "--run", 1, "abandoned")
     before = contents(cluster.root / "abandoned")
-    restore(cluster, backups)
+    restore_on_new_hosts(cluster, backups)
     save(cluster, "kept", 6)
     cluster.stop_run()
 

@@ -2,23 +2,17 @@
 
 from checker.detector import SECOND
 from harness.client import decision
+from harness.histories import SMALL, TWO, cut_power
 from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 from test_clocks import skewed
-from test_damaged_end import is_called_lost
-from test_identity import SMALL
-from test_salvage import TWO
+from test_salvage import is_called_lost
 
 
 def boot(cluster, ahead_s):
     for name in cluster.nodes():
         is_ahead = name.startswith(("link", "readout", "trigger"))
         cluster.start(name, env=skewed(ahead_s) if is_ahead else None)
-
-
-def cut_power(cluster):
-    cluster.kill_everything()
-    cluster.lose_memory()
 
 
 def salvage_ahead_and_correct_the_clocks(cluster, ahead_s):

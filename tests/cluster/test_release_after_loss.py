@@ -1,7 +1,7 @@
 """A loss excuses `release` from comparing only what is lost."""
 
 from harness import blobs
-from test_identity import SMALL, back_up_all, release_arguments, restore, save
+from harness.histories import SMALL, back_up_all, release_arguments, restore_on_new_hosts, save
 
 
 def test_accepted_losses_do_not_excuse_an_export_of_other_records(running):
@@ -11,7 +11,7 @@ def test_accepted_losses_do_not_excuse_an_export_of_other_records(running):
     save(cluster, "abandoned", 3)
     cluster.stop_run()
     release = release_arguments(cluster, 1, "export")
-    restore(cluster, backups)
+    restore_on_new_hosts(cluster, backups)
     lost = blobs.packs(cluster, 1)
     save(cluster, "kept", 3)
     cluster.stop_run()

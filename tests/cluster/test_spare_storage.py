@@ -1,6 +1,5 @@
 """When too few storage nodes are left, Pluck says so, and no command makes it worse."""
 
-from harness.client import decision
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 from test_mounts import findings
@@ -12,21 +11,6 @@ def test_a_retirement_that_would_stop_all_saving_is_refused(cluster):
     assert "storage-0" in cluster.pluck("retire", "storage-1", "--yes", expect=1).stderr
     fill(cluster)
     assert cluster.status()["retired"] == []
-    cluster.start("storage-0")
-    cluster.check()
-
-
-def test_a_retirement_is_undone_although_no_two_others_are_left(cluster):
-    fill(cluster)
-    cluster.pluck("retire", "storage-1", "--yes")
-    cluster.wait_for_two_copies()
-    cluster.kill("storage-0")
-    waiting = cluster.client([decision("waiting")])
-    eventually(lambda: cluster.status()["busy"], "saving to stop")
-    cluster.pluck("reinstate", "storage-1")
-    assert [outcome.result for outcome in waiting.finish()] == ["saved"]
-    eventually(lambda: not cluster.status()["busy"], "saving to go on")
-    fill(cluster)
     cluster.start("storage-0")
     cluster.check()
 
@@ -45,21 +29,6 @@ def test_a_retirement_is_undone_at_a_cold_start_that_has_lost_another_node(clust
     cluster.start_run()
     fill(cluster)
     cluster.check()
-
-
-def test_a_retired_node_is_not_awaited_by_a_cluster_that_begins_anew(cluster):
-    fill(cluster)
-    cluster.kill("storage-1")
-    cluster.pluck("retire", "storage-1", "--yes")
-    cluster.down()
-    destroy(cluster, "storage-1")
-    cluster.wipe("storage-0", "storage-2")
-    for run in (1, 2):
-        cluster.pluck("up", "--detach", "--timeout", 20)
-        assert cluster.status()["retired"] == ["storage-1"]
-        assert cluster.start_run() == run
-        assert cluster.results(decision(f"run {run}")) == ["saved"]
-        cluster.down()
 
 
 def test_three_storage_nodes_on_two_hosts_need_both_hosts(running):

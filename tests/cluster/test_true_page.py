@@ -1,9 +1,9 @@
 """The web page draws only what it names, and shows what it cannot know as not known."""
 
 from harness.client import decision
+from harness.histories import TWO, begin_anew, start_in_doubt
 from harness.waiting import eventually
 from harness.web import Site
-from test_salvage import TWO, start_in_doubt
 from test_web_page import browser  # noqa: F401
 
 
@@ -50,9 +50,7 @@ def test_no_picture_is_left_to_drag_on_while_another_loads(cluster, browser):  #
 
 def test_a_row_from_before_a_fresh_start_draws_no_other_record(cluster, browser):  # noqa: F811
     open_with_a_record(cluster, browser)
-    cluster.down()
-    cluster.wipe(*cluster.names("storage"))
-    cluster.up()
+    begin_anew(cluster)
     assert cluster.start_run() == 1
     assert cluster.results(decision("another")) == ["saved"]
     Site(cluster)

@@ -50,4 +50,4 @@ rule_tests(witnesses SIZE ${backups}
            RULES notes naming_heads remembering_heads inheriting_heads outranking passing_over_given_up_pages
                  placing_acknowledgements keeping_unexplained_notes)
 rule_tests(witnesses SIZE ${retirements}
-           RULES hearing_retired_nodes keeping_to_nodes_in_service a_witness_of_the_clean_end)
+           RULES hearing_retired_nodes keeping_to_nodes_in_service)

@@ -7,7 +7,8 @@
  *
  * Checked at every start, for the saved pages that no operator has given up:
  *   - It hides none that a host which it hears has ever noted, unless that note was lost.
- *   - It hides none at all if one disk has failed, or two that show it, or any number whose hosts kept their bookmarks.
+ *   - It hides none at all if one disk has failed (but for a trial's), or two that show it, or any number whose hosts
+ *     kept their bookmarks.
  *   - It needs no operator after one failed disk, or two emptied ones after a clean end, unless some witness names a
  *     history that was never given up.
  * So the limit is a loss that no host which is heard has noted, on disks that failed together with their bookmarks.
@@ -65,7 +66,7 @@ byte failed;           /* Disks that have taken no committed page since they fai
 byte unmarked;         /* Those of them that may look sound. */
 byte forgetful;        /* Those of them whose bookmark went too. */
 bit changing;          /* A start has left the history of `head`, and has not yet committed a page. */
-bit left_out_2;        /* A start without node 2 has left out its newest page. */
+byte passed_by;        /* Nodes whose last page a start has left out, being without them or on a trial's folder. */
 bit after_down;
 byte faults;
 
@@ -156,11 +157,7 @@ inline find_newest() {
   from = best
 }
 
-#ifdef WITHOUT_A_WITNESS_OF_THE_CLEAN_END
-#define ENDED_CLEANLY (page[from].clean_end && !went_on)
-#else
 #define ENDED_CLEANLY (page[from].clean_end && !went_on && witnesses > 0)
-#endif
 #define IS_NEW (highest == 0)
 #define STARTS (!unexplained && (IS_NEW || flaws <= (ENDED_CLEANLY -> 2 : 1)))
 
@@ -185,11 +182,8 @@ inline check_refusal() {
   }
   for (i : 0 .. NODES - 1) {
     stranded = stranded || (HAS(heard, i) && (IS_STRANDED(stamp[i]) || IS_STRANDED(page[newest[i]].follows) ||
-                                              IS_FOREIGN(newest[i])))
+                                              IS_FOREIGN(newest[i]) || (HAS(passed_by, i) && IS_STRANDED(acknowledged[i]))))
   }
-#ifdef RETIRE
-  stranded = stranded || (HAS(heard, 2) && left_out_2 && IS_STRANDED(acknowledged[2]));
-#endif
   takers = (failed | ~heard) & (AWAITED(head) | AWAITED(from));
   assert(stranded || COUNT(takers) > (after_down && !page[head].retires && !unmarked -> 2 : 1))
 }
@@ -204,7 +198,10 @@ inline begin_page(in_epoch) {
   page[draft].given_up = page[from].given_up;
   page[draft].retires = page[from].retires;
   page[draft].is_firm = page[from].retires && (page[from].is_firm || from == head);
-  left_out_2 = left_out_2 || (heard && !HAS(heard, 2) && !ON_THE_WAY(acknowledged[2], draft));
+  for (i : 0 .. NODES - 1) {
+    takers = heard && (!HAS(heard, i) || (backup != 1 && from == backup));
+    passed_by = passed_by | (takers && !ON_THE_WAY(acknowledged[i], draft) -> BIT(i) : 0)
+  }
   after_down = false
 }
 
