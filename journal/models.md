@@ -33,3 +33,33 @@ An operator's word to go on without a node is safe only for the search that it w
 search it would be the case `hearing_all`.
 
 Counting opening pages as heads is harmless with three terms, and takes four to break.
+
+## Witnesses
+
+`witnesses.pml` checks which history a cold start takes. It was written before the code.
+
+| Scenario | Size | States | Time on a busy machine |
+|---|---|---|---|
+| Backups and trial restores | 4 pages, 2 faults | 5,637,692 | 37 s |
+| Retirements and clean ends | 4 pages, 2 faults | 2,927,556 | 26 s |
+
+`lost_tail.pml` was not extended. Its pages lie on one line, and it already has 12.5 million states. Here they form a tree, and a page is written in
+one step. A backup that could be taken at any time had passed 4.5 million states without trial restores, so it is always of the first page. Four pages are enough to
+restore it twice. A fault may strike one host or all three.
+
+The design said that a witness must lie on the way to the newest page or to a given-up head. That was not enough. Each of these has a counterexample:
+
+| Rule | Without it |
+|---|---|
+| `placing_acknowledgements` | A bookmark's last page was compared with the newest by rank. One folder of a trial restore with a higher epoch then hid the last second. |
+| `inheriting_heads` | After two salvages, a host that was off for both stopped a plain start, although its head had been given up. |
+| `passing_over_given_up_pages` | A head that is given up under a running leader may outrank the living history. Its folder then gave the newest page. |
+| `outranking` | A folder whose stamp lags is not refused, and its abandoned pages hid those of the salvage. |
+
+The design's own rules have theirs too: `notes`, `naming_heads` (a generation number instead), `remembering_heads`, `keeping_unexplained_notes`, `hearing_retired_nodes` and
+`keeping_to_nodes_in_service`. The search also showed that a folder's newest page must be a witness beside its stamp, or folders that are not yet stamped let a given-up one win.
+
+One case is left in the limit: a whole host of a trial restore, bookmark included, that is carried back after a power cut. It hides the pages that nobody had noted.
+
+Most of the broken assertions on the way were the checks' own, which asked for a start after faults that nothing promises it for. One misled for a while: the rule that a
+clean end needs a sound node in service seemed to have a counterexample, but the full model failed in the same way then. It has none at this size, and is kept.

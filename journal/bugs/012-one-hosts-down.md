@@ -14,7 +14,7 @@ run, and any one such bookmark made old or empty folders pass for a restore.
 host that stayed down while the others worked. And it counts only if that node's host was itself stopped by `down`, which covers a
 stopped run and a crash within the 10 s. The lapse alone would have left those three cases.
 
-**Test.** `test_one_hosts_down_does_not_excuse_old_folders_after_a_crash` in `tests/cluster/test_wrong_history.py`, and the
+**Test.** `test_one_hosts_down_does_not_excuse_old_folders_after_a_crash` in `tests/cluster/test_witnesses.py`, and the
 simulator's `OldFoldersAreNoRestoreIfTheRunWentOnAfterADown`.
 
 **Cost.** Reasoned: a restore after `down` on only some hosts may ask for `salvage`. The manual has always said every host.

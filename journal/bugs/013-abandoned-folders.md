@@ -14,7 +14,7 @@ also when the folders were.
 is dropped only if another bookmark has followed the folders' history beyond the fork, and its own folder has not. That is the
 node which missed a restore or a salvage, or was refused. Folders of another cluster are treated alike.
 
-**Test.** `test_folders_of_an_abandoned_history_do_not_pass_after_a_crash` in `tests/cluster/test_wrong_history.py`, and the
+**Test.** `test_folders_of_an_abandoned_history_do_not_pass_after_a_crash` in `tests/cluster/test_restores.py`, and the
 simulator's `FoldersOfAnAbandonedHistoryAreNoRestoreWithoutADown`.
 
 **Cost.** Reasoned: a power cut in the first milliseconds after a restore or a salvage, before the bookmarks have moved, asks for

@@ -15,7 +15,7 @@ the start. A bookmark with such a page raises a doubt if its node's folder is st
 treated every such folder and bookmark as foreign. Two random trials of the simulator then waited for an operator: a leader whose
 etcd cluster is gone goes on writing pages that are never committed, and honest nodes hold those.
 
-**Test.** `test_one_folder_of_a_trial_restore_does_not_outvote_the_pages_of_the_others` in `tests/cluster/test_wrong_history.py`,
+**Test.** `test_one_folder_of_a_trial_restore_does_not_outvote_the_pages_of_the_others` in `tests/cluster/test_restores.py`,
 and the simulator's `PagesAloneOutvoteACopyThatWasStartedElsewhere`.
 
 **Cost.** Reasoned: with five or more storage nodes, such pages and two new etcd clusters in a row can tie the vote.

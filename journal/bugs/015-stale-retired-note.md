@@ -16,6 +16,6 @@ for beginning anew after a crash. `retire` refuses likewise, and names both ways
 simpler, but would have broken the documented way to begin anew.
 
 **Test.** `test_a_note_that_outlasted_its_retirement_does_not_discard_the_log` and
-`test_two_new_hosts_beside_a_retired_node_do_not_begin_again_at_run_1` in `tests/cluster/test_wrong_history.py`.
+`test_two_new_hosts_beside_a_retired_node_do_not_begin_again_at_run_1` in `tests/cluster/test_last_two_nodes.py`.
 
 **Cost.** Bookmarks of version 3 have one more field. A cluster that begins anew on bookmarks of version 2 needs `retire` again.

@@ -15,7 +15,7 @@ as strict with every stamp file in a folder, and refused good folders: after man
 away are still there. Now one stamp must be within the history, and none outside it.
 
 **Test.** `test_a_folder_that_has_missed_all_listed_eras_is_admitted_only_if_the_log_went_through_it` in
-`tests/cluster/test_wrong_history.py`. The unit test that expected any old folder to catch up now expects that only once it is
+`tests/cluster/test_restores.py`. The unit test that expected any old folder to catch up now expects that only once it is
 adopted.
 
 **Cost.** A folder that has missed 16 starts needs a `down` and `up` before it is used again. Until then it serves reads.

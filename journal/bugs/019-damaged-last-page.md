@@ -19,7 +19,7 @@ the note at a restart. A note that stayed behind could then have been taken as p
 need. Now a note that cannot be written is removed, and a node that cannot do that either takes no pages and raises an alarm. The
 file stays open, so a shortage of descriptors does not stop the log.
 
-**Test.** `test_a_saved_record_does_not_silently_go_with_the_last_pages` in `tests/cluster/test_damaged_end.py`, and
+**Test.** `test_a_saved_record_does_not_silently_go_with_the_last_pages` in `tests/cluster/test_salvage.py`, and
 `tests/unit/storage/page_note_test.cpp`. The simulator now lets every copy of the last pages rot after a power cut, in random trials and
 in `ALastPageThatRotsAfterAPowerCutIsNotTakenForATornWrite`.
 

@@ -1,6 +1,6 @@
 # `salvage` gives no record to accepted triggers
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** a model that wrote none of the code, trying the project's known weak points.
 
@@ -18,8 +18,8 @@ What stays open is a salvage in which a bookmark is lost too, or names a later p
 same whether or not a lost page saved a trigger, and its samples may have been freed since. So either some triggers get no record, or
 some get a second one that differs from the one that a client has read. They get none, and a retry ends in `unknown`.
 
-**Test.** The last two tests of `tests/cluster/test_damaged_end.py`, of which the one without bookmarks is expected to fail. In the
-simulator, `ASalvageThatLosesNoPageSavesWhatWasAcceptedEvenIfItsFirstLeaderDies` and `ASalvageMakesNoRecordThatALostPageHad`. After any
+**Test.** `test_a_salvage_saves_the_accepted_triggers` and `test_without_the_bookmarks_they_get_no_record_and_retries_end_in_unknown` in
+`tests/cluster/test_salvage.py`. In the simulator, `ASalvageThatLosesNoPageSavesWhatWasAcceptedEvenIfItsFirstLeaderDies` and `ASalvageMakesNoRecordThatALostPageHad`. After any
 salvage that drops a committed page, the simulator takes a record for an earlier trigger as a finding.
 
 **Cost.** None beyond that of bug 19.

@@ -15,7 +15,7 @@ there is no successor if etcd confirms the leader afterwards. The leader then na
 claims if they are still just those. Putting the era into each Keep would not do alone, since a node cannot tell which
 of two eras is the live one. Raising the epoch past the node's would not either: a large step means a salvage.
 
-**Test.** `tests/cluster/test_missed_down.py`.
+**Test.** `tests/cluster/test_beginning_anew.py`.
 
 **Cost.** One more field in each of two messages of version 3. Reasoned: such a node is heard after two round trips and
 a swap in etcd.

@@ -25,7 +25,7 @@ and a folder was judged only at the next listing.
   at its own addresses, and raises an alarm. Comparing the two files alone would have stopped first starts, since hosts may spell addresses differently.
   The node's bookmark cannot decide either: a node that was away while its own cluster began anew has a foreign one.
 
-**Test.** `tests/cluster/test_swapped_folders.py`, the last test of
+**Test.** `tests/cluster/test_restores.py`, the last test of
 `tests/cluster/test_first_mount.py`, and the simulator's `ARestoreThatMissesOneFolderWaitsForAnOperator`.
 
 **Cost.** Reasoned: 9 bytes in each heartbeat, and one `statx` for each new segment. A folder that is replaced under a node takes no new file for about a second. Two

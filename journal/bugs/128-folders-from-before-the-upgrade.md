@@ -11,6 +11,6 @@ started without an alarm, and the run was gone.
 
 **Fix.** The fix of bug 13 cured it, and nothing more was changed. Such a bookmark is now a reason for doubt.
 
-**Test.** The first test of `tests/cluster/test_swapped_folders.py`.
+**Test.** The first test of `tests/cluster/test_witnesses.py`.
 
 **Cost.** None.

@@ -16,7 +16,7 @@ start. A stamp that is found counts as adopted, for writing pages and in the lea
 written until then, and the folder soon has a new stamp. Keeping the stamp adopted across cold starts was the first idea. But a start
 does not hear a retired node, which may have run in any era since, so it cannot know which stamp to keep.
 
-**Test.** `tests/cluster/test_late_reinstatement.py`, with a leader that lives and one that dies with the storage node. It takes over
+**Test.** `tests/cluster/test_last_two_nodes.py`, with a leader that lives and one that dies with the storage node. It takes over
 a minute, for its 16 starts.
 
 **Cost.** Reasoned: a few reads of pages at such a `reinstate`.

@@ -15,7 +15,7 @@ of the configuration, so they cannot show it.
 **Fix.** Every node in service that answers must have been started after its own host's `down`. The first idea was to ask that only of
 the bookmarks that are furthest. But the host that went down may have heard the last orders alone, and would then again speak for all.
 
-**Test.** `tests/cluster/test_one_hosts_down.py`.
+**Test.** `tests/cluster/test_witnesses.py`.
 
 **Cost.** Reasoned: if a storage host in service was dead during the `down`, a restore asks for `salvage`, and beginning anew needs
 the bookmarks deleted. The manual has always said every host.

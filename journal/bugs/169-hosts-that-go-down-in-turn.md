@@ -16,6 +16,6 @@ reach the first. Their bookmarks name these pages, so `went_on` (`trigger/standb
 command changes anything. So the pages after a clean end are passed over if all hosts went down, every bookmark is exact, the furthest has the clean end's count, and no two
 nodes acknowledged a page beyond it. The next era begins after those pages, so the lost disks are taken back if they turn up.
 
-**Test.** `test_hosts_that_go_down_in_turn_leave_a_clean_end.py`.
+**Test.** `test_witnesses.py`.
 
 **Cost.** A field in the orders and the bookmark, in version 3. A stamp and a bookmark for each page between `down` and the end.

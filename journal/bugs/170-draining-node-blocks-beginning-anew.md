@@ -16,6 +16,6 @@ answers.
 the node retired, or are all deleted. The start then goes on as beside any retired node, and `up` waits for that. The node's folder is left as it is. Deciding this in the
 search for the log's end was rejected: the new cluster would have had the node in service, on a folder that it refuses.
 
-**Test.** `test_beginning_anew_leaves_out_a_draining_node.py`.
+**Test.** `test_beginning_anew.py`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ is not among those.
 **Fix.** `release` finds the run's lost tail once, and the comparison counts those numbers among the records that a file may have
 beyond the cluster's. Without `--accept-losses` such a run is refused, as before.
 
-**Test.** `test_an_export_from_before_a_salvage_can_release.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** Reasoned: releasing a run that was cut short reads its log once more.

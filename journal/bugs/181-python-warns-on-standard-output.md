@@ -14,6 +14,6 @@ standard error. `RecordStream` does not ask for `RunWatch::lost_tail`.
 **Fix.** At the end of a run that was cut short, the stream adds the lost tail to its losses and raises `PluckError`, unless only
 triggers before the tail were asked for. The Python module sends the library's warnings to standard error.
 
-**Test.** `test_python_tells_of_a_lost_tail_off_standard_output.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** Reasoned: reading such a run takes one more pass over its log.

@@ -15,6 +15,6 @@ passes no `Losses`, so a hole there is an error. `export/export.cpp:176` and `ex
 
 **Fix.** The search for the run's last trigger goes on across holes, and counts their records as lost.
 
-**Test.** `test_a_salvaged_run_with_a_last_hole_can_be_released.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ listed losses for a difference.
 that has shown it to be of this history, it is written again as after any return of data. The first try wrote such a file again
 without a comparison, and an existing test showed that this replaces the file of an abandoned history.
 
-**Test.** `test_an_export_from_an_unknown_end_is_filled.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** None.

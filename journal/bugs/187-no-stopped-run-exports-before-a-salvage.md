@@ -14,6 +14,6 @@ history's. `check_livetime_is_no_worse` (`export/export.cpp:125`) then refuses e
 **Fix.** A manifest whose final live time is the log's own loses nothing when it is replaced, so only one that differs is refused.
 Skipping the check for a new manifest alone would have left the repeat of that export refused.
 
-**Test.** `test_a_stopped_run_is_exported_while_the_end_is_unknown.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** None.

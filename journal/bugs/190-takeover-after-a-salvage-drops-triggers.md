@@ -15,6 +15,6 @@ them by `is_settled` (`log/hole.h:32`, `Follower::finish`).
 
 **Fix.** That of [204](204-salvage-stops-the-run-too-early.md), which the simulator found at the same time: the run stays `stopping` until its triggers are saved.
 
-**Test.** `test_a_salvaged_run_stays_open_until_saved.py`.
+**Test.** `test_salvage.py`.
 
 **Cost.** None.

@@ -19,6 +19,6 @@ It does not see that the bookmark is older than a page which the log names that 
 **Fix.** A bookmark proves nothing if the newest page names its node as a holder of a later page than the bookmark knows of. That is the same sign by which an old folder
 is told. Disks that all go back to just where the surviving log ends are bug 231.
 
-**Test.** `test_salvage_makes_no_second_record.py`.
+**Test.** `test_salvage.py`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ and the bookmarks have been dropped by then (`HeadSearch::review_bookmarks`).
 
 **Fix.** A folder also counts as old if its own node's bookmark has acknowledged a later page, and the bookmarks are kept for that if some folder has reached them.
 
-**Test.** `test_every_partial_restore_is_noticed.py`.
+**Test.** `test_restores.py`.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ Before the fix of bug 187 the export was refused by accident.
 
 **Fix.** While the end is unknown, a hole does not end the latest run. It stays open unless its stop is in a page that can be read.
 
-**Test.** `test_a_hole_does_not_end_an_open_run_at_an_unknown_end.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** A run whose stop was in the hole counts as open until the disks are back or the log is salvaged.

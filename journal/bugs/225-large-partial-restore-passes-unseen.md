@@ -16,6 +16,6 @@ are weighed against all nodes in service (`:149`). In the `full` profile that is
 **Fix.** A bookmark also names the last stamp that its node has synced. A folder with an earlier stamp has gone back, whether or not it has pages.
 Comparing the stamp with the bookmark's `committed` was rejected: the two are written side by side, so a power cut could make half of all folders look old.
 
-**Test.** `test_a_partial_restore_of_many_nodes_is_noticed.py`.
+**Test.** `test_restores.py`.
 
 **Cost.** A field in the bookmark, in version 3.

@@ -1,6 +1,6 @@
 # Disks that all go back to one moment pass for a power cut
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** the model that fixed bug 192, as what that fix leaves.
 
@@ -9,10 +9,11 @@ bookmarks from before that, but no older than the last page of storage-2. The cl
 
 **Cause.** Nothing that is left has heard of the first record.
 
-**Fix.** None is possible at the start. Every byte on every disk is what a power cut at that earlier moment would have left, and after that one the
+**Fix.** Every host now keeps a note of the latest commit, so the case as it was found asks for a salvage. What is left is a loss that no host which the
+start hears has noted: that of the last second, or one whose notes went back too. Every byte on every disk is then what a power cut at that earlier moment would have left, and after that one the
 cluster must start by itself and record its accepted triggers. The only prevention is a third witness of each commit, which would stop saving whenever one of three storage
 nodes is down.
 
-**Test.** Expected to fail: the last test of `test_salvage_makes_no_second_record.py`.
+**Test.** The two cases of `test_all_disks_with_a_record_go_back` in `test_salvage.py`.
 
 **Cost.** None.

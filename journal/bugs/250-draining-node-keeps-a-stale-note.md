@@ -15,6 +15,6 @@ draining, although the log has it in service.
 **Fix.** Once there is a leader, the supervisor removes the notes of each of its draining nodes that the log has in service. Only a node that the log has
 retired counts as drained.
 
-**Test.** `test_a_restore_takes_back_a_draining_node.py`.
+**Test.** `test_restores.py`.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ at the unsaved trigger.
 
 **Fix.** While the end is unknown, a hole ends no run.
 
-**Test.** `test_a_hole_does_not_end_a_rolled_run_at_an_unknown_end.py`.
+**Test.** `test_readers_of_a_lost_end.py`.
 
 **Cost.** Any run whose stop was in a hole counts as open until the disks are back or the log is salvaged.

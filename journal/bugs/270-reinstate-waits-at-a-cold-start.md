@@ -15,6 +15,6 @@ node. `retire` sends only `GoOnWithout`, and the standby then has no second node
 the search to go on without the silent one, and says so. The search still judges the end of the log as it does after `retire`.
 Since bug 303 the operator must name the silent node.
 
-**Test.** `test_a_retired_node_stands_in_at_a_cold_start.py`.
+**Test.** `test_last_two_nodes.py`.
 
 **Cost.** `reinstate` polls the status first.

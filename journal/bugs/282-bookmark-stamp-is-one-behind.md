@@ -16,6 +16,6 @@ because `down` gives further orders.
 
 **Fix.** The bookmark is moved when a stamp has been synced, and keeps that place within an era.
 
-**Test.** `test_a_partial_restore_after_a_power_cut_is_noticed.py`.
+**Test.** `test_restores.py`.
 
 **Cost.** One more write of the bookmark for each stamp.

@@ -16,6 +16,6 @@ since the supervisor wins the race on one host.
 **Fix.** The supervisor repeats the retirement also while the trigger nodes are in doubt, if the node was left on purpose. `retire` takes a doubt for the
 answer only after 3 s, by when a new search has ended.
 
-**Test.** `test_beginning_anew_ends_a_doubt_over_a_draining_node.py`.
+**Test.** `test_beginning_anew.py`.
 
 **Cost.** A `retire` that ends in a doubt says so 3 s later.

@@ -12,6 +12,6 @@ the later history, and deleted the restored packs.
 **Fix.** If the furthest folder is as its own bookmark last knew it, the search asks first whether the others have gone back. Always asking that
 first was rejected: the stamps in a whole backup may differ by a page.
 
-**Test.** `test_a_partial_restore_after_downs_in_turn_is_noticed.py`.
+**Test.** `test_restores.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `Ballast::replenish` takes loans back only once this process has appended to the folder. A node stamps a folder as soon as it is confirmed, and writes nothing to a refused one. A write that needs the room still gets it, so a leader can open its log on a full disk.
 
-**Test.** `test_a_refused_folder_keeps_its_lent_files.py`.
+**Test.** `test_identity.py`.
 
 **Cost.** None.

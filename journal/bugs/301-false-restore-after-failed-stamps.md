@@ -12,6 +12,6 @@ Status: fixed
 
 An earlier attempt left the bookmark as it was, and trusted `acknowledged` only once the bookmark had a stamp. A partial restore then passed unseen and its packs were deleted.
 
-**Test.** `test_failed_stamps_are_no_restore.py`, and the simulator's `FoldersThatCouldNotBeStampedInANewEraHaveNotGoneBack`. The scenario after that one guards the other side.
+**Test.** `test_restores.py`, and the simulator's `FoldersThatCouldNotBeStampedInANewEraHaveNotGoneBack`. The scenario after that one guards the other side.
 
 **Cost.** Reasoned: the bookmark's write after a stamp no longer waits 250 ms, so it is less often shared with the news of a page.

@@ -15,6 +15,6 @@ explains it and asks first.
 **Fix.** `reinstate` gives up a node only if the operator names it, with `--without`. Otherwise it says what the cluster waits for, what that option risks,
 and waits as it did at 2fe2898. A `--yes` was rejected: a script would give it always, and it names no node.
 
-**Test.** `test_reinstate_gives_up_no_silent_node.py`. The test of bug 270 now gives the option.
+**Test.** `test_last_two_nodes.py`. The test of bug 270 now gives the option.
 
 **Cost.** Such a cold start needs the option.

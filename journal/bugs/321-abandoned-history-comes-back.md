@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A bookmark outdates none that lists its node as retired. Nor does it outdate any if more nodes that it has in service contradict it than there are bookmarks that fit. That covers a node that was reinstated with its refused folder. Nodes that it has retired do not count, so any number of them can come back with old bookmarks.
 
-**Test.** `test_a_refused_folder_brings_no_abandoned_history_back.py`. The simulator was not taught this fault.
+**Test.** `test_restores.py`. The simulator was not taught this fault.
 
 **Cost.** By reasoning, two histories that have each retired all of the other's nodes now raise `log_end_unknown` when both sets answer. Beginning anew beside such a refused folder needs that folder emptied too.

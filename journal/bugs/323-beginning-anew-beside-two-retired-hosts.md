@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A silent node is also passed over if the latest bookmark of the others lists it as retired. A supervisor still speaks only for the nodes that it has notes of, so the start waits until every retirement has been repeated. By reading, two nodes on two machines that both still drain keep the start in doubt, since both answer and hold blobs.
 
-**Test.** `test_beginning_anew_beside_two_retired_hosts.py`.
+**Test.** `test_beginning_anew.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The witnesses must be more than the bookmarks that object. Only a bookmark that could itself outdate the foreign one counts as a witness: not one from the past that both histories share, nor one of a node that the foreign bookmark has retired. That second part comes from reading, and has no test of its own.
 
-**Test.** The third case of `test_a_refused_folder_brings_no_abandoned_history_back.py`.
+**Test.** The third case of `test_restores.py`.
 
 **Cost.** By reasoning, a tie now raises `log_end_unknown` also where the folders are the true ones, since the two cases look alike.

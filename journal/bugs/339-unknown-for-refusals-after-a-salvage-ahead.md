@@ -1,6 +1,6 @@
 # After a salvage under a clock that was ahead, fresh decisions get `unknown` instead of their refusal
 
-Status: open
+Status: a limit, stated in the promises
 
 **Found by** a model that wrote none of the code, testing the operator's tools.
 
@@ -10,6 +10,6 @@ Status: open
 
 **Fix.** One was tried and not kept: to doubt only `too_late` while the clock precedes the salvage. The fresh decision then got `no_run`, but the retry of a decision that the lost pages had saved under the clock that was ahead no longer ended in `unknown` either. Nothing that is left tells the two apart, since only the lost pages knew their clock, and a false refusal is worse than `unknown`.
 
-**Test.** `test_refusals_after_a_salvage_under_a_clock_that_was_ahead.py`. Its first test fails with that attempt, and its second is expected to fail.
+**Test.** `test_refusals_after_a_salvage_under_a_clock_that_was_ahead.py`. Its first test fails with that attempt, and its second shows the cost.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** If the nodes that answer have neither blobs nor bookmarks, a supervisor repeats its own retirement beside silent nodes of other hosts. The start still waits for each of those until its own machine speaks for it. The rule that ends a draining node is unchanged.
 
-**Test.** The second case of `test_beginning_anew_beside_two_retired_hosts.py`.
+**Test.** The second case of `test_beginning_anew.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It counts unless every node in service bears the newest page out, as that of an added node does.
 
-**Test.** The last case of `test_a_refused_folder_brings_no_abandoned_history_back.py`.
+**Test.** The last case of `test_restores.py`.
 
 **Cost.** Reasoned: if a bookmark is lost while retired nodes with bookmarks of another history run, a start may need an operator.

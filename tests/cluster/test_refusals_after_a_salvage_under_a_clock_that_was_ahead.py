@@ -3,7 +3,6 @@
 from checker.detector import SECOND
 from harness.client import decision
 from harness.histories import SMALL, TWO, cut_power
-from harness.known_bugs import known_bug, open_bug
 from harness.waiting import eventually, now, sleep_until
 from test_clocks import skewed
 from test_salvage import is_called_lost
@@ -43,11 +42,9 @@ def test_a_retry_of_what_the_lost_pages_had_is_not_refused(configured):
     assert is_called_lost(cluster, lost)
 
 
-@open_bug(339, "fresh decisions end in `unknown` instead of their refusal")
-def test_a_fresh_decision_is_refused_with_its_reason(running):
+def test_a_fresh_decision_ends_in_unknown_instead_of_a_refusal_and_is_saved_if_it_can_be(running):
     cluster = running(**SMALL)
     salvage_ahead_and_correct_the_clocks(cluster, 3600)
-    (outcome,) = cluster.submit(decision("fresh"), timeout=30)
-    assert outcome.result == "no_run" or "lost" in outcome.events[-1].get("detail", "")
-    with known_bug():
-        assert outcome.result == "no_run"
+    assert is_called_lost(cluster, decision("without a run"))
+    cluster.start_run()
+    assert cluster.results(decision("in a run")) == ["saved"]
