@@ -28,9 +28,7 @@ from harness.histories import (
     remember,
     salvage,
     save,
-    start_hosts,
     start_in_doubt,
-    verdict,
     wait_for_the_notes,
 )
 from harness.layout import THREE_SERVERS
