@@ -75,10 +75,10 @@ def test_it_is_refused_while_too_few_folders_are_empty(running):
     put_all_in_place(cluster, backups)
     cluster.wipe("storage-2")
     start_in_doubt(cluster)
-    before = stored(cluster)
+    before = stored(cluster, TWO)
     assert "empty the folder" in cluster.pluck("salvage", "--empty", "--yes", expect=1).stderr
     assert_in_doubt(cluster)
-    assert stored(cluster) == before
+    assert stored(cluster, TWO) == before
 
 
 @pytest.mark.parametrize("retired_on", ["a", "c"])
@@ -213,7 +213,7 @@ def test_a_readout_host_that_missed_down_acknowledges_the_claims_of_the_new_hist
     cluster.wipe(*STORAGE)
     forget(cluster, BOOKMARKS, "server.note")
     start_in_doubt(cluster)
-    assert "host detector" in alarms(cluster)
+    assert "host detector" in cluster.pluck("salvage", "--empty", expect=1).stdout
     salvage(cluster, "--empty")
     cluster.wait_until_healthy()
     assert cluster.start_run() == 1

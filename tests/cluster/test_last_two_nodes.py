@@ -29,16 +29,13 @@ from harness.histories import (
     retire_and_drain,
     save,
     start_in_doubt,
+    start_without,
     stored,
     take_run,
 )
 from harness.layout import THREE_SERVERS
 from harness.waiting import PATIENCE_S, eventually
 from test_retire import fill
-
-
-def start_without(cluster, absent):
-    cluster.start(*(name for name in cluster.nodes() if name != absent))
 
 
 def await_the_wait_for(cluster, name):

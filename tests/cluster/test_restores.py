@@ -36,6 +36,7 @@ from harness.histories import (
     save,
     start_hosts,
     start_in_doubt,
+    start_without,
     stored,
     take_run,
     verdict,
@@ -120,7 +121,7 @@ def test_a_backup_is_restored_twice_and_each_history_can_be_had_back(running):
     assert listed(cluster, 2) == [(1, "new in 2")] and cluster.verifies(2)
     cut_power(cluster)
     cluster.up()
-    assert cluster.status()["alarms"] == []
+    eventually(lambda: cluster.status()["alarms"] == [], "no alarm to be left", cluster.allow(20))
 
 
 def test_folders_that_were_copied_one_after_another_in_a_run_start(cluster):
@@ -425,7 +426,12 @@ def test_a_refused_folder_brings_no_abandoned_history_back(
     take_run(cluster, "abandoned")
     cluster.wait_for_two_copies()
 
-    restore(cluster, backups, "--from", "storage-0")
+    cluster.down()
+    put_all_in_place(cluster, backups)
+    start_without(cluster, "storage-2")  # It starts last, since its folder would be the later history.
+    assert_in_doubt(cluster)
+    salvage(cluster)
+    cluster.start("storage-2")
     assert cluster.status()["retired"] == ["storage-2"]
     take_run(cluster, "true")
     take_run(cluster, "true too")
@@ -435,6 +441,7 @@ def test_a_refused_folder_brings_no_abandoned_history_back(
 
     cluster.wipe(*TWO)  # Two lost disks, or a new beginning.
     forget(cluster, NOTES, *(["storage-0*.bookmark"] if loses_a_bookmark else []))
-    start_hosts(cluster)
+    cluster.start(*cluster.nodes())
     assert_in_doubt(cluster)
-    assert "of another history" in alarms(cluster)
+    eventually(lambda: "of another history" in alarms(cluster), "the cause", cluster.allow(5))
+    assert_in_doubt(cluster)

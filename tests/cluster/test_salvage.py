@@ -34,9 +34,13 @@ from harness.histories import (
 from harness.layout import THREE_SERVERS
 from harness.users import NOBODY, run_as_nobody
 from harness.waiting import eventually, now
-from test_retire import fill
 
 KEYS = ["k0", "k1", "k2"]
+
+
+def fill(cluster, seconds=0.5):
+    with cluster.load(reader=False) as load:
+        load.run_for(seconds)
 
 
 def lose_the_tail(cluster):
@@ -176,7 +180,9 @@ def test_files_that_cannot_be_read_are_not_given_up(configured):
     cluster.up()
     cluster.start_run()
     cluster.kill("storage-2")
-    save(cluster, "kept", 3)
+    client = cluster.client()  # Its user could not read a file of decisions.
+    client.feed(*map(decision, KEYS))
+    client.wait_for("saved", len(KEYS))
     cluster.kill_everything()
     cluster.wipe("storage-0")
     locked = list(cluster.folder("storage-1").rglob("pages-*"))

@@ -79,7 +79,7 @@ def cut_power(cluster):
 
 
 def witness_files(cluster, *patterns):
-    return [file for pattern in patterns for file in cluster.root.rglob(pattern)]
+    return {file for pattern in patterns for file in cluster.root.rglob(pattern)}
 
 
 def forget(cluster, *patterns):
@@ -117,6 +117,11 @@ def start_hosts(cluster, hosts=None, **options):
     with ThreadPoolExecutor(len(hosts)) as pool:
         list(pool.map(up, hosts))
     cluster.shared_memory |= processes.shared_memory_folders(cluster.processes())
+
+
+def start_without(cluster, absent):
+    """By hand, and so the retired nodes too."""
+    cluster.start(*(name for name in cluster.nodes() if name != absent))
 
 
 def verdict(cluster):
