@@ -1,9 +1,10 @@
 """No start leaves saved data behind, and a node that is long gone is in nobody's way."""
 
+import pytest
+
 from harness.disks import SmallDisk
+from harness.histories import SMALL, assert_takes_data, listed, save
 from harness.waiting import eventually
-from test_identity import SMALL, save
-from test_salvage import assert_takes_data, listed, start_in_doubt
 
 
 def test_a_changed_cluster_dir_is_refused_until_the_data_has_moved_or_the_link_is_deleted(running):
@@ -62,7 +63,8 @@ def test_a_node_that_was_retired_and_dropped_does_not_block_the_next_retirement(
     assert cluster.status()["retired"] == ["storage-2"]
 
 
-def lose_one_of_the_last_two_disks(running):
+@pytest.mark.parametrize("loses_its_bookmark", [False, True])
+def test_one_lost_disk_beside_an_old_retirement_needs_no_salvage(running, loses_its_bookmark):
     cluster = running(**SMALL)
     cluster.kill("storage-2")
     cluster.pluck("retire", "storage-2", "--yes")
@@ -72,16 +74,8 @@ def lose_one_of_the_last_two_disks(running):
     assert_takes_data(cluster)
     cluster.kill_everything()
     cluster.wipe("storage-1")
-    return cluster
-
-
-def test_one_lost_disk_beside_an_old_retirement_needs_no_salvage(running):
-    cluster = lose_one_of_the_last_two_disks(running)
+    if loses_its_bookmark:
+        (cluster.root / "state" / "storage-1.bookmark").unlink()
     cluster.up()
-    assert len(listed(cluster, 1)) == 2 and assert_takes_data(cluster) == 3
-
-
-def test_without_that_disks_bookmark_the_retired_node_may_have_gone_on_with_it(running):
-    cluster = lose_one_of_the_last_two_disks(running)
-    (cluster.root / "state" / "storage-1.bookmark").unlink()
-    start_in_doubt(cluster)
+    assert len(listed(cluster, 1)) == 2 and len(listed(cluster, 2)) == 1
+    assert assert_takes_data(cluster) == 3

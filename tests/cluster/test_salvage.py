@@ -152,7 +152,7 @@ def test_disks_that_come_back_after_a_salvage_do_not_outvote_it(cluster):
     replacements = {name: back_up(cluster, name) for name in TWO}
     put_all_in_place(cluster, lost)
     errors = cluster.pluck("up", "--detach", "--no-restart", "--timeout", 8, expect=1).stderr
-    assert "storage-0" in errors and "storage-1" in errors and "another history" in errors
+    assert "pluck salvage" in errors and "storage-0" in errors and "storage-1" in errors
     assert cluster.status()["leader"] is None
 
     cluster.kill_everything()

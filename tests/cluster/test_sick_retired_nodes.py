@@ -51,6 +51,8 @@ def test_a_node_that_hung_when_it_was_retired_is_not_needed_again(running, then)
         cluster.reconfigure(storage=2)
     else:
         cluster.wipe("storage-0", "storage-1")
+        assert "pluck salvage" in start(cluster).stderr
+        cluster.pluck("salvage", "--empty", "--yes")
 
     started = start(cluster)
     assert started.returncode == 0, started.stderr
