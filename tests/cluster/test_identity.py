@@ -139,7 +139,7 @@ def test_folders_that_have_changed_nodes_stop_the_start_with_the_cause(small):
     errors = cluster.pluck("up", "--detach", "--timeout", 8, expect=1).stderr
     assert "the folder of storage-0 belongs to storage-1" in errors
     for options in ([], ["--from", "storage-0"], ["--empty"]):
-        assert "belongs to" in cluster.pluck("salvage", *options, "--yes", expect=1).stderr
+        assert "belongs to" in cluster.pluck("salvage", *options, "--yes", expect=1).stdout
     for n, name in enumerate(STORAGE):
         assert contents(cluster.folder(name) / "blobs") == contents(backups[(n + 1) % 3])
     restart_with(cluster, dict(zip(STORAGE, backups)))
@@ -236,7 +236,9 @@ def test_a_reader_from_before_a_reset_deletes_nothing_and_is_told(small):
     with subprocess.Popen([sys.executable, "-c", script], env=environment, **pipes) as reader:
         try:
             assert [reader.stdout.readline() for _ in range(12)] == [f"followed{n}\n" for n in range(12)]
+            processes.pause([reader.pid])  # Or it would end at the wait for the salvage.
             begin_anew(cluster, "--keep-run")
+            reader.send_signal(signal.SIGCONT)
             assert cluster.start_run() == 1
             save(cluster, "new")
             time.sleep(GOSSIP_S)
