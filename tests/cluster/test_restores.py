@@ -243,10 +243,11 @@ def test_one_forgotten_folder_does_not_delete_the_restored_run(running, was_away
     cluster.down()
     later = back_up(cluster, "storage-2")
     assert_released_run_stays(cluster, {name: backups[name] for name in TWO}, GOSSIP_S)
-    assert "--from storage-0" in cluster.pluck("salvage", expect=1).stdout
+    asked = cluster.pluck("salvage", expect=1)
+    assert "--from storage-0" in asked.stdout + asked.stderr
 
     if meant == "the later history":
-        salvage(cluster)
+        salvage(cluster, "--from", "storage-2")
         assert "released" in cluster.pluck("verify", "--run", 1, expect=1).stderr
     elif meant == "every backup":
         restore(cluster, {"storage-2": backups["storage-2"]})

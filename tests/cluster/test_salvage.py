@@ -400,7 +400,7 @@ def test_a_trigger_whose_record_was_read_gets_no_other(running, with_bookmarks):
     roll_back()
     roll_back_the_rest()  # They lie on the same disk by default.
     start_in_doubt(cluster)
-    salvage(cluster)
+    salvage(cluster, "--from", "storage-2")
     assert_no_second_record(cluster)
 
 
