@@ -14,7 +14,6 @@ from harness.histories import (
     STORAGE,
     TWO,
     Machines,
-    alarms,
     assert_in_doubt,
     assert_takes_data,
     back_up_all,
