@@ -66,7 +66,7 @@ Result<SalvageState> ask_for_plan(const Config& config, SalvageChoice choice) {
       return *find_plan(*answers);
     }
     PLUCK_TRY(check_folders_can_be_read(config));
-    if (std::chrono::steady_clock::now() >= began + patience) {
+    if (std::chrono::steady_clock::now() >= began + (answers->empty() ? 5s : patience)) {
       return failure("it is not known yet what is left of the log ({})", activity_of(*answers));
     }
   }
@@ -107,7 +107,7 @@ void describe_lost_tail(const SalvagePlan& plan) {
              *plan.next_run);
 }
 
-void explain(const SalvagePlan& plan, SalvageChoice choice) {
+void explain(const Config& config, const SalvagePlan& plan, SalvageChoice choice) {
   if (choice.kind == SalvageChoice::Kind::empty) {
     fmt::print("The cluster begins anew, with no records and no exclusions. The next run is run 1.\n");
   } else if (plan.last) {
@@ -123,7 +123,8 @@ void explain(const SalvagePlan& plan, SalvageChoice choice) {
   if (!plan.refused.empty()) {
     fmt::print("The folder of storage-{} is then refused, and left as it is until you empty it.\n",
                fmt::join(plan.refused, " and that of storage-"));
-    if (plan.next_run) {
+    const size_t out = plan.refused.size() + (plan.last ? plan.last->state.retired.size() : 0);
+    if (plan.next_run && config.nodes_of(Role::storage).size() < out + 3) {
       fmt::print(
           "The next run needs three storage nodes, or all that are in service: empty it, or retire its "
           "node.\n");
@@ -221,7 +222,7 @@ Result<> salvage(const Config& config, SalvageChoice choice, bool confirmed) {
     list_given_up(*state->plan);
     return failure("nothing was changed: {}", *state->plan->obstacle);
   }
-  explain(*state->plan, choice);
+  explain(config, *state->plan, choice);
   if (!confirmed) {
     return failure("nothing was changed; give --yes to go on from there");
   }

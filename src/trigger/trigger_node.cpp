@@ -215,6 +215,12 @@ class TriggerNode : public Machine {
     if (now.leading) {
       report.metrics.push_back({"notes_behind", static_cast<double>(notes_.behind())});
     }
+    if (const std::vector<std::string_view> hosts = notes_.stuck(); !hosts.empty()) {
+      report.alarms.push_back(
+          fmt::format("the note of host {} cannot be read or written, so it is no witness of the log; check "
+                      "the owner of HOST.note in the cluster's folder, and the room on its disk",
+                      some_of(hosts, 8)));
+    }
     if (const auto names =
             leader_ ? leader_->readouts().reached_by_detour() : std::vector<std::string_view>();
         !names.empty()) {

@@ -10,6 +10,7 @@ constexpr Duration note_interval = 1s;
 constexpr Duration dial_patience = 250ms;
 /// So that a round over many hosts is not made for each of them.
 constexpr Duration least_round_interval = 20ms;
+constexpr Duration stuck_after = 10s;
 constexpr Duration offer_lease = 500ms;
 constexpr uint32_t own_line = most_lines - 1;
 
@@ -63,6 +64,9 @@ bool NoteWatch::on_message(Peer peer, const Message& message) {
                Host& host = hosts_[host_of_[dialled_node(peer).value]];
                const bool is_current = std::exchange(host.is_asked, false) && host.asked_news == news_;
                host.answers = true;
+               const bool refuses = !noted.has_taken && offered() != nullptr &&
+                                    (!noted.note || offer_.lineage.explains(noted.note->position()));
+               host.refuses_since = refuses ? std::min(host.refuses_since, world_.now()) : never;
                host.heard_news = host.asked_news;
                host.has_lineage = is_current && noted.has_taken;
                if (noted.note && (!host.answer || noted.note != host.answer->note)) {
@@ -182,6 +186,16 @@ void NoteWatch::offer(const LogState& committed, LogPlace place) {
     offer_ = std::move(next);
   }
   offers_until_ = world_.now() + offer_lease;
+}
+
+std::vector<std::string_view> NoteWatch::stuck() const {
+  std::vector<std::string_view> names;
+  for (const Host& host : hosts_) {
+    if (host.answers && offered() != nullptr && host.refuses_since < world_.now() - stuck_after) {
+      names.push_back(host.name);
+    }
+  }
+  return names;
 }
 
 size_t NoteWatch::behind() const {

@@ -40,6 +40,9 @@ class NoteWatch {
   const HostNote* offered() const { return world_.now() < offers_until_ ? &offer_ : nullptr; }
   /// How many of the hosts that answer have yet to hear of the latest change but that of the place.
   size_t behind() const;
+  /// The hosts that have long answered without taking the offer, although their notes are not of another
+  /// history.
+  std::vector<std::string_view> stuck() const;
 
  private:
   struct Host {
@@ -51,6 +54,7 @@ class NoteWatch {
     uint64_t asked_news = 0;
     uint64_t heard_news = 0;
     bool has_lineage = false;  ///< Whether it has taken the offer's.
+    Instant refuses_since = never;
     std::optional<Noted> answer;
   };
 

@@ -110,31 +110,6 @@ bool has_gone_back(StorageId node, const PageSurvey& survey, const PageHeader& n
          (has_lost_pages(node, survey, newest) || bookmark.acknowledged.page > known_to(survey));
 }
 
-/// Two old folders after a clean end may be disks that were rolled back, and should catch up. But if they are
-/// half of all, they may as well be a restore that missed the others, whose releases would delete what it
-/// brought back.
-std::optional<std::string> doubt_about_restore(const PageHeader& newest, const Surveys& surveys) {
-  const std::optional<LogPlace> furthest = furthest_stamp(surveys);
-  std::vector<std::string> old;
-  size_t in_service = 0;
-  for (const auto& [node, survey] : surveys) {
-    if (!is_retired(node, newest)) {
-      ++in_service;
-      if (survey && reached_by(*survey) < furthest && has_gone_back(node, *survey, newest)) {
-        old.push_back(fmt::format("storage-{}", node));
-      }
-    }
-  }
-  if (old.size() < 2 || 2 * old.size() < in_service) {
-    return std::nullopt;
-  }
-  return fmt::format(
-      "the folders of {} have gone back to an earlier time, and the rest have not (to restore a backup, "
-      "restore every folder, or salvage --from {}; a plain salvage goes on with the later history and its "
-      "releases)",
-      some_of(old, max_named), old.front());
-}
-
 /// With every run stopped, only a command changes anything. A page beyond the furthest count of them cannot
 /// have been committed unless two nodes have acknowledged it.
 bool has_idle_tail(const PageHeader& newest, const Witness& furthest, const Surveys& surveys) {
@@ -165,6 +140,20 @@ std::optional<LogPlace> furthest_stamp(const Surveys& surveys) {
     furthest = std::max(furthest, survey ? reached_by(*survey) : std::nullopt);
   }
   return furthest;
+}
+
+std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys) {
+  const std::optional<LogPlace> furthest = furthest_stamp(surveys);
+  Rift rift;
+  for (const auto& [node, survey] : surveys) {
+    if (survey && reached_by(*survey) == furthest && !has_gone_back(node, *survey, newest)) {
+      rift.later = node;
+    } else if (survey && !is_retired(node, newest) && reached_by(*survey) < furthest &&
+               has_gone_back(node, *survey, newest)) {
+      rift.old.push_back(node);
+    }
+  }
+  return rift.old.size() < 2 ? std::nullopt : std::optional(rift);
 }
 
 std::optional<LogPlace> pass_over_idle_tail(const PageHeader& newest, const Witness& furthest,
@@ -234,7 +223,15 @@ std::optional<std::string> doubt_about_end(const PageHeader& newest, const Surve
   if (flaws.size() > (has_ended_cleanly ? 2U : 1U)) {
     return some_of(flaws, max_named);
   }
-  return doubt_about_restore(newest, surveys);
+  // Two old folders after a clean end should catch up, unless they are half of all.
+  const std::optional<Rift> rift = find_rift(newest, surveys);
+  if (!rift || 2 * rift->old.size() + newest.firmly_retired.size() < surveys.size()) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the folders of storage-{} have gone back to an earlier time, and the rest have not (to restore a "
+      "backup, restore every folder)",
+      fmt::join(rift->old, ", storage-"));
 }
 
 }  // namespace pluck

@@ -22,6 +22,14 @@ namespace pluck {
 /// The furthest place that a folder's stamp says was committed.
 std::optional<LogPlace> furthest_stamp(const Surveys& surveys);
 
+/// Two or more folders that have gone back behind the rest. They may be disks that were rolled back, or a
+/// restore that missed the others, whose releases would then delete what it brought back.
+struct Rift {
+  std::vector<StorageId> old;
+  std::optional<StorageId> later;  ///< One that has got furthest, and has not gone back.
+};
+std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys);
+
 /// Why the log may have gone on beyond `newest`, or nothing if it has not.
 std::optional<std::string> doubt_about_end(const PageHeader& newest, const Surveys& surveys);
 

@@ -18,6 +18,7 @@ constexpr Duration older_nodes_precedence = 2s;
 /// before the salvage, where a retry ends in `unknown`.
 constexpr Duration wait_before_salvage = max_lead + 250ms;
 constexpr size_t max_named_hosts = 6;
+constexpr size_t max_operators = 8;
 
 }  // namespace
 
@@ -78,7 +79,7 @@ void Standby::observe(const Register::Reply& reply) {
 void Standby::end_search() {
   context_.notes.stop_seeking();
   search_.reset();
-  operators_search_.reset();
+  operators_searches_.clear();
   unknown_end_.reset();
 }
 
@@ -89,21 +90,22 @@ SalvageState Standby::on_salvage(const AskSalvage& ask) {
       (!unknown_end_ && ask.choice.kind != SalvageChoice::Kind::empty)) {
     return state;
   }
-  if (!operators_search_ || operators_search_->choice() != ask.choice || operators_search_->is_spent()) {
-    operators_search_ = std::make_unique<HeadSearch>(context_, terms_, ask.choice);
-  }
   state.doubt = unknown_end_ ? std::optional(unknown_end_->cause) : std::nullopt;
-  const std::optional<Verdict>& verdict = operators_search_->verdict();
-  if (!verdict) {
+  const auto asked = std::ranges::find(operators_searches_, ask.choice, &HeadSearch::choice);
+  if (asked == operators_searches_.end() || !(*asked)->verdict()) {
+    if (asked == operators_searches_.end() && operators_searches_.size() < max_operators) {
+      operators_searches_.push_back(std::make_unique<HeadSearch>(context_, terms_, ask.choice));
+    }
     return state;
   }
-  const SalvagePlan& plan = state.plan.emplace(verdict->plan);
+  const SalvagePlan& plan = state.plan.emplace((*asked)->verdict()->plan);
   if (plan.next_run && !plan.saves_unsaved) {
     state.wait = std::max(0ns, terms_.since + wait_before_salvage - context_.world.now());
   }
   if (ask.consent == plan.digest && !plan.obstacle && state.wait == 0ns) {
     spdlog::warn("salvaging on an operator's word");
-    search_ = std::move(operators_search_);
+    search_ = std::move(*asked);
+    operators_searches_.clear();
     search_->go_on();
   }
   return state;
@@ -167,9 +169,10 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   if (!search_ || search_->is_spent()) {
     search_ = std::make_unique<HeadSearch>(context_, terms_, SalvageChoice{});
   }
-  if (operators_search_) {
-    operators_search_->advance(gone_);
-  }
+  std::erase_if(operators_searches_, [this](const std::unique_ptr<HeadSearch>& search) {
+    search->advance(gone_);
+    return search->is_spent();
+  });
   search_->advance(gone_);
   if (const std::optional<Verdict>& verdict = search_->verdict(); verdict && !search_->is_going_on()) {
     if (!verdict->doubt) {

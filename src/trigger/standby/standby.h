@@ -66,7 +66,8 @@ class Standby {
   TriggerContext context_;
   Follower follower_;
   std::unique_ptr<HeadSearch> search_;
-  std::unique_ptr<HeadSearch> operators_search_;  ///< It takes the other's place once its plan is agreed to.
+  /// One for each choice that is being asked about. It takes the other's place once its plan is agreed to.
+  std::vector<std::unique_ptr<HeadSearch>> operators_searches_;
   HeadSearch::Terms terms_;
 
   std::set<StorageId> gone_;

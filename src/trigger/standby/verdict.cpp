@@ -67,7 +67,8 @@ class Hearing {
       return fmt::format("{} {}", other->name, other->objection_to(side_.lineage));
     }
     const std::optional<std::string> cause = doubt_about_end(head_, own_);
-    const Witness* const ahead = furthest(evidence_, std::bind_front(&Hearing::is_beyond, this));
+    const Witness* const ahead =
+        furthest(evidence_, [this](const Witness& each) { return is_beyond(each.committed); });
     return cause || ahead == nullptr
                ? cause
                : fmt::format("it had reached page {}, which no storage node has, as {} shows",
@@ -96,7 +97,10 @@ class Hearing {
   }
 
   bool has_lost_tail() const {
-    const auto tells_of_it = [this](const Witness& each) { return is_kin(each) && is_beyond(each); };
+    const auto tells_of_it = [this](const Witness& each) {
+      const auto is_lost = [this](const LogPosition& head) { return is_kin(head) && is_beyond(head); };
+      return is_lost(each.committed) || std::ranges::any_of(each.lineage.given_up, is_lost);
+    };
     return evidence_.choice.kind != SalvageChoice::Kind::empty &&
            (evidence_.lost_head || furthest(evidence_, tells_of_it) != nullptr || !evidence_.newest ||
             doubt_about_end(head_, own_));
@@ -109,11 +113,12 @@ class Hearing {
     bequest.is_whole = evidence_.newest && !evidence_.lost_head && furthest_stamp(own_) <= end_ &&
                        is_surely_whole(head_, own_);
     for (const Witness& each : evidence_.witnesses) {
-      if (is_kin(each)) {
-        last_run = std::max(last_run, each.run + unwitnessed_runs);
-        next.epoch = std::max(next.epoch, each.furthest.place.epoch + 1);
+      last_run = std::max(last_run, is_kin(each.committed) ? each.run + unwitnessed_runs : last_run);
+      next.epoch = std::max(next.epoch, each.furthest.place.epoch + 1);
+      for (const LogPosition& head : each.lineage.given_up) {
+        next.epoch = std::max(next.epoch, head.place.epoch + 1);
       }
-      if (is_kin(each) && is_beyond(each) && each.kind != Witness::Kind::folder) {
+      if (is_kin(each.committed) && is_beyond(each.committed) && each.kind != Witness::Kind::folder) {
         bequest.is_whole = false;
         if (!bequest.excluded &&
             (!evidence_.newest || each.lineage.includes(head_.state.lineage.position(end_)))) {
@@ -124,6 +129,19 @@ class Hearing {
     next.epoch = next.epoch + reserved_epochs;
     next.lineage.eras.back().first_run = last_run + 1;
     next.bequest = bequest;
+  }
+
+  /// Why an operator must name the side, if one must.
+  std::optional<std::string> find_choice(std::span<const Witness> given_up) const {
+    if (const std::optional<Rift> rift = find_rift(head_, own_); rift && rift->later) {
+      return fmt::format(
+          "choose a history: --from storage-{} for the folders that have gone back, or --from storage-{} for "
+          "the later one, whose releases then delete from those too",
+          rift->old.front(), *rift->later);
+    }
+    return std::ranges::count(given_up, Witness::Kind::folder, &Witness::kind) > 0
+               ? std::optional(choose_a_history)
+               : std::nullopt;
   }
 
   /// Lists the folders that will be refused, and says if too few are left.
@@ -146,14 +164,13 @@ class Hearing {
   }
 
  private:
-  /// Whether it tells of commits that are neither on the way to the end nor given up.
-  bool is_beyond(const Witness& witness) const {
-    return side_.lineage.includes(witness.committed) ? witness.committed.place > end_
-                                                     : !side_.lineage.explains(witness.committed);
+  /// Whether it is neither on the way to the end nor given up.
+  bool is_beyond(const LogPosition& position) const {
+    return side_.lineage.includes(position) ? position.place > end_ : !side_.lineage.explains(position);
   }
   /// What another cluster has logged cannot be missing from this one's log.
-  bool is_kin(const Witness& witness) const {
-    return side_.lineage.eras.empty() || witness.committed.cluster == side_.lineage.cluster;
+  bool is_kin(const LogPosition& position) const {
+    return side_.lineage.eras.empty() || position.cluster == side_.lineage.cluster;
   }
 
   const Evidence& evidence_;
@@ -185,6 +202,10 @@ Verdict reach_verdict(const Evidence& evidence, const Side& side, EraId era,
   const std::optional<std::string> lack = hearing.check_folders(next, refused);
   std::optional<std::string> cause = hearing.find_doubt();
   cause = cause ? cause : lack;
+  if (!unreadable.empty() && (cause || !evidence.newest)) {
+    cause = fmt::format("{}, and {} cannot be read", cause.value_or("no storage node has a page of it"),
+                        some_of(unreadable, max_named));
+  }
   if (!cause) {
     return {.plan = {.obstacle = "nothing is lost, and the cluster is about to start by itself"},
             .next = next};
@@ -195,9 +216,8 @@ Verdict reach_verdict(const Evidence& evidence, const Side& side, EraId era,
   const std::vector<Witness> given_up = give_up_unexplained(next.lineage, evidence.witnesses);
   SalvagePlan plan = plan_to_give_up(given_up, side.lineage, next.head.value_or(BlobRef{}).id, unreadable);
   plan.refused = refused;
-  if (!plan.obstacle && evidence.choice.kind == SalvageChoice::Kind::newest &&
-      std::ranges::count(given_up, Witness::Kind::folder, &Witness::kind) > 0) {
-    plan.obstacle = choose_a_history;
+  if (!plan.obstacle && evidence.choice.kind == SalvageChoice::Kind::newest) {
+    plan.obstacle = hearing.find_choice(given_up);
   }
   plan.obstacle = plan.obstacle ? plan.obstacle : lack;
   if (const std::optional<Page>& page = evidence.newest) {

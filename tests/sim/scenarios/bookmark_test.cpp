@@ -345,7 +345,20 @@ TEST_P(Bookmarked, ARestoreThatMissesOneFolderWaitsForAnOperator) {
   go_down();
   restore({first, second});
   EXPECT_THAT(doubt_at_cold_start(), HasSubstr("restore every folder"));
-  salvager->salvage();
+  EXPECT_THAT(salvager->plan().obstacle.value_or(""), HasSubstr("--from storage-2 for the later"));
+  salvager->salvage({SalvageChoice::Kind::from, third});
+}
+
+TEST_P(Bookmarked, ARestoreThatMissesOneFolderNeedsAChoiceAfterACrashToo) {
+  start();
+  back_up();
+  roll_run();
+  restore({first, second});
+  EXPECT_NE(doubt_at_cold_start(), "");
+  SalvageCommand other_operator(trial->cluster.network, trial->config);
+  other_operator.ask({SalvageChoice::Kind::empty});
+  EXPECT_THAT(salvager->plan().obstacle.value_or(""), HasSubstr("--from storage-0 for the folders"));
+  salvager->salvage({SalvageChoice::Kind::from, third});
 }
 
 TEST_P(Bookmarked, FoldersThatCouldNotBeStampedInANewEraHaveNotGoneBack) {
@@ -370,7 +383,7 @@ TEST_P(Bookmarked, OldFoldersAreNoticedThoughTheyCouldNotBeStampedInANewEra) {
   set_read_only({first, second}, false);
   restore({first, second});
   EXPECT_NE(doubt_at_cold_start(), "");
-  salvager->salvage();
+  salvager->salvage({SalvageChoice::Kind::from, third});
 }
 
 TEST_P(Bookmarked, ASalvageWithNoPageSkipsTheNumbersThatWereUsed) {

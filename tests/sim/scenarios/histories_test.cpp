@@ -171,8 +171,8 @@ class Histories : public testing::TestWithParam<uint64_t> {
     if (choice.kind == SalvageChoice::Kind::empty) {
       EXPECT_EQ(next_run(state), RunNumber{1});
       EXPECT_FALSE(highest_runs.contains(state.lineage.cluster));
-    } else if (state.lineage.cluster == confirmed.state.lineage.cluster) {
-      EXPECT_GT(next_run(state), confirmed.state.run);
+    } else {
+      EXPECT_GT(next_run(state), highest_runs[state.lineage.cluster]);
     }
     EXPECT_EQ(plan.next_run.value_or(next_run(state)), next_run(state));
   }
