@@ -6,10 +6,12 @@ import time
 import tomllib
 
 from checker.detector import MS, SECOND, Detector
+from checker.records import gaps
 from harness.client import decision, window
 from harness.disks import segment_files, stored_bytes
 from harness.heavy import HEAVY
 from harness.waiting import eventually, now
+from test_release import release, two_copies
 from test_room import on_disks
 
 MIB = 1 << 20
@@ -21,7 +23,7 @@ def stored(cluster, node=0):
     return stored_bytes(cluster.folder(f"storage-{node}"))
 
 
-def start_with_a_record_that_waits(configured, running, tmp_path):
+def start_with_a_record_that_waits(configured, running, tmp_path, first=lambda cluster: None):
     """As large a one as is accepted. It lacks only link 7, and its samples do not compress.
 
     With one readout node it never gets an interim record, whose packs the next leader would take over.
@@ -35,6 +37,8 @@ def start_with_a_record_that_waits(configured, running, tmp_path):
     cluster = running(
         restart=True, detector=DETECTOR, readouts=1, storage=2, settings=settings, faults=[stall]
     )
+    first(cluster)
+    before = stored(cluster)
     client = cluster.client(timeout=60)
     for count, length in enumerate(range(2400 * MS, 0, -200 * MS), 1):
         client.feed(window(f"k{count}", now(), now() + length, modules="all", send=0))
@@ -42,7 +46,7 @@ def start_with_a_record_that_waits(configured, running, tmp_path):
         if client.heard("accepted"):
             break
     size = length * 7 * 2 * DETECTOR.channels // DETECTOR.sample_period_ns
-    eventually(lambda: stored(cluster) >= size, "the other links to be stored")
+    eventually(lambda: stored(cluster) >= before + size, "the other links to be stored")
     return cluster, client, size
 
 
@@ -92,19 +96,43 @@ def test_a_new_leader_stores_again_what_the_disks_have_lost(configured, running,
     assert cluster.verifies(1)
 
 
-def test_a_record_that_is_stored_a_third_time_waits_for_room_with_its_samples(configured, running, tmp_path):
+def store_it_twice_more(cluster):
     """Builders that restart forget their packs, and room is set aside for storing a record only twice."""
-    cluster, client, _ = start_with_a_record_that_waits(configured, running, tmp_path)
     for _ in range(2):
         for builder in cluster.names("builder"):
             cluster.kill(builder)
         replace_the_leader(cluster)
         cluster.wait_until_healthy()
     cluster.pluck("exclude", "--link", 7)
+
+
+def test_a_record_that_is_stored_a_third_time_waits_for_room_with_its_samples(configured, running, tmp_path):
+    cluster, client, _ = start_with_a_record_that_waits(configured, running, tmp_path)
+    store_it_twice_more(cluster)
     assert "samples" in cluster.pluck("down", "--timeout", 10, expect=1).stderr
     status = cluster.status()
     assert (status["accepted"], status["saved"]) == (1, 0) and not client.heard("saved")
     assert any("the disk is full" in alarm for alarm in status["alarms"]), status["alarms"]
+
+
+def test_it_is_saved_with_its_samples_once_an_earlier_run_is_released(configured, running, tmp_path):
+    def take_a_run(cluster):
+        assert cluster.results(window("early", now(), now() + 600 * MS, modules=list(range(7)))) == ["saved"]
+        cluster.pluck("exclude", "--link", 7)  # Or the stop would wait for it.
+        cluster.stop_run()
+        cluster.pluck("include", "--link", 7)
+        cluster.start_run()
+
+    cluster, client, _ = start_with_a_record_that_waits(configured, running, tmp_path, take_a_run)
+    store_it_twice_more(cluster)
+    time.sleep(DETECTOR.buffer_s)
+    assert not client.heard("saved")
+    release(cluster, *two_copies(cluster))
+    eventually(lambda: client.heard("saved"), "the record")
+    (record,) = cluster.objects("get", "--run", 2, 1)
+    assert {gap.link for gap in gaps(record)} == {7}
+    cluster.stop_run()
+    assert cluster.verifies(2)
 
 
 def store_without(cluster, absent, megabytes):

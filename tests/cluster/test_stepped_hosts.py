@@ -67,10 +67,12 @@ def test_stray_packets_from_long_ago_change_nothing(host):
 
 def test_a_leap_ahead_is_not_believed_after_the_clock_was_nearly_corrected(host):
     cluster, clock = host
-    with Board(cluster) as board:
+    with Board(cluster):
         for seconds in (0, -5, -0.3):
             clock.set(seconds)
             time.sleep(1)
+    time.sleep(0.3)  # The link goes to another port only after a silence.
+    with Board(cluster) as board:
         begin = now() + 500 * MS
         wrong = range(frame_at(begin), frame_at(begin) + 50 * FRAME)
         ahead = with_link_0_off(2 * SECOND)

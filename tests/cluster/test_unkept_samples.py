@@ -27,11 +27,11 @@ def test_a_trigger_that_was_not_yet_told_accepted_lists_what_a_stall_has_cost_it
     assert not client.heard("accepted")
     end_stall()
     (outcome,) = client.finish()
-    if outcome.last["event"] != "refused":
-        record = cluster.record(outcome)
-        check_record(record, DETECTOR)
-        assert outcome.last["complete"] == record["complete"]
-        assert {gap.reason for gap in gaps(record)} <= {"overwritten"}
+    assert outcome.result == "saved"
+    record = cluster.record(outcome)
+    check_record(record, DETECTOR)
+    assert outcome.last["complete"] == record["complete"]
+    assert {gap.reason for gap in gaps(record)} <= {"overwritten"}
 
 
 def hold_a_window(cluster):
