@@ -28,9 +28,9 @@ from harness.client import decision
 from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_private
 from harness.heavy import HEAVY, play
 from harness.stored_cluster import LAYOUT, VERSION_1, VERSION_2, VERSION_3, answers, install
+from harness.histories import SMALL, back_up_all, release, restore_on_new_hosts, save
 from harness.waiting import PATIENCE_S, eventually
 from test_holes import cold_start_without
-from test_identity import SMALL, back_up_all, release, restore, save
 
 SMALL_FILES = ("--file-size", "1MB")
 
@@ -317,7 +317,7 @@ def test_other_histories_of_a_run_get_volumes_of_their_own(running):
     save(cluster, "abandoned", 1)
     cluster.stop_run()
     archive(cluster, pair)
-    restore(cluster, backups)
+    restore_on_new_hosts(cluster, backups)
     for each, key in ((cluster, "kept"), (other, "foreign")):
         save(each, key, 1)
         each.stop_run()

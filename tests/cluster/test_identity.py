@@ -267,7 +267,7 @@ class HeldFile:
         return fcntl.fcntl(self._file, fcntl.F_GETLEASE) != fcntl.F_WRLCK
 
 
-@pytest.mark.parametrize("replacement", ["emptied", "restored"])
+@pytest.mark.parametrize("replacement", ["emptied", "restored", "restored on new hosts"])
 def test_a_slow_release_does_not_reach_into_the_next_history(small, replacement):
     cluster = small()
     cluster.start_run()
@@ -282,13 +282,18 @@ def test_a_slow_release_does_not_reach_into_the_next_history(small, replacement)
         if replacement == "emptied":
             begin_anew(cluster)
             cluster.start_run()
+        elif replacement == "restored":
+            restore(cluster, backups)
+            cluster.start_run()
         else:
             restore_on_new_hosts(cluster, backups)
         save(cluster, "new")
         cluster.stop_run()
     errors = slow.communicate(timeout=PATIENCE_S)[1]
     assert slow.returncode == 1 and "emptied or restored" in errors
-    assert len(cluster.read_run(1).records) == 12 and cluster.verifies(1)
+    run = cluster.runs[-1]
+    assert len(cluster.read_run(run).records) == 12 and cluster.verifies(run)
+    assert "released" not in cluster.pluck("verify", "--run", 1, expect=None).stderr
 
 
 def test_an_export_is_resumed_after_a_restore_only_if_the_run_still_has_its_records(small):

@@ -147,9 +147,9 @@ def test_saved_records_come_back_with_a_silent_node(running, is_reinstating):
         with contextlib.suppress(subprocess.TimeoutExpired):
             reinstate.wait(cluster.allow(6))
     cluster.start("storage-1")
+    if is_reinstating:
+        assert reinstate.wait(PATIENCE_S) == 0
     cluster.leader()
-    if is_reinstating and reinstate.wait(PATIENCE_S) != 0:
-        cluster.pluck("reinstate", "storage-2")
     assert cluster.objects("list", "--run", 1) == saved
 
 
@@ -228,8 +228,9 @@ def test_an_old_clean_end_hides_no_later_run(configured, second_disk):
     assert cluster.read_run(2).records == saved
 
 
-def test_a_late_node_that_alone_has_heard_of_a_run_raises_an_alarm_and_keeps_it(configured):
-    cluster, _ = start_on_the_old_end(configured, "old", keeps_the_note=False)
+@pytest.mark.parametrize("second_disk", ["lost", "old"])
+def test_a_late_node_that_alone_has_heard_of_a_run_raises_an_alarm_and_keeps_it(configured, second_disk):
+    cluster, _ = start_on_the_old_end(configured, second_disk, keeps_the_note=False)
     later = stored(cluster, ["storage-0"])
     cluster.leader()
     take_run(cluster, "again")

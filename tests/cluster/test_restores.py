@@ -22,6 +22,7 @@ from harness.histories import (
     assert_refused,
     assert_takes_data,
     back_up_all,
+    begin_anew,
     cut_power,
     forget,
     listed,
@@ -122,6 +123,15 @@ def test_a_backup_is_restored_twice_and_each_history_can_be_had_back(running):
     cut_power(cluster)
     cluster.up()
     eventually(lambda: cluster.status()["alarms"] == [], "no alarm to be left", cluster.allow(20))
+
+
+def test_a_backup_from_before_a_new_beginning_gives_no_run_number_again(running):
+    cluster = running(**SMALL)
+    backups = back_up_all(cluster)
+    assert assert_takes_data(cluster) == 2
+    begin_anew(cluster)
+    restore(cluster, backups)
+    assert assert_takes_data(cluster) > 2
 
 
 def test_folders_that_were_copied_one_after_another_in_a_run_start(cluster):
@@ -243,8 +253,8 @@ def test_one_forgotten_folder_does_not_delete_the_restored_run(running, was_away
     cluster.down()
     later = back_up(cluster, "storage-2")
     assert_released_run_stays(cluster, {name: backups[name] for name in TWO}, GOSSIP_S)
-    asked = cluster.pluck("salvage", expect=1)
-    assert "--from storage-0" in asked.stdout + asked.stderr
+    errors = cluster.pluck("salvage", "--yes", expect=1).stderr
+    assert "--from storage-0" in errors and "--from storage-2" in errors
 
     if meant == "the later history":
         salvage(cluster, "--from", "storage-2")
@@ -263,6 +273,22 @@ def test_one_forgotten_folder_does_not_delete_the_restored_run(running, was_away
     if meant != "the later history":
         assert len(listed(cluster, 1)) == 3 and cluster.verifies(1)
     assert_takes_data(cluster)
+
+
+def test_a_node_that_was_added_after_the_backup_does_not_delete_the_restored_run(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.down()
+    backups = {name: back_up(cluster, name) for name in STORAGE}
+    cluster.reconfigure(storage=4)
+    cluster.up()
+    release(cluster, 1)
+    cluster.down()
+    assert_released_run_stays(cluster, backups, 0)
+    assert "--from storage-0" in cluster.pluck("salvage", "--yes", expect=1).stderr
+    salvage(cluster, "--from", "storage-0")
+    assert_takes_data(cluster)
+    assert cluster.verifies(1)
 
 
 # Only eight data hosts take third copies of pages, which is under half of 17 nodes.
@@ -433,7 +459,8 @@ def test_a_refused_folder_brings_no_abandoned_history_back(
     assert_in_doubt(cluster)
     salvage(cluster)
     cluster.start("storage-2")
-    assert cluster.status()["retired"] == ["storage-2"]
+    assert (cluster.status()["run"], cluster.status()["retired"]) == (1, ["storage-2"])
+    assert "skipped" in cluster.pluck("list", "--run", 2, expect=1).stderr
     take_run(cluster, "true")
     take_run(cluster, "true too")
     if is_reinstated:  # Its folder stays refused.

@@ -1,5 +1,6 @@
 """Folders lose the end of the log and show no sign of it. The hosts' bookmarks and notes do, even late."""
 
+import os
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +41,7 @@ from harness.histories import (
 )
 from harness.layout import THREE_SERVERS
 from harness.stored_cluster import install
+from harness.users import run_as_nobody
 from harness.waiting import eventually
 from test_retire import destroy
 
@@ -141,6 +143,25 @@ def test_damaged_bookmarks_and_notes_stop_nothing(cluster):
     cluster.wipe(*STORAGE)
     forget(cluster, BOOKMARKS)
     start_in_doubt(cluster)
+
+
+def test_a_note_that_cannot_be_read_raises_an_alarm_and_is_not_taken_for_none(configured):
+    cluster = configured(**SMALL)
+    run_as_nobody(cluster)
+    cluster.up()
+    cluster.start_run()
+    cluster.down()
+    (note,) = witness_files(cluster, NOTES)
+    os.chown(note, 0, 0)  # As `sudo` leaves it.
+    note.chmod(0o600)
+    cluster.up()
+    eventually(lambda: note.name in alarms(cluster), "the alarm", cluster.allow(15))
+
+    cluster.down()
+    cluster.wipe(*STORAGE)
+    forget(cluster, BOOKMARKS)
+    start_in_doubt(cluster)
+    assert "cannot be read" in cluster.pluck("salvage", "--empty", "--yes", expect=1).stderr
 
 
 @either_witness
