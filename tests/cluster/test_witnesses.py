@@ -155,7 +155,7 @@ def test_a_note_that_cannot_be_read_raises_an_alarm_and_is_not_taken_for_none(co
     os.chown(note, 0, 0)  # As `sudo` leaves it.
     note.chmod(0o600)
     cluster.up()
-    eventually(lambda: note.name in alarms(cluster), "the alarm", cluster.allow(15))
+    eventually(lambda: "cannot be read" in alarms(cluster), "the alarm", cluster.allow(15))
 
     cluster.down()
     cluster.wipe(*STORAGE)
