@@ -1,6 +1,6 @@
 # On long paths a builder's cap overflows a shallow queue
 
-Status: fixed
+Status: open
 
 **Found by** a model that checked the promises, in the cap's model. A model that fixed bugs in storage ran it on real processes.
 
@@ -19,9 +19,9 @@ stall the triggers behind it, and on long paths that did not hold. It concerns o
 
 **Cause.** From a round trip of 0.25 ms on, the cap grows while replies take under 40 ms. It thus fills the port's queue, and learns its size by overflowing it.
 
-**Fix.** The cap has only the bytes that were measured to be outside the queue, and 64 KiB more. [The entry](../a-cap-that-measures-the-path.md) has the figures, and the limit that stays. An earlier try was to stop growing once even the quickest of the latest replies has waited 10 ms. It passed the model's tests, and cut the connections' smoothed round trip from about 44 to 19 ms. Nothing was refused in four rounds.
+**Reduced, in the model only.** Bursts on a fast path and uneven replies still overflow the queue, and no real path was measured again. The cap has only the bytes that were measured to be outside the queue, and 64 KiB more. [The entry](../a-cap-that-measures-the-path.md) has the figures, and the limit that stays. An earlier try was to stop growing once even the quickest of the latest replies has waited 10 ms. It passed the model's tests, and cut the connections' smoothed round trip from about 44 to 19 ms. Nothing was refused in four rounds.
 But one round still dropped 0.026%, and side by side with the old program its p99 was 1,040 and 1,367 ms, against 237 and 1,443. That shows no gain beyond the machine's noise, so it was not kept. It needs a quiet machine.
 
-**Test.** `Cap.FillsALongPathWithoutOverflowingAShallowQueue`, `Cap.BurstsOnALongPathOverflowNothing` and `Cap.GrowsAsFarAsALastingLoadNeeds`.
+**Test.** `Cap.FillsALongPathWithoutOverflowingAShallowQueue`, `Cap.BurstsOnALongPathOverflowNothing` and `Cap.GrowsAsFarAsALastingLoadNeeds`. `Cap.IsExpectedToFailToLoseNothingInBurstsOnAFastLongPath` pins what is left.
 
 **Cost.** On a long path with a deep queue a builder pulls 1 to 2% less, and a burst after a quiet time takes longer.

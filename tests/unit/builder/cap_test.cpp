@@ -1,5 +1,6 @@
 #include "builder/cap.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -183,6 +184,16 @@ TEST(Cap, BurstsOnALongPathOverflowNothing) {
       EXPECT_EQ(path.losses, 0) << "class " << static_cast<int>(job_class) << ", bursts of " << requests;
     }
   }
+}
+
+TEST(Cap, IsExpectedToFailToLoseNothingInBurstsOnAFastLongPath) {
+  Path path(300e6, 3ms);
+  path.jitter = 1ms;
+  path.queue_capacity = shallow_queue;
+  path.requests_per_burst = 200;
+  path.burst_interval = 50ms;
+  path.pull_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(path.losses, 0) << "bug 121: a burst overflows the queue", "bug 121");
 }
 
 /// A builder of `full` at 20 kHz, for which the least cap is half of what it needs.
