@@ -156,6 +156,9 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
   PLUCK_TRY(has_samples ? check_not_released(*info) : Result<>());
   const Result<std::optional<Bytes>> waveform = waveform_of(source.config(), *info);
   PLUCK_TRY(waveform);
+  if (info->archive) {
+    info->archive->volumes->check_whole_blobs();  // So that all that is lost is listed as such.
+  }
 
   const unsigned threads =
       options.threads != 0 ? options.threads : std::clamp(available_cores(), 1U, max_threads);
