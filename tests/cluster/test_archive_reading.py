@@ -1,4 +1,4 @@
-"""An archived run reads as it did before: through the cluster from either folder, and from one folder alone."""
+"""An archived run reads as before: through the cluster from either folder, and from one folder alone."""
 
 import json
 import shutil
