@@ -105,6 +105,10 @@ Result<VolumeManifest> load_volume_manifest(const fs::path& archive, const Volum
   });
 }
 
+Result<VolumeManifest> load_manifest_in(const fs::path& volume) {
+  return load(volume / manifest_file_name, parse_volume_manifest);
+}
+
 Result<std::vector<std::string>> names_in(const fs::path& folder) {
   std::vector<std::string> names;
   std::error_code error;

@@ -30,6 +30,8 @@ Result<std::vector<RunNumber>> archived_runs(const std::filesystem::path& archiv
 Result<std::vector<VolumeName>> volumes_of(const std::filesystem::path& archive, RunNumber run);
 /// The error is of the kind `lost` if the manifest is missing, damaged or another volume's.
 Result<VolumeManifest> load_volume_manifest(const std::filesystem::path& archive, const VolumeName& name);
+/// The same for whichever volume that folder is.
+Result<VolumeManifest> load_manifest_in(const std::filesystem::path& volume);
 
 /// The names in a folder, ascending.
 Result<std::vector<std::string>> names_in(const std::filesystem::path& folder);

@@ -27,11 +27,17 @@ RunSummary summarise(const Candidate& candidate, const FolderSearch& search) {
   summary.stopped_at = newest->stopped_at;
   summary.samples = newest->has_samples() ? summary.samples : RunSummary::Samples::released;
   summary.is_cut_short = newest->run.is_cut_short;
+  // The counts of a volume's last supplement hold for all of it.
+  std::map<uint32_t, const VolumeManifest*> volumes;
   for (const FoundVolume& volume : candidate.volumes) {
-    if (volume.manifest && volume.name.supplement == 0) {
-      summary.saved = summary.saved.value_or(0) + volume.manifest->records;
-      summary.incomplete = summary.incomplete.value_or(0) + volume.manifest->incomplete;
+    if (volume.manifest) {
+      const VolumeManifest*& last = volumes[volume.name.number];
+      last = last == nullptr || last->name.supplement < volume.name.supplement ? &*volume.manifest : last;
     }
+  }
+  for (const auto& [number, volume] : volumes) {
+    summary.saved = summary.saved.value_or(0) + volume->records;
+    summary.incomplete = summary.incomplete.value_or(0) + volume->incomplete;
   }
   return summary;
 }
@@ -49,9 +55,10 @@ std::string describe_all(const FolderSearch& search) {
   return text;
 }
 
-/// For a search that has no candidate at all. Empty if it has no volume either.
+/// For a search that has no candidate at all.
 std::string name_unfinished(const FolderSearch& search) {
-  return search.volumes->empty() ? "" : take_stock({*search.volumes}, {&search, 1}).lacks;
+  return search.volumes->empty() ? fmt::format("its volumes are missing from {}", search.folder.native())
+                                 : take_stock({*search.volumes}, {&search, 1}).lacks;
 }
 
 }  // namespace
@@ -62,11 +69,37 @@ Result<std::unique_ptr<Archive>> Archive::open(ArchiveAddress address) {
   if (!runs) {
     return bad_input("{}", runs.error().message);
   }
-  if (std::error_code ignored; runs->empty() && !fs::exists(address.folder / mark_file_name, ignored)) {
-    return bad_input("{} is no archive: it has neither {} nor a folder such as {}", address.folder.native(),
-                     mark_file_name, run_path({}, RunNumber{1}).native());
+  const Result<std::vector<FoundVolume>> loose =
+      runs->empty() ? find_loose_volumes(address.folder) : std::vector<FoundVolume>();
+  PLUCK_TRY(loose);
+  if (std::error_code ignored;
+      runs->empty() && loose->empty() && !fs::exists(address.folder / mark_file_name, ignored)) {
+    return bad_input("{} is no archive: it has no {}, no folder such as {}, and no volume with its {}",
+                     address.folder.native(), mark_file_name, run_path({}, RunNumber{1}).native(),
+                     manifest_file_name);
   }
-  return std::unique_ptr<Archive>(new Archive(std::move(address)));
+  return std::unique_ptr<Archive>(new Archive(std::move(address), *loose));
+}
+
+Result<std::vector<RunNumber>> Archive::run_numbers() const {
+  if (loose_.empty()) {
+    return archived_runs(address_.folder);
+  }
+  std::set<RunNumber> runs;
+  for (const FoundVolume& volume : loose_) {
+    runs.insert(volume.name.run);
+  }
+  return std::vector(runs.begin(), runs.end());
+}
+
+FolderSearch Archive::search_for(RunNumber run) const {
+  if (loose_.empty()) {
+    return search_folder(address_.folder, run);
+  }
+  std::vector<FoundVolume> volumes;
+  std::ranges::copy_if(loose_, std::back_inserter(volumes),
+                       [run](const FoundVolume& volume) { return volume.name.run == run; });
+  return {address_.folder, std::move(volumes)};
 }
 
 std::vector<Candidate> Archive::candidates_in(const FolderSearch& search) const {
@@ -77,35 +110,34 @@ std::vector<Candidate> Archive::candidates_in(const FolderSearch& search) const 
 }
 
 Result<std::vector<RunSummary>> Archive::runs() {
-  const Result<std::vector<RunNumber>> numbers = archived_runs(address_.folder);
+  const Result<std::vector<RunNumber>> numbers = run_numbers();
   PLUCK_TRY(numbers);
   std::vector<RunSummary> summaries;
   for (const RunNumber run : *numbers) {
     look();
-    const FolderSearch search = search_folder(address_.folder, run);
+    const FolderSearch search = search_for(run);
     const std::vector<Candidate> candidates = candidates_in(search);
     for (const Candidate& candidate : candidates) {
       summaries.push_back(summarise(candidate, search));
     }
     if (candidates.empty() && address_.origin.empty()) {
-      std::string lacks = search.volumes ? name_unfinished(search) : search.volumes.error().message;
-      if (!lacks.empty()) {
-        summaries.push_back(
-            {.run = run, .samples = RunSummary::Samples::archived, .lacks = std::move(lacks)});
-      }
+      summaries.push_back(
+          {.run = run,
+           .samples = RunSummary::Samples::archived,
+           .lacks = search.volumes ? name_unfinished(search) : search.volumes.error().message});
     }
   }
   return summaries;
 }
 
 Result<RunNumber> Archive::latest_run() {
-  const Result<std::vector<RunNumber>> numbers = archived_runs(address_.folder);
+  const Result<std::vector<RunNumber>> numbers = run_numbers();
   PLUCK_TRY(numbers);
   for (const RunNumber run : *numbers | std::views::reverse) {
-    const FolderSearch search = search_folder(address_.folder, run);
+    const FolderSearch search = search_for(run);
     PLUCK_TRY(search.volumes);
     // One that is not whole is the latest all the same, so that nobody gets an earlier run in its place.
-    if (address_.origin.empty() ? !search.volumes->empty() : !candidates_in(search).empty()) {
+    if (address_.origin.empty() || !candidates_in(search).empty()) {
       return run;
     }
   }
@@ -115,7 +147,7 @@ Result<RunNumber> Archive::latest_run() {
 
 Result<RunInfo> Archive::find_run(RunNumber run) {
   const std::string& folder = address_.folder.native();
-  const FolderSearch search = search_folder(folder, run);
+  const FolderSearch search = search_for(run);
   PLUCK_TRY(search.volumes);
   const std::vector<Candidate> candidates = candidates_in(search);
   if (candidates.size() > 1) {
@@ -155,7 +187,7 @@ Result<> Archive::find_head(const VolumeManifest& newest, RunInfo& run, InArchiv
     const std::optional<Page>& page = *earlier;
     if (!page) {
       return loss("run {} cannot be read: the files of its log pages in {} are damaged or missing",
-                  run.number, volume_path(address_.folder, newest.name).native());
+                  run.number, address_.folder.native());
     }
     head = *page;
   }

@@ -18,7 +18,7 @@ struct ArchiveAddress {
 /// names the volume. A run of which the folder has several, from two clusters or histories, is refused.
 class Archive final : public Reader {
  public:
-  /// Fails unless the folder has an archive's mark, or the folder of a run.
+  /// The folder may also be a volume, or have only volumes in it. It fails if it is none of these.
   static Result<std::unique_ptr<Archive>> open(ArchiveAddress address);
 
   /// Each of the runs that share a number has its own entry.
@@ -31,14 +31,18 @@ class Archive final : public Reader {
   void work_again() override { works_again_ = true; }
 
  private:
-  explicit Archive(ArchiveAddress address) : address_(std::move(address)) {}
+  Archive(ArchiveAddress address, std::vector<FoundVolume> loose)
+      : address_(std::move(address)), loose_(std::move(loose)) {}
   BlobSource* storage_nodes() override { return nullptr; }
+  Result<std::vector<RunNumber>> run_numbers() const;
+  FolderSearch search_for(RunNumber run) const;
   /// Those of the chosen origin.
   std::vector<Candidate> candidates_in(const FolderSearch& search) const;
   /// Moves the head back to a page that can be read, and notes what lies beyond it.
   Result<> find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive);
 
   ArchiveAddress address_;
+  std::vector<FoundVolume> loose_;  ///< Empty if the folder is laid out as an archive.
   bool works_again_ = false;
 };
 

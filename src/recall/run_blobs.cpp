@@ -66,10 +66,11 @@ void RunBlobs::find_in_folders(const PageSearch& search, const FindCallback& don
     return LabelledBlob{page.ref,
                         {.kind = BlobKind::page, .epoch = page.header.epoch, .page = page.header.number}};
   };
-  const Result<std::optional<LabelledBlob>> archived =
-      reader_->newest_page(search.pages).map([&](const std::optional<Page>& page) {
-        return page ? std::optional(labelled(*page)) : std::nullopt;
-      });
+  // The search is narrow to keep out pages that were never committed. Volumes have none, and a catalog entry
+  // does not list the epochs of all its pages.
+  const Range<PageNumber> pages{nodes_ == nullptr ? PageNumber{} : search.pages.begin, search.pages.end};
+  const Result<std::optional<LabelledBlob>> archived = reader_->newest_page(pages).map(
+      [&](const std::optional<Page>& page) { return page ? std::optional(labelled(*page)) : std::nullopt; });
   const std::optional<LabelledBlob> at_hand = archived.value_or(std::nullopt);
   PageSearch later = search;
   later.pages.begin = at_hand ? at_hand->label.page + 1 : search.pages.begin;

@@ -24,7 +24,7 @@ void name_problems(const Candidate& candidate, const fs::path& folder, uint32_t 
     }
     if (!volume.manifest) {
       problems.push_back(volume.is_unfinished
-                             ? fmt::format("{} is not whole: it has no manifest", volume.path().native())
+                             ? fmt::format("{} is not whole: it has no manifest", volume.path.native())
                              : volume.manifest.error().message);
     }
   }
@@ -70,7 +70,7 @@ RunVolumes::RunVolumes(std::vector<FoundVolume> volumes, std::vector<std::string
     : volumes_(std::move(volumes)), problems_(std::move(problems)) {
   for (const FoundVolume& volume : volumes_) {
     for (const VolumeFile& file : volume.manifest ? volume.manifest->files : std::span<const VolumeFile>()) {
-      files_.push_back({volume.path() / file.name, &volume, &file});
+      files_.push_back({volume.path / file.name, &volume, &file});
     }
   }
   for (const File& file : files_) {

@@ -11,10 +11,16 @@ namespace pluck {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::string_literals;
 
 constexpr Duration look_every = 20ms;
 /// For a second folder, which is needed only if the first is damaged.
 constexpr Duration patience_with_spare = 3s;
+
+bool lacks_manifest(const fs::path& volume) {
+  std::error_code error;
+  return !fs::exists(volume / manifest_file_name, error) && !error;
+}
 
 /// The volumes that one era closed.
 struct Branch {
@@ -75,16 +81,31 @@ FolderSearch search_folder(const fs::path& folder, RunNumber run) {
     return {folder,
             failure("cannot read {}: {}", folder.native(), error ? error.message() : "it is no folder")};
   }
-  return {folder, volumes_of(folder, run).map([&](const std::vector<VolumeName>& names) {
-            std::vector<FoundVolume> volumes;
-            for (const VolumeName& name : names) {
-              FoundVolume& volume = volumes.emplace_back(folder, name, load_volume_manifest(folder, name));
-              std::error_code error;
-              volume.is_unfinished =
-                  !volume.manifest && !fs::exists(volume.path() / manifest_file_name, error) && !error;
-            }
-            return volumes;
-          })};
+  const auto load = [&](const std::vector<VolumeName>& names) {
+    std::vector<FoundVolume> volumes;
+    for (const VolumeName& name : names) {
+      const fs::path path = volume_path(folder, name);
+      FoundVolume& volume = volumes.emplace_back(folder, path, name, load_volume_manifest(folder, name));
+      volume.is_unfinished = !volume.manifest && lacks_manifest(path);
+    }
+    return volumes;
+  };
+  return {folder, volumes_of(folder, run).map(load)};
+}
+
+Result<std::vector<FoundVolume>> find_loose_volumes(const fs::path& folder) {
+  const Result<std::vector<std::string>> names = lacks_manifest(folder) ? names_in(folder) : std::vector{""s};
+  PLUCK_TRY(names);
+  std::vector<FoundVolume> volumes;
+  for (const std::string& name : *names) {
+    const fs::path path = name.empty() ? folder : folder / name;
+    if (std::error_code ignored; fs::exists(path / manifest_file_name, ignored)) {
+      const Result<VolumeManifest> manifest = load_manifest_in(path);
+      PLUCK_TRY(manifest);
+      volumes.push_back({folder, path, manifest->name, manifest});
+    }
+  }
+  return volumes;
 }
 
 std::vector<FolderSearch> search_folders(std::span<const fs::path> folders, RunNumber run, Duration patience,

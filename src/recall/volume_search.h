@@ -11,11 +11,10 @@ namespace pluck {
 /// One folder's copy of a volume.
 struct FoundVolume {
   std::filesystem::path folder;
+  std::filesystem::path path;  ///< Its own folder.
   VolumeName name;
   Result<VolumeManifest> manifest;
   bool is_unfinished = false;  ///< It has no manifest.
-
-  std::filesystem::path path() const { return volume_path(folder, name); }
 };
 
 /// What one folder has under a run's number.
@@ -29,6 +28,10 @@ FolderSearch search_folder(const std::filesystem::path& folder, RunNumber run);
 /// another has volumes, and leaves that one's thread behind. Meanwhile it calls `look` many times a second.
 std::vector<FolderSearch> search_folders(std::span<const std::filesystem::path> folders, RunNumber run,
                                          Duration patience, const std::function<void()>& look);
+
+/// For volumes that were taken out of their archive, as from a tape: the folder itself, or those in it, if
+/// they have a manifest. Only that tells a volume's run, so one that is damaged is an error.
+Result<std::vector<FoundVolume>> find_loose_volumes(const std::filesystem::path& folder);
 
 /// The volumes of one cluster's run, in one of its histories.
 struct Candidate {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <set>
 
 #include "archive/file_check.h"
 
@@ -9,6 +10,17 @@ namespace pluck {
 namespace {
 
 constexpr size_t files_at_once = 8;
+
+/// Readers need no mark, so a folder may lack one.
+void check_marks(std::span<const RunVolumes::File> files, Faults& faults) {
+  std::set<std::filesystem::path> folders;
+  for (const RunVolumes::File& file : files) {
+    const std::filesystem::path& folder = file.volume->folder;
+    if (std::error_code ignored; folders.insert(folder).second && exists(folder / mark_file_name, ignored)) {
+      read_mark(folder).map_error([&](const Error& error) { faults.add(error.message); });
+    }
+  }
+}
 
 }  // namespace
 
@@ -27,6 +39,7 @@ VerifyReport audit_volumes(const RunVolumes& volumes, VerifyPart part) {
   std::ranges::for_each(threads, &std::future<void>::get);
 
   VerifyReport report;
+  check_marks(files, report.faults);
   for (const std::string& problem : volumes.problems()) {
     report.faults.add(problem);
   }

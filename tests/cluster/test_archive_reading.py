@@ -101,6 +101,9 @@ def test_every_reader_gives_what_it_gave_before(running, pluck):  # noqa: F811
     assert [record.trigger for record in shelf.records(1, pluck.Query(type="beam"))] == [1]
     assert contents(pair[1]) == stored
 
+    assert answers(cluster, "--archive", volumes(pair[1])[0]) == before[0]
+    flip(pair[1] / "pluck-archive.json", 40)
+    assert "pluck-archive.json is damaged" in alone(cluster, pair[1], "verify", expect=1).stderr
     assert "has no volume of run 2" in alone(cluster, pair[1], "list", "--run", 2, expect=1).stderr
     assert "is no archive" in alone(cluster, cluster.root / "alone", "runs", expect=2).stderr
     with pytest.raises(pluck.BadInput, match="No such file"):

@@ -205,6 +205,32 @@ TEST_F(ArchiveTest, AMissingVolumeIsNamedToThoseWhoAskForItsRecords) {
   EXPECT_THAT(open()->runs().value()[0].lacks, HasSubstr("volume 2 is missing"));
 }
 
+TEST_F(ArchiveTest, ManyTakeoversInMissingVolumesCostNoRecordOfAnEarlierOne) {
+  log_.add_volume(20);
+  for (size_t takeovers = 0; takeovers <= max_entry_epochs; ++takeovers) {
+    log_.take_over();
+    fs::remove_all(log_.add_volume(4));
+  }
+  fs::remove_all(log_.add_volume(20));
+  log_.add_volume(10, true);
+  EXPECT_EQ(read().whole, numbers(1, 86) - numbers(21, 76));
+  EXPECT_THAT(read().error, HasSubstr("volumes 2-11 are missing"));
+}
+
+TEST_F(ArchiveTest, VolumesAreReadOutsideTheirArchiveUnderAnyName) {
+  const fs::path first = log_.add_volume(10);
+  const fs::path second = log_.add_volume(5, true);
+  fs::rename(first, folder_.path() / "tape 1");
+  fs::rename(second, folder_.path() / "tape 2");
+  EXPECT_THAT(open()->runs().value().at(0).lacks, HasSubstr("its volumes are missing"));
+  fs::remove(run_path(folder_.path(), run));
+  EXPECT_EQ(read().whole, numbers(1, 15));
+  EXPECT_EQ(read().error, "");
+  const RunSummary lone = Archive::open({folder_.path() / "tape 2"}).value()->runs().value().at(0);
+  EXPECT_EQ(lone.saved, 5);
+  EXPECT_THAT(lone.lacks, HasSubstr("volume 1 is missing"));
+}
+
 TEST_F(ArchiveTest, AMissingLastVolumeIsNotTheEndOfTheRun) {
   log_.add_volume(100);
   fs::remove(log_.add_volume(100, true) / manifest_file_name);
