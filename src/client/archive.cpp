@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-RunSummary summarise(const Candidate& candidate, const FolderSearch& search) {
+RunSummary summarise(const RunCandidate& candidate, const FolderSearch& search) {
   RunSummary summary{.run = candidate.newest.run,
                      .samples = RunSummary::Samples::archived,
                      .origin = candidate.origin(),
@@ -44,7 +44,7 @@ RunSummary summarise(const Candidate& candidate, const FolderSearch& search) {
 
 std::string describe_all(const FolderSearch& search) {
   std::string text;
-  for (const Candidate& candidate : candidates_among({&search, 1})) {
+  for (const RunCandidate& candidate : candidates_among({&search, 1})) {
     const RunSummary summary = summarise(candidate, search);
     text += fmt::format("\n  {}", summary.origin);
     if (summary.started_at && summary.saved) {
@@ -102,10 +102,10 @@ FolderSearch Archive::search_for(RunNumber run) const {
   return {address_.folder, std::move(volumes)};
 }
 
-std::vector<Candidate> Archive::candidates_in(const FolderSearch& search) const {
-  std::vector<Candidate> candidates = candidates_among({&search, 1});
+std::vector<RunCandidate> Archive::candidates_in(const FolderSearch& search) const {
+  std::vector<RunCandidate> candidates = candidates_among({&search, 1});
   std::erase_if(candidates,
-                [&](const Candidate& each) { return !each.origin().starts_with(address_.origin); });
+                [&](const RunCandidate& each) { return !each.origin().starts_with(address_.origin); });
   return candidates;
 }
 
@@ -116,8 +116,8 @@ Result<std::vector<RunSummary>> Archive::runs() {
   for (const RunNumber run : *numbers) {
     look();
     const FolderSearch search = search_for(run);
-    const std::vector<Candidate> candidates = candidates_in(search);
-    for (const Candidate& candidate : candidates) {
+    const std::vector<RunCandidate> candidates = candidates_in(search);
+    for (const RunCandidate& candidate : candidates) {
       summaries.push_back(summarise(candidate, search));
     }
     if (candidates.empty() && address_.origin.empty()) {
@@ -149,7 +149,7 @@ Result<RunInfo> Archive::find_run(RunNumber run) {
   const std::string& folder = address_.folder.native();
   const FolderSearch search = search_for(run);
   PLUCK_TRY(search.volumes);
-  const std::vector<Candidate> candidates = candidates_in(search);
+  const std::vector<RunCandidate> candidates = candidates_in(search);
   if (candidates.size() > 1) {
     return bad_input(
         "{} has several runs {}, from different clusters or histories. Choose one by its origin "

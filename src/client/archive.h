@@ -37,7 +37,7 @@ class Archive final : public Reader {
   Result<std::vector<RunNumber>> run_numbers() const;
   FolderSearch search_for(RunNumber run) const;
   /// Those of the chosen origin.
-  std::vector<Candidate> candidates_in(const FolderSearch& search) const;
+  std::vector<RunCandidate> candidates_in(const FolderSearch& search) const;
   /// Moves the head back to a page that can be read, and notes what lies beyond it.
   Result<> find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive);
 

@@ -12,7 +12,7 @@ namespace fs = std::filesystem;
 constexpr size_t max_named_problems = 10;
 
 /// `has_end` says whether the run is known to end with volume `last`.
-void name_problems(const Candidate& candidate, const fs::path& folder, uint32_t last, bool has_end,
+void name_problems(const RunCandidate& candidate, const fs::path& folder, uint32_t last, bool has_end,
                    std::vector<std::string>& problems) {
   RangeSet<uint64_t> missing{{{1, uint64_t{last} + 1}}};
   for (const FoundVolume& volume : candidate.volumes) {
@@ -41,11 +41,11 @@ void name_problems(const Candidate& candidate, const fs::path& folder, uint32_t 
 }
 
 /// Version 1 gave a cluster no identity, so its volumes count only if there are no others.
-Candidate own_candidate(std::vector<Candidate> candidates, const Lineage& lineage) {
-  const auto has_era = [&](const Candidate& candidate) {
+RunCandidate own_candidate(std::vector<RunCandidate> candidates, const Lineage& lineage) {
+  const auto has_era = [&](const RunCandidate& candidate) {
     return may_include(lineage, {candidate.newest.cluster, candidate.newest.era, {}});
   };
-  const auto has_last_page = [&](const Candidate& candidate) {
+  const auto has_last_page = [&](const RunCandidate& candidate) {
     const VolumeManifest* newest = candidate.newest_manifest();
     return newest != nullptr && may_include(lineage, newest->run.position());
   };
@@ -54,8 +54,8 @@ Candidate own_candidate(std::vector<Candidate> candidates, const Lineage& lineag
   if (own != candidates.end()) {
     return std::move(*own);
   }
-  Candidate nameless;
-  for (Candidate& candidate : candidates) {
+  RunCandidate nameless;
+  for (RunCandidate& candidate : candidates) {
     if (candidate.newest.cluster == ClusterId{}) {
       nameless.newest = candidate.newest;
       std::ranges::move(candidate.volumes, std::back_inserter(nameless.volumes));
@@ -104,7 +104,7 @@ absl::InlinedVector<const RunVolumes::File*, 2> RunVolumes::files_that_may_hold(
   return files;
 }
 
-InArchive take_stock(Candidate candidate, std::span<const FolderSearch> searches) {
+InArchive take_stock(RunCandidate candidate, std::span<const FolderSearch> searches) {
   const VolumeManifest* newest = candidate.newest_manifest();
   const bool has_volumes = newest != nullptr;
   std::vector<std::string> folders;

@@ -46,7 +46,7 @@ class RunVolumes {
 };
 
 /// What these folders have of the candidate, and what they lack.
-InArchive take_stock(Candidate candidate, std::span<const FolderSearch> searches);
+InArchive take_stock(RunCandidate candidate, std::span<const FolderSearch> searches);
 
 /// The run as that history of its cluster has archived it. Null if it has not.
 std::shared_ptr<const InArchive> find_archived(const LogState& state, RunNumber run, Duration patience,

@@ -135,13 +135,13 @@ std::vector<FolderSearch> search_folders(std::span<const fs::path> folders, RunN
   return searches;
 }
 
-const VolumeManifest* Candidate::newest_manifest() const {
+const VolumeManifest* RunCandidate::newest_manifest() const {
   const auto found = std::ranges::find_if(
       volumes, [&](const FoundVolume& volume) { return volume.name == newest && volume.manifest; });
   return found == volumes.end() ? nullptr : &*found->manifest;
 }
 
-std::vector<Candidate> candidates_among(std::span<const FolderSearch> searches) {
+std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches) {
   std::vector<FoundVolume> volumes;
   for (const FolderSearch& search : searches) {
     if (search.volumes) {
@@ -150,13 +150,13 @@ std::vector<Candidate> candidates_among(std::span<const FolderSearch> searches) 
   }
   std::ranges::stable_sort(volumes, {}, [](const FoundVolume& volume) { return volume.name.number; });
   const std::vector<Branch> branches = branches_of(volumes);
-  std::vector<Candidate> candidates;
+  std::vector<RunCandidate> candidates;
   for (const Branch& branch : branches) {
     const auto goes_on_from_it = [&](const Branch& other) {
       return &other != &branch && other.has(*branch.newest);
     };
     if (std::ranges::none_of(branches, goes_on_from_it)) {
-      Candidate& candidate = candidates.emplace_back(Candidate{.newest = branch.newest->name});
+      RunCandidate& candidate = candidates.emplace_back(RunCandidate{.newest = branch.newest->name});
       std::ranges::copy_if(volumes, std::back_inserter(candidate.volumes),
                            std::bind_front(&Branch::has, &branch));
     }

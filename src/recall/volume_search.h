@@ -34,7 +34,7 @@ std::vector<FolderSearch> search_folders(std::span<const std::filesystem::path> 
 Result<std::vector<FoundVolume>> find_loose_volumes(const std::filesystem::path& folder);
 
 /// The volumes of one cluster's run, in one of its histories.
-struct Candidate {
+struct RunCandidate {
   std::vector<FoundVolume> volumes;  ///< Ascending by number.
   VolumeName newest;                 ///< Of those with a manifest, and with a sound one if there is any.
 
@@ -46,6 +46,6 @@ struct Candidate {
 
 /// A volume that was closed before two histories parted belongs to both. One without a manifest makes no
 /// candidate by itself.
-std::vector<Candidate> candidates_among(std::span<const FolderSearch> searches);
+std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches);
 
 }  // namespace pluck
