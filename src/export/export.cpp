@@ -296,7 +296,7 @@ class Exporter {
 
   Result<> start_writing(const ExportFile& file) {
     const auto write = [&](const FileTask& task, SharedProgress& progress) {
-      return write_draft(task, livetime_, progress).map(&Draft::text);
+      return write_draft(task, livetime_, progress).map(&FileDraft::text);
     };
     return start(file, write, add_draft_of(file));
   }
@@ -304,7 +304,7 @@ class Exporter {
   Result<> start_mending(const ExportFile& file) {
     const Mending mending{earliest_trigger(folder_.manifest(), file), !is_this_history_};
     const auto write = [&](const FileTask& task, SharedProgress& progress) {
-      return mend(task, mending, livetime_, progress).map([](const std::optional<Draft>& draft) {
+      return mend(task, mending, livetime_, progress).map([](const std::optional<FileDraft>& draft) {
         return draft ? draft->text() : "";
       });
     };
@@ -314,7 +314,7 @@ class Exporter {
   Workers::Done add_draft_of(const ExportFile& file) {
     return [this, written = file](const std::string& text) mutable {
       if (!text.empty()) {
-        Draft draft = Draft::parse(text);
+        FileDraft draft = FileDraft::parse(text);
         written.sha256 = std::move(draft.sha256);
         written.losses = std::move(draft.losses);
         written.first_trigger = draft.first_trigger;

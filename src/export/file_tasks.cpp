@@ -190,16 +190,16 @@ Result<bool> has_regained(const FileTask& task, uint64_t from) {
 
 }  // namespace
 
-std::string Draft::text() const {
+std::string FileDraft::text() const {
   return nlohmann::ordered_json{sha256, losses_json(losses), first_trigger, records}.dump();
 }
 
-Draft Draft::parse(const std::string& text) {
+FileDraft FileDraft::parse(const std::string& text) {
   const auto parts = nlohmann::ordered_json::parse(text);
   return {parts.at(0), losses_from_json(parts.at(1)), parts.at(2), parts.at(3)};
 }
 
-Result<Draft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
+Result<FileDraft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
   const std::filesystem::path draft = draft_of(task.path);
   const Result<Losses> losses = again_after_loss([&] {
     std::filesystem::remove(draft);
@@ -213,12 +213,12 @@ Result<Draft> write_draft(const FileTask& task, const std::string& livetime, Sha
   PLUCK_TRY(synced.get());
   drop_from_cache(draft);
   return checksum.map([&](const std::string& sha256) {
-    return Draft{sha256, *losses, task.file.first_trigger, task.file.records};
+    return FileDraft{sha256, *losses, task.file.first_trigger, task.file.records};
   });
 }
 
-Result<std::optional<Draft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
-                                  SharedProgress& progress) {
+Result<std::optional<FileDraft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
+                                      SharedProgress& progress) {
   if (check_intact(task)) {
     if (SharedProgress unreported; mending.must_compare) {
       PLUCK_TRY(compare_with_storage(task, unreported));
@@ -232,7 +232,7 @@ Result<std::optional<Draft>> mend(const FileTask& task, Mending mending, const s
   }
   const Result<ExportFile> file = recount(task, mending.from);
   PLUCK_TRY(file);
-  return write_draft(task.with(*file), livetime, progress).map([](Draft draft) {
+  return write_draft(task.with(*file), livetime, progress).map([](FileDraft draft) {
     return std::optional(std::move(draft));
   });
 }

@@ -19,7 +19,7 @@ struct FileTask {
   FileTask with(const ExportFile& entry) const { return {source, run, selection, entry, path, lost_tail}; }
 };
 
-struct Draft {
+struct FileDraft {
   std::string sha256;
   Losses losses;
   uint64_t first_trigger = 0;
@@ -27,11 +27,11 @@ struct Draft {
 
   /// For the way from a worker to its parent.
   std::string text() const;
-  static Draft parse(const std::string& text);
+  static FileDraft parse(const std::string& text);
 };
 
 /// Leaves a synced draft of the file.
-Result<Draft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress);
+Result<FileDraft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress);
 
 struct Mending {
   /// The file's first trigger, or an earlier one if records before it were lost, and may be back.
@@ -41,8 +41,8 @@ struct Mending {
 
 /// For a listed file. Leaves a draft if the file is damaged or gone, or if the cluster has more for it and
 /// has lost nothing of its whole records.
-Result<std::optional<Draft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
-                                  SharedProgress& progress);
+Result<std::optional<FileDraft>> mend(const FileTask& task, Mending mending, const std::string& livetime,
+                                      SharedProgress& progress);
 
 /// Fails unless the file on its disk has the listed size and checksum.
 Result<> check_intact(const FileTask& task);
