@@ -48,4 +48,8 @@ Two wrong settings of a host's clock, or one beside another fault, excused any g
 passed, which suggested that it could go. But 6 of the next 4,000 needed it, such as a step back just after the rings were made. All of those gaps lay in times
 that the rings had or the clock had used, so the excuse now ends there.
 
-The excuse for a slow clock allowed a gap of one frame, but two frames in a row can each lose their rest. It now asks for a step in each frame.
+The excuse for a slow clock allowed a gap of one frame, but seeds 5251 and 700215 lost two in a row. A first change allowed any run of frames within the slow spell. A review
+showed that a link which kept nothing would then pass, so it allows two.
+
+Seed 701743 then showed what the wide excuse had hidden: the checker ended a link's silence after a step back at the clock's next step, however small.
+It now lasts until the clock has reached the time that it left.

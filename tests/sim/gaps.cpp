@@ -78,15 +78,10 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
              outage.size() >= config_.buffer;
     });
   }
-  // Each frame of the gap needs its own step. The window may hold only the end of the first.
-  bool was_slow = gap.reason == GapReason::link_gap;
-  for (SampleIndex frame = start_of_frame(gap.range.begin); was_slow && frame < gap.range.end;
-       frame = frame + frame_samples) {
-    const Duration frame_end = config_.detector.time_of(frame + frame_samples) - origin;
-    was_slow =
-        readout.clock.was_slow_at({config_.detector.time_of(frame) - origin, std::min(frame_end, taken.end)});
-  }
-  if (was_slow) {
+  // A step at the very end of a frame also costs the next. The window may hold only the end of the first.
+  const SampleIndex frame_begin = start_of_frame(gap.range.begin);
+  if (gap.reason == GapReason::link_gap && gap.range.end <= frame_begin + 2 * frame_samples &&
+      readout.clock.was_slow_at({config_.detector.time_of(frame_begin) - origin, taken.end})) {
     return true;
   }
   if (marks_a_recorded_time(gap, taken.begin, saved_at)) {

@@ -15,6 +15,8 @@ struct MadeUpGap {
   Duration taken{};
   Duration announced{};
   Duration saved{};
+  int64_t samples = 10;
+  LinkId link{0};
 };
 
 class Excuses : public Scenario {
@@ -35,7 +37,7 @@ class Excuses : public Scenario {
     const SampleIndex first = trial_->config.detector.sample_from(origin + gap.taken);
     return trial_->gaps.is_excused(
         {.submitted_at = gap.announced - 1s, .announced_at = gap.announced, .saved_at = gap.saved},
-        {.link = LinkId{0}, .range = {first, first + 10}, .reason = gap.reason});
+        {.link = gap.link, .range = {first, first + gap.samples}, .reason = gap.reason});
   }
 
  private:
@@ -101,6 +103,25 @@ TEST_P(Excuses, AStepOfALinksClockCostsNothingAfterItsReturn) {
   begin_until_the_fault(std::move(config));
   EXPECT_TRUE(is_excused({link_gap, 5500ms, 5500ms, 7s}));
   EXPECT_FALSE(is_excused({link_gap, 6050ms, 6050ms, 7s}));
+}
+
+TEST_P(Excuses, ASlowClockCostsTwoFramesInARowAtMost) {
+  Trial& trial = begin_until_the_fault();
+  trial.faults.slow_clock(trial.node(Role::readout, 0).host, 0.9, 5s);
+  trial.run_for(6s);
+  EXPECT_TRUE(is_excused({link_gap, 12s, 12s, 13s, frame_samples}));
+  EXPECT_FALSE(is_excused({link_gap, 12s, 12s, 13s, 2 * frame_samples + 1}));
+}
+
+/// Only the checker hears of the lead and of the lost memory.
+TEST_P(Excuses, NewRingsBehindAnotherHostCostOneSampleOfAModule) {
+  Trial& trial = begin_until_the_fault(small_config({.readouts = 2}));
+  trial.gaps.note_skew(1, 500ms);
+  trial.gaps.note_memory_lost(0, 100ms);
+  EXPECT_TRUE(is_excused({link_gap, 10400ms, 10400ms, 11s, 1}));
+  EXPECT_FALSE(is_excused({link_gap, 10400ms, 10400ms, 11s, 2}));
+  EXPECT_FALSE(is_excused({link_gap, 10400ms, 10400ms, 11s, 1, LinkId{1}}));
+  EXPECT_FALSE(is_excused({link_gap, 11600ms, 10400ms, 11s, 1}));
 }
 
 TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
