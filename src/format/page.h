@@ -208,15 +208,13 @@ struct PageContents {
   RangeSet<RunNumber> events;
 };
 
-inline constexpr size_t max_entry_epochs = 8;
-
 struct CatalogEntry {
   BlobRef last_page;
   PageContents contents;
 
   Since<2> version_2;
   /// The first of these pages in each epoch, oldest first, which tells them from the pages that deposed
-  /// leaders left behind. Only the latest max_entry_epochs are listed, and none that only version 1 named.
+  /// leaders left behind. The oldest may be left out: see log/catalog.cpp. Version 1 listed none.
   std::vector<LogPlace> epochs;
 };
 
@@ -310,7 +308,7 @@ struct LogState {
   /// Nobody has led since `accounted_until`, and no standby has seen for itself for how long.
   bool is_in_unwatched_outage = false;
   uint64_t last_record_bytes = 0;   ///< The samples of the last trigger that was accepted, or 0.
-  RangeSet<DetectorTime> recorded;  ///< The windows of all complete records, and more. See RecordedTimes.
+  RangeSet<DetectorTime> recorded;  ///< The windows of all complete records, and more. See RecordStage.
   DamagedRecords damaged;
   /// When the log last went on without its tail. The greatest time until a leader knows the detector time.
   std::optional<DetectorTime> salvaged_at;

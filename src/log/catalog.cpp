@@ -7,6 +7,9 @@ constexpr size_t fan_out = 8;
 /// A few late or slow triggers must not make a page match every search over the seconds in between.
 constexpr size_t ranges_for_a_page = 8;
 constexpr size_t ranges_for_many_pages = 3;
+/// A hole hides earlier pages only if it has all pages of this many leaders. It bounds what a loop of
+/// takeovers can add to every later page. Versions 2 and 3 listed eight.
+constexpr size_t max_entry_epochs = 256;
 
 void coarsen(PageContents& contents, size_t limit) {
   contents.accepted.coarsen(limit);
@@ -24,6 +27,10 @@ CatalogEntry fold(std::span<const CatalogEntry> entries) {
     all.saved.add(entry.contents.saved);
     all.windows.add(entry.contents.windows);
     all.events.add(entry.contents.events);
+    // Each listed epoch is taken to last until the next, so none may stand before those that were left out.
+    if (entry.epochs.empty() || entry.epochs.front().page != entry.contents.pages.begin) {
+      folded.epochs.clear();
+    }
     for (const LogPlace& first : entry.epochs) {
       if (folded.epochs.empty() || folded.epochs.back().epoch != first.epoch) {
         folded.epochs.push_back(first);

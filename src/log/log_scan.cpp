@@ -44,10 +44,7 @@ std::optional<PageSearch> search_before(const CatalogEntry& entry, PageNumber en
     }
     latest_epoch = first.epoch;
   }
-  if (entry.epochs.size() >= max_entry_epochs) {
-    return std::nullopt;
-  }
-  return PageSearch{pages, Epoch{}, latest_epoch};  // Version 1 did not note its epochs.
+  return PageSearch{pages, Epoch{}, latest_epoch};  // Their epochs are not listed.
 }
 
 /// The last page of the first catalog entry that begins at `first` or later.
@@ -170,7 +167,7 @@ void LogScan::look_before(const Held& subtree, PageNumber end) {
   blobs_.find_page(*search, lifetime_.guard(on_found));
 }
 
-/// In a log of version 1, a page that is found by its number may be one that a deposed leader never
+/// Where no epoch is listed, a page that is found by its number may be one that a deposed leader never
 /// committed. It is part of the log if a later page of its epoch is, so this goes down from `later` to the
 /// first such page.
 void LogScan::take_if_same_epoch(const Held& subtree, const LabelledBlob& found, const BlobRef& later) {

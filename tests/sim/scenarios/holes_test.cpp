@@ -179,6 +179,27 @@ TEST_P(Holes, NorDoTheyWhenTheHoleHasAllPagesOfItsSuccessor) {
   EXPECT_THAT(loss->named().at(RunNumber{1}).pages.ranges, testing::ElementsAre(hole));
 }
 
+TEST_P(Holes, AHoleWithAllPagesOfManyLeadersHidesNoEarlierOne) {
+  Trial& trial = begin_with_losses();
+  write_pages_until(8);
+  const size_t last_kept = trial.ledger.pages().size();
+  const auto epoch = [&] { return trial.ledger.pages().back().header.epoch; };
+  for (int takeovers = 0; takeovers < 9; ++takeovers) {
+    const Epoch before = epoch();
+    restart_trigger_nodes();
+    trial.await("a takeover", [&] { return epoch() > before; }, 20s);
+  }
+  ASSERT_LE(trial.ledger.pages().size(), 64);
+  write_pages_until(80);
+  trial.run_for(3s);
+  for (uint64_t number = last_kept + 1; number <= 64; ++number) {
+    loss->lose_page(PageNumber{number});
+  }
+  settle();
+  const Range<PageNumber> hole{PageNumber{last_kept + 1}, PageNumber{65}};
+  EXPECT_THAT(loss->named().at(RunNumber{1}).pages.ranges, testing::ElementsAre(hole));
+}
+
 TEST_P(Holes, ALostPackCostsOnlyItsOwnSamples) {
   Trial& trial = begin_with_losses();
   const Attempt& first = answered(trial.submit(decision(module(0))));

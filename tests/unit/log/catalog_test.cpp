@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+#include <ranges>
+
 namespace pluck {
 namespace {
 
@@ -22,6 +25,31 @@ TEST(Catalog, CoversEveryEarlierPageAndStaysSmall) {
       ASSERT_TRUE(entry.contents.saved.contains(TriggerId{(pages.begin.value + pages.size() / 2) * 3}));
     }
     ASSERT_EQ(next, number + 1);
+  }
+}
+
+/// Now and then the lists are cut to eight, as earlier versions left them.
+TEST(Catalog, ListsTheLatestEpochsOfEachEntryWithNoneLeftOutBetween) {
+  std::mt19937 random(1);
+  PageHeader header;
+  std::vector<Epoch> epoch_of(1);
+  for (header.number = PageNumber{1}; header.number.value <= 5000; ++header.number) {
+    header.epoch = header.epoch + (random() % 3 == 0 ? 1 : 0);
+    epoch_of.push_back(header.epoch);
+    header.contents = summarise(header.number, {});
+    header.catalog = catalog_after({}, header);
+    for (CatalogEntry& entry : header.catalog) {
+      ASSERT_LE(entry.epochs.size(), 256);
+      PageNumber end = entry.contents.pages.end;
+      for (const LogPlace& first : entry.epochs | std::views::reverse) {
+        ASSERT_EQ(epoch_of[first.page.value], first.epoch);
+        ASSERT_EQ(epoch_of[std::exchange(end, first.page).value - 1], first.epoch);
+      }
+      if (header.number.value == 700 && entry.contents.pages.size() == 64) {
+        ASSERT_EQ(end, entry.contents.pages.begin);
+        entry.epochs.erase(entry.epochs.begin(), entry.epochs.end() - 8);
+      }
+    }
   }
 }
 
