@@ -81,7 +81,7 @@ def play(cluster: OwnCluster, bench_options: Sequence[str], figures_file: Path |
     bench = cluster.command("bench", "--json", *bench_options)
     printed = subprocess.run(bench, stdout=subprocess.PIPE, text=True, check=False).stdout
     if not printed:
-        raise RuntimeError("`pluck bench` gave no figures")
+        sys.exit("`pluck bench` gave no figures")
     if figures_file:
         with figures_file.open("a") as file:
             file.write(printed)

@@ -130,6 +130,9 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
                   .traffic = fit_to(config, options.traffic),
                   .clients = options.clients != 0 ? options.clients : clients_for(options.traffic),
                   .run = run};
+  if (figures.traffic.mix == Mix::spanning && figures.traffic.groups.size() < 2) {
+    return bad_input("the mix spanning needs several groups of modules, and this cluster has one");
+  }
   if (!options.apart.empty()) {
     PLUCK_TRY(OutageTally::create(config, options.apart).map([&](OutageTally outage) {
       figures.outage = std::move(outage);

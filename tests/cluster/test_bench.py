@@ -83,7 +83,8 @@ def test_a_run_that_cannot_stop_holds_up_neither_the_figures_nor_a_signal(cluste
 
 
 def test_256_clients_share_a_mix_and_the_leaders_threads_are_timed(cluster_without_run):
-    load = ["--mix", "spanning", "--rate", 500, "--seconds", 2, "--clients", 256]
+    assert "several groups" in cluster_without_run.pluck("bench", "--mix", "spanning", expect=2).stderr
+    load = ["--mix", "parts", "--rate", 500, "--seconds", 2, "--clients", 256]
     (figures,) = cluster_without_run.objects("bench", *load)
     assert figures["generator"]["clients"] == 256 and figures["saved"] > 800
     sequencer = figures["threads"]["leader"]["main"]
