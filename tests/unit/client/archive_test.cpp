@@ -205,16 +205,19 @@ TEST_F(ArchiveTest, AMissingVolumeIsNamedToThoseWhoAskForItsRecords) {
   EXPECT_THAT(open()->runs().value()[0].lacks, HasSubstr("volume 2 is missing"));
 }
 
+/// A catalog entry lists 256 epochs.
 TEST_F(ArchiveTest, ManyTakeoversInMissingVolumesCostNoRecordOfAnEarlierOne) {
+  constexpr uint64_t takeovers = 300;
+  constexpr uint64_t last_missing = 20 + 4 * takeovers + 20;
   log_.add_volume(20);
-  for (size_t takeovers = 0; takeovers <= max_entry_epochs; ++takeovers) {
+  for (size_t count = 0; count < takeovers; ++count) {
     log_.take_over();
     fs::remove_all(log_.add_volume(4));
   }
   fs::remove_all(log_.add_volume(20));
   log_.add_volume(10, true);
-  EXPECT_EQ(read().whole, numbers(1, 86) - numbers(21, 76));
-  EXPECT_THAT(read().error, HasSubstr("volumes 2-11 are missing"));
+  EXPECT_EQ(read().whole, numbers(1, last_missing + 10) - numbers(21, last_missing));
+  EXPECT_THAT(read().error, HasSubstr("volumes 2-302 are missing"));
 }
 
 TEST_F(ArchiveTest, VolumesAreReadOutsideTheirArchiveUnderAnyName) {
