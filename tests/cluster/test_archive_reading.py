@@ -15,9 +15,9 @@ from harness.client import decision
 from harness.cluster import json_lines
 from harness.exports import comparable, exported, listed_files
 from harness.heavy import HEAVY, play
+from harness.histories import SMALL, back_up_all, begin_anew, release, restore_on_new_hosts, save, take_run
 from harness.waiting import PATIENCE_S, eventually, now
 from harness.web import Site
-from test_identity import SMALL, back_up_all, release, restore, save, start_afresh, take_run
 from test_python import pluck  # noqa: F401
 
 NO_CLUSTER = {"PLUCK_CONFIG": "/nonexistent/pluck.toml"}
@@ -239,7 +239,7 @@ def test_runs_of_one_number_are_refused_until_one_is_chosen(configured, pluck): 
         taken.append(take_run(cluster, prefix))
         archive_and_free(cluster, pair)
         assert cluster.objects("get", "1-12") == taken[-1] and cluster.verifies(1)
-        restore(cluster, backups) if prefix == "first" else start_afresh(cluster)
+        restore_on_new_hosts(cluster, backups) if prefix == "first" else begin_anew(cluster)
 
     runs = sorted(json_lines(alone(cluster, pair[0], "runs")), key=lambda run: run["started_at"])
     said = alone(cluster, pair[0], "get", 1, expect=2).stderr

@@ -3,9 +3,9 @@
 from checker.detector import MS
 from harness import blobs
 from harness.client import decision
+from harness.histories import SMALL, save
 from harness.waiting import eventually, now
 from test_holes import cold_start_without, partly
-from test_identity import SMALL, save
 from test_python import pluck  # noqa: F401
 
 
