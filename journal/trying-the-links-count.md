@@ -53,3 +53,6 @@ showed that a link which kept nothing would then pass, so it allows two.
 
 Seed 701743 then showed what the wide excuse had hidden: the checker ended a link's silence after a step back at the clock's next step, however small.
 It now lasts until the clock has reached the time that it left.
+
+So did seed 677. A host's step gave a simulated link a new boot while its own clock was off, so that time was believed, and its return cost the 0.2 s of a
+correction. That is the rule, and the checker now allows it where the host's clock was wrong during the link's fault.
