@@ -44,6 +44,7 @@ To believe the present rival instead would have missed the last two, whose packe
 - A first offset may lag, so a board whose clock went back while there were no rings still gave a second complete record of a window ([32](bugs/032-same-window-differs.md)). Recorded times that a link brings to new rings now count as repeated.
   To go by the link's first timestamp alone would also mark links that merely start before their readout node, so the writer notes how late that timestamp was.
 - Two boards with one address, number and count were mixed once `RivalWatch` was gone. A packet that contradicts the ring now leaves a gap. The first version compared only packets that were wholly passed.
+  The second still mixed them where one board's packet filled the other's hole. So while contradictions go on, no two packets adjoin. To drop all would hide the contradictions, and a lone one should not cost a second.
 - A change of sender cleared both tracks. A board that had stepped 0.3 s back then only had to come from another port, and passed for a link that lags. Now the tracks stay if the same board goes on with its count.
 - A boot that was 150 ms ahead was believed if its first packets had waited for a paused link process. The kernel's time of arrival now counts against it.
 

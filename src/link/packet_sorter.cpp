@@ -1,6 +1,7 @@
 #include "link/packet_sorter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pluck {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr uint64_t bookkeeping_bytes = 128;
 /// A few of the largest packets, for links that send less than that in their patience.
 constexpr uint64_t spare_bytes = 256U << 10;
+constexpr Duration contest_memory = 1s;
 
 uint64_t bytes_in(const Geometry& geometry, Duration length) {
   return geometry.frames_in(length) * (geometry.frame_bytes() + bookkeeping_bytes);
@@ -28,7 +30,7 @@ void PacketSorter::add(const LinkPacket& packet, HostTime now, Duration queued) 
   const LinkClock::Verdict verdict =
       writer_.screen(packet.range, packet.count, now, queued, [&] { release(now, never); });
   if (verdict == LinkClock::Verdict::repeated) {
-    compare_with_ring(packet.range.begin, packet.samples);
+    compare_with_ring(packet.range.begin, packet.samples, now.steady);
   }
   if (verdict != LinkClock::Verdict::kept) {
     return;
@@ -58,7 +60,7 @@ void PacketSorter::hold(const LinkPacket& packet, HostTime now) {
   Held& held =
       held_.try_emplace(held_.end(), packet.range.begin, now.steady, std::pmr::string(&pool_))->second;
   if (held_.size() == before) {
-    compare(packet.samples, held.samples());
+    compare(packet.samples, held.samples(), now.steady);
     health()[LinkCount::samples_repeated].add(std::min(held.bytes.size(), packet.samples.size()) /
                                               ring_.sample_bytes());
   } else {
@@ -76,29 +78,37 @@ void PacketSorter::hold(const LinkPacket& packet, HostTime now) {
 
 void PacketSorter::put(SampleIndex first, ByteView samples, HostTime now) {
   if (first < writer_.next()) {
-    compare_with_ring(first, samples);
+    compare_with_ring(first, samples, now.steady);
+  }
+  // Any packet may be the other board's. Those that follow a gap are written, or the contest could not be
+  // seen.
+  if (now.steady < contested_until_ && writer_.next() > SampleIndex{0} && ring_.has(writer_.next() - 1)) {
+    writer_.break_stream();
   }
   writer_.put(first, samples, now);
 }
 
 /// It looks at the last frame that has been passed, since the gap of a contradiction lies before that.
-void PacketSorter::compare_with_ring(SampleIndex first, ByteView samples) {
+void PacketSorter::compare_with_ring(SampleIndex first, ByteView samples, Instant now) {
   const uint64_t each = ring_.sample_bytes();
   const SampleIndex end = std::min(writer_.next(), first + static_cast<int64_t>(samples.size() / each));
   for (SampleRange part{std::max(first, start_of_frame(end - 1)), end}; !part.empty(); ++part.begin) {
     if (const int64_t known = ring_.copy(part, scratch_.data()); known > 0) {
-      compare(samples.subspan((part.begin - first) * each), std::span(scratch_).first(known * each));
+      compare(samples.subspan((part.begin - first) * each), std::span(scratch_).first(known * each), now);
       return;
     }
   }
 }
 
 /// Other values for the same count show two boards that cannot be told apart. Each such packet leaves a gap,
-/// so that records which mix them are not complete.
-void PacketSorter::compare(ByteView samples, ByteView known) {
+/// and from the second on no two packets adjoin, so that records which mix the boards are not complete.
+void PacketSorter::compare(ByteView samples, ByteView known, Instant now) {
   if (const size_t both = std::min(known.size(), samples.size());
       std::memcmp(known.data(), samples.data(), both) != 0) {
     health()[LinkCount::samples_misstamped].add(both / ring_.sample_bytes());
+    if (now < std::exchange(contradicted_until_, now + contest_memory)) {
+      contested_until_ = contradicted_until_;
+    }
     writer_.break_stream();
   }
 }

@@ -39,8 +39,8 @@ class PacketSorter {
 
   void hold(const LinkPacket& packet, HostTime now);
   void put(SampleIndex first, ByteView samples, HostTime now);
-  void compare_with_ring(SampleIndex first, ByteView samples);
-  void compare(ByteView samples, ByteView known);
+  void compare_with_ring(SampleIndex first, ByteView samples, Instant now);
+  void compare(ByteView samples, ByteView known, Instant now);
   void release(HostTime now, Instant held_by);
   void release_first(HostTime now);
 
@@ -53,6 +53,8 @@ class PacketSorter {
   std::pmr::unsynchronized_pool_resource pool_{{.largest_required_pool_block = 64U << 10}};
   std::pmr::map<SampleIndex, Held> held_{&pool_};  ///< By their first sample. All have the trusted offset.
   uint64_t held_bytes_ = 0;
+  Instant contradicted_until_;      ///< For a while after each contradiction,
+  Instant contested_until_;         ///< and after each that comes in that while.
   std::vector<std::byte> scratch_;  ///< One frame.
 };
 

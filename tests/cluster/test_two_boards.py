@@ -38,7 +38,17 @@ def rival_first(frames):
     return lambda first, own, rival: [*(rival(*p) for p in ending_with(first, frames)), own(first, FRAME)]
 
 
-CONTESTS = [taking_turns, long_packets(5), long_packets(0), rival_first(10), rival_first(1)]
+def filling_in(first, own, rival):
+    """The rival is a packet behind, and every seventh of the first board's is lost."""
+    return [
+        datagram
+        for begin, samples in ending_with(first, 3)
+        for datagram in [own(begin, samples)] * (begin // samples % 7 != 0)
+        + [rival(begin - samples, samples)]
+    ]
+
+
+CONTESTS = [taking_turns, long_packets(5), long_packets(0), rival_first(10), rival_first(1), filling_in]
 LABELS = {
     "board number": lambda first: {"board": 2},
     "boot": lambda first: {"boot": 2},
@@ -72,4 +82,6 @@ def test_no_stretch_of_samples_has_both(running, told_apart_by):
                 SLOW.values(sender, span["first"], span["count"]) for sender in (fragment["link"], RIVAL)
             ]
             assert base64.b64decode(span["samples"]) in of_one, (fragment["link"], span["count"])
-    assert record["complete"] or told_apart_by != "board number"
+    if told_apart_by == "board number":  # Only that contest loses packets of the first board.
+        lacking = {fragment["link"] for fragment in record["fragments"] if fragment["missing"]}
+        assert lacking == {CONTESTS.index(filling_in)}

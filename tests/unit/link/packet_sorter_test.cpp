@@ -120,6 +120,18 @@ TEST_F(SorterTest, NorIsABootBelievedForHavingBeenQueued) {
   EXPECT_EQ(readable(90), Frames{});
 }
 
+TEST_F(SorterTest, WhileTwoBoardsContradictEachOtherNoTwoPacketsAdjoin) {
+  add(samples_of(start), LinkId{1});
+  add(samples_of(start), LinkId{1});
+  for (int64_t frame = 1; frame < 7; ++frame) {
+    add(frame);
+  }
+  pass(long_silence);
+  add(7);
+  add(8);
+  EXPECT_EQ(readable(), (Frames{0, 2, 4, 6, 7, 8}));
+}
+
 TEST_F(SorterTest, WhatIsHeldIsWrittenBeforeANewBootIsBelieved) {
   add(2);
   ++boot;
