@@ -18,3 +18,5 @@ In 18 trials on five hosts, with random orders and mixes of both kinds of `down`
 
 **Cost.** The edit waits for the next plain `down` on every host, and only `status`, `check` and the supervisors' logs may say so. Reasoned: the same happens if a data host starts late with
 a file that was not edited. Hosts whose storage folders were moved for the edit cannot go back, and then there is no leader until that `down`.
+
+**Later.** That fix left splits that it could not mend, so hosts no longer negotiate. One that left an open run [refuses the edit](../edits-in-a-run.md). The test is now in `test_edits_on_many_hosts.py`.

@@ -52,15 +52,6 @@ fs::path kept_run_note(const fs::path& dir) {
   return copies_dir(dir) / "run-kept";
 }
 
-/// Likewise.
-fs::path running_note(const fs::path& dir) {
-  return copies_dir(dir) / "run-kept.running";
-}
-
-fs::path kept_copy_path(const fs::path& dir) {
-  return copies_dir(dir) / "run-kept.earlier";
-}
-
 std::vector<fs::path> all_copies(const fs::path& dir) {
   std::error_code absent;
   std::vector<fs::path> copies{fs::directory_iterator(copies_dir(dir), absent), fs::directory_iterator()};
@@ -273,25 +264,20 @@ Result<> store_copy(const Config& config, const fs::path& file) {
         !written && !revive(path, config.source)) {
       return written;
     }
-    const fs::path ended = fs::path(path).replace_extension(ended_suffix);
-    if (!fs::exists(kept_copy_path(config.dir), ignored)) {
-      fs::rename(ended, kept_copy_path(config.dir), ignored);
-    }
-    fs::remove(ended, ignored);
+    fs::remove(fs::path(path).replace_extension(ended_suffix), ignored);
     leave_link(file, config.dir);
     return sync_folder_and_parents(config.dir);
   });
 }
 
-Result<> end_copies(const fs::path& dir, RunFate run) {
+Result<> end_copies(const fs::path& dir, bool keeps_run) {
   if (all_copies(dir).empty()) {
     return {};
   }
   return with_copies_locked(dir, [&]() -> Result<> {
-    if (run == RunFate::stopped) {
-      forget_kept_run(dir);
-    } else if (!std::ofstream(kept_run_note(dir)) ||
-               (run == RunFate::kept_running && !std::ofstream(running_note(dir)))) {
+    if (std::error_code ignored; !keeps_run) {
+      fs::remove(kept_run_note(dir), ignored);
+    } else if (!std::ofstream(kept_run_note(dir))) {
       spdlog::warn("cannot create a note in {}, so the next `pluck up` may take up an edit",
                    copies_dir(dir).native());
     }
@@ -305,26 +291,9 @@ Result<> end_copies(const fs::path& dir, RunFate run) {
   });
 }
 
-void forget_kept_run(const fs::path& dir) {
-  std::error_code ignored;
-  for (const fs::path& path : {running_note(dir), kept_copy_path(dir), kept_run_note(dir)}) {
-    fs::remove(path, ignored);
-  }
-}
-
 bool was_run_kept(const fs::path& dir) {
   std::error_code ignored;
   return fs::exists(kept_run_note(dir), ignored);
-}
-
-bool was_run_kept_running(const fs::path& dir) {
-  std::error_code ignored;
-  return fs::exists(running_note(dir), ignored);
-}
-
-std::optional<HostCopy> copy_of_kept_run(const fs::path& dir, const fs::path& file) {
-  std::optional<Contents> contents = read_contents(kept_copy_path(dir));
-  return contents ? open_copy(std::move(*contents), dir, file) : std::nullopt;
 }
 
 }  // namespace pluck

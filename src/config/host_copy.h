@@ -64,22 +64,9 @@ Result<> check_copy_is_readable(const std::filesystem::path& dir, const std::fil
 /// Puts the configuration in force on this host.
 Result<> store_copy(const Config& config, const std::filesystem::path& file);
 
-/// What `pluck down` does with the run.
-enum class RunFate : uint8_t {
-  stopped,
-  kept,          ///< If there is one.
-  kept_running,  ///< It is open and not paused, and other hosts have readout nodes.
-};
-
 /// After this the files are proposals that the next start takes up.
-Result<> end_copies(const std::filesystem::path& dir, RunFate run = RunFate::stopped);
+Result<> end_copies(const std::filesystem::path& dir, bool keeps_run = false);
 /// Whether the last `pluck down` was to leave the run going, as before a reboot.
 bool was_run_kept(const std::filesystem::path& dir);
-/// Whether that run is known to have gone on taking triggers.
-bool was_run_kept_running(const std::filesystem::path& dir);
-/// The copy that the last `pluck down` of either kind ended, once a start has made another.
-std::optional<HostCopy> copy_of_kept_run(const std::filesystem::path& dir, const std::filesystem::path& file);
-/// For when a leader has been seen since.
-void forget_kept_run(const std::filesystem::path& dir);
 
 }  // namespace pluck

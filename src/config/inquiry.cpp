@@ -111,23 +111,17 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
   return inquire_at(places_of_trigger_nodes(config), config, limit, wanted, stop);
 }
 
-bool is_still_in_use(const Config& config, const Config& proposed, std::initializer_list<Role> asked) {
-  std::vector<Node> nodes;
-  for (const Role role : asked) {
-    std::ranges::copy(config.nodes_of(role), std::back_inserter(nodes));
-  }
-  return is_in_use_by(nodes, config, proposed);
-}
-
-bool is_in_use_by(std::span<const Node> asked, const Config& config, const Config& other) {
+bool is_still_in_use(const Config& config, const Config& proposed) {
   Places places;
-  for (const Node& node : asked) {
-    places.emplace(node.address, node.port);
+  for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd}) {
+    for (const Node& node : config.nodes_of(role)) {
+      places.emplace(node.address, node.port);
+    }
   }
   const Checksum shape = shape_of(config);
   const Checksum addresses = addresses_of(config);
   // A node of version 2 does not tell its addresses.
-  const bool shape_tells = shape != shape_of(other);
+  const bool shape_tells = shape != shape_of(proposed);
   const auto is_the_same = [&](const KnownConfiguration& known) {
     return known.shape == shape && (known.addresses ? known.addresses == addresses : shape_tells);
   };

@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <optional>
-#include <span>
 #include <stop_token>
 
 #include "format/configuration.h"
@@ -24,12 +23,7 @@ std::optional<KnownConfiguration> inquire(const Config& config, Duration limit,
 std::optional<KnownConfiguration> logged_configuration(const Config& config, Duration limit = inquiry_limit);
 
 /// Whether a node answers that runs with this configuration's shape and addresses, and not with the proposed.
-bool is_still_in_use(const Config& config, const Config& proposed,
-                     std::initializer_list<Role> asked = {Role::readout, Role::storage, Role::trigger,
-                                                          Role::etcd});
-
-/// The same, for some of the configuration's nodes.
-bool is_in_use_by(std::span<const Node> asked, const Config& config, const Config& other);
+bool is_still_in_use(const Config& config, const Config& proposed);
 
 /// The leader's answer, for an asker that has just had none. The standbys are asked to relay the question.
 std::optional<KnownConfiguration> relayed_configuration(const Config& config, Duration limit);

@@ -223,17 +223,7 @@ class Shutdown {
       }
     }
     PLUCK_TRY(free_shared_memory(config));
-    return end_copies(config.dir, run_fate());
-  }
-
-  RunFate run_fate() const {
-    if (options_.stop_run) {
-      return RunFate::stopped;
-    }
-    const auto is_elsewhere = [&](const Node& node) { return node.host != host_.name(); };
-    const bool goes_on =
-        wind_down_.is_run_running() && std::ranges::any_of(started_.nodes_of(Role::readout), is_elsewhere);
-    return goes_on ? RunFate::kept_running : RunFate::kept;
+    return end_copies(config.dir, !options_.stop_run);
   }
 
   const Host& host_;

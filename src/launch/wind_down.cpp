@@ -75,7 +75,6 @@ class WindDown::Request final : public Machine {
   }
 
   SavedThrough saved() const { return saved_; }
-  bool is_run_running() const { return phase_ == RunPhase::running; }
 
   void on_close(Peer peer) override { session_.on_close(peer); }
   bool on_message(Peer peer, const Message& message) override { return session_.on_message(peer, message); }
@@ -95,7 +94,6 @@ class WindDown::Request final : public Machine {
  private:
   void ask() {
     session_.ask_head([this](const Head& head) {
-      phase_ = head.state.phase;
       if (!stop_run_) {
         depart(head);
         return;
@@ -116,7 +114,6 @@ class WindDown::Request final : public Machine {
       saved_ = all_accepted_by(before);
       session_.ask_head([this](const Head& after) {
         saved_ = has_unsaved(after.state) ? saved_ : all_accepted_by(after);
-        phase_ = after.state.phase;
         is_asking_ = false;
       });
     });
@@ -128,7 +125,6 @@ class WindDown::Request final : public Machine {
   bool stop_run_;
   bool is_asking_ = false;
   SavedThrough saved_;
-  RunPhase phase_ = RunPhase::stopped;
   Instant deadline_;
   Instant led_at_;
 };
@@ -138,10 +134,6 @@ WindDown::~WindDown() = default;
 
 SavedThrough WindDown::saved() const {
   return request_ ? request_->saved() : SavedThrough{};
-}
-
-bool WindDown::is_run_running() const {
-  return request_ && request_->is_run_running();
 }
 
 Result<bool> WindDown::await(Instant deadline) {

@@ -24,8 +24,6 @@ class WindDown {
   /// Why the last await() got no answer, if it got none.
   const std::optional<Error>& silence() const { return silence_; }
   SavedThrough saved() const;
-  /// Whether the leader's last word was that a run is open and not paused.
-  bool is_run_running() const;
 
  private:
   class Request;

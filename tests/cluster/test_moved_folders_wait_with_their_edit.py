@@ -8,7 +8,7 @@ from checker.detector import SECOND, Detector
 from harness.client import decision
 from harness.layout import THREE_SERVERS
 from harness.waiting import now
-from test_readout_hosts_that_boot_in_turn_agree_on_an_edit import SERVERS, Machines
+from test_edits_on_many_hosts import SERVERS, Machines
 
 
 def servers_down_after_a_record(configured):

@@ -1,0 +1,186 @@
+"""Hosts restart with an edited file. None takes it while a run may be open, and all end up with one file."""
+
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from checker.detector import SECOND, Detector
+from harness import processes
+from harness.client import decision
+from harness.layout import THREE_SERVERS
+from harness.waiting import PATIENCE_S, eventually, now
+from test_separate_machines import machine
+
+SERVERS = {host: THREE_SERVERS[host] for host in "abc"}
+HOSTS = {**SERVERS, "early": ["readout-0", "storage-3"], "late": ["readout-1", "monitor-0"]}
+KEEP_RUN = ("down", "--keep-run")  # As stopping pluck.service does.
+
+
+class Machines:
+    def __init__(self, configured, hosts=HOSTS, buffer_s=3):
+        self.buffer_s = buffer_s
+        self.cluster = configured(hosts=hosts, isolated=True, detector=Detector(modules=2, buffer_s=buffer_s))
+        self.files = {host: machine(self.cluster, host) for host in hosts}
+        self.run(hosts, "up", "--detach")
+        self.cluster.wait_until_healthy()
+
+    def run(self, hosts, *command, expect=0):
+        def on(host):
+            return self.cluster.pluck(
+                *command, "--host", host, "-c", self.files[host], host=host, expect=expect
+            )
+
+        with ThreadPoolExecutor() as pool:
+            done = list(pool.map(on, hosts))
+        self.cluster.shared_memory |= processes.shared_memory_folders(self.cluster.processes())
+        return done
+
+    def edit(self, by=1):
+        before, self.buffer_s = self.buffer_s, self.buffer_s + by
+        for file in self.files.values():
+            file.write_text(file.read_text().replace(f"buffer_s = {before}", f"buffer_s = {self.buffer_s}"))
+
+    def undo(self):
+        self.edit(by=-1)
+
+    def assert_refuse(self, hosts):
+        for refusal in self.run(hosts, "up", "--detach", expect=1):
+            assert "a run is still open" in refusal.stderr
+
+    def assert_all_work_together(self, with_the_file=False):
+        def whole_status():
+            statuses = self.cluster.objects("status", "-c", self.files["b"], expect=None)
+            return next((each for each in statuses if each["leader"] and not each["not_answering"]), None)
+
+        status = eventually(whole_status, "a leader that all nodes answer", seconds=self.cluster.allow(30))
+        assert not (with_the_file and status["file_differs"])
+
+    def client(self, *arguments, host="a"):
+        return self.cluster.client(*arguments, env={"PLUCK_CONFIG": str(self.files[host])})
+
+    def assert_saves_all_modules(self):
+        (outcome,) = self.client([decision("later", now() + 2 * SECOND, modules="all")]).finish()
+        assert outcome.result == "saved" and outcome.last["complete"]
+
+    def pids_with(self, word):
+        return [pid for pid in self.cluster.servers() if word in Path(f"/proc/{pid}/cmdline").read_bytes()]
+
+
+def servers_leave_an_unsaved_trigger(configured):
+    machines = Machines(configured, THREE_SERVERS, buffer_s=30)
+    cluster = machines.cluster
+    cluster.start_run()
+    machines.edit()
+    client = machines.client(host="detector")
+    client.feed(decision("before", now() + 3 * SECOND, send=now()))
+    client.wait_for("accepted")
+    with ThreadPoolExecutor() as pool:
+        downs = pool.submit(machines.run, SERVERS, *KEEP_RUN)  # It waits only for the first trigger.
+        time.sleep(1.5)
+        client.feed(decision("during", now() + 6 * SECOND, send=now(), modules="all"))
+        eventually(lambda: len(client.heard("accepted")) == 2, "the second trigger")
+        downs.result()
+    return machines
+
+
+@pytest.mark.parametrize("fault", [None, "pause", "kill"])
+def test_servers_that_restart_in_a_run_do_not_shut_the_readout_host_out(configured, fault):
+    machines = servers_leave_an_unsaved_trigger(configured)
+    cluster = machines.cluster
+    if fault:
+        # The supervisor is held, in place of its back-off of up to 5 s.
+        resume_supervisor = cluster.fail("pause", "supervisor", pids=machines.pids_with(b"supervise"))
+        resume = cluster.fail(fault, "readouts", pids=machines.pids_with(b"readout-"))
+        machines.assert_refuse(SERVERS)
+        resume_supervisor()
+        if fault == "pause":
+            resume()
+        eventually(lambda: len(machines.pids_with(b"readout-")) == 2, "the readout nodes")
+    for hosts in ("ab", "c"):
+        assert all("differs" in each.stderr for each in machines.run(hosts, "up", "--detach"))
+
+    def records():
+        return cluster.objects("list", "--run", 1, "--key", "during", "-c", machines.files["a"], expect=None)
+
+    (record,) = eventually(records, "the record")
+    assert record["complete"]
+    machines.assert_saves_all_modules()
+
+
+def test_a_new_host_that_runs_the_file_does_not_make_the_servers_take_it(configured):
+    machines = Machines(configured, {**SERVERS, "stays": THREE_SERVERS["detector"], "new": ["builder-3"]})
+    cluster = machines.cluster
+    cluster.start_run()
+    machines.run(SERVERS, *KEEP_RUN)
+    machines.run(["new"], "down")  # It finds no leader, so the run stays open.
+    machines.edit()
+    cluster.network.split(["stays"], cluster.network.others("stays"))
+    machines.run(["new"], "up", "--detach")
+    machines.assert_refuse(SERVERS)
+    cluster.network.heal()
+    machines.run(SERVERS, "up", "--detach")
+    machines.assert_all_work_together()
+    machines.assert_saves_all_modules()
+
+
+@pytest.mark.parametrize("remedy", ["undo", "down"])
+def test_all_hosts_restart_in_a_run_and_follow_the_refusals_advice(configured, remedy):
+    machines = Machines(configured)
+    machines.cluster.start_run()
+    machines.run(["early", "late"], *KEEP_RUN)
+    machines.run("ab", *KEEP_RUN)
+    machines.run("c", *KEEP_RUN, "--timeout", 1)  # Without a leader.
+    machines.edit()
+    machines.assert_refuse(HOSTS)
+    assert "a run is still open" in machines.run("a", "node", "trigger-0", expect=1)[0].stderr
+    assert not machines.cluster.servers()
+
+    if remedy == "undo":
+        machines.undo()
+    else:
+        machines.run(HOSTS, "down")
+    machines.run(HOSTS, "up", "--detach")
+    machines.assert_all_work_together(with_the_file=True)
+    machines.assert_saves_all_modules()
+
+
+def test_a_data_host_that_left_the_run_is_not_left_alone_with_the_old_file(configured):
+    machines = Machines(configured)
+    cluster, rest = machines.cluster, HOSTS.keys() - {"early", "late"}
+    cluster.start_run()
+    machines.run(["early", "late"], *KEEP_RUN)
+    machines.run(rest, "down")
+    machines.edit()
+    machines.run(rest, "up", "--detach")  # They wait for the storage node of "early".
+    machines.assert_refuse(["early"])
+    machines.run(["early"], "down")
+    machines.run(["early"], "up", "--detach")
+    eventually(lambda: cluster.objects("status", "-c", machines.files["a"])[0]["leader"], "a leader")
+    machines.run(["late"], "up", "--detach")  # The leader's word is enough.
+    machines.assert_all_work_together(with_the_file=True)
+
+
+@pytest.mark.parametrize("run", ["none", "paused"])
+def test_without_a_run_that_takes_triggers_hosts_take_the_edit_in_any_order(configured, run):
+    machines = Machines(configured)
+    cluster = machines.cluster
+    if run == "paused":
+        cluster.start_run()
+        cluster.pluck("run", "pause")
+    machines.run(HOSTS, *KEEP_RUN, "--timeout", 1)
+    machines.edit()
+
+    cluster.network.split(["late"], ["early"])
+    command = ("up", "--detach", "--host", "early", "-c", machines.files["early"])
+    early = cluster.spawn(*command, host="early", stderr=subprocess.PIPE)
+    eventually(lambda: list(machines.files["early"].parent.glob("state/in-force/*.copy")), "its choice")
+    early.send_signal(signal.SIGSTOP)
+    cluster.network.heal()
+    machines.run([*SERVERS, "late"], "up", "--detach")
+    early.send_signal(signal.SIGCONT)
+    early.communicate(timeout=PATIENCE_S)
+    machines.assert_all_work_together(with_the_file=True)
