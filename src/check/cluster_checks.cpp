@@ -41,7 +41,8 @@ Duration certain_lead(const Sighting& sighting) {
 
 class Judge {
  public:
-  Judge(const Config& config, std::span<const Sighting> sightings) : config_(config), sightings_(sightings) {}
+  Judge(const Config& config, std::span<const Sighting> sightings, std::span<const NodeId> retired)
+      : config_(config), sightings_(sightings), retired_(retired) {}
 
   Findings run(bool is_applied) && {
     check_answers();
@@ -60,7 +61,7 @@ class Judge {
   void judge(std::string_view topic, std::string all_well, Complain complain) {
     std::map<std::pair<std::string, std::string>, Nodes> groups;
     for (const Node& node : config_.nodes) {
-      if (ports_of(node.role) == 0 || is_marked_retired(config_, node)) {
+      if (ports_of(node.role) == 0 || std::ranges::count(retired_, node.id) > 0) {
         continue;
       }
       if (const Complaint complaint = complain(node, sightings_[node.id.value])) {
@@ -129,13 +130,14 @@ class Judge {
 
   const Config& config_;
   std::span<const Sighting> sightings_;
+  std::span<const NodeId> retired_;
   Findings findings_;
 };
 
 }  // namespace
 
-Findings check_cluster(const Config& config, std::span<const Sighting> sightings, bool expected_up,
-                       bool is_applied) {
+Findings check_cluster(const Config& config, std::span<const Sighting> sightings,
+                       std::span<const NodeId> retired, bool expected_up, bool is_applied) {
   const auto is_silent = [](const Sighting& sighting) { return !sighting.setup && !sighting.objection; };
   if (!expected_up && std::ranges::all_of(sightings, is_silent)) {
     return {
@@ -143,7 +145,7 @@ Findings check_cluster(const Config& config, std::span<const Sighting> sightings
          "none is up; check again after `pluck up`, to compare the hosts' credentials, configurations and "
          "clocks"}};
   }
-  return Judge(config, sightings).run(is_applied);
+  return Judge(config, sightings, retired).run(is_applied);
 }
 
 }  // namespace pluck

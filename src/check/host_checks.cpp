@@ -109,7 +109,7 @@ Result<> check_folders(const Host& host) {
     if (node->role == Role::storage) {
       PLUCK_TRY(check_writable(blob_folder(*node)));
       PLUCK_TRY(check_readable(blob_folder(*node)));
-      PLUCK_TRY(is_marked_retired(host.config(), *node) ? Result<>() : check_takes_blobs(blob_folder(*node)));
+      PLUCK_TRY(is_noted_retired(host, *node) ? Result<>() : check_takes_blobs(blob_folder(*node)));
     }
   }
   return {};

@@ -47,7 +47,7 @@ std::map<std::string, std::vector<std::string_view>> users_of_disks(const Host& 
   const MountTable mounts;
   std::map<std::string, std::vector<std::string_view>> users;
   for (const Node* node : host.nodes()) {
-    if (node->role != Role::storage || is_marked_retired(config, *node) ||
+    if (node->role != Role::storage || is_noted_retired(host, *node) ||
         !is_meant_to_have_own_disk(config, *node)) {
       continue;
     }
@@ -98,7 +98,7 @@ Findings check_disks(const Host& host) {
   Findings findings;
   bool has_storage = false;
   for (const Node* node : host.nodes()) {
-    if (node->role != Role::storage || is_marked_retired(config, *node)) {
+    if (node->role != Role::storage || is_noted_retired(host, *node)) {
       continue;
     }
     has_storage = true;
@@ -124,7 +124,7 @@ Findings check_disks(const Host& host) {
 Finding check_spare_storage(const Config& config, const Host* host) {
   std::map<std::string_view, size_t> hosts;
   for (const Node& node : config.nodes_of(Role::storage)) {
-    if (!is_marked_retired(config, node)) {
+    if (host == nullptr || !is_noted_retired(*host, node)) {
       ++hosts[node.host];
     }
   }

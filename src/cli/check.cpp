@@ -43,6 +43,13 @@ std::optional<Finding> check_copies(const Config& config, std::span<const Sighti
   return check_stored_copies(status);
 }
 
+std::vector<NodeId> retired_nodes(const Config& config, std::span<const Sighting> sightings) {
+  if (std::ranges::none_of(sightings, [](const Sighting& one) { return one.setup.has_value(); })) {
+    return {};
+  }
+  return Client::connect(config).and_then(&Client::status).value_or(ClusterStatus{}).retired;
+}
+
 Findings check_others(const Config& config, const Result<Host>& host) {
   const bool is_up = host && has_running_node(*host);
   std::error_code error;
@@ -55,7 +62,8 @@ Findings check_others(const Config& config, const Result<Host>& host) {
     return {{"credentials", Verdict::fault, sightings.error().message}};
   }
   const std::optional<KnownConfiguration> logged = logged_configuration(config);
-  Findings findings = check_cluster(config, *sightings, is_up, logged && logged->is_applied);
+  Findings findings = check_cluster(config, *sightings, retired_nodes(config, *sightings), is_up,
+                                    logged && logged->is_applied);
   if (const std::optional<Finding> copies = check_copies(config, *sightings)) {
     findings.push_back(*copies);
   }

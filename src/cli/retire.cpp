@@ -5,8 +5,6 @@
 
 #include "cli/command_line.h"
 #include "client/lockout.h"
-#include "launch/draining.h"
-#include "launch/host.h"
 #include "launch/retirement.h"
 
 namespace pluck {
@@ -52,14 +50,7 @@ Result<> confirm(const Node& node) {
   return answer == node.name ? Result<>() : failure("nothing was changed");
 }
 
-void advise_on_other_host(const Config& config, const Node& node, const std::string& host_name,
-                          std::string_view purpose) {
-  if (const Result<Host> host = Host::find(config, host_name); !host || host->name() != node.host) {
-    fmt::print("Repeat this command on {}, {}.\n", node.host, purpose);
-  }
-}
-
-Result<> retire(const Config& config, const Node& node, bool confirmed, const std::string& host) {
+Result<> retire(const Config& config, const Node& node, bool confirmed) {
   fmt::print(stderr, "{}\n",
              fmt::format(fmt::runtime(node.role == Role::storage ? storage_risk : etcd_risk), node.name));
   if (!confirmed) {
@@ -67,21 +58,16 @@ Result<> retire(const Config& config, const Node& node, bool confirmed, const st
   }
   PLUCK_TRY(check_admitted(config));
   PLUCK_TRY(retire_node(config, node));
-  PLUCK_TRY(mark_retired(config, node, true));
-  PLUCK_TRY(note_if_sick(config, node));
   fmt::print("{0} is retired. `pluck reinstate {0}` brings in its replacement.\n", node.name);
   if (node.role == Role::storage) {
     fmt::print("Every record has two copies again once `pluck status` shows no single copies.\n");
   }
-  advise_on_other_host(config, node, host, "if that still runs, so that `pluck up` stops starting it");
   return {};
 }
 
-Result<> reinstate(const Config& config, const Node& node, const std::string& host) {
-  PLUCK_TRY(mark_retired(config, node, false));
+Result<> reinstate(const Config& config, const Node& node) {
   PLUCK_TRY(reinstate_node(config, node));
   fmt::print("{} is in service again, and a cold start waits for it. `pluck up` starts it.\n", node.name);
-  advise_on_other_host(config, node, host, "if it was retired there");
   return {};
 }
 
@@ -89,18 +75,18 @@ void describe(CommandLine& line) {
   auto name = std::make_shared<std::string>();
   auto confirmed = std::make_shared<bool>();
   CLI::App& retiring =
-      line.add("retire", "Declare a storage or etcd node gone for good", [=, &line](const Config& config) {
+      line.add("retire", "Declare a storage or etcd node gone for good", [=](const Config& config) {
         return find_retirable(config, *name).and_then([&](const Node* node) {
-          return retire(config, *node, *confirmed, line.host());
+          return retire(config, *node, *confirmed);
         });
       });
   retiring.add_option("name", *name, "Such as storage-2")->required();
   retiring.add_flag("--yes", *confirmed, "Accept the risk without being asked");
 
   CLI::App& reinstating = line.add("reinstate", "Take a retired node, or its replacement, into service",
-                                   [=, &line](const Config& config) {
+                                   [=](const Config& config) {
                                      return find_retirable(config, *name).and_then([&](const Node* node) {
-                                       return reinstate(config, *node, line.host());
+                                       return reinstate(config, *node);
                                      });
                                    });
   reinstating.add_option("name", *name, "Such as storage-2")->required();

@@ -8,7 +8,6 @@
 #include "client/client.h"
 #include "config/in_force.h"
 #include "core/wording.h"
-#include "launch/draining.h"
 #include "log/archive_places.h"
 #include "monitor/alarms.h"
 #include "output/json.h"
@@ -179,9 +178,8 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
 }
 
 Result<> show_status(const Config& config, const std::filesystem::path& file, bool json) {
-  Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
+  const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
   PLUCK_TRY(status);
-  settle_draining(config, *status);
   (json ? print_json : print_readable)(*status, config,
                                        describe_edits(config, file, status->leader.has_value()));
   if (std::ranges::none_of(status->reports, &std::optional<Report>::has_value)) {

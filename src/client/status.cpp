@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/single_copies.h"
 #include "format/etcd_messages.h"
 
 namespace pluck {
@@ -156,7 +157,12 @@ ClusterStatus StatusPoll::result() const {
       status.not_answering.push_back(node.id);
     }
   }
-  status.single_copy_blobs = count_single_copies(status);
+  status.single_copy_blobs = count_single_copies(config_, status);
+  // An operator may take a retired node's disk away as soon as this is zero.
+  if (const LogState* state = log_state(status);
+      state != nullptr && status.single_copy_blobs == 0 && is_any_draining(config_, status, *state)) {
+    status.single_copy_blobs.reset();
+  }
   return status;
 }
 
@@ -186,46 +192,6 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
       }
     }
   }
-}
-
-/// Only a leader tells a node of a retirement. Until then it counts the retired node's copies as good.
-bool StatusPoll::covers_the_retired(const ClusterStatus& status, const Node& node,
-                                    const Report& report) const {
-  return std::ranges::all_of(config_.nodes_of(Role::storage), [&](const Node& other) {
-    return other.id == node.id || !status.is_retired(other.id) ||
-           report.covered.contains(StorageId{other.index});
-  });
-}
-
-/// With a node silent, a zero counts only once all the others have missed it and can answer for its blobs.
-/// Nobody can answer for the blobs that two silent nodes share, unless one of them is retired and the other
-/// had moved those before it fell silent. A node that has not heard of the retirement cannot tell.
-std::optional<uint64_t> StatusPoll::count_single_copies(const ClusterStatus& status) const {
-  std::optional<uint64_t> sum;
-  size_t silent = 0;
-  bool all_have_heard = true;
-  RangeSet<StorageId> absent;
-  std::vector<const Report*> witnesses;
-  for (const Node& node : config_.nodes_of(Role::storage)) {
-    const std::optional<Report>& report = reports_[node.id.value];
-    if (is_absent(status, node)) {
-      silent += status.is_retired(node.id) ? 0 : 1;
-      absent.add({StorageId{node.index}, StorageId{node.index + 1}});
-      continue;
-    }
-    const std::optional<double> count = find_metric(*report, "single_copy_blobs");
-    if (!count) {
-      return std::nullopt;
-    }
-    sum = sum.value_or(0) + static_cast<uint64_t>(*count);
-    all_have_heard = all_have_heard && covers_the_retired(status, node, *report);
-    if (!status.is_retired(node.id)) {
-      witnesses.push_back(&*report);
-    }
-  }
-  const auto covers = [&](const Report* report) { return (absent - report->covered).empty(); };
-  const bool is_sure = silent == 0 || (silent == 1 && std::ranges::all_of(witnesses, covers));
-  return sum != 0 || (is_sure && all_have_heard) ? sum : std::nullopt;
 }
 
 }  // namespace pluck

@@ -66,8 +66,6 @@ class StatusPoll final : public Machine {
   bool has_answered(const Node& node) const;
   void find_best_trigger(ClusterStatus& status) const;
   void find_retired(ClusterStatus& status) const;
-  bool covers_the_retired(const ClusterStatus& status, const Node& node, const Report& report) const;
-  std::optional<uint64_t> count_single_copies(const ClusterStatus& status) const;
 
   World& world_;
   const Config& config_;

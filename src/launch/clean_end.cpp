@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "client/client.h"
-#include "launch/draining.h"
+#include "client/single_copies.h"
 #include "launch/errand.h"
 
 namespace pluck {
@@ -48,8 +48,11 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
     if (!status->leader) {
       return {};
     }
-    if (!is_repairing(config, *status)) {
-      note_drained_nodes(config, *status);
+    // The leader is about to log a node that has just been drained, and the next start can then do without
+    // it.
+    const LogState* state = log_state(*status);
+    if (!is_repairing(config, *status) &&
+        (state == nullptr || newly_drained(config, *status, *state).empty())) {
       break;
     }
     if (std::chrono::steady_clock::now() >= deadline) {

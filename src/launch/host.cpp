@@ -10,16 +10,15 @@
 #include <fstream>
 #include <set>
 
-#include "core/files.h"
 #include "etcd/run.h"
+#include "launch/old_markers.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "note/note_file.h"
 #include "storage/shared_disk.h"
 
 namespace pluck {
 namespace {
-
-constexpr std::string_view sick_line = "It was not at work when it was retired.";
 
 std::string machine_name() {
   std::array<char, 256> name{};
@@ -79,12 +78,12 @@ Result<std::string> guess_host(const Config& config) {
   return *hosts.begin();
 }
 
-std::filesystem::path retirement_file(const Config& config, const Node& node) {
-  return config.dir / (node.name + ".retired");
-}
-
-std::filesystem::path draining_file(const Config& config, const Node& node) {
-  return config.dir / (node.name + ".draining");
+/// Without one that can be read, no node counts as retired.
+bool is_listed(const Config& config, const std::string& host, std::vector<StorageId> HostNote::* list,
+               const Node& node) {
+  const std::optional<HostNote> note =
+      node.role == Role::storage ? read_note(note_path(config, host)).value_or(std::nullopt) : std::nullopt;
+  return note && std::ranges::count((*note).*list, StorageId{node.index}) > 0;
 }
 
 }  // namespace
@@ -128,56 +127,16 @@ std::filesystem::path error_file(const Config& config, const Node& node) {
   return log_dir(config) / (node.name + ".error");
 }
 
-Result<> mark_retired(const Config& config, const Node& node, bool retired) {
-  const std::filesystem::path file = retirement_file(config, node);
-  std::error_code ignored;
-  if (retired && node.role == Role::storage && pid_of(config, node)) {
-    PLUCK_TRY(mark_draining(config, node));
-  } else {
-    mark_drained(config, node);
-  }
-  if (retired) {
-    std::ofstream(file) << fmt::format("`pluck up` leaves {0} out until `pluck reinstate {0}`.\n", node.name);
-  } else {
-    std::filesystem::remove(file, ignored);
-  }
-  if (is_marked_retired(config, node) != retired) {
-    return failure("the note {} cannot be changed", file.native());
-  }
-  return {};
-}
-
-bool is_marked_retired(const Config& config, const Node& node) {
-  std::error_code ignored;
-  return (node.role == Role::storage || node.role == Role::etcd) &&
-         std::filesystem::exists(retirement_file(config, node), ignored);
-}
-
-bool is_draining(const Config& config, const Node& node) {
-  std::error_code ignored;
-  return node.role == Role::storage && std::filesystem::exists(draining_file(config, node), ignored);
-}
-
-Result<> mark_draining(const Config& config, const Node& node, bool is_sick) {
-  return replace_file(draining_file(config, node),
-                      fmt::format("{}`pluck up` starts {} until its data has been copied.\n",
-                                  is_sick ? fmt::format("{}\n", sick_line) : "", node.name));
-}
-
-bool was_retired_sick(const Config& config, const Node& node) {
-  std::string line;
-  std::getline(std::ifstream(draining_file(config, node)), line);
-  return line == sick_line;
-}
-
-void mark_drained(const Config& config, const Node& node) {
-  std::error_code ignored;
-  std::filesystem::remove(draining_file(config, node), ignored);
+bool is_noted_retired(const Host& host, const Node& node) {
+  return is_listed(host.config(), host.name(), &HostNote::retired, node) ||
+         has_old_marker(host.config(), node);
 }
 
 bool is_left_out(const Config& config, const Node& node) {
-  return node.role == Role::link ? config.links.source == LinkSettings::Source::external
-                                 : is_marked_retired(config, node) && !is_draining(config, node);
+  if (node.role == Role::link) {
+    return config.links.source == LinkSettings::Source::external;
+  }
+  return is_listed(config, node.host, &HostNote::drained, node) || was_left_out_by_old_marker(config, node);
 }
 
 std::optional<pid_t> pid_of(const Config& config, const Node& node) {
@@ -193,7 +152,7 @@ std::optional<pid_t> pid_of(const Config& config, const Node& node) {
 Result<> check_second_disk(const Host& host) {
   std::vector<const Node*> in_service;
   for (const Node& node : host.config().nodes_of(Role::storage)) {
-    if (is_marked_retired(host.config(), node)) {
+    if (is_noted_retired(host, node)) {
       continue;
     }
     if (node.host != host.name()) {

@@ -48,20 +48,11 @@ std::filesystem::path log_file(const Config& config, const std::string& process)
 /// Holds the error with which the node last gave up, until it is started again.
 std::filesystem::path error_file(const Config& config, const Node& node);
 
-/// Notes on this machine that an operator has retired the node, or reinstated it. The cluster itself cannot
-/// be asked before its nodes are started.
-Result<> mark_retired(const Config& config, const Node& node, bool retired);
-bool is_marked_retired(const Config& config, const Node& node);
+/// By the host's note, since the cluster itself cannot be asked before its nodes are started.
+bool is_noted_retired(const Host& host, const Node& node);
 /// Fails if this is the only storage host, and its `storage_dirs` all lie on one disk.
 Result<> check_second_disk(const Host& host);
-/// A storage node that ran here when it was retired may have the only copies, so it is started until they are
-/// made.
-bool is_draining(const Config& config, const Node& node);
-/// `is_sick`: it was silent, or its disk was out, when the operator gave it up.
-Result<> mark_draining(const Config& config, const Node& node, bool is_sick = false);
-bool was_retired_sick(const Config& config, const Node& node);
-void mark_drained(const Config& config, const Node& node);
-/// Whether `up` neither starts the node nor waits for it.
+/// Whether `up` neither starts the node nor waits for it, unless the cluster calls for it.
 bool is_left_out(const Config& config, const Node& node);
 
 /// The node's process if it is alive on this machine; for an etcd node, the process of etcd itself.

@@ -1,10 +1,7 @@
 #include "launch/retirement.h"
 
-#include <spdlog/spdlog.h>
-
+#include <algorithm>
 #include <map>
-#include <ranges>
-#include <thread>
 
 #include "client/client.h"
 #include "client/spare_storage.h"
@@ -18,7 +15,6 @@ namespace {
 constexpr Duration etcd_patience = 5s;
 /// A doubt from before the word stands until the next search has ended.
 constexpr Duration stale_doubt_lifetime = 3s;
-constexpr Duration repeat_interval = 500ms;
 
 Result<> go_on_without(const Config& config, StorageId storage) {
   const auto one_leads = [](const auto& answers) {
@@ -62,8 +58,10 @@ Result<> retire_as_checked(const Node& node, Client& client, const ClusterStatus
   if (log_state(status) == nullptr) {
     return failure("no trigger node says which nodes are retired; repeat the command");
   }
-  return client.command(
-      SetRetired{.storage = StorageId{node.index}, .retired = true, .beside = log_state(status)->retired});
+  return client.command(SetRetired{.storage = StorageId{node.index},
+                                   .retired = true,
+                                   .beside = log_state(status)->retired,
+                                   .is_gone = is_absent(status, node)});
 }
 
 Result<> retire_storage(const Config& config, const Node& node, Client& client, const ClusterStatus& status) {
@@ -78,7 +76,7 @@ Result<> retire_storage(const Config& config, const Node& node, Client& client, 
   PLUCK_TRY(go_on_without(config, StorageId{node.index}));
   // A start may wait for several absent nodes, whose retirements take nothing from the others.
   if (!status.reports.at(node.id.value)) {
-    return client.command(SetRetired{StorageId{node.index}, true});
+    return client.command(SetRetired{.storage = StorageId{node.index}, .retired = true, .is_gone = true});
   }
   const Result<ClusterStatus> now = client.status();
   PLUCK_TRY(now);
@@ -114,37 +112,6 @@ Result<> retire_etcd(const Config& config, const Node& node, const ClusterStatus
   return {};
 }
 
-/// This host's nodes that are left out, if the log has them in service and the start waits for no other node
-/// of this host. Those of other hosts may be left out too, by notes that cannot be seen from here.
-std::vector<const Node*> awaited_in_vain(const Host& host, const ClusterStatus& status) {
-  if (!status.trigger) {
-    return {};
-  }
-  const std::span<const Node> storage = host.config().nodes_of(Role::storage);
-  std::vector<const Node*> own;
-  for (const StorageId id : status.trigger->awaited) {
-    if (id.value >= storage.size() || storage[id.value].host != host.name()) {
-      continue;
-    }
-    // Another node may yet bring the page with the retirement.
-    if (!is_left_out(host.config(), storage[id.value])) {
-      return {};
-    }
-    own.push_back(&storage[id.value]);
-  }
-  return own;
-}
-
-/// Only a leader can tell a stale note from a retirement that was committed just before a crash.
-void drop_stale_notes(const Config& config, std::span<const Node* const> nodes, const ClusterStatus& status) {
-  for (const Node* node : nodes) {
-    if (status.trigger && status.trigger->state && !status.is_retired(node->id) &&
-        mark_retired(config, *node, false)) {
-      spdlog::warn("the log has {} in service, so its note is removed", node->name);
-    }
-  }
-}
-
 }  // namespace
 
 Result<> retire_node(const Config& config, const Node& node) {
@@ -166,45 +133,6 @@ Result<> reinstate_node(const Config& config, const Node& node) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config);
   PLUCK_TRY(client);
   return (*client)->command(SetRetired{StorageId{node.index}, false});
-}
-
-void repeat_retirements(const Host& host, const std::stop_token& stop) {
-  const Config& config = host.config();
-  const auto is_marked = [&](const Node& node) { return is_marked_retired(config, node); };
-  if (std::ranges::none_of(config.nodes, is_marked)) {
-    return;
-  }
-  const Result<std::unique_ptr<Client>> client = Client::connect(config);
-  std::vector<const Node*> started = host.nodes();  // In spite of their notes.
-  std::erase_if(started, [&](const Node* node) { return !is_draining(config, *node); });
-  for (; client && !stop.stop_requested(); std::this_thread::sleep_for(repeat_interval)) {
-    const Result<ClusterStatus> status = (*client)->status();
-    if (!status) {
-      return;
-    }
-    if (status->leader) {
-      drop_stale_notes(config, started, *status);
-      return;
-    }
-    for (const Node* node : awaited_in_vain(host, *status)) {
-      // An operator has given it up before, so it stays out again if it turns out to be sick.
-      if (mark_draining(config, *node, true)) {
-        spdlog::warn("starting {} although it is noted as retired, since the cluster waits for it",
-                     node->name);
-        started.push_back(node);
-      }
-    }
-    std::vector<std::jthread> errands;
-    for (const Node& node : config.nodes_of(Role::etcd)) {
-      if (is_marked(node) && !status->is_retired(node.id)) {
-        errands.emplace_back([&] {
-          if (retire_node(config, node)) {
-            spdlog::info("{} stays retired in the new cluster", node.name);
-          }
-        });
-      }
-    }
-  }
 }
 
 }  // namespace pluck

@@ -2,12 +2,8 @@
 // lost disk looks just like one that is about to return with the only copy of the log's end.
 #pragma once
 
-#include <stop_token>
-
-#include "client/status.h"
 #include "core/config.h"
 #include "core/result.h"
-#include "launch/host.h"
 
 namespace pluck {
 
@@ -16,10 +12,5 @@ namespace pluck {
 Result<> retire_node(const Config& config, const Node& node);
 /// Has the cluster use the node again, whatever its disk holds. The nodes in service must commit that.
 Result<> reinstate_node(const Config& config, const Node& node);
-
-/// A new etcd cluster has forgotten which of its nodes is retired, and this tells it again. If the log has a
-/// storage node in service that this machine does not start, it is started. It returns once a trigger node
-/// leads.
-void repeat_retirements(const Host& host, const std::stop_token& stop);
 
 }  // namespace pluck

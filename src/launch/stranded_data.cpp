@@ -66,7 +66,7 @@ Result<> check_still_used(const Host& host, const fs::path& config_file, const s
     if (!id) {
       return bad_input(
           "{0} has the data of {1}, which {2} leaves out. Put the node back; it may go once "
-          "`pluck retire {1}` has been run on this machine and no blob has a single copy.",
+          "`pluck retire {1}` has been run and no blob has a single copy.",
           folder.native(), name, config_file.native());
     }
     const Node& node = host.config().node(*id);

@@ -12,10 +12,9 @@
 #include "config/load.h"
 #include "launch/badge.h"
 #include "launch/copy_keeping.h"
-#include "launch/draining.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
-#include "launch/retirement.h"
+#include "launch/recall.h"
 #include "launch/ring_keeper.h"
 
 namespace pluck {
@@ -44,7 +43,8 @@ void trim_log(const std::filesystem::path& log) {
 
 class Supervisor {
  public:
-  Supervisor(const Host& host, const Launcher& launcher) : host_(host), launcher_(launcher), rings_(host) {
+  Supervisor(const Host& host, const Launcher& launcher)
+      : host_(host), launcher_(launcher), rings_(host), recalls_(host) {
     for (const Node* node : host.nodes()) {
       slots_.push_back({node, lock_file(host.config(), node->name), log_file(host.config(), node->name)});
     }
@@ -56,7 +56,7 @@ class Supervisor {
     reap();
     rings_.step(now());
     for (Slot& slot : slots_) {
-      if (slot.wanted && !slot.child && now() >= slot.due && !is_left_out(host_.config(), *slot.node)) {
+      if (slot.wanted && !slot.child && now() >= slot.due && recalls_.is_wanted(*slot.node)) {
         start_if_dead(slot);
       }
     }
@@ -153,6 +153,7 @@ class Supervisor {
   const Host& host_;
   const Launcher& launcher_;
   RingKeeper rings_;
+  RecallWatch recalls_;
   std::vector<Slot> slots_;
   Instant logs_due_;
 };
@@ -160,9 +161,6 @@ class Supervisor {
 /// True if the host's copy of the configuration has been replaced, and false if it was told to end.
 bool supervise_until_change(const Host& host, const Launcher& launcher, const sigset_t& signals) {
   Supervisor supervisor(host, launcher);
-  const std::jthread reminder([&](const std::stop_token& stop) { repeat_retirements(host, stop); });
-  const std::jthread draining(
-      [&](const std::stop_token& stop) { watch_draining_nodes(host.config(), stop); });
   const std::jthread confirmation = confirm_copy(host, launcher.config_file, [] { kill(getpid(), SIGUSR2); });
   int signal = 0;
   while (signal != SIGTERM && signal != SIGUSR2) {

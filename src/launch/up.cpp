@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "client/single_copies.h"
 #include "config/host_copy.h"
 #include "core/private_folder.h"
 #include "core/wording.h"
@@ -21,6 +22,7 @@
 #include "launch/ports.h"
 #include "launch/process.h"
 #include "launch/process_lock.h"
+#include "launch/recall.h"
 #include "launch/systemd.h"
 #include "link/link_port.h"
 #include "net/credentials.h"
@@ -45,7 +47,7 @@ Result<> make_folder(const std::filesystem::path& folder) {
 }
 
 Result<> check_node(const Config& config, const Node& node) {
-  if (is_marked_retired(config, node) && !is_draining(config, node)) {
+  if (node.role != Role::link && is_left_out(config, node)) {
     spdlog::info("{0} is retired and left out; `pluck reinstate {0}` brings it back", node.name);
     return {};
   }
@@ -96,8 +98,15 @@ Result<> prepare(const Host& host) {
   return ensure_credentials(config);
 }
 
+bool is_not_needed(const Config& config, const Node& node, const ClusterStatus& status) {
+  if (status.is_retired(node.id) && (!pid_of(config, node) || is_drained(status, node))) {
+    return true;
+  }
+  return is_left_out(config, node) && !(status.trigger && is_recalled(config, node, *status.trigger));
+}
+
 bool is_ready(const Host& host, const Node& node, const ClusterStatus& status) {
-  if (is_left_out(host.config(), node) || (status.is_retired(node.id) && !pid_of(host.config(), node))) {
+  if (is_not_needed(host.config(), node, status)) {
     return true;
   }
   if (node.role == Role::link) {

@@ -33,6 +33,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       dead_time_(log_, run_clock_, context.config),
       runs_(context, log_, mandate.ledger, run_clock_, configuration_, dead_time_),
       departures_(context, log_, unsaved_),
+      drains_(context, log_),
       inbox_(context.world, context.config, budget_,
              {.settings = [this] { return runs_.settings(); },
               .holds = std::bind_front(&Judge::holds, &judge_),
@@ -318,6 +319,7 @@ Instant Leader::step() {
   run_loop([&] { due = std::min(due, records_.end_step()); });
   runs_.step(oldest_not_called_saved());
   departures_.step();
+  due = std::min(due, drains_.step());
   due = std::min(due, log_.step());
   due = std::min(due, sessions_.step());
   return has_more_to_do_ ? now_ : due;

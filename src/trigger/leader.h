@@ -8,6 +8,7 @@
 #include "trigger/admission/departures.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/configuration_log.h"
+#include "trigger/drain_watch.h"
 #include "trigger/inheritance.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
@@ -54,6 +55,7 @@ class Leader {
   void on_builder_lost(uint32_t builder) { dispatcher_.on_close(builder); }
   void on_client_lost(Peer peer);
   ReadoutWatch& readouts() { return readouts_; }
+  DrainWatch& drains() { return drains_; }
   Instant step();
 
   TriggerStatus status() const;
@@ -102,6 +104,7 @@ class Leader {
   DeadTimeLog dead_time_;
   RunControl runs_;
   Departures departures_;
+  DrainWatch drains_;
   Inbox inbox_;
   Throttle throttle_{context_.world, context_.config, inbox_};
   Reprieve reprieve_{context_.config};

@@ -434,7 +434,14 @@ Result<> RunControl::carry_out(SetRetired set, bool /*repeated*/) {
   if (retired.size() + 2 > nodes) {
     return failure("that would leave fewer than two storage nodes; add one first");
   }
-  log_.change_state().retired = std::move(retired);
+  LogState& state = log_.change_state();
+  state.retired = std::move(retired);
+  if (!set.retired || set.is_gone) {
+    std::erase(state.drained, set.storage);
+  }
+  if (set.retired && set.is_gone) {
+    state.drained.push_back(set.storage);
+  }
   return {};
 }
 

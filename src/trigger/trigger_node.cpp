@@ -68,7 +68,12 @@ class TriggerNode : public Machine {
       return notes_.on_message(peer, message);
     }
     if (blobs_->owns(peer)) {
-      return blobs_->on_message(peer, message);
+      const auto take = [&](Report report) {
+        if (is_serving()) {
+          leader_->drains().on_report(context_.config.node(dialled_node(peer)), std::move(report));
+        }
+      };
+      return dispatch<Report>(message, take) || blobs_->on_message(peer, message);
     }
     if (const auto builder = index_of(peer, builders_.nodes())) {
       return dispatch<BuilderState, JobDone, KeptVia, StoredPartList>(

@@ -4,7 +4,6 @@ import pytest
 
 from harness.disks import SmallDisk
 from harness.histories import SMALL, assert_takes_data, listed, save
-from harness.waiting import eventually
 
 
 def test_a_changed_cluster_dir_is_refused_until_the_data_has_moved_or_the_link_is_deleted(running):
@@ -45,7 +44,6 @@ def test_retired_nodes_are_started_until_their_data_has_been_copied(running, cle
     for disk in new_disks:
         disk.free()
     cluster.wait_for_two_copies()
-    eventually(lambda: not list(cluster.root.glob("state/*.draining")), "the nodes to be drained")
     cluster.down()
     cluster.up()
     assert [cluster.nodes()[name]["pid"] for name in ("storage-0", "storage-1")] == [None, None]

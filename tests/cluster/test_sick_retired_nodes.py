@@ -1,26 +1,27 @@
-"""A node that is retired because it is sick is in nobody's way once the others have made their copies."""
+"""A retired node is started for as long as it may have the only copies, and is in nobody's way after that."""
 
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import blobs
 from harness.disks import RemovableDisk, SmallDisk
 from harness.waiting import eventually
-from test_identity import SMALL, save
+from harness.web import Site
+from test_identity import GOSSIP_S, SMALL, save
 
 
 def retire(cluster):
     cluster.pluck("retire", "storage-2", "--yes")
     cluster.wait_for_two_copies()
-    eventually(lambda: not list(cluster.root.glob("state/*.draining")), "it to count as drained")
 
 
 def start(cluster):
     return cluster.pluck("up", "--detach", "--no-restart", expect=None)
 
 
-def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup):
+def with_removable_disk(configured, cleanup):
     cluster = configured(**SMALL)
     cleanup.enter_context(SmallDisk(cluster.root / "disk"))
     (cluster.root / "state").mkdir()
@@ -28,6 +29,15 @@ def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup):
     cluster.up()
     cluster.start_run()
     save(cluster, "kept", 4)
+    return cluster, disk
+
+
+def is_started(cluster):
+    return cluster.nodes()["storage-2"]["pid"] is not None
+
+
+def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup):
+    cluster, disk = with_removable_disk(configured, cleanup)
     disk.unmount()
     eventually(lambda: cluster.alarms_of("storage-2"), "the alarm")
     retire(cluster)
@@ -36,6 +46,68 @@ def test_up_succeeds_without_the_disk_of_a_retired_node(configured, cleanup):
     started = start(cluster)
     assert started.returncode == 0, started.stderr
     assert cluster.verifies(1)
+
+
+@pytest.mark.parametrize("shown_by", ["status", "monitor"])
+def test_the_disk_may_go_as_soon_as_there_are_no_single_copies(configured, cleanup, shown_by):
+    cluster, disk = with_removable_disk(configured, cleanup)
+    site, node = Site(cluster), cluster.pids("storage-2")
+    pids = [pid for pid in cluster.servers() if b"supervise" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+    resume = cluster.fail("pause", "supervisor", pids=pids)
+    cluster.pluck("retire", "storage-2", "--yes")
+    if shown_by == "status":
+        cluster.wait_for_two_copies()
+    else:
+        time.sleep(cluster.allow(GOSSIP_S))  # For a poll that is newer than the retirement.
+        eventually(lambda: site.get("overview")["single_copy_blobs"] == 0, "no single copies")
+    cluster.fail("kill", "storage-2", pids=node)
+    disk.unmount()
+    resume()
+    time.sleep(cluster.allow(GOSSIP_S))
+    cluster.down()
+
+    started = start(cluster)
+    assert started.returncode == 0, started.stderr
+    assert not is_started(cluster)
+
+
+def test_a_host_that_was_down_when_its_node_was_reinstated_starts_it(running):
+    cluster = running(**SMALL)
+    retire(cluster)
+    cluster.down()
+    (note,) = cluster.root.glob("state/*.note")
+    stale = note.read_bytes()
+    cluster.up()
+    assert not is_started(cluster)
+    cluster.pluck("reinstate", "storage-2")
+    eventually(lambda: is_started(cluster), "the supervisor to start it")
+    cluster.down()
+    note.write_bytes(stale)
+    cluster.up()
+    assert is_started(cluster) and cluster.status()["retired"] == []
+
+
+@pytest.mark.parametrize(
+    "markers", [["retired"], ["retired", "draining"], ["retired", "stale"]], ids="+".join
+)
+def test_the_markers_of_an_earlier_release_hold_until_the_log_has_what_they_say(running, markers):
+    cluster = running(**SMALL)
+    save(cluster, "kept", 4)
+    if "stale" not in markers:  # Killed at once, it is retired and not drained, as that release logs it.
+        cluster.pluck("retire", "storage-2", "--yes")
+    cluster.kill_everything()
+    cluster.lose_memory()
+    for note in cluster.root.glob("state/*.note"):
+        note.unlink()
+    for kind in set(markers) - {"stale"}:
+        (cluster.root / "state" / f"storage-2.{kind}").touch()
+    cluster.up()
+    eventually(lambda: not list(cluster.root.glob("state/storage-2.[dr]*")), "the markers to go")
+    assert is_started(cluster) == (markers != ["retired"])
+    cluster.wait_for_two_copies()
+    cluster.down()
+    cluster.up()
+    assert is_started(cluster) == ("stale" in markers) and cluster.verifies(1)
 
 
 @pytest.mark.parametrize("then", ["drop it", "begin anew"])
@@ -79,7 +151,7 @@ def test_a_node_that_falls_silent_later_may_still_have_the_only_copies(configure
     for disk in disks:
         disk.free()
     cluster.wait_for_two_copies()
-    time.sleep(4)  # The supervisor looks every two seconds or so.
+    time.sleep(4)  # For the leader to judge several times.
     cluster.down()
     cluster.up()
     assert cluster.verifies(1)

@@ -88,6 +88,8 @@ LogWriter::LogWriter(const TriggerContext& context, const RunClock& run_clock, c
   }
   // The configuration may have dropped retired nodes, and their numbers may be used again.
   std::erase_if(state_.retired, [this](StorageId node) { return node.value >= state_.storage_nodes; });
+  std::erase_if(state_.drained,
+                [this](StorageId node) { return std::ranges::count(state_.retired, node) == 0; });
   const bool is_cold_start = office.lineage.has_value();
   if (state_.ending != LogEnding::none) {
     clean_end_lapses_at_ = context_.world.now() + (is_cold_start ? 0s : clean_end_lifetime);

@@ -164,6 +164,53 @@ TEST_P(Scenario, ANewEtcdClusterDoesNotWaitForARetiredNode) {
   EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 1s))).complete, true);
 }
 
+/// So that making copies takes seconds.
+void slow_down(Trial& trial, std::initializer_list<StorageId> nodes, Duration delay) {
+  for (const StorageId node : nodes) {
+    trial.cluster.disk(node).conditions.delay = delay;
+  }
+}
+
+TEST_P(Scenario, ARetiredNodeIsDrainedOnceTheOthersHaveItsData) {
+  Trial& trial = begin();
+  run_traffic(trial, 3s);
+  slow_down(trial, {second, third}, 150ms);
+  carry_out(SetRetired{first, true});
+  trial.await("the log to call it drained", [&] {
+    const bool was_drained = !trial.ledger.state().drained.empty();
+    const std::optional<uint64_t> shown = poll_status(trial).single_copy_blobs;
+    EXPECT_FALSE(was_drained && shown > 0);
+    EXPECT_FALSE(shown == 0 && trial.ledger.state().drained.empty());
+    return shown == 0;
+  });
+  slow_down(trial, {second, third}, 0ms);
+  carry_out(SetRetired{first, false});
+  EXPECT_TRUE(trial.ledger.state().drained.empty());
+}
+
+TEST_P(Scenario, ANodeThatWasGivenUpDrainsIfItTurnsOutToHaveTheOnlyCopies) {
+  Trial& trial = begin();
+  run_traffic(trial, 3s);
+  slow_down(trial, {first}, 300ms);
+  carry_out(SetRetired{.storage = first, .retired = true, .is_gone = true});
+  trial.faults.lose_disk(second, DiskLoss::wiped, 100ms);
+  trial.await("the log to take its word back", [&] { return trial.ledger.state().drained.empty(); });
+  slow_down(trial, {first}, 0ms);
+  trial.await("it to be drained", [&] { return !trial.ledger.state().drained.empty(); });
+}
+
+TEST_P(Scenario, ASilentRetiredNodeIsDrainedOnlyByAnOperatorsWord) {
+  Trial& trial = begin();
+  run_traffic(trial, 1s);
+  trial.faults.lose_disk(first, DiskLoss::wiped, 1h);
+  carry_out(SetRetired{first, true});
+  trial.await("the others to make up for it", [&] { return poll_status(trial).single_copy_blobs == 0; });
+  trial.run_for(5s);
+  EXPECT_TRUE(trial.ledger.state().drained.empty());
+  carry_out(SetRetired{.storage = first, .retired = true, .is_gone = true});
+  EXPECT_EQ(trial.ledger.state().drained, std::vector{first});
+}
+
 TEST_P(Scenario, AFailingDiskRaisesAnAlarmAndAnotherTakesTheCopy) {
   Trial& trial = begin();
   for (const DiskTrouble trouble : {DiskTrouble::full, DiskTrouble::read_only}) {
