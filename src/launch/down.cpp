@@ -15,6 +15,7 @@
 #include "launch/process.h"
 #include "launch/running.h"
 #include "launch/wind_down.h"
+#include "net/credentials.h"
 
 namespace pluck {
 namespace {
@@ -39,8 +40,12 @@ Config with_dir(Config config, const fs::path& dir) {
 /// The credentials are where they were if only the configuration has changed.
 Config as_started(const Config& config, const Running& running) {
   std::error_code ignored;
-  const bool is_there = !running.dirs.empty() && fs::exists(*running.dirs.begin(), ignored);
-  return with_dir(config, is_there ? *running.dirs.begin() : config.dir);
+  // Running nodes make their folders again in the place that a moved one has left.
+  const auto has_credentials = [&](const fs::path& dir) {
+    return fs::exists(credentials_dir(with_dir(config, dir)), ignored);
+  };
+  const auto found = std::ranges::find_if(running.dirs, has_credentials);
+  return found != running.dirs.end() ? with_dir(config, *found) : config;
 }
 
 bool may_have_triggers(const Host& host, const Running& running) {

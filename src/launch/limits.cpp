@@ -19,6 +19,7 @@ namespace {
 constexpr uint64_t mebibyte = 1U << 20;
 constexpr uint64_t gibibyte = 1U << 30;
 constexpr rlim_t usual_stack_bytes = 8 * mebibyte;
+constexpr uint64_t kept_by_etcd = 150;  ///< Open files that it gives to no connection.
 
 /// Allowances for one process, but `threads`, which is for all of them.
 struct Needs {
@@ -63,7 +64,9 @@ uint64_t allowed(int resource) {
 }
 
 Needs needs_of(const Config& config, std::span<const Node* const> nodes) {
-  Needs needs{.open_files = 32 + config.nodes.size()};
+  const auto is_etcd = [](const Node* node) { return node->role == Role::etcd; };
+  Needs needs{.open_files =
+                  32 + config.nodes.size() + (std::ranges::any_of(nodes, is_etcd) ? kept_by_etcd : 0)};
   uint64_t rings = 0;
   for (const Node* node : nodes) {
     const bool has_rings = node->role == Role::link || node->role == Role::readout;

@@ -82,3 +82,14 @@ def test_a_copy_that_names_the_originals_folders_does_not_use_them(running, clea
     for command in COMMANDS[-3:]:
         assert "is in use by" in cluster.pluck(*command, "-c", renamed, expect=2).stderr
     assert_untouched(cluster, pids)
+
+
+def test_down_finds_the_credentials_after_the_folder_was_moved_under_it(running):
+    cluster = running(**SMALL)
+    moved = cluster.root / "with-another-name"
+    moved.mkdir()
+    for name in ("state", "pluck.toml"):
+        (cluster.root / name).rename(moved / name)
+    (cluster.root / "state" / "storage-0").mkdir(parents=True)  # As a running node does.
+    assert "credentials" not in cluster.pluck("down", "-c", moved / "pluck.toml").stderr
+    assert not cluster.servers()

@@ -33,7 +33,12 @@ def deaf():
 
 @pytest.mark.parametrize(
     "inherit",
-    [deaf, limited(AS=4 * GB, FSIZE=300 * MB, STACK=GB), lambda: os.umask(0o777), lambda: os.umask(0)],
+    [
+        deaf,
+        limited(AS=4 * GB, FSIZE=300 * MB, STACK=GB, NOFILE=200),
+        lambda: os.umask(0o777),
+        lambda: os.umask(0),
+    ],
     ids=["signals", "limits", "umask 777", "umask 0"],
 )
 def test_all_works(configured, inherit):
@@ -62,7 +67,7 @@ def test_a_limit_that_is_too_low_is_named(configured):
         ("-d", limited(DATA=GB)),
         ("-f", limited(FSIZE=50 * MB)),
         ("-s", limited(STACK=MB // 2)),
-        ("-n", limited(NOFILE=32)),
+        ("-n", limited(NOFILE=150)),
     ]:
         assert f"ulimit {option}" in cluster.pluck("check", expect=1, preexec_fn=limit).stdout
         for command in (("up", "--detach"), ("node", "storage-0" if option == "-f" else "etcd-0")):
