@@ -21,9 +21,11 @@ KEEP_RUN = ("down", "--keep-run")  # As stopping pluck.service does.
 
 
 class Machines:
-    def __init__(self, configured, hosts=HOSTS, buffer_s=3):
+    def __init__(self, configured, hosts=HOSTS, buffer_s=3, isolated=True):
         self.buffer_s = buffer_s
-        self.cluster = configured(hosts=hosts, isolated=True, detector=Detector(modules=2, buffer_s=buffer_s))
+        self.cluster = configured(
+            hosts=hosts, isolated=isolated, detector=Detector(modules=2, buffer_s=buffer_s)
+        )
         self.files = {host: machine(self.cluster, host) for host in hosts}
         self.run(hosts, "up", "--detach")
         self.cluster.wait_until_healthy()
@@ -70,49 +72,97 @@ class Machines:
         return [pid for pid in self.cluster.servers() if word in Path(f"/proc/{pid}/cmdline").read_bytes()]
 
 
-def servers_leave_an_unsaved_trigger(configured):
-    machines = Machines(configured, THREE_SERVERS, buffer_s=30)
-    cluster = machines.cluster
-    cluster.start_run()
-    machines.edit()
+NEW_HOSTS = {
+    "readout": {"detector": ["readout-0", "monitor-0"], "new": ["readout-1"]},
+    "storage": {"new": ["storage-3"]},
+}
+
+
+def leave_unsaved_triggers(machines):
+    """The servers go down under a stream of triggers. Returns the keys of those that were accepted."""
     client = machines.client(host="detector")
     client.feed(decision("before", now() + 3 * SECOND, send=now()))
     client.wait_for("accepted")
     with ThreadPoolExecutor() as pool:
-        downs = pool.submit(machines.run, SERVERS, *KEEP_RUN)  # It waits only for the first trigger.
+        downs = pool.submit(machines.run, SERVERS, *KEEP_RUN)  # It waits only for the triggers so far.
         time.sleep(1.5)
         client.feed(decision("during", now() + 6 * SECOND, send=now(), modules="all"))
         eventually(lambda: len(client.heard("accepted")) == 2, "the second trigger")
+        while not downs.done():
+            client.feed(decision(f"key{now()}", now() + SECOND, send=now()))
+            time.sleep(0.05)
         downs.result()
-    return machines
+    return {event["key"] for event in client.heard("accepted")}
 
 
-@pytest.mark.parametrize("fault", [None, "pause", "kill"])
-def test_servers_that_restart_in_a_run_do_not_shut_the_readout_host_out(configured, fault):
-    machines = servers_leave_an_unsaved_trigger(configured)
+@pytest.mark.parametrize(
+    "fault, new_host", [(None, "storage"), ("pause", "readout"), ("pause", None), ("kill", None)]
+)
+def test_servers_that_restart_in_a_run_do_not_shut_the_readout_host_out(configured, fault, new_host):
+    machines = Machines(
+        configured, THREE_SERVERS, buffer_s=30 if new_host == "readout" else 6, isolated=False
+    )
     cluster = machines.cluster
+    cluster.start_run()
+    if new_host:
+        cluster.reconfigure(hosts={**THREE_SERVERS, **NEW_HOSTS[new_host]})
+        for file in machines.files.values():
+            file.write_text(cluster.config.read_text())
+        machines.files["new"] = machine(cluster, "new")
+    else:
+        machines.edit()
+    accepted = leave_unsaved_triggers(machines)
+    supervisor, readouts = machines.pids_with(b"supervise"), machines.pids_with(b"readout-")
+    if new_host:
+        machines.run(["new"], "up", "--detach")
     if fault:
         # The supervisor is held, in place of its back-off of up to 5 s.
-        resume_supervisor = cluster.fail("pause", "supervisor", pids=machines.pids_with(b"supervise"))
-        resume = cluster.fail(fault, "readouts", pids=machines.pids_with(b"readout-"))
+        resume_supervisor = cluster.fail("pause", "supervisor", pids=supervisor)
+        resume = cluster.fail(fault, "readouts", pids=readouts)
         machines.assert_refuse(SERVERS)
         resume_supervisor()
         if fault == "pause":
             resume()
-        eventually(lambda: len(machines.pids_with(b"readout-")) == 2, "the readout nodes")
+        eventually(lambda: len(machines.pids_with(b"readout-")) >= 2, "the readout nodes")
     for hosts in ("ab", "c"):
         assert all("differs" in each.stderr for each in machines.run(hosts, "up", "--detach"))
 
     def records():
-        return cluster.objects("list", "--run", 1, "--key", "during", "-c", machines.files["a"], expect=None)
+        listed = cluster.objects("list", "--run", 1, "-c", machines.files["a"], expect=None)
+        found = [record for record in listed if record["key"] in accepted]
+        return len(found) == len(accepted) and found
 
-    (record,) = eventually(records, "the record")
-    assert record["complete"]
+    assert all(record["complete"] for record in eventually(records, "the records"))
     machines.assert_saves_all_modules()
 
 
-def test_a_new_host_that_runs_the_file_does_not_make_the_servers_take_it(configured):
-    machines = Machines(configured, {**SERVERS, "stays": THREE_SERVERS["detector"], "new": ["builder-3"]})
+def test_a_silent_readout_host_is_not_taken_for_down_at_its_new_address(configured):
+    machines = Machines(configured, THREE_SERVERS, isolated=False)
+    cluster = machines.cluster
+    cluster.start_run()
+    for file in machines.files.values():
+        file.write_text(file.read_text().replace(cluster.layout.addresses()["detector"], "127.0.0.99"))
+    machines.run(SERVERS, *KEEP_RUN)
+    cluster.fail("pause", "readouts", pids=machines.pids_with(b"readout-"))
+    machines.assert_refuse(SERVERS)
+
+
+def test_a_server_that_left_the_run_starts_between_two_data_hosts(configured):
+    machines = Machines(configured)
+    machines.cluster.start_run()
+    machines.run("a", *KEEP_RUN)
+    machines.run(HOSTS.keys() - {"a"}, "down")
+    machines.edit()
+    machines.run(["early"], "up", "--detach")
+    machines.assert_refuse("a")
+    machines.run("a", "down")
+    for hosts in ("a", ["late"], "bc"):
+        machines.run(hosts, "up", "--detach")
+    machines.assert_all_work_together(with_the_file=True)
+
+
+def test_a_readout_host_that_runs_the_file_does_not_make_the_servers_take_it(configured):
+    machines = Machines(configured, {**SERVERS, "stays": ["readout-0", "monitor-0"], "new": ["readout-1"]})
     cluster = machines.cluster
     cluster.start_run()
     machines.run(SERVERS, *KEEP_RUN)
