@@ -5,7 +5,6 @@ import time
 
 from harness import blobs
 from harness.folders import back_up, put_in_place
-from harness.waiting import eventually
 from test_holes import cold_start_without
 from test_identity import SMALL, save
 
@@ -22,7 +21,7 @@ def test_the_rest_is_exported(running):
     cluster.wait_for_two_copies()
     cold_start_without(cluster, blobs.packs(cluster, 1)[0])
     cluster.pluck("retire", "storage-3", "--yes")
-    eventually(lambda: not list(cluster.root.glob("state/*.draining")), "it to be drained")
+    cluster.wait_for_two_copies()
     restart = cluster.kill("storage-3")
     put_in_place(cluster, "storage-3", back_up(other, "storage-3"))
     restart()
