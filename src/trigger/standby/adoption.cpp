@@ -21,7 +21,7 @@ bool has_only_packs(const LogPosition& folder) {
   return folder.cluster == ClusterId{} && folder.place.epoch == Epoch{};
 }
 
-Adoption::Adoption(BlobStore& blobs, Side side, const Surveys& surveys, const std::optional<Page>& head)
+Adoption::Adoption(BlobStore& blobs, LogSide side, const Surveys& surveys, const std::optional<Page>& head)
     : side_(std::move(side)) {
   RangeSet<PageNumber> wanted;
   RangeSet<TriggerId> records;
@@ -68,7 +68,7 @@ void Adoption::prove(const Page& page) {
   });
 }
 
-std::optional<Result<Side>> Adoption::poll() {
+std::optional<Result<LogSide>> Adoption::poll() {
   const auto has_questions = [this] { return scan_ && !unproven_.empty(); };
   for (std::optional<Page> page; has_questions() && (page = scan_->next());) {
     prove(*page);

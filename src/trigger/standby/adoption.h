@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "log/log_scan.h"
-#include "trigger/standby/side.h"
+#include "trigger/standby/log_side.h"
 
 namespace pluck {
 
@@ -19,15 +19,15 @@ bool has_only_packs(const LogPosition& folder);
 class Adoption {
  public:
   /// `head` is the newest page on the side's folders.
-  Adoption(BlobStore& blobs, Side side, const Surveys& surveys, const std::optional<Page>& head);
+  Adoption(BlobStore& blobs, LogSide side, const Surveys& surveys, const std::optional<Page>& head);
 
   /// The side with those of its folders that are adopted, once that is known.
-  std::optional<Result<Side>> poll();
+  std::optional<Result<LogSide>> poll();
 
  private:
   void prove(const Page& page);
 
-  Side side_;
+  LogSide side_;
   std::map<StorageId, LogPosition> unproven_;
   StorageId head_holder_;
   std::unique_ptr<LogScan> scan_;

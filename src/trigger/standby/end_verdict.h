@@ -17,7 +17,7 @@
 
 namespace pluck {
 
-// In all of these, `surveys` have been through Side::sift.
+// In all of these, `surveys` have been through LogSide::sift.
 
 /// The furthest place that a folder's stamp says was committed.
 std::optional<LogPlace> furthest_stamp(const Surveys& surveys);

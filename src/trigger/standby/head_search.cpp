@@ -103,7 +103,7 @@ bool HeadSearch::is_spent() const {
 void HeadSearch::advance(const std::set<StorageId>& gone) {
   if (!verdict_ && !adoption_ && !reading_) {
     evidence_.witnesses = list_witnesses(evidence_.surveys, context_.notes);
-    const Result<Side> side = choose_side(evidence_.surveys, evidence_.witnesses, choice());
+    const Result<LogSide> side = choose_side(evidence_.surveys, evidence_.witnesses, choice());
     const std::optional<LabelledBlob> head = side ? newest_page(side->sift(evidence_.surveys)) : std::nullopt;
     if (!head) {
       evidence_.newest.reset();
@@ -118,7 +118,7 @@ void HeadSearch::advance(const std::set<StorageId>& gone) {
       }
     }
   }
-  if (const std::optional<Result<Side>> side = !verdict_ && adoption_ ? adoption_->poll() : std::nullopt) {
+  if (const std::optional<Result<LogSide>> side = !verdict_ && adoption_ ? adoption_->poll() : std::nullopt) {
     conclude(*side);
   }
 }
@@ -137,7 +137,7 @@ void HeadSearch::read(const LabelledBlob& head) {
   }));
 }
 
-void HeadSearch::conclude(const Result<Side>& side) {
+void HeadSearch::conclude(const Result<LogSide>& side) {
   concluded_at_ = context_.world.now();
   if (side) {
     verdict_ = reach_verdict(evidence_, *side, EraId{context_.world.random()},

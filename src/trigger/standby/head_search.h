@@ -7,7 +7,7 @@
 #include "core/lifetime.h"
 #include "trigger/context.h"
 #include "trigger/standby/adoption.h"
-#include "trigger/standby/verdict.h"
+#include "trigger/standby/start_verdict.h"
 
 namespace pluck {
 
@@ -29,7 +29,7 @@ class HeadSearch {
 
   /// Hears from every storage node in service, but for those that an operator has declared `gone`.
   void advance(const std::set<StorageId>& gone);
-  const std::optional<Verdict>& verdict() const { return verdict_; }
+  const std::optional<StartVerdict>& verdict() const { return verdict_; }
   /// Only if the verdict has no doubt, or an operator has agreed to its plan.
   void go_on();
   bool is_going_on() const { return is_going_on_; }
@@ -49,7 +49,7 @@ class HeadSearch {
  private:
   std::vector<StorageId> out_of_service(const std::set<StorageId>& gone) const;
   void read(const LabelledBlob& head);
-  void conclude(const Result<Side>& side);
+  void conclude(const Result<LogSide>& side);
 
   TriggerContext context_;
   Instant since_;
@@ -61,7 +61,7 @@ class HeadSearch {
   bool has_failed_ = false;
   BlobLabel newest_label_;
   Bytes newest_bytes_;
-  std::optional<Verdict> verdict_;
+  std::optional<StartVerdict> verdict_;
   Instant concluded_at_;
   bool is_going_on_ = false;
   bool has_found_ = false;

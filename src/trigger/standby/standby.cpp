@@ -174,7 +174,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
     return search->is_spent();
   });
   search_->advance(gone_);
-  if (const std::optional<Verdict>& verdict = search_->verdict(); verdict && !search_->is_going_on()) {
+  if (const std::optional<StartVerdict>& verdict = search_->verdict(); verdict && !search_->is_going_on()) {
     if (!verdict->doubt) {
       search_->go_on();
     } else if (!unknown_end_ || unknown_end_->cause != verdict->doubt->cause) {

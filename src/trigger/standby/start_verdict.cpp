@@ -1,4 +1,4 @@
-#include "trigger/standby/verdict.h"
+#include "trigger/standby/start_verdict.h"
 
 #include <algorithm>
 #include <ranges>
@@ -22,7 +22,7 @@ const Witness* furthest(const Evidence& evidence, Test test) {
 
 class Hearing {
  public:
-  Hearing(const Evidence& evidence, const Side& side)
+  Hearing(const Evidence& evidence, const LogSide& side)
       : evidence_(evidence),
         side_(side),
         own_(side.sift(evidence.surveys)),
@@ -174,7 +174,7 @@ class Hearing {
   }
 
   const Evidence& evidence_;
-  const Side& side_;
+  const LogSide& side_;
   Surveys own_;
   PageHeader head_;
   LogPlace end_;  ///< That of the head, or of an idle tail beyond it.
@@ -191,8 +191,8 @@ std::vector<StorageId> retired_nodes(const Evidence& evidence) {
   return last != nullptr ? last->retired : std::vector<StorageId>{};
 }
 
-Verdict reach_verdict(const Evidence& evidence, const Side& side, EraId era,
-                      std::span<const std::string> unreadable) {
+StartVerdict reach_verdict(const Evidence& evidence, const LogSide& side, EraId era,
+                           std::span<const std::string> unreadable) {
   const Hearing hearing(evidence, side);
   if (const std::optional<std::string> disorder = hearing.find_disorder()) {
     return {.doubt = UnknownEnd{*disorder}, .plan = {.obstacle = "put each folder back in its place first"}};

@@ -1,4 +1,4 @@
-#include "trigger/standby/side.h"
+#include "trigger/standby/log_side.h"
 
 #include <algorithm>
 #include <ranges>
@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t max_named = 4;
 
-Side side_of(Lineage lineage, std::span<const Witness> witnesses) {
+LogSide side_of(Lineage lineage, std::span<const Witness> witnesses) {
   for (const Witness& each : witnesses) {
     lineage.learn(each.lineage);
   }
@@ -20,12 +20,12 @@ Side side_of(Lineage lineage, std::span<const Witness> witnesses) {
 }
 
 /// Most nodes of a large cluster lack the latest pages, so the side reaches as far as any of its folders.
-Result<Side> side_of_node(StorageId node, const Surveys& surveys, std::span<const Witness> witnesses) {
+Result<LogSide> side_of_node(StorageId node, const Surveys& surveys, std::span<const Witness> witnesses) {
   const auto own = surveys.find(node);
   if (own == surveys.end() || !own->second || !own->second->folder.reached) {
     return failure("storage-{} has no history: it does not answer, or its folder is empty", node);
   }
-  Side side = side_of(own->second->lineage, witnesses);
+  LogSide side = side_of(own->second->lineage, witnesses);
   for (LogPlace reach = own->second->folder.reached->place; std::exchange(side.limit, reach) != reach;) {
     for (const std::optional<PageSurvey>& survey : surveys | std::views::values) {
       if (survey && survey->newest && side.has(survey->folder)) {
@@ -57,7 +57,7 @@ std::string describe_histories(std::span<const Witness> folders) {
 
 }  // namespace
 
-bool Side::has(const FolderIdentity& folder) const {
+bool LogSide::has(const FolderIdentity& folder) const {
   if (folder.fault || !folder.reached) {
     return !folder.fault;
   }
@@ -65,7 +65,7 @@ bool Side::has(const FolderIdentity& folder) const {
          (lineage.includes(*folder.reached) && (!limit || folder.reached->place <= *limit));
 }
 
-Surveys Side::sift(Surveys surveys) const {
+Surveys LogSide::sift(Surveys surveys) const {
   for (std::optional<PageSurvey>& survey : surveys | std::views::values) {
     if (survey && !has(survey->folder)) {
       survey = PageSurvey{.bookmark = survey->bookmark};
@@ -77,18 +77,20 @@ Surveys Side::sift(Surveys surveys) const {
   return surveys;
 }
 
-Result<Side> choose_side(const Surveys& surveys, std::span<const Witness> witnesses, SalvageChoice choice) {
+Result<LogSide> choose_side(const Surveys& surveys, std::span<const Witness> witnesses,
+                            SalvageChoice choice) {
   if (choice.kind != SalvageChoice::Kind::newest) {
-    return choice.kind == SalvageChoice::Kind::empty ? Side{} : side_of_node(choice.node, surveys, witnesses);
+    return choice.kind == SalvageChoice::Kind::empty ? LogSide{}
+                                                     : side_of_node(choice.node, surveys, witnesses);
   }
   std::vector<Witness> folders;
   std::ranges::copy_if(witnesses, std::back_inserter(folders),
                        [](const Witness& each) { return each.kind == Witness::Kind::folder; });
   std::set<EraId> tried{EraId{}};
-  std::optional<Side> fitting;
+  std::optional<LogSide> fitting;
   for (const Witness& folder : folders) {
     if (tried.insert(folder.lineage.position({}).era).second) {
-      Side side = side_of(folder.lineage, witnesses);
+      LogSide side = side_of(folder.lineage, witnesses);
       const auto is_explained = [&](const Witness& each) { return side.lineage.explains(each.committed); };
       // A history that was given up may go through the stamps of the one that gave it up.
       if (std::ranges::all_of(witnesses, is_explained)) {
@@ -100,7 +102,7 @@ Result<Side> choose_side(const Surveys& surveys, std::span<const Witness> witnes
     }
   }
   if (fitting || tried.size() == 1) {
-    return fitting.value_or(Side{.has_version_1 = true});
+    return fitting.value_or(LogSide{.has_version_1 = true});
   }
   return failure("the storage folders do not belong together: {}", describe_histories(folders));
 }

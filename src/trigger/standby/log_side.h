@@ -8,7 +8,7 @@ namespace pluck {
 inline constexpr const char* choose_a_history = "choose a history with --from NODE, or none with --empty";
 
 /// The folders that hold one history's log (S5). All others count as empty disks.
-struct Side {
+struct LogSide {
   Lineage
       lineage;  ///< As far as any witness knows it. It has no eras if the folders are blank or of version 1.
   std::optional<LogPlace> limit;  ///< A folder with a later stamp is not of this side.
@@ -21,6 +21,6 @@ struct Side {
 
 /// Unless an operator names another, the side is the one whose history explains every folder. Fails if there
 /// is none, and says why.
-Result<Side> choose_side(const Surveys& surveys, std::span<const Witness> witnesses, SalvageChoice choice);
+Result<LogSide> choose_side(const Surveys& surveys, std::span<const Witness> witnesses, SalvageChoice choice);
 
 }  // namespace pluck

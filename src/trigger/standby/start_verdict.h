@@ -5,7 +5,7 @@
 #pragma once
 
 #include "trigger/office.h"
-#include "trigger/standby/side.h"
+#include "trigger/standby/log_side.h"
 
 namespace pluck {
 
@@ -27,7 +27,7 @@ struct NextEra {
   std::vector<StorageId> retired;
 };
 
-struct Verdict {
+struct StartVerdict {
   std::optional<UnknownEnd> doubt;  ///< Nothing if the log may go on without an operator.
   SalvagePlan plan;
   NextEra next;
@@ -37,7 +37,7 @@ struct Verdict {
 std::vector<StorageId> retired_nodes(const Evidence& evidence);
 
 /// `unreadable` is as from unreadable_files().
-Verdict reach_verdict(const Evidence& evidence, const Side& side, EraId era,
-                      std::span<const std::string> unreadable);
+StartVerdict reach_verdict(const Evidence& evidence, const LogSide& side, EraId era,
+                           std::span<const std::string> unreadable);
 
 }  // namespace pluck
