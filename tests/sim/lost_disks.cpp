@@ -19,7 +19,9 @@ SalvagePlan Salvager::plan(SalvageChoice choice) {
 }
 
 void Salvager::salvage(SalvageChoice choice) {
-  trial_.ledger.allow_salvage();
+  if (plan(choice).next_run) {
+    trial_.ledger.allow_salvage();
+  }
   command_.ask(choice, true);
   trial_.await(
       "a leader after the salvage",

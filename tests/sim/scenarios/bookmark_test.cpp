@@ -194,23 +194,26 @@ TEST_P(Bookmarked, ABookmarkOfAnotherClusterIsGivenUpAndTheRunGoesOn) {
 
 TEST_P(Bookmarked, LateWitnessesStayAsTheyAreAndDeleteNothingUntilTheyAreGivenUp) {
   start();
+  const auto has_first_run = [this] {
+    return std::ranges::any_of(trial->cluster.disk(third).files,
+                               [](const auto& file) { return file.first.starts_with("run1-"); });
+  };
+  for (int count = 0; count < 20 && !has_first_run(); ++count) {
+    answered(trial->submit(decision()));
+  }
+  ASSERT_TRUE(has_first_run());
   roll_run();
   const Node& node = trial->node(Role::storage, third.value);
   const HostNote foreign{{ClusterId{2}, {{EraId{2}}}}, {Epoch{9}, PageNumber{9}}};
   trial->faults.crash(node, 100ms);
   trial->cluster.bookmark(third) = foreign_bookmark();
   trial->cluster.notes[node.host] = foreign;
-  const auto has_first_run = [this] {
-    return std::ranges::any_of(trial->cluster.disk(third).files,
-                               [](const auto& file) { return file.first.starts_with("run1-"); });
-  };
-  const bool had_first_run = has_first_run();
   carry_out(ReleaseRun{RunNumber{1}, trial->ledger.state().lineage.position({})});
   trial->run_for(3s);
   EXPECT_EQ(answered(trial->submit(decision())).complete, true);
   EXPECT_EQ(trial->cluster.notes[node.host], foreign);
   EXPECT_EQ(trial->cluster.bookmark(third).value().position(), foreign_bookmark().position());
-  EXPECT_EQ(has_first_run(), had_first_run);
+  EXPECT_TRUE(has_first_run());
   EXPECT_EQ(salvager->plan().given_up.size(), 2U);
 
   const Epoch epoch = trial->office().epoch;
