@@ -56,11 +56,14 @@ builders and storage nodes, and dial only hosts with neither. A leader offers it
   The random histories found it in 3 of their first 40 seeds. Too few folders are now a doubt.
 - **A retired node that runs** was heard or not by a race, so a plan could say that no page is left while that node had them. A model that wrote none of the code found it on real processes.
   A search now waits for every storage node that it is connected to, as long as for a host.
+- **A plain salvage after a restore that missed one folder** went on with that folder's later history, whose releases deleted what had been restored, and its plan listed nothing. The same tester found that,
+  that a cluster which had been given up and was restored used its run numbers again, and that each of three `salvage` commands at once claimed success. Folders that have gone back beside one that has not are now a choice,
+  heads that were given up count as a lost tail, and a leader says by which plan it took over.
 - A node that could read no page used to keep silent, lest it be taken for the one lost disk and given up. That hid the cause for 35 s. It now answers, since nothing is given up beside its files.
 
 ## Size and cost
 
-The cold start went from 1,257 lines to about 1,200, and `launch/retirement.cpp` lost 213. The notes and the late witnesses are about 660 new lines elsewhere, so `src` as a whole has grown.
+The cold start went from 1,257 lines to about 1,230, and `launch/retirement.cpp` lost 213. The notes and the late witnesses are about 660 new lines elsewhere, so `src` as a whole has grown.
 
 A host syncs its note once a second while the log grows, and only reads it otherwise. That has not been measured apart.
 A start with a silent host takes 10 s longer, and a salvage that may have lost pages waits until 10.25 s after the search began.

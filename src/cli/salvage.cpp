@@ -158,7 +158,11 @@ Result<> carry_out(const Config& config, SalvageChoice choice, const SalvageStat
       [&](const Answers& so_far) { return is_done(so_far) || has_changed(so_far); });
   PLUCK_TRY(answers);
   if (is_done(*answers)) {
-    return {};
+    return shown.leading || find_plan(*answers)->salvaged_by == shown.plan->digest
+               ? Result<>()
+               : failure(
+                     "a trigger node leads now, but perhaps not by this plan: the disks may have come back, "
+                     "or another salvage may have been taken; see `pluck status` and `pluck list`");
   }
   const SalvageState* now = find_plan(*answers);
   return now != nullptr && (now->plan->digest != shown.plan->digest || now->plan->obstacle)

@@ -49,7 +49,8 @@ struct SalvageState {
   std::string activity;              ///< As in TriggerStatus.
   std::optional<std::string> doubt;  ///< UnknownEnd::cause.
   std::optional<SalvagePlan> plan;
-  Duration wait{};  ///< Until a consent is acted on.
+  Duration wait{};                      ///< Until a consent is acted on.
+  std::optional<Checksum> salvaged_by;  ///< The digest of the plan by which this leader took over, if any.
 };
 
 }  // namespace pluck

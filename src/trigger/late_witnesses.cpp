@@ -50,7 +50,7 @@ SalvageState LateWitnesses::on_salvage(const AskSalvage& ask) {
   if (ask.consent == plan.digest && !plan.obstacle && ask.choice == SalvageChoice{}) {
     given_up_ = std::move(witnesses);
   }
-  return {.leading = true, .activity = "leading", .plan = plan};
+  return {.leading = true, .activity = "leading", .plan = plan, .salvaged_by = salvaged_by_};
 }
 
 }  // namespace pluck

@@ -19,6 +19,8 @@ class LateWitnesses {
   std::vector<Witness> unexplained() const;
 
   SalvageState on_salvage(const AskSalvage& ask);
+  /// As in SalvageState.
+  void take_office(std::optional<Checksum> salvaged_by) { salvaged_by_ = salvaged_by; }
   /// Those that an operator has given up since the last call, for the log.
   std::vector<Witness> take_given_up() { return std::exchange(given_up_, {}); }
 
@@ -30,6 +32,7 @@ class LateWitnesses {
   std::set<StorageId> asked_;  ///< And not yet heard.
   Instant next_round_{};
   std::vector<Witness> given_up_;
+  std::optional<Checksum> salvaged_by_;
   Lifetime lifetime_;
 };
 

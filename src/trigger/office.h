@@ -26,6 +26,7 @@ struct Bequest {
   bool is_whole = false;
   std::optional<RangeSet<LinkId>> excluded;
   std::vector<StorageId> retired;  ///< Only for a log that has no page yet.
+  std::optional<Checksum> plan;    ///< The SalvagePlan::digest that was agreed to.
 };
 
 /// The value in etcd: who leads, and where the log ends. Every write swaps the whole value, so it is

@@ -5,6 +5,7 @@
 
 #include "core/wording.h"
 #include "log/reserve.h"
+#include "trigger/late_witnesses.h"
 
 namespace pluck {
 namespace {
@@ -217,6 +218,7 @@ void Standby::claim(const Office& desired) {
             spdlog::info("taking over in epoch {}", desired.epoch);
             mandate_ = {desired, follower_.take_ledger()};
             context_.notes.stop_seeking();
+            context_.late_witnesses.take_office(desired.bequest.value_or(Bequest{}).plan);
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);
             // A page that is gone may have saved a trigger that the head shows as unsaved.
             if (is_salvage(desired.epoch, mandate_->ledger.header) &&
