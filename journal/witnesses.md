@@ -58,7 +58,7 @@ builders and storage nodes, and dial only hosts with neither. A leader offers it
   A search now waits for every storage node that it is connected to, as long as for a host.
 - **A plain salvage after a restore that missed one folder** went on with that folder's later history, whose releases deleted what had been restored, and its plan listed nothing. The same tester found that,
   that a cluster which had been given up and was restored used its run numbers again, and that each of three `salvage` commands at once claimed success. Folders that have gone back beside one that has not are now a choice,
-  heads that were given up count as a lost tail, and a leader says by which plan it took over.
+  heads that were given up count as a lost tail, and a leader says by which plan it took over. The first such choice went by the stamps alone, and seed 1037 met it after a power cut between two nodes' stamps. A folder is behind only if its pages are too.
 - A node that could read no page used to keep silent, lest it be taken for the one lost disk and given up. That hid the cause for 35 s. It now answers, since nothing is given up beside its files.
 
 ## Size and cost

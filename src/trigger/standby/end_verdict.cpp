@@ -148,7 +148,7 @@ std::optional<Rift> find_rift(const PageHeader& newest, const Surveys& surveys) 
   for (const auto& [node, survey] : surveys) {
     if (survey && reached_by(*survey) == furthest && !has_gone_back(node, *survey, newest)) {
       rift.later = node;
-    } else if (survey && !is_retired(node, newest) && reached_by(*survey) < furthest &&
+    } else if (survey && !is_retired(node, newest) && furthest && known_to(*survey) < furthest->page &&
                has_gone_back(node, *survey, newest)) {
       rift.old.push_back(node);
     }
