@@ -80,7 +80,7 @@ Result<> release_command(const Config& config, const RunOptions& run, ReleaseOpt
                                          {"records_checked", report->checked.records}};
     fmt::print("{}\n", summary.dump());
   } else if (report->was_released) {
-    fmt::print("Run {} was released before. The copies were not checked.\n", run.run);
+    fmt::print("Run {} was released or archived before. The copies were not checked.\n", run.run);
   } else {
     fmt::print("Both copies hold all {}of run {}, {}. {}\n", options.accept_losses ? "that is left " : "",
                run.run, counted(report->checked.records, "record"),

@@ -136,9 +136,15 @@ std::vector<FolderSearch> search_folders(std::span<const fs::path> folders, RunN
 }
 
 const VolumeManifest* RunCandidate::newest_manifest() const {
-  const auto found = std::ranges::find_if(
-      volumes, [&](const FoundVolume& volume) { return volume.name == newest && volume.manifest; });
-  return found == volumes.end() ? nullptr : &*found->manifest;
+  const VolumeManifest* last = nullptr;
+  for (VolumeName name = newest;; ++name.supplement) {
+    const auto found = std::ranges::find_if(
+        volumes, [&](const FoundVolume& volume) { return volume.name == name && volume.manifest; });
+    if (found == volumes.end()) {
+      return last;
+    }
+    last = &*found->manifest;
+  }
 }
 
 std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches) {

@@ -28,7 +28,7 @@ from harness.client import decision
 from harness.disks import FailingDisk, ImageDisk, SmallDisk, bind, keep_mounts_private
 from harness.heavy import HEAVY, play
 from harness.stored_cluster import LAYOUT, VERSION_1, VERSION_2, VERSION_3, answers, install
-from harness.histories import SMALL, back_up_all, release, restore_on_new_hosts, save
+from harness.histories import SMALL, back_up_all, release, restore, restore_on_new_hosts, save
 from harness.waiting import PATIENCE_S, eventually
 from test_holes import cold_start_without
 
@@ -345,6 +345,23 @@ def test_runs_without_samples(running):
     cluster.stop_run()
     assert "0 records" in archive(cluster, pair, run=2).stdout
     assert "no run 3" in archive(cluster, pair, run=3, expect=1).stderr
+
+
+def test_samples_that_a_restore_brings_back_to_a_released_run_are_read_from_each_folder(running):
+    cluster = running(**SMALL)
+    pair = folders(cluster)
+    save(cluster, "key", 2)
+    cluster.stop_run()
+    records = cluster.objects("get", "--run", 1, "1-2")
+    backups = back_up_all(cluster)
+    release(cluster, 1)
+    archive(cluster, pair)
+    restore(cluster, backups)
+    archive(cluster, pair)
+    assert_freed(cluster, 1)
+    for folder in pair:
+        assert cluster.objects("get", "--archive", folder, "--run", 1, "1-2") == records
+        assert [run["samples"] for run in cluster.objects("runs", "--archive", folder)] == ["archived"]
 
 
 @pytest.mark.parametrize("stored", [VERSION_1, VERSION_2, VERSION_3], ids=["1", "2", "3"])
