@@ -102,6 +102,12 @@ class RunArchiver {
     const ArchivePlace* place = place_of(state_, run_);
     if (place == nullptr || place->folders != marked ||
         state_.archived.contains(run_) != report_.has_samples) {
+      if (state_.archived.contains(run_) && has_losses() && !options_.accept_losses) {
+        return loss(
+            "these folders lack {}. If a supplement has that, put it beside the volume; if it was given up, "
+            "give --accept-losses",
+            report_.losses.in_words());
+      }
       PLUCK_TRY(client_.command(
           ReleaseRun{run_, watch_.run().position(), {}, *last_look, {}, marked, report_.has_samples}));
     }
@@ -170,9 +176,10 @@ class RunArchiver {
   /// A supplement that would have nothing is left out.
   Result<> fill(VolumePair volume) {
     // The storage nodes no longer have this run's packs, so a volume without them would only hide them.
-    const bool must_find_packs = volumes_.empty() && state_.archived.contains(run_);
+    const bool must_find_packs = state_.archived.contains(run_);
     if (must_find_packs && !volume.has_a_folder()) {
-      return archived_elsewhere();
+      return volumes_.empty() || !volumes_.back().manifest().has_samples() ? archived_elsewhere()
+                                                                           : report_as_it_is();
     }
     VolumeManifest manifest = plan_.manifest;
     manifest.name.supplement = volumes_.size();
@@ -184,7 +191,7 @@ class RunArchiver {
         walk_volume(client_, watch_.run(), manifest.pages, report_.has_samples, filler);
     PLUCK_TRY(walked);
     PLUCK_TRY(filler.finish(*files));
-    if (must_find_packs && walked->lost_packs > 0) {
+    if (must_find_packs && volumes_.empty() && walked->lost_packs > 0) {
       return archived_elsewhere();
     }
     PLUCK_TRY(note(*walked, manifest));
@@ -201,6 +208,13 @@ class RunArchiver {
     report_.losses = manifest.losses;
     volume.set_manifest(manifest);
     return make_whole(std::move(volume));
+  }
+
+  /// A freed run gains no supplement. One that was moved away would get a namesake that calls its packs lost.
+  Result<> report_as_it_is() {
+    report_.records = volumes_.back().manifest().records;
+    report_.losses = volumes_.back().manifest().losses;
+    return {};
   }
 
   Result<> note(const WalkedVolume& walked, VolumeManifest& manifest) {

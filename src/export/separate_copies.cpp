@@ -133,6 +133,13 @@ Result<> check_lasting(const Config& config, const CopyOnDisk& copy) {
     if (has_disks && std::ranges::any_of(mounts.with_images(folder), is_in_memory)) {
       return failure("{} is in memory, and a reboot would empty it; copy it to a disk", folder.native());
     }
+    for (const Node& node : config.nodes_of(Role::storage)) {
+      std::error_code error;
+      if (const fs::path own = fs::canonical(node.dir, error); !error && lies_in(folder, own)) {
+        return failure("{} lies in the folder of {}, which a restore or a repair may empty; move it out",
+                       folder.native(), node.name);
+      }
+    }
   }
   return {};
 }

@@ -17,6 +17,14 @@ void name_problems(const RunCandidate& candidate, const fs::path& folder, uint32
   RangeSet<uint64_t> missing{{{1, uint64_t{last} + 1}}};
   for (const FoundVolume& volume : candidate.volumes) {
     if (volume.folder != folder) {
+      const auto is_its_copy = [&](const FoundVolume& own) {
+        return own.folder == folder && own.name == volume.name;
+      };
+      if (volume.name.supplement > 0 && volume.manifest &&
+          std::ranges::none_of(candidate.volumes, is_its_copy)) {
+        problems.push_back(fmt::format("supplement {} of volume {} is missing from {}",
+                                       volume.name.supplement, volume.name.number, folder.native()));
+      }
       continue;
     }
     if (volume.name.supplement == 0) {

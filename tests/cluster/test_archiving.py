@@ -309,6 +309,39 @@ def test_what_is_lost_is_given_up_only_by_an_operator(running, what, returns):
     assert_freed(cluster)
 
 
+def test_a_supplement_that_is_moved_away_is_missed_and_not_replaced(running):
+    cluster = running(**SMALL)
+    save(cluster, "key", 3)
+    cluster.stop_run()
+    cluster.wait_for_two_copies()
+    blobs.wait_for_third_copies(cluster)
+    lost = [blobs.packs(cluster, 1)[0], blobs.page_with(cluster, "key2")]
+    cold_start_without(cluster, *lost)
+    pair = folders(cluster)
+    archive(cluster, pair, expect=1)
+    cluster.down()
+    for blob in lost:
+        blob.mend()
+    cluster.up()
+    archive(cluster, pair)
+    assert_freed(cluster)
+
+    shutil.move(volumes(pair[0])[1], cluster.root / "tape")
+    done = cluster.pluck("verify", "--run", 1, expect=1)
+    assert "supplement 1 of volume 1 is missing" in done.stdout + done.stderr
+    shutil.rmtree(volumes(pair[1])[1])
+    assert "Lost: " in archive(cluster, pair).stdout
+    assert [len(volumes(folder)) for folder in pair] == [1, 1]
+    assert "supplement" in archive(cluster, folders(cluster, pair[0].name, "new"), expect=1).stderr
+
+
+def test_a_storage_nodes_folder_is_no_place_for_a_copy(running):
+    cluster, packs = stopped_run(running, 1)
+    inside = cluster.folder("storage-0") / "blobs"
+    assert "folder of storage-0" in archive(cluster, [folders(cluster)[0], inside], expect=1).stderr
+    assert blobs.packs(cluster, 1) and not (inside / "pluck-archive.json").exists()
+
+
 def test_other_histories_of_a_run_get_volumes_of_their_own(running):
     cluster, other = running(**SMALL), running(**SMALL)
     pair = folders(cluster)
