@@ -88,7 +88,9 @@ Result<std::optional<Page>> FolderReader::newest_page(Range<PageNumber> pages) {
 
 bool FolderReader::lists(const BlobRef& ref) {
   return std::ranges::any_of(volumes_.files_that_may_hold(ref.id), [&](const RunVolumes::File* file) {
-    return files_.find(*file, ref.id).value_or(std::nullopt).has_value();
+    // An index that cannot be read now, as for want of descriptors, is no sign that a blob is missing.
+    const Result<std::optional<BlobEntry>> found = files_.find(*file, ref.id);
+    return !found || found->has_value();
   });
 }
 
