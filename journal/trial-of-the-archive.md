@@ -26,6 +26,9 @@ in the build that was tried; no fix was tried.
 Seen from outside, 2, 3, 4 and 6 have one root: once a run is freed, each folder is checked against its own manifests, and not for
 every pack that the log names. Before freeing, the check was right: two volumes with different losses were both completed first.
 
+Find 1 is [bug 400](bugs/400-a-supplement-behind-a-released-volume.md), and 2 to 4 are [bug 401](bugs/401-a-supplement-that-is-away.md). Those and 5, 8 and 9 are fixed. The manual
+has the remedy for 6. Finds 7 and 10 stay.
+
 ## What held
 
 | Beside | Tried |

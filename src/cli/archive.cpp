@@ -25,7 +25,8 @@ void print_text(const ArchiveReport& report) {
              report.losses.empty() ? "" : "all that is left of ", report.run,
              counted(report.records, "record"), megabytes(report.bytes), counted(report.files, "file"));
   if (!report.losses.empty()) {
-    fmt::print("Lost: {}.\n", report.losses.in_words());
+    fmt::print("Lost: {}{}.\n", report.losses.in_words(),
+               report.was_freed ? ", unless a supplement with that has been moved away" : "");
   }
   if (!report.has_samples) {
     fmt::print("The run was released before, so its samples are only in its exports.\n");

@@ -1,6 +1,8 @@
 """An archived run reads as before: through the cluster from either folder, and from one folder alone."""
 
+import functools
 import json
+import resource
 import shutil
 import subprocess
 
@@ -266,3 +268,16 @@ def test_a_released_run_has_only_its_log_in_the_archive(running):
     assert json_lines(alone(cluster, pair[0], "verify"))[0]["records"] == 3
     flip(file_of(pair[0], "pages"), 20)
     assert file_of(pair[0], "pages").name in alone(cluster, pair[0], "verify", expect=1).stderr
+
+
+def test_a_reader_that_is_short_of_descriptors_calls_no_copy_missing(running):
+    cluster = running(detector=HEAVY, readouts=1, builders=1)
+    play(cluster, 120)
+    cluster.stop_run()
+    archive(cluster, folders(cluster), "--file-size", "1MB")
+    for limit in range(40, 100, 10):
+        lower = functools.partial(resource.setrlimit, resource.RLIMIT_NOFILE, (limit, limit))
+        verify = cluster.spawn("verify", preexec_fn=lower, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        said = verify.communicate()[0].decode()
+        assert verify.returncode == 0 or "Too many open files" in said, said
+        assert "no good copy" not in said
