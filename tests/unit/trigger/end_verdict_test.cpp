@@ -43,5 +43,21 @@ TEST_F(DamagedOnThreeNodes, IsADoubtIfOneCannotTell) {
   EXPECT_NE(doubt_about_end(newest, surveys), std::nullopt);
 }
 
+TEST(EndVerdict, PagesThatTheNewestHistoryHasLeftOutAreADoubtOnTwoNodes) {
+  Lineage earlier;
+  earlier.begin({.id = EraId{1}});
+  PageHeader newest{.epoch = Epoch{2}, .number = PageNumber{9}, .state = {.lineage = earlier}};
+  newest.state.lineage.begin({.id = EraId{2}, .after = last_good});
+  const auto with_page = [&](PageNumber page) {
+    return PageSurvey{.newest = LabelledBlob{.label = {.epoch = last_good.epoch, .page = page}},
+                      .highest_epoch = last_good.epoch,
+                      .lineage = earlier};
+  };
+  Surveys surveys{{StorageId{0}, with_page(last_good.page)}, {StorageId{1}, with_page(last_good.page + 1)}};
+  EXPECT_EQ(doubt_about_end(newest, surveys), std::nullopt);
+  surveys[StorageId{0}] = with_page(last_good.page + 1);
+  EXPECT_NE(doubt_about_end(newest, surveys), std::nullopt);
+}
+
 }  // namespace
 }  // namespace pluck
