@@ -218,6 +218,24 @@ TEST_P(Histories, OnlyAnOperatorGivesUpWhatWasConfirmed) {
 class LongHistories : public Histories {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LongHistories, testing::Values(1), testing::PrintToStringParamName());
 
+TEST_P(LongHistories, AClusterThatWasGivenUpAndIsRestoredSkipsItsRunNumbers) {
+  const auto salvage_on = [this](const Folders& folders, SalvageChoice choice) {
+    for (uint32_t node = 0; node < nodes; ++node) {
+      put(node, folders[node]);
+    }
+    ASSERT_FALSE(start());
+    salvage.ask(choice);
+    ASSERT_TRUE(live.loop.run_until([this] { return salvage.plan().has_value(); }, 30s));
+    carry_out(choice, SalvagePlan(*salvage.plan()));
+  };
+  work_and_stop();
+  ASSERT_TRUE(start());
+  work_and_stop();
+  salvage_on(Folders(nodes), {SalvageChoice::Kind::empty});
+  work_and_stop();
+  salvage_on(backups.front().folders, {});
+}
+
 TEST_P(LongHistories, NoWitnessIsTooOldToBeExplained) {
   work_and_stop();
   const Node& builder = config.nodes_of(Role::builder)[1];
