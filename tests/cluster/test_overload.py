@@ -26,8 +26,13 @@ def test_a_stalled_data_path_means_busy_and_acceptance_resumes(cluster):
             resume()
             load.run_for(1)
     assert cluster.results(decision("after", modules="all")) == ["saved"]
-    history = cluster.check(refusals=["busy"])
-    refusals = [outcome for outcome in history.outcomes() if outcome.result == "busy"]
+    history = cluster.check(refusals=["busy", "too_late"])
+    refusals = [outcome for outcome in history.outcomes() if outcome.result in ("busy", "too_late")]
+    # The two stalls outlast the buffer. So a decision that was busy in the first may be retried too late.
+    busy = [outcome for outcome in refusals if outcome.result == "busy"]
+    for late in (outcome for outcome in refusals if outcome.result == "too_late"):
+        assert any(one.decision.key == late.decision.key and one.last["at"] < late.sent for one in busy), late
+    assert busy
     assert history.status["refused"] == len(refusals) and all(outcome.last["detail"] for outcome in refusals)
 
 
