@@ -52,6 +52,22 @@ TEST(DiskOutage, TheSearchForCopiesAtHandDoesNotWaitForADiskWhoseReadsHang) {
   EXPECT_EQ(found, std::vector{StorageId{1}});
 }
 
+TEST(DiskOutage, AFileThatCannotBeReadForAMomentLosesNoBlob) {
+  SimulatedStorage storage("ab");
+  const SimulatedStorage::Blob& blob = storage.put(pack_of(1));
+  storage.put(page_at(1, 1));
+  for (uint32_t node = 0; node < storage.size(); ++node) {
+    storage.restart(node, [](SimDisk& disk) { disk.conditions.unreadable = "run1"; });
+  }
+  storage.loop.after(5s, [&] {
+    for (SimDisk& disk : storage.disks) {
+      disk.conditions.unreadable.reset();
+    }
+  });
+  storage.loop.run_for(1s);
+  EXPECT_TRUE(storage.reads_back(blob));
+}
+
 TEST(DiskOutage, ANodeTakesBlobsAgainAsSoonAsItsDiskIsBack) {
   SimulatedStorage storage("ab");
   storage.disks[0].conditions.unmounted = true;
