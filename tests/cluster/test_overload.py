@@ -15,13 +15,17 @@ def timed(action):
     return time.monotonic() - began
 
 
+def count_busy(client):
+    return sum(event["reason"] == "busy" for event in client.heard("refused"))
+
+
 @pytest.mark.smoke
 def test_a_stalled_data_path_means_busy_and_acceptance_resumes(cluster):
     with cluster.load(rate_hz=100) as load:
         for _ in range(2):
-            refused = len(load.clients[0].heard("refused"))
+            before = count_busy(load.clients[0])
             resume = cluster.pause(*cluster.names("builder"))
-            load.clients[0].wait_for("refused", refused + 1)
+            eventually(lambda before=before: count_busy(load.clients[0]) > before, "busy")
             assert timed(cluster.status) <= cluster.allow(5)
             resume()
             load.run_for(1)
@@ -32,6 +36,7 @@ def test_a_stalled_data_path_means_busy_and_acceptance_resumes(cluster):
     busy = [outcome for outcome in refusals if outcome.result == "busy"]
     for late in (outcome for outcome in refusals if outcome.result == "too_late"):
         assert any(one.decision.key == late.decision.key and one.last["at"] < late.sent for one in busy), late
+        assert late.decision.end + cluster.detector.buffer_ns <= late.sent + cluster.allow(0.1) * SECOND, late
     assert busy
     assert history.status["refused"] == len(refusals) and all(outcome.last["detail"] for outcome in refusals)
 

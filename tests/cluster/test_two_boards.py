@@ -7,6 +7,7 @@ import time
 import pytest
 
 from checker.detector import SECOND
+from checker.records import gaps
 from harness.boards import BOOTED, FRAME, SLOW, UDP, Board, packet, wait_for_samples
 from harness.client import window
 from harness.waiting import now
@@ -85,3 +86,6 @@ def test_no_stretch_of_samples_has_both(running, told_apart_by):
     if told_apart_by == "board number":  # Only that contest loses packets of the first board.
         lacking = {fragment["link"] for fragment in record["fragments"] if fragment["missing"]}
         assert lacking == {CONTESTS.index(filling_in)}
+        for gap in gaps(record):
+            lost = gap.first // (3 * FRAME)
+            assert lost % 7 == 0 and (gap.end - 1) // (3 * FRAME) == lost, gap

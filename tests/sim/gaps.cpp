@@ -220,13 +220,13 @@ RangeSet<Duration> GapChecker::unwritten(LinkId link, const Readout& readout, Du
     for (const Duration start : fault.link == link ? readout.link_starts : std::vector<Duration>{}) {
       const Range<Duration> offsets = readout.clock.offsets_at(start);  // The fault counts from its stamp.
       const Duration begin = start + fault.start;
-      const Range<Duration> lasts{begin - frame, begin + fault.length + frame};
+      const Range<Duration> stamps{begin + offsets.begin - frame, begin + offsets.end + fault.length + frame};
       // A step of its host's clock gives the link a new boot, which may be wrong from its start. Its return
       // is then a correction.
-      const bool may_be_corrected =
-          fault.kind == LinkFault::Kind::clock_jump && !readout.clock.was_right(lasts);
+      const bool may_be_corrected = fault.kind == LinkFault::Kind::clock_jump &&
+                                    (readout.clock.stepped_at(stamps) || readout.clock.was_slow_at(stamps));
       const Duration proof = may_be_corrected ? link_clock_proof + frame : 0ns;
-      times.add({lasts.begin + offsets.begin, lasts.end + offsets.end + proof});
+      times.add({stamps.begin, stamps.end + proof});
     }
   }
   return times;

@@ -57,6 +57,9 @@ RangeSet<Duration> HostClock::given_up(const Config& config, Range<Duration> lif
 
 Duration HostClock::reaches(Duration stamp, size_t from) const {
   for (const Period& period : std::span(periods_).subspan(from)) {
+    if (period.moments.begin + period.first_offset >= stamp) {
+      return period.moments.begin;
+    }
     if (const Duration moment = stamp - period.last_offset; moment < period.moments.end) {
       return std::max(moment, period.moments.begin);
     }
@@ -128,6 +131,18 @@ Range<Duration> HostClock::offsets_at(Duration moment) const {
   const auto period =
       std::ranges::find_if(periods_, [&](const Period& each) { return each.moments.contains(moment); });
   return {period->last_offset, period->first_offset};
+}
+
+bool HostClock::stepped_at(Range<Duration> stamps) const {
+  for (size_t next = 1; next < periods_.size(); ++next) {
+    const Duration moment = periods_[next].moments.begin;
+    const Duration from = moment + periods_[next - 1].last_offset;
+    const Duration to = moment + periods_[next].first_offset;
+    if (stamps.overlaps({std::min(from, to), std::max(from, to) + 1ns})) {
+      return true;
+    }
+  }
+  return false;
 }
 
 bool HostClock::was_slow_at(Range<Duration> stamps) const {

@@ -32,6 +32,8 @@ class HostClock {
                               Duration saved_at) const;
   /// The least and the most that it was ahead in the period of this moment.
   Range<Duration> offsets_at(Duration moment) const;
+  /// Whether a step began at one of those stamps, ended at one, or passed over one.
+  bool stepped_at(Range<Duration> stamps) const;
   /// A slow clock is made of tiny steps back. A link that follows one loses the rest of a frame.
   bool was_slow_at(Range<Duration> stamps) const;
 

@@ -105,6 +105,28 @@ TEST_P(Excuses, AStepOfALinksClockCostsNothingAfterItsReturn) {
   EXPECT_FALSE(is_excused({link_gap, 6050ms, 6050ms, 7s}));
 }
 
+TEST_P(Excuses, ALinksReturnCostsACorrectionOnlyIfItsHostSteppedMeanwhile) {
+  Config config = small_config({.readouts = 1});
+  for (const Duration start : {10s, 20s}) {
+    config.simulation.faults.push_back(
+        {.kind = LinkFault::Kind::clock_jump, .link = LinkId{0}, .start = start, .length = 2s, .offset = 5s});
+  }
+  Trial& trial = begin_until_the_fault(config);
+  trial.run_for(1s);
+  trial.faults.jump_clock(trial.node(Role::readout, 0).host, 20ms, 500ms);
+  trial.run_for(13s);
+  EXPECT_TRUE(is_excused({link_gap, 12100ms, 12100ms, 13s}));
+  EXPECT_FALSE(is_excused({link_gap, 12400ms, 12400ms, 13s}));
+  EXPECT_FALSE(is_excused({link_gap, 22100ms, 22100ms, 23s}));
+}
+
+TEST_P(Excuses, ASlowClockIsNoSilence) {
+  Trial& trial = begin_until_the_fault();
+  trial.faults.slow_clock(trial.node(Role::readout, 0).host, 0.5, 5s);
+  trial.run_for(6s);
+  EXPECT_FALSE(is_excused({not_arrived, 11s, 11s, 14s}));
+}
+
 TEST_P(Excuses, ASlowClockCostsTwoFramesInARowAtMost) {
   Trial& trial = begin_until_the_fault();
   trial.faults.slow_clock(trial.node(Role::readout, 0).host, 0.9, 5s);

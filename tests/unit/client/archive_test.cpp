@@ -208,13 +208,13 @@ TEST_F(ArchiveTest, AMissingVolumeIsNamedToThoseWhoAskForItsRecords) {
 /// A catalog entry lists 256 epochs.
 TEST_F(ArchiveTest, ManyTakeoversInMissingVolumesCostNoRecordOfAnEarlierOne) {
   constexpr uint64_t takeovers = 300;
-  constexpr uint64_t last_missing = 20 + 4 * takeovers + 20;
+  constexpr uint64_t last_missing = 20 + takeovers + 200;
   log_.add_volume(20);
   for (size_t count = 0; count < takeovers; ++count) {
     log_.take_over();
-    fs::remove_all(log_.add_volume(4));
+    fs::remove_all(log_.add_volume(1));
   }
-  fs::remove_all(log_.add_volume(20));
+  fs::remove_all(log_.add_volume(200));
   log_.add_volume(10, true);
   EXPECT_EQ(read().whole, numbers(1, last_missing + 10) - numbers(21, last_missing));
   EXPECT_THAT(read().error, HasSubstr("volumes 2-302 are missing"));
