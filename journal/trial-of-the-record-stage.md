@@ -42,7 +42,7 @@ Root's commands on a user's cluster left no file of root's. Folders that were mo
 | If root had already run a user's cluster with the release, `salvage` still gave up a saved run whose files were only unreadable | Fixed: it refuses and names the files. Three such cases kept their run. `up` still blames a bookmark "of another history". |
 | `ulimit -n 50` passed the check, but etcd needs over 150 | Passed on to the guards' author |
 | After a running cluster's folder is moved, `down` looks for the credentials in the old place | Passed on |
-| Until that `down`, readers say that the run has lost its data. All of it is back after `up`. | Stays: a node cannot tell a folder that was moved from one that is gone |
+| Until that `down`, readers say that the run has lost its data. All of it is back after `up`. | It could hide saved records too, and is [fixed](bugs/390-a-folder-that-moves-under-running-nodes.md) |
 
 ## Not settled
 

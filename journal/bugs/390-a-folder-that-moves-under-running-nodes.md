@@ -1,13 +1,17 @@
-# Readers call data lost while a running cluster's folder is moved
+# Records are saved at the old path of a cluster's folder that has moved
 
-Status: open
+Status: fixed
 
 **Found by** a model that wrote none of the code, trying operators' mistakes.
 
-**How it showed.** The cluster's folder was renamed under its running nodes. `list` then said that the run had lost data. All of it was back after `down` and `up`.
+**How it showed.** The cluster's folder was renamed under its running nodes, and `list` said that the run had lost data. That was first left as it was, since all came back after `down` and `up`.
+That was wrong. With triggers running, 30 were called `saved`, and after `down` and `up` in the new place 9 were there, with no alarm.
 
-**Cause.** A storage node finds its files by their paths, so it cannot tell a folder that was moved from one that was deleted. All nodes then say that they lack the blobs.
+**Cause.** A storage node finds its files by their paths. It took its folder for wiped, and made a new one at the old path. The bookmarks and notes had moved too, so no witness knew of the later pages.
 
-**Fix.** Not tried. A node could hold its folder open, and say that it does not know while that folder lives on under another name.
+**Fix.** A node whose folder lies in the cluster's holds that one open. While it lives on under another name the node's disk counts as out, as if it were unmounted, and the alarm says to move it back.
+Folders elsewhere need no such rule, since the bookmarks then stay and stop the next start.
 
-**Test.** None yet.
+**Test.** `test_copied_folders.py::test_nothing_is_saved_while_the_folder_is_moved_under_its_nodes`.
+
+**Cost.** Two more `stat` calls for each request to such a disk. That was not measured.

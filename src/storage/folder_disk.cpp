@@ -5,6 +5,7 @@
 
 #include "storage/folder.h"
 #include "storage/mount_guard.h"
+#include "storage/move_guard.h"
 
 namespace pluck {
 namespace {
@@ -16,7 +17,12 @@ constexpr Duration mount_review_interval = 1s;
 class FolderDisk final : public Disk {
  public:
   FolderDisk(SocketWorld& world, const Config& config, const Node& node)
-      : world_(world), config_(config), node_(node), guard_(config, node), folder_(blob_folder(node)) {}
+      : world_(world),
+        config_(config),
+        node_(node),
+        guard_(config, node),
+        move_guard_(config, node),
+        folder_(blob_folder(node)) {}
   ~FolderDisk() override { folder_.stop_waiting(); }
 
   void append(const std::string& file, uint64_t offset, std::vector<Bytes> parts, Lane lane,
@@ -72,12 +78,16 @@ class FolderDisk final : public Disk {
     });
   }
 
-  /// The second check catches a disk that was unmounted between the first and the work.
+  Result<> check_place() {
+    return move_guard_.check().and_then([this] { return guard_.check(); });
+  }
+
+  /// The second check catches a disk that was unmounted or moved between the first and the work.
   template <class Work>
-  auto while_mounted(Work& work) -> decltype(work()) {
-    PLUCK_TRY(guard_.check());
+  auto while_in_place(Work& work) -> decltype(work()) {
+    PLUCK_TRY(check_place());
     auto result = work();
-    PLUCK_TRY(guard_.check());
+    PLUCK_TRY(check_place());
     return result;
   }
 
@@ -86,7 +96,7 @@ class FolderDisk final : public Disk {
   template <class Callback, class Work>
   void run(Workers& workers, Callback done, Work work) {
     boost::asio::post(workers, [this, done = std::move(done), work = std::move(work)]() mutable {
-      auto result = while_mounted(work);
+      auto result = while_in_place(work);
       world_.post([done = std::move(done), result = std::move(result), work = std::move(work)]() mutable {
         std::ignore = work;
         done(std::move(result));
@@ -98,6 +108,7 @@ class FolderDisk final : public Disk {
   const Config& config_;
   const Node& node_;
   MountGuard guard_;
+  MoveGuard move_guard_;
   Folder folder_;
   std::optional<uint64_t> to_keep_;
   Instant next_review_{};

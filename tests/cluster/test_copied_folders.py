@@ -2,10 +2,12 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from harness import processes
+from harness.client import decision
 from harness.ports import port_block
 from test_identity import SMALL, save
 from test_python import pluck  # noqa: F401
@@ -90,6 +92,26 @@ def test_down_finds_the_credentials_after_the_folder_was_moved_under_it(running)
     moved.mkdir()
     for name in ("state", "pluck.toml"):
         (cluster.root / name).rename(moved / name)
-    (cluster.root / "state" / "storage-0").mkdir(parents=True)  # As a running node does.
+    (cluster.root / "state" / "storage-0").mkdir(parents=True)
     assert "credentials" not in cluster.pluck("down", "-c", moved / "pluck.toml").stderr
     assert not cluster.servers()
+
+
+def test_nothing_is_saved_while_the_folder_is_moved_under_its_nodes(running):
+    cluster = running(**SMALL)
+    save(cluster, "before", 2)
+    client, state, moved = cluster.client(), cluster.root / "state", cluster.root / "moved"
+    client.feed(decision("first"))
+    client.wait_for("saved")
+    state.rename(moved)
+    client.feed(decision("meanwhile"))
+    time.sleep(3)
+    assert len(client.heard("saved")) == 1 and not state.exists()
+    there = cluster.other_file(settings={"cluster.dir": "moved"})
+    assert "move it back" in cluster.pluck("status", "-c", there, expect=None).stdout
+
+    moved.rename(state)
+    assert [outcome.last["complete"] for outcome in client.finish()] == [True, True]
+    cluster.down()
+    cluster.up()
+    assert len(cluster.objects("list", "--run", 1)) == 4 and cluster.verifies(1)
