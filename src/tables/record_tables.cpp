@@ -34,25 +34,25 @@ void RecordTables::add(const Record& record) {
   PLUCK_CHECK(record.saved);
   const auto trigger = static_cast<int64_t>(record.number());
   const Decision& decision = record.accepted.decision;
-  records_.run.add(run_of(record.accepted.trigger).value);
-  records_.trigger.add(trigger);
-  records_.key.add(decision.key);
-  records_.type.add(decision.type);
-  records_.t.add(nanoseconds(decision.t));
-  records_.begin.add(nanoseconds(record.window().begin));
-  records_.end.add(nanoseconds(record.window().end));
-  records_.complete.add(static_cast<uint8_t>(record.complete()));
+  records_.run->add(run_of(record.accepted.trigger).value);
+  records_.trigger->add(trigger);
+  records_.key->add(decision.key);
+  records_.type->add(decision.type);
+  records_.t->add(nanoseconds(decision.t));
+  records_.begin->add(nanoseconds(record.window().begin));
+  records_.end->add(nanoseconds(record.window().end));
+  records_.complete->add(static_cast<uint8_t>(record.complete()));
   for (const ModuleId module : record.accepted.modules) {
-    modules_.trigger.add(trigger);
-    modules_.module.add(module.value);
+    modules_.trigger->add(trigger);
+    modules_.module->add(module.value);
   }
   add_decision(record.accepted);
   for (const Gap& gap : record.missing) {
-    gaps_.trigger.add(trigger);
-    gaps_.link.add(gap.link.value);
-    gaps_.first.add(gap.range.begin.value);
-    gaps_.count.add(gap.range.size());
-    gaps_.reason.add(name_of(gap.reason));
+    gaps_.trigger->add(trigger);
+    gaps_.link->add(gap.link.value);
+    gaps_.first->add(gap.range.begin.value);
+    gaps_.count->add(gap.range.size());
+    gaps_.reason->add(name_of(gap.reason));
   }
 }
 
@@ -60,18 +60,18 @@ void RecordTables::add_decision(const Accepted& accepted) {
   const auto trigger = static_cast<int64_t>(number_of(accepted.trigger));
   const Decision& decision = accepted.decision;
   const auto* active = std::get_if<ActiveModules>(&decision.selector);
-  decisions_.trigger.add(trigger);
-  decisions_.selector.add(selector_names.at(decision.selector.index()));
-  decisions_.count.add(count_in(decision.selector));
-  decisions_.neighbours.add(active != nullptr ? active->neighbours : 0U);
-  decisions_.cursor.add(accepted.cursor);
-  decisions_.key_length.add(static_cast<uint8_t>(decision.key.size()));
-  decisions_.type_length.add(static_cast<uint8_t>(decision.type.size()));
+  decisions_.trigger->add(trigger);
+  decisions_.selector->add(selector_names.at(decision.selector.index()));
+  decisions_.count->add(count_in(decision.selector));
+  decisions_.neighbours->add(active != nullptr ? active->neighbours : 0U);
+  decisions_.cursor->add(accepted.cursor);
+  decisions_.key_length->add(static_cast<uint8_t>(decision.key.size()));
+  decisions_.type_length->add(static_cast<uint8_t>(decision.type.size()));
   for (const Hit& hit : active != nullptr ? std::span(active->hits) : std::span<const Hit>()) {
-    hits_.trigger.add(trigger);
-    hits_.link.add(hit.link.value);
-    hits_.t.add(nanoseconds(hit.t));
-    hits_.charge.add(hit.charge);
+    hits_.trigger->add(trigger);
+    hits_.link->add(hit.link.value);
+    hits_.t->add(nanoseconds(hit.t));
+    hits_.charge->add(hit.charge);
   }
 }
 

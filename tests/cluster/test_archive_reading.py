@@ -66,7 +66,6 @@ def samples_of(reader):
     return [(w.record, w.array.tolist()) for w in reader.waveforms(1)]
 
 
-@pytest.mark.smoke
 def test_every_reader_gives_what_it_gave_before(running, pluck):  # noqa: F811
     cluster, _ = varied_run(running)
     daq, site, pair = pluck.Cluster(cluster.config), Site(cluster), folders(cluster)
