@@ -308,6 +308,8 @@ Instant Leader::step() {
   }
 
   set_run_clock();
+  // In the step that finds them, since the run may have stopped by the next review.
+  wrong_clock_log_.update(readouts_.modules().wrong_clocks(), now_, detector_now_);
   if (now_ >= last_review_ + review_interval) {
     review();
   }
@@ -420,7 +422,6 @@ void Leader::review() {
   const Duration elapsed = now_ - reviewed_before;
   run_loop([this] { announce_accepted(); });
   review_intake(reviewed_before);
-  wrong_clock_log_.update(readouts_.modules().wrong_clocks(), now_, detector_now_);
 
   const BusyState busy = busy_state(false);
   const bool is_running = busy.phase == RunPhase::running;
