@@ -48,6 +48,7 @@ class Piece:
     error: int = 0  # Of its timestamp, in samples.
     boot: int = 1
     values_of: int = None  # Another link, whose values it wrongly has.
+    left: tuple = None  # Two times between which it really went out.
 
     @property
     def is_true(self):
@@ -140,22 +141,29 @@ class Story:
     def arrivals(self):
         return sorted(self.pieces, key=lambda piece: piece.sent)
 
+    def _in_time(self, kept, patience, times_of):
+        """Flags the places of the true pieces for which no later one has waited `patience`."""
+        flags, waiting, passed = np.zeros_like(kept), [], ALWAYS.start
+        for piece in filter(lambda piece: piece.is_true, self.arrivals()):
+            while waiting and times_of(waiting[0])[0] + patience <= times_of(piece)[1]:
+                passed = max(passed, waiting.pop(0).first)
+            waiting.append(piece)
+            flags[_slice(range(piece.first, piece.first + piece.samples))] |= piece.first > passed
+        return flags
+
     def faults(self, kept, patience):
         """`kept` tells for each place from BEGIN on whether the record has it.
 
-        A true piece is due unless a later one has waited `patience` for it. No other may be kept.
+        A true piece is due unless a later one has waited `patience` for it. No other may be kept. If the
+        sender was held up for that long between the two, the piece was late as well, and may be lost.
         """
-        due, waiting, passed = np.zeros_like(kept), [], ALWAYS.start
-        for piece in filter(lambda piece: piece.is_true, self.arrivals()):
-            while waiting and waiting[0].sent + patience <= piece.sent:
-                passed = max(passed, waiting.pop(0).first)
-            waiting.append(piece)
-            due[_slice(range(piece.first, piece.first + piece.samples))] |= piece.first > passed
+        due = self._in_time(kept, patience, lambda piece: (piece.sent, piece.sent))
         for places in self._must_lose:
             due[_slice(places)] = False
         faults = [f"keeps {part}" for part in _stretches(kept & ~due)]
         for places in self._may_lose:
             due[_slice(places)] = False
+        due &= self._in_time(kept, patience, lambda piece: piece.left)
         assert due.any()
         return faults + [f"loses {part}" for part in _stretches(due & ~kept)]
 
@@ -206,7 +214,9 @@ class Stage:
             labels = {"stamp": first + piece.error, "count": piece.count, "boot": piece.boot}
             datagram = packet(link, first, piece.samples, values_of=piece.values_of, **labels)
             sleep_until(self._zero * PERIOD + piece.sent)
+            before = now()
             source.send(datagram)
+            piece.left = before, now()
 
     def _records(self, end):
         span = (self._zero + BEGIN) * PERIOD, (self._zero + end) * PERIOD
