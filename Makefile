@@ -6,7 +6,7 @@ PYTEST_FLAGS ?=
 # Which cluster tests to run, by their marks. By default all.
 MARKED ?= smoke or not smoke
 JOBS ?= $(shell scripts/jobs 1 1500)
-CLUSTER_JOBS ?= $(shell scripts/jobs 1 3000 12)
+CLUSTER_JOBS ?= $(shell scripts/jobs 1 3000 16)
 HEAVY_JOBS ?= $(shell scripts/jobs 5 8000)
 # Debian's, which sees Debian's packages, whatever comes first in PATH.
 PYTHON = /usr/bin/python3

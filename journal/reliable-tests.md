@@ -140,3 +140,10 @@ Later failures, each of a test whose expectation was wrong:
 It stopped its flood while it awaited one `accepted`. When that took 150 ms, the leader rightly raised the credit, and the next flood was queued
 and not refused. It now floods on meanwhile, and passes with 16 seeds; it was later seen to pass under Clang too. While it failed, it also passed for the
 catcher of six mutations. Random seeds catch three of those, and the other three now have unit tests.
+
+## After the links got their count
+
+- A story of a link lost one piece of 8 samples, which the node counted as late. The path swaps pieces by up to 1 ms, so the test's sender must have been held up for `reorder_s` between two of them. The harness now notes when each piece really left, and excuses only those that were late by that.
+- `busy` now comes after twice the wait, so the test of two stalls outlasted the buffer and met a true `too_late`.
+- Two mutations had been caught only by chance seeds, and survived when the timing shifted. Each now has a unit test.
+- The cluster tests mostly sleep, and 12 at a time took over 14 minutes. Now 16 run at a time.
