@@ -9,8 +9,10 @@ That was wrong. With triggers running, 30 were called `saved`, and after `down` 
 
 **Cause.** A storage node finds its files by their paths. It took its folder for wiped, and made a new one at the old path. The bookmarks and notes had moved too, so no witness knew of the later pages.
 
-**Fix.** A node whose folder lies in the cluster's holds that one open. While it lives on under another name the node's disk counts as out, as if it were unmounted, and the alarm says to move it back.
-Folders elsewhere need no such rule, since the bookmarks then stay and stop the next start.
+**Fix.** A node holds open the lowest folder that has both its own and the cluster's. While it lives on under another name the node's disk counts as out, as if it were unmounted, and the alarm says to move it back.
+If only the node's folder moves, the bookmarks stay and stop the next start.
+
+**What stays.** See [391](391-a-folder-that-moves-to-another-filesystem.md).
 
 **Test.** `test_copied_folders.py::test_nothing_is_saved_while_the_folder_is_moved_under_its_nodes`.
 

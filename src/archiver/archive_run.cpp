@@ -177,15 +177,14 @@ class RunArchiver {
   Result<> fill(VolumePair volume) {
     // The storage nodes no longer have this run's packs, so a volume without them would only hide them.
     const bool must_find_packs = state_.archived.contains(run_);
-    if (must_find_packs && !volume.has_a_folder()) {
-      return volumes_.empty() || !volumes_.back().manifest().has_samples() ? archived_elsewhere()
-                                                                           : report_as_it_is();
-    }
     VolumeManifest manifest = plan_.manifest;
     manifest.name.supplement = volumes_.size();
     manifest.run.released = !report_.has_samples;
     Result<std::vector<VolumeFile>> files = volume.take_over_files(held_);
     PLUCK_TRY(files);
+    if (must_find_packs && files->empty()) {
+      return report_as_it_is();
+    }
     VolumeFiller filler(volume, held_, options_);
     const Result<WalkedVolume> walked =
         walk_volume(client_, watch_.run(), manifest.pages, report_.has_samples, filler);
@@ -212,6 +211,9 @@ class RunArchiver {
 
   /// A freed run gains no supplement. One that was moved away would get a namesake that calls its packs lost.
   Result<> report_as_it_is() {
+    if (volumes_.empty() || !volumes_.back().manifest().has_samples()) {
+      return archived_elsewhere();
+    }
     report_.records = volumes_.back().manifest().records;
     report_.losses = volumes_.back().manifest().losses;
     return {};

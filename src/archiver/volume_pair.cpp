@@ -72,10 +72,6 @@ VolumePair::VolumePair(const Folders& archives, const VolumeName& name)
       folders_{volume_path(archives[0], name), volume_path(archives[1], name)},
       copies_{{{folders_[0]}, {folders_[1]}}} {}
 
-bool VolumePair::has_a_folder() const {
-  return std::ranges::any_of(folders_, is_there);
-}
-
 Result<> VolumePair::make_folders() const {
   return make_folder(folders_[0]).and_then([this] { return make_folder(folders_[1]); });
 }

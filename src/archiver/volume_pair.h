@@ -24,7 +24,6 @@ class VolumePair {
   VolumePair(const Folders& archives, const VolumeName& name);
 
   const Folders& folders() const { return folders_; }
-  bool has_a_folder() const;
   Result<> make_folders() const;
 
   /// Says whether either folder has a sound manifest. A folder without one gets the other's. Two that were

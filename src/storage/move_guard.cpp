@@ -3,14 +3,23 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "core/mounts.h"
+#include <algorithm>
 
 namespace pluck {
+namespace {
 
-MoveGuard::MoveGuard(const Config& config, const Node& node) : path_(config.dir) {
-  if (lies_in(node.dir, path_)) {
-    descriptor_ = ::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
-  }
+std::filesystem::path common_folder(const std::filesystem::path& one, const std::filesystem::path& other) {
+  std::filesystem::path common;
+  std::for_each(one.begin(), std::ranges::mismatch(one, other).in1,
+                [&](const auto& part) { common /= part; });
+  return common;
+}
+
+}  // namespace
+
+MoveGuard::MoveGuard(const Config& config, const Node& node)
+    : path_(common_folder(config.dir, node.dir)),
+      descriptor_(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)) {
   PLUCK_CHECK(descriptor_ < 0 || ::fstat(descriptor_, &identity_) == 0);
 }
 

@@ -1,4 +1,4 @@
-// Notices that the cluster's folder has been moved under a running storage node.
+// Notices that a running storage node's folder has been moved together with the cluster's.
 //
 // The node would take its folder for wiped, and fill a new one at the old path. The bookmarks and notes have
 // moved too, so the next start in the new place would know nothing of what was saved meanwhile.
@@ -27,8 +27,8 @@ class MoveGuard {
  private:
   bool leads_to_it(const std::filesystem::path& path) const;
 
-  std::filesystem::path path_;
-  int descriptor_ = -1;  ///< None if the node's folder lies elsewhere, and so would not move.
+  std::filesystem::path path_;  ///< The lowest folder that has both the node's and the cluster's.
+  int descriptor_;
   struct stat identity_{};
 };
 

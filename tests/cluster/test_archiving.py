@@ -92,6 +92,9 @@ def test_a_run_moves_to_both_folders_and_a_retry_is_still_known(running):
     assert contents(pair[0]) == contents(pair[1]) == before
     cluster.start_run()
     assert [again.trigger for again in cluster.submit(*lines)] == [outcome.trigger for outcome in first]
+    assert cluster.verifies(1)
+    records = cluster.objects("get", "--run", 1, "1-5")
+    assert cluster.objects("get", "--archive", pair[1], "--run", 1, "1-5") == records
 
 
 def test_a_kill_at_any_step_costs_only_time(running):
@@ -329,9 +332,10 @@ def test_a_supplement_that_is_moved_away_is_missed_and_not_replaced(running):
     shutil.move(volumes(pair[0])[1], cluster.root / "tape")
     done = cluster.pluck("verify", "--run", 1, expect=1)
     assert "supplement 1 of volume 1 is missing" in done.stdout + done.stderr
-    shutil.rmtree(volumes(pair[1])[1])
+    for file in volumes(pair[1])[1].iterdir():
+        file.unlink()
     assert "Lost: " in archive(cluster, pair).stdout
-    assert [len(volumes(folder)) for folder in pair] == [1, 1]
+    assert [len(list(folder.glob("*/*/manifest.json"))) for folder in pair] == [1, 1]
     assert "supplement" in archive(cluster, folders(cluster, pair[0].name, "new"), expect=1).stderr
 
 

@@ -224,6 +224,7 @@ RangeSet<Duration> GapChecker::unwritten(LinkId link, const Readout& readout, Du
       // A step of its host's clock gives the link a new boot, which may be wrong from its start. Its return
       // is then a correction.
       const bool may_be_corrected = fault.kind == LinkFault::Kind::clock_jump &&
+                                    !readout.clock.was_right({begin - frame, begin + fault.length + frame}) &&
                                     (readout.clock.stepped_at(stamps) || readout.clock.was_slow_at(stamps));
       const Duration proof = may_be_corrected ? link_clock_proof + frame : 0ns;
       times.add({stamps.begin, stamps.end + proof});
