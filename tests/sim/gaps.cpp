@@ -136,10 +136,21 @@ bool GapChecker::marks_a_recorded_time(const Gap& gap, Duration taken, Duration 
   }
   const Duration behind =
       std::ranges::max(readouts_ | std::views::transform(&Readout::skew)) - readouts_[node].skew;
+  // After a cold start, rings that no leader has reached take all that was recorded since they were made for
+  // the work of earlier ones.
+  const auto outlived_a_cluster = [&](Range<Duration> loss) {
+    const auto& pages = ledger_.pages();
+    return std::ranges::adjacent_find(pages, [&](const LoggedPage& last, const LoggedPage& next) {
+             return std::max(loss.end, taken) < last.committed_at && next.committed_at < saved_at &&
+                    last.header.state.lineage.position({}).era !=
+                        next.header.state.lineage.position({}).era &&
+                    readouts_[node].unreachable.contains(last.committed_at);
+           }) != pages.end();
+  };
   return gap.reason == GapReason::link_gap && gap.range.size() == 1 && gap.link == first &&
-         behind > unnoticed_skew &&
          std::ranges::any_of(readouts_[node].memory_losses, [&](Range<Duration> loss) {
-           return loss.end < saved_at && taken < reached_by(loss, saved_at) + behind;
+           return outlived_a_cluster(loss) || (behind > unnoticed_skew && loss.end < saved_at &&
+                                               taken < reached_by(loss, saved_at) + behind);
          });
 }
 
