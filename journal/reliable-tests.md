@@ -147,4 +147,4 @@ catcher of six mutations. Random seeds catch three of those, and the other three
 - `busy` now comes after twice the wait, so the test of two stalls outlasted the buffer and met a true `too_late`.
 - Two mutations had been caught only by chance seeds, and survived when the timing shifted. Each now has a unit test.
 - The cluster tests mostly sleep, and 12 at a time took over 14 minutes. Now 16 run at a time.
-- Seed 1575 listed single samples as gaps, with right clocks. A cold start had made records without reaching one node, and after a second one that node found recorded times later than its rings' beginning. A clock that was set back gives the same log, so the marks are a stated limit, and the checker excuses just that case.
+- Seed 1575 listed single samples as gaps, with right clocks. A cold start had made records without reaching one node, and after a second one that node found recorded times later than its rings' beginning. I first called that a limit. A model that wrote none of the code showed that the log could tell, so it is [open bug 369](bugs/369-marks-after-two-cold-starts.md).
