@@ -2,13 +2,14 @@
 
 import shutil
 import subprocess
-import time
 
 import pytest
 
+from checker.detector import SECOND
 from harness import processes
 from harness.client import decision
 from harness.ports import port_block
+from harness.waiting import now, sleep_until
 from test_identity import SMALL, save
 from test_python import pluck  # noqa: F401
 
@@ -103,9 +104,11 @@ def test_nothing_is_saved_while_the_folder_is_moved_under_its_nodes(running):
     client, state, moved = cluster.client(), cluster.root / "state", cluster.root / "moved"
     client.feed(decision("first"))
     client.wait_for("saved")
+    due = now() + 3 * SECOND
+    client.feed(decision("meanwhile", due, send=0))
+    client.wait_for("accepted", 2)  # Later it could rightly be refused, since no disk has room for it.
     state.rename(moved)
-    client.feed(decision("meanwhile"))
-    time.sleep(3)
+    sleep_until(due + 3 * SECOND)
     assert len(client.heard("saved")) == 1 and not state.exists()
     there = cluster.other_file(settings={"cluster.dir": "moved"})
     assert "move it back" in cluster.pluck("status", "-c", there, expect=None).stdout
