@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "client/run_watch.h"
 #include "core/wording.h"
 #include "output/text.h"
 
@@ -27,6 +28,12 @@ LossWatch::LossWatch(const Config& config)
 
 void LossWatch::add(const ClusterStatus& status) {
   const LogState* const state = log_state(status);
+  const std::optional<Lineage> history_before = history_;
+  if (status.leader && state != nullptr) {
+    history_ = state->lineage;
+  } else if (status.trigger && status.trigger->unknown_end) {
+    history_.reset();
+  }
   if (state == nullptr) {
     return;
   }
@@ -40,7 +47,8 @@ void LossWatch::add(const ClusterStatus& status) {
   }
   const bool has_released = std::exchange(last_released_, state->released) != state->released;
   const std::lock_guard lock(mutex_);
-  if (std::exchange(last_signs_, signs) != signs || (has_released && !findings_.runs.empty())) {
+  if (std::exchange(last_signs_, signs) != signs || history_ != history_before ||
+      (has_released && !findings_.runs.empty())) {
     is_due_ = true;
     changed_.notify_all();
   }
@@ -71,7 +79,7 @@ void LossWatch::watch(const std::stop_token& stop) {
 
 bool LossWatch::audit(Client& client) {
   Result<Head> head = client.readable_head();
-  if (!head) {
+  if (!head || !is_placed(head->place)) {
     return false;
   }
   LossAudit audit(client.blobs(), *head);
@@ -85,22 +93,25 @@ bool LossWatch::audit(Client& client) {
     });
     // The packs may be gone because their run has been released meanwhile.
     if (!audit.findings().runs.empty()) {
-      head = client.head();
+      const Result<Head> now = client.head();
+      if (!now) {
+        return false;
+      }
+      head->state.released = now->state.released;
     }
-    if (!head) {
-      return false;
-    }
-    publish(audit.findings(), head->state, is_over && audit.is_conclusive());
+    publish(audit.findings(), *head, is_over && audit.is_conclusive());
   }
   return audit.is_conclusive() && audit.findings().runs.empty();
 }
 
-/// Earlier findings stand until a whole audit replaces them.
-void LossWatch::publish(const LossAudit::Findings& findings, const LogState& state, bool is_whole) {
+/// Earlier findings about the same history stand until a whole audit replaces them.
+void LossWatch::publish(const LossAudit::Findings& findings, const Head& head, bool is_whole) {
+  const LogState& state = head.state;
   const std::lock_guard lock(mutex_);
-  if (is_whole) {
+  if (is_whole || !state.lineage.includes(audited_)) {
     findings_ = {};
   }
+  audited_ = state.lineage.position(head.place);
   findings_.pages.add(findings.pages);
   findings_.runs.add(findings.runs);
   for (const auto& [run, count] : findings.packs) {
@@ -112,7 +123,7 @@ void LossWatch::publish(const LossAudit::Findings& findings, const LogState& sta
 
 std::vector<std::string> LossWatch::alarms() const {
   const std::lock_guard lock(mutex_);
-  if (findings_.runs.empty()) {
+  if (findings_.runs.empty() || !history_ || !history_->includes(audited_)) {
     return {};
   }
   std::vector<std::string> lost;

@@ -10,6 +10,7 @@ from checker.detector import MS, SECOND, Detector
 from harness import blobs, descriptors
 from harness.client import decision
 from harness.disks import segment_files
+from harness.histories import TWO, back_up_all, put_all_in_place, salvage, start_in_doubt
 from harness.layout import THREE_SERVERS
 from harness.network import CLIENTS
 from harness.waiting import PATIENCE_S, eventually, now
@@ -119,6 +120,21 @@ def test_the_alarm_of_lost_data_ends_when_the_files_are_back(cluster):
     for file in files:
         file.rename(cluster.folder("storage-0") / "blobs" / file.name)
     eventually(lambda: "data_lost" not in site.alarms(), "the alarm to end", cluster.allow(30))
+
+
+def test_a_history_that_is_given_up_is_not_called_lost(cluster):
+    take_run(cluster, 3, "kept")
+    backups = back_up_all(cluster)
+    cluster.start_run()
+    take_run(cluster, RECORDS)
+    cluster.down()
+    put_all_in_place(cluster, {name: backups[name] for name in TWO})
+    start_in_doubt(cluster)
+    time.sleep(3)  # The monitor audits the later history, of which two disks are gone.
+    salvage(cluster, "--from", "storage-0")
+    assert "data_lost" not in cluster.status()["alarm_kinds"]
+    assert cluster.verifies(1)
+    assert "data_lost" not in cluster.status()["alarm_kinds"]
 
 
 def write_old_decisions(file, first, count, t):
