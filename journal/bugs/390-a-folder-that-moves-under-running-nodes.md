@@ -12,7 +12,7 @@ That was wrong. With triggers running, 30 were called `saved`, and after `down` 
 **Fix.** A node holds open the lowest folder that has both its own and the cluster's. While it lives on under another name the node's disk counts as out, as if it were unmounted, and the alarm says to move it back.
 If only the node's folder moves, the bookmarks stay and stop the next start.
 
-**What stays.** See [391](391-a-folder-that-moves-to-another-filesystem.md).
+**Replaced** by the rule of [391](391-a-folder-that-moves-to-another-filesystem.md).
 
 **Test.** `test_copied_folders.py::test_nothing_is_saved_while_the_folder_is_moved_under_its_nodes`.
 

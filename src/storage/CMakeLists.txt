@@ -1,1 +1,1 @@
-pluck_library(storage pluck_note pluck_blob absl::strings)
+pluck_library(storage pluck_note pluck_blob pluck_config absl::strings)

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "config/host_copy.h"
 #include "storage/folder.h"
 #include "storage/mount_guard.h"
 #include "storage/move_guard.h"
@@ -21,7 +22,7 @@ class FolderDisk final : public Disk {
         config_(config),
         node_(node),
         guard_(config, node),
-        move_guard_(config, node),
+        move_guard_(blob_folder(node), copies_dir(config.dir)),
         folder_(blob_folder(node)) {}
   ~FolderDisk() override { folder_.stop_waiting(); }
 
@@ -79,7 +80,7 @@ class FolderDisk final : public Disk {
   }
 
   Result<> check_place() {
-    return move_guard_.check().and_then([this] { return guard_.check(); });
+    return guard_.check().and_then([this] { return move_guard_.check(); });
   }
 
   /// The second check catches a disk that was unmounted or moved between the first and the work.

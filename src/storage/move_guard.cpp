@@ -1,52 +1,32 @@
 #include "storage/move_guard.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <algorithm>
-
 namespace pluck {
-namespace {
 
-std::filesystem::path common_folder(const std::filesystem::path& one, const std::filesystem::path& other) {
-  std::filesystem::path common;
-  std::for_each(one.begin(), std::ranges::mismatch(one, other).in1,
-                [&](const auto& part) { common /= part; });
-  return common;
+MoveGuard::MoveGuard(std::filesystem::path blobs, std::filesystem::path witness)
+    : blobs_{std::move(blobs)}, witness_{std::move(witness)} {
+  PLUCK_CHECK(check());
 }
 
-}  // namespace
-
-MoveGuard::MoveGuard(const Config& config, const Node& node)
-    : path_(common_folder(config.dir, node.dir)),
-      descriptor_(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)) {
-  PLUCK_CHECK(descriptor_ < 0 || ::fstat(descriptor_, &identity_) == 0);
-}
-
-MoveGuard::~MoveGuard() {
-  if (descriptor_ >= 0) {
-    ::close(descriptor_);
+bool MoveGuard::has_left(Watched& folder) {
+  const std::optional<FileIdentity> present = identity_of(folder.path);
+  if (!present && errno != ENOENT) {
+    return false;
   }
+  const std::scoped_lock lock(mutex_);
+  if (!folder.first) {
+    folder.first = present;
+  }
+  return folder.first != present;
 }
 
-bool MoveGuard::leads_to_it(const std::filesystem::path& path) const {
-  struct stat found{};
-  return ::stat(path.c_str(), &found) == 0 && found.st_dev == identity_.st_dev &&
-         found.st_ino == identity_.st_ino;
-}
-
-Result<> MoveGuard::check() const {
-  if (descriptor_ < 0 || leads_to_it(path_)) {
-    return {};
+Result<> MoveGuard::check() {
+  if (const bool has_no_witness = has_left(witness_); has_left(blobs_) && has_no_witness) {
+    return failure(
+        "what {} held has been moved or deleted, and so has the node's folder: move it back, or run "
+        "`pluck down` and start in the new place",
+        witness_.path.parent_path().native());
   }
-  // No path leads to a folder that was deleted or unmounted.
-  std::error_code unknown;
-  const auto present = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor_), unknown);
-  if (unknown || !leads_to_it(present)) {
-    return {};
-  }
-  return failure("{} has been moved to {}: move it back, and run `pluck down` before you move it",
-                 path_.native(), present.native());
+  return {};
 }
 
 }  // namespace pluck

@@ -1,35 +1,37 @@
-// Notices that a running storage node's folder has been moved together with the cluster's.
+// Notices that a running storage node has lost both its folder and the cluster's.
 //
-// The node would take its folder for wiped, and fill a new one at the old path. The bookmarks and notes have
-// moved too, so the next start in the new place would know nothing of what was saved meanwhile.
+// Either is a witness for the other. If both are moved, in whatever way, the node would take its folder for
+// wiped and fill a new one at the old path, and the next start in the new place would know nothing of that.
 #pragma once
 
-#include <sys/stat.h>
-
 #include <filesystem>
+#include <mutex>
 
-#include "core/config.h"
 #include "core/result.h"
+#include "storage/file_identity.h"
 
 namespace pluck {
 
 /// Any thread may call.
 class MoveGuard {
  public:
-  MoveGuard(const Config& config, const Node& node);
-  MoveGuard(const MoveGuard&) = delete;
-  MoveGuard& operator=(const MoveGuard&) = delete;
-  ~MoveGuard();
+  /// `witness` is a folder that lies beside the node's bookmark, and that nothing replaces.
+  MoveGuard(std::filesystem::path blobs, std::filesystem::path witness);
 
-  /// Fails while the folder lives on under another name. It costs one system call otherwise.
-  Result<> check() const;
+  /// Fails while neither path leads to the first folder that was seen there.
+  Result<> check();
 
  private:
-  bool leads_to_it(const std::filesystem::path& path) const;
+  struct Watched {
+    std::filesystem::path path;
+    std::optional<FileIdentity> first;
+  };
 
-  std::filesystem::path path_;  ///< The lowest folder that has both the node's and the cluster's.
-  int descriptor_;
-  struct stat identity_{};
+  bool has_left(Watched& folder);
+
+  std::mutex mutex_;  ///< Never held during a system call.
+  Watched blobs_;
+  Watched witness_;
 };
 
 }  // namespace pluck

@@ -1,5 +1,6 @@
 """A cluster's folder is copied for a trial. Nothing that is done in the copy reaches the original."""
 
+import contextlib
 import shutil
 import subprocess
 
@@ -118,3 +119,30 @@ def test_nothing_is_saved_while_the_folder_is_moved_under_its_nodes(running):
     cluster.down()
     cluster.up()
     assert len(cluster.objects("list", "--run", 1)) == 4 and cluster.verifies(1)
+
+
+def copy_and_delete(state, moved):
+    """As a move to another filesystem does. The nodes may write new files into it meanwhile."""
+    subprocess.run(["cp", "-a", state, moved])
+    shutil.rmtree(state, ignore_errors=True)
+
+
+def move_one_by_one(state, moved):
+    moved.mkdir()
+    for entry in sorted(state.iterdir()):
+        with contextlib.suppress(FileNotFoundError):
+            entry.rename(moved / entry.name)
+
+
+@pytest.mark.parametrize("move", [copy_and_delete, move_one_by_one])
+def test_nothing_is_saved_at_the_path_that_the_folders_have_left(running, move):
+    cluster = running(**SMALL)
+    client = cluster.client()
+    client.feed(decision("first"))
+    client.wait_for("saved")
+    due = now() + 3 * SECOND
+    client.feed(decision("meanwhile", due, send=0))
+    client.wait_for("accepted", 2)
+    move(cluster.root / "state", cluster.root / "moved")
+    sleep_until(due + 3 * SECOND)
+    assert len(client.heard("saved")) == 1
