@@ -6,6 +6,7 @@
 
 #include "core/bytes.h"
 #include "core/units.h"
+#include "format/version.h"
 
 namespace pluck {
 
@@ -49,6 +50,9 @@ struct BlobLabel {
   Epoch epoch;      ///< The epoch that it was written for.
   PageNumber page;  ///< For a page: its place in the log.
   RunId run_id;     ///< For a pack.
+
+  Since<4> version_4;
+  uint32_t volume = 1;  ///< For a pack: its number within the run (volume.h).
 
   friend bool operator==(const BlobLabel&, const BlobLabel&) = default;
 };

@@ -63,6 +63,9 @@ struct Job {
   Since<3> version_3;
   /// Storage nodes that the leader does not hear. It cannot count their copies, so they are spared too.
   std::vector<StorageId> unheard;
+
+  Since<4> version_4;
+  uint32_t volume = 1;  ///< For BlobLabel.
 };
 
 /// What became of some of a batch's links. Each wanted sample of them is in the pack or in a gap, unless its

@@ -26,6 +26,7 @@
 #include "format/lineage.h"
 #include "format/pack.h"
 #include "format/version.h"
+#include "format/volume.h"
 
 namespace pluck {
 
@@ -318,6 +319,7 @@ struct LogState {
   std::vector<ArchivePlace> archives;  ///< Latest last.
   /// Those of `retired` that have passed their data on, or were given up. No host starts them.
   std::vector<StorageId> drained;
+  VolumeLog volumes;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

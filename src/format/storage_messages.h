@@ -11,6 +11,7 @@
 #include "format/lineage.h"
 #include "format/message.h"
 #include "format/return_signs.h"
+#include "format/volume.h"
 
 namespace pluck {
 
@@ -28,20 +29,31 @@ struct StorageOrders {
   Since<3> version_3;
   std::optional<uint64_t> commands;  ///< As in CommandHistory::count.
 
+  Since<4> version_4;
+  FreedPacks freed;
+
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
   /// While the log is ending, the bookmarks must hear of every page.
   bool say_the_same_as(const StorageOrders& other) const {
-    return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired) ==
+    return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired, freed) ==
                std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.is_ending,
-                        other.lineage, other.released, other.retired) &&
+                        other.lineage, other.released, other.retired, other.freed) &&
            (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }
   bool is_retired(StorageId node) const { return std::ranges::find(retired, node) != retired.end(); }
   /// A run that is older than the lineage's eras goes by its number alone.
-  bool frees(RunNumber run, RunId id) const {
-    return released.contains(run) && (lineage.id_of(run) == id || lineage.id_of(run) == RunId{});
+  bool means(RunNumber run, RunId id) const {
+    return lineage.id_of(run) == id || lineage.id_of(run) == RunId{};
+  }
+  bool frees(RunNumber run, RunId id) const { return released.contains(run) && means(run, id); }
+  /// All packs of the volume.
+  bool frees(VolumeId volume, RunId id) const {
+    return (released.contains(run_of(volume)) || freed.has_all_of(volume)) && means(run_of(volume), id);
+  }
+  bool frees(VolumeId volume, RunId id, const BlobId& pack) const {
+    return (released.contains(run_of(volume)) || freed.has(volume, pack)) && means(run_of(volume), id);
   }
 
   friend bool operator==(const StorageOrders&, const StorageOrders&) = default;
@@ -115,7 +127,7 @@ enum class StorageOutcome : uint8_t {
   yes,
   no,
   later,    ///< The node is overloaded, or does not know yet what it holds.
-  released  ///< For a pack: its run has been released, so no node wants it.
+  released  ///< For a pack: it has been released or archived, so no node wants it.
 };
 constexpr StorageOutcome last_of(StorageOutcome /*type*/) {
   return StorageOutcome::released;

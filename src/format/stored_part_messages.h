@@ -26,6 +26,9 @@ struct StoredPart {
   std::vector<Gap> gaps;
   PackRef pack;
   Duration age{};  ///< Since before its samples were fetched.
+
+  Since<4> version_4;
+  uint32_t volume = 1;
 };
 
 struct StoredPartList {

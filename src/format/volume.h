@@ -1,0 +1,82 @@
+// With an archive, the log cuts each run into volumes, which are archived and freed one by one.
+//
+// A trigger belongs to the volume that is open when it is accepted. Volumes share no pack, and each pack's
+// label names its volume. A run that is never cut is its volume 1.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "format/archive_place.h"
+#include "format/lineage.h"
+
+namespace pluck {
+
+/// A run and a volume's number in one integer, so that the volumes of all runs form one ascending series.
+using VolumeId = Ordinal<struct VolumeTag, uint64_t>;
+
+constexpr VolumeId volume_id(RunNumber run, uint32_t number) {
+  return VolumeId{(uint64_t{run.value} << 32) | number};
+}
+constexpr RunNumber run_of(VolumeId volume) {
+  return RunNumber{static_cast<uint32_t>(volume.value >> 32)};
+}
+/// From 1.
+constexpr uint32_t number_of(VolumeId volume) {
+  return static_cast<uint32_t>(volume.value);
+}
+/// In a set, a run's first and last volumes also stand for the unused numbers beside them.
+constexpr Range<VolumeId> volumes_of(RunNumber run) {
+  return {volume_id(run, 0), volume_id(run + 1, 0)};
+}
+
+/// A committed page by which all of a volume's records had been called `saved`.
+struct VolumeEnd {
+  BlobRef page;
+  LogPosition position;  ///< Of that page. Its cluster and era are in the volume's name.
+};
+
+struct LoggedVolume {
+  VolumeId id;
+  PageNumber first_page;     ///< The one in which it was opened. Volumes overlap.
+  Range<uint64_t> triggers;  ///< Their numbers. The end is beyond all until the volume is cut.
+  DetectorTime opened_at;
+  uint64_t bytes = 0;            ///< Roughly, of one copy of its packs and pages so far.
+  bool is_last = false;          ///< Of its run.
+  std::optional<VolumeEnd> end;  ///< Once it is closed. It then never changes.
+
+  bool is_cut() const { return triggers.end <= max_trigger_number; }
+};
+
+/// The packs that the storage nodes need not keep.
+struct FreedPacks {
+  RangeSet<VolumeId> volumes;
+  RangeSet<VolumeId> lossy;  ///< Those of them that were archived without some lost packs, which must stay.
+  RangeSet<BlobId> lost;     ///< Has all those packs, and perhaps others.
+
+  bool has_all_of(VolumeId volume) const { return volumes.contains(volume) && !lossy.contains(volume); }
+  bool has(VolumeId volume, const BlobId& pack) const {
+    return volumes.contains(volume) && !(lossy.contains(volume) && lost.contains(pack));
+  }
+  friend bool operator==(const FreedPacks&, const FreedPacks&) = default;
+};
+
+/// Every page repeats it, so the list has a limit. While it is full no volume is cut, and a run that begins
+/// and ends meanwhile is archived whole, like one from before the archive was switched on.
+inline constexpr size_t max_logged_volumes = 32;
+
+struct VolumeLog {
+  std::vector<ArchiveFolder> folders;  ///< Those of `[archive]`, once they are marked. Ascending by id.
+  std::vector<LoggedVolume> waiting;   ///< Not archived yet. Ascending, and only the last may be uncut.
+  RangeSet<VolumeId> archived;         ///< Verified in both folders, but for what was lost or released.
+  RangeSet<PageNumber> pages;          ///< Likewise, and without the lost ones.
+  uint64_t records = 0;                ///< Of the latest run, in those volumes.
+  /// What that allows. It leaves out a volume with lost pages, since nobody knows which packs they name.
+  FreedPacks freeable;
+  FreedPacks freed;  ///< What was `freeable` in a committed page that is on three nodes. This is the order.
+
+  /// The archived volumes that lack something which may yet come back.
+  RangeSet<VolumeId> lacking() const { return archived - (freeable.volumes - freeable.lossy); }
+};
+
+}  // namespace pluck
