@@ -53,6 +53,8 @@ Result<> run_role(const Config& config, const Node& node) {
       return run_storage(config, node);
     case Role::monitor:
       return run_monitor(config, node);
+    case Role::archiver:
+      break;
   }
   return {};
 }

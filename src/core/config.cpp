@@ -15,7 +15,8 @@ uint32_t deal(LinkId link, const Geometry& detector, LinkLayout layout, uint64_t
 }
 
 std::string_view name_of(Role role) {
-  constexpr std::array names{"link", "readout", "trigger", "etcd", "builder", "storage", "monitor"};
+  constexpr std::array names{"link",    "readout", "trigger", "etcd",
+                             "builder", "storage", "monitor", "archiver"};
   return names.at(static_cast<size_t>(role));
 }
 

@@ -13,9 +13,9 @@
 
 namespace pluck {
 
-enum class Role : uint8_t { link, readout, trigger, etcd, builder, storage, monitor };
+enum class Role : uint8_t { link, readout, trigger, etcd, builder, storage, monitor, archiver };
 constexpr Role last_of(Role /*type*/) {
-  return Role::monitor;
+  return Role::archiver;
 }
 std::string_view name_of(Role role);
 
@@ -30,6 +30,7 @@ struct Node {
   /// web page).
   uint16_t port = 0;
   std::filesystem::path dir;
+  std::string rack;  ///< Hosts that may fail together have the same. Empty if its host has none.
 };
 
 /// How many ports a node has, counting up from Node::port.
@@ -144,6 +145,15 @@ constexpr Standing last_of(Standing /*type*/) {
   return Standing::in_force;
 }
 
+/// Where closed volumes go by themselves.
+struct ArchiveSettings {
+  std::vector<std::filesystem::path> dirs;  ///< Two, or none if nothing is archived unasked.
+  bool same_filesystem = false;
+  Duration volume_length = 10min;  ///< The longest that a volume is open.
+
+  bool is_on() const { return !dirs.empty(); }
+};
+
 struct Config {
   Geometry detector;
   /// At least this much of each link is always readable.
@@ -168,6 +178,7 @@ struct Config {
   LinkLayout layout = LinkLayout::by_module;
   Simulation simulation;
   LinkSettings links;
+  ArchiveSettings archive;
   /// Grouped by role, in the order of Role, and by index within a role.
   std::vector<Node> nodes;
   ConfigSource source;

@@ -19,6 +19,7 @@
 
 #include "core/config.h"
 #include "format/archive_place.h"
+#include "format/archived_run.h"
 #include "format/blob.h"
 #include "format/configuration.h"
 #include "format/damaged_records.h"
@@ -94,8 +95,13 @@ constexpr bool is_open(RunPhase phase) {
   return phase == RunPhase::running || phase == RunPhase::paused;
 }
 
+inline constexpr size_t max_comment_bytes = 1024;
+
 struct RunStarted {
   RunSettings settings;
+
+  Since<4> version_4;
+  std::string comment;  ///< The operator's, of at most max_comment_bytes.
 };
 /// Repeats a RunStarted, so that the loss of one page does not cost the run. The event has the start's time.
 struct RunRestated {
@@ -178,7 +184,7 @@ struct RunEvent {
   RunNumber run;
   DetectorTime at;  ///< By the run clock, which ignores steps of the detector time within a run.
   std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated, DeadTimeBegan,
-               AccountingBegan, WrongClocksChanged, Configured>
+               AccountingBegan, WrongClocksChanged, Configured, ArchivedRuns>
       what;
 };
 
@@ -272,6 +278,12 @@ struct LinksBehind {
   DetectorTime since;
 };
 
+/// The module's complete records all end at least this long before LogState::recorded does.
+struct RecordedLag {
+  ModuleId module;
+  Duration length{};
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -320,6 +332,11 @@ struct LogState {
   /// Those of `retired` that have passed their data on, or were given up. No host starts them.
   std::vector<StorageId> drained;
   VolumeLog volumes;
+  /// Earlier pages are only in the archive: see trigger/log_prefix.h.
+  PageNumber first_page;
+  RangeSet<PageNumber> archived_pages;     ///< As in ArchivedLog::pages.
+  PageNumber archived_runs_page;           ///< The page with the latest ArchivedRuns, or 0.
+  std::vector<RecordedLag> recorded_lags;  ///< Ascending, and usually none. See RecordedTimes.
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

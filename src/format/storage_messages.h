@@ -31,14 +31,16 @@ struct StorageOrders {
 
   Since<4> version_4;
   FreedPacks freed;
+  PageNumber first_page;  ///< As in LogState.
 
   /// Whether folders that have `other` need not hear of these at once. Their stamps follow the log closely,
   /// or a history that went on after a backup could pass for the one that was restored from it.
   /// While the log is ending, the bookmarks must hear of every page.
   bool say_the_same_as(const StorageOrders& other) const {
-    return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired, freed) ==
-               std::tie(other.as_of.epoch, other.latest_run, other.run_is_open, other.is_ending,
-                        other.lineage, other.released, other.retired, other.freed) &&
+    return std::tie(as_of.epoch, latest_run, run_is_open, is_ending, lineage, released, retired, freed,
+                    first_page) == std::tie(other.as_of.epoch, other.latest_run, other.run_is_open,
+                                            other.is_ending, other.lineage, other.released, other.retired,
+                                            other.freed, other.first_page) &&
            (!is_ending || as_of == other.as_of);
   }
   LogPosition position() const { return lineage.position(as_of); }
@@ -127,7 +129,7 @@ enum class StorageOutcome : uint8_t {
   yes,
   no,
   later,    ///< The node is overloaded, or does not know yet what it holds.
-  released  ///< For a pack: it has been released or archived, so no node wants it.
+  released  ///< It has been freed, so no node wants it.
 };
 constexpr StorageOutcome last_of(StorageOutcome /*type*/) {
   return StorageOutcome::released;

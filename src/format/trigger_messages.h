@@ -141,10 +141,16 @@ struct Answers {
 /// Commands name the run that they mean, so that one which is overtaken does no harm to another.
 struct StartRun {
   RunNumber run;  ///< One more than the latest.
+
+  Since<4> version_4;
+  std::string comment;
 };
 /// Stops taking triggers for the open run and starts the next one, with no dead time between.
 struct RollRun {
   RunNumber run;  ///< One more than the open run.
+
+  Since<4> version_4;
+  std::string comment;
 };
 /// `stopped` is answered once every accepted trigger is saved.
 struct SetPhase {
@@ -169,6 +175,7 @@ struct ReleaseRun {
   Since<4> version_4;
   std::vector<ArchiveFolder> archive;  ///< Empty if the copies are exports.
   bool has_samples = false;            ///< Whether that archive has the run's packs.
+  ArchivedLog log;
 };
 struct SetRetired {
   StorageId storage;
