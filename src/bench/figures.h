@@ -22,7 +22,7 @@ inline double in_ms(Duration length) {
 }
 
 /// What the run's log says, once the run has stopped.
-struct LoggedVolume {
+struct LoggedTotals {
   uint64_t records = 0;
   uint64_t fragments = 0;
   uint64_t record_bytes = 0;  ///< The samples that each record asked for, added up.
@@ -47,7 +47,7 @@ struct Figures {
 
   Tally tally;
   bool has_stopped = true;  ///< Whether the run's accepted triggers were all saved in good time.
-  LoggedVolume logged;
+  LoggedTotals logged;
   std::optional<uint64_t> stored_bytes;  ///< Both copies and the log. Unknown if a storage node was silent.
   Usage usage;
   Breakdown breakdown;

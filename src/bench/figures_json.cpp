@@ -140,7 +140,7 @@ Json refusals(const Tally& tally) {
 }
 
 Json bytes(const Figures& figures) {
-  const LoggedVolume& logged = figures.logged;
+  const LoggedTotals& logged = figures.logged;
   return {{"records", logged.record_bytes},
           {"union", logged.union_bytes},
           {"fetched", logged.fetched_bytes},

@@ -144,7 +144,7 @@ std::string decisions(const Tally& tally) {
 }
 
 std::string volume(const Figures& figures) {
-  const LoggedVolume& logged = figures.logged;
+  const LoggedTotals& logged = figures.logged;
   std::string text = fmt::format(
       "Records    {:.0f} fragments/s, {:.3f} GB/s\n"
       "Fetched    {:.1f} MB, {:.3f} times the union of the windows ({:.3f} times without sharing)\n",

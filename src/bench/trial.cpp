@@ -47,7 +47,7 @@ std::optional<uint64_t> stored_bytes(const Config& config, const ClusterStatus& 
 }
 
 /// From the log, because only the leader knows what the random and sequential selectors chose.
-Result<LoggedVolume> read_volume(Client& client, Figures& figures) {
+Result<LoggedTotals> read_volume(Client& client, Figures& figures) {
   const Result<Head> head = client.head();
   PLUCK_TRY(head);
   const Result<RunInfo> run = client.find_run(figures.run);
@@ -62,7 +62,7 @@ Result<LoggedVolume> read_volume(Client& client, Figures& figures) {
     }
     return {};
   }));
-  return LoggedVolume{.records = records,
+  return LoggedTotals{.records = records,
                       .fragments = windows.fragments(),
                       .record_bytes = windows.requested_bytes(),
                       .union_bytes = windows.union_bytes(),
@@ -139,7 +139,7 @@ Result<Figures> run_trial(const Config& config, Client& client, RunNumber run, c
     }));
   }
   PLUCK_TRY(measure_load(config, client, figures));
-  const Result<LoggedVolume> logged = read_volume(client, figures);
+  const Result<LoggedTotals> logged = read_volume(client, figures);
   PLUCK_TRY(logged);
   figures.logged = *logged;
   if (options.verify) {

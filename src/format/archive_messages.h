@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "format/archived_run.h"
 #include "format/message.h"
 #include "format/volume.h"
 
@@ -48,6 +49,7 @@ struct VerifiedVolume {
   bool lacks_records = false;  ///< Whether the manifest lists some of `triggers` as lost.
   RangeSet<PageNumber> lost_pages;
   RangeSet<BlobId> lost_packs;  ///< Perhaps wider than the truth. See log/volumes.h.
+  ArchivedLog log;
 };
 
 struct ArchiveOutcome {

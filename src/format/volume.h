@@ -69,7 +69,6 @@ struct VolumeLog {
   std::vector<ArchiveFolder> folders;  ///< Those of `[archive]`, once they are marked. Ascending by id.
   std::vector<LoggedVolume> waiting;   ///< Not archived yet. Ascending, and only the last may be uncut.
   RangeSet<VolumeId> archived;         ///< Verified in both folders, but for what was lost or released.
-  RangeSet<PageNumber> pages;          ///< Likewise, and without the lost ones.
   uint64_t records = 0;                ///< Of the latest run, in those volumes.
   /// What that allows. It leaves out a volume with lost pages, since nobody knows which packs they name.
   FreedPacks freeable;
