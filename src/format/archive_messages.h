@@ -69,6 +69,7 @@ struct ArchiverState {
   /// The marks that it has made or found, if it was told to `mark`, or if an operator has put others in the
   /// place of the log's. Ascending by id.
   std::vector<ArchiveFolder> marked;
+  std::vector<ArchiveFolder> replaces;  ///< In the second case: the log's, as the orders gave them.
   std::optional<std::string> trouble;
   std::vector<ArchiveOutcome> outcomes;
 };
