@@ -19,6 +19,7 @@ struct ArchivedRun {
   std::optional<uint64_t> saved;
   std::optional<uint64_t> incomplete;
   std::string comment;
+  std::optional<TimeRange> windows;  ///< Has the windows of all its records.
 
   friend bool operator==(const ArchivedRun&, const ArchivedRun&) = default;
 };

@@ -98,7 +98,8 @@ Lineage Lineage::recent() const {
   return {.cluster = cluster,
           .eras = latest_of(eras),
           .adopted = eras.size() > max_eras ? std::vector<LogPosition>{} : adopted,
-          .given_up = latest_of(given_up)};
+          .given_up = latest_of(given_up),
+          .highest_run_given_up = highest_run_given_up};
 }
 
 void Lineage::begin(const Era& era) {

@@ -61,6 +61,7 @@ struct Lineage {
   Since<4> version_4;
   /// How far each era had got that an operator has given up, in whole or in part. Latest word last.
   std::vector<LogPosition> given_up;
+  RunNumber highest_run_given_up;  ///< Of any of those, in any cluster.
 
   /// In the latest era.
   LogPosition position(LogPlace place) const;

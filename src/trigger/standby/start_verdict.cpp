@@ -117,6 +117,9 @@ class Hearing {
       next.epoch = std::max(next.epoch, each.furthest.place.epoch + 1);
       for (const LogPosition& head : each.lineage.given_up) {
         next.epoch = std::max(next.epoch, head.place.epoch + 1);
+        if (is_kin(head)) {
+          last_run = std::max(last_run, each.lineage.highest_run_given_up + unwitnessed_runs);
+        }
       }
       if (is_kin(each.committed) && is_beyond(each.committed) && each.kind != Witness::Kind::folder) {
         bequest.is_whole = false;

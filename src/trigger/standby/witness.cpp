@@ -64,6 +64,8 @@ std::vector<Witness> give_up_unexplained(Lineage& lineage, std::span<const Witne
   });
   for (const Witness& each : given_up) {
     lineage.give_up(each.furthest, each.lineage);
+    lineage.highest_run_given_up =
+        std::max({lineage.highest_run_given_up, each.lineage.highest_run_given_up, each.run});
   }
   // A page lists only the latest words, and these matter more than the ways to them.
   for (const Witness& each : given_up) {
