@@ -1,6 +1,7 @@
 #include "net/connection.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -28,6 +29,16 @@ bool should_wait() {
 }
 
 }  // namespace
+
+void Connection::move_to(asio::io_context& io) {
+  ErrorCode error;
+  const Tcp protocol = socket_.local_endpoint(error).protocol();
+  const int descriptor = socket_.release();
+  socket_ = Tcp::socket(io);
+  if (socket_.assign(protocol, descriptor, error)) {
+    ::close(descriptor);
+  }
+}
 
 void Connection::limit_window(uint64_t bytes) {
   clamp_window(socket_, bytes);

@@ -25,6 +25,8 @@ class Connection {
   /// Afterwards the socket counts as readable only once the rest of a large message has come.
   Outcome read(FrameReader::Room scratch, const FrameReader::Deliver& deliver);
   Outcome write();
+  /// Puts the socket under another event loop, which ends all waits on it. If that fails, it is closed.
+  void move_to(asio::io_context& io);
   /// As clamp_window().
   void limit_window(uint64_t bytes);
 

@@ -21,6 +21,8 @@ class Connector {
   Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected);
 
   Result<> listen(NodeId self);
+  /// Dials as the same node or client as `other`, without listening.
+  void act_like(const Connector& other) { self_ = other.self_; }
   // As in World.
   void keep_open(Peer peer);
   void dial_once(Peer peer);

@@ -11,6 +11,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "core/cores.h"
 #include "core/heap.h"
@@ -59,11 +60,19 @@ Async<> keep_trimming_heap() {
   }
 }
 
+/// What all the worlds of a process have sent and received. Each adds its part once in a round.
+struct SharedCounts {
+  std::mutex mutex;
+  NetworkCounts counts;
+};
+
 class AsioWorld final : public SocketWorld {
  public:
   AsioWorld(const Config& config, std::string secret)
-      : clock_offset_(config.links.clock_offset),
-        connector_(io_, config, std::move(secret), std::bind_front(&AsioWorld::open, this)) {}
+      : config_(config),
+        secret_(std::move(secret)),
+        clock_offset_(config.links.clock_offset),
+        connector_(io_, config, secret_, std::bind_front(&AsioWorld::open, this)) {}
 
   Result<> listen(const Config& config, NodeId self) {
     is_node_ = true;
@@ -171,6 +180,7 @@ class AsioWorld final : public SocketWorld {
         step_at_ = machine.step();
       }
       write_all();
+      share_counts();
       if (stopping_.exchange(false)) {
         return;
       }
@@ -199,18 +209,21 @@ class AsioWorld final : public SocketWorld {
     });
   }
 
+  std::unique_ptr<Branch> branch(const std::string& name) override {
+    try {
+      return std::make_unique<Thread>(*this, name);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("going on without the thread for {}: {}", name, error.what());
+      return nullptr;
+    }
+  }
+
   void stop() override {
     stopping_ = true;
     wake();
   }
 
-  void post(std::function<void()> work) override {
-    const std::scoped_lock lock(posted_mutex_);
-    posted_.push_back(std::move(work));
-    if (posted_.size() == 1) {
-      wake();
-    }
-  }
+  void post(std::function<void()> work) override { enqueue(std::move(work)); }
 
  private:
   /// While it is open it is in paused_, or in readable_ or waits to be, and likewise for writable_ if it has
@@ -225,16 +238,126 @@ class AsioWorld final : public SocketWorld {
   };
   using Channels = std::vector<std::shared_ptr<Channel>>;
 
+  class Thread final : public Branch {
+   public:
+    Thread(AsioWorld& parent, const std::string& name)
+        : parent_(parent), world_(std::make_unique<AsioWorld>(parent.config_, parent.secret_)) {
+      world_->is_node_ = parent.is_node_;
+      world_->settings_ = parent.settings_;
+      world_->started_with_ = parent.started_with_;
+      world_->started_at_ = parent.started_at_;
+      world_->counts_.process = parent.counts_.process;
+      world_->shared_ = parent.shared_;
+      world_->connector_.act_like(parent.connector_);
+      thread_ = std::thread([this, name] {
+        ::pthread_setname_np(::pthread_self(), name.c_str());
+        may_run_.wait(false);
+        if (machine_ != nullptr) {
+          world_->run(*machine_);
+        }
+      });
+    }
+    Thread(const Thread&) = delete;
+    Thread& operator=(const Thread&) = delete;
+    ~Thread() override {
+      stop();
+      while (!world_->channels_.empty()) {
+        world_->close(world_->channels_.begin()->first);
+      }
+      world_->share_counts();
+    }
+
+    World& world() override { return *world_; }
+
+    void start(Machine& machine) override {
+      PLUCK_CHECK(!may_run_);
+      machine_ = &machine;
+      let_run();
+    }
+
+    void stop() override {
+      if (thread_.joinable()) {
+        world_->stop();
+        let_run();
+        thread_.join();
+        *has_stopped_ = true;
+      }
+    }
+
+    void post(Work work) override { world_->enqueue(std::move(work)); }
+
+    void post_back(Work work) override {
+      parent_.enqueue([has_stopped = has_stopped_, work = std::move(work)]() mutable {
+        if (!*has_stopped) {
+          work();
+        }
+      });
+    }
+
+    bool adopt(Peer accepted) override {
+      PLUCK_CHECK(accepted >= first_accepted_peer && !parent_.is_reading_);
+      const auto removed = parent_.channels_.extract(accepted);
+      if (!removed) {
+        return false;
+      }
+      // The parent's lists keep the old Channel, which now looks closed.
+      auto channel = std::make_shared<Channel>(std::move(*removed.mapped()));
+      channel->paused = false;
+      channel->connection.move_to(world_->io_);
+      post([world = world_.get(), channel = std::move(channel)] { world->add(channel); });
+      return true;
+    }
+
+   private:
+    void let_run() {
+      may_run_ = true;
+      may_run_.notify_one();
+    }
+
+    AsioWorld& parent_;
+    std::unique_ptr<AsioWorld> world_;
+    Machine* machine_ = nullptr;
+    std::atomic<bool> may_run_ = false;
+    std::shared_ptr<bool> has_stopped_ = std::make_shared<bool>(false);
+    std::thread thread_;
+  };
+
+  void enqueue(Branch::Work work) {
+    const std::scoped_lock lock(posted_mutex_);
+    posted_.push_back(std::move(work));
+    if (posted_.size() == 1) {
+      wake();
+    }
+  }
+
+  void share_counts() {
+    const std::scoped_lock lock(shared_->mutex);
+    for (const auto count : {&NetworkCounts::messages_sent, &NetworkCounts::messages_received,
+                             &NetworkCounts::remote_bytes_sent, &NetworkCounts::remote_bytes_received}) {
+      shared_->counts.*count += std::exchange(counts_.*count, 0);
+    }
+    shared_->counts.connections += channels_.size() - std::exchange(counts_.connections, channels_.size());
+  }
+
   void wake() {
     asio::post(io_, [] {});
   }
 
   void open(Peer peer, Tcp::socket socket, FormatVersion version) {
-    const auto channel = std::make_shared<Channel>(Channel{peer, Connection(std::move(socket)), version});
-    channels_.emplace(peer, channel);
+    add(std::make_shared<Channel>(Channel{peer, Connection(std::move(socket)), version}));
+  }
+
+  void add(const std::shared_ptr<Channel>& channel) {
+    channels_.emplace(channel->peer, channel);
     await(channel, Tcp::socket::wait_read, readable_);
-    machine_->on_open(peer);
+    if (channel->connection.unsent().bytes() > 0) {
+      writable_.push_back(channel);
+    }
+    machine_->on_open(channel->peer);
     step_due_ = true;
+    if (!channel->connection.socket().is_open()) {
+      close(channel->peer);
+    }
   }
 
   void drop(Peer peer, const std::string& cause) {
@@ -273,24 +396,26 @@ class AsioWorld final : public SocketWorld {
   }
 
   void run_posted() {
-    std::vector<std::function<void()>> posted;
+    std::vector<Branch::Work> posted;
     {
       const std::scoped_lock lock(posted_mutex_);
       posted.swap(posted_);
     }
-    for (const auto& work : posted) {
+    for (Branch::Work& work : posted) {
       work();
       step_due_ = true;
     }
   }
 
   void read_all() {
+    is_reading_ = true;
     for (const auto& channel : readable_) {
       if (channel->connection.socket().is_open()) {
         read(channel);
       }
     }
     readable_.clear();
+    is_reading_ = false;
   }
 
   void read(const std::shared_ptr<Channel>& channel) {
@@ -326,11 +451,18 @@ class AsioWorld final : public SocketWorld {
 
   bool answer_with_counts(Peer peer, const Message& message) {
     return is_node_ && dispatch<AskNetworkCounts>(message, [&](AskNetworkCounts ask) {
-             counts_.age = now() - started_at_;
-             counts_.connections = channels_.size();
-             counts_.threads = ask.wants_threads ? read_thread_times() : std::vector<ThreadTime>();
-             send(peer, counts_);
+             NetworkCounts counts = counts_of_process();
+             counts.threads = ask.wants_threads ? read_thread_times() : std::vector<ThreadTime>();
+             send(peer, counts);
            });
+  }
+
+  NetworkCounts counts_of_process() {
+    share_counts();
+    const std::scoped_lock lock(shared_->mutex);
+    shared_->counts.process = counts_.process;
+    shared_->counts.age = now() - started_at_;
+    return shared_->counts;
   }
 
   void write_all() {
@@ -358,6 +490,8 @@ class AsioWorld final : public SocketWorld {
     }
   }
 
+  const Config& config_;
+  std::string secret_;
   Duration clock_offset_;
   asio::io_context io_{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
@@ -367,7 +501,9 @@ class AsioWorld final : public SocketWorld {
   std::optional<KnownConfiguration> started_with_;  ///< Trigger nodes know more, and answer for themselves.
   std::mt19937_64 generator_ = seeded_generator();
   Instant started_at_ = std::chrono::steady_clock::now();
-  NetworkCounts counts_{.process = generator_()};
+  NetworkCounts counts_{.process =
+                            generator_()};  ///< What is not in shared_ yet, and the connections that are.
+  std::shared_ptr<SharedCounts> shared_ = std::make_shared<SharedCounts>();
   Buffer scratch_{scratch_bytes};
 
   absl::flat_hash_map<Peer, std::shared_ptr<Channel>> channels_;
@@ -377,6 +513,7 @@ class AsioWorld final : public SocketWorld {
   std::vector<Peer> closed_;
 
   Machine* machine_ = nullptr;
+  bool is_reading_ = false;
   bool step_due_ = false;
   Instant step_at_ = never;
   asio::steady_timer alarm_{io_};
@@ -384,7 +521,7 @@ class AsioWorld final : public SocketWorld {
 
   std::atomic<bool> stopping_ = false;
   std::mutex posted_mutex_;
-  std::vector<std::function<void()>> posted_;
+  std::vector<Branch::Work> posted_;
   std::optional<asio::thread_pool> workers_;
   std::optional<asio::thread_pool> lone_worker_;
 };

@@ -4,9 +4,13 @@
 // machine on real sockets, and the simulator runs a whole cluster of them in one thread.
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <span>
+#include <string>
 
 #include "core/config.h"
 #include "core/uptime.h"
@@ -47,6 +51,37 @@ enum class Worker : uint8_t {
   none,  ///< It is not worth the waking of a thread.
   any,
   same  ///< It goes on with the data of the last such work, which that thread's cache still has.
+};
+
+class Machine;
+class World;
+
+/// A further World of a process, with a thread of its own. It has its parent's clocks, dials connections of
+/// its own, and accepts none. The two machines share nothing that changes, and talk through two queues.
+///
+/// Only the parent's thread may call it, but for post_back(). It must not outlive the parent.
+class Branch {
+ public:
+  using Work = absl::AnyInvocable<void()>;
+
+  /// Stops, and closes the branch's connections.
+  virtual ~Branch() = default;
+
+  /// It belongs to the branch's thread from start() until stop(), and otherwise to the parent's.
+  virtual World& world() = 0;
+  virtual void start(Machine& machine) = 0;
+  /// Waits for the event in hand. No work runs afterwards, in either direction, and the machine may go.
+  virtual void stop() = 0;
+
+  /// Runs `work` on the branch's thread, after all that was posted before, and then Machine::step.
+  virtual void post(Work work) = 0;
+  /// The same from the branch to the parent.
+  virtual void post_back(Work work) = 0;
+
+  /// Takes over a connection that the parent has accepted, with all that is unread and unsent. The branch's
+  /// machine gets on_open before any later work, and the parent's hears no more of it. False if it is not
+  /// open. Not for calls from Machine::on_message.
+  virtual bool adopt(Peer accepted) = 0;
 };
 
 /// No call to a World calls back into its machine before it returns.
@@ -90,6 +125,8 @@ class World {
   /// Runs `work` on any thread, perhaps at once, and then Machine::step. It must own all that it touches, but
   /// for the Config.
   virtual void offload(Worker /*worker*/, const std::function<void()>& work) { work(); }
+  /// Null if no thread is to be had. The caller then does that work itself. `name` has 15 bytes at most.
+  virtual std::unique_ptr<Branch> branch(const std::string& /*name*/) { return nullptr; }
 
   template <class Body>
   void send(Peer peer, const Body& body, std::span<const Bytes> payload = {}) {

@@ -105,9 +105,10 @@ void Faults::delay(NodeId place, Duration extra, Duration length) {
 
 void Faults::reset_a_connection(NodeId place) {
   SimWorld& world = cluster_.network.world(place);
-  if (const std::vector<Peer> peers = world.open_peers(); !peers.empty()) {
+  if (const auto peers = world.open_peers(); !peers.empty()) {
     loop_.trace("FAULT: a connection of {} is reset", name(place));
-    world.close(loop_.random().pick(peers));
+    const auto [thread, peer] = loop_.random().pick(peers);
+    thread->close(peer);
   }
 }
 

@@ -11,6 +11,7 @@ inline DetectorTime SimWorld::clock() const {
 
 inline void SimWorld::crash() {
   die();
+  std::ranges::for_each(branches_, &SimWorld::crash);
   while (!sockets_.empty()) {
     shut(*sockets_.begin()->second);
   }
@@ -18,6 +19,7 @@ inline void SimWorld::crash() {
 
 inline void SimWorld::power_off() {
   crash();
+  std::ranges::for_each(branches_, &SimWorld::power_off);
   network_.places_[self_.value].powered = false;
   for (Socket& socket : all_sockets_) {
     std::erase_if(socket.sent, [](const Segment& segment) { return segment.kind == Segment::Kind::end; });
@@ -29,11 +31,14 @@ inline SimWorld::Socket* SimWorld::find_open(Peer peer) const {
   return found != sockets_.end() && found->second->state == Socket::State::open ? found->second : nullptr;
 }
 
-inline std::vector<Peer> SimWorld::open_peers() const {
-  std::vector<Peer> peers;
+inline std::vector<std::pair<SimWorld*, Peer>> SimWorld::open_peers() {
+  std::vector<std::pair<SimWorld*, Peer>> peers;
+  for (SimWorld* branch : branches_) {
+    std::ranges::copy(branch->open_peers(), std::back_inserter(peers));
+  }
   for (const auto& [peer, socket] : sockets_) {
     if (socket->state == Socket::State::open) {
-      peers.push_back(peer);
+      peers.emplace_back(this, peer);
     }
   }
   return peers;
@@ -92,18 +97,19 @@ inline void SimWorld::shut(Socket& socket) {
   if (before == Socket::State::closed) {
     return;
   }
-  sockets_.erase(socket.peer);
+  SimWorld& world = *socket.world;
+  world.sockets_.erase(socket.peer);
   // What the kernel has already taken may still arrive, however much later.
-  socket.sent.resize(loop().random().below(socket.sent.size() + 1));
-  push(socket, {Segment::Kind::end});
-  socket.other->world->probe(*socket.other, loop().elapsed());
-  post([this, before, peer = socket.peer] {
+  socket.sent.resize(world.loop().random().below(socket.sent.size() + 1));
+  world.push(socket, {Segment::Kind::end});
+  socket.other->world->probe(*socket.other, world.loop().elapsed());
+  world.post([&world, before, peer = socket.peer] {
     if (before == Socket::State::open) {
-      loop().trace("{} lost connection {:x}", network_.name(self_), peer);
-      machine().on_close(peer);
+      world.loop().trace("{} lost connection {:x}", world.network_.name(world.self_), peer);
+      world.machine().on_close(peer);
     }
     if (peer < first_accepted_peer) {
-      dial_again(peer, loop().random().spread(1ms, 50ms));
+      world.dial_again(peer, world.loop().random().spread(1ms, 50ms));
     }
   });
 }
@@ -173,7 +179,8 @@ inline void SimWorld::carry(Socket& socket) {
   }
   for (; is_due(); socket.sent.pop_front()) {
     if (far.state != Socket::State::closed) {
-      far.world->post([&far, segment = std::move(socket.sent.front())] { far.world->receive(far, segment); });
+      far.arrived.push_back(std::move(socket.sent.front()));
+      far.world->post([&far, world = far.world] { world->receive(far); });
     } else if (socket.sent.front().kind != Segment::Kind::end && far.sent.empty()) {
       far.world->push(far, {Segment::Kind::end});
     }
@@ -184,7 +191,13 @@ inline void SimWorld::carry(Socket& socket) {
   }
 }
 
-inline void SimWorld::receive(Socket& socket, const Segment& segment) {
+inline void SimWorld::receive(Socket& socket) {
+  if (socket.world != this) {  // A branch has adopted it.
+    socket.world->post([&socket] { socket.world->receive(socket); });
+    return;
+  }
+  const Segment segment = std::move(socket.arrived.front());
+  socket.arrived.pop_front();
   if (socket.state == Socket::State::closed) {
     return;
   }

@@ -1,6 +1,7 @@
 // One life of a simulated process: it takes events in batches, can be frozen, and dies without warning.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -14,6 +15,11 @@ namespace pluck {
 class SimProcess {
  public:
   explicit SimProcess(SimLoop& loop) : loop_(loop), born_(loop.random().between(1s, 1000h)) {}
+  /// A further thread of that process, which is frozen and dies with it.
+  explicit SimProcess(SimProcess* parent)
+      : loop_(parent->loop_), born_(parent->born_), alive_(parent->alive_), paused_(parent->paused_) {
+    parent->threads_.push_back(this);
+  }
   SimProcess(const SimProcess&) = delete;
   SimProcess& operator=(const SimProcess&) = delete;
 
@@ -48,9 +54,13 @@ class SimProcess {
   /// Makes each batch of events and its step take this long, so that the process can run out of time.
   void set_step_time(Duration length) { step_time_ = length; }
 
-  void pause() { paused_ = true; }
+  void pause() {
+    paused_ = true;
+    std::ranges::for_each(threads_, &SimProcess::pause);
+  }
   void resume() {
     paused_ = false;
+    std::ranges::for_each(threads_, &SimProcess::resume);
     // A thawed process may see that its timers have run out before it sees what arrived meanwhile.
     if (loop_.random().chance(0.5) && runnable()) {
       step();
@@ -67,6 +77,7 @@ class SimProcess {
   void die() {
     alive_ = false;
     inbox_.clear();
+    std::ranges::for_each(std::exchange(threads_, {}), &SimProcess::die);
   }
 
  private:
@@ -111,6 +122,7 @@ class SimProcess {
   Duration born_;
   Duration step_time_{};
   Machine* machine_ = nullptr;
+  std::vector<SimProcess*> threads_;
   std::deque<std::function<void()>> inbox_;
   Instant wanted_ = never;  ///< What step() last returned.
   Instant alarm_ = never;   ///< The earliest timer that is set.

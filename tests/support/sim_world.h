@@ -34,6 +34,8 @@ struct SimConditions {
   std::optional<double> host_bytes_per_second;
   size_t socket_bytes = 256U << 10;
   size_t max_queued_bytes = 256U << 20;
+  /// The most that work waits in the queues between a process's threads. Most waits far less.
+  Duration queue_delay = 1ms;
   Duration keep_alive = 5s;
   Duration give_up = 10s;  ///< A connection that cannot deliver for this long closes at the sender.
 };
@@ -45,13 +47,17 @@ class SimWorld final : public World, public SimProcess {
  public:
   SimWorld(SimNetwork& network, SimLoop& loop, NodeId self)
       : SimProcess(loop), network_(network), self_(self) {}
+  /// For a Branch.
+  explicit SimWorld(SimWorld* parent)
+      : SimProcess(parent), network_(parent->network_), self_(parent->self_) {}
 
   NodeId self() const { return self_; }
   /// Kills the process. Its host closes its connections.
   void crash();
   /// Kills it with its host. Peers learn nothing until they send or probe after its next start, or give up.
   void power_off();
-  std::vector<Peer> open_peers() const;
+  /// Those of its branches too.
+  std::vector<std::pair<SimWorld*, Peer>> open_peers();
 
   Instant now() const override { return monotonic(); }
   DetectorTime clock() const override;
@@ -70,8 +76,10 @@ class SimWorld final : public World, public SimProcess {
       post_after(loop().random().spread(10us, 1ms), work);
     }
   }
+  std::unique_ptr<Branch> branch(const std::string& name) override;
 
  private:
+  class Thread;
   struct Segment {
     enum class Kind : uint8_t { greeting, message, end } kind;
     Message message;
@@ -85,6 +93,7 @@ class SimWorld final : public World, public SimProcess {
     Socket* other = nullptr;
     State state = State::greeting;
     std::deque<Segment> sent;
+    std::deque<Segment> arrived;  ///< From the other end, and not yet read.
     size_t unread_bytes = 0;
     bool carrying = false;
   };
@@ -94,12 +103,13 @@ class SimWorld final : public World, public SimProcess {
   void dial_again(Peer peer, Duration pause);
   void push(Socket& socket, Segment segment);
   void carry(Socket& socket);
-  void receive(Socket& socket, const Segment& segment);
-  void shut(Socket& socket);
+  void receive(Socket& socket);
+  static void shut(Socket& socket);
   void probe(Socket& socket, Duration since);
 
   SimNetwork& network_;
   NodeId self_;
+  std::vector<SimWorld*> branches_;
   std::set<Peer> dialled_;  ///< Open, or being dialled.
   std::set<Peer> kept_open_;
   std::deque<Socket> all_sockets_;
@@ -210,4 +220,5 @@ class SimNetwork {
 
 }  // namespace pluck
 
+#include "support/sim_branch.h"
 #include "support/sim_connections.h"
