@@ -6,10 +6,8 @@ namespace pluck {
 namespace {
 
 constexpr size_t max_waiting = 4096;
-constexpr size_t reads_at_rest = 64;
-constexpr size_t reads_beside_writes = 2;
-/// Beside writes, a read is under way for one part in this many of the time.
-constexpr int time_share = 4;
+/// A smaller share is kept by pauses.
+constexpr double least_reads_at_once = 2;
 /// So that one read that stalls does not stop the others for longer still.
 constexpr Duration longest_counted_read = 10ms;
 /// A node takes data for this long after a write. At a lower rate of writes, reads fill the gaps.
@@ -39,8 +37,10 @@ Instant ReadQueue::step(bool is_writing) {
     takes_data_until_ = now + write_memory;
   }
   const bool takes_data = now < takes_data_until_;
-  while (!waiting_.empty() && under_way_ < (takes_data ? reads_beside_writes : reads_at_rest)) {
+  const double at_once = takes_data ? std::max(share_.reads(), least_reads_at_once) : ReadShare::most;
+  while (!waiting_.empty() && static_cast<double>(under_way_) < at_once) {
     if (takes_data && now < pace_.ready_at()) {
+      has_held_back_ = true;
       return std::min(pace_.ready_at(), takes_data_until_);
     }
     const auto next = waiting_.extract(waiting_.begin());
@@ -50,10 +50,12 @@ Instant ReadQueue::step(bool is_writing) {
       PLUCK_CHECK(under_way_ > 0);
       --under_way_;
       if (takes_data) {
-        pace_.spend(std::min<Duration>(world_.now() - now, longest_counted_read) * time_share, world_.now());
+        const Duration took = std::min<Duration>(world_.now() - now, longest_counted_read);
+        pace_.spend(std::chrono::duration_cast<Duration>(took / share_.reads()), world_.now());
       }
     });
   }
+  has_held_back_ = has_held_back_ || !waiting_.empty();
   return waiting_.empty() || !takes_data ? never : takes_data_until_;
 }
 

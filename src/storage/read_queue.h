@@ -7,11 +7,11 @@
 
 #include "net/world.h"
 #include "storage/pace.h"
+#include "storage/read_share.h"
 
 namespace pluck {
 
-/// Holds back clients' reads while a storage node takes data, since they use the disk, the thread and the
-/// processors that its writes wait for. They then get a fixed share of the time, so the limit suits any disk.
+/// Holds clients' reads to their ReadShare while a storage node takes data, and serves the clients in turn.
 class ReadQueue {
  public:
   /// A read calls it once, when it has ended.
@@ -23,6 +23,9 @@ class ReadQueue {
   /// The read starts in a later step(), unless its peer has closed by then. False if too many wait.
   [[nodiscard]] bool add(Peer peer, Read read);
   void on_close(Peer peer);
+  void on_written(Duration took) {
+    share_.on_written(took, std::exchange(has_held_back_, false), world_.now());
+  }
   Instant step(bool is_writing);
 
  private:
@@ -38,6 +41,8 @@ class ReadQueue {
   uint64_t round_ = 0;  ///< Of the read that started last.
   size_t under_way_ = 0;
   Instant takes_data_until_{};
+  ReadShare share_;
+  bool has_held_back_ = false;
   /// The burst lets a few lookups pass without any pause.
   Pace pace_{50ms};
 };

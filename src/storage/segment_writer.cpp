@@ -184,6 +184,7 @@ void SegmentWriter::append(Stream& stream, OpenSegments::iterator open, Disk::La
 
 void SegmentWriter::on_appended(Stream& stream, OpenSegments::iterator open, Disk::Lane lane,
                                 const Result<>& result) {
+  on_append_timed_(world_.now() - open->used_at);
   // Meanwhile the segment may have been released, or found gone.
   Segment* segment = inventory_.find_segment(open->id);
   const bool stored = result && segment != nullptr;

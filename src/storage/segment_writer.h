@@ -24,8 +24,8 @@ class SegmentWriter {
  public:
   using Done = std::function<void(bool stored)>;
 
-  SegmentWriter(World& world, Disk& disk, Inventory& inventory)
-      : world_(world), disk_(disk), inventory_(inventory) {}
+  SegmentWriter(World& world, Disk& disk, Inventory& inventory, std::function<void(Duration)> on_append_timed)
+      : world_(world), disk_(disk), inventory_(inventory), on_append_timed_(std::move(on_append_timed)) {}
 
   static Disk::Lane lane_of(BlobKind kind) {
     return kind == BlobKind::pack ? Disk::Lane::bulk : Disk::Lane::log;
@@ -97,6 +97,7 @@ class SegmentWriter {
   World& world_;
   Disk& disk_;
   Inventory& inventory_;
+  std::function<void(Duration)> on_append_timed_;
   std::map<Holds, Stream> streams_;
   std::array<LaneState, 2> lanes_;
   Instant next_review_{};  ///< Of the open segments, if there is nothing to append before.

@@ -48,7 +48,7 @@ class StorageNode final : public Machine {
         bookmark_(world, bookmarks),
         blank_guard_(world, config),
         intake_(world),
-        writer_(world, disk, inventory_),
+        writer_(world, disk, inventory_, [this](Duration took) { reads_.on_written(took); }),
         locator_(world, disk, inventory_),
         reader_(disk, inventory_, locator_),
         reads_(world),

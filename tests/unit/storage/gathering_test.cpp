@@ -47,7 +47,7 @@ class Gathering : public testing::Test {
   SimulatedStorage storage_{"ab"};
   SimDisk disk_{storage_.loop};
   Inventory inventory_{StorageId{0}, 2};
-  SegmentWriter writer_{storage_.client->world, disk_, inventory_};
+  SegmentWriter writer_{storage_.client->world, disk_, inventory_, [](Duration) {}};
   std::mt19937 random_{1};
   uint64_t serial_ = 0;
   Instant next_step_{};

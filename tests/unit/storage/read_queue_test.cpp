@@ -45,17 +45,26 @@ class ReadsBesideWrites : public testing::Test {
   size_t one_by_one = 2 * (1s / storage.disks[0].conditions.delay);
 };
 
-TEST_F(ReadsBesideWrites, GetAShareOfTheTimeAndAllOfItAfterwards) {
+TEST_F(ReadsBesideWrites, GetAQuarterWhileWritesQueueAndAllThatIsSpareOtherwise) {
   const Scan& scan = start_scan(true);
   take_data(200);
   size_t before = scan.reads;
-  take_data(1000);
-  EXPECT_GT(scan.reads - before, one_by_one / 10);
-  EXPECT_LT(scan.reads - before, one_by_one / 3);
+  take_data(100);
+  EXPECT_GT(scan.reads - before, one_by_one);
+
+  constexpr int slowdown = 30;
+  for (SimDisk& disk : storage.disks) {
+    disk.conditions.delay *= slowdown;
+  }
+  take_data(600);
+  before = scan.reads;
+  take_data(2000);
+  EXPECT_GT(scan.reads - before, 2 * one_by_one / slowdown / 10);
+  EXPECT_LT(scan.reads - before, 2 * one_by_one / slowdown / 3);
 
   before = scan.reads;
   storage.loop.run_for(200ms);
-  EXPECT_GT(scan.reads - before, one_by_one);
+  EXPECT_GT(scan.reads - before, one_by_one / slowdown);
 }
 
 TEST_F(ReadsBesideWrites, ThoseOfTriggerNodesAreNotHeldBack) {

@@ -295,7 +295,7 @@ TEST(Writing, ToManyRunsAtOnceKeepsFewEntriesInMemoryAndMakesFewFiles) {
   SimDisk disk(storage.loop);
   disk.mount(storage.client->world);
   Inventory inventory(StorageId{0}, 2);
-  SegmentWriter writer(storage.client->world, disk, inventory);
+  SegmentWriter writer(storage.client->world, disk, inventory, [](Duration) {});
   constexpr uint32_t runs = 20;
   constexpr uint64_t blobs = runs * 5000;
   for (uint64_t serial = 0; inventory.size() < blobs; storage.loop.run_for(10ms)) {
