@@ -1,6 +1,6 @@
 # Good records are marked as repeated after two cold starts
 
-Status: open
+Status: fixed
 
 **Found by** the simulator, at seed 1575. The rule is the same in bae1f6b.
 
@@ -8,6 +8,13 @@ Status: open
 
 **Cause.** After a cold start, rings that have had no Keep compare the recorded times with their own beginning ([32](032-same-window-differs.md)). Those times are pooled over all modules, so other nodes' later records look like a clock that was set back.
 
-**Fix.** Not tried. The log could keep the end of each readout node's latest complete record, and clip that node's recorded times to it.
+**Fix.** A recorded time counts against new rings only if earlier rings of the same node can have given it. There are two other sources, and each is now ruled out.
 
-**Test.** None that fails. The simulator's checker excuses exactly this case, in `outlived_a_cluster` of `tests/sim/gaps.cpp`. Delete that with the fix.
+- *Other nodes.* The log's state says by how much each module's last complete record ends before the last of all. After a cold start a node is told only of the times up to its own modules' end.
+- *The rings themselves,* since a builder can fetch from rings that no Keep has reached. They remember the epoch of their first fetch. If that is not the Keep's, they were part of the cluster before, and compare as after any takeover.
+
+**What was tried.** An end for each node alone, as first proposed, leaves the second source. An end for every module would add about 1.2 kB to each page of 600 modules, so a module is listed only if one of its nodes has not answered since 0.1 s before the last recorded time.
+
+**What remains.** Rings that have served an earlier leader's fetch, and no Keep, miss a step back that is over by their first Keep. So do all new rings under a running cluster.
+
+**Test.** `RingsThatHadNoKeepBeforeAColdStartRepeatNothing` in `clock_steps_test.cpp`, and a mutation for each source. The checker's excuse is gone.

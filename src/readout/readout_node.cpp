@@ -37,7 +37,8 @@ class ReadoutNode final : public Machine {
         rescuer_(config, claims_, links_),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
                     holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
-                    rings.began_at.in(ring_memory).front(), world.now()),
+                    rings.began_at.in(ring_memory).front(), rings.first_epoch.in(ring_memory).front(),
+                    world.now()),
         server_(world, config, links_, rings.pace.in(ring_memory).front()) {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
       since = world.now().time_since_epoch().count();
@@ -71,6 +72,7 @@ class ReadoutNode final : public Machine {
       return false;
     }
     meet_cluster(fetch.last_trigger);
+    reuse_mark_.note_leader(fetch.epoch);
     for (const Piece& piece : fetch.pieces) {
       claim(fetch, piece);
     }
@@ -91,7 +93,7 @@ class ReadoutNode final : public Machine {
     meet_cluster(keep.through);
     rescuer_.note_lead(keep.lead);
     if (!links_.all().empty()) {
-      reuse_mark_.note_recorded(keep.recorded, links_.all(), clock(),
+      reuse_mark_.note_recorded(keep, links_.all(), clock(),
                                 world_.now() - links_.all().front().ring.served_since());
     }
     Kept kept{.epoch = keep.epoch, .serial = keep.serial};

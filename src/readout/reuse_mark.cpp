@@ -1,6 +1,7 @@
 #include "readout/reuse_mark.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace pluck {
 namespace {
@@ -24,7 +25,8 @@ bool may_need_a_fall(std::span<const ServedLink> links, SampleIndex mark) {
 }  // namespace
 
 ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
-                     std::span<SampleRange> repeated, SharedWord& began_at, Instant now)
+                     std::span<SampleRange> repeated, SharedWord& began_at, SharedWord& first_epoch,
+                     Instant now)
     : geometry_(config.detector),
       delay_(config.link_wait),
       reach_(config.longest_lag() + config.ring_length()),
@@ -32,14 +34,26 @@ ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
       reuses_(reuses),
       repeated_(repeated),
       began_at_(began_at),
+      first_epoch_(first_epoch),
       needed_at_(now) {}
 
+void ReuseMark::note_leader(Epoch epoch) {
+  if (first_epoch_.load(std::memory_order_relaxed) == 0) {
+    first_epoch_ = static_cast<int64_t>(epoch.value);
+  }
+}
+
 /// Once the rings have had a Keep, what is recorded after their beginning may be their own or another node's.
-void ReuseMark::note_recorded(const Recorded& recorded, std::span<const ServedLink> links, DetectorTime clock,
+/// It may be their own, too, if they have served a fetch from before the cold start.
+void ReuseMark::note_recorded(const Keep& keep, std::span<const ServedLink> links, DetectorTime clock,
                               Duration age) {
+  const Recorded& recorded = keep.recorded;
+  note_leader(keep.epoch);
+  const bool is_all_older =
+      recorded.is_from_before_cold_start && std::cmp_equal(first_epoch_.load(), keep.epoch.value);
   const bool is_first = began_at_.load() == 0;
   const DetectorTime until = is_first ? end_of_time : std::min(detector_time(began_at_.load()), end_of_time);
-  const DetectorTime present = is_first && recorded.is_from_before_cold_start ? clock - age : clock;
+  const DetectorTime present = is_first && is_all_older ? clock - age : clock;
   if (recorded.times.overlaps({present + greatest_skew, until})) {
     add_repeated(recorded, {present - reach_, until});
     // What is recorded of those times from now on is these rings' own.

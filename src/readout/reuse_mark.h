@@ -18,12 +18,13 @@ namespace pluck {
 class ReuseMark {
  public:
   ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, std::span<SampleRange> repeated,
-            SharedWord& began_at, Instant now);
+            SharedWord& began_at, SharedWord& first_epoch, Instant now);
+
+  void note_leader(Epoch epoch);
 
   /// Counts as repeated those times that earlier rings gave to complete records, and that the clock or a link
   /// that began behind it has still to reach. `age` is how long these rings have been served.
-  void note_recorded(const Recorded& recorded, std::span<const ServedLink> links, DetectorTime clock,
-                     Duration age);
+  void note_recorded(const Keep& keep, std::span<const ServedLink> links, DetectorTime clock, Duration age);
   /// Call it after each Keep, before that is answered.
   void update(const Claims& claims, std::span<const ServedLink> links, Instant now, DetectorTime clock);
   /// As in Kept.
@@ -46,8 +47,9 @@ class ReuseMark {
   SharedWord& word_;
   SharedWord& reuses_;
   std::span<SampleRange> repeated_;
-  SharedWord& began_at_;  ///< As in RingLayout.
-  Instant needed_at_;     ///< When the mark was last no higher than it had to be.
+  SharedWord& began_at_;     ///< As in RingLayout.
+  SharedWord& first_epoch_;  ///< The same.
+  Instant needed_at_;        ///< When the mark was last no higher than it had to be.
   std::optional<Fall> fall_;
 };
 

@@ -87,7 +87,8 @@ LogWriter::Hooks Leader::log_hooks() {
           .on_commit = [this](const LogWriter::Commit& commit) { on_commit(commit); },
           .silent_readouts = [this] { return readouts_.silent_nodes(); },
           .unheard_storage = [this] { return storage_out_of_reach(); },
-          .arrears = [this] { return readouts_.arrears(); }};
+          .arrears = [this] { return readouts_.arrears(); },
+          .recorded_lags = [this] { return records_.recorded().lags(readouts_.modules().readouts()); }};
 }
 
 /// A run whose detector has changed under it is stopped.

@@ -285,6 +285,12 @@ void Faults::garble_replies(double chance, Duration length) {
   end_after(length, [this] { garbled_ = 0; });
 }
 
+void Faults::withhold(MessageKind kind, NodeId to, Duration length) {
+  loop_.trace("FAULT: {} gets no message of kind {} for {:.3f} s", name(to), kind, seconds(length));
+  withheld_ = {kind, to};
+  end_after(length, [this] { withheld_.reset(); });
+}
+
 void Faults::ambush(MessageKind kind, std::function<void(NodeId, NodeId)> strike) {
   ambushes_[kind] = std::move(strike);
 }
@@ -299,6 +305,9 @@ void Faults::on_transmit(NodeId from, NodeId to, std::vector<Message>& messages)
       garble(messages);
     }
     last_reply_ = message;
+  }
+  if (withheld_ == std::pair(message.kind, to)) {
+    messages.clear();
   }
 }
 

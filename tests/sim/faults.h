@@ -74,6 +74,8 @@ class Faults {
 
   /// Readout nodes' replies are doubled, withheld, damaged or given another's bytes.
   void garble_replies(double chance, Duration length);
+  /// Messages of this kind to the node are lost.
+  void withhold(MessageKind kind, NodeId to, Duration length);
   /// Runs `strike` with the sender and the receiver, just after the next message of this kind is sent.
   void ambush(MessageKind kind, std::function<void(NodeId from, NodeId to)> strike);
   void on_transmit(NodeId from, NodeId to, std::vector<Message>& messages);
@@ -100,6 +102,7 @@ class Faults {
   bool has_misplaced_folder_ = false;
   double garbled_ = 0;
   std::optional<Message> last_reply_;
+  std::optional<std::pair<MessageKind, NodeId>> withheld_;
   std::map<MessageKind, std::function<void(NodeId, NodeId)>> ambushes_;
 };
 

@@ -31,10 +31,6 @@ void GapChecker::note_links_start(uint32_t readout) {
   readouts_[readout].link_starts.push_back(loop_.elapsed());
 }
 
-void GapChecker::note_keep_answered(uint32_t readout) {
-  readouts_[readout].keeps_answered.push_back(loop_.elapsed());
-}
-
 void GapChecker::note_links_killed(uint32_t readout, Duration length) {
   readouts_[readout].links_dead.add(from_now(length));
   note_links_frozen(readout, length);
@@ -140,23 +136,10 @@ bool GapChecker::marks_a_recorded_time(const Gap& gap, Duration taken, Duration 
   }
   const Duration behind =
       std::ranges::max(readouts_ | std::views::transform(&Readout::skew)) - readouts_[node].skew;
-  // Open bug 369: after a cold start, rings that have had no Keep take all that was recorded since they were
-  // made for the work of earlier ones.
-  const auto outlived_a_cluster = [&](Range<Duration> loss) {
-    const auto first_kept = std::ranges::lower_bound(readouts_[node].keeps_answered, loss.end);
-    const auto is_that_cold_start = [&](const LoggedPage& last, const LoggedPage& next) {
-      const LogState& state = last.header.state;
-      return loss.end < last.committed_at && next.committed_at < *first_kept &&
-             state.lineage.position({}).era != next.header.state.lineage.position({}).era &&
-             taken < last.committed_at && state.recorded.contains(config_.detector.time_of(gap.range.begin));
-    };
-    return first_kept != readouts_[node].keeps_answered.end() && *first_kept < saved_at &&
-           std::ranges::adjacent_find(ledger_.pages(), is_that_cold_start) != ledger_.pages().end();
-  };
   return gap.reason == GapReason::link_gap && gap.range.size() == 1 && gap.link == first &&
          std::ranges::any_of(readouts_[node].memory_losses, [&](Range<Duration> loss) {
-           return outlived_a_cluster(loss) || (behind > unnoticed_skew && loss.end < saved_at &&
-                                               taken < reached_by(loss, saved_at) + behind);
+           return behind > unnoticed_skew && loss.end < saved_at &&
+                  taken < reached_by(loss, saved_at) + behind;
          });
 }
 

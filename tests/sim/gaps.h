@@ -16,7 +16,6 @@ class GapChecker {
 
   // Each of these is about the links of one readout node, from now on.
   void note_links_start(uint32_t readout);
-  void note_keep_answered(uint32_t readout);
   void note_links_killed(uint32_t readout, Duration length);
   void note_links_frozen(uint32_t readout, Duration length);
   void note_unreachable(uint32_t readout, Duration length);
@@ -36,7 +35,6 @@ class GapChecker {
   struct Readout {
     Duration skew{};
     std::vector<Duration> link_starts;
-    std::vector<Duration> keeps_answered;
     RangeSet<Duration> links_dead;
     RangeSet<Duration> links_stopped;  ///< Dead or frozen.
     RangeSet<Duration> unreachable;

@@ -36,9 +36,6 @@ void Trial::on_transmit(NodeId from, NodeId to, std::vector<Message>& messages) 
   const Message& message = messages.front();
   loop.trace("  {} -> {}: kind {}, {} + {} bytes", cluster.network.name(from), cluster.network.name(to),
              message.kind, message.body.size(), message.payload.size());
-  if (message.kind == Kept::kind && config.node(from).role == Role::readout) {
-    gaps.note_keep_answered(config.node(from).index);
-  }
   copies.on_transmit(from, to, message);
   bounds.on_transmit(from, to, message);
   faults.on_transmit(from, to, messages);

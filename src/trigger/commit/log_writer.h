@@ -50,6 +50,7 @@ class LogWriter {
     std::function<std::vector<Unreached>()> silent_readouts;
     std::function<std::vector<StorageId>()> unheard_storage;
     std::function<std::vector<Arrears>()> arrears;
+    std::function<std::vector<RecordedLag>()> recorded_lags;
   };
 
   LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,

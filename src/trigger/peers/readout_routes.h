@@ -21,6 +21,8 @@ class ReadoutRoutes {
   /// As in Keep.
   void note_lead(uint32_t readout, Duration lead) { routes_[readout].lead = lead; }
   void note_recorded(const Recorded& recorded) { recorded_ = recorded; }
+  /// RecordedTimes::ends_by_node(), as inherited.
+  void note_recorded_ends(std::vector<DetectorTime> ends) { recorded_ends_ = std::move(ends); }
   /// False if no route is free, and so no Keep went out.
   bool send_keep(uint32_t readout);
 
@@ -68,6 +70,7 @@ class ReadoutRoutes {
   std::vector<Route> routes_;
   std::map<uint32_t, Rival> rivals_;  ///< By readout node.
   Recorded recorded_;
+  std::vector<DetectorTime> recorded_ends_;
   bool is_confirming_ = false;
   Lifetime lifetime_;
 };

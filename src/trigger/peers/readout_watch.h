@@ -47,6 +47,7 @@ class ReadoutWatch {
   /// from then on.
   bool take_reuse();
   void note_recorded(const Recorded& recorded) { routes_.note_recorded(recorded); }
+  void note_recorded_ends(std::vector<DetectorTime> ends) { routes_.note_recorded_ends(std::move(ends)); }
 
   /// The leader before this one had logged what it knew until then, and these arrears, which are ascending.
   void take_over(Instant led_until, std::span<const Arrears> arrears);

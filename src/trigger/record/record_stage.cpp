@@ -11,21 +11,20 @@ constexpr Duration round_interval = 10ms;
 /// To compare more holds up the leader, so such a record is fetched again only as a last resort.
 constexpr size_t most_compared_gaps = 4096;
 constexpr size_t most_remembered_sets = 256;
-/// Each window counts as recorded from this long before its beginning, so that those of a steady run make one
-/// range. Its end is exact: with right clocks no recorded time lies ahead.
-constexpr Duration run_up = 1s;
 
 }  // namespace
 
 RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
                          TriggerTable& unsaved, Budget& budget, InterimRecords inherited, bool is_cold_start)
-    : context_(context), sources_(sources), log_(log), runs_(runs), unsaved_(unsaved), budget_(budget) {
-  for (const TimeRange range : log.state().recorded.ranges) {
-    inherited_times_.add(range & TimeRange{{}, end_of_time});
-  }
-  inherited_times_.coarsen(max_recorded_ranges);
-  recorded_ = {inherited_times_, is_cold_start};
-  sources_.readouts.note_recorded(recorded_);
+    : context_(context),
+      sources_(sources),
+      log_(log),
+      runs_(runs),
+      unsaved_(unsaved),
+      budget_(budget),
+      recorded_(context.config, log.state(), is_cold_start) {
+  sources_.readouts.note_recorded(recorded_.all());
+  sources_.readouts.note_recorded_ends(recorded_.ends_by_node());
   if (runs.detector_has_changed()) {
     return;
   }
@@ -115,7 +114,7 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
   }
   // A node whose clock is before a recorded time reports that as repeated, but only once it has answered.
   const Trigger& trigger = *unsaved_.find(draft.id);
-  if (draft.missing.empty() && inherited_times_.overlaps(trigger.window) &&
+  if (draft.missing.empty() && recorded_.overlaps_inherited(trigger.window) &&
       !sources_.readouts.modules().unheard_nodes_of(trigger.modules).empty()) {
     budget_.spend_on_trigger(trigger.modules.size());
     return Awaits::nodes_word;
@@ -209,10 +208,8 @@ void RecordStage::log(Draft&& draft) {
   }
   trigger.complete = draft.missing.empty();
   if (trigger.complete && !trigger.samples.empty()) {
-    recorded_.times.add({trigger.window.begin - run_up, trigger.window.end});
-    recorded_.times.coarsen(max_recorded_ranges);
-    recorded_.is_from_before_cold_start = false;
-    log_.change_state().recorded = recorded_.times;
+    recorded_.add(trigger);
+    log_.change_state().recorded = recorded_.all().times;
   }
   if (draft.missing.size() > max_entry_gaps) {
     long_.push_back(std::move(draft));
@@ -286,7 +283,7 @@ void RecordStage::tell_readouts() {
       budget_.spend_on_trigger(trigger->modules.size());
     }
   }
-  sources_.readouts.note_recorded(recorded_);
+  sources_.readouts.note_recorded(recorded_.all());
 }
 
 Instant RecordStage::end_step() {

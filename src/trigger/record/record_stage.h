@@ -10,6 +10,7 @@
 #include "trigger/planning/planning_desk.h"
 #include "trigger/record/draft.h"
 #include "trigger/record/pack_mender.h"
+#include "trigger/record/recorded_times.h"
 #include "trigger/run_control.h"
 #include "trigger/trigger_table.h"
 
@@ -64,6 +65,7 @@ class RecordStage {
   bool withholds() const { return !waiting_.empty(); }
   /// Those of the committed records that are not called `saved` yet.
   RangeSet<PageNumber> ungated_pages() const;
+  const RecordedTimes& recorded() const { return recorded_; }
   /// Has each record that any leader has called `saved` with a lost pack.
   const DamagedRecords& damaged() const { return log_.committed_state().damaged; }
 
@@ -106,10 +108,7 @@ class RecordStage {
   uint32_t gap_parts_ = 0;  ///< Of the first in `long_`.
   LogWriter::Mark next_gap_page_at_;
 
-  /// Rings know which timestamps they have used, but not those of the rings before them. So the log's state
-  /// has the times of all complete records, and each Keep passes them on.
-  Recorded recorded_;
-  RangeSet<DetectorTime> inherited_times_;
+  RecordedTimes recorded_;
   /// Triggers share jobs if they want the same object's links.
   std::map<std::set<uint32_t>, SharedLinks> links_by_nodes_;
   std::vector<const PackRef*> pointers_;  ///< For KeptPacks::view().

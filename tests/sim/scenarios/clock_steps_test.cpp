@@ -108,6 +108,23 @@ TEST_P(Scenario, NewRingsRepeatNothingWhileTheClocksAreRight) {
   EXPECT_EQ(answered(trial.submit(decision(AllModules{}, meanwhile - trial.loop.clock()))).complete, true);
 }
 
+/// No Keep reaches the new rings before the cold start. Meanwhile records are saved of other modules, or of
+/// theirs too.
+TEST_P(Scenario, RingsThatHadNoKeepBeforeAColdStartRepeatNothing) {
+  Trial& trial = begin(small_config({.readouts = 2}));
+  const Node& readout = trial.node(Role::readout, 1);
+  const bool is_fetched_from = GetParam() % 2 == 0;
+  trial.faults.power_off(readout.host, 100ms);
+  trial.faults.withhold(Keep::kind, readout.id, 900ms);
+  trial.run_for(600ms);
+  const DetectorTime meanwhile = save_a_window(trial, decision(is_fetched_from ? AllModules{} : module(0)));
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.crash(node, 400ms);
+  }
+  trial.faults.replace_etcd(10ms);
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, meanwhile - trial.loop.clock()))).complete, true);
+}
+
 TEST_P(Scenario, AWindowBetweenTheRightTimeAndAWrongHostsIsRefused) {
   Trial& trial = begin(small_config({.readouts = 2}));
   const bool is_behind = GetParam() % 2 == 0;

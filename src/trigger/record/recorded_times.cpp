@@ -1,0 +1,71 @@
+#include "trigger/record/recorded_times.h"
+
+namespace pluck {
+namespace {
+
+/// Each window counts as recorded from this long before its beginning, so that those of a steady run make one
+/// range. Its end is exact: with right clocks no recorded time lies ahead.
+constexpr Duration run_up = 1s;
+/// Rings pass over recorded times that end less than this beyond their beginning.
+constexpr Duration tolerance = 100ms;
+
+DetectorTime end_of(const RangeSet<DetectorTime>& times) {
+  return times.empty() ? DetectorTime{} : times.ranges.back().end;
+}
+
+}  // namespace
+
+RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited, bool is_cold_start)
+    : nodes_(config.nodes_of(Role::readout).size()), runs_(link_runs_by_module(config)) {
+  for (const TimeRange range : inherited.recorded.ranges) {
+    inherited_.add(range & TimeRange{{}, end_of_time});
+  }
+  inherited_.coarsen(max_recorded_ranges);
+  all_ = {inherited_, is_cold_start};
+  const DetectorTime end = end_of(inherited_);
+  ends_.assign(runs_.size(), end);
+  for (const auto [module, length] : inherited.recorded_lags) {
+    if (module.value < ends_.size()) {
+      ends_[module.value] = end - std::clamp(length, 0ns, end.time_since_epoch());
+    }
+  }
+}
+
+void RecordedTimes::add(const Trigger& trigger) {
+  all_.times.add({trigger.window.begin - run_up, trigger.window.end});
+  all_.times.coarsen(max_recorded_ranges);
+  all_.is_from_before_cold_start = false;
+  for (const ModuleId module : trigger.modules) {
+    ends_[module.value] = std::max(ends_[module.value], trigger.window.end);
+  }
+}
+
+std::vector<DetectorTime> RecordedTimes::ends_by_node() const {
+  std::vector<DetectorTime> ends(nodes_);
+  for (size_t module = 0; module < runs_.size(); ++module) {
+    for (const LinkRun& run : runs_[module]) {
+      ends[run.readout] = std::max(ends[run.readout], ends_[module]);
+    }
+  }
+  return ends;
+}
+
+/// Rings that have had no Keep began after their node's last answer.
+std::vector<RecordedLag> RecordedTimes::lags(std::span<const ReadoutState> readouts) const {
+  const DetectorTime end = end_of(all_.times);
+  const auto may_have_such_rings = [&](const LinkRun& run) {
+    return readouts[run.readout].last.clock + tolerance < end;
+  };
+  std::vector<RecordedLag> lags;
+  for (ModuleId module; module.value < ends_.size(); ++module) {
+    const DetectorTime own = ends_[module.value];
+    // An inherited end may have had the tolerance already.
+    const Duration allowed = own > end_of(inherited_) ? tolerance : 0ns;
+    if (own + allowed < end && std::ranges::any_of(runs_[module.value], may_have_such_rings)) {
+      lags.push_back({module, end - own});
+    }
+  }
+  return lags;
+}
+
+}  // namespace pluck
