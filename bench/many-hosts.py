@@ -40,7 +40,13 @@ base_port = {base_port}
 layout = "striped"
 """
 # By their names in the figures of `pluck bench`.
-LEADER_THREADS = {"main": "Sequencer", "lone worker": "Planner", "worker": "Workers", "other": "Other"}
+LEADER_THREADS = {
+    "main": "Sequencer",
+    "shard": "Shards",
+    "lone worker": "Planner",
+    "worker": "Workers",
+    "other": "Other",
+}
 
 
 def write_config(

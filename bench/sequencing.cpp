@@ -14,6 +14,7 @@
 #include "striped_config.h"
 #include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
+#include "trigger/shard/shard_seats.h"
 
 namespace pluck {
 namespace {
@@ -68,11 +69,12 @@ class Rig {
   Rig(const Config& config, double host_bytes_per_second, InstantCluster::Delays delays, size_t excess)
       : cluster_(delays),
         builders_(cluster_, config),
+        seats_(cluster_, config, builders_, 0, {}),
         packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
-        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, notes_, late_witnesses_, config,
-                 config.nodes_of(Role::trigger).front()},
+        leader_({cluster_, cluster_, cluster_, builders_, seats_, packet_loss_, notes_, late_witnesses_,
+                 config, config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
         excess_(excess) {
@@ -210,7 +212,7 @@ class Rig {
   void answer(Peer peer, AskBuilder /*ask*/) {
     builders_.on_state(index_of(peer, builders_.nodes()).value(), {.can_store = true});
   }
-  void answer(Peer /*peer*/, const Job& job) {
+  void answer(Peer peer, const Job& job) {
     ++jobs_;
     auto [done, at] =
         hosts_ ? hosts_->build(job, cluster_.now())
@@ -220,11 +222,10 @@ class Rig {
       part.pack.blob.id = cluster_.new_blob().id;
     }
     cluster_.after(at - cluster_.now() + job_time,
-                   [this, report = std::move(done)]() mutable { leader_.on_job_done(std::move(report)); });
+                   [this, peer, report = message_of(done)] { seats_.on_message(peer, report); });
   }
   void answer(Peer peer, const Keep& keep) {
-    leader_.readouts().on_kept(index_of(peer, config_.nodes_of(Role::readout)).value(),
-                               {keep.epoch, keep.serial, keep.through, cluster_.clock()});
+    seats_.on_message(peer, message_of(Kept{keep.epoch, keep.serial, keep.through, cluster_.clock()}));
   }
   void answer(Peer /*peer*/, const Answers& answers) {
     saved_ += answers.saved.size();
@@ -240,6 +241,7 @@ class Rig {
 
   InstantCluster cluster_;
   BuilderWatch builders_;
+  ShardSeats seats_;
   PacketLoss packet_loss_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;

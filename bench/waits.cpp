@@ -12,6 +12,7 @@
 #include "striped_config.h"
 #include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
+#include "trigger/shard/shard_seats.h"
 
 namespace pluck {
 namespace {
@@ -126,11 +127,12 @@ class ModelLeader final : public Machine {
         config_(config),
         cluster_({.store_ms = 5, .swap_ms = 5}),
         builders_(cluster_, config),
+        seats_(cluster_, config, builders_, 0, {}),
         packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
-        leader_({cluster_, cluster_, cluster_, builders_, packet_loss_, notes_, late_witnesses_, config,
-                 config.nodes_of(Role::trigger).front()},
+        leader_({cluster_, cluster_, cluster_, builders_, seats_, packet_loss_, notes_, late_witnesses_,
+                 config, config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}) {
     for (const Node& builder : builders_.nodes()) {
       process_.dial(builder.id);
@@ -170,8 +172,7 @@ class ModelLeader final : public Machine {
 
   void on_open(Peer peer) override { builders_.on_open(index_of(peer, builders_.nodes()).value()); }
   bool on_message(Peer peer, const Message& message) override {
-    return dispatch<JobDone>(message, [&](JobDone report) { leader_.on_job_done(std::move(report)); }) ||
-           dispatch<BuilderState>(message, [&](BuilderState state) {
+    return seats_.on_message(peer, message) || dispatch<BuilderState>(message, [&](BuilderState state) {
              builders_.on_state(index_of(peer, builders_.nodes()).value(), std::move(state));
            });
   }
@@ -230,7 +231,7 @@ class ModelLeader final : public Machine {
       kept.modules.push_back({config_.detector.module_of(link),
                               config_.detector.samples_in({kept.clock, kept.clock + 1ms}).begin});
     }
-    leader_.readouts().on_kept(readout, kept);
+    seats_.on_message(peer, {Kept::kind, encode(kept)});
   }
   void on_sent(Peer /*peer*/, const Answers& answers) {
     for (const SavedAnswer& saved : answers.saved) {
@@ -249,6 +250,7 @@ class ModelLeader final : public Machine {
   const Config& config_;
   InstantCluster cluster_;
   BuilderWatch builders_;
+  ShardSeats seats_;
   PacketLoss packet_loss_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;

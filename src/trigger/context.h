@@ -10,6 +10,7 @@ namespace pluck {
 
 class LateWitnesses;
 class NoteWatch;
+class ShardSeats;
 
 /// With less room than this on the disks, every trigger is refused.
 inline constexpr uint64_t least_free_bytes = 1U << 20;
@@ -20,6 +21,7 @@ struct TriggerContext {
   Register& etcd;
   BlobStore& blobs;
   BuilderWatch& builders;
+  ShardSeats& seats;
   const PacketLoss& packet_loss;
   NoteWatch& notes;
   LateWitnesses& late_witnesses;

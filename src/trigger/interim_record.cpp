@@ -16,6 +16,13 @@ PackList packs_at(const PageBody& body, std::span<const uint32_t> places) {
 
 }  // namespace
 
+ModuleList modules_with(const RangeSet<LinkId>& links, const ModuleList& modules, const Geometry& detector) {
+  ModuleList found;
+  std::ranges::copy_if(modules, std::back_inserter(found),
+                       [&](ModuleId module) { return links.overlaps(detector.links_of(module)); });
+  return found;
+}
+
 std::vector<ListedPacks> PagePacks::of(const Saved& entry) {
   std::vector<ListedPacks> packs;
   for (const auto [list, count] : entry.lists) {

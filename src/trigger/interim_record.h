@@ -22,6 +22,9 @@ namespace pluck {
 
 using SharedLinks = std::shared_ptr<const RangeSet<LinkId>>;
 
+/// Those of the modules that have some of the links.
+ModuleList modules_with(const RangeSet<LinkId>& links, const ModuleList& modules, const Geometry& detector);
+
 /// As a standby keeps it. Every sample of the trigger is in one of the lists, in `missing`, or of an awaited
 /// link.
 struct InterimRecord {

@@ -22,8 +22,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
     : context_(context),
       keys_(std::move(mandate.ledger.keys)),
       unsaved_(std::move(mandate.ledger.unsaved)),
-      claims_(context.config, mandate.office.epoch),
-      readouts_(context, mandate.office.epoch, claims_, mandate.office.silent_readouts),
+      readouts_(context, mandate.office.silent_readouts),
       run_clock_(
           context.world, mandate.run_clock, [this] { return readouts_.detector_now(); },
           readouts_.modules().readouts()),
@@ -42,11 +41,11 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
               .on_command = std::bind_front(&Leader::on_command, this),
               .on_malformed = std::bind_front(&Sessions::close, &sessions_)}),
       stages_(context.config, mandate.office.epoch),
-      dispatcher_(context, readouts_.modules(), stages_, std::bind_front(&Leader::complete, this)),
-      planner_(context, dispatcher_, left_packs_, budget_,
-               std::bind_front(&RecordStage::on_piece, &records_)),
+      shards_(context, {log_, unsaved_, readouts_, left_packs_, stages_},
+              {.on_piece = std::bind_front(&RecordStage::on_piece, &records_),
+               .on_secured = [this](TriggerId id) { secured_.push(id); }}),
       waiting_room_(context.config, readouts_.modules(), std::bind_front(&Leader::on_ripe, this)),
-      admission_(context, log_, dispatcher_, planner_, claims_, departures_),
+      admission_(context, log_, shards_, needs_, departures_),
       judge_(context, keys_, log_, sessions_, throttle_, reprieve_, runs_, admission_, readouts_.modules(),
              budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),
@@ -61,7 +60,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
           {.track = std::bind_front(&Leader::track, this),
            .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
            .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
-      records_(context, {planner_, readouts_, claims_}, log_, runs_, unsaved_, budget_,
+      records_(context, {shards_, needs_, readouts_}, log_, runs_, unsaved_, budget_,
                std::move(mandate.ledger.interim), mandate.office.lineage.has_value()),
       inherited_records_(std::move(mandate.ledger.ungated), records_, sessions_),
       detector_now_(readouts_.detector_now()),
@@ -108,7 +107,7 @@ void Leader::begin_serving() {
   serving_since_ = last_review_ = now_;
   admission_.review(false);
   reprieve_.review(now_, is_open(log_.state().phase), std::nullopt);
-  if (planner_.is_room_short()) {
+  if (shards_.is_room_short()) {
     left_packs_.ask();
   }
 }
@@ -179,10 +178,11 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
 void Leader::track(Trigger& trigger) {
   trigger.cohort = {run_of(trigger.id), exclusion_changes_};
   trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
-  const SampleIndex new_samples{claims_.claim(trigger)};
-  trigger.new_bytes = context_.config.detector.module_bytes({SampleIndex{0}, new_samples});
+  shards_.claim(trigger);
+  needs_.add(trigger);
   if (const SharedLinks awaited = records_.awaited_links(trigger.id)) {
-    claims_.narrow(trigger, awaited);
+    shards_.narrow(trigger, awaited);
+    needs_.narrow(trigger, awaited);
   }
   admission_.add(trigger);
   runs_.on_accepted(run_of(trigger.id));
@@ -191,25 +191,7 @@ void Leader::track(Trigger& trigger) {
 
 void Leader::on_ripe(Trigger& trigger) {
   stages_.count_ready(now_ - trigger.ripe_at);
-  planner_.plan(trigger, records_.awaited_links(trigger.id), now_);
-}
-
-/// With what is known only when it goes out.
-void Leader::complete(Job& job) const {
-  job.epoch = log_.epoch();
-  job.run_id = log_.state().lineage.id_of(job.run);
-  job.unreachable = readouts_.unreachable();
-  job.excluded = log_.state().excluded;
-}
-
-void Leader::on_job_done(JobDone report) {
-  if (report.epoch != log_.epoch()) {
-    return;
-  }
-  log_.change_state().counts.bytes_fetched += report.bytes_fetched;
-  if (std::optional<Progress> progress = dispatcher_.on_done(std::move(report))) {
-    planner_.on_progress(std::move(*progress));
-  }
+  shards_.plan(trigger, records_.awaited_links(trigger.id), now_);
 }
 
 std::optional<TriggerId> Leader::oldest_not_called_saved() {
@@ -251,7 +233,8 @@ void Leader::release_saved() {
         sessions_.tell_saved(waiter, trigger.id, trigger.complete);
       }
       keys_.mark_saved(trigger.decision, trigger.complete);
-      claims_.release(trigger);
+      shards_.release(trigger);
+      needs_.remove(trigger);
       admission_.remove(trigger);
       throttle_.count_saved(trigger);
       counts_.count_saved(trigger, now_);
@@ -264,33 +247,27 @@ void Leader::release_saved() {
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
 /// trigger whose record has gaps and awaits its commit gets both events at once.
 void Leader::announce_accepted() {
-  if (claims_.take_return()) {
-    considered_ = {};
-  }
-  const TriggerId through = std::min(committed_, claims_.secured());
-  for (Trigger* next = unsaved_.after(considered_); next != nullptr && next->id <= through;
-       next = unsaved_.after(next->id)) {
-    if (budget_.is_spent()) {
-      return;
-    }
-    budget_.spend(1 + next->modules.size());
-    considered_ = next->id;
-    if (!next->is_announced && next->complete && !claims_.awaits_silent_node(*next)) {
-      next->is_announced = true;
-      for (const Waiter waiter : next->waiters) {
-        sessions_.tell_accepted(waiter, next->id);
+  for (; !secured_.empty() && secured_.top() <= committed_ && !budget_.is_spent(); secured_.pop()) {
+    budget_.spend(1);
+    if (Trigger* trigger = unsaved_.find(secured_.top()); trigger != nullptr && trigger->complete) {
+      trigger->is_announced = true;
+      for (const Waiter waiter : trigger->waiters) {
+        sessions_.tell_accepted(waiter, trigger->id);
       }
     }
   }
-  considered_ = std::max(considered_, through);
 }
 
 Instant Leader::step() {
   now_ = context_.world.now();
   detector_now_ = readouts_.detector_now();
   has_more_to_do_ = false;
+  if (shards_.is_any_hung()) {
+    return now_ + review_interval;
+  }
   if (!inheritance_.is_tracked()) {
     track_inheritance();
+    shards_.send_orders(records_.recorded());
   }
   if (!inheritance_.is_tracked() || !log_.is_open()) {
     const Instant due = log_.step();
@@ -300,12 +277,13 @@ Instant Leader::step() {
     begin_serving();
   }
   records_.begin_step();
+  run_loop([this] { shards_.take_reports(budget_); });
   run_loop([this] { release_saved(); });
-  run_loop([this] { records_.tell_readouts(); });
-  Instant due = readouts_.step(log_.state().excluded, log_.can_commit());
+  run_loop([this] { records_.narrow_claims(); });
+  Instant due = readouts_.step(log_.state().excluded, log_.can_commit(), needs_.windows());
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
   if (readouts_.take_reuse()) {
-    planner_.forget_all();
+    shards_.forget_all();
   }
 
   set_run_clock();
@@ -314,11 +292,8 @@ Instant Leader::step() {
   if (now_ >= last_review_ + review_interval) {
     review();
   }
-  due = std::min(due, feed_planner());
-  run_loop([this] { dispatcher_.review(budget_); });
-  run_loop([this] { dispatcher_.hand_out(budget_); });
-  due = std::min(due, plan());
-  run_loop([this] { dispatcher_.hand_out(budget_); });
+  due = std::min(due, feed_shards());
+  due = std::min(due, exchange_with_shards());
   run_loop([&] { due = std::min(due, records_.end_step()); });
   runs_.step(oldest_not_called_saved());
   departures_.step();
@@ -334,10 +309,10 @@ void Leader::run_loop(absl::FunctionRef<void()> loop) {
   has_more_to_do_ = has_more_to_do_ || budget_.is_spent();
 }
 
-/// Whenever the planner has room, new decisions and commands get a turn, and so do the triggers that have
+/// Whenever the shards have room, new decisions and commands get a turn, and so do the triggers that have
 /// ripened. These get several times as much, so their queue shrinks however many new ones come.
-Instant Leader::feed_planner() {
-  const bool has_room = !planner_.is_full();
+Instant Leader::feed_shards() {
+  const bool has_room = !shards_.is_full();
   run_loop([this] { take_decisions(); });
   Instant due = never;
   if (has_room) {
@@ -349,7 +324,7 @@ Instant Leader::feed_planner() {
 /// New decisions wait until the work before them is in jobs, where admission sees it.
 void Leader::take_decisions() {
   left_packs_.step();
-  if (!planner_.is_full() && !left_packs_.is_gathering()) {
+  if (!shards_.is_full() && !left_packs_.is_gathering()) {
     inheritance_.resume_more();
   }
   if (run_clock_.is_set()) {
@@ -359,7 +334,7 @@ void Leader::take_decisions() {
     return;
   }
   has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;
-  if (can_judge() && !records_.is_behind() && !planner_.is_full()) {
+  if (can_judge() && !records_.is_behind() && !shards_.is_full()) {
     judge_.judge_reprieved();
     has_more_to_do_ = inbox_.step() || has_more_to_do_;
   }
@@ -371,11 +346,12 @@ bool Leader::can_judge() const {
          !readouts_.awaits_clocks();
 }
 
-/// Decisions that have waited for the planner are taken as soon as it has caught up.
-Instant Leader::plan() {
-  const bool was_full = planner_.is_full();
-  const Instant due = planner_.step(readouts_.silent_links());
-  return was_full && !planner_.is_full() ? now_ : due;
+/// Decisions that have waited for the shards are taken as soon as those have caught up.
+Instant Leader::exchange_with_shards() {
+  const bool was_full = shards_.is_full();
+  const Instant due = shards_.send_orders(records_.recorded());
+  run_loop([this] { shards_.take_reports(budget_); });
+  return was_full && !shards_.is_full() ? now_ : std::min(due, shards_.orders_due());
 }
 
 void Leader::set_run_clock() {
@@ -458,7 +434,7 @@ BusyState Leader::busy_state(bool is_modest) const {
 StageTimes Leader::stage_times() const {
   StageTimes times = stages_.times();
   times.intake = inbox_.stays();
-  times.plan = planner_.round_times();
+  times.plan = shards_.round_times();
   return times;
 }
 
@@ -479,10 +455,10 @@ TriggerStatus Leader::status() const {
   }
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
-  status.backlog_bytes = dispatcher_.backlog_bytes();
+  status.backlog_bytes = shards_.backlog_bytes();
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];
-    const std::optional<SampleIndex> first = claims_.first_claimed(id);
+    const std::optional<SampleIndex> first = needs_.first_needed(id);
     const DetectorTime oldest = first ? config.detector.time_of(*first) : detector_now_;
     module.margin = config.buffer - std::max(0ns, detector_now_ - oldest);
     module.hold_used = admission_.hold_used(id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <queue>
 #include <vector>
 
 #include "trigger/admission/admission.h"
@@ -15,12 +16,11 @@
 #include "trigger/intake/sessions.h"
 #include "trigger/peers/readout_watch.h"
 #include "trigger/peers/wrong_clock_log.h"
-#include "trigger/planning/dispatcher.h"
-#include "trigger/planning/planning_desk.h"
 #include "trigger/planning/waiting_room.h"
 #include "trigger/record/inherited_records.h"
 #include "trigger/record/record_stage.h"
 #include "trigger/run_control.h"
+#include "trigger/shard/shards.h"
 #include "trigger/stage_meter.h"
 #include "trigger/standby/standby.h"
 #include "trigger/status_counts.h"
@@ -30,9 +30,10 @@ namespace pluck {
 
 /// A trigger node for the length of one epoch. This class is a trigger's path, and its parts do the work:
 ///
-///     Inbox -> Judge -> accept -> WaitingRoom -> Planner -> Dispatcher -> (builder)
-///               -> on_job_done -> Planner -> RecordStage <-> LogWriter
-///               -> release_saved -> Sessions
+///     Inbox -> Judge -> accept -> WaitingRoom -> Shards -> (each Shard) -> Shards
+///               -> RecordStage <-> LogWriter -> release_saved -> Sessions
+///
+/// All but the shards is the *sequencer*, which has one thread.
 ///
 /// It works ahead of its commits, but says nothing to a client that is not committed. When it is deposed all
 /// of it is thrown away.
@@ -48,13 +49,11 @@ class Leader {
 
   /// For messages from clients. False if the message makes no sense.
   bool on_client_message(Peer peer, const Message& message);
-  void on_job_done(JobDone report);
   void on_stored_parts(uint32_t builder, StoredPartList list) {
     left_packs_.on_list(builder, std::move(list));
   }
-  void on_builder_lost(uint32_t builder) { dispatcher_.on_close(builder); }
   void on_client_lost(Peer peer);
-  ReadoutWatch& readouts() { return readouts_; }
+  const Shards& shards() const { return shards_; }
   DrainWatch& drains() { return drains_; }
   Instant step();
 
@@ -71,7 +70,6 @@ class Leader {
   void answer_retry(Waiter waiter, const KeyIndex::Entry& known);
   void accept(Waiter waiter, Candidate& candidate);
   void track(Trigger& trigger);
-  void complete(Job& job) const;
   void on_ripe(Trigger& trigger);
   std::optional<TriggerId> oldest_not_called_saved();
   void on_commit(const LogWriter::Commit& commit);
@@ -81,9 +79,9 @@ class Leader {
   void announce_accepted();
   /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
   void run_loop(absl::FunctionRef<void()> loop);
-  Instant feed_planner();
+  Instant feed_shards();
   void take_decisions();
-  Instant plan();
+  Instant exchange_with_shards();
   void set_run_clock();
   bool can_judge() const;
   void review();
@@ -95,7 +93,6 @@ class Leader {
   Budget budget_;  ///< Of the loop in hand.
   KeyIndex keys_;
   TriggerTable unsaved_;
-  ClaimBook claims_;
   ReadoutWatch readouts_;
   RunClock run_clock_;
   LogWriter log_;
@@ -109,9 +106,9 @@ class Leader {
   Throttle throttle_{context_.world, context_.config, inbox_};
   Reprieve reprieve_{context_.config};
   StageMeter stages_;
-  Dispatcher dispatcher_;
-  LeftPacks left_packs_{context_, log_, claims_, readouts_};
-  PlanningDesk planner_;
+  Shards shards_;
+  Needs needs_{context_.config, unsaved_, shards_};
+  LeftPacks left_packs_{context_, log_, needs_, readouts_};
   WaitingRoom waiting_room_;
   Admission admission_;
   Judge judge_;
@@ -127,8 +124,9 @@ class Leader {
   /// The clocks, as read at the start of the event in hand.
   DetectorTime detector_now_;
   Instant now_;
-  TriggerId committed_;   ///< The last trigger whose acceptance is committed.
-  TriggerId considered_;  ///< The triggers up to this one are announced, or await a silent readout node.
+  TriggerId committed_;  ///< The last trigger whose acceptance is committed.
+  /// The triggers whose claims are acknowledged, until their acceptance is committed too.
+  std::priority_queue<TriggerId, std::deque<TriggerId>, std::greater<>> secured_;
   Instant last_review_;
   StatusCounts counts_;
 };

@@ -35,6 +35,15 @@ struct KeptPacks {
     lists.insert(lists.end(), packs.lists.begin(), packs.lists.end());
   }
 
+  void add(KeptPacks&& packs) {
+    if (own.empty() && lists.empty()) {
+      *this = std::move(packs);
+      return;
+    }
+    own.insert(own.end(), packs.own.begin(), packs.own.end());
+    std::ranges::move(packs.lists, std::back_inserter(lists));
+  }
+
   /// It overwrites `pointers`, and lasts as long as they do.
   RecordPacks view(std::vector<const PackRef*>& pointers) const {
     pointers.clear();

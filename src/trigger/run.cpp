@@ -1,11 +1,13 @@
 #include "trigger/run.h"
 
 #include <ctime>
+#include <thread>
 
 #include "etcd/etcd_register.h"
 #include "net/socket_world.h"
 #include "note/note_file.h"
 #include "trigger/peers/packet_loss.h"
+#include "trigger/shard_layout.h"
 #include "trigger/trigger_node.h"
 
 namespace pluck {
@@ -28,7 +30,9 @@ Result<> run_trigger(const Config& config, const Node& node) {
     return loss.is_heavy();
   });
   PLUCK_TRY(etcd);
-  run_with_note(**world, config, node, *make_trigger_node(**world, **etcd, config, node, processor_time));
+  const uint32_t threads = shard_threads(config, std::thread::hardware_concurrency());
+  run_with_note(**world, config, node,
+                *make_trigger_node(**world, **etcd, config, node, threads, processor_time));
   return {};
 }
 

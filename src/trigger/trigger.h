@@ -6,6 +6,7 @@
 #include "net/world.h"
 #include "trigger/cohort.h"
 #include "trigger/intake/key_index.h"
+#include "trigger/shard_set.h"
 
 namespace pluck {
 
@@ -31,6 +32,10 @@ struct Trigger {
   bool complete = true;         ///< Until its record says otherwise.
   bool is_announced = false;    ///< Whether its clients have been told `accepted`.
   bool overtakes = false;       ///< Whether it goes in the reserved class, past other clients' backlog.
+  bool is_counted = false;      ///< As in Needs.
+  ShardSet shards;              ///< Those that have a part of it.
+  ShardSet unsecured;           ///< Those whose nodes have yet to acknowledge its claims.
+  ShardSet unjoined;            ///< Those that owe it a piece of its record.
   absl::InlinedVector<Waiter, 1> waiters;
 };
 

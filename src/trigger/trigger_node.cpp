@@ -5,6 +5,7 @@
 #include "core/wording.h"
 #include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
+#include "trigger/shard/shard_seats.h"
 #include "trigger/standby/standby.h"
 
 namespace pluck {
@@ -12,14 +13,16 @@ namespace {
 
 class TriggerNode : public Machine {
  public:
-  TriggerNode(World& world, Register& etcd, const Config& config, const Node& self,
+  TriggerNode(World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
               StepMeter::ProcessorTime processor_time)
       : blobs_(BlobStore::create(world, config)),
         builders_(world, config),
+        seats_(world, config, builders_, shard_threads, processor_time),
         packet_loss_(world, config, self),
         notes_(world, config),
         late_witnesses_(world, config, *blobs_, notes_),
-        context_{world, etcd, *blobs_, builders_, packet_loss_, notes_, late_witnesses_, config, self},
+        context_{world,        etcd,   *blobs_,         builders_, seats_,
+                 packet_loss_, notes_, late_witnesses_, config,    self},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {}
@@ -33,8 +36,8 @@ class TriggerNode : public Machine {
       blobs_->on_open(peer);
     } else if (const auto builder = index_of(peer, builders_.nodes())) {
       builders_.on_open(*builder);
-    } else if (const auto readout = index_of(peer, readouts_); readout && leader_) {
-      leader_->readouts().on_open(*readout);
+    } else if (index_of(peer, readouts_)) {
+      seats_.on_open(peer);
     } else if (peer < first_accepted_peer && context_.config.node(dialled_node(peer)).role == Role::trigger) {
       on_relay_line(peer);
     }
@@ -54,10 +57,8 @@ class TriggerNode : public Machine {
       standby_->relay().on_close(peer);
       return;
     }
-    if (builder) {
-      leader_->on_builder_lost(*builder);
-    } else if (const auto readout = index_of(peer, readouts_)) {
-      leader_->readouts().on_close(*readout);
+    if (builder || index_of(peer, readouts_)) {
+      seats_.on_close(peer);
     } else {
       leader_->on_client_lost(peer);
     }
@@ -76,15 +77,12 @@ class TriggerNode : public Machine {
       return dispatch<Report>(message, take) || blobs_->on_message(peer, message);
     }
     if (const auto builder = index_of(peer, builders_.nodes())) {
-      return dispatch<BuilderState, JobDone, KeptVia, StoredPartList>(
-          message, [&](auto body) { from_builder(*builder, std::move(body)); });
+      return dispatch<BuilderState, StoredPartList>(
+                 message, [&](auto body) { from_builder(*builder, std::move(body)); }) ||
+             seats_.on_message(peer, message);
     }
-    if (const auto readout = index_of(peer, readouts_)) {
-      return dispatch<Kept>(message, [&](Kept kept) {
-        if (is_serving()) {
-          leader_->readouts().on_kept(*readout, std::move(kept));
-        }
-      });
+    if (index_of(peer, readouts_)) {
+      return seats_.on_message(peer, message);
     }
     if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
       return true;
@@ -119,7 +117,9 @@ class TriggerNode : public Machine {
     if (leader_ && leader_->is_deposed()) {
       spdlog::warn("no longer the leader");
       leader_.reset();
-      standby_ = std::make_unique<Standby>(context_, true, step_meter_.forbearance(context_.world.now()));
+      const Instant now = context_.world.now();
+      standby_ =
+          std::make_unique<Standby>(context_, true, seats_.forbearance(step_meter_.forbearance(now), now));
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
@@ -141,18 +141,6 @@ class TriggerNode : public Machine {
   }
 
   void from_builder(uint32_t builder, BuilderState state) { builders_.on_state(builder, std::move(state)); }
-
-  void from_builder(uint32_t /*builder*/, KeptVia via) {
-    if (is_serving()) {
-      leader_->readouts().on_kept(via.readout, std::move(via.kept), true);
-    }
-  }
-
-  void from_builder(uint32_t /*builder*/, JobDone report) {
-    if (is_serving()) {
-      leader_->on_job_done(std::move(report));
-    }
-  }
 
   void from_builder(uint32_t builder, StoredPartList list) {
     if (is_serving()) {
@@ -226,8 +214,7 @@ class TriggerNode : public Machine {
                       "the owner of HOST.note in the cluster's folder, and the room on its disk",
                       some_of(hosts, 8)));
     }
-    if (const auto names =
-            leader_ ? leader_->readouts().reached_by_detour() : std::vector<std::string_view>();
+    if (const auto names = leader_ ? leader_->shards().reached_by_detour() : std::vector<std::string_view>();
         !names.empty()) {
       report.alarms.push_back(
           fmt::format("it reaches {} only through a builder; look for a broken path", some_of(names, 8)));
@@ -237,6 +224,7 @@ class TriggerNode : public Machine {
 
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
+  ShardSeats seats_;
   PacketLoss packet_loss_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;
@@ -256,8 +244,9 @@ class TriggerNode : public Machine {
 }  // namespace
 
 std::unique_ptr<Machine> make_trigger_node(World& world, Register& etcd, const Config& config,
-                                           const Node& self, StepMeter::ProcessorTime processor_time) {
-  return std::make_unique<TriggerNode>(world, etcd, config, self, std::move(processor_time));
+                                           const Node& self, uint32_t shard_threads,
+                                           StepMeter::ProcessorTime processor_time) {
+  return std::make_unique<TriggerNode>(world, etcd, config, self, shard_threads, std::move(processor_time));
 }
 
 }  // namespace pluck

@@ -9,9 +9,9 @@
 namespace pluck {
 
 /// A trigger node, which is in turn a Standby and a Leader. It keeps nothing on disk. By default its steps
-/// take no time, as in the simulator.
+/// take no time, as in the simulator. With no `shard_threads` its one shard is inline.
 std::unique_ptr<Machine> make_trigger_node(
-    World& world, Register& etcd, const Config& config, const Node& self,
+    World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
     StepMeter::ProcessorTime processor_time = [] { return Duration{}; });
 
 }  // namespace pluck

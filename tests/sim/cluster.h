@@ -41,6 +41,8 @@ class Cluster {
   std::map<std::string, std::optional<HostNote>> notes;  ///< By host. Entries must not be erased.
   /// What trigger nodes start from, if that is not the cluster's configuration.
   std::optional<Config> trigger_config;
+  /// For the trigger nodes that start from now on. Without it, each draws its own.
+  std::optional<uint32_t> shard_threads;
   /// Hears of each node as it starts.
   std::function<void(const Node&)> on_start;
 

@@ -36,6 +36,7 @@ void draw_surroundings(Trial& trial) {
   network.bytes_per_second = random.one_of({1e9, 1e8, 1e7});
   network.socket_bytes = random.one_of({16U << 10, 256U << 10});
   network.give_up = random.between(2500ms, 10s);
+  network.queue_delay = random.spread(100us, 30ms);
   trial.cluster.etcd.latency = random.spread(500us, 30ms);
 
   if (random.chance(0.3)) {

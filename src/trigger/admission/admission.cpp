@@ -18,19 +18,18 @@ int64_t part_of(int64_t whole, double share) {
 
 }  // namespace
 
-Admission::Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-                     PlanningDesk& planner, const ClaimBook& claims, const Departures& departures)
+Admission::Admission(const TriggerContext& context, const LogWriter& log, Shards& shards, Needs& needs,
+                     const Departures& departures)
     : context_(context),
       log_(log),
-      dispatcher_(dispatcher),
-      planner_(planner),
-      claims_(claims),
+      shards_(shards),
+      needs_(needs),
       departures_(departures),
-      size_limit_(context.config.detector, dispatcher.groups()),
-      gauge_(context.world, dispatcher, context.builders.nodes().size()),
-      disks_(context, claims, job_interval(context.config, dispatcher.groups())),
+      size_limit_(context.config.detector, shards.groups()),
+      gauge_(context.world, shards.backlogs(), context.builders.nodes().size()),
+      disks_(context, needs, job_interval(context.config, shards.groups())),
       hold_samples_(context.config.detector.frames_in(context.config.hold) * frame_samples),
-      groups_(dispatcher.groups().size()) {
+      groups_(shards.groups().size()) {
   const Config& config = context.config;
   std::vector<TypeShare> parts{{"", 1}};
   for (const TypeShare& reserved : config.shares) {
@@ -42,8 +41,7 @@ Admission::Admission(const TriggerContext& context, const LogWriter& log, const 
                        .wait = Duration{part_of(config.max_wait.count(), share)},
                        .hold_samples = part_of(hold_samples_, share),
                        .max_triggers = part_of(max_unsaved, share),
-                       .max_windows = part_of(max_claimed_windows, share),
-                       .demand = Demand(config.shares.empty() ? 0 : config.detector.modules)});
+                       .max_windows = part_of(max_claimed_windows, share)});
   }
 }
 
@@ -81,9 +79,9 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (disks_.is_allocation_late(bytes)) {
     return busy("backlog is full");
   }
-  const bool all_have_room = !any_class_is_full_ && !claims_.is_any_hold_taken() &&
-                             claims_.windows() < shares_[0].max_windows &&
-                             claims_.demand().surely_fits(modules, frames, shares_[0].hold_samples);
+  const bool all_have_room = !any_class_is_full_ && !shards_.is_any_overfull() &&
+                             needs_.windows() < shares_[0].max_windows &&
+                             needs_.all().surely_fits(modules, frames, shares_[0].hold_samples);
   for (const ModuleId module : modules) {
     if (departures_.is_closed(module)) {
       return busy(fmt::format("module {}: its readout host is going down", module));
@@ -91,7 +89,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
     if (!all_have_room &&
         (class_is_full(module, asker) || node_is_full(module, share) || !fits(module, frames, share))) {
       shares_[share].turned_away[module] = frames;
-      planner_.note_refused(modules, samples);
+      shards_.note_refused(modules, samples);
       return busy(fmt::format("module {}: readout backlog", module));
     }
   }
@@ -131,8 +129,7 @@ std::optional<DeadCause> Admission::lack_of_room(Asker asker) const {
 bool Admission::is_busy(ModuleId module, Asker asker) const {
   const uint32_t share = asker.share;
   const int64_t margin = shares_[0].hold_samples / 20;
-  const bool is_full =
-      !claims_.demand().fits(module, {}, shares_[0].hold_samples - margin - claims_.hold_taken(module));
+  const bool is_full = !needs_.all().fits(module, {}, shares_[0].hold_samples - margin - hold_taken(module));
   return departures_.is_closed(module) || class_is_full(module, asker) || node_is_full(module, share) ||
          (is_full && !has_own_room(share, module, shares_[share].hold_samples / 20) &&
           !has_common_room(module, margin));
@@ -145,19 +142,19 @@ bool Admission::class_is_full(ModuleId module, Asker asker) const {
     return false;
   }
   return (group.normal.is_full && (!all_are_full_ || asker.is_modest) && !has_own_room(share)) ||
-         (group.bulk.is_full && planner_.is_over_share(module) &&
+         (group.bulk.is_full && shards_.is_over_share(module) &&
           !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
 bool Admission::node_is_full(ModuleId module, uint32_t share) const {
-  return !claims_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
+  return !needs_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
-  const int64_t growth = shares_.size() > 1 ? shares_[share].demand.growth(module, frames) : 0;
+  const int64_t growth = shares_.size() > 1 ? needs_.of_share(share).growth(module, frames) : 0;
   const bool is_entitled = has_own_room(share, module, growth) || has_common_room(module, growth);
   const int64_t limit = is_entitled ? hold_samples_ : shares_[0].hold_samples;
-  return claims_.demand().fits(module, frames, limit - claims_.hold_taken(module));
+  return needs_.all().fits(module, frames, limit - hold_taken(module));
 }
 
 bool Admission::has_own_room(uint32_t share) const {
@@ -166,7 +163,7 @@ bool Admission::has_own_room(uint32_t share) const {
 }
 
 bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) const {
-  return share > 0 && shares_[share].demand.fits(module, {}, shares_[share].hold_samples - samples);
+  return share > 0 && needs_.of_share(share).fits(module, {}, shares_[share].hold_samples - samples);
 }
 
 /// What a type holds within its share takes nothing from the common part. Windows that overlap count once
@@ -175,15 +172,15 @@ bool Admission::has_common_room(ModuleId module, int64_t samples) const {
   if (shares_.size() == 1) {
     return false;
   }
-  int64_t used = shares_[0].demand.size(module) + claims_.hold_taken(module);
-  for (const Share& reserved : std::span(shares_).subspan(1)) {
-    used += std::max<int64_t>(0, reserved.demand.size(module) - reserved.hold_samples);
+  int64_t used = needs_.of_share(0).size(module) + hold_taken(module);
+  for (uint32_t share = 1; share < shares_.size(); ++share) {
+    used += std::max<int64_t>(0, needs_.of_share(share).size(module) - shares_[share].hold_samples);
   }
   return used + samples <= shares_[0].hold_samples;
 }
 
 double Admission::hold_used(ModuleId module) const {
-  const int64_t used = std::min(claims_.demand().size(module) + claims_.hold_taken(module), hold_samples_);
+  const int64_t used = std::min(needs_.all().size(module) + hold_taken(module), hold_samples_);
   return static_cast<double>(used) / static_cast<double>(hold_samples_);
 }
 
@@ -204,7 +201,7 @@ void Admission::remove(const Trigger& trigger) {
 }
 
 void Admission::review_waiver() {
-  planner_.waive_shares(!huge_.empty() && most_wait_ <= shares_[0].wait / 2);
+  shards_.waive_shares(!huge_.empty() && most_wait_ <= shares_[0].wait / 2);
 }
 
 void Admission::count(const Trigger& trigger, int64_t sign) {
@@ -216,11 +213,6 @@ void Admission::count(const Trigger& trigger, int64_t sign) {
   own.triggers += trigger.share > 0 ? sign : 0;
   own.bytes += sign * static_cast<int64_t>(context_.config.detector.module_bytes(trigger.samples) *
                                            trigger.modules.size());
-  if (sign > 0) {
-    own.demand.add(whole_frames(trigger.samples), trigger.modules);
-  } else {
-    own.demand.remove(whole_frames(trigger.samples), trigger.modules);
-  }
 }
 
 void Admission::Backlog::review(Duration wait, Duration longest) {
@@ -231,7 +223,7 @@ void Admission::Backlog::review(Duration wait, Duration longest) {
 void Admission::review(bool is_throttling) {
   is_throttling_ = is_throttling;
   disks_.review(log_.state().phase != RunPhase::stopped);
-  planner_.note_room(disks_.is_short(planner_.recent_doubts()));
+  shards_.note_room(disks_.is_short(shards_.recent_doubts()));
   const Duration max_wait = context_.config.max_wait;
   gauge_.review();
   // A reserved job that is only slow, behind another type's bytes on the network, must not cost its type its
@@ -241,7 +233,6 @@ void Admission::review(bool is_throttling) {
   review_stall();
   review_waiver();
   for (uint32_t share = 0; share < shares_.size(); ++share) {
-    shares_[share].demand.total_size();  // This frees what it has noted of saved triggers.
     std::erase_if(shares_[share].turned_away,
                   [&](const auto& entry) { return fits(entry.first, entry.second, share); });
   }

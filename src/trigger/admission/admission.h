@@ -8,11 +8,12 @@
 #include "trigger/admission/backlog_gauge.h"
 #include "trigger/admission/departures.h"
 #include "trigger/admission/disk_room.h"
+#include "trigger/admission/needs.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/intake/candidate.h"
 #include "trigger/intake/sessions.h"
-#include "trigger/peers/claim_book.h"
-#include "trigger/planning/planning_desk.h"
+#include "trigger/planning/job_limits.h"
+#include "trigger/shard/shards.h"
 
 namespace pluck {
 
@@ -36,8 +37,8 @@ namespace pluck {
 /// and are refused only if that class is behind too.
 class Admission {
  public:
-  Admission(const TriggerContext& context, const LogWriter& log, const Dispatcher& dispatcher,
-            PlanningDesk& planner, const ClaimBook& claims, const Departures& departures);
+  Admission(const TriggerContext& context, const LogWriter& log, Shards& shards, Needs& needs,
+            const Departures& departures);
 
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
@@ -93,7 +94,6 @@ class Admission {
     // is reserved.
     int64_t triggers = 0;
     int64_t bytes = 0;  ///< Without sharing.
-    Demand demand;
     /// The latest window that a module had no room for, until it has.
     std::map<ModuleId, SampleRange> turned_away;
   };
@@ -116,7 +116,9 @@ class Admission {
   void count(const Trigger& trigger, int64_t sign);
   bool has_own_room(uint32_t share, ModuleId module, int64_t samples) const;
   bool has_common_room(ModuleId module, int64_t samples) const;
-  const Group& group_of(ModuleId module) const { return groups_[dispatcher_.groups().of(module)]; }
+  /// An overfull node has none of its hold left for any module.
+  int64_t hold_taken(ModuleId module) const { return shards_.is_overfull(module) ? hold_samples_ : 0; }
+  const Group& group_of(ModuleId module) const { return groups_[shards_.groups().of(module)]; }
   std::optional<DeadCause> lack_of_room(Asker asker) const;
   bool class_is_full(ModuleId module, Asker asker) const;
   void review_stall();
@@ -127,9 +129,8 @@ class Admission {
 
   TriggerContext context_;
   const LogWriter& log_;
-  const Dispatcher& dispatcher_;
-  PlanningDesk& planner_;
-  const ClaimBook& claims_;
+  Shards& shards_;
+  const Needs& needs_;
   const Departures& departures_;
   SizeLimit size_limit_;
   BacklogGauge gauge_;

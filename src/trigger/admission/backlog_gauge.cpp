@@ -15,8 +15,8 @@ Duration time_at(double bytes_per_second, uint64_t bytes) {
 
 }  // namespace
 
-BacklogGauge::BacklogGauge(World& world, const Dispatcher& dispatcher, size_t builders)
-    : world_(world), dispatcher_(dispatcher), drains_(dispatcher.groups().size()) {
+BacklogGauge::BacklogGauge(World& world, std::span<const ByClass<JobBacklog>> backlogs, size_t builders)
+    : world_(world), backlogs_(backlogs), drains_(backlogs.size()) {
   const double assumed =
       assumed_bytes_per_second * static_cast<double>(builders) / static_cast<double>(drains_.size());
   for (ByClass<Drain>& drains : drains_) {
@@ -28,7 +28,7 @@ BacklogGauge::BacklogGauge(World& world, const Dispatcher& dispatcher, size_t bu
 }
 
 /// The speed shows only while jobs are queuing. A stall is no measure of it, and shows in the delay.
-void BacklogGauge::Drain::measure(const Dispatcher::Backlog& backlog, Instant now) {
+void BacklogGauge::Drain::measure(const JobBacklog& backlog, Instant now) {
   const Duration measured = now - measured_since;
   const uint64_t finished = backlog.bytes_finished - finished_before;
   if (backlog.is_saturated && finished > 0) {
@@ -49,16 +49,16 @@ void BacklogGauge::review() {
   bytes_per_second_ = 0;
   for (uint32_t group = 0; group < drains_.size(); ++group) {
     for (const JobClass job_class : all_classes) {
-      const Dispatcher::Backlog backlog = dispatcher_.backlog(group, job_class);
+      const JobBacklog& backlog = backlogs_[group][job_class];
       Drain& drain = drains_[group][job_class];
       drain.measure(backlog, now);
       // Without a queue the speed is out of date, and a new job would not wait for the others anyway.
       const Duration queued = backlog.is_saturated ? time_at(drain.bytes_per_second, backlog.bytes) : 0ns;
-      drain.wait = std::max(queued, backlog.delay);
+      drain.wait = std::max(queued, backlog.delay(now));
       finished += backlog.bytes_finished;
-      longest_delay = std::max(longest_delay, backlog.delay);
+      longest_delay = std::max(longest_delay, backlog.delay(now));
     }
-    reserved_delay = std::max(reserved_delay, dispatcher_.backlog(group, JobClass::reserved).delay);
+    reserved_delay = std::max(reserved_delay, backlogs_[group][JobClass::reserved].delay(now));
     bytes_per_second_ += drains_[group][JobClass::normal].bytes_per_second;
   }
   if (std::exchange(bytes_finished_, finished) != finished) {

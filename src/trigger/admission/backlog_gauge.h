@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "trigger/planning/dispatcher.h"
+#include "net/world.h"
+#include "trigger/planning/planning.h"
 
 namespace pluck {
 
@@ -11,7 +12,8 @@ namespace pluck {
 /// that is the speed of the group's slowest host that answers.
 class BacklogGauge {
  public:
-  BacklogGauge(World& world, const Dispatcher& dispatcher, size_t builders);
+  /// `backlogs` are by group, and are kept up to date by the caller.
+  BacklogGauge(World& world, std::span<const ByClass<JobBacklog>> backlogs, size_t builders);
 
   /// Measures. Call it every few milliseconds.
   void review();
@@ -31,11 +33,11 @@ class BacklogGauge {
     Instant measured_since;
     uint64_t finished_before = 0;
 
-    void measure(const Dispatcher::Backlog& backlog, Instant now);
+    void measure(const JobBacklog& backlog, Instant now);
   };
 
   World& world_;
-  const Dispatcher& dispatcher_;
+  std::span<const ByClass<JobBacklog>> backlogs_;
   std::vector<ByClass<Drain>> drains_;  ///< By group.
   double bytes_per_second_ = 1;         ///< Of the normal class, in all groups.
   Duration stall_{};

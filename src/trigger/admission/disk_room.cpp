@@ -20,9 +20,9 @@ int64_t samples_of(const Trigger& trigger) {
 
 }  // namespace
 
-DiskRoom::DiskRoom(const TriggerContext& context, const ClaimBook& claims, Duration job_interval)
+DiskRoom::DiskRoom(const TriggerContext& context, Needs& needs, Duration job_interval)
     : context_(context),
-      claims_(claims),
+      needs_(needs),
       sample_bytes_(context.config.detector.module_bytes({SampleIndex{0}, SampleIndex{1}})),
       overhead_(context.config, job_interval) {}
 
@@ -50,7 +50,7 @@ void DiskRoom::remove(const Trigger& trigger) {
 }
 
 uint64_t DiskRoom::need() const {
-  const int64_t all = claims_.demand().total_size() + claims_.narrowed_size();
+  const int64_t all = needs_.total_size();
   int64_t samples = 0;
   for (const auto& [cohort, own] : samples_) {
     samples += std::min(own, all);
@@ -65,7 +65,7 @@ bool DiskRoom::need_fits(uint64_t bytes) const {
   }
   const auto for_each_cohort = static_cast<int64_t>((bytes - overhead_.bytes()) / sample_bytes_ /
                                                     std::max<size_t>(1, samples_.size()));
-  return claims_.demand().total_fits(for_each_cohort - claims_.narrowed_size()) || need() <= bytes;
+  return needs_.total_fits(for_each_cohort) || need() <= bytes;
 }
 
 bool DiskRoom::is_allocated_for(uint64_t bytes) {

@@ -3,10 +3,10 @@
 #include <map>
 #include <optional>
 
+#include "trigger/admission/needs.h"
 #include "trigger/admission/overhead.h"
 #include "trigger/admission/room_claim.h"
 #include "trigger/context.h"
-#include "trigger/peers/claim_book.h"
 
 namespace pluck {
 
@@ -22,7 +22,7 @@ namespace pluck {
 /// its room, which they have nearly always done in advance.
 class DiskRoom {
  public:
-  DiskRoom(const TriggerContext& context, const ClaimBook& claims, Duration job_interval);
+  DiskRoom(const TriggerContext& context, Needs& needs, Duration job_interval);
 
   /// The size of the last record that earlier leaders accepted, or 0 if that is not known.
   void inherit(uint64_t last_taken_bytes) { last_taken_bytes_ = last_taken_bytes; }
@@ -71,7 +71,7 @@ class DiskRoom {
   void review_claim();
 
   TriggerContext context_;
-  const ClaimBook& claims_;
+  Needs& needs_;
   uint64_t sample_bytes_;  ///< For one module.
   RoomClaim claim_;
   Overhead overhead_;

@@ -1,6 +1,5 @@
 #include "trigger/peers/claim_book.h"
 
-#include <map>
 #include <set>
 
 namespace pluck {
@@ -24,31 +23,24 @@ void widen(SampleSet& spans, const SampleSet& more) {
 
 }  // namespace
 
-ClaimBook::ClaimBook(const Config& config, Epoch epoch)
+ClaimBook::ClaimBook(const Config& config, std::span<const uint32_t> own, Epoch epoch)
     : config_(config),
       epoch_(epoch),
       hold_samples_(config.detector.frames_in(config.hold) * frame_samples),
       readouts_(config.nodes_of(Role::readout).size()),
+      own_(own),
+      readouts_of_(config.detector.modules),
       demand_(config.detector.modules),
       listings_(config.detector.modules) {
-  std::map<std::vector<uint32_t>, uint32_t> known_groups;
-  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
-    const ModuleId module{static_cast<uint32_t>(group_of_.size())};
-    Group group;
+  for (ModuleId module; const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     for (const LinkRun& run : runs) {
       std::vector<ModuleId>& served = readouts_[run.readout].modules;
       if (served.empty() || served.back() != module) {
         served.push_back(module);
-        group.readouts.push_back(run.readout);
+        readouts_of_[module.value].push_back(run.readout);
       }
     }
-    const auto [known, is_new] = known_groups.emplace(group.readouts, groups_.size());
-    group_of_.push_back(known->second);
-    if (is_new) {
-      for (const uint32_t readout : groups_.emplace_back(std::move(group)).readouts) {
-        readouts_[readout].groups.push_back(known->second);
-      }
-    }
+    ++module;
   }
   std::ranges::for_each(readouts_, start_afresh);
 }
@@ -60,13 +52,13 @@ void ClaimBook::start_afresh(Readout& readout) {
   readout.is_urgent = true;
 }
 
-int64_t ClaimBook::claim(const Trigger& trigger) {
+int64_t ClaimBook::claim(const TriggerPart& trigger) {
   claimed_ = trigger.id;
   const SampleRange frames = whole_frames(trigger.samples);
-  count_windows(trigger, 1);
+  windows_ += std::ssize(trigger.modules);
   if (frames.begin < endangered_) {
     for (const ModuleId module : trigger.modules) {
-      for (const uint32_t readout : readouts_of(module)) {
+      for (const uint32_t readout : readouts_of_[module.value]) {
         readouts_[readout].is_urgent = true;
       }
     }
@@ -74,8 +66,8 @@ int64_t ClaimBook::claim(const Trigger& trigger) {
   return demand_.add(frames, trigger.modules);
 }
 
-void ClaimBook::release(const Trigger& trigger) {
-  count_windows(trigger, -1);
+void ClaimBook::release(const TriggerPart& trigger) {
+  windows_ -= std::ssize(trigger.modules);
   const SampleRange frames = whole_frames(trigger.samples);
   const auto found = narrowed_.empty() ? narrowed_.end() : narrowed_.find(trigger.id);
   if (found == narrowed_.end()) {
@@ -99,7 +91,7 @@ ModuleId ClaimBook::place_of(ModuleId module, const Readout& readout) {
       static_cast<uint32_t>(std::ranges::lower_bound(readout.modules, module) - readout.modules.begin())};
 }
 
-ModuleList ClaimBook::places_of(const Trigger& trigger, const Readout& readout) {
+ModuleList ClaimBook::places_of(const TriggerPart& trigger, const Readout& readout) {
   ModuleList places;
   for (ModuleId place; place.value < readout.modules.size(); ++place) {
     if (std::ranges::binary_search(trigger.modules, readout.modules[place.value])) {
@@ -109,12 +101,12 @@ ModuleList ClaimBook::places_of(const Trigger& trigger, const Readout& readout) 
   return places;
 }
 
-void ClaimBook::narrow(const Trigger& trigger, const SharedLinks& awaited) {
+void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
   demand_.set_recent({}, 0);
   if (last_awaited_.first != awaited) {
     std::set<uint32_t> nodes;
     for (LinkId link; link.value < config_.detector.links(); ++link) {
-      if (awaited->contains(link)) {
+      if (awaited->contains(link) && std::ranges::binary_search(own_, config_.readout_of(link))) {
         nodes.insert(config_.readout_of(link));
       }
     }
@@ -128,7 +120,6 @@ void ClaimBook::narrow(const Trigger& trigger, const SharedLinks& awaited) {
     if (const ModuleList places = places_of(trigger, readout); !places.empty()) {
       if (!readout.narrowed) {
         readout.narrowed.emplace(readout.modules.size());
-        with_narrowed_.push_back(index);
       }
       narrowed_size_ += readout.narrowed->add(frames, places);
     }
@@ -136,27 +127,14 @@ void ClaimBook::narrow(const Trigger& trigger, const SharedLinks& awaited) {
   demand_.remove(frames, trigger.modules);
 }
 
-std::optional<SampleIndex> ClaimBook::first_claimed(ModuleId module) const {
-  std::vector<SampleRange> firsts = demand_.ranges(module, all_time, 1);
-  for (const uint32_t index : readouts_of(module)) {
-    if (const Readout& readout = readouts_[index]; readout.narrowed) {
-      std::ranges::copy(readout.narrowed->ranges(place_of(module, readout), all_time, 1),
-                        std::back_inserter(firsts));
+std::vector<ModuleId> ClaimBook::overfull_modules() const {
+  std::vector<ModuleId> modules;
+  for (const uint32_t index : own_) {
+    if (const Readout& readout = readouts_[index]; readout.is_overfull) {
+      modules.insert(modules.end(), readout.modules.begin(), readout.modules.end());
     }
   }
-  return firsts.empty() ? std::nullopt : std::optional(std::ranges::min(firsts).begin);
-}
-
-int64_t ClaimBook::hold_taken(ModuleId module) const {
-  int64_t most = 0;
-  for (const uint32_t index : with_narrowed_) {
-    const Readout& readout = readouts_[index];
-    if (readout.narrowed && std::ranges::binary_search(readout.modules, module)) {
-      most = std::max(
-          most, readout.is_overfull ? hold_samples_ : readout.narrowed->size(place_of(module, readout)));
-    }
-  }
-  return most;
+  return modules;
 }
 
 /// Samples that both kinds of trigger need count once.
@@ -179,32 +157,13 @@ bool ClaimBook::is_overfull(const Readout& readout) const {
   return false;
 }
 
-void ClaimBook::count_windows(const Trigger& trigger, int64_t sign) {
-  windows_ += sign * std::ssize(trigger.modules);
-  for (const ModuleId module : trigger.modules) {
-    groups_[group_of_[module.value]].windows += sign;
-  }
-}
-
-int64_t ClaimBook::most_windows_at(ModuleId module) const {
-  int64_t most = 0;
-  for (const uint32_t readout : readouts_of(module)) {
-    int64_t windows = 0;
-    for (const uint32_t group : readouts_[readout].groups) {
-      windows += groups_[group].windows;
-    }
-    most = std::max(most, windows);
-  }
-  return most;
-}
-
 void ClaimBook::spread_changes(ModuleId module) {
   const SampleSet changed = demand_.take_changed(module);
   if (changed.empty()) {
     return;
   }
   listings_[module.value] = {};
-  for (const uint32_t index : readouts_of(module)) {
+  for (const uint32_t index : readouts_of_[module.value]) {
     Readout& readout = readouts_[index];
     note_changes(readout, place_of(module, readout).value, changed);
   }
@@ -334,12 +293,10 @@ void ClaimBook::review() {
   secured_ = claimed_;
   any_passed_over_ = false;
   narrowed_size_ = 0;
-  with_narrowed_.clear();
-  for (uint32_t index = 0; index < readouts_.size(); ++index) {
+  for (const uint32_t index : own_) {
     const Readout& readout = readouts_[index];
     if (readout.narrowed) {
       narrowed_size_ += readout.narrowed->total_size();
-      with_narrowed_.push_back(index);
     }
     if (readout.is_passed_over) {
       any_passed_over_ = true;
@@ -349,10 +306,10 @@ void ClaimBook::review() {
   }
 }
 
-bool ClaimBook::awaits_silent_node(const Trigger& trigger) const {
+bool ClaimBook::awaits_silent_node(const TriggerPart& trigger) const {
   const auto lags = [&](uint32_t readout) { return readouts_[readout].acknowledged < trigger.id; };
   return any_passed_over_ && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
-           return std::ranges::any_of(readouts_of(module), lags);
+           return std::ranges::any_of(readouts_of_[module.value], lags);
          });
 }
 

@@ -9,12 +9,18 @@
 #include "format/readout_messages.h"
 #include "trigger/interim_record.h"
 #include "trigger/peers/demand.h"
-#include "trigger/trigger.h"
 
 namespace pluck {
 
-/// What the leader claims on each readout node for its unsaved triggers (R3), and how much of that each node
-/// has acknowledged. It writes the Keeps and reads the answers. When and how they travel is the
+/// A trigger's window on those of its modules that one shard owns.
+struct TriggerPart {
+  TriggerId id;
+  SampleRange samples;
+  ModuleList modules;
+};
+
+/// What a shard claims on each of its readout nodes for the unsaved triggers (R3), and how much of that each
+/// node has acknowledged. It writes the Keeps and reads the answers. When and how they travel is the
 /// ReadoutWatch's business: they may be lost, repeated, or overtake each other.
 ///
 /// For each node and module it knows the spans of time in which the node may be behind, as of the last Keep
@@ -28,30 +34,21 @@ namespace pluck {
 /// acknowledges nothing more.
 class ClaimBook {
  public:
-  ClaimBook(const Config& config, Epoch epoch);
+  /// `own` are the nodes, and must outlive the book.
+  ClaimBook(const Config& config, std::span<const uint32_t> own, Epoch epoch);
 
   /// Triggers are claimed in ascending order, and released once their records are committed. Returns at least
   /// the number of samples, over all modules, that no other trigger claims.
-  int64_t claim(const Trigger& trigger);
-  void release(const Trigger& trigger);
+  int64_t claim(const TriggerPart& trigger);
+  void release(const TriggerPart& trigger);
   /// Leaves the trigger's claims only on the nodes of these links, once its interim record is committed.
-  void narrow(const Trigger& trigger, const SharedLinks& awaited);
-  /// Whether each of the module's nodes has fewer windows claimed than this.
-  bool has_fewer_windows(ModuleId module, int64_t limit) const {
-    return windows_ < limit || most_windows_at(module) < limit;
-  }
-  /// Of all nodes together, those that serve the same module counting as one.
-  int64_t windows() const { return windows_; }
-  /// Of the triggers that are not narrowed.
-  const Demand& demand() const { return demand_; }
-  /// The module's first sample that is claimed on any node.
-  std::optional<SampleIndex> first_claimed(ModuleId module) const;
-  /// At least the samples that narrowed triggers need, over all modules.
-  int64_t narrowed_size() const { return narrowed_size_; }
-  /// The most of the module's hold that narrowed triggers take on one of its nodes. An overfull node has
-  /// none left for any module.
-  int64_t hold_taken(ModuleId module) const;
-  bool is_any_hold_taken() const { return !with_narrowed_.empty(); }
+  void narrow(const TriggerPart& trigger, const SharedLinks& awaited);
+  /// The triggers up to this one that are not claimed by now have no part here.
+  void note_numbered(TriggerId last) { claimed_ = last; }
+  /// At least the samples that are needed, over all modules.
+  int64_t size() const { return demand_.total_size() + narrowed_size_; }
+  /// Those of the overfull nodes, once for each.
+  std::vector<ModuleId> overfull_modules() const;
 
   size_t modules_on(uint32_t readout) const { return readouts_[readout].modules.size(); }
   Keep next_keep(uint32_t index);
@@ -73,7 +70,7 @@ class ClaimBook {
   /// passed over.
   TriggerId secured() const { return secured_; }
   /// For a trigger up to secured(): whether it still needs the word of a node that is passed over.
-  bool awaits_silent_node(const Trigger& trigger) const;
+  bool awaits_silent_node(const TriggerPart& trigger) const;
   /// Whether a node that was passed over has answered since the last call.
   bool take_return() { return std::exchange(has_return_, false); }
 
@@ -93,12 +90,6 @@ class ClaimBook {
     bool is_overfull = false;
     std::optional<Demand> narrowed;  ///< By place in `modules`.
     TriggerId acknowledged;
-    std::vector<uint32_t> groups;
-  };
-  /// The modules that have the same readout nodes.
-  struct Group {
-    std::vector<uint32_t> readouts;
-    int64_t windows = 0;  ///< As for max_claimed_windows.
   };
 
   /// All of a module's claims within some spans. A module's nodes are asked one after another, and are mostly
@@ -108,17 +99,12 @@ class ClaimBook {
     std::vector<SampleRange> claims;
   };
 
-  const std::vector<uint32_t>& readouts_of(ModuleId module) const {
-    return groups_[group_of_[module.value]].readouts;
-  }
   using Nodes = std::shared_ptr<const std::vector<uint32_t>>;
 
   /// Those of the trigger's modules, in Readout::modules.
-  static ModuleList places_of(const Trigger& trigger, const Readout& readout);
+  static ModuleList places_of(const TriggerPart& trigger, const Readout& readout);
   static ModuleId place_of(ModuleId module, const Readout& readout);
   bool is_overfull(const Readout& readout) const;
-  int64_t most_windows_at(ModuleId module) const;
-  void count_windows(const Trigger& trigger, int64_t sign);
   static void start_afresh(Readout& readout);
   void spread_changes(ModuleId module);
   static void note_changes(Readout& readout, size_t place, const SampleSet& changed);
@@ -129,16 +115,15 @@ class ClaimBook {
   Epoch epoch_;
   int64_t hold_samples_;
   std::vector<Readout> readouts_;
-  std::vector<Group> groups_;
-  std::vector<uint32_t> group_of_;  ///< By module.
-  int64_t windows_ = 0;             ///< Of all groups.
+  std::span<const uint32_t> own_;
+  std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
+  int64_t windows_ = 0;                             ///< Of all triggers, once for each of their modules.
   Demand demand_;
   absl::flat_hash_map<TriggerId, Nodes> narrowed_;
   std::pair<SharedLinks, Nodes> last_awaited_;
   int64_t narrowed_size_ = 0;
-  std::vector<uint32_t> with_narrowed_;  ///< The nodes that have narrowed claims, or had at the last review.
-  std::vector<Listing> listings_;        ///< By module: the latest, until spread_changes() finds it outdated.
-  size_t ranges_left_ = 0;               ///< For the Keeps until the next review.
+  std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
+  size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
   TriggerId secured_;

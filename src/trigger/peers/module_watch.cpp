@@ -1,7 +1,6 @@
 #include "trigger/peers/module_watch.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 #include <set>
 
@@ -11,24 +10,10 @@
 namespace pluck {
 namespace {
 
-/// A node has caught up once its links are no further behind its own clock than this. The age of its answer
-/// does not count, since nodes are asked in turn, and the answers of a module's nodes are never all new.
-constexpr Duration normal_lag = 50ms;
 constexpr Duration least_arrears = 100ms;
 /// Nodes are asked in turn, so a well one's answer may be this old, and older for each node that there is.
 constexpr Duration usual_answer_age = 200ms;
 constexpr Duration answer_age_per_node = 150us;
-constexpr SampleIndex all_samples{std::numeric_limits<int64_t>::max()};
-
-/// The node's entries for these links, but for the excluded ones.
-auto listed_links(const ReadoutState& readout, const RangeSet<LinkId>& links,
-                  const RangeSet<LinkId>& excluded) {
-  const std::vector<LinkProgress>& all = readout.last.links;
-  return std::ranges::subrange(
-             std::ranges::lower_bound(all, links.ranges.front().begin, {}, &LinkProgress::link),
-             std::ranges::lower_bound(all, links.ranges.back().end, {}, &LinkProgress::link)) |
-         std::views::filter([&excluded](const LinkProgress& link) { return !excluded.contains(link.link); });
-}
 
 /// The repeated timestamps that the node's clock is going through.
 std::optional<SampleRange> repeat_of(const ReadoutState& readout, const Geometry& detector) {
@@ -72,11 +57,7 @@ ModuleWatch::ModuleWatch(const Config& config, std::span<const ReadoutState> rea
       counted_from_(config.detector.links()),
       was_retold_(config.detector.links()) {
   for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
-    std::vector<Part>& parts = modules_.emplace_back().parts;
-    for (const LinkRun& run : runs) {
-      auto part = std::ranges::find(parts, run.readout, &Part::readout);
-      (part == parts.end() ? parts.emplace_back(Part{run.readout}) : *part).links.add(run.links);
-    }
+    modules_.push_back({parts_of<Part>(runs)});
   }
 }
 
@@ -89,15 +70,13 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
     return readout.silent_since || (!readout.last.repeated.empty() && repeat_of(readout, config_.detector)) ||
            readout.lead != 0ns || !readout.last.links.empty();
   });
-  awaited_.clear();
   if (!std::exchange(had_trouble_, has_trouble) && !has_trouble) {
     return;
   }
   wrong_clocks_.clear();
   clocks_differ_ = false;
   std::vector<Part*> in_use;
-  for (ModuleId id; id.value < modules_.size(); ++id) {
-    Module& module = modules_[id.value];
+  for (Module& module : modules_) {
     in_use.clear();
     for (Part& part : module.parts) {
       if (excluded.empty() || !(part.links - excluded).empty()) {
@@ -106,10 +85,6 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
     }
     review_clocks(module, in_use);
     review_outage(module, in_use, now, excluded);
-    if (!module.behind.empty()) {
-      review_behind(id, in_use, excluded);
-      had_trouble_ = true;
-    }
   }
 }
 
@@ -399,59 +374,6 @@ void ModuleWatch::note_wrong_clock(WrongClock wrong) {
     }
   }
   wrong_clocks_.push_back(wrong);
-}
-
-void ModuleWatch::review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded) {
-  Module& module = modules_[id.value];
-  module.answerable = all_samples;
-  module.behind = {};
-  for (Part* part : parts) {
-    const ReadoutState& readout = readouts_[part->readout];
-    if (part->has_caught_up || readout.is_out) {
-      continue;
-    }
-    SampleIndex answerable;
-    const auto& modules = readout.last.modules;
-    const auto progress = std::ranges::lower_bound(modules, id, {}, &ModuleProgress::module);
-    if (readout.answers > part->stale_answers && !readout.is_cut_off && progress != modules.end() &&
-        progress->module == id) {
-      answerable = progress->answerable;
-      for (const LinkProgress& link : listed_links(readout, part->links, excluded)) {
-        answerable = std::min(answerable, link.answerable);
-      }
-      part->has_caught_up = answerable >= config_.detector.sample_from(readout.last.clock - normal_lag);
-    }
-    if (!part->has_caught_up) {
-      module.answerable = std::min(module.answerable, answerable);
-      module.behind.add(part->links);
-      awaited_.push_back(part->readout);
-    }
-  }
-}
-
-void ModuleWatch::note_behind(const RangeSet<LinkId>& links) {
-  const Geometry& detector = config_.detector;
-  had_trouble_ = true;
-  // Striped, each link is a range of its own, so a module must not be visited once for each range.
-  ModuleId id;
-  for (const LinkRange range : links.ranges) {
-    for (id = std::max(id, detector.module_of(range.begin)); id <= detector.module_of(range.end - 1); ++id) {
-      Module& module = modules_.at(id.value);
-      module.answerable = {};
-      for (Part& part : module.parts) {
-        if (links.overlaps(part.links)) {
-          part.stale_answers = readouts_[part.readout].answers;
-          part.has_caught_up = false;
-          module.behind.add(part.links);
-        }
-      }
-    }
-  }
-}
-
-bool ModuleWatch::can_answer(ModuleId id, SampleIndex end) const {
-  const Module& module = modules_[id.value];
-  return module.behind.empty() || end <= module.answerable;
 }
 
 bool ModuleWatch::is_reachable(ModuleId id) const {

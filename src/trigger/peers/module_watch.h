@@ -2,12 +2,14 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <vector>
 
 #include "core/config.h"
 #include "format/page.h"
 #include "format/readout_messages.h"
+#include "trigger/peers/module_parts.h"
 
 namespace pluck {
 
@@ -30,6 +32,16 @@ struct ReadoutState {
   /// Whether its first answer is still waited for.
   bool is_unheard() const { return answers == 0 && !is_out; }
 };
+
+/// The node's entries for these links, but for the excluded ones.
+inline auto listed_links(const ReadoutState& readout, const RangeSet<LinkId>& links,
+                         const RangeSet<LinkId>& excluded) {
+  const std::vector<LinkProgress>& all = readout.last.links;
+  return std::ranges::subrange(
+             std::ranges::lower_bound(all, links.ranges.front().begin, {}, &LinkProgress::link),
+             std::ranges::lower_bound(all, links.ranges.back().end, {}, &LinkProgress::link)) |
+         std::views::filter([&excluded](const LinkProgress& link) { return !excluded.contains(link.link); });
+}
 
 /// Why a module cannot deliver all the samples of a window that ends now. Excluded links do not count.
 struct Outage {
@@ -58,7 +70,7 @@ struct Arrears {
   Instant since;
 };
 
-/// Puts together, for each module, what its readout nodes say: what time it is there, how far it has got, and
+/// Puts together, for each module, what its readout nodes say: what time it is there, and
 /// whether it can deliver. A module is judged by its own nodes alone, so a sick one costs only its own links.
 class ModuleWatch {
  public:
@@ -89,14 +101,6 @@ class ModuleWatch {
   uint64_t clock_changes() const { return clock_changes_; }
   void note_clock_change() { ++clock_changes_; }
 
-  /// A builder got no samples from these links. Until they have caught up, can_answer() relies on their
-  /// nodes' word.
-  void note_behind(const RangeSet<LinkId>& links);
-  const RangeSet<LinkId>& links_behind(ModuleId id) const { return modules_[id.value].behind; }
-  bool can_answer(ModuleId id, SampleIndex end) const;
-  /// The nodes of the links that are behind, once for each module.
-  std::span<const uint32_t> awaited() const { return awaited_; }
-
   const std::optional<Outage>& outage_of(ModuleId id) const { return modules_[id.value].outage; }
   Reports reports_of(ModuleId id) const;
   /// Call it for each answer of a node.
@@ -123,18 +127,11 @@ class ModuleWatch {
   std::span<const WrongClock> wrong_clocks() const { return wrong_clocks_; }
 
  private:
-  /// The links of a module that one node serves.
-  struct Part {
-    uint32_t readout = 0;
-    RangeSet<LinkId> links;
-    uint64_t stale_answers = 0;  ///< The node's count when these links fell behind.
-    bool has_caught_up = true;
+  struct Part : ModulePart {
     std::optional<Instant> clock_wrong_since;
   };
   struct Module {
     std::vector<Part> parts;
-    RangeSet<LinkId> behind;
-    SampleIndex answerable;  ///< By those links.
     Duration least_lead{};
     Duration most_lead{};
     std::optional<Outage> outage;
@@ -143,7 +140,6 @@ class ModuleWatch {
   void review_clocks(Module& module, std::span<Part* const> parts);
   void review_outage(Module& module, std::span<Part* const> parts, Instant now,
                      const RangeSet<LinkId>& excluded);
-  void review_behind(ModuleId id, std::span<Part* const> parts, const RangeSet<LinkId>& excluded);
   void review_arrears(Instant now);
   void change_exclusions(const RangeSet<LinkId>& excluded, Instant now);
   void write_off(Arrears arrears, Instant until, DeadCause cause = DeadCause::link);
@@ -158,7 +154,6 @@ class ModuleWatch {
   Duration longest_lag_;
   std::span<const ReadoutState> readouts_;
   std::vector<Module> modules_;
-  std::vector<uint32_t> awaited_;
   std::vector<WrongClock> wrong_clocks_;
   std::vector<uint64_t> known_losses_;  ///< By link.
   std::vector<Instant> counted_from_;   ///< By link.

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "trigger/office.h"
-
 namespace pluck {
 namespace {
 
@@ -12,13 +10,14 @@ constexpr Duration patience = 250ms;
 
 }  // namespace
 
-ReadoutRoutes::ReadoutRoutes(const TriggerContext& context, ClaimBook& claims)
-    : context_(context),
+ReadoutRoutes::ReadoutRoutes(World& world, const Config& config, const BuilderWatch& builders,
+                             ClaimBook& claims)
+    : world_(world),
+      builders_(builders),
       claims_(claims),
-      nodes_(context.config.nodes_of(Role::readout)),
+      nodes_(config.nodes_of(Role::readout)),
       routes_(nodes_.size()) {
   for (const Node& node : nodes_) {
-    context_.world.dial(node.id);
     routes_[node.index].builder = node.index;  // So that a wide cut does not load one builder.
   }
 }
@@ -46,41 +45,32 @@ void ReadoutRoutes::note_rival(uint32_t readout, const Kept& kept) {
   if (rivals_[readout].rank != rank) {
     rivals_[readout] = {rank};
   }
-  if (!rivals_[readout].is_overruled && !is_confirming_) {
-    confirm_rank(kept.epoch);
+  if (!rivals_[readout].is_overruled && asked_about_.empty()) {
+    asked_about_ = rivals_;
+    has_rank_question_ = true;
   }
 }
 
-/// A read may be out of date, and a swap that fails never is.
-void ReadoutRoutes::confirm_rank(Epoch own) {
-  const std::string no_office = "?";
-  is_confirming_ = true;
-  context_.etcd.swap(no_office, no_office,
-                     lifetime_.guard([this, own, heard = rivals_](const Register::Reply& reply) {
-                       is_confirming_ = false;
-                       const std::optional<Office> office = Office::parse(reply.value);
-                       if (!office || office->epoch != own || office->holder != context_.self.index) {
-                         return;
-                       }
-                       for (const auto& [readout, rival] : heard) {
-                         rivals_[readout] = {rival.rank, true};
-                       }
-                     }));
+void ReadoutRoutes::on_rank_answer(bool is_confirmed) {
+  for (const auto& [readout, rival] : std::exchange(asked_about_, {})) {
+    if (is_confirmed) {
+      rivals_[readout] = {rival.rank, true};
+    }
+  }
 }
 
 bool ReadoutRoutes::send_keep(uint32_t readout) {
   Route& route = routes_[readout];
-  const Instant now = context_.world.now();
+  const Instant now = world_.now();
   const Peer peer = peer_of(nodes_[readout]);
   route.unanswered_since = std::min(route.unanswered_since, now);
   // The node ignores a Keep that one from a builder has overtaken, and that builder may never pass on the
   // answer.
   const bool may_be_ignored = route.direct && route.direct->serial < route.asked &&
-                              now - route.direct->asked_at >= 2 * patience &&
-                              context_.world.queued_bytes(peer) == 0;
-  if ((!route.direct || may_be_ignored) && context_.world.is_open(peer)) {
+                              now - route.direct->asked_at >= 2 * patience && world_.queued_bytes(peer) == 0;
+  if ((!route.direct || may_be_ignored) && world_.is_open(peer)) {
     const Keep keep = next_keep(readout);
-    context_.world.send(peer, keep);
+    world_.send(peer, keep);
     route.direct = {keep.serial, now};
     route.asked = keep.serial;
     return true;
@@ -94,15 +84,15 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
 bool ReadoutRoutes::send_via_builder(uint32_t readout) {
   Route& route = routes_[readout];
   const std::optional<uint32_t> builder =
-      context_.builders.next_that_reaches(readout, route.builder + (route.detour ? 1 : 0));
+      builders_.next_that_reaches(readout, route.builder + (route.detour ? 1 : 0));
   if (!builder) {
     return false;
   }
   const KeepVia via{readout, next_keep(readout)};
-  context_.world.send(peer_of(context_.builders.nodes()[*builder]), via);
+  world_.send(peer_of(builders_.nodes()[*builder]), via);
   route.builder = *builder;
   route.asked = via.keep.serial;
-  route.detour = {via.keep.serial, context_.world.now()};
+  route.detour = {via.keep.serial, world_.now()};
   return true;
 }
 
@@ -128,9 +118,9 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
     route.detour.reset();
   } else if (route.direct && route.direct->serial < kept.serial) {
     // The node ignores a Keep that was overtaken, so this connection would wait for ever.
-    context_.world.close(peer_of(nodes_[readout]));
+    world_.close(peer_of(nodes_[readout]));
   }
-  const bool needs_detour = came_via_builder && !context_.world.is_open(peer_of(nodes_[readout]));
+  const bool needs_detour = came_via_builder && !world_.is_open(peer_of(nodes_[readout]));
   if (std::exchange(route.needs_detour, needs_detour) != needs_detour) {
     spdlog::warn("{} is reached {}", nodes_[readout].name,
                  needs_detour ? "only through a builder" : "directly again");
@@ -138,15 +128,8 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
   return answer;
 }
 
-std::vector<std::string_view> ReadoutRoutes::reached_by_detour() const {
-  std::vector<std::string_view> names;
-  for (const Node& node : nodes_) {
-    const Route& route = routes_[node.index];
-    if (route.needs_detour && route.unanswered_since > context_.world.now() - 4 * patience) {
-      names.push_back(node.name);
-    }
-  }
-  return names;
+bool ReadoutRoutes::is_reached_by_detour(uint32_t readout) const {
+  return routes_[readout].needs_detour && routes_[readout].unanswered_since > world_.now() - 4 * patience;
 }
 
 }  // namespace pluck

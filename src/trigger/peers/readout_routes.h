@@ -2,27 +2,27 @@
 
 #include <map>
 #include <optional>
-#include <string_view>
 #include <vector>
 
-#include "core/lifetime.h"
 #include "format/readout_messages.h"
-#include "trigger/context.h"
+#include "trigger/peers/builder_watch.h"
 #include "trigger/peers/claim_book.h"
 
 namespace pluck {
 
-/// Gets Keeps to the readout nodes: on the leader's own connections, or through a builder while one of those
+/// Gets Keeps to the readout nodes: on a shard's own connections, or through a builder while one of those
 /// gives no answer. A node that is silent on this class's word is therefore silent for the builders too.
 class ReadoutRoutes {
  public:
-  ReadoutRoutes(const TriggerContext& context, ClaimBook& claims);
+  ReadoutRoutes(World& world, const Config& config, const BuilderWatch& builders, ClaimBook& claims);
 
   /// As in Keep.
   void note_lead(uint32_t readout, Duration lead) { routes_[readout].lead = lead; }
-  void note_recorded(const Recorded& recorded) { recorded_ = recorded; }
-  /// RecordedTimes::ends_by_node(), as inherited.
-  void note_recorded_ends(std::vector<DetectorTime> ends) { recorded_ends_ = std::move(ends); }
+  /// `ends` are RecordedTimes::ends_by_node(). They are needed only after a cold start.
+  void note_recorded(const Recorded& recorded, const std::vector<DetectorTime>& ends) {
+    recorded_ = recorded;
+    recorded_ends_ = ends;
+  }
   /// False if no route is free, and so no Keep went out.
   bool send_keep(uint32_t readout);
 
@@ -33,8 +33,12 @@ class ReadoutRoutes {
   /// Nothing if a later answer has overtaken it, or it answers no Keep.
   std::optional<Answer> on_kept(uint32_t readout, const Kept& kept, bool came_via_builder);
   void on_close(uint32_t readout) { routes_[readout].direct.reset(); }
-  /// The names of the nodes whose last answers came through a builder.
-  std::vector<std::string_view> reached_by_detour() const;
+  /// Whether the node's last answer came through a builder.
+  bool is_reached_by_detour(uint32_t readout) const;
+
+  /// True if etcd should be asked now whether this node leads. The answer must follow.
+  bool take_rank_question() { return std::exchange(has_rank_question_, false); }
+  void on_rank_answer(bool is_confirmed);
 
  private:
   struct Question {
@@ -61,18 +65,18 @@ class ReadoutRoutes {
 
   Keep next_keep(uint32_t readout);
   void note_rival(uint32_t readout, const Kept& kept);
-  void confirm_rank(Epoch own);
   bool send_via_builder(uint32_t readout);
 
-  TriggerContext context_;
+  World& world_;
+  const BuilderWatch& builders_;
   ClaimBook& claims_;
   std::span<const Node> nodes_;
   std::vector<Route> routes_;
   std::map<uint32_t, Rival> rivals_;  ///< By readout node.
   Recorded recorded_;
   std::vector<DetectorTime> recorded_ends_;
-  bool is_confirming_ = false;
-  Lifetime lifetime_;
+  std::map<uint32_t, Rival> asked_about_;  ///< The rivals when etcd was asked, until it answers.
+  bool has_rank_question_ = false;
 };
 
 }  // namespace pluck

@@ -6,14 +6,8 @@ namespace pluck {
 namespace {
 
 constexpr Duration review_interval = 10ms;
-/// The Keeps of one review are for about this many modules, counted once for each of their nodes.
-constexpr size_t modules_per_review = 1U << 14;
 /// A node that has been silent for this long holds up the `accepted` of its own triggers only.
 constexpr Duration patience = 1s;
-/// The frames that may be claimed whole reach this far back, and move on in steps.
-constexpr Duration recent_past = 300ms;
-constexpr Duration recent_step = 100ms;
-constexpr Duration least_buffer_for_recent = 2s;
 /// With this long between two reviews, the leader itself was held up.
 constexpr Duration own_pause = 500ms;
 /// Nodes that stepped together announce their reuse of timestamps within this time, which is one event then.
@@ -30,19 +24,6 @@ constexpr size_t most_silent_ranges = 256;
 /// An interim record is not worth a shorter wait for a link.
 constexpr Duration long_stall = 3s;
 
-/// No sum of these may overflow, and the ModuleWatch searches the lists.
-bool is_sensible(const Kept& kept) {
-  constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
-  return TimeRange{DetectorTime{}, end_of_time}.contains(kept.clock) &&
-         (!kept.served || (lengths.contains(kept.served->begin) && lengths.contains(kept.served->end))) &&
-         std::ranges::is_sorted(kept.modules, {}, &ModuleProgress::module) &&
-         std::ranges::is_sorted(kept.links, {}, &LinkProgress::link) &&
-         std::ranges::all_of(kept.links, [&](const LinkProgress& link) {
-           return link.lasted >= 0ns && lengths.contains(link.lasted) && lengths.contains(link.offset) &&
-                  lengths.contains(link.unreported);
-         });
-}
-
 /// When the rings of the node's latest answer were first served, or a time long ago.
 Instant served_since(const ReadoutState& readout) {
   const std::optional<Range<Duration>>& served = readout.last.served;
@@ -51,16 +32,12 @@ Instant served_since(const ReadoutState& readout) {
 
 }  // namespace
 
-ReadoutWatch::ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims,
-                           std::span<const Unreached> silent_before)
+ReadoutWatch::ReadoutWatch(const TriggerContext& context, std::span<const Unreached> silent_before)
     : context_(context),
       nodes_(context.config.nodes_of(Role::readout)),
-      epoch_(epoch),
-      claims_(claims),
       turns_(std::ssize(nodes_)),
       polls_(nodes_.size()),
       readouts_(nodes_.size()),
-      routes_(context, claims),
       clock_(context.world, nodes_.size()),
       modules_(context.config, readouts_),
       last_review_(context.world.now() - review_interval) {
@@ -106,19 +83,12 @@ std::vector<Arrears> ReadoutWatch::arrears() const {
   return all;
 }
 
-void ReadoutWatch::on_kept(uint32_t index, Kept kept, bool came_via_builder) {
-  if (index >= nodes_.size() || kept.epoch != epoch_) {
-    return;
-  }
-  const std::optional<ReadoutRoutes::Answer> answer = routes_.on_kept(index, kept, came_via_builder);
-  if (!answer || !is_sensible(kept)) {
-    return;
-  }
+void ReadoutWatch::on_answer(ReadoutAnswer answer) {
+  auto& [index, kept, asked_at] = answer;
   polls_[index].silence.heard();
   polls_[index].silent_before = polls_[index].waited = 0ns;
-  claims_.on_kept(index, kept);
-  if (answer->asked_at) {
-    clock_.note(index, kept.clock, *answer->asked_at);
+  if (asked_at) {
+    clock_.note(index, kept.clock, *asked_at);
   }
   ReadoutState& readout = readouts_[index];
   if (kept.reuses != readout.last.reuses) {
@@ -144,82 +114,53 @@ bool ReadoutWatch::take_reuse() {
   return is_due;
 }
 
-Instant ReadoutWatch::step(const RangeSet<LinkId>& excluded, bool can_commit) {
+Instant ReadoutWatch::step(const RangeSet<LinkId>& excluded, bool can_commit, int64_t windows) {
   if (!can_commit) {
     alone_at_ = context_.world.now();
   }
   if (context_.world.now() >= last_review_ + review_interval) {
-    review(excluded);
+    review(excluded, windows);
   }
   return last_review_ + review_interval;
 }
 
-void ReadoutWatch::review(const RangeSet<LinkId>& excluded) {
+void ReadoutWatch::review(const RangeSet<LinkId>& excluded, int64_t windows) {
   const Instant now = context_.world.now();
   if (now - last_review_ >= own_pause) {
     restart_silences(now);
   }
   const Duration elapsed = now - std::exchange(last_review_, now);
-  take_turns(elapsed);
+  take_turns(elapsed, windows);
   review_silences(now, elapsed);
   for (const Node& node : nodes_) {
-    ReadoutState& readout = readouts_[node.index];
-    claims_.pass_over(node.index, readout.silent_since.has_value());
-    readout.lead = clock_.lead_of(node.index);
-    routes_.note_lead(node.index, readout.lead);
+    readouts_[node.index].lead = clock_.lead_of(node.index);
     review_cut_off(node.index, now);
   }
   review_hold_ups();
   awaits_clocks_ = clock_.rests_on_guess();
-  const Config& config = context_.config;
-  claims_.set_endangered(
-      config.detector.sample_from(detector_now() - config.buffer + turns_.round(claims_.windows())));
-  claims_.set_recent(recent_frames());
-  claims_.review();
   modules_.review(now, excluded);
-
-  // Triggers wait for these nodes' word, so they are asked out of turn if they are few.
-  if (modules_.awaited().size() * KeepTurns::least_turn < review_interval) {
-    for (const uint32_t readout : modules_.awaited()) {
-      polls_[readout].is_due = true;
-    }
-  }
-  send_keeps(now);
+  write_review(now, windows);
 }
 
-/// After a long step all nodes are due at once. Those that do not fit this review come first in the next.
-void ReadoutWatch::send_keeps(Instant now) {
-  size_t modules = 0;
-  for (size_t turn = 0; turn < polls_.size(); ++turn) {
-    const auto index = static_cast<uint32_t>((first_polled_ + turn) % polls_.size());
-    if (modules >= modules_per_review) {
-      first_polled_ = index;
-      return;
-    }
-    if (Poll& poll = polls_[index]; poll.is_due || claims_.is_urgent(index)) {
+void ReadoutWatch::write_review(Instant now, int64_t windows) {
+  ReadoutReview review{{}, turns_.round(windows), detector_now(), knows_time(), silent_links_, unreachable_};
+  review.nodes.reserve(nodes_.size());
+  for (const Node& node : nodes_) {
+    Poll& poll = polls_[node.index];
+    if (poll.is_due) {
       poll.silence.expect_answer(now);
-      poll.is_due = !routes_.send_keep(index);
-      modules += poll.is_due ? 0 : claims_.modules_on(index);
     }
+    const ReadoutState& readout = readouts_[node.index];
+    review.nodes.push_back({std::exchange(poll.is_due, false), readout.silent_since.has_value(),
+                            readout.is_out, readout.is_cut_off, readout.lead});
   }
+  PLUCK_CHECK(review_ == nullptr);
+  review_ = std::make_shared<const ReadoutReview>(std::move(review));
 }
 
-/// A node whose clock is ahead, or whose buffer is short, would take a claim on these for a late one.
-SampleRange ReadoutWatch::recent_frames() const {
-  const Config& config = context_.config;
-  const auto has_own_time = [](const ReadoutState& readout) { return readout.lead != 0ns; };
-  if (config.buffer < least_buffer_for_recent || !knows_time() ||
-      std::ranges::any_of(readouts_, has_own_time)) {
-    return {};
-  }
-  const DetectorTime now = detector_now();
-  const DetectorTime step = now - now.time_since_epoch() % recent_step;
-  return whole_frames(config.detector.samples_in({step - recent_past, step + 2 * recent_step}));
-}
-
-void ReadoutWatch::take_turns(Duration elapsed) {
+void ReadoutWatch::take_turns(Duration elapsed, int64_t windows) {
   const bool has_asked_all =
-      turns_.advance(elapsed, claims_.windows(), [this](uint32_t node) { polls_[node].is_due = true; });
+      turns_.advance(elapsed, windows, [this](uint32_t node) { polls_[node].is_due = true; });
   if ((has_asked_all || clock_.can_end_first_round()) && clock_.end_round()) {
     modules_.note_clock_change();
   }

@@ -3,20 +3,21 @@
 #include <vector>
 
 #include "core/silence.h"
+#include "trigger/context.h"
 #include "trigger/peers/detector_clock.h"
 #include "trigger/peers/keep_turns.h"
 #include "trigger/peers/module_watch.h"
-#include "trigger/peers/readout_routes.h"
+#include "trigger/peers/readout_review.h"
 
 namespace pluck {
 
-/// The leader's dealings with the readout nodes. It sends each in turn a Keep from the ClaimBook, and learns
-/// from the answers what time it is, which nodes are silent, and how their links are.
+/// The leader's view of all readout nodes. It has the shards send each in turn a Keep, and learns from the
+/// answers what time it is, which nodes are silent, and how their links are. None of its work grows with the
+/// trigger rate.
 class ReadoutWatch {
  public:
   /// `silent_before` is what the last leader said of the nodes, as in Office.
-  ReadoutWatch(const TriggerContext& context, Epoch epoch, ClaimBook& claims,
-               std::span<const Unreached> silent_before);
+  ReadoutWatch(const TriggerContext& context, std::span<const Unreached> silent_before);
   ReadoutWatch(const ReadoutWatch&) = delete;
   ReadoutWatch& operator=(const ReadoutWatch&) = delete;
 
@@ -28,36 +29,29 @@ class ReadoutWatch {
   bool awaits_clocks() const { return awaits_clocks_; }
   const ModuleWatch& modules() const { return modules_; }
   ModuleWatch& modules() { return modules_; }
-  /// The links of nodes that have been silent for so long that records no longer wait for them.
-  const RangeSet<LinkId>& unreachable() const { return unreachable_; }
-  /// Whether the node is one of those. That ends with its first answer.
+  /// Whether the node has been silent for so long that records no longer wait for it. That ends with its
+  /// first answer.
   bool is_given_up(uint32_t readout) const;
-  /// The links of the nodes that hold records up for long, or null: those that are silent, that no builder
-  /// reaches, or that have a link that is long awaited. It is the same object for as long as they are the
-  /// same.
-  const SharedLinks& silent_links() const { return silent_links_; }
   /// For Office::silent_readouts.
   std::vector<Unreached> silent_nodes() const;
   RangeSet<LinkId> links_of(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const;
-  std::vector<std::string_view> reached_by_detour() const { return routes_.reached_by_detour(); }
   /// The nodes that answer the leader, but that no builder reaches.
   std::vector<uint32_t> cut_off() const;
 
   /// True once, shortly before some links use timestamps again. What was fetched so far must not be shared
   /// from then on.
   bool take_reuse();
-  void note_recorded(const Recorded& recorded) { routes_.note_recorded(recorded); }
-  void note_recorded_ends(std::vector<DetectorTime> ends) { routes_.note_recorded_ends(std::move(ends)); }
 
   /// The leader before this one had logged what it knew until then, and these arrears, which are ascending.
   void take_over(Instant led_until, std::span<const Arrears> arrears);
   /// Of all nodes, ascending.
   std::vector<Arrears> arrears() const;
-  void on_kept(uint32_t readout, Kept kept, bool came_via_builder = false);
-  void on_open(uint32_t readout) { polls_[readout].is_due = true; }
-  void on_close(uint32_t readout) { routes_.on_close(readout); }
+  void on_answer(ReadoutAnswer answer);
   /// A leader that cannot commit gives no node up: it gains nothing by that, and may be the one cut off.
-  Instant step(const RangeSet<LinkId>& excluded, bool can_commit);
+  /// `windows` are as in KeepTurns.
+  Instant step(const RangeSet<LinkId>& excluded, bool can_commit, int64_t windows);
+  /// For the shards, if the last step has made one.
+  std::shared_ptr<const ReadoutReview> take_review() { return std::move(review_); }
 
  private:
   struct Poll {
@@ -69,10 +63,9 @@ class ReadoutWatch {
     bool holds_up = false;     ///< Whether its links are in silent_links().
   };
 
-  void review(const RangeSet<LinkId>& excluded);
-  SampleRange recent_frames() const;
-  void send_keeps(Instant now);
-  void take_turns(Duration elapsed);
+  void review(const RangeSet<LinkId>& excluded, int64_t windows);
+  void write_review(Instant now, int64_t windows);
+  void take_turns(Duration elapsed, int64_t windows);
   void restart_silences(Instant now);
   void review_silences(Instant now, Duration elapsed);
   void review_hold_ups();
@@ -82,17 +75,17 @@ class ReadoutWatch {
 
   TriggerContext context_;
   std::span<const Node> nodes_;
-  Epoch epoch_;
-  ClaimBook& claims_;
   KeepTurns turns_;
   std::vector<Poll> polls_;
-  uint32_t first_polled_ = 0;  ///< The node at which the next review begins to send Keeps.
   std::vector<ReadoutState> readouts_;
-  ReadoutRoutes routes_;
   DetectorClock clock_;
   ModuleWatch modules_;
   RangeSet<LinkId> unreachable_;
+  /// The links of the nodes that hold records up for long, or null: those that are silent, that no builder
+  /// reaches, or that have a link that is long awaited. It is the same object for as long as they are the
+  /// same.
   SharedLinks silent_links_;
+  std::shared_ptr<const ReadoutReview> review_;
   bool has_taken_over_ = false;
   bool awaits_clocks_ = true;
   Instant reuse_at_ = never;

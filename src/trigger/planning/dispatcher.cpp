@@ -13,8 +13,15 @@ constexpr Duration usual_job_time = 100ms;
 /// In the units of a Budget.
 constexpr uint64_t work_per_job = 128;
 constexpr uint64_t gaps_per_work = 8;
+/// No two jobs of an epoch have the same number.
+constexpr uint64_t numbers_per_shard = uint64_t{1} << 48;
 /// What a retry costs in a CatchUpQueue.
 constexpr Duration retry_interval = 2ms;
+
+/// Any shard may use any builder. This keeps their jobs together below the number at which it takes no more.
+size_t jobs_at_any_builder(size_t shards) {
+  return 2 * jobs_per_builder / std::max<size_t>(2, shards - 1);
+}
 
 /// In the units of a Budget. Striped, a set of links may have a range for each.
 uint64_t work_on_links(const Order& order) {
@@ -33,28 +40,34 @@ uint64_t work_on_links(const JobDone& report) {
 
 }  // namespace
 
-Dispatcher::Dispatcher(const TriggerContext& context, ModuleWatch& modules, StageMeter& stages,
-                       std::function<void(Job&)> complete_job)
-    : context_(context),
-      stages_(stages),
+Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, const ShardBlock& block,
+                       LagWatch& lags, std::function<void(Job&)> complete_job)
+    : world_(world),
+      watch_(watch),
       complete_job_(std::move(complete_job)),
-      groups_(context.config),
-      gathered_bytes_(most_gathered_bytes(context.config, groups_)),
-      retries_(context.config, modules),
-      due_retries_(context.config.detector, groups_.size()),
+      groups_(config),
+      gathered_bytes_(most_gathered_bytes(config, groups_)),
+      retries_(config, lags),
+      due_retries_(config.detector, groups_.size()),
       queues_(groups_.size()),
-      builders_(context.builders.nodes().size()),
+      builders_(watch.nodes().size(), {jobs_at_any_builder(block.shards)}),
       relief_(builders_.size()),
-      last_chosen_(groups_.size()) {
+      last_chosen_(groups_.size()),
+      last_number_(block.groups.front() * numbers_per_shard) {
   std::vector<uint32_t> spare;
-  for (const Node& builder : context.builders.nodes()) {
+  for (const Node& builder : watch.nodes()) {
     all_builders_.push_back(builder.index);
-    if (std::ranges::count(context.config.nodes_of(Role::readout), builder.host, &Node::host) == 0) {
+    if (std::ranges::count(config.nodes_of(Role::readout), builder.host, &Node::host) == 0) {
       spare.push_back(builder.index);
     }
   }
   for (const ReadoutGroup& group : groups_) {
     std::ranges::merge(group.builders, spare, std::back_inserter(own_builders_.emplace_back()));
+  }
+  for (const uint32_t group : block.groups) {
+    for (const uint32_t builder : groups_[group].builders) {
+      builders_[builder].most_jobs = jobs_per_builder;
+    }
   }
 }
 
@@ -81,12 +94,12 @@ Order Dispatcher::remove(JobNumber number) {
   const Instant since = entry.mapped().since;
   queue.unfinished.erase({since, number});
   queue.waiting.erase({since, number});
-  order.delay = context_.world.now() - since;
+  order.delay = world_.now() - since;
   return std::move(order);
 }
 
 std::span<const uint32_t> Dispatcher::builders_for(uint32_t group) const {
-  const auto is_usable = [this](uint32_t builder) { return context_.builders.is_usable(builder); };
+  const auto is_usable = [this](uint32_t builder) { return watch_.is_usable(builder); };
   return std::ranges::any_of(own_builders_[group], is_usable) ? own_builders_[group] : all_builders_;
 }
 
@@ -97,8 +110,8 @@ bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, JobClass job_clas
   const bool yields = job_class == JobClass::bulk && queues_[group][JobClass::normal].waiting.empty();
   const uint64_t normal_room = jobs_per_builder * most_job_bytes(groups_[group]);
   const uint64_t bulk_room = full_bulk_jobs_per_builder * gathered_bytes_[group];
-  return load.jobs < jobs_per_builder && load.bytes < (yields ? bulk_room : normal_room) &&
-         context_.builders.is_usable(builder);
+  return load.jobs < builders_[builder].most_jobs && load.bytes < (yields ? bulk_room : normal_room) &&
+         watch_.is_usable(builder);
 }
 
 bool Dispatcher::has_room(uint32_t group, JobClass job_class) const {
@@ -111,12 +124,12 @@ bool Dispatcher::has_room(uint32_t group, JobClass job_class) const {
 /// send all normal ones through the few ports that have none. Ties go round, so links that one builder defers
 /// are soon tried on another.
 std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
-  const std::vector<uint32_t> sources = context_.builders.sources_in_doubt(order.job);
+  const std::vector<uint32_t> sources = watch_.sources_in_doubt(order.job);
   const auto fewest_unreached = [&](std::span<const uint32_t> builders) {
     size_t fewest = SIZE_MAX;
     for (const uint32_t builder : builders) {
-      if (context_.builders.is_usable(builder)) {
-        fewest = std::min(fewest, context_.builders.count_unreached(builder, sources));
+      if (watch_.is_usable(builder)) {
+        fewest = std::min(fewest, watch_.count_unreached(builder, sources));
       }
     }
     return fewest;
@@ -127,8 +140,7 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
     choice = all_builders_;
   }
   const auto cost = [&](uint32_t builder) {
-    return std::tuple(context_.builders.count_unreached(builder, sources),
-                      relief_.relieved().contains(builder),
+    return std::tuple(watch_.count_unreached(builder, sources), relief_.relieved().contains(builder),
                       builders_[builder].loads[order.job.job_class].bytes, builders_[builder].jobs.size(),
                       builder <= last_chosen_[order.group]);
   };
@@ -142,17 +154,17 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
 }
 
 void Dispatcher::review(Budget& budget) {
-  const Instant now = context_.world.now();
+  const Instant now = world_.now();
   take_long_reports(budget);
   relief_.review(now);
   for (const uint32_t builder : all_builders_) {
     if (builders_[builder].jobs.empty()) {
       continue;
     }
-    if (context_.builders.has_better_than(builder)) {
+    if (watch_.has_better_than(builder)) {
       take_back(builder);
     } else if (now >= builders_[builder].quiet_since + usual_job_time) {
-      context_.builders.ask_soon(builder);
+      watch_.ask_soon(builder);
     }
   }
   while (!budget.is_spent()) {
@@ -177,7 +189,7 @@ void Dispatcher::enqueue_retry(Order order) {
   order.job.job_class = order.job.job_class == JobClass::reserved ? JobClass::reserved : JobClass::bulk;
   // The wait for a node is no backlog. The rest counts, or an overload would send a job to the back again and
   // again.
-  const Instant since = context_.world.now() - order.delay;
+  const Instant since = world_.now() - order.delay;
   enqueue(std::move(order), since);
 }
 
@@ -221,19 +233,18 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
     prefetch(wanted.ranges.data(), wanted.ranges.size());
   }
   job.relieved = relief_.relieved();
-  job.unheard = context_.blobs.unheard();
   complete_job_(job);
   budget.spend(work_on_links(open.order));
-  context_.world.send(peer_of(context_.builders.nodes()[*builder]), job);
+  world_.send(peer_of(watch_.nodes()[*builder]), job);
   return true;
 }
 
 void Dispatcher::assign(Open& open, uint32_t builder) {
   open.builder = last_chosen_[open.order.group] = builder;
-  open.assigned_at = context_.world.now();
+  open.assigned_at = world_.now();
   Builder& state = builders_[builder];
   if (state.jobs.empty()) {
-    state.quiet_since = context_.world.now();
+    state.quiet_since = world_.now();
   }
   state.jobs.push_back(open.order.job.number);
   Load& load = state.loads[open.order.job.job_class];
@@ -244,7 +255,7 @@ void Dispatcher::assign(Open& open, uint32_t builder) {
 void Dispatcher::unassign(Open& open) {
   if (const std::optional<uint32_t> builder = std::exchange(open.builder, std::nullopt)) {
     Builder& state = builders_[*builder];
-    state.quiet_since = context_.world.now();
+    state.quiet_since = world_.now();
     std::erase(state.jobs, open.order.job.number);
     Load& load = state.loads[open.order.job.job_class];
     --load.jobs;
@@ -285,12 +296,10 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   const Instant sent = open_.at(report.number).assigned_at;
   Order order = remove(report.number);
   std::ranges::for_each(report.parts, &Part::limit_times);
-  stages_.count_relieved(order.job.relieved);
-  stages_.count_batch(order.group, order.created, sent, context_.world.now(), report.parts);
   // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the
   // load.
   if (queues_[order.group][order.job.job_class].waiting.empty()) {
-    relief_.count_batch(groups_[order.group], report.parts, context_.world.now());
+    relief_.count_batch(groups_[order.group], report.parts, world_.now());
   }
   Progress progress{order.task};
   for (Part& part : report.parts) {
@@ -298,10 +307,13 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
       progress.packs.push_back(part.pack);
     }
     progress.gaps.insert(progress.gaps.end(), part.gaps.begin(), part.gaps.end());
+    part.gaps = std::vector<Gap>();
     if (!part.deferred.empty()) {
       retries_.note_deferred(order, part.deferred);
     }
   }
+  finished_.push_back(
+      {order.group, order.created, sent, world_.now(), order.job.relieved, std::move(report.parts)});
   queues_[order.group][order.job.job_class].bytes_finished += order.bytes - retries_.missing_bytes(order);
   if (order.missing.empty()) {
     progress.spent = std::move(order.job.wanted);
@@ -311,11 +323,14 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
   return progress;
 }
 
-Dispatcher::Backlog Dispatcher::backlog(uint32_t group, JobClass job_class) const {
-  const Queue& queue = queues_[group][job_class];
-  return {queue.bytes,
-          queue.unfinished.empty() ? 0ns : context_.world.now() - queue.unfinished.begin()->first,
-          !queue.waiting.empty(), queue.bytes_finished};
+ByClass<JobBacklog> Dispatcher::backlogs(uint32_t group) const {
+  ByClass<JobBacklog> backlogs;
+  for (const JobClass job_class : all_classes) {
+    const Queue& queue = queues_[group][job_class];
+    backlogs[job_class] = {queue.bytes, queue.unfinished.empty() ? never : queue.unfinished.begin()->first,
+                           !queue.waiting.empty(), queue.bytes_finished};
+  }
+  return backlogs;
 }
 
 uint64_t Dispatcher::backlog_bytes() const {

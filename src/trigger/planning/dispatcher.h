@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "core/groups.h"
-#include "trigger/context.h"
+#include "trigger/peers/builder_watch.h"
 #include "trigger/planning/catch_up_queue.h"
 #include "trigger/planning/relief.h"
 #include "trigger/planning/retries.h"
-#include "trigger/stage_meter.h"
+#include "trigger/shard_layout.h"
 
 namespace pluck {
 
@@ -22,17 +22,8 @@ namespace pluck {
 /// names (T2). The links that a report lacks become a new job, when the Retries say so.
 class Dispatcher {
  public:
-  /// The unfinished jobs of one class of one group.
-  struct Backlog {
-    uint64_t bytes = 0;
-    Duration delay{};  ///< The age of the oldest.
-    bool is_saturated =
-        false;  ///< Whether some wait for a builder, so that the others go as fast as they can.
-    uint64_t bytes_finished = 0;
-  };
-
   /// `complete_job` adds what is known only when a job goes out.
-  Dispatcher(const TriggerContext& context, ModuleWatch& modules, StageMeter& stages,
+  Dispatcher(World& world, const Config& config, BuilderWatch& watch, const ShardBlock& block, LagWatch& lags,
              std::function<void(Job&)> complete_job);
 
   void submit(Order order);
@@ -41,6 +32,7 @@ class Dispatcher {
   std::optional<Progress> on_done(JobDone report);
   /// Of the tasks that no builder was asked for, since all of their links are behind, and of those reports.
   std::vector<Progress> take_progress() { return std::exchange(unsent_, {}); }
+  std::vector<FinishedJob> take_finished() { return std::exchange(finished_, {}); }
   void on_close(uint32_t builder) { take_back(builder); }
 
   /// Takes the jobs from builders that have failed, and queues the retries that are due.
@@ -51,7 +43,7 @@ class Dispatcher {
   const ReadoutGroups& groups() const { return groups_; }
   /// Whether a job submitted now would go out at once.
   bool has_room(uint32_t group, JobClass job_class) const;
-  Backlog backlog(uint32_t group, JobClass job_class) const;
+  ByClass<JobBacklog> backlogs(uint32_t group) const;
   uint64_t backlog_bytes() const;
 
  private:
@@ -73,6 +65,7 @@ class Dispatcher {
     uint64_t bytes = 0;
   };
   struct Builder {
+    size_t most_jobs = 0;  ///< In each class.
     ByClass<Load> loads;
     std::vector<JobNumber> jobs;
     Instant quiet_since;  ///< While it has jobs.
@@ -92,14 +85,15 @@ class Dispatcher {
   std::optional<Progress> take_report(JobDone report);
   void take_back(uint32_t builder);
 
-  TriggerContext context_;
-  StageMeter& stages_;
+  World& world_;
+  BuilderWatch& watch_;
   std::function<void(Job&)> complete_job_;
   ReadoutGroups groups_;
   std::vector<uint64_t> gathered_bytes_;  ///< By group.
   Retries retries_;
   CatchUpQueue<Order> due_retries_;
   std::vector<Progress> unsent_;
+  std::vector<FinishedJob> finished_;
   std::deque<JobDone> long_reports_;
   absl::node_hash_map<JobNumber, Open> open_;
   std::vector<ByClass<Queue>> queues_;  ///< By group.

@@ -16,8 +16,9 @@ constexpr Duration filling_interval = 5ms;
 
 }  // namespace
 
-FairShares::FairShares(const Geometry& detector, Instant now)
-    : sample_period_(detector.sample_period),
+FairShares::FairShares(const Geometry& detector, std::vector<ModuleId> own, Instant now)
+    : own_(std::move(own)),
+      sample_period_(detector.sample_period),
       bucket_(std::max<int64_t>(1, burst / sample_period_)),
       share_(least_share),
       filled_at_(now),
@@ -52,9 +53,9 @@ void FairShares::review(Instant now) {
 
 void FairShares::measure_share(Instant now) {
   std::vector<int64_t> used;
-  used.reserve(modules_.size());
-  for (Module& module : modules_) {
-    used.push_back(std::exchange(module.used, 0));
+  used.reserve(own_.size());
+  for (const ModuleId module : own_) {
+    used.push_back(std::exchange(modules_[module.value].used, 0));
   }
   const auto median = used.begin() + (std::ssize(used) - 1) / 2;
   std::ranges::nth_element(used, median);

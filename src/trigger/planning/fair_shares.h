@@ -15,7 +15,8 @@ namespace pluck {
 /// bulk meanwhile, because windows that overlap would otherwise be fetched once in each class.
 class FairShares {
  public:
-  FairShares(const Geometry& detector, Instant now);
+  /// The median is that of the `own` modules.
+  FairShares(const Geometry& detector, std::vector<ModuleId> own, Instant now);
 
   /// The class of the module's new ranges, for a trigger of the class `own`.
   JobClass class_of(ModuleId module, JobClass own) const {
@@ -51,6 +52,7 @@ class FairShares {
 
   void measure_share(Instant now);
 
+  std::vector<ModuleId> own_;
   Duration sample_period_;
   int64_t bucket_;
   double share_;  ///< Of a module's own rate.

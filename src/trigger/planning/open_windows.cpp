@@ -23,7 +23,7 @@ const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Plan& trigg
                                                                JobClass job_class, Instant now) {
   const SampleRange samples = trigger.samples;
   const auto bits = static_cast<int>(std::bit_width<uint64_t>(samples.size() / parts));
-  const bool is_wide = trigger.modules.size() > few_modules;
+  const bool is_wide = trigger.all_modules() > few_modules;
   const Key key{module,
                 job_class,
                 trigger.cohort(),

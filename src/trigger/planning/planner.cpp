@@ -72,16 +72,17 @@ void depend_on_window(Plan& trigger, const std::shared_ptr<SharedWindow>& window
 
 }  // namespace
 
-Planner::Planner(const Config& config, Instant now)
+Planner::Planner(const Config& config, const ShardBlock& block, Instant now)
     : detector_(config.detector),
       groups_(config),
       size_limit_(detector_, groups_),
       job_samples_(static_cast<int64_t>(job_bytes / (detector_.sample_bytes() * detector_.links_per_module))),
       stripes_(stripes_per_builder * config.nodes_of(Role::builder).size()),
       most_shared_jobs_(most_shared_jobs(groups_)),
+      most_shared_jobs_of_part_(most_shared_jobs_ / block.shards),
       lanes_(config, groups_, budget_),
       sharing_time_(Coverage::length(config)),
-      shares_(detector_, now),
+      shares_(detector_, block.modules, now),
       open_windows_(detector_, long_trigger_factor * most_shared_jobs_),
       late_notices_(detector_, groups_.size()),
       interim_queue_(detector_, 1) {}
@@ -146,9 +147,10 @@ void Planner::plan(Wish wish) {
   trigger.round = round_;
   ++plans_;
   budget_.spend_on_trigger(trigger.modules.size());
-  if (size_limit_.is_large(trigger.samples, trigger.modules.size())) {
+  if (size_limit_.is_large(trigger.samples, trigger.all_modules())) {
+    const uint64_t bytes = detector_.module_bytes(trigger.samples) * trigger.all_modules();
     trigger.job_class = JobClass::bulk;
-    lanes_.set_stripe_bytes(std::clamp(trigger.bytes(detector_) / stripes_, least_stripe_bytes, job_bytes));
+    lanes_.set_stripe_bytes(std::clamp(bytes / stripes_, least_stripe_bytes, job_bytes));
   } else {
     // Triggers that were held back would cut the normal jobs short.
     const JobClass usual =
@@ -220,9 +222,9 @@ void Planner::cover_all(Plan& trigger) {
 }
 
 bool Planner::can_share(const Task& task, const Plan& trigger, JobClass job_class) const {
-  const size_t most_jobs = trigger.is_shared_window
-                               ? static_cast<const SharedWindow&>(trigger).most_shared_jobs
-                               : most_shared_jobs_;
+  const size_t most_own = trigger.modules_elsewhere > 0 ? most_shared_jobs_of_part_ : most_shared_jobs_;
+  const size_t most_jobs =
+      trigger.is_shared_window ? static_cast<const SharedWindow&>(trigger).most_shared_jobs : most_own;
   if (trigger.tasks.size() >= most_jobs) {
     return false;
   }
@@ -397,7 +399,7 @@ void Planner::try_interim(TriggerId id, const SharedLinks& silent) {
   const auto is_all_silent = [&](ModuleId module) {
     return (RangeSet<LinkId>{{detector_.links_of(module)}} - *silent).empty();
   };
-  if (std::ranges::all_of(found->second->modules, is_all_silent)) {
+  if (found->second->modules_elsewhere == 0 && std::ranges::all_of(found->second->modules, is_all_silent)) {
     return;
   }
   for (const std::shared_ptr<SharedWindow>& window : found->second->windows) {

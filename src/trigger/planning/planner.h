@@ -9,6 +9,7 @@
 #include "trigger/planning/lanes.h"
 #include "trigger/planning/open_windows.h"
 #include "trigger/planning/plan_pool.h"
+#include "trigger/shard_layout.h"
 
 namespace pluck {
 
@@ -29,7 +30,7 @@ namespace pluck {
 /// triggers that waited for a retry, are made at a pace.
 class Planner {
  public:
-  Planner(const Config& config, Instant now);
+  Planner(const Config& config, const ShardBlock& block, Instant now);
   Planner(const Planner&) = delete;
   Planner& operator=(const Planner&) = delete;
 
@@ -78,6 +79,7 @@ class Planner {
   int64_t job_samples_;  ///< Of one module.
   uint64_t stripes_;
   size_t most_shared_jobs_;
+  size_t most_shared_jobs_of_part_;  ///< For a trigger that other shards have parts of too.
 
   Budget budget_;  ///< Of the round in hand.
   Lanes lanes_;

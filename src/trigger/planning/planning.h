@@ -13,6 +13,8 @@
 
 namespace pluck {
 
+class LeftPackIndex;
+
 /// A trigger whose samples can be fetched now.
 struct Wish {
   TriggerId id;
@@ -23,8 +25,10 @@ struct Wish {
   std::chrono::duration<uint16_t, std::deci> held{};
   /// Unless it is null, only these links are wanted. An earlier leader's interim record has the others.
   SharedLinks only;
-  uint32_t exclusions = 0;  ///< As in Cohort.
+  uint32_t exclusions = 0;         ///< As in Cohort.
+  uint32_t modules_elsewhere = 0;  ///< So many more are wanted of other shards.
 
+  size_t all_modules() const { return modules.size() + modules_elsewhere; }
   Cohort cohort() const { return {run_of(id), exclusions}; }
   uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
 };
@@ -72,6 +76,44 @@ struct Progress {
   Awaited awaited;
   std::vector<ModuleRanges> spent;          ///< Only here to be freed by the thread that allocated them.
   std::shared_ptr<const TakenPacks> taken;  ///< Only in a task's first, if at all.
+};
+
+/// A job's first report, without its gaps.
+struct FinishedJob {
+  uint32_t group = 0;
+  Instant created;
+  Instant sent;
+  Instant reported;
+  RangeSet<uint32_t> relieved;  ///< As in Job.
+  std::vector<Part> parts;
+};
+
+/// The unfinished jobs of one class of one group.
+struct JobBacklog {
+  uint64_t bytes = 0;
+  Instant since = never;      ///< The age of the oldest counts from then. None went out earlier.
+  bool is_saturated = false;  ///< Whether some wait for a builder, so that the others go as fast as they can.
+  uint64_t bytes_finished = 0;
+
+  Duration delay(Instant now) const { return now - std::min(since, now); }
+};
+
+/// What a Wish comes to. Every sample is in one of the packs, or in `missing`, but for those of the `awaited`
+/// links. That is null in the final piece.
+struct RecordPiece {
+  TriggerId id;
+  KeptPacks packs;
+  std::vector<Gap> missing;
+  SharedLinks awaited;
+};
+
+/// The first four are as in PlanningInput.
+struct PlanningTerms {
+  bool forget = false;
+  bool is_room_short = false;
+  std::optional<bool> waives_shares;
+  std::vector<int64_t> refused_samples;
+  std::shared_ptr<const LeftPackIndex> left_packs;  ///< Or null.
 };
 
 struct PlanningInput {

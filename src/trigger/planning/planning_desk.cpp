@@ -19,62 +19,41 @@ constexpr Duration longest_interval = 10ms;
 
 }  // namespace
 
-PlanningDesk::PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, LeftPacks& left_packs,
-                           Budget& budget, OnRecord on_record)
-    : world_(context.world),
-      blobs_(context.blobs),
-      last_doubt_(blobs_.last_doubt()),
-      oldest_shared_(2 * Coverage::length(context.config)),
-      detector_(context.config.detector),
+PlanningDesk::PlanningDesk(World& world, const Config& config, const ShardBlock& block,
+                           Dispatcher& dispatcher, Budget& budget, bool has_own_thread)
+    : world_(world),
+      block_(block),
+      has_own_thread_(has_own_thread),
+      oldest_shared_(2 * Coverage::length(config)),
+      detector_(config.detector),
       dispatcher_(dispatcher),
-      left_packs_(left_packs),
       budget_(budget),
-      on_record_(std::move(on_record)),
-      work_(std::make_shared<Work>(context.config, world_.now())),
+      work_(std::make_shared<Work>(config, block, world_.now())),
       last_round_(world_.now()),
       loaded_until_(last_round_),
       module_classes_(detector_.modules, JobClass::normal) {}
 
-void PlanningDesk::forget_all() {
-  input_.forget = true;
-  has_planned_ = false;
-  left_packs_.forget();
-}
-
-void PlanningDesk::forget_doubted() {
-  const Instant latest = blobs_.last_doubt();
-  if (std::exchange(last_doubt_, latest) != latest || latest >= left_packs_.stored_since()) {
-    if (has_planned_) {
-      doubted_at_.push_back(world_.now());
-    }
-    forget_all();
+void PlanningDesk::set_terms(PlanningTerms terms, const LogState& log) {
+  log_ = &log;
+  left_packs_ = std::move(terms.left_packs);
+  is_room_short_ = terms.is_room_short;
+  input_.forget = input_.forget || terms.forget;
+  if (terms.waives_shares) {
+    input_.waives_shares = terms.waives_shares;
+  }
+  if (!terms.refused_samples.empty()) {
+    std::vector<int64_t>& refused = input_.refused_samples;
+    refused.resize(detector_.modules);
+    std::ranges::transform(refused, terms.refused_samples, refused.begin(), std::plus{});
   }
 }
 
-void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
-  // A pack that was stored earlier may have lost a copy (B2). To fetch its samples again is quickest, but
-  // takes room each time. So while room is short it is shared, and the PackMender checks it.
-  if (!is_room_short_) {
-    forget_doubted();
-  }
-  const bool may_share_doubted = last_doubt_ != blobs_.last_doubt();
-  trigger.packs_since = std::min(
-      {trigger.packs_since, may_share_doubted ? now - oldest_shared_ : now, left_packs_.stored_since()});
+void PlanningDesk::plan(Wish&& wish, uint64_t new_bytes, Instant now) {
   input_since_ = std::min(input_since_, now);
-  Wish& wish = input_.wishes.emplace_back(trigger.id, trigger.samples, trigger.modules,
-                                          trigger.share > 0 || trigger.overtakes);
-  wish.held = std::chrono::floor<decltype(Wish::held)>(std::clamp<Duration>(now - trigger.ripe_at, 0s, 1h));
-  wish.exclusions = trigger.cohort.exclusions;
-  if (only != nullptr) {
-    const auto done = std::ranges::remove_if(
-        wish.modules, [&](ModuleId module) { return !only->overlaps(detector_.links_of(module)); });
-    wish.modules.erase(done.begin(), done.end());
-    wish.only = std::move(only);
-  }
-  input_bytes_ += std::min(wish.bytes(detector_), trigger.new_bytes);
+  input_bytes_ += std::min(wish.bytes(detector_), new_bytes);
   input_work_ += Budget::per_trigger + std::ssize(wish.modules);
+  input_.wishes.push_back(std::move(wish));
   ++unrecorded_;
-  has_planned_ = true;
   if (input_bytes_ > most_unplanned_bytes && !is_under_way_ && !budget_.is_spent() && !may_hold_many_gaps()) {
     start_round(world_.now())();
     budget_.spend(work_->output.work);
@@ -83,11 +62,10 @@ void PlanningDesk::plan(Trigger& trigger, SharedLinks only, Instant now) {
 }
 
 void PlanningDesk::on_progress(Progress progress) {
-  for (const PackRef& pack : progress.packs) {
-    blobs_.doubt_if_unheard(pack.blob.first_copy);
-    blobs_.doubt_if_unheard(pack.blob.second_copy);
+  if (const auto taken = taken_.extract(progress.task)) {
+    progress.taken = std::make_shared<const TakenPacks>(std::move(taken.mapped().packs));
+    progress.gaps.insert(progress.gaps.end(), taken.mapped().gaps.begin(), taken.mapped().gaps.end());
   }
-  left_packs_.add_to(progress);
   input_since_ = std::min(input_since_, world_.now());
   if (!progress.gaps.empty()) {
     gaps_ += progress.gaps.size();
@@ -96,11 +74,11 @@ void PlanningDesk::on_progress(Progress progress) {
   input_.progress.push_back(std::move(progress));
 }
 
-void PlanningDesk::note_refused(const ModuleList& modules, SampleRange samples) {
-  input_.refused_samples.resize(detector_.modules);
-  for (const ModuleId module : modules) {
-    input_.refused_samples[module.value] += is_over_share(module) ? samples.size() : 0;
-  }
+std::vector<ModuleId> PlanningDesk::modules_over_share() const {
+  std::vector<ModuleId> modules;
+  std::ranges::copy_if(block_.modules, std::back_inserter(modules),
+                       [this](ModuleId module) { return module_classes_[module.value] == JobClass::bulk; });
+  return modules;
 }
 
 bool PlanningDesk::is_full() const {
@@ -125,8 +103,9 @@ Instant PlanningDesk::step(const SharedLinks& silent) {
     if (unrecorded_ == 0 && now > gaps_at_ + oldest_shared_) {
       gaps_ = 0;
     }
-    world_.offload(now < loaded_until_ || may_hold_many_gaps() ? Worker::same : Worker::none,
-                   start_round(now));
+    world_.offload(
+        (now < loaded_until_ && !has_own_thread_) || may_hold_many_gaps() ? Worker::same : Worker::none,
+        start_round(now));
     finish_round_if_done();
   }
   return next_round();
@@ -148,7 +127,7 @@ Instant PlanningDesk::next_round() const {
 std::function<void()> PlanningDesk::start_round(Instant now) {
   input_.now = last_round_ = now;
   input_.has_room.resize(dispatcher_.groups().size());
-  for (uint32_t group = 0; group < input_.has_room.size(); ++group) {
+  for (const uint32_t group : block_.groups) {
     for (const JobClass job_class : all_classes) {
       input_.has_room[group][job_class] = dispatcher_.has_room(group, job_class);
     }
@@ -181,25 +160,25 @@ void PlanningDesk::finish_round_if_done() {
   is_behind_ = output.is_behind;
   module_classes_ = output.module_classes;
   for (Order& order : output.orders) {
-    left_packs_.take_from(order);
+    if (auto taken = left_packs_ != nullptr ? left_packs_->take_from(order.job, *log_) : std::nullopt) {
+      taken_[order.task] = std::move(*taken);
+    }
     if (order.job.wanted.empty()) {
       on_progress({order.task});
     } else {
       dispatcher_.submit(std::move(order));
     }
   }
-  std::vector<const PackRef*> packs;
+  pieces_.reserve(output.records.size());
   for (PlanningOutput::Record& record : output.records) {
     unrecorded_ -= record.awaited == nullptr ? 1 : 0;
-    packs.clear();
+    RecordPiece& piece = pieces_.emplace_back(record.id);
+    piece.missing = std::move(record.missing);
+    piece.awaited = std::move(record.awaited);
+    piece.packs.lists = std::move(record.lists);
     for (const uint32_t place : record.packs) {
-      packs.push_back(&output.packs[place]);
+      piece.packs.own.push_back(output.packs[place]);
     }
-    on_record_(record.id, {packs, record.lists}, std::move(record.missing), record.awaited);
-  }
-  const bool is_stuck = unrecorded_ > 0 && output.records.empty();
-  while (!is_stuck && !doubted_at_.empty() && doubted_at_.front() + oldest_shared_ < world_.now()) {
-    doubted_at_.pop_front();
   }
   if (round_input_since_ != never) {
     round_times_.add(world_.now() - round_input_since_);

@@ -1,58 +1,44 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "core/histogram.h"
 #include "trigger/planning/dispatcher.h"
-#include "trigger/planning/left_packs.h"
+#include "trigger/planning/left_pack_index.h"
 #include "trigger/planning/planner.h"
-#include "trigger/trigger.h"
 
 namespace pluck {
 
-/// The leader's end of its Planner. It gathers the input, has one round of planning under way at a time, and
-/// passes on what comes of it. Under load the rounds run on a thread of their own.
+/// A shard's end of its Planner. It gathers the input, has one round of planning under way at a time, and
+/// passes on what comes of it. A shard that is inline has its rounds run on another thread under load.
 class PlanningDesk {
  public:
-  /// Every sample of the trigger is in one of the packs, or in `missing`, but for those of the `awaited`
-  /// links. That is null in its final record.
-  using OnRecord =
-      std::function<void(TriggerId, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited)>;
-
   /// `budget` is that of the loop that calls plan().
-  PlanningDesk(const TriggerContext& context, Dispatcher& dispatcher, LeftPacks& left_packs, Budget& budget,
-               OnRecord on_record);
+  PlanningDesk(World& world, const Config& config, const ShardBlock& block, Dispatcher& dispatcher,
+               Budget& budget, bool has_own_thread);
 
-  /// `on_record` is called for it, now or later. `only` is as in Wish. It sets Trigger::packs_since.
-  void plan(Trigger& trigger, SharedLinks only, Instant now);
+  /// `log` is for LeftPackIndex::take_from(), and must last until the next call.
+  void set_terms(PlanningTerms terms, const LogState& log);
+  /// A final piece comes of it. `new_bytes` are at least those that no earlier unsaved trigger needed.
+  void plan(Wish&& wish, uint64_t new_bytes, Instant now);
   void on_progress(Progress progress);
-  /// Keeps a module over its share while its triggers are refused for that.
-  void note_refused(const ModuleList& modules, SampleRange samples);
-  void waive_shares(bool is_waived) { input_.waives_shares = is_waived; }
-  void note_room(bool is_short) { is_room_short_ = is_short; }
-  bool is_room_short() const { return is_room_short_; }
-  /// No later trigger shares what has been planned so far.
-  void forget_all();
-  /// The same, if any of that may be on a storage node that is in doubt.
-  void forget_doubted();
-  /// How often that has lately had samples planned again. The disks' free room may not show those yet.
-  size_t recent_doubts() const { return doubted_at_.size(); }
-  /// `silent` is as in ReadoutWatch.
+  std::vector<RecordPiece> take_pieces() { return std::exchange(pieces_, {}); }
+  /// `silent` is as in ReadoutReview.
   Instant step(const SharedLinks& silent);
 
   /// Whether the planner is behind, so that new triggers should wait where admission sees them.
   bool is_full() const;
-  bool is_over_share(ModuleId module) const { return module_classes_[module.value] == JobClass::bulk; }
+  std::vector<ModuleId> modules_over_share() const;
   /// From each round's first input until its output was passed on.
   const CoarseHistogram& round_times() const { return round_times_; }
 
  private:
   /// All but `is_done` belongs to the other thread during a round.
   struct Work {
-    Work(const Config& config, Instant now) : planner(config, now) {}
+    Work(const Config& config, const ShardBlock& block, Instant now) : planner(config, block, now) {}
 
     Planner planner;
     PlanningInput input;
@@ -68,19 +54,19 @@ class PlanningDesk {
   void finish_round_if_done();
 
   World& world_;
-  BlobStore& blobs_;
-  Instant last_doubt_;  ///< Nothing is shared from before this value of BlobStore::last_doubt().
-  std::deque<Instant> doubted_at_;
-  bool has_planned_ = false;  ///< Since it last forgot.
+  const ShardBlock& block_;
+  bool has_own_thread_;
   Duration oldest_shared_;
   Geometry detector_;
   Dispatcher& dispatcher_;
-  LeftPacks& left_packs_;
   Budget& budget_;
-  OnRecord on_record_;
   std::shared_ptr<Work> work_;
   PlanningInput input_;
   SharedLinks silent_;
+  std::shared_ptr<const LeftPackIndex> left_packs_;
+  const LogState* log_ = nullptr;
+  std::map<TaskNumber, LeftPackIndex::Taken> taken_;  ///< Until the task's first Progress.
+  std::vector<RecordPiece> pieces_;
   uint64_t input_bytes_ = 0;
   int64_t input_work_ = 0;   ///< Of the wishes, at least, in the units of a Budget.
   uint64_t unrecorded_ = 0;  ///< Wishes that have no final record yet.

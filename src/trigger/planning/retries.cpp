@@ -14,8 +14,8 @@ SampleIndex end_of(const ModuleRanges& wanted) {
 
 }  // namespace
 
-Retries::Retries(const Config& config, ModuleWatch& modules)
-    : detector_(config.detector), patience_(config.longest_lag() + config.link_wait), modules_(modules) {}
+Retries::Retries(const Config& config, LagWatch& lags)
+    : detector_(config.detector), patience_(config.longest_lag() + config.link_wait), lags_(lags) {}
 
 RangeSet<LinkId> Retries::links_of(const Job& job) const {
   RangeSet<LinkId> links;
@@ -33,8 +33,8 @@ bool Retries::leave_out_links_behind(Order& order) const {
   Job& job = order.job;
   RangeSet<LinkId> behind;
   for (const ModuleRanges& wanted : job.wanted) {
-    const RangeSet<LinkId>& links = modules_.links_behind(wanted.module);
-    if (!links.empty() && !modules_.can_answer(wanted.module, needed(job, wanted))) {
+    const RangeSet<LinkId>& links = lags_.links_behind(wanted.module);
+    if (!links.empty() && !lags_.can_answer(wanted.module, needed(job, wanted))) {
       behind.add(links);
     }
   }
@@ -49,7 +49,7 @@ bool Retries::leave_out_links_behind(Order& order) const {
 
 void Retries::note_deferred(Order& order, const RangeSet<LinkId>& deferred) {
   const RangeSet<LinkId> links = links_of(order.job) & deferred;
-  modules_.note_behind(links);
+  lags_.note_behind(links);
   order.missing.add(links);
 }
 
@@ -95,7 +95,7 @@ std::optional<Order> Retries::take_due(Instant now) {
     return order;
   }
   for (const auto& [module, waiting] : by_module_) {
-    if (const auto [sample, task] = *waiting.begin(); modules_.can_answer(module, sample)) {
+    if (const auto [sample, task] = *waiting.begin(); lags_.can_answer(module, sample)) {
       return take(task);
     }
   }

@@ -6,7 +6,7 @@
 #include <map>
 #include <optional>
 
-#include "trigger/peers/module_watch.h"
+#include "trigger/planning/lag_watch.h"
 #include "trigger/planning/planning.h"
 
 namespace pluck {
@@ -18,7 +18,7 @@ namespace pluck {
 /// nodes that are silent.
 class Retries {
  public:
-  Retries(const Config& config, ModuleWatch& modules);
+  Retries(const Config& config, LagWatch& lags);
 
   /// Leaves the links that are known to be behind out of the job, as Order::missing, so that its builder does
   /// not wait for them. False if no link is left.
@@ -40,7 +40,7 @@ class Retries {
 
   Geometry detector_;
   Duration patience_;
-  ModuleWatch& modules_;
+  LagWatch& lags_;
   absl::btree_map<TaskNumber, Order> orders_;
   std::map<ModuleId, absl::btree_set<std::pair<SampleIndex, TaskNumber>>> by_module_;
   absl::btree_set<std::pair<Instant, TaskNumber>> deadlines_;  ///< Of those that are not overdue yet.

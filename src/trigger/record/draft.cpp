@@ -39,8 +39,8 @@ std::vector<Gap> missing_in_both(const std::vector<Gap>& first, const std::vecto
 
 }  // namespace
 
-void Draft::join(RecordPacks piece_packs, std::vector<Gap> piece_missing) {
-  packs.add(piece_packs);
+void Draft::join(KeptPacks&& piece_packs, std::vector<Gap> piece_missing) {
+  packs.add(std::move(piece_packs));
   if (awaits == Awaits::returned_links) {
     tidy(piece_missing);
     missing = missing_in_both(missing, piece_missing, links);
@@ -71,8 +71,7 @@ void Draft::end_second_fetch() {
   missing = missing_in_both(earlier->missing, comparable, nullptr);
   if (!has_no_others || samples_in(comparable) != samples_in(missing)) {
     // Even if the second has nothing more, it may have the only copy of what was in a lost pack.
-    std::vector<const PackRef*> pointers;
-    earlier->packs.add(packs.view(pointers));
+    earlier->packs.add(std::move(packs));
     packs = std::move(earlier->packs);
   }
 }

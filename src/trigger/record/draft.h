@@ -23,7 +23,7 @@ struct Draft {
   };
 
   /// Adds the piece that it awaits.
-  void join(RecordPacks piece_packs, std::vector<Gap> piece_missing);
+  void join(KeptPacks&& piece_packs, std::vector<Gap> piece_missing);
   /// Empties it for a second fetch. The samples may have left their nodes by then, so it keeps what it had as
   /// `first`.
   void begin_again();

@@ -23,8 +23,6 @@ RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWrit
       unsaved_(unsaved),
       budget_(budget),
       recorded_(context.config, log.state(), is_cold_start) {
-  sources_.readouts.note_recorded(recorded_.all());
-  sources_.readouts.note_recorded_ends(recorded_.ends_by_node());
   if (runs.detector_has_changed()) {
     return;
   }
@@ -33,8 +31,7 @@ RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWrit
   fetching_.reserve(inherited.size());
   for (auto& [id, interim] : inherited) {
     if (awaited.insert(interim.awaited).second) {
-      sources_.readouts.modules().note_behind(
-          *interim.awaited & RangeSet<LinkId>{{{{}, LinkId{context.config.detector.links()}}}});
+      sources_.shards.note_behind(*interim.awaited);
     }
     fetching_[id] = {.id = id,
                      .packs = {.lists = std::move(interim.lists)},
@@ -60,16 +57,15 @@ void RecordStage::inherit(PageNumber page, TriggerId id, Instant packs_since, Re
   ++left_in_page_[page];
 }
 
-void RecordStage::on_piece(TriggerId id, RecordPacks packs, std::vector<Gap> missing,
-                           const SharedLinks& awaited) {
-  Trigger& trigger = *unsaved_.find(id);
+void RecordStage::on_piece(Trigger& trigger, RecordPiece&& piece) {
+  auto& [id, packs, missing, awaited] = piece;
   const auto earlier = fetching_.empty() ? fetching_.end() : fetching_.find(id);
   if (awaited != nullptr) {
     // An interim record ends claims. They must last if anything may yet be fetched again, or if the record
     // would have gaps that an earlier fetch lacks.
     if (earlier == fetching_.end() && nodes_back(missing).empty() &&
-        !mender_.is_in_doubt(packs, trigger.packs_since)) {
-      log_.append_interim(id, packs, std::move(missing), awaited);
+        !mender_.is_in_doubt(packs.view(pointers_), trigger.packs_since)) {
+      log_.append_interim(id, packs.view(pointers_), std::move(missing), awaited);
     }
     return;
   }
@@ -81,7 +77,7 @@ void RecordStage::on_piece(TriggerId id, RecordPacks packs, std::vector<Gap> mis
     }
   }
   draft.packs_since = trigger.packs_since;
-  draft.join(packs, std::move(missing));
+  draft.join(std::move(packs), std::move(missing));
   advance(draft);
 }
 
@@ -123,7 +119,7 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
   if (!was_mending && !draft.is_second &&
       mender_.is_in_doubt(draft.packs.view(pointers_), draft.packs_since)) {
     draft.mending_since = context_.world.now();
-    const bool is_dear = draft.missing.size() > most_compared_gaps || sources_.planner.is_room_short();
+    const bool is_dear = draft.missing.size() > most_compared_gaps || sources_.shards.is_room_short();
     return is_dear ? Awaits::mending : Awaits::second_fetch;
   }
   return Awaits::entry;
@@ -138,7 +134,7 @@ std::optional<RecordStage::Passed> RecordStage::advance(Draft& draft) {
       return std::nullopt;
     case Awaits::second_fetch:
       draft.begin_again();
-      sources_.planner.forget_doubted();
+      sources_.shards.forget_doubted();
       fetch(std::move(draft));
       return std::nullopt;
     case Awaits::entry:
@@ -194,7 +190,7 @@ void RecordStage::fetch(Draft&& draft) {
   Trigger& trigger = *unsaved_.find(draft.id);
   const auto [entry, is_new] = fetching_.emplace(trigger.id, std::move(draft));
   PLUCK_CHECK(is_new);
-  sources_.planner.plan(trigger, entry->second.links, context_.world.now());
+  sources_.shards.plan(trigger, entry->second.links, context_.world.now());
 }
 
 void RecordStage::log(Draft&& draft) {
@@ -276,14 +272,14 @@ std::optional<RecordStage::Passed> RecordStage::take_saved() {
   return passed;
 }
 
-void RecordStage::tell_readouts() {
+void RecordStage::narrow_claims() {
   for (; !to_narrow_.empty() && !budget_.is_spent(); to_narrow_.pop_front()) {
-    if (const Trigger* trigger = unsaved_.find(to_narrow_.front().first)) {
-      sources_.claims.narrow(*trigger, to_narrow_.front().second);
+    if (Trigger* trigger = unsaved_.find(to_narrow_.front().first)) {
+      sources_.shards.narrow(*trigger, to_narrow_.front().second);
+      sources_.needs.narrow(*trigger, to_narrow_.front().second);
       budget_.spend_on_trigger(trigger->modules.size());
     }
   }
-  sources_.readouts.note_recorded(recorded_.all());
 }
 
 Instant RecordStage::end_step() {

@@ -7,11 +7,11 @@
 #include <set>
 
 #include "trigger/peers/readout_watch.h"
-#include "trigger/planning/planning_desk.h"
 #include "trigger/record/draft.h"
 #include "trigger/record/pack_mender.h"
 #include "trigger/record/recorded_times.h"
 #include "trigger/run_control.h"
+#include "trigger/shard/shards.h"
 #include "trigger/trigger_table.h"
 
 namespace pluck {
@@ -26,9 +26,9 @@ class RecordStage {
  public:
   /// All that it knows of the side that fetches. It only asks them to plan and to narrow, and for facts.
   struct Sources {
-    PlanningDesk& planner;
-    ReadoutWatch& readouts;
-    ClaimBook& claims;
+    Shards& shards;
+    Needs& needs;
+    const ReadoutWatch& readouts;
   };
   struct Passed {
     TriggerId id;
@@ -47,16 +47,16 @@ class RecordStage {
   /// For a trigger whose samples went with an earlier detector.
   void give_up(TriggerId id, std::vector<Gap> missing) { log({.id = id, .missing = std::move(missing)}); }
 
-  /// As PlanningDesk::OnRecord.
-  void on_piece(TriggerId id, RecordPacks packs, std::vector<Gap> missing, const SharedLinks& awaited);
+  /// The piece is of all its shards.
+  void on_piece(Trigger& trigger, RecordPiece&& piece);
   void on_commit(const LogWriter::Commit& commit);
 
   // The parts of a step, in their order. Each goes on while the budget lasts.
   void begin_step() { mender_.step(); }
   /// The next trigger that is saved, if there is one for now.
   std::optional<Passed> take_saved();
-  /// Narrows the claims of committed interim records (R6), and passes on the recorded times.
-  void tell_readouts();
+  /// Narrows the claims of committed interim records (R6).
+  void narrow_claims();
   Instant end_step();
 
   /// Whether take_saved() has yet to look at some committed records.

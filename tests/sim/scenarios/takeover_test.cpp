@@ -177,7 +177,7 @@ TEST_P(Scenario, AReportOfAnEarlierEpochDoesNotFinishTheJobThatNowHasItsNumber) 
   lose_trigger_nodes_and_etcd();
   EXPECT_THAT(gaps_of(interrupted), IsEmpty());
   EXPECT_FALSE(has_arrived);
-  EXPECT_THAT(gaps_of(trial.submit(decision(module(3)))), IsEmpty());
+  EXPECT_THAT(gaps_of(trial.submit(decision(module(1)))), IsEmpty());
   EXPECT_TRUE(has_arrived);
   trial.cluster.network.tap = tap;
 }

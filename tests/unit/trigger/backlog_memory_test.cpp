@@ -70,7 +70,7 @@ TEST(AfterABacklog, ThePlannerIsSmall) {
   Config config{.detector = {1, 1, 50, 1us}};
   config.buffer = 10s;
   config.nodes = {{.role = Role::readout}, {.role = Role::builder}};
-  Planner planner(config, Instant{});
+  Planner planner(config, ShardLayout(config, 1)[0], Instant{});
   PlanningOutput output;
   const HeapGrowth growth;
 

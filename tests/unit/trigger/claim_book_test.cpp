@@ -19,7 +19,7 @@ class ClaimBookTest : public testing::Test {
  protected:
   void claim(int64_t frame, int64_t frames, uint32_t module) {
     const SampleIndex begin{frame * frame_samples};
-    Trigger& trigger = unsaved_.emplace_back();
+    TriggerPart& trigger = unsaved_.emplace_back();
     trigger.id = ++last_;
     trigger.samples = {begin, begin + frames * frame_samples};
     trigger.modules.emplace_back(module);
@@ -34,7 +34,7 @@ class ClaimBookTest : public testing::Test {
 
   Frames needed() const {
     std::array<std::vector<SampleRange>, modules> ranges;
-    for (const Trigger& trigger : unsaved_) {
+    for (const TriggerPart& trigger : unsaved_) {
       ranges[trigger.modules.front().value].push_back(trigger.samples);
     }
     return {union_of(ranges[0]), union_of(ranges[1])};
@@ -74,8 +74,9 @@ class ClaimBookTest : public testing::Test {
   Config config_{.detector = {modules, 1, 1, 1us},
                  .hold = 1s,
                  .nodes = sim_nodes({{Role::link, 1}, {Role::readout, 1}})};
-  ClaimBook book_{config_, Epoch{2}};
-  std::vector<Trigger> unsaved_;
+  std::vector<uint32_t> readouts_{0};
+  ClaimBook book_{config_, readouts_, Epoch{2}};
+  std::vector<TriggerPart> unsaved_;
   TriggerId last_;
   KeepAssembler assembler_;
   /// What an earlier leader has left.

@@ -54,9 +54,8 @@ class Fetches {
         known = known == GapReason::readout_unreachable ? reason : known;
       }
     }
-    const PackRef* own = &pack;
     const ListedPacks listed{std::make_shared<const std::vector<PackRef>>(1, pack), 1};
-    draft.join(*rc::gen::arbitrary<bool>() ? RecordPacks{{&own, 1}, {}} : RecordPacks{{}, {&listed, 1}},
+    draft.join(*rc::gen::arbitrary<bool>() ? KeptPacks{.own = {pack}} : KeptPacks{.lists = {listed}},
                missing);
   }
 

@@ -76,7 +76,7 @@ class PlannerTest : public testing::Test {
   Instant now_{1h + 5ms};  ///< Half-way between two ticks.
   TriggerId last_ = trigger_id(RunNumber{1}, 0);
   uint64_t packs_ = 0;
-  Planner planner_{config(), now_};
+  Planner planner_{config(), ShardLayout(config(), 1)[0], now_};
   PlanningInput input_;
   PlanningOutput output_;
 };

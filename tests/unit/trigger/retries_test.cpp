@@ -38,7 +38,7 @@ class RetriesTest : public testing::Test {
     ++readouts_[0].answers;
   }
   Ends take_due() {
-    modules_.review(now_, excluded_);
+    lags_.review(excluded_);
     Ends ends;
     while (std::optional<Order> due = retries_.take_due(now_)) {
       ends.push_back(due->job.wanted.front().ranges.front().end.value);
@@ -51,8 +51,8 @@ class RetriesTest : public testing::Test {
       .detector = {2, 4, 1, 1us}, .buffer = 2s, .nodes = sim_nodes({{Role::link, 4}, {Role::readout, 4}})};
   std::vector<ReadoutState> readouts_{4};
   RangeSet<LinkId> excluded_;
-  ModuleWatch modules_{config_, readouts_};
-  Retries retries_{config_, modules_};
+  LagWatch lags_{config_, readouts_};
+  Retries retries_{config_, lags_};
   Instant now_{1s};
   TaskNumber tasks_;
   Order last_;

@@ -1,0 +1,197 @@
+#include "trigger/admission/needs.h"
+
+#include <map>
+#include <set>
+
+#include "trigger/shard/shards.h"
+
+namespace pluck {
+namespace {
+
+/// So few cost little to count at once.
+constexpr int64_t few_windows = 2048;
+/// To count this many takes some tens of milliseconds, which is as long as one question may take.
+constexpr int64_t most_uncounted_windows = 1 << 19;
+/// Windows of this length overlap too much for their sum to tell anything.
+constexpr Duration long_window = 20ms;
+/// The disks do not miss so much room, so a bound may always be that loose.
+constexpr uint64_t slack_bytes = 16U << 20;
+
+}  // namespace
+
+const Demand& Needs::Account::exact_for(ModuleId module) const {
+  if (uncounted_[module.value] > 0) {
+    needs_.count_down_to(0);
+  }
+  return counted_;
+}
+
+void Needs::Account::add_lengths(const Trigger& trigger, int64_t sign) {
+  const int64_t length = sign * whole_frames(trigger.samples).size();
+  for (const ModuleId module : trigger.modules) {
+    uncounted_[module.value] += length;
+  }
+  all_uncounted_ += length * std::ssize(trigger.modules);
+}
+
+Needs::Needs(const Config& config, TriggerTable& unsaved, const Shards& shards)
+    : detector_(config.detector),
+      long_samples_(long_window / detector_.sample_period),
+      unsaved_(unsaved),
+      shards_(shards),
+      all_(*this, detector_.modules),
+      sets_on_(config.nodes_of(Role::readout).size()) {
+  while (!config.shares.empty() && shares_.size() <= config.shares.size()) {
+    shares_.emplace_back(*this, detector_.modules);
+  }
+  std::map<std::set<uint32_t>, uint32_t> known_sets;
+  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
+    std::set<uint32_t> readouts;
+    std::ranges::transform(runs, std::inserter(readouts, readouts.end()), &LinkRun::readout);
+    const auto [known, is_new] = known_sets.emplace(readouts, sets_.size());
+    set_of_.push_back(known->second);
+    if (is_new) {
+      sets_.push_back({{readouts.begin(), readouts.end()}});
+      for (const uint32_t readout : readouts) {
+        sets_on_[readout].push_back(known->second);
+      }
+    }
+  }
+}
+
+void Needs::add(Trigger& trigger) {
+  add_windows(trigger, 1);
+  SampleIndex growth{whole_frames(trigger.samples).size() * std::ssize(trigger.modules)};
+  trigger.is_counted = false;
+  if (windows_ < few_windows || trigger.samples.size() >= long_samples_) {
+    growth.value = add_counted(trigger);
+  } else {
+    add_uncounted(trigger, 1);
+    count_down_to(most_uncounted_windows);
+  }
+  trigger.new_bytes = detector_.module_bytes({SampleIndex{0}, growth});
+}
+
+ModuleList Needs::modules_left(const Trigger& trigger, const SharedLinks& awaited) const {
+  return modules_with(*awaited, trigger.modules, detector_);
+}
+
+void Needs::narrow(Trigger& trigger, const SharedLinks& awaited) {
+  count(trigger);
+  const SampleRange frames = whole_frames(trigger.samples);
+  all_.counted_.remove(frames, trigger.modules);
+  all_.counted_.add(frames, modules_left(trigger, awaited));
+  narrowed_.emplace(trigger.id, awaited);
+}
+
+void Needs::remove(const Trigger& trigger) {
+  add_windows(trigger, -1);
+  if (!trigger.is_counted) {
+    add_uncounted(trigger, -1);
+    return;
+  }
+  const SampleRange frames = whole_frames(trigger.samples);
+  if (!shares_.empty()) {
+    shares_[trigger.share].counted_.remove(frames, trigger.modules);
+  }
+  const auto narrowed = narrowed_.extract(trigger.id);
+  if (narrowed.empty()) {
+    all_.counted_.remove(frames, trigger.modules);
+    return;
+  }
+  all_.counted_.remove(frames, modules_left(trigger, narrowed.mapped()));
+  if (narrowed_.empty()) {
+    narrowed_.rehash(0);
+  }
+}
+
+void Needs::add_windows(const Trigger& trigger, int64_t sign) {
+  windows_ += sign * std::ssize(trigger.modules);
+  for (const ModuleId module : trigger.modules) {
+    sets_[set_of_[module.value]].windows += sign;
+  }
+}
+
+void Needs::add_uncounted(const Trigger& trigger, int64_t sign) {
+  uncounted_windows_ += sign * std::ssize(trigger.modules);
+  all_.add_lengths(trigger, sign);
+  if (!shares_.empty()) {
+    shares_[trigger.share].add_lengths(trigger, sign);
+  }
+}
+
+int64_t Needs::add_counted(Trigger& trigger) {
+  trigger.is_counted = true;
+  const SampleRange frames = whole_frames(trigger.samples);
+  if (!shares_.empty()) {
+    shares_[trigger.share].counted_.add(frames, trigger.modules);
+  }
+  return all_.counted_.add(frames, trigger.modules);
+}
+
+void Needs::count(Trigger& trigger) {
+  if (!trigger.is_counted) {
+    add_uncounted(trigger, -1);
+    add_counted(trigger);
+  }
+}
+
+void Needs::count_down_to(int64_t windows) {
+  while (uncounted_windows_ > windows) {
+    Trigger* trigger = unsaved_.after(counted_through_);
+    PLUCK_CHECK(trigger != nullptr);
+    counted_through_ = trigger->id;
+    count(*trigger);
+  }
+}
+
+/// The shards have found the overlaps of all but the newest windows. Those are counted here only if they make
+/// up most of the bound.
+int64_t Needs::total_size() {
+  const auto [audited, charged_since] = shards_.size_bound();
+  const SampleIndex excess{charged_since - audited};
+  if (windows_ < few_windows || detector_.module_bytes({SampleIndex{0}, excess}) > slack_bytes) {
+    count_down_to(0);
+  }
+  for (const Account& share : shares_) {
+    share.counted_.total_size();  // This frees what it has noted of saved triggers.
+  }
+  const int64_t counted = all_.counted_.total_size();
+  PLUCK_CHECK(counted <= audited + charged_since);
+  return std::min(counted + all_.all_uncounted_, audited + charged_since);
+}
+
+bool Needs::total_fits(int64_t limit) {
+  const auto [audited, charged_since] = shards_.size_bound();
+  return audited + charged_since <= limit || all_.counted_.total_fits(limit - all_.all_uncounted_) ||
+         total_size() <= limit;
+}
+
+std::optional<SampleIndex> Needs::first_needed(ModuleId module) const {
+  const std::vector<SampleRange> first = all_.exact_for(module).ranges(module, all_time, 1);
+  return first.empty() ? std::nullopt : std::optional(first.front().begin);
+}
+
+std::optional<SampleIndex> Needs::first_needed() const {
+  std::optional<SampleIndex> first;
+  for (ModuleId module; module.value < detector_.modules; ++module) {
+    if (const std::optional<SampleIndex> own = first_needed(module)) {
+      first = std::min(*own, first.value_or(*own));
+    }
+  }
+  return first;
+}
+
+int64_t Needs::most_windows_at(ModuleId module) const {
+  int64_t most = 0;
+  for (const uint32_t readout : sets_[set_of_[module.value]].readouts) {
+    int64_t windows = 0;
+    for (const uint32_t set : sets_on_[readout]) {
+      windows += sets_[set].windows;
+    }
+    most = std::max(most, windows);
+  }
+  return most;
+}
+
+}  // namespace pluck

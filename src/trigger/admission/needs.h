@@ -1,0 +1,119 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "core/config.h"
+#include "trigger/interim_record.h"
+#include "trigger/peers/demand.h"
+#include "trigger/trigger_table.h"
+
+namespace pluck {
+
+class Shards;
+
+/// What the unsaved triggers need of each module's hold, and of the disks, for Admission (A1).
+///
+/// Just where the windows lie is the shards' business. The sequencer only adds up their lengths, which nearly
+/// always shows that one more fits. When it does not, the windows are *counted* into a Demand, which finds
+/// their overlaps. So no answer about a hold waits for a shard, and none is too cautious.
+class Needs {
+ public:
+  /// Of all triggers, or of one share's. Its questions are those of Demand.
+  class Account {
+   public:
+    Account(Needs& needs, size_t modules) : needs_(needs), counted_(modules), uncounted_(modules) {}
+
+    bool surely_fits(std::span<const ModuleId> modules, SampleRange frames, int64_t limit) const {
+      return std::ranges::all_of(modules, [&](const ModuleId& module) {
+        return counted_.surely_fits({&module, 1}, frames, limit - uncounted_[module.value]);
+      });
+    }
+    bool fits(ModuleId module, SampleRange frames, int64_t limit) const {
+      return counted_.fits(module, frames, limit - uncounted_[module.value]) ||
+             exact_for(module).fits(module, frames, limit);
+    }
+    int64_t size(ModuleId module) const { return exact_for(module).size(module); }
+    int64_t growth(ModuleId module, SampleRange frames) const {
+      return exact_for(module).growth(module, frames);
+    }
+
+   private:
+    friend Needs;
+
+    const Demand& exact_for(ModuleId module) const;
+    void add_lengths(const Trigger& trigger, int64_t sign);
+
+    Needs& needs_;
+    Demand counted_;
+    std::vector<int64_t> uncounted_;  ///< By module, the lengths of the other windows.
+    int64_t all_uncounted_ = 0;
+  };
+
+  Needs(const Config& config, TriggerTable& unsaved, const Shards& shards);
+  Needs(const Needs&) = delete;
+  Needs& operator=(const Needs&) = delete;
+
+  /// Triggers are added in ascending order, once the shards are charged with them. It sets
+  /// Trigger::new_bytes.
+  void add(Trigger& trigger);
+  /// The trigger goes on counting on the modules of these links, whose nodes may come back to a stall.
+  void narrow(Trigger& trigger, const SharedLinks& awaited);
+  void remove(const Trigger& trigger);
+
+  const Account& all() const { return all_; }
+  /// Only if some share is reserved.
+  const Account& of_share(uint32_t share) const { return shares_[share]; }
+  /// At least the samples that are needed, over all modules. It is exact while the windows are few.
+  int64_t total_size();
+  /// Whether total_size() is at most `limit`.
+  bool total_fits(int64_t limit);
+  std::optional<SampleIndex> first_needed(ModuleId module) const;
+  /// On any module.
+  std::optional<SampleIndex> first_needed() const;
+
+  /// Of all triggers, once for each of their modules.
+  int64_t windows() const { return windows_; }
+  /// Whether each of the module's nodes has fewer windows claimed than this.
+  bool has_fewer_windows(ModuleId module, int64_t limit) const {
+    return windows_ < limit || most_windows_at(module) < limit;
+  }
+
+ private:
+  /// The modules that have the same readout nodes.
+  struct NodeSet {
+    std::vector<uint32_t> readouts;
+    int64_t windows = 0;  ///< As for max_claimed_windows.
+  };
+
+  /// Those on which a narrowed trigger counts.
+  ModuleList modules_left(const Trigger& trigger, const SharedLinks& awaited) const;
+  void add_windows(const Trigger& trigger, int64_t sign);
+  void add_uncounted(const Trigger& trigger, int64_t sign);
+  /// Returns as Demand::add().
+  int64_t add_counted(Trigger& trigger);
+  void count(Trigger& trigger);
+  /// The oldest first, until at most so many windows are left.
+  void count_down_to(int64_t windows);
+  int64_t most_windows_at(ModuleId module) const;
+
+  Geometry detector_;
+  int64_t long_samples_;
+  TriggerTable& unsaved_;
+  const Shards& shards_;
+  Account all_;
+  std::vector<Account> shares_;
+  absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;
+  TriggerId counted_through_;
+  int64_t uncounted_windows_ = 0;
+
+  int64_t windows_ = 0;
+  std::vector<NodeSet> sets_;
+  std::vector<uint32_t> set_of_;                ///< By module.
+  std::vector<std::vector<uint32_t>> sets_on_;  ///< By readout node.
+};
+
+}  // namespace pluck

@@ -1,0 +1,189 @@
+#include "trigger/shard/keeper.h"
+
+#include "trigger/peers/keep_turns.h"
+
+namespace pluck {
+namespace {
+
+/// The Keeps of one review are for about this many modules, counted once for each of their nodes.
+constexpr size_t modules_per_review = 1U << 14;
+constexpr size_t most_asked_out_of_turn = 10ms / KeepTurns::least_turn;
+/// The frames that may be claimed whole reach this far back, and move on in steps.
+constexpr Duration recent_past = 300ms;
+constexpr Duration recent_step = 100ms;
+constexpr Duration least_buffer_for_recent = 2s;
+constexpr size_t few_triggers = 2048;
+
+/// No sum of these may overflow, and the watches search the lists.
+bool is_sensible(const Kept& kept) {
+  constexpr Range<Duration> lengths{-end_of_time.time_since_epoch() / 2, end_of_time.time_since_epoch() / 2};
+  return TimeRange{DetectorTime{}, end_of_time}.contains(kept.clock) &&
+         (!kept.served || (lengths.contains(kept.served->begin) && lengths.contains(kept.served->end))) &&
+         std::ranges::is_sorted(kept.modules, {}, &ModuleProgress::module) &&
+         std::ranges::is_sorted(kept.links, {}, &LinkProgress::link) &&
+         std::ranges::all_of(kept.links, [&](const LinkProgress& link) {
+           return link.lasted >= 0ns && lengths.contains(link.lasted) && lengths.contains(link.offset) &&
+                  lengths.contains(link.unreported);
+         });
+}
+
+}  // namespace
+
+Keeper::Keeper(World& world, const Config& config, const BuilderWatch& builders, const ShardBlock& block,
+               Epoch epoch)
+    : config_(config),
+      own_(block.readouts),
+      epoch_(epoch),
+      claims_(config, block.readouts, epoch),
+      routes_(world, config, builders, claims_),
+      readouts_(config.nodes_of(Role::readout).size()),
+      is_due_(readouts_.size()) {}
+
+void Keeper::take(ShardOrders& orders, Budget& budget) {
+  for (TriggerPart& part : orders.claims) {
+    budget.spend_on_trigger(part.modules.size());
+    const int64_t new_samples = claims_.claim(part);
+    unsecured_.push_back(part.id);
+    entries_.try_emplace(unsecured_.back(), std::move(part), new_samples);
+  }
+  claims_.note_numbered(orders.numbered);
+  for (const auto& [id, awaited] : orders.narrows) {
+    Entry& entry = entries_.at(id);
+    budget.spend_on_trigger(entry.part.modules.size());
+    narrow(entry, awaited);
+  }
+  for (const TriggerId id : orders.releases) {
+    const auto found = entries_.find(id);
+    PLUCK_CHECK(found != entries_.end());
+    if (const Entry& entry = found->second; entry.is_claimed) {
+      budget.spend_on_trigger(entry.part.modules.size());
+      claims_.release(entry.part);
+    }
+    entries_.erase(found);
+  }
+  lags_.note_behind(orders.behind);
+  if (orders.is_rank_confirmed) {
+    routes_.on_rank_answer(*orders.is_rank_confirmed);
+  }
+  if (orders.review != nullptr) {
+    review(*orders.review, *orders.facts);
+  }
+}
+
+/// Narrowed claims are dear, so a shard with none of the awaited links has none.
+void Keeper::narrow(Entry& entry, const SharedLinks& awaited) {
+  const auto is_awaited = [&](ModuleId module) {
+    return awaited->overlaps(config_.detector.links_of(module));
+  };
+  PLUCK_CHECK(entry.is_claimed);
+  entry.is_claimed = std::ranges::any_of(entry.part.modules, is_awaited);
+  if (entry.is_claimed) {
+    claims_.narrow(entry.part, awaited);
+  } else {
+    claims_.release(entry.part);
+  }
+}
+
+void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
+  for (const uint32_t index : own_) {
+    const ReadoutReview::Verdict& verdict = review.nodes[index];
+    is_due_[index] = is_due_[index] || verdict.is_due;
+    readouts_[index].is_out = verdict.is_out;
+    readouts_[index].is_cut_off = verdict.is_cut_off;
+    claims_.pass_over(index, verdict.is_silent);
+    routes_.note_lead(index, verdict.lead);
+  }
+  routes_.note_recorded(facts.recorded, facts.recorded_ends);
+  claims_.set_endangered(config_.detector.sample_from(review.detector_now - config_.buffer + review.round));
+  claims_.set_recent(recent_frames(review));
+  claims_.review();
+  lags_.review(facts.log.excluded);
+  // Triggers wait for these nodes' word.
+  if (lags_.awaited().size() <= most_asked_out_of_turn) {
+    for (const uint32_t readout : lags_.awaited()) {
+      is_due_[readout] = true;
+    }
+  }
+  send_keeps();
+  free_spare_memory();
+}
+
+/// A node whose clock is ahead, or whose buffer is short, would take a claim on these for a late one.
+SampleRange Keeper::recent_frames(const ReadoutReview& review) const {
+  const auto has_own_time = [&](uint32_t readout) { return review.nodes[readout].lead != 0ns; };
+  if (config_.buffer < least_buffer_for_recent || !review.knows_time ||
+      std::ranges::any_of(own_, has_own_time)) {
+    return {};
+  }
+  const DetectorTime step = review.detector_now - review.detector_now.time_since_epoch() % recent_step;
+  return whole_frames(config_.detector.samples_in({step - recent_past, step + 2 * recent_step}));
+}
+
+/// After a long step all nodes are due at once. Those that do not fit this review come first in the next.
+void Keeper::send_keeps() {
+  size_t modules = 0;
+  for (size_t turn = 0; turn < own_.size(); ++turn) {
+    const size_t place = (first_polled_ + turn) % own_.size();
+    if (modules >= modules_per_review) {
+      first_polled_ = place;
+      return;
+    }
+    if (const uint32_t index = own_[place]; is_due_[index] || claims_.is_urgent(index)) {
+      is_due_[index] = !routes_.send_keep(index);
+      modules += is_due_[index] ? 0 : claims_.modules_on(index);
+    }
+  }
+}
+
+void Keeper::free_spare_memory() {
+  if (passed_over_.size() > 2 * entries_.size() + few_triggers) {
+    std::erase_if(passed_over_, [this](TriggerId id) { return !entries_.contains(id); });
+  }
+  if (entries_.capacity() > 16 * entries_.size() + few_triggers) {
+    entries_.rehash(0);
+  }
+}
+
+void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardReport& report) {
+  if (!std::ranges::binary_search(own_, readout) || kept.epoch != epoch_) {
+    return;
+  }
+  const std::optional<ReadoutRoutes::Answer> answer = routes_.on_kept(readout, kept, came_via_builder);
+  report.asks_rank = routes_.take_rank_question() || report.asks_rank;
+  if (!answer || !is_sensible(kept)) {
+    return;
+  }
+  claims_.on_kept(readout, kept);
+  readouts_[readout].last = kept;
+  ++readouts_[readout].answers;
+  report.answers.push_back({readout, std::move(kept), answer->asked_at});
+}
+
+void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
+  if (claims_.take_return()) {
+    unsecured_.insert(unsecured_.begin(), passed_over_.begin(), passed_over_.end());
+    passed_over_.clear();
+  }
+  for (; !unsecured_.empty() && unsecured_.front() <= claims_.secured() && !budget.is_spent();
+       unsecured_.pop_front()) {
+    budget.spend(1);
+    if (const auto found = entries_.find(unsecured_.front()); found != entries_.end()) {
+      const TriggerPart& part = found->second.part;
+      budget.spend(part.modules.size());
+      if (claims_.awaits_silent_node(part)) {
+        passed_over_.push_back(part.id);
+      } else {
+        secured.push_back(part.id);
+      }
+    }
+  }
+}
+
+void Keeper::audit(ShardAudit& audit) const {
+  audit.size = claims_.size();
+  audit.overfull = claims_.overfull_modules();
+  std::ranges::copy_if(own_, std::back_inserter(audit.detoured),
+                       [this](uint32_t readout) { return routes_.is_reached_by_detour(readout); });
+}
+
+}  // namespace pluck

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "trigger/peers/readout_routes.h"
+#include "trigger/planning/lag_watch.h"
+#include "trigger/shard/shard_mail.h"
+#include "trigger/shard_layout.h"
+
+namespace pluck {
+
+/// The half of a shard that deals with its readout nodes. It has the shard's parts of the unsaved triggers,
+/// sends their claims in Keeps, and says which of them are secured.
+class Keeper {
+ public:
+  struct Entry {
+    TriggerPart part;
+    int64_t new_samples = 0;  ///< From ClaimBook::claim().
+    bool is_claimed = true;   ///< Until an interim record has all of the part's samples.
+  };
+
+  Keeper(World& world, const Config& config, const BuilderWatch& builders, const ShardBlock& block,
+         Epoch epoch);
+
+  /// Takes up all of the orders but what they say of planning.
+  void take(ShardOrders& orders, Budget& budget);
+  /// The trigger must not be released.
+  const Entry& entry_of(TriggerId id) const { return entries_.at(id); }
+  LagWatch& lags() { return lags_; }
+
+  void on_open(uint32_t readout) { is_due_[readout] = true; }
+  void on_close(uint32_t readout) { routes_.on_close(readout); }
+  void on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardReport& report);
+
+  /// Goes on while the budget lasts.
+  void list_secured(std::vector<TriggerId>& secured, Budget& budget);
+  void audit(ShardAudit& audit) const;
+
+ private:
+  void narrow(Entry& entry, const SharedLinks& awaited);
+  void review(const ReadoutReview& review, const ShardFacts& facts);
+  SampleRange recent_frames(const ReadoutReview& review) const;
+  void send_keeps();
+  void free_spare_memory();
+
+  const Config& config_;
+  std::span<const uint32_t> own_;  ///< The readout nodes.
+  Epoch epoch_;
+  absl::flat_hash_map<TriggerId, Entry> entries_;
+  ClaimBook claims_;
+  ReadoutRoutes routes_;
+  std::vector<ReadoutState> readouts_;  ///< As much of it as the LagWatch reads.
+  LagWatch lags_{config_, readouts_};
+  std::vector<bool> is_due_;
+  size_t first_polled_ = 0;  ///< The place in `own_` at which the next review begins to send Keeps.
+
+  // Both ascend, and may have triggers that were released since.
+  std::deque<TriggerId> unsecured_;
+  std::deque<TriggerId> passed_over_;  ///< Earlier ones, which await a silent node.
+};
+
+}  // namespace pluck

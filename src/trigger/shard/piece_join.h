@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+
+#include "trigger/planning/planning.h"
+#include "trigger/trigger.h"
+
+namespace pluck {
+
+/// Makes one piece of those that a trigger's shards give for a fetch.
+///
+/// Each shard gives one final piece, and the next fetch begins only after the last of them. Before that a
+/// shard may give one interim piece. The trigger has one when each of its shards has given either kind (R6).
+class PieceJoin {
+ public:
+  using OnPiece = std::function<void(Trigger&, RecordPiece&&)>;
+
+  explicit PieceJoin(OnPiece on_piece) : on_piece_(std::move(on_piece)) {}
+
+  /// The shard must be in Trigger::unjoined.
+  void add(Trigger& trigger, uint32_t shard, RecordPiece&& piece);
+
+ private:
+  void pass_interim_if_whole(Trigger& trigger);
+  SharedLinks both(const SharedLinks& a, const SharedLinks& b);
+
+  OnPiece on_piece_;
+  absl::flat_hash_map<TriggerId, RecordPiece> finals_;             ///< Those so far, as one.
+  std::map<TriggerId, std::map<uint32_t, RecordPiece>> interims_;  ///< By shard, until its final one.
+  SharedLinks last_union_;
+};
+
+}  // namespace pluck
