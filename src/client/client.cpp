@@ -73,19 +73,22 @@ Result<std::unique_ptr<Client>> Client::connect(const Config& config, Duration p
 }
 
 Client::Client(const Config& config, Duration patience, std::unique_ptr<SocketWorld> world)
-    : config_(config), patience_(patience), world_(std::move(world)) {
+    : config_(config), patience_(patience), world_(std::move(world)), nodes_(*world_, config) {
   const auto route = [this](Peer peer) -> Machine* {
-    return session_ && session_->owns(peer) ? static_cast<Machine*>(session_.get()) : blobs_.get();
+    return session_ && session_->owns(peer) ? static_cast<Machine*>(session_.get()) : &reads_->store();
   };
   driver_ = std::make_unique<Driver>(*world_, route, [this] { return step_parts(); }, *this);
 }
 
 Instant Client::step_parts() {
+  if (!has_lent_store_ && nodes_.follow() && reads_) {
+    reads_->replace(open_store());
+  }
   see_to_held_reads();
   if (read_from_folders()) {
     work_again();
   }
-  return std::min(session_ ? session_->step() : never, blobs_ ? blobs_->step() : never);
+  return std::min(session_ ? session_->step() : never, reads_ ? reads_->store().step() : never);
 }
 
 void Client::see_to_held_reads() {
@@ -128,15 +131,21 @@ Session& Client::session() {
   return *session_;
 }
 
+std::unique_ptr<BlobStore> Client::open_store() {
+  return BlobStore::create(*world_, nodes_.config(),
+                           {.patience = patience_,
+                            .remembered_bytes = remembered_page_bytes,
+                            .dials_on_demand = true,
+                            .yields_to_writes = true});
+}
+
+LastingReads& Client::reads() {
+  return reads_ ? *reads_ : reads_.emplace(open_store());
+}
+
 BlobStore& Client::blobs() {
-  if (!blobs_) {
-    blobs_ = BlobStore::create(*world_, config_,
-                               {.patience = patience_,
-                                .remembered_bytes = remembered_page_bytes,
-                                .dials_on_demand = true,
-                                .yields_to_writes = true});
-  }
-  return *blobs_;
+  has_lent_store_ = true;
+  return reads().store();
 }
 
 void Client::work_until(const std::function<bool()>& done) {
@@ -288,7 +297,7 @@ Result<ClusterStatus> Client::poll(StatusDetail detail) {
 }
 
 Result<Head> Client::readable_head() {
-  BlobStore& store = blobs();  // It connects while the leader is asked.
+  BlobSource& store = reads();  // It connects while the leader is asked.
   Result<Head> now = head();
   PLUCK_TRY(now);
   std::optional<Result<Bytes>> page;

@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "blob/blob_store.h"
+#include "client/lasting_reads.h"
+#include "client/node_list.h"
 #include "client/reader.h"
 #include "client/session.h"
 #include "client/status.h"
@@ -48,7 +50,7 @@ class Client final : public Reader {
   Result<Head> head_for(const RunInfo& /*run*/) override { return head(); }
   Result<> check_still_stored(const RunInfo& run) override;
 
-  /// The storage nodes alone. For a run's blobs, see blobs_of().
+  /// The storage nodes alone. For a run's blobs, see blobs_of(). The client then keeps to these nodes.
   BlobStore& blobs();
   void work_until(const std::function<bool()>& done) override;
   void work_again() override {
@@ -72,7 +74,9 @@ class Client final : public Reader {
   /// Fails if no leader answers, and otherwise holds what the leader said.
   Result<Result<>> await_answer(Action action);
   Result<Head> ask_head(bool wants_new_page);
-  BlobSource* storage_nodes() override { return &blobs(); }
+  BlobSource* storage_nodes() override { return &reads(); }
+  LastingReads& reads();
+  std::unique_ptr<BlobStore> open_store();
   Instant step_parts();
   void see_to_held_reads();
   std::shared_ptr<const InArchive> archive_of(RunNumber run, const LogState& state);
@@ -83,8 +87,10 @@ class Client final : public Reader {
   std::optional<Inquiry> inquiry_;
   bool has_failed_reads_unasked_ = false;
   std::unique_ptr<SocketWorld> world_;
+  NodeList nodes_;
   std::unique_ptr<Session> session_;
-  std::unique_ptr<BlobStore> blobs_;
+  std::optional<LastingReads> reads_;
+  bool has_lent_store_ = false;
   std::unique_ptr<Driver> driver_;
   std::unique_ptr<SocketWorld> status_world_;
   std::unique_ptr<StatusPoll> status_poll_;

@@ -25,6 +25,7 @@ SubmitClient::SubmitClient(std::unique_ptr<SocketWorld> world, const Config& con
                            SessionListeners listeners, std::function<void()> after_events)
     : config_(config),
       world_(std::move(world)),
+      nodes_(*world_, config),
       session_(*world_, config, std::move(listeners)),
       after_events_(std::move(after_events)),
       thread_([this] { world_->run(*this); }) {}
@@ -93,6 +94,7 @@ size_t SubmitClient::hand_over() {
 }
 
 Instant SubmitClient::step() {
+  nodes_.follow();
   const size_t handed_over = hand_over();
   Instant next = session_.step();
   if (!waiting_.empty() && session_.has_room()) {

@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/node_list.h"
 #include "client/session.h"
 #include "net/socket_world.h"
 
@@ -46,6 +47,7 @@ class SubmitClient final : private Machine {
 
   const Config& config_;
   std::unique_ptr<SocketWorld> world_;
+  NodeList nodes_;
   Session session_;
   std::function<void()> after_events_;
   std::deque<Submission> waiting_;  ///< Taken from the callers, and not yet by the session.

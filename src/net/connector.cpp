@@ -15,14 +15,14 @@ constexpr Duration warning_interval = 5s;
 
 Connector::Connector(asio::io_context& io, const Config& config, std::string secret, Connected connected)
     : io_(io),
-      config_(config),
+      config_(&config),
       handshake_(config, std::move(secret)),
       connected_(std::move(connected)),
       addresses_(config) {}
 
 Result<> Connector::listen(NodeId self) {
-  const Node& node = config_.node(self);
-  const Result<AddressBook::Addresses> addresses = listening_addresses(config_, node);
+  const Node& node = config_->node(self);
+  const Result<AddressBook::Addresses> addresses = listening_addresses(*config_, node);
   PLUCK_TRY(addresses);
   self_ = self;
   for (const asio::ip::address& address : *addresses) {
@@ -41,13 +41,13 @@ void Connector::keep_open(Peer peer) {
 
 void Connector::dial_once(Peer peer) {
   if (dialled_.insert(peer).second) {
-    spawn(io_, keep_dialling(peer, false));
+    spawn(io_, keep_dialling(peer, config_, false));
   }
 }
 
 void Connector::lost(Peer peer) {
   if (kept_open_.contains(peer)) {
-    spawn(io_, keep_dialling(peer, true));
+    spawn(io_, keep_dialling(peer, config_, true));
   } else {
     dialled_.erase(peer);
   }
@@ -63,6 +63,25 @@ std::optional<Error> Connector::refusal() const {
 std::optional<std::string> Connector::objection_of(NodeId node) const {
   const auto found = refusals_.find(node);
   return found != refusals_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+std::vector<Peer> Connector::renumber(const Config& config) {
+  const Config* const before = std::exchange(config_, &config);
+  handshake_.go_by(config);
+  refusals_.clear();
+  has_missed_.clear();
+  std::vector<Peer> forgotten;
+  std::ranges::copy_if(dialled_, std::back_inserter(forgotten),
+                       [&](Peer peer) { return is_forgotten(peer, before); });
+  for (const Peer peer : forgotten) {
+    dialled_.erase(peer);
+    kept_open_.erase(peer);
+  }
+  return forgotten;
+}
+
+bool Connector::is_forgotten(Peer peer, const Config* numbering) const {
+  return numbering != config_ && numbering->node(dialled_node(peer)).role != Role::trigger;
 }
 
 Async<> Connector::keep_accepting(Tcp::acceptor acceptor) {
@@ -88,28 +107,33 @@ Async<> Connector::admit(Strangers::Ticket stranger) {
   }
 }
 
-Async<> Connector::keep_dialling(Peer peer, bool pause_first) {
+Async<> Connector::keep_dialling(Peer peer, const Config* numbering, bool pause_first) {
   const NodeId node = dialled_node(peer);
   ++dialling_;
   const Instant since = std::chrono::steady_clock::now();
   if (pause_first) {
     co_await sleep_for(least_dial_pause);
   }
-  while (true) {
+  while (!is_forgotten(peer, numbering)) {
+    const Config* const greeted_with = config_;
     Tcp::socket socket(io_);
     HandshakeOutcome outcome;
     // Readers may have filled the queues on the way. All others need a healed path back in use at once.
     const bool is_patient = !self_ && !kept_open_.contains(peer) && has_missed_.contains(node);
     has_missed_.insert(node);
-    if (co_await addresses_.connect(socket, config_.node(node).address, config_.node(node).port,
+    if (co_await addresses_.connect(socket, config_->node(node).address, config_->node(node).port,
                                     is_patient)) {
       has_missed_.erase(node);
       outcome = co_await handshake_.perform(socket, Side::dialler, node);
     }
+    if (greeted_with != config_) {
+      hang_up(socket);
+      continue;
+    }
     note_refusal(node, outcome.objection);
     if (outcome.passed && socket.is_open()) {
       --dialling_;
-      if (self_ && config_.node(*self_).role == Role::storage) {
+      if (self_ && config_->node(*self_).role == Role::storage) {
         probe_seldom(socket);  // It dials only its partners, and asks them in rounds.
       }
       connected_(peer, std::move(socket), outcome.version);
@@ -124,6 +148,7 @@ Async<> Connector::keep_dialling(Peer peer, bool pause_first) {
     const Duration down_for = std::chrono::steady_clock::now() - since;
     co_await sleep_for(outcome.objection.empty() ? dial_pause(down_for) : refused_pause);
   }
+  --dialling_;
 }
 
 Duration Connector::dial_pause(Duration down_for) const {
@@ -140,7 +165,7 @@ void Connector::note_refusal(NodeId node, const std::string& objection) {
 }
 
 std::string Connector::describe_refusal(NodeId node) const {
-  const Node& other = config_.node(node);
+  const Node& other = config_->node(node);
   return fmt::format("cannot talk to {} at {} port {}: {}", other.name, other.address, other.port,
                      refusals_.at(node));
 }

@@ -32,18 +32,21 @@ class Connector {
   /// As in SocketWorld.
   std::optional<Error> refusal() const;
   std::optional<std::string> objection_of(NodeId node) const;
+  /// Returns the peers that it has forgotten.
+  std::vector<Peer> renumber(const Config& config);
 
  private:
   Async<> keep_accepting(Tcp::acceptor acceptor);
   Async<> admit(Strangers::Ticket stranger);
-  Async<> keep_dialling(Peer peer, bool pause_first);
+  Async<> keep_dialling(Peer peer, const Config* numbering, bool pause_first);
+  bool is_forgotten(Peer peer, const Config* numbering) const;
   Duration dial_pause(Duration down_for) const;
   void note_refusal(NodeId node, const std::string& objection);
   std::string describe_refusal(NodeId node) const;
   void warn(const std::string& text);
 
   asio::io_context& io_;
-  const Config& config_;
+  const Config* config_;
   Handshake handshake_;
   Connected connected_;
   std::optional<NodeId> self_;

@@ -9,6 +9,8 @@
 #include <boost/asio/write.hpp>
 #include <mutex>
 
+#include "net/socket_world.h"
+
 namespace pluck {
 namespace {
 
@@ -22,9 +24,9 @@ const int fork_guard =
     ::pthread_atfork([] { proof_mutex.lock(); }, [] { proof_mutex.unlock(); }, [] { proof_mutex.unlock(); });
 
 /// In the order of Greeting::settings.
-constexpr std::array setting_names{
+constexpr std::array<std::string_view, 6> setting_names{
     "the detector's shape", "the layout of links",
-    "the numbers of nodes", "the length of the buffer or hold area",
+    numbers_of_nodes,       "the length of the buffer or hold area",
     "links.clock_offset_s", "where the samples come from (links.source or [simulation])"};
 
 template <class T>
@@ -98,6 +100,10 @@ HandshakeOutcome outcome_of(std::string objection) {
 
 Handshake::Handshake(const Config& config, std::string secret)
     : secret_(std::move(secret)), greeting_{.settings = settings_of(config)} {}
+
+void Handshake::go_by(const Config& config) {
+  greeting_.settings = settings_of(config);
+}
 
 Async<HandshakeOutcome> Handshake::perform(Tcp::socket& socket, Side side, NodeId acceptor,
                                            std::function<void()> on_greeted) const {

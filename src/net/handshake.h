@@ -42,6 +42,8 @@ class Handshake {
  public:
   Handshake(const Config& config, std::string secret);
 
+  void go_by(const Config& config);
+
   /// `on_greeted` is called once the other end has shown that it speaks the protocol.
   Async<HandshakeOutcome> perform(Tcp::socket& socket, Side side, NodeId acceptor,
                                   std::function<void()> on_greeted = {}) const;

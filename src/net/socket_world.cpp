@@ -99,6 +99,14 @@ class AsioWorld final : public SocketWorld {
   void dial_once(Peer dialled) override { connector_.dial_once(dialled); }
   bool is_open(Peer peer) const override { return channels_.contains(peer); }
 
+  void renumber(const Config& config) override {
+    PLUCK_CHECK(!is_node_);
+    for (const Peer peer : connector_.renumber(config)) {
+      close(peer);
+      std::erase(closed_, peer);
+    }
+  }
+
   void close(Peer peer) override {
     if (const auto removed = channels_.extract(peer)) {
       hang_up(removed.mapped()->connection.socket());

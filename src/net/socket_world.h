@@ -13,6 +13,9 @@ class io_context;  // NOLINT(readability-identifier-naming)
 
 namespace pluck {
 
+/// How the objection ends if that is the first thing in which two configurations differ.
+inline constexpr std::string_view numbers_of_nodes = "the numbers of nodes";
+
 /// A World of real TCP connections, each authenticated by the cluster's secret, on the thread that calls
 /// run().
 class SocketWorld : public World {
@@ -35,6 +38,9 @@ class SocketWorld : public World {
   virtual std::optional<Error> refusal() const = 0;
   /// The same for one node, as the bare cause.
   virtual std::optional<std::string> objection_of(NodeId node) const = 0;
+  /// For a client: goes on with a configuration that has the same trigger nodes. All other peers are
+  /// forgotten, with no on_close.
+  virtual void renumber(const Config& config) = 0;
 };
 
 }  // namespace pluck
