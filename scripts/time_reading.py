@@ -19,6 +19,7 @@ from time_python import submit_small
 
 PROGRAM, FOLDER = sys.argv[1], Path(sys.argv[2])
 Reader = pluck.Cluster | pluck.Archive
+Readings = Callable[..., dict[str, Callable[[], object]]]
 
 
 def command(*arguments: object) -> int:
@@ -70,7 +71,7 @@ def measure(calls: dict[str, Callable[[], object]], answers: dict[str, object]) 
     return cells
 
 
-def compare(daq: pluck.Cluster, title: str, fill: Callable[[], object]) -> None:
+def compare(daq: pluck.Cluster, readings: Readings, title: str, fill: Callable[[], object]) -> None:
     run = daq.start_run()
     fill()
     daq.stop_run()
@@ -84,7 +85,7 @@ def compare(daq: pluck.Cluster, title: str, fill: Callable[[], object]) -> None:
         print(f"{name:<24}" + "".join(f"{column[name]:>16}" for column in columns), flush=True)
 
 
-def main() -> None:
+def main(readings: Readings) -> None:
     daq = pluck.Cluster()
     for name in "ab":
         (FOLDER / name).mkdir(parents=True)
@@ -93,10 +94,10 @@ def main() -> None:
         for number in range(count):
             daq.submit([pluck.Decision(str(number), time.time_ns(), 0, length, "all")])
 
-    compare(daq, "20 small records", lambda: submit(20, 50_000))
-    compare(daq, "a million small ones", lambda: submit_small(daq))
-    compare(daq, "40 large ones", lambda: submit(40, 100_000_000))
+    compare(daq, readings, "20 small records", lambda: submit(20, 50_000))
+    compare(daq, readings, "a million small ones", lambda: submit_small(daq))
+    compare(daq, readings, "40 large ones", lambda: submit(40, 100_000_000))
 
 
 if __name__ == "__main__":
-    main()
+    main(readings)

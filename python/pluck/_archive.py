@@ -16,3 +16,4 @@ class Archive(Reader):
 
     def __init__(self, path: str | os.PathLike[str], *, origin: str = "") -> None:
         self._target = _native.ArchiveTarget(os.fsencode(os.path.abspath(path)), origin)
+        self._options = (f"--archive={os.path.abspath(path)}", f"--origin={origin}")

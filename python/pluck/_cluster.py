@@ -1,12 +1,15 @@
 """The way in."""
 
 import os
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing
+from typing import Any, Literal
 
 from . import _native
-from ._decisions import Decision, Outcome
+from ._decisions import Decision, Outcome, Random, Sequential
 from ._errors import check_seconds
+from ._program import objects_from
 from ._reader import Reader
 from ._records import Detector
 from ._state import BusyState, RunState
@@ -27,6 +30,7 @@ class Cluster(Reader):
         check_seconds("patience", patience)
         file = (os.environ.get("PLUCK_CONFIG") or "pluck.toml") if config is None else config
         self._target = _native.Target(os.fsencode(file), patience)
+        self._options = (f"--config={os.path.abspath(file)}",)
 
     @property
     def detector(self) -> Detector:
@@ -40,13 +44,18 @@ class Cluster(Reader):
         """It includes everything that any client has been told."""
         return self._target.run_state()
 
-    def start_run(self) -> int:
-        """Returns the new run. It fails if one is open."""
-        return self._target.start_run()
+    def status(self) -> dict[str, Any]:
+        """As `pluck status --json`. It needs no leader, and raises only if no node answers."""
+        (status,) = objects_from("status", *self._options)
+        return status
 
-    def roll_run(self) -> int:
+    def start_run(self, comment: str = "") -> int:
+        """Returns the new run, which has this comment in runs(). It fails if one is open."""
+        return self._target.start_run(comment)
+
+    def roll_run(self, comment: str = "") -> int:
         """Ends the running run and starts the next, with no dead time between. Returns the new run."""
-        return self._target.roll_run()
+        return self._target.roll_run(comment)
 
     def pause_run(self) -> None:
         self._target.pause_run()
@@ -66,6 +75,28 @@ class Cluster(Reader):
         check_seconds("timeout", timeout)
         with closing(_native.Submitter(self._target)) as submitter:
             return Batch(submitter, decisions).wait(timeout)
+
+    def pulse(
+        self,
+        hz: float,
+        *,
+        count: int | None = None,
+        seconds: float | None = None,
+        poisson: bool = False,
+        before: int | None = None,
+        after: int | None = None,
+        modules: Collection[int] | Literal["all"] | Random | Sequential = "all",
+        type: str | None = None,
+    ) -> Counter[str]:
+        """As `pluck pulse`. Returns how many were `saved`, and refused for each reason."""
+        given = {"hz": hz, "count": count, "seconds": seconds, "before": before, "after": after, "type": type}
+        if isinstance(modules, Random | Sequential):
+            given["random" if isinstance(modules, Random) else "sequential"] = modules.count
+        else:
+            given["modules"] = modules if isinstance(modules, str) else ",".join(map(str, modules))
+        options = [f"--{name}={value}" for name, value in given.items() if value is not None]
+        events = objects_from("pulse", *self._options, *options, *(["--poisson"] if poisson else []))
+        return Counter(e.get("reason", e["event"]) for e in events if e["event"] in ("saved", "refused"))
 
     def submitter(self) -> Submitter:
         """For a stream of decisions."""

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeAlias
 
 
 class Hit(NamedTuple):
@@ -33,6 +33,9 @@ class Activity:
     neighbours: int = 0
 
 
+Selector: TypeAlias = Collection[int] | Literal["all"] | Random | Sequential | Activity
+
+
 class Decision(NamedTuple):
     """Asks for the window [t - before, t + after) of some modules. The same key and t again is a retry."""
 
@@ -40,7 +43,7 @@ class Decision(NamedTuple):
     t: int
     before: int
     after: int
-    modules: Collection[int] | Literal["all"] | Random | Sequential | Activity
+    modules: Selector
     type: str = ""
 
 

@@ -1,7 +1,8 @@
 """Saved records, and their samples."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from datetime import datetime
 from functools import cached_property
 from itertools import islice
 from typing import Any, Literal, NamedTuple, TypeAlias
@@ -10,8 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _native
+from ._decisions import Activity, Decision, Hit, Selector
+from ._errors import BadInput
 
 MaskedSamples: TypeAlias = "np.ma.MaskedArray[Any, np.dtype[np.uint16]]"
+Time: TypeAlias = int | str | datetime  # Nanoseconds, or with a zone, as in "2027-01-08T10:34:50.25Z".
 
 
 class Detector(NamedTuple):
@@ -29,14 +33,18 @@ class Query:
     """A record must pass every filter that is set."""
 
     triggers: Iterable[int] | None = None
-    begin: int | None = None  # Its window ends after this time.
-    end: int | None = None  # Its window begins before this time.
+    begin: Time | None = None  # Its window ends after this time.
+    end: Time | None = None  # Its window begins before this time.
+    at: Time | None = None  # In place of those two: its window holds this time.
     modules: Iterable[int] | None = None  # It has one of these.
     type: str | None = None
     key: str | None = None
+    incomplete: bool = False  # It was saved with gaps.
 
     def __post_init__(self) -> None:
         """An iterator would be empty at the second use. One that is too long is refused at the first."""
+        if self.at is not None and (self.begin is not None or self.end is not None):
+            raise BadInput("give either at, or begin and end")
         for field in ("triggers", "modules"):
             if isinstance(values := getattr(self, field), Iterator):
                 object.__setattr__(self, field, tuple(islice(values, _native.MAX_LISTED + 1)))
@@ -62,16 +70,35 @@ class Record(NamedTuple):
     end: int
     modules: tuple[int, ...]
     missing: tuple[Gap, ...]
+    selector: Selector  # How its decision chose the modules.
 
     @property
     def complete(self) -> bool:
         return not self.missing
 
+    @property
+    def decision(self) -> Decision:
+        """As it was submitted, with tuples for its lists."""
+        return Decision(self.key, self.t, self.t - self.begin, self.end - self.t, self.selector, self.type)
+
+    @property
+    def hits(self) -> Collection[Hit]:
+        """All of its decision's, also those below the configured charge."""
+        return self.selector.hits if isinstance(self.selector, Activity) else ()
+
 
 class Waveforms(Mapping[int, MaskedSamples]):
     """A record's samples. It maps each link to an array of (samples, channels) with its gaps masked."""
 
-    def __init__(self, record: Record, detector: Detector, samples: range, raw: NDArray[np.uint16]) -> None:
+    def __init__(
+        self,
+        record: Record,
+        detector: Detector,
+        samples: range,
+        raw: NDArray[np.uint16],
+        links: list[int] | None = None,
+    ) -> None:
+        self._links = links
         self.record = record
         self.detector = detector
         self.samples = samples  # Their numbers.
@@ -85,7 +112,8 @@ class Waveforms(Mapping[int, MaskedSamples]):
         array.fill_value = 0
         first = self.samples.start
         for link, samples, _ in self.record.missing:
-            array[self._rows[link], samples.start - first : samples.stop - first] = np.ma.masked
+            if link in self._rows and samples.stop > first:
+                array[self._rows[link], max(0, samples.start - first) : samples.stop - first] = np.ma.masked
         return array
 
     @property
@@ -98,7 +126,7 @@ class Waveforms(Mapping[int, MaskedSamples]):
     @cached_property
     def _rows(self) -> dict[int, int]:
         links = (link for module in self.record.modules for link in self.detector.links_of(module))
-        return {link: row for row, link in enumerate(links)}
+        return {link: row for row, link in enumerate(self._links or links)}
 
     def __getitem__(self, link: int) -> MaskedSamples:
         fragment: MaskedSamples = self.array[self._rows[link]]
@@ -114,6 +142,7 @@ class Waveforms(Mapping[int, MaskedSamples]):
         return (
             isinstance(other, Waveforms)
             and self.record == other.record
+            and (self.samples, self._rows) == (other.samples, other._rows)
             and np.array_equal(self.raw, other.raw)
         )
 

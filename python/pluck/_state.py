@@ -31,6 +31,7 @@ class Run:
     cut_short: bool  # Whether a salvage ended it.
     origin: str  # Of an Archive: what tells it from other runs of its number.
     lacks: str
+    comment: str
 
 
 @dataclass(frozen=True, slots=True)

@@ -129,7 +129,8 @@ RunInfo run_from(const Json& json, const VolumeManifest& manifest) {
           .id = RunId{from_hex_text(json.at("run_id"))},
           .lineage = {.cluster = manifest.name.cluster, .eras = {{.id = manifest.name.era}}},
           .head_place = {Epoch{number_from(head.at("epoch"))}, manifest.pages.end - 1},
-          .is_cut_short = json.at("is_cut_short")};
+          .is_cut_short = json.at("is_cut_short"),
+          .comment = json.value("run_comment", "")};
 }
 
 Result<> read_manifest(const Json& json, VolumeManifest& manifest) {
@@ -169,35 +170,38 @@ std::string volume_manifest_text(const VolumeManifest& manifest) {
   const RunInfo& run = manifest.run;
   Json files = Json::array();
   std::ranges::transform(manifest.files, std::back_inserter(files), file_json);
-  return sealed_text(
-      {{"cluster", hex_text(manifest.name.cluster.value)},
-       {"run", manifest.name.run.value},
-       {"volume", manifest.name.number},
-       {"era", hex_text(manifest.name.era.value)},
-       {"supplement", manifest.name.supplement},
-       {"run_id", hex_text(run.id.value)},
-       {"run_started_at", nanoseconds(run.started_at)},
-       {"run_stopped_at", manifest.stopped_at ? Json(nanoseconds(*manifest.stopped_at)) : Json()},
-       {"run_first_page", run.first_page.value},
-       {"is_last", manifest.is_last()},
-       {"is_cut_short", run.is_cut_short},
-       {"has_samples", manifest.has_samples()},
-       {"triggers", range_json(manifest.triggers)},
-       {"records", manifest.records},
-       {"incomplete", manifest.incomplete},
-       {"windows",
-        {{"begin", nanoseconds(manifest.windows.begin)}, {"end", nanoseconds(manifest.windows.end)}}},
-       {"pages", range_json(manifest.pages)},
-       {"last_page",
-        {{"writer", hex_text(run.head.id.writer)},
-         {"serial", run.head.id.serial},
-         {"size", run.head.size},
-         {"crc64", hex_text(static_cast<uint64_t>(run.head.checksum))},
-         {"epoch", run.head_place.epoch.value}}},
-       {"lost", losses_json(manifest.losses)},
-       {"files", std::move(files)},
-       {"settings", settings_json(run.settings)},
-       {"configuration", manifest.configuration}});
+  Json json({{"cluster", hex_text(manifest.name.cluster.value)},
+             {"run", manifest.name.run.value},
+             {"volume", manifest.name.number},
+             {"era", hex_text(manifest.name.era.value)},
+             {"supplement", manifest.name.supplement},
+             {"run_id", hex_text(run.id.value)},
+             {"run_started_at", nanoseconds(run.started_at)},
+             {"run_stopped_at", manifest.stopped_at ? Json(nanoseconds(*manifest.stopped_at)) : Json()},
+             {"run_first_page", run.first_page.value},
+             {"is_last", manifest.is_last()},
+             {"is_cut_short", run.is_cut_short},
+             {"has_samples", manifest.has_samples()},
+             {"triggers", range_json(manifest.triggers)},
+             {"records", manifest.records},
+             {"incomplete", manifest.incomplete},
+             {"windows",
+              {{"begin", nanoseconds(manifest.windows.begin)}, {"end", nanoseconds(manifest.windows.end)}}},
+             {"pages", range_json(manifest.pages)},
+             {"last_page",
+              {{"writer", hex_text(run.head.id.writer)},
+               {"serial", run.head.id.serial},
+               {"size", run.head.size},
+               {"crc64", hex_text(static_cast<uint64_t>(run.head.checksum))},
+               {"epoch", run.head_place.epoch.value}}},
+             {"lost", losses_json(manifest.losses)},
+             {"files", std::move(files)},
+             {"settings", settings_json(run.settings)},
+             {"configuration", manifest.configuration}});
+  if (!run.comment.empty()) {
+    json["run_comment"] = run.comment;
+  }
+  return sealed_text(std::move(json));
 }
 
 Result<VolumeManifest> parse_volume_manifest(std::string_view text) {

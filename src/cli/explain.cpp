@@ -17,6 +17,7 @@ using Json = nlohmann::ordered_json;
 /// A key may be used again with other times. Each explanation has storage nodes read from their disks.
 constexpr size_t max_explained = 10;
 constexpr size_t max_losses_shown = 20;
+constexpr size_t max_hits_shown = 20;
 
 struct ExplainOptions {
   std::optional<RunNumber> run;
@@ -53,7 +54,7 @@ Json to_json(const Loss& loss) {
 
 void print_json(const TriggerTrace& trace, const Explanation& explanation, const RunInfo& run) {
   Text header;
-  append_record_line(header, trace.record);
+  append_record_line(header, trace.record, true);
   Json json = Json::parse(header.begin(), header.end());
   json["complete"] = trace.saved ? json["complete"] : Json();
   json["selection"] = explanation.selection;
@@ -103,6 +104,19 @@ void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
     modules.add({module, module + 1});
   }
   print_row("Modules", fmt::format("{}. {}", list_ranges(modules), explanation.selection));
+}
+
+void print_hits(const Decision& decision) {
+  const auto* active = std::get_if<ActiveModules>(&decision.selector);
+  const std::span hits = active != nullptr ? std::span(active->hits) : std::span<const Hit>();
+  std::string_view label = "Hits";
+  for (const Hit& hit : hits.first(std::min(hits.size(), max_hits_shown))) {
+    print_row(std::exchange(label, ""),
+              fmt::format("link {}, charge {}, at {}", hit.link, hit.charge, nanoseconds(hit.t)));
+  }
+  if (hits.size() > max_hits_shown) {
+    print_row("", fmt::format("And {} more, which --json lists.", hits.size() - max_hits_shown));
+  }
 }
 
 void print_timings(const TriggerTrace& trace, const Explanation& explanation) {
@@ -185,6 +199,7 @@ Result<> explain_one(Client& client, const Config& config, const RunInfo& run, R
     return {};
   }
   print_decision(*trace, explanation);
+  print_hits(trace->record.accepted.decision);
   print_timings(*trace, explanation);
   print_losses(explanation.losses);
   print_copies(*trace, run);
@@ -232,6 +247,7 @@ Result<> explain(const Config& config, const ExplainOptions& options) {
   const Result<std::unique_ptr<Client>> connected = Client::connect(config);
   PLUCK_TRY(connected);
   Client& client = **connected;
+  PLUCK_TRY(client.check_is_up());
   const Result<RunInfo> run = client.head().and_then(
       [&](const Head& head) { return client.find_run(options.run.value_or(head.state.run)); });
   PLUCK_TRY(run);

@@ -47,17 +47,13 @@ void print_summary(const Manifest& manifest, const std::filesystem::path& folder
   }
 }
 
-Result<> export_command(const Source& source, const ReadOptions& reading, ExportOptions options) {
-  const Result<RecordQuery> selection = reading.query();
-  PLUCK_TRY(selection);
+Result<> export_one(const Source& source, ExportOptions options, bool json) {
   ProgressReport progress;
-  options.run = reading.run;
-  options.selection = *selection;
   options.on_progress = shown_in(progress, "Exporting");
   const Result<Exported> exported = export_run(source, options);
   progress.clear();
   PLUCK_TRY(exported);
-  print_summary(exported->manifest, options.folder, reading.json);
+  print_summary(exported->manifest, options.folder, json);
   if (const Result<>& whole = exported->whole; !whole) {
     return loss(
         "{}\nThis export has those gaps. If the data comes back, repeat the command or export to a new "
@@ -65,6 +61,23 @@ Result<> export_command(const Source& source, const ReadOptions& reading, Export
         whole.error().message);
   }
   return {};
+}
+
+Result<> export_command(const Source& source, const ReadOptions& reading, ExportOptions options) {
+  const Result<RecordQuery> selection = reading.query();
+  PLUCK_TRY(selection);
+  options.selection = *selection;
+  if (!reading.spans_runs()) {
+    options.run = reading.run;
+    return export_one(source, options, reading.json);
+  }
+  const Result<std::unique_ptr<Reader>> reader = source.open();
+  PLUCK_TRY(reader);
+  PLUCK_TRY(reading.for_each_run(**reader, *selection, [&](const RunInfo& run) {
+    options.run = run.number;
+    return export_one(source, options, reading.json);
+  }));
+  return options.run != RunNumber{} ? Result<>() : failure("no record of any run matches");
 }
 
 Result<> release_command(const Config& config, const RunOptions& run, ReleaseOptions options) {
@@ -103,6 +116,16 @@ void describe_export(CommandLine& line) {
                       [=](const Source& source) { return export_command(source, *reading, *options); });
   add_folder(command, "folder", options->folder, "Where to write");
   reading->add_filters_to(command);
+  reading->add_excerpt_to(command);
+  command
+      .add_option_function<std::string>(
+          "--layout",
+          [=](const std::string& name) {
+            options->layout = name == "tables" ? ExportLayout::tables : ExportLayout::groups;
+          },
+          "A group for each record (the default), or long compressed columns")
+      ->check(CLI::IsMember({"groups", "tables"}))
+      ->type_name("LAYOUT");
   CLI::Option* follow = command.add_flag("--follow", options->follow, "Go on until the run has stopped");
   command
       .add_option_function<double>(

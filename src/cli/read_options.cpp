@@ -1,41 +1,129 @@
 #include "cli/read_options.h"
 
-#include "output/text.h"
+#include <unistd.h>
+
+#include "client/run_search.h"
+#include "core/files.h"
+#include "records/query_text.h"
 
 namespace pluck {
+namespace {
+
+Result<RangeSet<uint64_t>> read_trigger_file(const std::string& file) {
+  std::string text;
+  const auto read_all = [&](int descriptor) {
+    std::vector<char> buffer(1U << 16);
+    ssize_t got = 0;
+    while (text.size() <= max_trigger_file_bytes &&
+           (got = read(descriptor, buffer.data(), buffer.size())) > 0) {
+      text.append(buffer.data(), got);
+    }
+    return got >= 0;
+  };
+  if (const Result<> done = with_file(file == "-" ? "/dev/stdin" : file, "read", read_all); !done) {
+    return bad_input("{}", done.error().message);
+  }
+  return parse_trigger_lines(text).map_error(
+      [&](const Error& error) { return bad_input("--triggers-from {}: {}", file, error.message).value(); });
+}
+
+}  // namespace
+
+CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& purpose,
+                      std::function<void(DetectorTime)> take) {
+  const auto parse = [name, take = std::move(take)](const std::string& text) {
+    take(option_value(name, parse_time(text)));
+  };
+  return command.add_option_function<std::string>(name, parse, purpose)->type_name("TIME");
+}
 
 Result<RecordQuery> ReadOptions::query() const {
   RecordQuery query = query_;
   if (query.time && query.time->end < query.time->begin) {
     return bad_input("--to is before --from");
   }
+  if (trigger_file_) {
+    Result<RangeSet<uint64_t>> listed = read_trigger_file(*trigger_file_);
+    PLUCK_TRY(listed);
+    query.numbers = std::move(*listed);
+  }
   for (const std::string& text : numbers_) {
-    const size_t dash = text.find('-');
-    int64_t first = 0;
-    int64_t last = 0;
-    if (!absl::SimpleAtoi(text.substr(0, dash), &first) ||
-        !absl::SimpleAtoi(dash == std::string::npos ? text : text.substr(dash + 1), &last) || last < first) {
-      return bad_input("{} is not a trigger number, or an ascending range such as 1-500", printable(text));
-    }
-    query.numbers.add({static_cast<uint64_t>(first), static_cast<uint64_t>(last) + 1});
+    const Result<Range<uint64_t>> range = parse_number_range(text);
+    PLUCK_TRY(range);
+    query.numbers.add(*range);
+  }
+  if (trigger_file_ && query.numbers.empty()) {
+    query.numbers.add({0, 1});  // No trigger has this number, while an empty set would mean all.
   }
   return query;
+}
+
+Result<> ReadOptions::for_each_run(Reader& reader, const RecordQuery& query,
+                                   const std::function<Result<>(const RunInfo&)>& visit) const {
+  const Result<std::vector<RunNumber>> runs = spans_runs() ? runs_to_search(reader, query) : std::vector{run};
+  PLUCK_TRY(runs);
+  Result<> all;
+  for (const RunNumber number : *runs) {
+    const Result<> one = reader.find_run(number).and_then([&](const RunInfo& found) -> Result<> {
+      PLUCK_TRY(query.check_fits(found));
+      return visit(found);
+    });
+    if (!one && !all) {
+      all.error().message += "\n" + one.error().message;
+    } else if (!one) {
+      all = one;
+    }
+  }
+  return all;
+}
+
+void ReadOptions::add_excerpt_to(CLI::App& command) {
+  const auto take_links = [&](const std::string& text) {
+    const RangeSet<uint64_t> links = option_value("--links", parse_number_list(text, UINT32_MAX - 1));
+    for (const Range<uint64_t> range : links.ranges) {
+      query_.excerpt.links.add({LinkId(range.begin), LinkId(range.end)});
+    }
+  };
+  command.add_option_function<std::string>("--links", take_links, "Read only these links, such as 70-79,133")
+      ->type_name("LINKS")
+      ->trigger_on_parse();
+  using Texts = std::pair<std::string, std::string>;
+  const auto take_stretch = [&](const Texts& times) {
+    query_.excerpt.between = {option_value("--between", parse_time(times.first)),
+                              option_value("--between", parse_time(times.second))};
+    if (query_.excerpt.between.empty()) {
+      throw CLI::ValidationError("--between", "the end must be after the beginning");
+    }
+  };
+  command
+      .add_option_function<Texts>("--between", take_stretch,
+                                  "Read only the samples from one time up to another")
+      ->type_name("BEGIN END");
 }
 
 void ReadOptions::add_filters_to(CLI::App& command) {
   command.add_option("numbers", numbers_, "Trigger numbers, or inclusive ranges such as 1-500")
       ->type_name("N");
-  CLI::Option* from =
-      add_integer<int64_t>(command, "--from", "Only windows that end after this detector time",
-                           [&](int64_t ns) { time().begin = detector_time(ns); });
-  CLI::Option* to = add_integer<int64_t>(command, "--to", "Only windows that begin before this detector time",
-                                         [&](int64_t ns) { time().end = detector_time(ns); });
-  const auto set_moment = [&](int64_t ns) {
-    time() = {detector_time(ns), detector_time(std::min(ns, INT64_MAX - 1) + 1)};
+  command
+      .add_option_function<std::string>(
+          "--triggers-from", [&](const std::string& file) { trigger_file_ = file; },
+          "Trigger numbers from a file, one a line, or from standard input with -")
+      ->type_name("FILE");
+  CLI::Option* from = add_time(command, "--from", "Only windows that end after this time",
+                               [&](DetectorTime given) { time().begin = given; });
+  CLI::Option* to = add_time(command, "--to", "Only windows that begin before this time",
+                             [&](DetectorTime given) { time().end = given; });
+  const auto set_moment = [&](DetectorTime given) {
+    time() = {given, std::min(given, DetectorTime::max() - 1ns) + 1ns};
+    has_moment_ = true;
   };
-  add_integer<int64_t>(command, "--at", "Only windows that hold this detector time", set_moment)
-      ->type_name("NS")
-      ->excludes(from->type_name("NS"), to->type_name("NS"));
+  add_time(command, "--at",
+           "Only windows that hold this time, in nanoseconds or as 2027-01-08T10:34:50.25Z; without --run, "
+           "in any run",
+           set_moment)
+      ->excludes(from, to);
+  command.add_flag("--all-runs", all_runs_, "Search every run")->excludes("--run");
+  command.add_flag("--incomplete", query_.incomplete, "Only records that were saved with gaps");
   add_integer<uint32_t>(command, "--module", "Only records with this module, or one of these if repeated",
                         [&](uint32_t module) { query_.modules.emplace_back(module); })
       ->type_name("M")

@@ -6,7 +6,11 @@ CLI::App& add_reading(CommandLine& line, const std::string& name, const std::str
                       ReadAction action) {
   auto address = std::make_shared<ArchiveAddress>();
   CLI::App& command = line.add_without_config(name, purpose, [&line, address, action = std::move(action)] {
-    return address->folder.empty() ? line.with_config(action) : action(Source(*address));
+    const auto through_cluster = [&](const Config& config) -> Result<> {
+      PLUCK_TRY(Client::connect(config).and_then(&Client::check_is_up));
+      return action(config);
+    };
+    return address->folder.empty() ? line.with_config(through_cluster) : action(Source(*address));
   });
   const auto take_folder = [address](const std::string& text) {
     if (text.empty()) {
@@ -24,10 +28,9 @@ CLI::App& add_reading(CommandLine& line, const std::string& name, const std::str
 
 CLI::App& add_run_reading(CommandLine& line, const std::string& name, const std::string& purpose,
                           const std::shared_ptr<RunOptions>& options, ReadAction action) {
-  auto is_given = std::make_shared<bool>();
   CLI::App& command =
       add_reading(line, name, purpose, [=, action = std::move(action)](const Source& source) -> Result<> {
-        if (!*is_given) {
+        if (!options->names_run) {
           const Result<RunNumber> latest = source.open().and_then(&Reader::latest_run);
           PLUCK_TRY(latest);
           options->run = *latest;
@@ -35,10 +38,7 @@ CLI::App& add_run_reading(CommandLine& line, const std::string& name, const std:
         return action(source);
       });
   options->add_to(command);
-  command.get_option("--run")
-      ->required(false)
-      ->description("The run's number (default: the latest)")
-      ->each([is_given](const std::string& /*text*/) { *is_given = true; });
+  command.get_option("--run")->required(false)->description("The run's number (default: the latest)");
   return command;
 }
 

@@ -20,54 +20,85 @@ std::string describe_record(const Record& record) {
                      fmt::join(record.accepted.modules, ","));
 }
 
+std::string describe_decision(const Record& record) {
+  Text text;
+  append_decision(text, record.accepted.decision);
+  return fmt::format("{:10}{}\n", "", fmt::to_string(text));
+}
+
 std::string describe_fragments(const Record& record, const Geometry& detector) {
-  const SampleRange window = detector.samples_in(record.window());
-  std::string text =
-      fmt::format("{:10}{} links, each with a window of {} samples from sample {}\n", "",
-                  record.accepted.modules.size() * detector.links_per_module, window.size(), window.begin);
-  for (const Gap& gap : record.missing) {
-    text += fmt::format("{:10}link {} lacks {} from sample {}: {}\n", "", gap.link, gap.range.size(),
-                        gap.range.begin, name_of(gap.reason));
+  const SampleRange samples = detector.samples_in(record.stretch());
+  const RangeSet<LinkId>& links = record.excerpt.links;
+  std::string text = fmt::format(
+      "{:10}{} links, each with a {} of {} samples from sample {}\n", "", record.fragments(detector),
+      record.stretch() == record.window() ? "window" : "stretch", samples.size(), samples.begin);
+  for (const Gap& gap : gaps_within(samples, record.missing)) {
+    if (links.empty() || links.contains(gap.link)) {
+      text += fmt::format("{:10}link {} lacks {} from sample {}: {}\n", "", gap.link, gap.range.size(),
+                          gap.range.begin, name_of(gap.reason));
+    }
   }
   return text;
 }
 
-Result<> list(const Source& source, const ReadOptions& options) {
+struct ListOptions : ReadOptions {
+  bool with_decisions = false;
+
+  void add_options_to(CLI::App& command) {
+    add_filters_to(command);
+    command.add_flag("--decisions", with_decisions, "Also print each record's decision, with its hits");
+  }
+
+  std::string describe(const Record& record) const {
+    return (spans_runs() ? fmt::format("run {:<6}", run_of(record.accepted.trigger).value) : "") +
+           describe_record(record) + (with_decisions ? describe_decision(record) : "");
+  }
+};
+
+Result<> list(const Source& source, const ListOptions& options) {
   Result<RecordQuery> query = options.query();
   PLUCK_TRY(query);
   query->with_packs = false;
   const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
-  const Result<RunInfo> run = (*client)->find_run(options.run);
-  PLUCK_TRY(run);
   Text text;
-  return (*client)->read_records(*run, *query, [&](const Record& record) {
+  const auto print = [&](const Record& record) {
     text.clear();
     if (options.json) {
-      append_record_line(text, record);
+      append_record_line(text, record, options.with_decisions);
     } else {
-      append(text, describe_record(record));
+      append(text, options.describe(record));
     }
     print_bulk({text.data(), text.size()});
     return Result<>();
-  });
+  };
+  return options.for_each_run(
+      **client, *query, [&](const RunInfo& run) { return (*client)->read_records(run, *query, print); });
 }
+
+struct GetOptions : ListOptions {
+  /// Prints what is left of records that have lost a pack. It is off so that a record that is printed is
+  /// always the one that was saved; turn it on to rescue samples. See journal/lost-packs-are-gaps.md.
+  bool with_damaged = false;
+};
 
 /// Prints each record, and remembers which there were.
 class RecordPrinter final : public RecordJsonWriter {
  public:
-  RecordPrinter(const Geometry& detector, bool with_damaged)
-      : RecordJsonWriter(detector,
-                         [this](std::string_view text) {
-                           print_bulk(text);
-                           is_in_line_ = !text.ends_with('\n');
-                         }),
+  RecordPrinter(const Geometry& detector, const GetOptions& options)
+      : RecordJsonWriter(
+            detector,
+            [this](std::string_view text) {
+              print_bulk(text);
+              is_in_line_ = !text.ends_with('\n');
+            },
+            options.with_decisions),
         detector_(detector),
-        with_damaged_(with_damaged) {}
+        options_(options) {}
 
   std::vector<Record> prepare(Record record) override {
-    return has_lost_samples(record) && !with_damaged_ ? std::vector<Record>()
-                                                      : SampleSink::prepare(std::move(record));
+    return has_lost_samples(record) && !options_.with_damaged ? std::vector<Record>()
+                                                              : SampleSink::prepare(std::move(record));
   }
 
   /// Keeps a record that was cut off from spoiling the next line.
@@ -84,7 +115,7 @@ class RecordPrinter final : public RecordJsonWriter {
   }
 
   void print_readable(const Record& record) {
-    print_bulk(describe_record(record) + describe_fragments(record, detector_));
+    print_bulk(options_.describe(record) + describe_fragments(record, detector_));
     printed_.add({record.number(), record.number() + 1});
   }
 
@@ -92,7 +123,7 @@ class RecordPrinter final : public RecordJsonWriter {
 
  private:
   Geometry detector_;
-  bool with_damaged_;
+  const GetOptions& options_;
   RangeSet<uint64_t> printed_;
   bool is_in_line_ = false;
 };
@@ -117,11 +148,24 @@ Result<> check_all_exist(Reader& client, const RunInfo& run, const RangeSet<uint
   return check_all_found(numbers, found, run.number);
 }
 
-struct GetOptions : ReadOptions {
-  /// Prints what is left of records that have lost a pack. It is off so that a record that is printed is
-  /// always the one that was saved; turn it on to rescue samples. See journal/lost-packs-are-gaps.md.
-  bool with_damaged = false;
-};
+/// Returns the numbers of those that it has printed.
+Result<RangeSet<uint64_t>> print_records(Reader& client, const RunInfo& run, const RecordQuery& query,
+                                         const GetOptions& options) {
+  PLUCK_TRY(check_not_released(run));
+  RecordPrinter printer(run.settings.detector, options);
+  HeaderSink readable([&](const Record& record) { printer.print_readable(record); });
+  SampleSink& sink = options.json ? static_cast<SampleSink&>(printer) : readable;
+  Losses losses;
+  PLUCK_TRY(again_after_loss([&] {
+    const uint64_t next = printer.printed().empty() ? 1 : printer.printed().ranges.back().end;
+    return client.read_samples(run, query.from(next), sink, &losses);
+  }));
+  if (options.json && !options.with_damaged && !losses.damaged.empty()) {
+    return loss("{}. --with-damaged prints what is left of records that lack samples",
+                check_whole(run, losses).error().message);
+  }
+  return check_whole(run, losses).map([&] { return printer.printed(); });
+}
 
 Result<> get(const Source& source, const GetOptions& options) {
   const Result<RecordQuery> query = options.query();
@@ -131,40 +175,38 @@ Result<> get(const Source& source, const GetOptions& options) {
   }
   const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
-  const Result<RunInfo> run = (*client)->find_run(options.run);
-  PLUCK_TRY(run);
-  PLUCK_TRY(check_not_released(*run));
-  RecordPrinter printer(run->settings.detector, options.with_damaged);
-  HeaderSink readable([&](const Record& record) { printer.print_readable(record); });
-  SampleSink& sink = options.json ? static_cast<SampleSink&>(printer) : readable;
-  Losses losses;
-  PLUCK_TRY(again_after_loss([&] {
-    const uint64_t next = printer.printed().empty() ? 1 : printer.printed().ranges.back().end;
-    return (*client)->read_samples(*run, query->from(next), sink, &losses);
-  }));
-  if (options.json && !options.with_damaged && !losses.damaged.empty()) {
-    return loss("{}. --with-damaged prints what is left of records that lack samples",
-                check_whole(*run, losses).error().message);
-  }
-  PLUCK_TRY(check_whole(*run, losses));
-  if (!options.has_filter()) {
-    return check_all_found(query->numbers, printer.printed(), options.run);
-  }
-  if (printer.printed().empty()) {
-    return failure("no record of run {} matches", options.run);
-  }
-  return check_all_exist(**client, *run, query->numbers - printer.printed());
+  RangeSet<uint64_t> wanted = query->numbers;
+  wanted.remove({0, options.has_trigger_file() ? 1U : 0U});  // An empty file asks for nothing.
+  bool has_printed = false;
+  const auto get_from = [&](const RunInfo& run) -> Result<> {
+    const Result<RangeSet<uint64_t>> printed = print_records(**client, run, *query, options);
+    PLUCK_TRY(printed);
+    has_printed = has_printed || !printed->empty();
+    if (options.spans_runs()) {
+      return {};
+    }
+    if (!options.has_filter()) {
+      return check_all_found(wanted, *printed, run.number);
+    }
+    if (printed->empty()) {
+      return failure("no record of run {} matches", run.number);
+    }
+    return check_all_exist(**client, run, wanted - *printed);
+  };
+  PLUCK_TRY(options.for_each_run(**client, *query, get_from));
+  return has_printed || !options.spans_runs() ? Result<>() : failure("no record of any run matches");
 }
 
 void describe(CommandLine& line) {
-  auto listing = std::make_shared<ReadOptions>();
-  listing->add_filters_to(
+  auto listing = std::make_shared<ListOptions>();
+  listing->add_options_to(
       add_run_reading(line, "list", "List a run's saved records", listing,
                       [listing](const Source& source) { return list(source, *listing); }));
   auto getting = std::make_shared<GetOptions>();
   CLI::App& command = add_run_reading(line, "get", "Print records; with --json, their samples too", getting,
                                       [getting](const Source& source) { return get(source, *getting); });
-  getting->add_filters_to(command);
+  getting->add_options_to(command);
+  getting->add_excerpt_to(command);
   command.add_flag("--with-damaged", getting->with_damaged,
                    "With --json, also print records that have lost samples from storage");
 }

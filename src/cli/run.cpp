@@ -5,10 +5,17 @@
 namespace pluck {
 namespace {
 
-CommandLine::Action printing(Result<RunNumber> (Client::*method)()) {
-  return [method](const Config& config) {
-    return Client::connect(config).and_then(method).map([](RunNumber run) { fmt::print("{}\n", run); });
+void add_starting(CommandLine& line, CLI::App& group, const std::string& name, const std::string& purpose,
+                  Result<RunNumber> (Client::*method)(const std::string&)) {
+  auto comment = std::make_shared<std::string>();
+  const auto start = [=](const Config& config) {
+    return Client::connect(config)
+        .and_then(
+            [&](const std::unique_ptr<Client>& client) { return std::invoke(method, client, *comment); })
+        .map([](RunNumber run) { fmt::print("{}\n", run); });
   };
+  line.add(group, name, purpose, start)
+      .add_option("--comment", *comment, "What the new run is for, as `pluck runs` will show it");
 }
 
 CommandLine::Action calling(Result<> (Client::*method)()) {
@@ -17,9 +24,9 @@ CommandLine::Action calling(Result<> (Client::*method)()) {
 
 void describe(CommandLine& line) {
   CLI::App& run = line.add_group("run", "Start, roll, pause, resume or stop a run");
-  line.add(run, "start", "Start a run and print its number", printing(&Client::start_run));
-  line.add(run, "roll", "End the run and start the next with no dead time, and print its number",
-           printing(&Client::roll_run));
+  add_starting(line, run, "start", "Start a run and print its number", &Client::start_run);
+  add_starting(line, run, "roll", "End the run and start the next with no dead time, and print its number",
+               &Client::roll_run);
   line.add(run, "pause", "Refuse new triggers until the run is resumed", calling(&Client::pause_run));
   line.add(run, "resume", "Take triggers again", calling(&Client::resume_run));
   line.add(run, "stop", "Stop the run, and wait until every accepted trigger is saved",

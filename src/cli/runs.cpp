@@ -22,6 +22,7 @@ void print_json(const RunSummary& run) {
             {"phase", json_or_null(run.phase, [](RunPhase phase) { return name_of(phase); })},
             {"started_at", json_or_null(run.started_at, nanoseconds)},
             {"stopped_at", json_or_null(run.stopped_at, nanoseconds)},
+            {"comment", run.comment},
             {"saved", json_or_null(run.saved)},
             {"incomplete", json_or_null(run.incomplete)},
             {"samples", name_of(run.samples)},
@@ -55,6 +56,9 @@ void print_readable(const RunSummary& run, bool with_origin) {
   }
   if (!run.lacks.empty()) {
     remarks.emplace_back("not whole");
+  }
+  if (!run.comment.empty()) {
+    remarks.push_back(fmt::format("{:?}", run.comment));
   }
   print_row({fmt::to_string(run.run.value),
              run.started_at ? in_utc(*run.started_at).substr(0, to_the_second) + "Z" : "?",

@@ -1,78 +1,14 @@
 // pluck submit
-#include <unistd.h>
-
-#include <csignal>
-
-#include "cli/terminal.h"
-#include "play/player.h"
+#include "cli/playing.h"
+#include "cli/read_options.h"
 
 namespace pluck {
 namespace {
 
-constexpr Duration long_wait = 60s;
-constexpr Duration long_silence = 5s;
 constexpr double max_timeout_seconds = 1e9;
 
-/// Shows progress on a terminal, and anywhere explains what would otherwise look like a hang.
-class PlayWatcher {
- public:
-  void operator()(const PlayProgress& progress) {
-    const Instant now = std::chrono::steady_clock::now();
-    if (progress.has_leader) {
-      led_at_ = now;
-    }
-    say_once(said_no_leader_, now - led_at_ > long_silence,
-             "no leader answers (is the cluster up?); still trying");
-    if (!progress.output) {
-      say_once(said_no_output_, true, progress.output.error().message + "; still sending");
-    }
-    const Duration due_in = progress.next_due_in.value_or(0ns);
-    say_once(said_long_wait_, due_in > long_wait, fmt::format("the next line is due in {} s", due_in / 1s));
-    // Events that scroll by on the same terminal are progress enough.
-    if (isatty(STDOUT_FILENO) == 0) {
-      const EventCounts& events = progress.events;
-      line_.show(fmt::format("{} sent, {} accepted, {} saved, {} refused", progress.sent, events.accepted,
-                             events.saved, events.refused));
-    }
-  }
-
- private:
-  void say_once(bool& said, bool holds, std::string_view notice) {
-    if (!std::exchange(said, holds) && holds) {
-      line_.clear();
-      // Unlike fmt::print, this does not throw if the reader is gone.
-      std::fputs(fmt::format("pluck: {}\n", notice).c_str(), stderr);
-    }
-  }
-
-  ProgressLine line_;
-  Instant led_at_ = std::chrono::steady_clock::now();
-  bool said_no_leader_ = false;
-  bool said_no_output_ = false;
-  bool said_long_wait_ = false;
-};
-
-Result<> submit(const Config& config, PlayOptions options) {
-  // Triggering must go on when the reader of the events exits.
-  std::signal(SIGPIPE, SIG_IGN);
-  PlayWatcher watcher;
-  options.on_progress = std::ref(watcher);
-  const Result<EventCounts> counts = play(config, options);
-  PLUCK_TRY(counts);
-  if (counts->invalid > 0) {
-    return bad_input(
-        "{}{}", counts->first_invalid,
-        counts->invalid > 1 ? fmt::format(" ({} lines were invalid in all)", counts->invalid) : "");
-  }
-  if (counts->unknown > counts->lost) {
-    return failure("the timeout ran out with {} unknown; submit them again with the same origin to find out",
-                   counts->unknown - counts->lost);
-  }
-  if (counts->lost > 0) {
-    return failure("{} ended in unknown, since the part of the log that may have held them is lost",
-                   counts->lost);
-  }
-  return {};
+Result<> submit(const Config& config, const PlayOptions& options) {
+  return watch_playing(options, [&](const PlayOptions& watched) { return play(config, watched); });
 }
 
 void describe(CommandLine& line) {
@@ -80,15 +16,13 @@ void describe(CommandLine& line) {
   CLI::App& command = line.add("submit", "Play decisions at their times, and print events",
                                [options](const Config& config) { return submit(config, *options); });
   command.add_option("file", options->file, "One JSON decision a line, or - for standard input")->required();
-  add_integer<int64_t>(command, "--origin",
-                       "What the times count from (default: the start; 0 for detector times)",
-                       [options](int64_t origin) {
-                         if (origin < 0) {
-                           throw CLI::ValidationError("--origin", "must not be negative");
-                         }
-                         options->origin = detector_time(origin);
-                       })
-      ->type_name("NS");
+  add_time(command, "--origin", "What the times count from (default: the start; 0 for detector times)",
+           [options](DetectorTime origin) {
+             if (origin < DetectorTime{}) {
+               throw CLI::ValidationError("--origin", "must not be negative");
+             }
+             options->origin = origin;
+           });
   const auto set_timeout = [options](double length) {
     if (!(length > 0 && length <= max_timeout_seconds)) {
       throw CLI::ValidationError("--timeout", "must be a number of seconds above 0, and at most 1e9");

@@ -13,7 +13,10 @@ namespace pluck {
 
 void RunOptions::add_to(CLI::App& command) {
   add_integer<uint32_t>(command, "--run", "The run's number",
-                        [this](uint32_t number) { run = RunNumber{number}; })
+                        [this](uint32_t number) {
+                          run = RunNumber{number};
+                          names_run = true;
+                        })
       ->required()
       ->type_name("R");
   command.add_flag("--json", json, "Print one JSON object a line");

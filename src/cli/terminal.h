@@ -12,6 +12,7 @@ namespace pluck {
 struct RunOptions {
   RunNumber run;
   bool json = false;
+  bool names_run = false;  ///< Whether --run was given.
 
   void add_to(CLI::App& command);
 };

@@ -25,6 +25,7 @@ RunSummary summarise(const RunCandidate& candidate, const FolderSearch& search) 
   summary.phase = newest->is_last() ? std::optional(RunPhase::stopped) : std::nullopt;
   summary.started_at = newest->run.start_is_lost ? std::nullopt : std::optional(newest->run.started_at);
   summary.stopped_at = newest->stopped_at;
+  summary.comment = newest->run.comment;
   summary.samples = newest->has_samples() ? summary.samples : RunSummary::Samples::released;
   summary.is_cut_short = newest->run.is_cut_short;
   // The counts of a volume's last supplement hold for all of it.
@@ -38,6 +39,11 @@ RunSummary summarise(const RunCandidate& candidate, const FolderSearch& search) 
   for (const auto& [number, volume] : volumes) {
     summary.saved = summary.saved.value_or(0) + volume->records;
     summary.incomplete = summary.incomplete.value_or(0) + volume->incomplete;
+    if (!volume->windows.empty()) {
+      const TimeRange others = summary.windows.value_or(volume->windows);
+      summary.windows = {std::min(others.begin, volume->windows.begin),
+                         std::max(others.end, volume->windows.end)};
+    }
   }
   return summary;
 }

@@ -6,6 +6,7 @@
 #include "client/run_list.h"
 #include "core/standard_streams.h"
 #include "log/reserve.h"
+#include "log/run_comment.h"
 #include "net/address_book.h"
 
 namespace pluck {
@@ -221,18 +222,20 @@ Result<Result<>> Client::await_answer(Action action) {
   return Result<Result<>>(tl::in_place, std::move(*answer));
 }
 
-Result<RunNumber> Client::start_run() {
+Result<RunNumber> Client::start_run(const std::string& comment) {
+  PLUCK_TRY(check_comment(comment));
   const Result<Head> now = head();
   PLUCK_TRY(now);
   if (now->state.phase != RunPhase::stopped) {
     return failure("run {} is open ({}); stop it first", now->state.run, name_of(now->state.phase));
   }
   const RunNumber run = next_run(now->state);
-  PLUCK_TRY(command(StartRun{run}));
+  PLUCK_TRY(command(StartRun{.run = run, .comment = comment}));
   return run;
 }
 
-Result<RunNumber> Client::roll_run() {
+Result<RunNumber> Client::roll_run(const std::string& comment) {
+  PLUCK_TRY(check_comment(comment));
   const Result<Head> now = head();
   PLUCK_TRY(now);
   if (now->state.phase == RunPhase::paused) {
@@ -242,7 +245,7 @@ Result<RunNumber> Client::roll_run() {
     return failure("no run is open; `pluck run start` starts one");
   }
   const RunNumber run = now->state.run + 1;
-  PLUCK_TRY(command(RollRun{run}));
+  PLUCK_TRY(command(RollRun{.run = run, .comment = comment}));
   return run;
 }
 
@@ -277,6 +280,25 @@ Result<> Client::set_phase(RunPhase phase) {
     }
     before = std::move(after);
   }
+}
+
+Result<> Client::check_is_up() {
+  session();
+  const auto reaches_trigger_node = [&] {
+    return std::ranges::any_of(config_.nodes_of(Role::trigger),
+                               [&](const Node& node) { return world_->is_open(peer_of(node)); });
+  };
+  const Instant ask_all_at = world_->now() + 1s;
+  work_until([&] { return reaches_trigger_node() || world_->refusal() || world_->now() >= ask_all_at; });
+  if (reaches_trigger_node() || world_->refusal()) {
+    return {};
+  }
+  const Result<ClusterStatus> all = status();
+  PLUCK_TRY(all);
+  if (all->refusal || std::ranges::any_of(all->reports, &std::optional<Report>::has_value)) {
+    return {};
+  }
+  return failure("no node answers; is the cluster up? `pluck up` starts it");
 }
 
 Result<ClusterStatus> Client::poll(StatusDetail detail) {

@@ -26,9 +26,10 @@ class Client final : public Reader {
   static Result<std::unique_ptr<Client>> connect(const Config& config, Duration patience = default_patience);
   ~Client() override;
 
-  Result<RunNumber> start_run();
+  /// The comment is logged with the run.
+  Result<RunNumber> start_run(const std::string& comment = {});
   /// Ends the running run and starts the next at the same instant. Returns the new run.
-  Result<RunNumber> roll_run();
+  Result<RunNumber> roll_run(const std::string& comment = {});
   Result<> pause_run();
   Result<> resume_run();
   /// Returns once every accepted trigger is saved. Succeeds if no run is open. It is the one call that waits
@@ -41,6 +42,8 @@ class Client final : public Reader {
   /// The same, but has the leader write a new page if that one is lost. It has the catalog in memory.
   Result<Head> readable_head();
 
+  /// Fails within two seconds if no node at all answers. It does not wait for a leader.
+  Result<> check_is_up();
   Result<ClusterStatus> status() { return poll(StatusDetail::brief); }
   Result<ClusterStatus> poll(StatusDetail detail);
 

@@ -62,6 +62,7 @@ class RunLister {
         const std::optional<RunEvent> start = as_restatement(event, page.header.number);
         if (Run* run = find(event.run); start && run != nullptr) {
           run->summary.started_at = event.at;
+          run->summary.comment = std::get<RunRestated>(start->what).start.comment;
           run->first_page = std::get<RunRestated>(start->what).first_page;
         }
       }

@@ -71,7 +71,8 @@ class Exporter {
         is_finished_(is_this_history_ && folder.manifest().finished),
         keeps_livetime_(is_this_history_ && has_final_livetime(folder.manifest()) && !watch.losses().empty()),
         livetime_(keeps_livetime_ ? folder.manifest().livetime : livetime_json(watch.livetime())),
-        cutter_(watch.run().settings.detector, options.limits, folder.manifest().files.size()),
+        cutter_(watch.run().settings.detector, options.limits, folder.manifest().files.size(),
+                options.layout),
         workers_(options.workers) {}
 
   Result<> run() {
@@ -331,7 +332,8 @@ class Exporter {
     if (options_.follow && !watch_.has_stopped() && !keeps_livetime_) {
       livetime_ = livetime_json(watch_.livetime());
     }
-    const FileTask task{source_, watch_.run(), options_.selection, file, folder_.path_of(file)};
+    const FileTask task{
+        source_, watch_.run(), options_.selection, file, folder_.path_of(file), options_.layout, {}, &watch_};
     return client_.without_threads([&] {
       return workers_.start(task.path, [&](SharedProgress& progress) { return work(task, progress); }, done);
     });
@@ -382,13 +384,14 @@ Result<Exported> export_run(const Source& source, const ExportOptions& options) 
   PLUCK_TRY(watch);
   const RunInfo& run = watch->run();
   PLUCK_TRY(check_not_released(run));
+  PLUCK_TRY(options.selection.check_fits(run));
   for (const ModuleId module : options.selection.modules) {
     if (module.value >= run.settings.detector.modules) {
       return bad_input("run {} has modules 0 to {}", run.number, run.settings.detector.modules - 1);
     }
   }
-  Result<ExportFolder> folder =
-      ExportFolder::open(options.folder, run, options.selection, livetime_json(watch->livetime()));
+  Result<ExportFolder> folder = ExportFolder::open(options.folder, run, options.selection, options.layout,
+                                                   livetime_json(watch->livetime()));
   PLUCK_TRY(folder);
   if (run.archive && !folder->manifest().losses.empty()) {
     run.archive->volumes->check_whole_blobs();  // Or a damaged pack would seem to be back.

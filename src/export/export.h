@@ -11,6 +11,7 @@ struct ExportOptions {
   RunNumber run;
   std::filesystem::path folder;
   RecordQuery selection;
+  ExportLayout layout = ExportLayout::groups;
   FileLimits limits;
   bool follow = false;  ///< Whether to go on until the run has stopped.
   /// While following, a file that is not full is written once its first record has waited this long.

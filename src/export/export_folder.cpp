@@ -28,16 +28,20 @@ std::vector<fs::path> data_files(const fs::path& folder, RunNumber run) {
   return found;
 }
 
-Result<Manifest> resume(const fs::path& folder, const RunInfo& run, const std::string& selection) {
+Result<Manifest> resume(const fs::path& folder, const RunInfo& run, const Manifest& fresh) {
   Result<Manifest> manifest = load_manifest(folder, run.number);
   PLUCK_TRY(manifest);
   if (!manifest->is_of(run)) {
     return bad_input("{} holds run {} of another cluster or history; choose another folder", folder.native(),
                      run.number);
   }
-  if (manifest->selection != selection) {
+  if (manifest->selection != fresh.selection) {
     return bad_input("{} holds another selection from run {}, {}; choose another folder", folder.native(),
                      run.number, manifest->selection);
+  }
+  if (manifest->layout != fresh.layout) {
+    return bad_input("{} holds run {} with --layout {}; give that, or choose another folder", folder.native(),
+                     run.number, manifest->layout == ExportLayout::tables ? "tables" : "groups");
   }
   return manifest;
 }
@@ -72,7 +76,8 @@ Result<> set_aside(const fs::path& file) {
 }  // namespace
 
 Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& run,
-                                        const RecordQuery& selection, std::string livetime) {
+                                        const RecordQuery& selection, ExportLayout layout,
+                                        std::string livetime) {
   if (std::error_code error; fs::create_directories(folder, error), error) {
     return failure("cannot make the folder {}: {}", folder.native(), error.message());
   }
@@ -83,10 +88,10 @@ Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& r
                        .selection = selection_json(selection),
                        .livetime = std::move(livetime),
                        .run_id = run.id,
-                       .read_at = run.position()};
-  Result<Manifest> manifest = fs::exists(folder / manifest_name(run.number))
-                                  ? resume(folder, run, fresh.selection)
-                                  : begin(folder, fresh);
+                       .read_at = run.position(),
+                       .layout = layout};
+  Result<Manifest> manifest =
+      fs::exists(folder / manifest_name(run.number)) ? resume(folder, run, fresh) : begin(folder, fresh);
   PLUCK_TRY(manifest);
   return ExportFolder(folder, std::move(*manifest));
 }

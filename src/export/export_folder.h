@@ -14,10 +14,10 @@ namespace pluck {
 
 class ExportFolder {
  public:
-  /// Takes over the folder's export of this run and selection, or else starts one. It stays locked for the
-  /// life of the process.
+  /// Takes over the folder's export of this run, selection and layout, or else starts one. It stays locked
+  /// for the life of the process.
   static Result<ExportFolder> open(const std::filesystem::path& folder, const RunInfo& run,
-                                   const RecordQuery& selection, std::string livetime);
+                                   const RecordQuery& selection, ExportLayout layout, std::string livetime);
 
   const Manifest& manifest() const { return manifest_; }
   std::filesystem::path path_of(const ExportFile& file) const {

@@ -1,28 +1,50 @@
 #include "export/file_cutter.h"
 
 #include "export/record_layout.h"
+#include "export/table_layout.h"
 
 namespace pluck {
 
+FileLimits FileCutter::cost_of(const Record& record) const {
+  if (layout_ == ExportLayout::groups) {
+    return {RecordLayout::bytes_of(record, detector_), record.fragments(detector_)};
+  }
+  const SampleSet samples{{detector_.samples_in(record.stretch())}};
+  uint64_t new_samples = 0;
+  for (const ModuleId module : record.accepted.modules) {
+    const auto held = held_.find(module);
+    new_samples += length_of(held == held_.end() ? samples : samples - held->second) *
+                   count_links(record.excerpt.links_of(module, detector_));
+  }
+  return {TableLayout::bytes_of(record, detector_, new_samples * detector_.sample_bytes()),
+          record.accepted.modules.size()};
+}
+
 std::optional<ExportFile> FileCutter::add(const Record& record) {
-  const uint64_t bytes = RecordLayout::bytes_of(record, detector_);
-  const uint64_t fragments = record.accepted.modules.size() * detector_.links_per_module;
+  FileLimits cost = cost_of(record);
   std::optional<ExportFile> full;
   if (open_.records > 0 &&
-      (used_.bytes + bytes > limits_.bytes || used_.fragments + fragments > limits_.fragments)) {
+      (used_.bytes + cost.bytes > limits_.bytes || used_.fragments + cost.fragments > limits_.fragments)) {
     full = cut();
+    cost = cost_of(record);
+  }
+  if (layout_ == ExportLayout::tables) {
+    for (const ModuleId module : record.accepted.modules) {
+      held_[module].add(detector_.samples_in(record.stretch()));
+    }
   }
   if (open_.records++ == 0) {
     open_.first_trigger = record.number();
   }
   open_.last_trigger = record.number();
-  used_.bytes += bytes;
-  used_.fragments += fragments;
+  used_.bytes += cost.bytes;
+  used_.fragments += cost.fragments;
   return full;
 }
 
 ExportFile FileCutter::cut() {
   used_ = {0, 0};
+  held_.clear();
   return std::exchange(open_, {.index = open_.index + 1});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "export/manifest.h"
@@ -8,7 +9,8 @@ namespace pluck {
 
 struct FileLimits {
   uint64_t bytes = uint64_t{256} << 20;
-  /// HDF5's work grows with fragments, and each file has one writer.
+  /// HDF5's work grows with fragments, and each file has one writer. In tables the links of a module count as
+  /// one.
   uint64_t fragments = 250'000;
 };
 
@@ -16,8 +18,9 @@ struct FileLimits {
 /// limit by itself has a file of its own.
 class FileCutter {
  public:
-  FileCutter(const Geometry& detector, FileLimits limits, uint64_t first_index)
-      : detector_(detector), limits_(limits), open_{.index = first_index} {}
+  FileCutter(const Geometry& detector, FileLimits limits, uint64_t first_index,
+             ExportLayout layout = ExportLayout::groups)
+      : detector_(detector), limits_(limits), layout_(layout), open_{.index = first_index} {}
 
   /// Records come in ascending order. Returns the file that this one did not fit into.
   std::optional<ExportFile> add(const Record& record);
@@ -27,8 +30,12 @@ class FileCutter {
   const ExportFile& open_file() const { return open_; }
 
  private:
+  FileLimits cost_of(const Record& record) const;
+
   Geometry detector_;
   FileLimits limits_;
+  ExportLayout layout_;
+  std::map<ModuleId, SampleSet> held_;  ///< In tables: what further records of the open file may share.
   ExportFile open_;
   FileLimits used_{0, 0};
 };

@@ -4,6 +4,7 @@
 
 #include "export/files.h"
 #include "export/record_layout.h"
+#include "export/table_layout.h"
 #include "output/losses_json.h"
 
 namespace pluck {
@@ -23,13 +24,9 @@ RecordQuery query_of(const FileTask& task) {
   return query;
 }
 
-void describe_file(const FileTask& task, LostData lost, ObjectTree& tree) {
-  const bool knows_start = !task.run.start_is_lost || lost != LostData::left_open;
-  tree.attribute("format_version", export_format);
-  tree.attribute("run", int64_t{task.run.number.value});
-  if (knows_start) {
-    tree.attribute("run_started_at", nanoseconds(task.run.started_at));
-  }
+/// The attributes that both layouts have, beyond those of an archive's index.
+template <class File>
+void describe_export(const FileTask& task, bool knows_start, File& tree) {
   if (task.run.id != RunId{}) {
     tree.attribute("run_id", id_text(task.run.id.value));
   }
@@ -44,14 +41,25 @@ void describe_file(const FileTask& task, LostData lost, ObjectTree& tree) {
   }
 }
 
+void describe_file(const FileTask& task, LostData lost, ObjectTree& tree) {
+  const bool knows_start = !task.run.start_is_lost || lost != LostData::left_open;
+  tree.attribute("format_version", export_format);
+  tree.attribute("run", int64_t{task.run.number.value});
+  if (knows_start) {
+    tree.attribute("run_started_at", nanoseconds(task.run.started_at));
+    tree.later_attribute("run_comment", task.run.comment);
+  }
+  describe_export(task, knows_start, tree);
+}
+
 Losses of_records_alone(Losses losses) {
   losses.records.coarsen(max_lost_ranges);
   losses.damaged.coarsen(max_damaged_ranges);
   return {.records = std::move(losses.records), .damaged = std::move(losses.damaged)};
 }
 
-Result<Losses> tell_records(const FileTask& task, Reader& client, LostData lost, ObjectTree& tree,
-                            RecordLayout& layout) {
+Result<Losses> tell_records(const FileTask& task, Reader& client, LostData lost, const auto& tree,
+                            SampleSink& layout) {
   RecordQuery query = query_of(task);
   if (lost == LostData::may_be_back) {
     query.numbers = query.numbers - task.file.losses.records;
@@ -115,6 +123,29 @@ Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, 
   }
   tree.close(task.file.records);
   return tree.status().map([&] { return *losses; });
+}
+
+/// The same for tables. The live time depends on when the file is written, and so is not compared.
+Result<Losses> tell_tables(const FileTask& task, TableFile file, SharedProgress& progress) {
+  const Result<std::unique_ptr<Reader>> client = task.source.open();
+  PLUCK_TRY(client);
+  TableLayout layout(file, task.run, progress);
+  file.attribute("layout", "tables");
+  describe_export(task, true, file);
+  HeaderSink sink([&](const Record& record) { layout.add(record); });
+  const Result<Losses> losses = tell_records(task, **client, LostData::told_as_missing, file, sink);
+  PLUCK_TRY(losses);
+  if (task.file.records != layout.records()) {
+    return miscounted(task, layout.records());
+  }
+  PLUCK_TRY(layout.finish(**client, cache_bytes));
+  write_lost_table(file, *losses);
+  if (file.mode() == TableFile::Mode::write) {
+    PLUCK_CHECK(task.watch != nullptr);
+    write_livetime_table(file, task.watch->livetime());
+    file.attribute("livetime_lacks_pages", task.watch->losses().empty() ? 0 : 1);
+  }
+  return file.close().map([&] { return *losses; });
 }
 
 /// What the cluster now lacks of the file's range.
@@ -203,6 +234,9 @@ Result<FileDraft> write_draft(const FileTask& task, const std::string& livetime,
   const std::filesystem::path draft = draft_of(task.path);
   const Result<Losses> losses = again_after_loss([&] {
     std::filesystem::remove(draft);
+    if (task.layout == ExportLayout::tables) {
+      return tell_tables(task, TableFile(draft), progress);
+    }
     const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(draft);
     tree->remark("livetime", livetime);
     return tell_file(task, LostData::told_as_missing, *tree, progress);
@@ -254,6 +288,9 @@ Result<> check_intact(const FileTask& task) {
 
 Result<> compare_with_storage(const FileTask& task, SharedProgress& progress, LostData lost) {
   return again_after_loss([&] {
+           if (task.layout == ExportLayout::tables) {
+             return tell_tables(task, TableFile(task.path, TableFile::Mode::compare), progress);
+           }
            return tell_file(task, lost, *ObjectTree::comparer(task.path, lost == LostData::may_be_back),
                             progress);
          })

@@ -1,6 +1,7 @@
 // What a worker process does with one file of an export.
 #pragma once
 
+#include "client/run_watch.h"
 #include "client/source.h"
 #include "export/manifest.h"
 #include "export/progress.h"
@@ -14,9 +15,13 @@ struct FileTask {
   const RecordQuery& selection;
   const ExportFile& file;
   std::filesystem::path path;
+  ExportLayout layout = ExportLayout::groups;
   Losses lost_tail;  ///< What a salvage has given up of the run, and a file from before that may have.
+  const RunWatch* watch = nullptr;  ///< For writing tables.
 
-  FileTask with(const ExportFile& entry) const { return {source, run, selection, entry, path, lost_tail}; }
+  FileTask with(const ExportFile& entry) const {
+    return {source, run, selection, entry, path, layout, lost_tail, watch};
+  }
 };
 
 struct FileDraft {
@@ -46,7 +51,8 @@ Result<std::optional<FileDraft>> mend(const FileTask& task, Mending mending, con
 
 /// Fails unless the file on its disk has the listed size and checksum.
 Result<> check_intact(const FileTask& task);
-/// Fails unless the file has exactly the stored records of its range, with every sample.
+/// Fails unless the file has exactly the stored records of its range, with every sample. Tables must list
+/// just the losses that the cluster has now, whatever `lost` is.
 Result<> compare_with_storage(const FileTask& task, SharedProgress& progress,
                               LostData lost = LostData::told_as_missing);
 /// What the cluster has lost of the file's range since the file was written. Empty if anything that the file

@@ -33,6 +33,12 @@ class Hdf5Comparer final : public Hdf5Tree {
     }
   }
 
+  void later_attribute(const char* name, const AttributeValue& value) override {
+    if (!failed() && checked(H5Aexists(current(), name)) > 0) {
+      attribute(name, value);
+    }
+  }
+
   void remark(const char* /*name*/, const AttributeValue& /*value*/) override {}
 
   void rows(uint64_t first, ByteView values) override {
@@ -91,19 +97,11 @@ class Hdf5Comparer final : public Hdf5Tree {
       return false;
     }
     if (std::holds_alternative<std::string>(value)) {
-      return holds_text(*attribute, wanted);
+      return holds_text(*attribute, wanted.type, static_cast<const char*>(wanted.data));
     }
     const size_t bytes = count * H5Tget_size(wanted.type);
     return H5Aread(*attribute, wanted.type, room(bytes)) >= 0 &&
            std::memcmp(found_.data(), wanted.data, bytes) == 0;
-  }
-
-  static bool holds_text(hid_t attribute, const Encoded& wanted) {
-    char* text = nullptr;
-    const bool is_equal = H5Aread(attribute, wanted.type, static_cast<void*>(&text)) >= 0 &&
-                          text != nullptr && std::strcmp(text, static_cast<const char*>(wanted.data)) == 0;
-    H5Dvlen_reclaim(wanted.type, *Hdf5Id(H5Screate(H5S_SCALAR)), H5P_DEFAULT, static_cast<void*>(&text));
-    return is_equal;
   }
 
   bool may_lack_;

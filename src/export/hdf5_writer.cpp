@@ -11,7 +11,7 @@ constexpr unsigned max_compact_attributes = 16;
 constexpr unsigned max_compact_links = 64;
 constexpr unsigned usual_link_name_bytes = 9;
 /// A header that grows is slow, and the only way to reserve room is to announce more links.
-constexpr unsigned attributes_in_links = 30;
+constexpr unsigned attributes_in_links = 33;
 
 Hdf5Id make_group_creation() {
   Hdf5Id creation(H5Pcreate(H5P_GROUP_CREATE));

@@ -15,6 +15,11 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+/// So that releases which know only groups leave an export of tables alone.
+constexpr int64_t tables_manifest_format = 2;
+/// Each file has the selection, and a filter program may choose millions.
+constexpr size_t most_listed_ranges = 10'000;
+
 void put_losses(Json& object, const Losses& losses) {
   if (!losses.empty()) {
     object["lost"] = losses_json(losses);
@@ -64,36 +69,43 @@ Json to_json(const Manifest& manifest) {
                      {"sha256", file.sha256}});
     put_losses(files.back(), file.losses);
   }
-  Json object{{"format_version", export_format},
-              {"run", manifest.run.value},
-              {"run_started_at", nanoseconds(manifest.started_at)},
-              {"finished", manifest.finished},
-              {"selection", Json::parse(manifest.selection)},
-              {"files", std::move(files)},
-              {"configuration", Json::parse(manifest.configuration)},
-              {"livetime", Json::parse(manifest.livetime)}};
+  Json object{
+      {"format_version", manifest.layout == ExportLayout::tables ? tables_manifest_format : export_format},
+      {"run", manifest.run.value},
+      {"run_started_at", nanoseconds(manifest.started_at)},
+      {"finished", manifest.finished},
+      {"selection", Json::parse(manifest.selection)},
+      {"files", std::move(files)},
+      {"configuration", Json::parse(manifest.configuration)},
+      {"livetime", Json::parse(manifest.livetime)}};
+  if (manifest.layout == ExportLayout::tables) {
+    object["layout"] = "tables";
+  }
   put_losses(object, manifest.losses);
   put_identity(object, manifest);
   return object;
 }
 
 Result<Manifest> from_json(Json object) {
-  if (object.at("format_version") != export_format) {
-    return failure("it has format {}, and this version reads format {}",
-                   json_text(object.at("format_version")), export_format);
+  if (const Json& format = object.at("format_version");
+      format != export_format && format != tables_manifest_format) {
+    return failure("it has format {}, and this version reads formats up to {}", json_text(format),
+                   tables_manifest_format);
   }
   const Json checksum = object.at("sha256");
   object.erase("sha256");
   if (checksum != sha256_of_text(json_text(object))) {
     return failure("it does not match its checksum");
   }
-  Manifest manifest{.run = RunNumber{object.at("run").get<uint32_t>()},
-                    .started_at = detector_time(object.at("run_started_at")),
-                    .configuration = json_text(object.at("configuration")),
-                    .selection = json_text(object.at("selection")),
-                    .livetime = json_text(object.at("livetime")),
-                    .finished = object.at("finished"),
-                    .losses = get_losses(object)};
+  Manifest manifest{
+      .run = RunNumber{object.at("run").get<uint32_t>()},
+      .started_at = detector_time(object.at("run_started_at")),
+      .configuration = json_text(object.at("configuration")),
+      .selection = json_text(object.at("selection")),
+      .livetime = json_text(object.at("livetime")),
+      .finished = object.at("finished"),
+      .losses = get_losses(object),
+      .layout = object.value("layout", "") == "tables" ? ExportLayout::tables : ExportLayout::groups};
   get_identity(object, manifest);
   for (const Json& file : object.at("files")) {
     manifest.files.push_back({manifest.files.size(), file.at("first_trigger"), file.at("last_trigger"),
@@ -131,6 +143,10 @@ std::string selection_json(const RecordQuery& query) {
   for (const Range<uint64_t> range : query.numbers.ranges) {
     object["triggers"].push_back({range.begin, range.end - 1});
   }
+  if (query.numbers.ranges.size() > most_listed_ranges) {
+    object["triggers"] = {{"count", length_of(query.numbers)},
+                          {"sha256", sha256_of_text(json_text(object["triggers"]))}};
+  }
   if (query.time) {
     object["from"] = nanoseconds(query.time->begin);
     object["to"] = nanoseconds(query.time->end);
@@ -143,6 +159,15 @@ std::string selection_json(const RecordQuery& query) {
   }
   if (query.key) {
     object["key"] = *query.key;
+  }
+  if (query.incomplete) {
+    object["incomplete"] = true;
+  }
+  for (const LinkRange links : query.excerpt.links.ranges) {
+    object["links"].push_back({links.begin.value, links.end.value - 1});
+  }
+  if (const TimeRange between = query.excerpt.between; between != Excerpt::all_time) {
+    object["between"] = {nanoseconds(between.begin), nanoseconds(between.end)};
   }
   return json_text(object);
 }

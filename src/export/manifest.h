@@ -13,6 +13,8 @@ namespace pluck {
 /// Of the manifest and the HDF5 files together.
 inline constexpr int64_t export_format = 1;
 
+enum class ExportLayout : uint8_t { groups, tables };
+
 /// The selected records from one trigger number to another. With no record, both numbers are 0.
 struct ExportFile {
   uint64_t index = 0;
@@ -39,6 +41,7 @@ struct Manifest {
   RunId run_id;
   /// A head that has every record of the files. A backup that was made in the run has its identity too.
   std::optional<LogPosition> read_at;
+  ExportLayout layout = ExportLayout::groups;
 
   bool is_of(const RunInfo& info) const {
     const bool both_have_ids = run_id != RunId{} && info.id != RunId{};

@@ -50,6 +50,8 @@ class ObjectTree {
   virtual void leave() = 0;
 
   virtual void attribute(const char* name, const AttributeValue& value) = 0;
+  /// An attribute that the files of earlier releases lack.
+  virtual void later_attribute(const char* name, const AttributeValue& value) { attribute(name, value); }
   /// An attribute that depends on when the file is written, and so is not compared.
   virtual void remark(const char* name, const AttributeValue& value) = 0;
   virtual void rows(uint64_t first, ByteView values) = 0;

@@ -1,10 +1,12 @@
 #include "export/record_layout.h"
 
+#include "output/record_json.h"
+
 namespace pluck {
 namespace {
 
 /// Upper bounds on HDF5's own bytes for each kind of object.
-constexpr uint64_t group_overhead = 1536;
+constexpr uint64_t group_overhead = 1664;
 constexpr uint64_t dataset_overhead = 200;
 constexpr uint64_t gap_overhead = 400;
 /// Records share a heap for their strings, until 64 KiB or more of them have pushed it out of the library's
@@ -14,18 +16,23 @@ constexpr uint64_t bytes_per_heap_byte = 16;
 
 constexpr int64_t max_filler_samples = 4096;
 
+std::string decision_json(const Record& record) {
+  Text text;
+  append_decision(text, record.accepted.decision);
+  return fmt::to_string(text);
+}
+
 }  // namespace
 
 uint64_t RecordLayout::bytes_of(const Record& record, const Geometry& detector) {
-  const uint64_t module_bytes = detector.module_bytes(detector.samples_in(record.window())) +
-                                detector.links_per_module * dataset_overhead;
-  const uint64_t bytes =
-      group_overhead + record.accepted.modules.size() * module_bytes + record.missing.size() * gap_overhead;
+  // A heap of strings grows by doubling.
+  const uint64_t bytes = group_overhead + 2 * decision_json(record).size() + record.sample_bytes(detector) +
+                         record.fragments(detector) * dataset_overhead + record.missing.size() * gap_overhead;
   return bytes + std::min(heap_overhead, bytes / bytes_per_heap_byte);
 }
 
 std::vector<Record> RecordLayout::prepare(Record record) {
-  wholes_.push_back({record.accepted.decision.t, record.window()});
+  wholes_.push_back(record.stretch());
   return slices_of(std::move(record), detector_);
 }
 
@@ -33,18 +40,17 @@ void RecordLayout::begin_record(const Record& slice) {
   if (!is_first(slice)) {
     return;
   }
-  const Whole& whole = wholes_.front();
   const Accepted& accepted = slice.accepted;
-  tree_.enter_group(fmt::format("record_{:010}", slice.number()),
-                    accepted.modules.size() * detector_.links_per_module);
+  tree_.enter_group(fmt::format("record_{:010}", slice.number()), slice.fragments(detector_));
   tree_.attribute("run", int64_t{run_of(accepted.trigger).value});
   tree_.attribute("trigger", static_cast<int64_t>(slice.number()));
   add_text("key", accepted.decision.key);
   add_text("type", accepted.decision.type);
-  tree_.attribute("t", nanoseconds(whole.t));
-  tree_.attribute("begin", nanoseconds(whole.window.begin));
-  tree_.attribute("end", nanoseconds(whole.window.end));
+  tree_.attribute("t", nanoseconds(accepted.decision.t));
+  tree_.attribute("begin", nanoseconds(slice.window().begin));
+  tree_.attribute("end", nanoseconds(slice.window().end));
   tree_.attribute("modules", std::span<const ModuleId>(accepted.modules));
+  tree_.later_attribute("decision", decision_json(slice));
   if (!is_left_open(slice.missing)) {
     tree_.attribute("complete", int64_t{slice.complete() ? 1 : 0});
   }
@@ -69,11 +75,11 @@ void RecordLayout::begin_fragment(const Record& slice, LinkId link) {
   gaps_are_open_ = is_left_open(slice.missing_on(link));
   if (is_first(slice)) {
     tree_.enter_dataset(name, shape);
-    add_missing(slice.missing_on(link));
+    add_missing(gaps_within(whole_samples(), slice.missing_on(link)));
   } else {
     tree_.reenter_dataset(name, shape);
   }
-  next_row_ = detector_.sample_from(slice.window().begin);
+  next_row_ = detector_.sample_from(slice.stretch().begin);
 }
 
 void RecordLayout::add_missing(std::span<const Gap> gaps) {
@@ -93,12 +99,12 @@ void RecordLayout::on_samples(const Record& /*slice*/, LinkId /*link*/, SampleRa
 }
 
 void RecordLayout::end_fragment(const Record& slice, LinkId /*link*/) {
-  fill_until(detector_.sample_from(slice.window().end));
+  fill_until(detector_.sample_from(slice.stretch().end));
   tree_.leave();
 }
 
 void RecordLayout::end_record(const Record& slice) {
-  if (slice.window().end == wholes_.front().window.end) {
+  if (slice.stretch().end == wholes_.front().end) {
     tree_.leave();
     wholes_.pop_front();
     ++records_;

@@ -36,14 +36,8 @@ class RecordLayout final : public SampleSink {
   void end_record(const Record& slice) override;
 
  private:
-  /// What a record's slices do not tell.
-  struct Whole {
-    DetectorTime t;
-    TimeRange window;
-  };
-
-  bool is_first(const Record& slice) const { return slice.window().begin == wholes_.front().window.begin; }
-  SampleRange whole_samples() const { return detector_.samples_in(wholes_.front().window); }
+  bool is_first(const Record& slice) const { return slice.stretch().begin == wholes_.front().begin; }
+  SampleRange whole_samples() const { return detector_.samples_in(wholes_.front()); }
   bool is_left_open(std::span<const Gap> gaps) const;
   void add_text(const std::string& name, const std::string& text);
   void add_missing(std::span<const Gap> gaps);
@@ -54,7 +48,7 @@ class RecordLayout final : public SampleSink {
   Geometry detector_;
   LostData lost_;
   SharedProgress& progress_;
-  std::deque<Whole> wholes_;
+  std::deque<TimeRange> wholes_;  ///< The records' stretches, which their slices do not tell.
   uint64_t records_ = 0;
   SampleIndex next_row_;        ///< The current dataset has all its rows before this sample.
   bool gaps_are_open_ = false;  ///< Of the current dataset.

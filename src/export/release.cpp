@@ -120,7 +120,12 @@ Result<Progress> compare_files(const Config& config, const ReleaseOptions& optio
   for (const Copy& copy : copies) {
     const bool is_first = &copy == &copies.front();
     for (const ExportFile& file : copy.manifest.files) {
-      const FileTask task{config, run, everything, file, copy.folder / file_name(run.number, file.index),
+      const FileTask task{config,
+                          run,
+                          everything,
+                          file,
+                          copy.folder / file_name(run.number, file.index),
+                          copy.manifest.layout,
                           *tail};
       const auto compare = [&](SharedProgress& progress) -> Result<std::string> {
         PLUCK_TRY(check_intact(task));

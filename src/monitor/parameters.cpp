@@ -1,9 +1,10 @@
 #include "monitor/parameters.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/time/time.h>
 
 #include <boost/url/parse.hpp>
+
+#include "records/query_text.h"
 
 namespace pluck {
 
@@ -48,11 +49,8 @@ std::optional<DetectorTime> Parameters::time(const std::string& name) {
   if (!given) {
     return std::nullopt;
   }
-  if (int64_t value = 0; absl::SimpleAtoi(*given, &value)) {
-    return detector_time(value);
-  }
-  if (absl::Time value; absl::ParseTime(absl::RFC3339_full, *given, &value, nullptr)) {
-    return detector_time(absl::ToUnixNanos(value));
+  if (const Result<DetectorTime> time = parse_time(*given)) {
+    return *time;
   }
   object(name, "nanoseconds since 1970, or a time such as 2027-01-05T12:30:00.25Z");
   return std::nullopt;

@@ -5,26 +5,8 @@ namespace {
 
 constexpr size_t flush_bytes = 1U << 20;
 
-/// Leaves the object open.
-void append_header(Text& text, const Record& record) {
-  const Decision& decision = record.accepted.decision;
-  append_all(text, R"({"run":)", run_of(record.accepted.trigger).value, R"(,"trigger":)", record.number(),
-             R"(,"key":)");
-  append_json_string(text, decision.key);
-  if (!decision.type.empty()) {
-    append(text, R"(,"type":)");
-    append_json_string(text, decision.type);
-  }
-  append_all(text, R"(,"t":)", nanoseconds(decision.t), ",");
-  append_selection(text, record.window(), record.accepted.modules);
-  append(text, record.complete() ? R"(,"complete":true)" : R"(,"complete":false)");
-}
-
-}  // namespace
-
-void append_selection(Text& text, TimeRange window, const ModuleList& modules) {
-  append_all(text, R"("begin":)", nanoseconds(window.begin), R"(,"end":)", nanoseconds(window.end),
-             R"(,"modules":[)");
+void append_modules(Text& text, const ModuleList& modules) {
+  append(text, R"("modules":[)");
   std::string_view separator;
   for (const ModuleId module : modules) {
     append_all(text, std::exchange(separator, ","), module.value);
@@ -32,16 +14,78 @@ void append_selection(Text& text, TimeRange window, const ModuleList& modules) {
   append(text, "]");
 }
 
-void append_record_line(Text& text, const Record& record) {
-  append_header(text, record);
+/// The members `key`, `type` and `t`, each with its comma.
+void append_identity(Text& text, const Decision& decision) {
+  append(text, R"("key":)");
+  append_json_string(text, decision.key);
+  if (!decision.type.empty()) {
+    append(text, R"(,"type":)");
+    append_json_string(text, decision.type);
+  }
+  append_all(text, R"(,"t":)", nanoseconds(decision.t), ",");
+}
+
+struct SelectorWriter {
+  Text& text;
+
+  void operator()(const ListedModules& listed) const { append_modules(text, listed.modules); }
+  void operator()(AllModules /*all*/) const { append(text, R"("modules":"all")"); }
+  void operator()(RandomModules random) const {
+    append_all(text, R"("random":{"count":)", random.count, "}");
+  }
+  void operator()(SequentialModules next) const {
+    append_all(text, R"("sequential":{"count":)", next.count, "}");
+  }
+  void operator()(const ActiveModules& active) const {
+    append(text, R"("activity":{"hits":[)");
+    std::string_view separator;
+    for (const Hit& hit : active.hits) {
+      append_all(text, std::exchange(separator, ","), R"({"link":)", hit.link.value, R"(,"t":)",
+                 nanoseconds(hit.t), R"(,"charge":)", hit.charge, "}");
+    }
+    append_all(text, R"(],"neighbours":)", active.neighbours, "}");
+  }
+};
+
+/// Leaves the object open.
+void append_header(Text& text, const Record& record, bool with_decision) {
+  append_all(text, R"({"run":)", run_of(record.accepted.trigger).value, R"(,"trigger":)", record.number(),
+             ",");
+  append_identity(text, record.accepted.decision);
+  append_selection(text, record.window(), record.accepted.modules);
+  append(text, record.complete() ? R"(,"complete":true)" : R"(,"complete":false)");
+  if (with_decision) {
+    append(text, R"(,"decision":)");
+    append_decision(text, record.accepted.decision);
+  }
+}
+
+}  // namespace
+
+void append_selection(Text& text, TimeRange window, const ModuleList& modules) {
+  append_all(text, R"("begin":)", nanoseconds(window.begin), R"(,"end":)", nanoseconds(window.end), ",");
+  append_modules(text, modules);
+}
+
+void append_decision(Text& text, const Decision& decision) {
+  append(text, "{");
+  append_identity(text, decision);
+  append_all(text, R"("before":)", decision.before.count(), R"(,"after":)", decision.after.count(), ",");
+  std::visit(SelectorWriter{text}, decision.selector);
+  append(text, "}");
+}
+
+void append_record_line(Text& text, const Record& record, bool with_decision) {
+  append_header(text, record, with_decision);
   append(text, "}\n");
 }
 
 void RecordJsonWriter::begin_record(const Record& record) {
   text_.clear();
   left_over_.clear();
-  spans_ = spans_between(detector_.samples_in(record.window()), {});
-  append_header(text_, record);
+  samples_ = detector_.samples_in(record.stretch());
+  spans_ = spans_between(samples_, {});
+  append_header(text_, record, with_decisions_);
   append(text_, R"(,"fragments":[)");
   is_first_ = true;
 }
@@ -50,7 +94,7 @@ void RecordJsonWriter::begin_fragment(const Record& record, LinkId link) {
   separate();
   append_all(text_, R"({"link":)", link.value, R"(,"spans":[)");
   if (!record.complete()) {
-    spans_ = spans_between(detector_.samples_in(record.window()), record.missing_on(link));
+    spans_ = spans_between(samples_, record.missing_on(link));
   }
   next_span_ = 0;
   is_first_ = true;
@@ -95,7 +139,7 @@ void RecordJsonWriter::add_samples(ByteView samples) {
 void RecordJsonWriter::end_fragment(const Record& record, LinkId link) {
   append(text_, R"(],"missing":[)");
   is_first_ = true;
-  for (const Gap& gap : record.missing_on(link)) {
+  for (const Gap& gap : gaps_within(samples_, record.missing_on(link))) {
     separate();
     fmt::format_to(fmt::appender(text_), FMT_COMPILE(R"({{"first":{},"count":{},"reason":"{}"}})"),
                    gap.range.begin.value, gap.range.size(), name_of(gap.reason));

@@ -10,14 +10,17 @@ namespace pluck {
 
 /// The members `begin`, `end` and `modules`.
 void append_selection(Text& text, TimeRange window, const ModuleList& modules);
+/// The object that `pluck submit --origin 0` takes for it.
+void append_decision(Text& text, const Decision& decision);
 /// The record without its fragments.
-void append_record_line(Text& text, const Record& record);
+void append_record_line(Text& text, const Record& record, bool with_decision = false);
 
 /// Writes whole records, a line each. A large record is handed on in parts, so it never lies in memory.
 class RecordJsonWriter : public SampleSink {
  public:
-  RecordJsonWriter(const Geometry& detector, std::function<void(std::string_view)> write)
-      : detector_(detector), write_(std::move(write)) {}
+  RecordJsonWriter(const Geometry& detector, std::function<void(std::string_view)> write,
+                   bool with_decisions = false)
+      : detector_(detector), write_(std::move(write)), with_decisions_(with_decisions) {}
 
   void begin_record(const Record& record) override;
   void begin_fragment(const Record& record, LinkId link) override;
@@ -32,7 +35,9 @@ class RecordJsonWriter : public SampleSink {
 
   Geometry detector_;
   std::function<void(std::string_view)> write_;
+  bool with_decisions_;
   Text text_;
+  SampleRange samples_;
   SampleRanges spans_;
   size_t next_span_ = 0;
   /// Base64 takes three bytes at a time, and a span's parts may end anywhere.

@@ -197,8 +197,9 @@ class InputWatch {
   struct stat at_start_{};
 };
 
-Result<EventCounts> play_source(const Config& config, const PlayOptions& options, int descriptor,
-                                bool is_regular) {
+/// The client connects while `open` prepares the source.
+Result<EventCounts> play_lines(const Config& config, const PlayOptions& options,
+                               const std::function<Result<LineSource*>()>& open) {
   EventPrinter printer(STDOUT_FILENO);
   const Duration clock_offset = config.links.clock_offset;
   EventBatch answers(clock_offset);
@@ -206,25 +207,40 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
       SubmitClient::start(config, {.on_event = [&](const DecisionEvent& event) { answers.add(event); }},
                           [&] { printer.print(answers); });
   PLUCK_TRY(client);
-  const InputWatch input(descriptor, is_regular ? options.file : "");
-  const Result<std::unique_ptr<LineSource>> source =
-      is_regular
-          ? open_file_source(descriptor, options.origin.value_or(detector_now(clock_offset)), clock_offset)
-          : open_stream_source(descriptor, clock_offset);
+  const Result<LineSource*> source = open();
   PLUCK_TRY(source);
   PLUCK_TRY(Player(options, clock_offset, **source, printer).run(std::move(*client)));
   printer.close();
-  PLUCK_TRY(printer.status());
+  return printer.status().map([&] { return printer.counts(); });
+}
+
+Result<EventCounts> play_source(const Config& config, const PlayOptions& options, int descriptor,
+                                bool is_regular) {
+  const Duration clock_offset = config.links.clock_offset;
+  const InputWatch input(descriptor, is_regular ? options.file : "");
+  Result<std::unique_ptr<LineSource>> source;
+  Result<EventCounts> counts = play_lines(config, options, [&] {
+    source = is_regular ? open_file_source(descriptor, options.origin.value_or(detector_now(clock_offset)),
+                                           clock_offset)
+                        : open_stream_source(descriptor, clock_offset);
+    return source.map([](const std::unique_ptr<LineSource>& opened) { return opened.get(); });
+  });
+  PLUCK_TRY(counts);
   if ((*source)->finished()) {
     PLUCK_TRY(input.check_has_not_grown());
   }
   if (input.was_written_anew()) {
     spdlog::warn("{} changed while it was played, and none of its new lines was sent", options.file);
   }
-  return printer.counts();
+  return counts;
 }
 
 }  // namespace
+
+Result<EventCounts> play_pulses(const Config& config, const PlayOptions& options, const Pulses& pulses) {
+  const std::unique_ptr<LineSource> source = open_pulse_source(pulses, config.links.clock_offset);
+  return play_lines(config, options, [&] { return source.get(); });
+}
 
 Result<EventCounts> play(const Config& config, const PlayOptions& options) {
   if (options.file == "-") {

@@ -7,6 +7,7 @@
 
 #include "core/config.h"
 #include "play/event_printer.h"
+#include "play/pulse_source.h"
 
 namespace pluck {
 
@@ -30,5 +31,7 @@ struct PlayOptions {
 /// Returns once each line has had its final event. Events go to standard output. If the nodes refuse this
 /// client, it ends as at the timeout, and returns their reason.
 Result<EventCounts> play(const Config& config, const PlayOptions& options);
+/// The same with pulses in place of a file.
+Result<EventCounts> play_pulses(const Config& config, const PlayOptions& options, const Pulses& pulses);
 
 }  // namespace pluck

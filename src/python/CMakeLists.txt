@@ -7,7 +7,7 @@ find_package(pybind11 2.10 REQUIRED)
 set(package ${PROJECT_BINARY_DIR}/python/pluck)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 Python3_add_library(pluck_python MODULE WITH_SOABI ${sources})
-target_link_libraries(pluck_python PRIVATE pluck_client pluck_config absl::cleanup pybind11::headers)
+target_link_libraries(pluck_python PRIVATE pluck_client pluck_config pluck_output absl::cleanup pybind11::headers)
 target_link_options(pluck_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(pluck_python PROPERTIES
   OUTPUT_NAME _native

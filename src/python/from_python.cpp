@@ -4,11 +4,10 @@
 #include <utility>
 
 #include "python/waiting.h"
+#include "records/query_text.h"
 
 namespace pluck {
 namespace {
-
-/// Keeps a list such as range(10**12) from being copied.
 
 [[noreturn]] void wrong_type(const char* field, const char* wanted, const py::handle& value) {
   throw py::type_error(fmt::format("{} must be {}, not {}", field, wanted, Py_TYPE(value.ptr())->tp_name));
@@ -167,6 +166,27 @@ RangeSet<uint64_t> numbers_from(const py::handle& values) {
   return numbers;
 }
 
+void add_excerpt(RecordQuery& query, const py::handle& links, const py::handle& between) {
+  if (!links.is_none()) {
+    for_each_in(links, "links", [&](py::handle value) {
+      const LinkId link{std::min(integer_from<uint32_t>(value, "a link"), UINT32_MAX - 1)};
+      query.excerpt.links.add({link, link + 1});
+    });
+    if (query.excerpt.links.empty()) {
+      query.numbers = numbers_from(py::list());
+    }
+  }
+  if (!between.is_none()) {
+    std::vector<DetectorTime> times;
+    for_each_in(between, "between",
+                [&](py::handle value) { times.push_back(moment_from(value, "between")); });
+    if (times.size() != 2 || times[1] <= times[0]) {
+      throw Failure(bad_input("between must be a time and a later one").value());
+    }
+    query.excerpt.between = {times[0], times[1]};
+  }
+}
+
 }  // namespace
 
 std::vector<Decision> decisions_from(const py::list& decisions) {
@@ -179,7 +199,17 @@ std::vector<Decision> decisions_from(const py::list& decisions) {
   return result;
 }
 
-RecordQuery query_from(const py::handle& query) {
+DetectorTime moment_from(const py::handle& value, const char* field) {
+  const bool is_text = py::isinstance<py::str>(value);
+  if (!is_text && !py::isinstance(value, py::module_::import("datetime").attr("datetime"))) {
+    return time_from(value, field);
+  }
+  const std::string text = is_text ? text_from(value, field) : text_from(value.attr("isoformat")(), field);
+  return or_raise(parse_time(text).map_error(
+      [&](const Error& error) { return bad_input("{}: {}", field, error.message).value(); }));
+}
+
+RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between) {
   RecordQuery result;
   const auto if_set = [&](const char* field, auto take) {
     if (const py::object value = query.attr(field); !value.is_none()) {
@@ -187,20 +217,29 @@ RecordQuery query_from(const py::handle& query) {
     }
   };
   TimeRange time{{}, DetectorTime::max()};
-  if_set("begin", [&](py::handle value) { time.begin = time_from(value, "begin"); });
-  if_set("end", [&](py::handle value) { time.end = time_from(value, "end"); });
+  if_set("begin", [&](py::handle value) { time.begin = moment_from(value, "begin"); });
+  if_set("end", [&](py::handle value) { time.end = moment_from(value, "end"); });
   if (time.end < time.begin) {
     throw Failure(bad_input("end is before begin").value());
   }
-  result.time = time;
+  if_set("at", [&](py::handle value) {
+    time.begin = moment_from(value, "at");
+    time.end = std::min(time.begin, DetectorTime::max() - 1ns) + 1ns;
+  });
+  if (time != TimeRange{{}, DetectorTime::max()}) {
+    result.time = time;
+  }
+  result.incomplete = py::bool_(query.attr("incomplete"));
   if_set("triggers", [&](py::handle value) { result.numbers = numbers_from(value); });
   if_set("modules", [&](py::handle value) {
     result.modules = modules_from(value);
-    // No record has it, and it keeps an empty list from meaning all.
-    result.modules.emplace_back(UINT32_MAX);
+    if (result.modules.empty()) {
+      result.numbers = numbers_from(py::list());
+    }
   });
   if_set("type", [&](py::handle value) { result.type = text_from(value, "type"); });
   if_set("key", [&](py::handle value) { result.key = text_from(value, "key"); });
+  add_excerpt(result, links, between);
   return result;
 }
 

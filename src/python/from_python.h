@@ -15,8 +15,10 @@ namespace py = pybind11;
 
 /// From a list of pluck.Decision.
 std::vector<Decision> decisions_from(const py::list& decisions);
-/// From a pluck.Query.
-RecordQuery query_from(const py::handle& query);
+/// From a pluck.Query, and the arguments of an excerpt, which may be None.
+RecordQuery query_from(const py::handle& query, const py::handle& links, const py::handle& between);
+/// From nanoseconds, a datetime with a zone, or what parse_time() takes.
+DetectorTime moment_from(const py::handle& value, const char* field);
 RunNumber run_from(const py::handle& run);
 
 }  // namespace pluck

@@ -3,15 +3,17 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "client/run_search.h"
 #include "config/load.h"
+#include "output/livetime_json.h"
 #include "python/from_python.h"
 #include "python/process_bound.h"
+#include "python/query_options.h"
 #include "python/to_python.h"
 
 namespace pluck {
 namespace {
 
-using BoundStream = ProcessBound<RecordStream>;
 using BoundSubmitter = ProcessBound<BatchSubmitter>;
 
 template <class Work>
@@ -22,9 +24,10 @@ auto unlocked(Work work) {
 
 /// Each call has a client of its own, so calls may overlap, and one that is interrupted leaves nothing
 /// behind.
-template <class T>
-T call(const Target& target, Result<T> (Client::*method)()) {
-  return unlocked([&] { return or_raise((*interruptible_client(target).*method)()); });
+template <class T, class... Arguments>
+T call(const Target& target, Result<T> (Client::*method)(const Arguments&...),
+       const Arguments&... arguments) {
+  return unlocked([&] { return or_raise((*interruptible_client(target).*method)(arguments...)); });
 }
 
 void translate(std::exception_ptr exception) {  // NOLINT(performance-unnecessary-value-param)
@@ -40,8 +43,29 @@ SharedTarget load_target(const std::string& file, double patience) {
   return std::make_shared<Target>(or_raise(load_config(file)), from_seconds(patience));
 }
 
+std::string livetime_of(const ReadTarget& target, const py::handle& run) {
+  const RunNumber number = run_from(run);
+  return unlocked([&] {
+    const std::unique_ptr<Reader> reader = interruptible_reader(target);
+    const RunWatch watch = or_raise(RunWatch::open(*reader, number));
+    or_raise(check_whole(watch.run(), watch.losses()));
+    return livetime_json(watch.livetime());
+  });
+}
+
+std::vector<uint32_t> runs_for(const ReadTarget& target, const RecordQuery& query) {
+  std::vector<uint32_t> runs;
+  for (const RunNumber run : or_raise(runs_to_search(*interruptible_reader(target), query))) {
+    runs.push_back(run.value);
+  }
+  return runs;
+}
+
 void bind_read_targets(py::module_& module) {
+  py::class_<RecordQuery>(module, "RecordQuery").def(py::init(&query_from)).def("as_options", &as_options);
   py::class_<ReadTarget, std::shared_ptr<ReadTarget>>(module, "ReadTarget")
+      .def("livetime", &livetime_of)
+      .def("runs_for", &runs_for, py::call_guard<Unlocked>())
       .def("runs", [](const ReadTarget& target) {
         return to_python(unlocked([&] { return or_raise(interruptible_reader(target)->runs()); }));
       });
@@ -60,27 +84,42 @@ void bind_target(py::module_& module) {
       .def("now",
            [](const Target& target) { return nanoseconds(detector_now(target.config.links.clock_offset)); })
       .def("run_state", [](const Target& target) { return to_python(call(target, &Client::head).state); })
-      .def("start_run", [](const Target& target) { return call(target, &Client::start_run).value; })
-      .def("roll_run", [](const Target& target) { return call(target, &Client::roll_run).value; })
+      .def("start_run",
+           [](const Target& target, const py::str& comment) {
+             return call(target, &Client::start_run, std::string(comment)).value;
+           })
+      .def("roll_run",
+           [](const Target& target, const py::str& comment) {
+             return call(target, &Client::roll_run, std::string(comment)).value;
+           })
       .def("pause_run", [](const Target& target) { call(target, &Client::pause_run); })
       .def("resume_run", [](const Target& target) { call(target, &Client::resume_run); })
       .def("stop_run", [](const Target& target) { call(target, &Client::stop_run); });
 }
 
-std::unique_ptr<BoundStream> open_stream(const std::shared_ptr<ReadTarget>& target, const py::handle& run,
-                                         const py::handle& query, bool with_samples, bool follow) {
+auto open_stream(const std::shared_ptr<ReadTarget>& target, const py::handle& run, const RecordQuery& query,
+                 bool with_samples, bool follow) {
   const RunNumber number = run_from(run);
-  const RecordQuery wanted = query_from(query);
   return unlocked([&] {
-    return std::make_unique<BoundStream>(target, number, wanted, RecordStream::Options{with_samples, follow});
+    return std::make_unique<ProcessBound<RecordStream>>(target, number, query,
+                                                        RecordStream::Options{with_samples, follow});
   });
 }
 
-void bind_stream(py::module_& module) {
-  py::class_<BoundStream>(module, "RecordStream")
-      .def(py::init(&open_stream))
-      .def("next_batch", [](const BoundStream& stream) {
-        return to_python(unlocked([&] { return stream->next_batch(); }), stream->detector());
+auto open_follower(const std::shared_ptr<ReadTarget>& target, const py::handle& run, const RecordQuery& query,
+                   bool with_samples, bool from_now, bool forever) {
+  const FollowOptions options{run.is_none() ? std::nullopt : std::optional(run_from(run)), from_now, forever};
+  return unlocked(
+      [&] { return std::make_unique<ProcessBound<FollowStream>>(target, query, options, with_samples); });
+}
+
+template <class Stream>
+void bind_stream(py::module_& module, const char* name, auto open) {
+  py::class_<ProcessBound<Stream>>(module, name)
+      .def(py::init(open))
+      .def("next_batch", [](const ProcessBound<Stream>& stream) {
+        std::vector<StreamedRecord> batch = unlocked([&] { return stream->next_batch(); });
+        return to_python(std::move(batch), stream->detector());
       });
 }
 
@@ -127,6 +166,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_LISTED") = pluck::max_listed;
   pluck::bind_read_targets(module);
   pluck::bind_target(module);
-  pluck::bind_stream(module);
+  pluck::bind_stream<pluck::RecordStream>(module, "RecordStream", &pluck::open_stream);
+  pluck::bind_stream<pluck::FollowStream>(module, "FollowStream", &pluck::open_follower);
   pluck::bind_submitter(module);
 }

@@ -1,7 +1,5 @@
 #include "python/record_stream.h"
 
-#include <cstring>
-
 namespace pluck {
 namespace {
 
@@ -16,6 +14,25 @@ RecordQuery for_stream(RecordQuery query, RecordStream::Options options) {
   return query;
 }
 
+class BatchOfRecords {
+ public:
+  BatchOfRecords(const Geometry& detector, bool with_samples)
+      : detector_(detector), with_samples_(with_samples) {}
+
+  bool has_room() const { return records_.size() < batch_records && bytes_ < batch_bytes; }
+  void add(Record record) {
+    bytes_ += footprint(record) + (with_samples_ ? record.sample_bytes(detector_) : 0);
+    records_.push_back(std::move(record));
+  }
+  std::vector<Record> take() { return std::move(records_); }
+
+ private:
+  Geometry detector_;
+  bool with_samples_;
+  std::vector<Record> records_;
+  uint64_t bytes_ = 0;
+};
+
 }  // namespace
 
 RecordStream::RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, RecordQuery query,
@@ -25,28 +42,29 @@ RecordStream::RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, Re
       client_(interruptible_reader(*target_)),
       watch_(options.follow ? std::optional(or_raise(RunWatch::open(*client_, run))) : std::nullopt),
       run_(watch_ ? watch_->run() : or_raise(client_->find_run(run))),
-      numbers_(query.numbers),
-      scan_(client_->blobs_of(run_), run_, for_stream(std::move(query), options)) {
+      query_(for_stream(std::move(query), options)),
+      scan_(client_->blobs_of(run_), run_, query_) {
+  or_raise(query_.check_fits(run_));
   if (options.with_samples) {
     or_raise(check_not_released(run_));
-    reader_ = SampleReader::create(client_->blobs_of(run_), detector());
   }
 }
 
 std::vector<StreamedRecord> RecordStream::next_batch() {
-  gather();
-  while (batch_.empty() && watch_ && !watch_->has_stopped()) {
+  std::vector<Record> batch = gather();
+  while (batch.empty() && watch_ && !watch_->has_stopped()) {
     await_later_head();
-    gather();
+    batch = gather();
   }
-  if (batch_.empty()) {
+  if (batch.empty()) {
     losses_.add(scan_.take_losses());
     note_lost_tail();
     or_raise(check_whole(run_, losses_));
-  } else if (options_.with_samples) {
-    or_raise(again_after_loss([this] { return read_samples(); }));
   }
-  return std::exchange(batch_, {});
+  const ReadSamples read = [this](std::span<const Record> records, SampleSink& sink) {
+    return samples_.read(run_, records, sink, losses_);
+  };
+  return as_streamed(std::move(batch), detector(), options_.with_samples ? read : nullptr);
 }
 
 void RecordStream::note_lost_tail() {
@@ -55,23 +73,23 @@ void RecordStream::note_lost_tail() {
   }
   if (watch_) {
     // The scan has noted what is lost among the earlier triggers.
-    losses_.add(or_raise(watch_->lost_tail(watch_->least_triggers() + 1, numbers_)));
+    losses_.add(or_raise(watch_->lost_tail(watch_->least_triggers() + 1, query_.numbers)));
   }
 }
 
-void RecordStream::gather() {
-  uint64_t bytes = 0;
-  const auto has_room = [&] { return batch_.size() < batch_records && bytes < batch_bytes; };
+std::vector<Record> RecordStream::gather() {
+  BatchOfRecords batch(detector(), options_.with_samples);
   client_->work_until([&] {
-    for (std::optional<Record> record; has_room() && (record = scan_.next());) {
-      bytes += footprint(*record) + (options_.with_samples ? sample_bytes_of(*record) : 0);
-      batch_.push_back({std::move(*record)});
+    for (std::optional<Record> record; batch.has_room() && (record = scan_.next());) {
+      batch.add(std::move(*record));
     }
-    return !has_room() || scan_.finished();
+    return !batch.has_room() || scan_.finished();
   });
-  if (batch_.empty() && scan_.error()) {
+  std::vector<Record> records = batch.take();
+  if (records.empty() && scan_.error()) {
     throw Failure(*scan_.error());
   }
+  return records;
 }
 
 void RecordStream::await_later_head() {
@@ -82,53 +100,24 @@ void RecordStream::await_later_head() {
   scan_.continue_to(watch_->run().head);
 }
 
-Result<> RecordStream::read_samples() {
-  for (StreamedRecord& each : batch_) {
-    // One byte more, since calloc may answer a request for none with null.
-    each.samples.reset(static_cast<std::byte*>(std::calloc(sample_bytes_of(each.record) + 1, 1)));
-    if (!each.samples) {
-      throw std::bad_alloc();
-    }
-  }
-  filling_ = prepared_ = 0;
-  size_t added = 0;
-  Result<> result = client_->deliver_all(*reader_, *this, [&] {
-    for (; added < batch_.size() && reader_->has_room(); ++added) {
-      reader_->add(batch_[added].record);
-    }
-    return added == batch_.size();
-  });
-  const Losses known = losses_;
-  losses_.add(reader_->losses());
-  if (!result) {
-    reader_ = SampleReader::create(client_->blobs_of(run_), detector());
-  }
-  return losses_ == known ? result : client_->check_still_stored(run_).and_then([&] { return result; });
-}
+FollowStream::FollowStream(std::shared_ptr<ReadTarget> target, RecordQuery query, FollowOptions options,
+                           bool with_samples)
+    : target_(std::move(target)),
+      with_samples_(with_samples),
+      client_(interruptible_reader(*target_)),
+      follower_(
+          or_raise(RecordFollower::open(*client_, for_stream(std::move(query), {with_samples}), options))) {}
 
-std::vector<Record> RecordStream::prepare(Record record) {
-  batch_.at(prepared_++).record = record;
-  return slices_of(std::move(record), detector());
-}
-
-void RecordStream::on_samples(const Record& slice, LinkId link, SampleRange range, ByteView samples) {
-  while (batch_.at(filling_).record.number() != slice.number()) {
-    ++filling_;
+std::vector<StreamedRecord> FollowStream::next_batch() {
+  if (waiting_.empty()) {
+    std::ranges::move(or_raise(follower_.next()), std::back_inserter(waiting_));
   }
-  const StreamedRecord& into = batch_[filling_];
-  const ModuleList& modules = into.record.accepted.modules;
-  const ModuleId module = detector().module_of(link);
-  const uint64_t row =
-      (std::ranges::lower_bound(modules, module) - modules.begin()) * detector().links_per_module +
-      (link - detector().links_of(module).begin);
-  const SampleRange window = detector().samples_in(into.record.window());
-  const uint64_t offset = (row * window.size() + (range.begin - window.begin)) * detector().sample_bytes();
-  PLUCK_CHECK(offset + samples.size() <= sample_bytes_of(into.record));
-  std::memcpy(into.samples.get() + offset, samples.data(), samples.size());
-}
-
-uint64_t RecordStream::sample_bytes_of(const Record& record) const {
-  return record.accepted.modules.size() * detector().module_bytes(detector().samples_in(record.window()));
+  BatchOfRecords batch(detector(), with_samples_);
+  for (; batch.has_room() && !waiting_.empty(); waiting_.pop_front()) {
+    batch.add(std::move(waiting_.front()));
+  }
+  const ReadSamples read = std::bind_front(&RecordFollower::read_samples, &follower_);
+  return as_streamed(batch.take(), detector(), with_samples_ ? read : nullptr);
 }
 
 }  // namespace pluck

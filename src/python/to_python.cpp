@@ -31,16 +31,50 @@ class RecordMaker {
     if (!streamed.samples) {
       return record;
     }
-    const SampleRange window = detector_.samples_in(streamed.record.window());
-    const std::array<py::ssize_t, 3> shape{
-        std::ssize(streamed.record.accepted.modules) * detector_.links_per_module, window.size(),
-        detector_.channels};
+    const SampleRange window = detector_.samples_in(streamed.record.stretch());
+    const std::array<py::ssize_t, 3> shape{static_cast<py::ssize_t>(streamed.record.fragments(detector_)),
+                                           window.size(), detector_.channels};
     const py::capsule owner(streamed.samples.get(), [](void* memory) { StreamedRecord::Free()(memory); });
     const py::array_t<uint16_t> values(shape, reinterpret_cast<uint16_t*>(streamed.samples.release()), owner);
-    return waveforms_(record, python_detector_, range_of(window), values);
+    return waveforms_(record, python_detector_, range_of(window), values, chosen_links(streamed.record));
   }
 
  private:
+  /// None for all.
+  py::object chosen_links(const Record& record) const {
+    if (record.excerpt.links.empty()) {
+      return py::none();
+    }
+    py::list links;
+    for (const LinkRange run : record.links(detector_)) {
+      for (LinkId link = run.begin; link < run.end; ++link) {
+        links.append(link.value);
+      }
+    }
+    return links;
+  }
+
+  py::object make_selector(const Accepted& accepted, const py::tuple& modules) const {
+    const Selector& selector = accepted.decision.selector;
+    if (const auto* listed = std::get_if<ListedModules>(&selector)) {
+      return listed->modules == accepted.modules ? modules : tuple_of(listed->modules);
+    }
+    if (const auto* random = std::get_if<RandomModules>(&selector)) {
+      return random_(random->count);
+    }
+    if (const auto* sequential = std::get_if<SequentialModules>(&selector)) {
+      return sequential_(sequential->count);
+    }
+    if (const auto* active = std::get_if<ActiveModules>(&selector)) {
+      py::tuple hits(active->hits.size());
+      for (size_t i = 0; const Hit& hit : active->hits) {
+        hits[i++] = hit_(hit.link.value, nanoseconds(hit.t), hit.charge);
+      }
+      return activity_(hits, active->neighbours);
+    }
+    return py::str("all");
+  }
+
   py::object make_record(const Record& record) const {
     py::tuple missing(record.missing.size());
     for (size_t i = 0; i < record.missing.size(); ++i) {
@@ -48,15 +82,21 @@ class RecordMaker {
       missing[i] = gap_(gap.link.value, range_of(gap.range), name_of(gap.reason));
     }
     const Decision& decision = record.accepted.decision;
+    const py::tuple modules = tuple_of(record.accepted.modules);
     return record_(run_of(record.accepted.trigger).value, record.number(), to_python(decision.key),
                    to_python(decision.type), nanoseconds(decision.t), nanoseconds(record.window().begin),
-                   nanoseconds(record.window().end), tuple_of(record.accepted.modules), missing);
+                   nanoseconds(record.window().end), modules, missing,
+                   make_selector(record.accepted, modules));
   }
 
   Geometry detector_;
   py::object python_detector_ = to_python(detector_);
   py::object record_ = class_named("Record");
   py::object gap_ = class_named("Gap");
+  py::object random_ = class_named("Random");
+  py::object sequential_ = class_named("Sequential");
+  py::object activity_ = class_named("Activity");
+  py::object hit_ = class_named("Hit");
   py::object waveforms_ = class_named("Waveforms");
 };
 
@@ -96,7 +136,8 @@ py::list to_python(const std::vector<RunSummary>& runs) {
   for (const RunSummary& run : runs) {
     result.append(make(run.run.value, run.phase ? py::cast(name_of(*run.phase)) : py::none(),
                        time_of(run.started_at), time_of(run.stopped_at), run.saved, run.incomplete,
-                       name_of(run.samples), run.is_cut_short, run.origin, to_python(run.lacks)));
+                       name_of(run.samples), run.is_cut_short, run.origin, to_python(run.lacks),
+                       to_python(run.comment)));
   }
   return result;
 }

@@ -1,1 +1,1 @@
-pluck_library(records pluck_log)
+pluck_library(records pluck_log absl::time)

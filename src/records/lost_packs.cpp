@@ -47,8 +47,8 @@ class LostPackReader final : public SampleReader {
       record.packs.push_back(pack->ref());
     }
     std::vector<Gap> missing = record.missing;
-    for (const ModuleId module : record.accepted.modules) {
-      for (LinkId link = detector_.links_of(module).begin; link < detector_.links_of(module).end; ++link) {
+    for (const LinkRange links : record.links(detector_)) {
+      for (LinkId link = links.begin; link < links.end; ++link) {
         for (const SampleRange range : samples_in_no_pack(entry, link).ranges) {
           missing.push_back({link, range, GapReason::lost});
         }
@@ -62,7 +62,7 @@ class LostPackReader final : public SampleReader {
   }
 
   SampleSet samples_in_no_pack(const RecordQueue::Entry& entry, LinkId link) const {
-    const SampleRange window = detector_.samples_in(entry.record.window());
+    const SampleRange window = detector_.samples_in(entry.record.stretch());
     const SampleRanges spans = spans_between(window, entry.record.missing_on(link));
     SampleSet stored;
     for (const std::shared_ptr<OpenPack>& pack : entry.packs) {

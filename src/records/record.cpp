@@ -33,6 +33,44 @@ std::span<const Gap> Record::missing_on(LinkId link) const {
   return std::ranges::equal_range(missing, link, {}, &Gap::link);
 }
 
+LinkRuns Excerpt::links_of(ModuleId module, const Geometry& detector) const {
+  const LinkRange all = detector.links_of(module);
+  if (links.empty()) {
+    return {all};
+  }
+  LinkRuns runs;
+  for (auto range = std::ranges::upper_bound(links.ranges, all.begin, {}, &LinkRange::end);
+       range != links.ranges.end() && range->begin < all.end; ++range) {
+    runs.push_back(*range & all);
+  }
+  return runs;
+}
+
+LinkRuns Record::links(const Geometry& detector) const {
+  LinkRuns runs;
+  for (const ModuleId module : accepted.modules) {
+    std::ranges::copy(excerpt.links_of(module, detector), std::back_inserter(runs));
+  }
+  return runs;
+}
+
+uint64_t Record::fragments(const Geometry& detector) const {
+  return excerpt.links.empty() ? accepted.modules.size() * detector.links_per_module
+                               : count_links(links(detector));
+}
+
+uint64_t Record::sample_bytes(const Geometry& detector) const {
+  return fragments(detector) * detector.samples_in(stretch()).size() * detector.sample_bytes();
+}
+
+uint64_t count_links(const LinkRuns& runs, LinkId end) {
+  uint64_t count = 0;
+  for (const LinkRange run : runs) {
+    count += (run & LinkRange{{}, end}).size();
+  }
+  return count;
+}
+
 SampleRanges spans_between(SampleRange window, std::span<const Gap> gaps) {
   SampleRanges spans;
   for (const Gap& gap : gaps) {
@@ -48,19 +86,27 @@ SampleRanges spans_between(SampleRange window, std::span<const Gap> gaps) {
   return spans;
 }
 
+std::vector<Gap> gaps_within(SampleRange window, std::span<const Gap> gaps) {
+  std::vector<Gap> parts;
+  for (const Gap& gap : gaps) {
+    if (gap.range.overlaps(window)) {
+      parts.push_back({gap.link, gap.range & window, gap.reason});
+    }
+  }
+  return parts;
+}
+
 std::vector<Record> slices_of(Record record, const Geometry& detector) {
   const uint64_t samples = slice_bytes_per_module / (detector.sample_bytes() * detector.links_per_module) + 1;
   const Duration length = detector.sample_period * static_cast<int64_t>(samples);
   std::vector<Record> slices;
-  Decision& rest = record.accepted.decision;
-  rest.t -= rest.before;
-  rest.after += std::exchange(rest.before, 0ns);
-  for (; rest.after > length; rest.t += length, rest.after -= length) {
-    rest.selector = AllModules{};  // Hits would be copied with each slice.
+  for (TimeRange rest = record.stretch(); rest.size() > length; record.excerpt.between = rest) {
     Record& slice = slices.emplace_back(Record{record.accepted, record.saved, record.packs});
-    slice.accepted.decision.after = length;
+    slice.excerpt = {record.excerpt.links, {rest.begin, rest.begin + length}};
+    rest.begin += length;
+    record.accepted.decision.selector = AllModules{};  // Hits would be copied with each slice.
     std::ranges::copy_if(record.missing, std::back_inserter(slice.missing),
-                         [&, window = detector.samples_in(slice.window())](const Gap& gap) {
+                         [&, window = detector.samples_in(slice.stretch())](const Gap& gap) {
                            return slices.size() == 1 || gap.range.overlaps(window);
                          });
   }
@@ -68,20 +114,31 @@ std::vector<Record> slices_of(Record record, const Geometry& detector) {
   return slices;
 }
 
-bool RecordQuery::matches(const Accepted& accepted) const {
+Result<> RecordQuery::check_fits(const RunInfo& run) const {
+  const uint32_t links = run.settings.detector.links();
+  if (!excerpt.links.empty() && excerpt.links.ranges.back().end.value > links) {
+    return bad_input("run {} has links 0 to {}", run.number, links - 1);
+  }
+  return {};
+}
+
+bool RecordQuery::matches(const Accepted& accepted, const Geometry& detector) const {
   const Decision& decision = accepted.decision;
   const TimeRange window = decision.window();
   const auto is_selected = [&](ModuleId module) {
     return std::ranges::binary_search(accepted.modules, module);
   };
+  const auto has_link = [&](ModuleId module) { return excerpt.links.overlaps(detector.links_of(module)); };
   return (numbers.empty() || numbers.contains(number_of(accepted.trigger))) &&
          (!time || (window.end > time->begin && window.begin < time->end)) &&
          (!type || *type == decision.type) && (!key || *key == decision.key) &&
-         (modules.empty() || std::ranges::any_of(modules, is_selected));
+         (modules.empty() || std::ranges::any_of(modules, is_selected)) && window.overlaps(excerpt.between) &&
+         (excerpt.links.empty() || std::ranges::any_of(accepted.modules, has_link));
 }
 
 bool RecordQuery::may_match(const RangeSet<DetectorTime>& windows) const {
-  return !time || windows.overlaps(*time) || windows.contains(time->begin);
+  return (!time || windows.overlaps(*time) || windows.contains(time->begin)) &&
+         (excerpt.between == Excerpt::all_time || windows.overlaps(excerpt.between));
 }
 
 RecordQuery RecordQuery::from(uint64_t first) const {
@@ -107,7 +164,7 @@ size_t footprint(const Decision& decision) {
 size_t footprint(const Record& record) {
   return sizeof record + footprint(record.accepted.decision) +
          record.accepted.modules.size() * sizeof(ModuleId) + record.packs.size() * sizeof(PackRef) +
-         record.missing.size() * sizeof(Gap);
+         record.missing.size() * sizeof(Gap) + record.excerpt.links.ranges.size() * sizeof(LinkRange);
 }
 
 }  // namespace pluck

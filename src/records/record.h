@@ -44,6 +44,7 @@ struct RunInfo {
   LogPlace head_place;
   bool is_cut_short = false;                 ///< Whether a salvage ended it where the log that was left did.
   std::shared_ptr<const InArchive> archive;  ///< Null unless it is archived.
+  std::string comment;
 
   bool stands_alone() const { return archive && archive->stands_alone; }
   LogPosition position() const { return lineage.position(head_place); }
@@ -63,6 +64,22 @@ Result<> check_whole(const RunInfo& run, const Losses& losses);
 /// and storage nodes only seemed silent.
 inline constexpr int read_attempts = 4;
 
+/// Ascending, and each within one module.
+using LinkRuns = absl::InlinedVector<LinkRange, 4>;
+/// Of those before `end`, which is that link's place among them.
+uint64_t count_links(const LinkRuns& runs, LinkId end = LinkId{UINT32_MAX});
+
+/// What is to be read of a record's samples. By default that is all.
+struct Excerpt {
+  static constexpr TimeRange all_time{DetectorTime::min(), DetectorTime::max()};
+
+  RangeSet<LinkId> links;  ///< Empty for all.
+  TimeRange between = all_time;
+
+  bool is_all() const { return links.empty() && between == all_time; }
+  LinkRuns links_of(ModuleId module, const Geometry& detector) const;
+};
+
 /// A trigger's Accepted and Saved entries, joined.
 struct Record {
   Accepted accepted;
@@ -75,20 +92,29 @@ struct Record {
   /// records of a page at once could take gigabytes.
   std::vector<ListPrefix> lists;
   std::shared_ptr<const PageBody> lists_in;
+  Excerpt excerpt;  ///< The query's. All the other members are those of the whole record.
 
   uint64_t number() const { return number_of(accepted.trigger); }
   TimeRange window() const { return accepted.decision.window(); }
   bool complete() const { return missing.empty(); }
   std::span<const Gap> missing_on(LinkId link) const;
+
+  // Of the excerpt.
+  TimeRange stretch() const { return window() & excerpt.between; }
+  LinkRuns links(const Geometry& detector) const;
+  uint64_t fragments(const Geometry& detector) const;
+  uint64_t sample_bytes(const Geometry& detector) const;
 };
 
 using SampleRanges = absl::InlinedVector<SampleRange, 4>;
 /// What is left of `window` without the gaps, which ascend. These are the spans of a fragment.
 SampleRanges spans_between(SampleRange window, std::span<const Gap> gaps);
+/// The parts of the gaps that lie in `window`.
+std::vector<Gap> gaps_within(SampleRange window, std::span<const Gap> gaps);
 
-/// Cuts a record's window into slices of time, one unless it is very large. Each piece of a pack holds many
+/// Cuts a record's stretch into slices of time, one unless it is very large. Each piece of a pack holds many
 /// links, so reading such a record whole, link by link, would fetch each piece many times. The first slice
-/// lists all of the record's gaps, and each other one at least its own.
+/// has the selector and all of the record's gaps, and each other one at least its own gaps.
 std::vector<Record> slices_of(Record record, const Geometry& detector);
 
 /// A record must pass every filter that is set.
@@ -105,12 +131,18 @@ struct RecordQuery {
   ModuleList modules;             ///< It has one of these.
   std::optional<std::string> type;
   std::optional<std::string> key;
+  bool incomplete = false;  ///< It was saved with gaps.
+  /// It has some of these links, and some of this time. No other samples of it are read.
+  Excerpt excerpt;
   Unsaved unsaved = Unsaved::skip;
   /// Whether the records name their packs, which only their samples need. On many hosts each has dozens.
   bool with_packs = true;
 
-  bool matches(const Accepted& accepted) const;
-  /// Whether one of these windows, which are joined, may pass `time`.
+  /// Fails if the excerpt names a link that the run's detector does not have.
+  Result<> check_fits(const RunInfo& run) const;
+  /// By all but `incomplete`.
+  bool matches(const Accepted& accepted, const Geometry& detector) const;
+  /// Whether one of these windows, which are joined, may pass `time` and the excerpt's.
   bool may_match(const RangeSet<DetectorTime>& windows) const;
   /// The same without the triggers before this one.
   RecordQuery from(uint64_t first) const;

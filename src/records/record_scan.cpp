@@ -141,6 +141,7 @@ std::optional<Result<RunInfo>> RunLookup::find_start(const Page& page) {
         return failure("log page {} gives run {} impossible settings", page.header.number, run_.number);
       }
       run_.settings = start.settings;
+      run_.comment = start.comment;
       run_.started_at = event.at;
       run_.first_page = first_page;
       return run_;
@@ -219,6 +220,9 @@ std::optional<Record> RecordScan::next() {
       std::optional<Record> record = std::move(held_.front());
       held_.pop_front();
       write_out_lists(*record);
+      if (query_.incomplete && record->saved && record->complete()) {
+        continue;
+      }
       if (record->saved || query_.unsaved == RecordQuery::Unsaved::include) {
         return record;
       }
@@ -323,8 +327,8 @@ void RecordScan::hold(std::span<Accepted> entries, PageNumber page) {
     if (!is_possible(accepted, run_.settings.detector)) {
       error_ = failure("the log gives trigger {} an impossible window or module", number_of(accepted.trigger))
                    .value();
-    } else if (query_.matches(accepted)) {
-      held_.push_back({.accepted = std::move(accepted), .accepted_in = page});
+    } else if (query_.matches(accepted, run_.settings.detector)) {
+      held_.push_back({.accepted = std::move(accepted), .accepted_in = page, .excerpt = query_.excerpt});
       held_bytes_ += footprint(held_.back());
     }
   }

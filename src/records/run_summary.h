@@ -21,6 +21,9 @@ struct RunSummary {
   bool is_cut_short = false;
   std::string origin;  ///< Only of an archive by itself: what tells it from other runs of its number.
   std::string lacks;   ///< In words, what is missing, if that has affected this summary.
+  std::string comment;
+  /// If it is known without reading the log: from the earliest of the records' windows to the latest.
+  std::optional<TimeRange> windows;
 };
 
 constexpr std::string_view name_of(RunSummary::Samples samples) {

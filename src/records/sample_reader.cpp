@@ -80,7 +80,11 @@ class PipelinedReader final : public SampleReader {
   }
 
   Result<> plan_module(const RecordQueue::Entry& queued, ModuleId module) {
-    const SampleRange window = detector_.samples_in(queued.record.window());
+    const SampleRange window = detector_.samples_in(queued.record.stretch());
+    const LinkRuns runs = queued.record.excerpt.links_of(module, detector_);
+    if (runs.empty()) {
+      return {};
+    }
     sources_.clear();
     for (const std::shared_ptr<OpenPack>& pack : queued.packs) {
       PLUCK_TRY(*pack->outcome());
@@ -93,9 +97,10 @@ class PipelinedReader final : public SampleReader {
         }
       }
     }
-    const LinkRange links = detector_.links_of(module);
-    if (!queued.record.complete() || !plan_whole_fragments(links, window)) {
-      PLUCK_TRY(plan_link_by_link(queued.record, links, window));
+    for (const LinkRange links : runs) {
+      if (!queued.record.complete() || !plan_whole_fragments(links, window)) {
+        PLUCK_TRY(plan_link_by_link(queued.record, links, window));
+      }
     }
     return {};
   }
@@ -106,8 +111,8 @@ class PipelinedReader final : public SampleReader {
     const size_t steps_before = steps_.size();
     for (const Source source : sources_) {
       const OpenPack::Extent& extent = *source.extent;
-      if (extent.links.begin == links.begin && (extent.range & window) == window) {
-        steps_.push_back({Step::Kind::fragments, extent.links, window, source});
+      if (!links.empty() && extent.links.contains(links.begin) && (extent.range & window) == window) {
+        steps_.push_back({Step::Kind::fragments, extent.links & links, window, source});
         links.begin = extent.links.end;
       }
     }
@@ -117,7 +122,7 @@ class PipelinedReader final : public SampleReader {
     }
     for (auto step = steps_.begin() + static_cast<ptrdiff_t>(steps_before); step != steps_.end(); ++step) {
       // A piece of many links is large, or is read with its neighbours anyway.
-      if (step->links.size() == 1) {
+      if (step->source.extent->links.size() == 1) {
         PackCache::foresee(**step->source.pack, step->source.extent->block);
       }
     }

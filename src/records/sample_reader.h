@@ -15,7 +15,7 @@ inline bool has_lost_samples(const Record& record) {
   return std::ranges::count(record.missing, GapReason::lost, &Gap::reason) > 0;
 }
 
-/// Receives records with their samples: for each record, a fragment for each link of each module, in order.
+/// Receives records with their samples: for each record, a fragment for each of its links(), in order.
 class SampleSink {
  public:
   virtual ~SampleSink() = default;
@@ -26,8 +26,8 @@ class SampleSink {
 
   virtual void begin_record(const Record& /*record*/) {}
   virtual void begin_fragment(const Record& /*record*/, LinkId /*link*/) {}
-  /// The ranges ascend, and together are exactly the window without the record's missing ranges. A span may
-  /// come in several parts. The bytes are valid during the call, and need not be aligned.
+  /// The ranges ascend, and together are exactly the record's stretch() without its missing ranges. A span
+  /// may come in several parts. The bytes are valid during the call, and need not be aligned.
   virtual void on_samples(const Record& record, LinkId link, SampleRange range, ByteView samples) = 0;
   virtual void end_fragment(const Record& /*record*/, LinkId /*link*/) {}
   virtual void end_record(const Record& /*record*/) {}

@@ -29,9 +29,11 @@ class Spool final : public SampleSink {
     }
   }
 
-  bool reserve() const {
-    return ::fallocate(file_, 0, 0, static_cast<off_t>(detector_.module_bytes(window_))) == 0;
+  bool reserve(uint64_t links) const {
+    return ::fallocate(file_, 0, 0, static_cast<off_t>(links * window_.size() * detector_.sample_bytes())) ==
+           0;
   }
+  void begin_module(const LinkRuns& links) { links_ = links; }
   /// The first thing that went wrong.
   const std::optional<Error>& error() const { return error_; }
 
@@ -52,7 +54,8 @@ class Spool final : public SampleSink {
 
  private:
   off_t offset_of(LinkId link, SampleIndex sample) const {
-    const int64_t place = link.value % detector_.links_per_module * window_.size() + (sample - window_.begin);
+    const int64_t place =
+        static_cast<int64_t>(count_links(links_, link)) * window_.size() + (sample - window_.begin);
     return place * static_cast<off_t>(detector_.sample_bytes());
   }
 
@@ -66,6 +69,7 @@ class Spool final : public SampleSink {
 
   Geometry detector_;
   SampleRange window_;
+  LinkRuns links_;
   int file_ = -1;
   std::vector<std::byte> buffer_;
   std::optional<Error> error_;
@@ -108,9 +112,17 @@ class SpoolingReader final : public SampleReader {
 
  private:
   const Record& record() const { return waiting_.front(); }
-  SampleRange window() const { return detector_.samples_in(record().window()); }
+  SampleRange window() const { return detector_.samples_in(record().stretch()); }
   int64_t samples_for(uint64_t bytes) const {
     return static_cast<int64_t>(bytes / detector_.sample_bytes()) + 1;
+  }
+
+  uint64_t most_links_of_a_module(const Record& record) const {
+    uint64_t most = 0;
+    for (const ModuleId module : record.accepted.modules) {
+      most = std::max(most, count_links(record.excerpt.links_of(module, detector_)));
+    }
+    return most;
   }
 
   /// By what its packs can hold too, since a long window may be nearly all missing.
@@ -119,12 +131,14 @@ class SpoolingReader final : public SampleReader {
     for (const PackRef& pack : record.packs) {
       held += std::min(pack.blob.size, max_blob_bytes) * max_compression;
     }
-    return held > cache_bytes_ && detector_.links_per_module > 1 &&
-           detector_.module_bytes(detector_.samples_in(record.window())) > cache_bytes_;
+    return held > cache_bytes_ &&
+           detector_.module_bytes(detector_.samples_in(record.stretch())) > cache_bytes_ &&
+           most_links_of_a_module(record) > 1;
   }
 
   void begin_record(SampleSink& sink) {
-    if (is_oversized(record()) && spool_.emplace(detector_, window()).reserve()) {
+    if (is_oversized(record()) &&
+        spool_.emplace(detector_, window()).reserve(most_links_of_a_module(record()))) {
       sink.begin_record(record());
       begin_module(0);
       return;
@@ -135,11 +149,15 @@ class SpoolingReader final : public SampleReader {
   }
 
   void begin_module(size_t place) {
-    module_ = place;
+    const ModuleList& modules = record().accepted.modules;
     unplayed_.reset();
-    if (place < record().accepted.modules.size()) {
-      unread_ = window();
-      links_ = detector_.links_of(record().accepted.modules[place]);
+    for (module_ = place; module_ < modules.size(); ++module_) {
+      links_ = record().excerpt.links_of(modules[module_], detector_);
+      if (!links_.empty()) {
+        unread_ = window();
+        spool_->begin_module(links_);
+        return;
+      }
     }
   }
 
@@ -153,35 +171,39 @@ class SpoolingReader final : public SampleReader {
       slice.accepted.modules = {record().accepted.modules[module_]};
       slice.accepted.decision.t = detector_.time_of(part.begin);
       slice.accepted.decision.after = detector_.sample_period * part.size();
+      slice.excerpt.links = record().excerpt.links;
       reader_->add(std::move(slice));
     }
   }
 
   void play_some(SampleSink& sink) {
-    const LinkId link = links_.begin;
+    const LinkId link = links_.front().begin;
     if (!unplayed_) {
       sink.begin_fragment(record(), link);
       unplayed_ = spans_between(window(), record().missing_on(link));
       std::ranges::reverse(*unplayed_);
     } else if (!unplayed_->empty()) {
-      play_part_of(unplayed_->back(), sink);
+      play_part_of(link, unplayed_->back(), sink);
       if (unplayed_->back().empty()) {
         unplayed_->pop_back();
       }
     } else {
       sink.end_fragment(record(), link);
       unplayed_.reset();
-      if (++links_.begin == links_.end) {
+      if (++links_.front().begin == links_.front().end) {
+        links_.erase(links_.begin());
+      }
+      if (links_.empty()) {
         begin_module(module_ + 1);
       }
     }
   }
 
-  void play_part_of(SampleRange& span, SampleSink& sink) {
+  void play_part_of(LinkId link, SampleRange& span, SampleSink& sink) {
     const SampleRange part = span & SampleRange{span.begin, span.begin + samples_for(played_bytes_at_once)};
     span.begin = part.end;
-    if (const ByteView samples = spool_->read(links_.begin, part); !spool_->error()) {
-      sink.on_samples(record(), links_.begin, part, samples);
+    if (const ByteView samples = spool_->read(link, part); !spool_->error()) {
+      sink.on_samples(record(), link, part, samples);
     }
   }
 
@@ -204,7 +226,7 @@ class SpoolingReader final : public SampleReader {
   std::optional<Spool> spool_;  ///< While the first of them is being delivered.
   size_t module_ = 0;           ///< Its place in the record.
   SampleRange unread_;
-  LinkRange links_;                       ///< Those of the module that are still to be played.
+  LinkRuns links_;                        ///< Those of the module that are still to be played.
   std::optional<SampleRanges> unplayed_;  ///< The spans of the fragment that has begun, the next one last.
 };
 

@@ -32,6 +32,14 @@ Hdf5Id make_text_type(size_t size) {
   return type;
 }
 
+bool holds_text(hid_t attribute, hid_t type, const char* wanted) {
+  char* text = nullptr;
+  const bool is_equal = H5Aread(attribute, type, static_cast<void*>(&text)) >= 0 && text != nullptr &&
+                        std::strcmp(text, wanted) == 0;
+  H5Dvlen_reclaim(type, *Hdf5Id(H5Screate(H5S_SCALAR)), H5P_DEFAULT, static_cast<void*>(&text));
+  return is_equal;
+}
+
 /// HDF5 buries the system's errors in a page of detail.
 std::string last_hdf5_error() {
   if (const int error = errno; error == ENOSPC || error == EDQUOT || error == EFBIG || error == EIO) {

@@ -33,6 +33,8 @@ class Hdf5Id {
 Hdf5Id make_file_access();
 /// UTF-8 of that many bytes, or of H5T_VARIABLE.
 Hdf5Id make_text_type(size_t size);
+/// For an attribute with one value. `type` is a text of variable length.
+bool holds_text(hid_t attribute, hid_t type, const char* wanted);
 /// The cause of the call that has just failed.
 std::string last_hdf5_error();
 

@@ -24,6 +24,7 @@ RecordTables::RecordTables(TableFile& file, const RunInfo& run) : file_(file) {
   file.attribute("format_version", tables_format);
   file.attribute("run", run.number.value);
   file.attribute("run_started_at", nanoseconds(run.started_at));
+  file.attribute("run_comment", run.comment);
   file.attribute("modules", detector.modules);
   file.attribute("links_per_module", detector.links_per_module);
   file.attribute("channels", detector.channels);

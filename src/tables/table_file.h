@@ -1,4 +1,5 @@
-// An HDF5 file of tables. A table is a group, and each of its columns a dataset of one dimension.
+// An HDF5 file of tables. A table is a group, and each of its columns a dataset with a row for each of the
+// table's.
 //
 // Columns are compressed with the two filters that every HDF5 library has, shuffle and deflate. Each keeps
 // one chunk in memory, however long it grows.
@@ -6,11 +7,14 @@
 
 #include <deque>
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "core/bytes.h"
+#include "core/range.h"
 
 namespace pluck {
 
@@ -25,6 +29,11 @@ struct CellType {
 /// time may use the library.
 class TableFile {
  public:
+  enum class Mode : uint8_t {
+    write,   ///< The file must not exist.
+    compare  ///< It exists, and must have exactly what it is told, though it may have other columns too.
+  };
+
   class Column {
    public:
     template <std::integral Cell>
@@ -37,24 +46,27 @@ class TableFile {
       PLUCK_CHECK(type_.kind == CellType::Kind::text && text.size() <= type_.bytes);
       add_bytes(std::as_bytes(std::span(text)));
     }
+    /// Whole rows of a grid.
+    void add_rows(std::span<const uint16_t> cells);
 
    private:
     friend TableFile;
-    Column(TableFile& file, std::string path, CellType type);
+    Column(TableFile& file, std::string path, CellType type, std::optional<size_t> width);
+    size_t row_cells() const { return width_.value_or(1); }
     void add_bytes(ByteView cell);
 
     TableFile* file_;
     std::string path_;
     CellType type_;
-    size_t chunk_rows_;
+    std::optional<size_t> width_;
+    size_t chunk_cells_;
     std::vector<std::byte> planes_;  ///< The open chunk, shuffled: each cell's first byte, then each second.
-    size_t open_rows_ = 0;
+    size_t open_cells_ = 0;
     uint64_t written_rows_ = 0;
     int64_t dataset_ = -1;
   };
 
-  /// The file must not exist.
-  explicit TableFile(const std::filesystem::path& path);
+  explicit TableFile(const std::filesystem::path& path, Mode mode = Mode::write);
   TableFile(const TableFile&) = delete;
   TableFile& operator=(const TableFile&) = delete;
   ~TableFile() { std::ignore = close(); }
@@ -69,21 +81,34 @@ class TableFile {
   Column& texts(std::string path, size_t most_bytes) {
     return add_column(std::move(path), {CellType::Kind::text, most_bytes});
   }
+  /// A dataset of two dimensions.
+  Column& grid(std::string path, size_t width) {
+    return add_column(std::move(path), {CellType::Kind::unsigned_integer, sizeof(uint16_t)}, width);
+  }
   /// Of the file itself.
   void attribute(const char* name, int64_t value);
+  void attribute(const char* name, const std::string& text);
 
+  Mode mode() const { return mode_; }
   const Result<>& status() const { return status_; }
   /// Writes what is left. It does not sync the file.
   Result<> close();
 
  private:
-  Column& add_column(std::string path, CellType type);
+  Column& add_column(std::string path, CellType type, std::optional<size_t> width = {});
+  /// `same` says whether the attribute that it gets has the value.
+  void add_attribute(const char* name, int64_t type, const void* value,
+                     const std::function<bool(int64_t)>& same);
   void create_dataset(Column& column);
-  void write_chunk(Column& column);
+  void end_chunk(Column& column);
+  void write_chunk(Column& column, Range<uint64_t> rows);
+  bool has_chunk(Column& column, Range<uint64_t> rows) const;
+  void expect(bool is_same, std::string_view what);
   /// Passes on what an HDF5 call returned, and fails if that is an error.
   int64_t checked(int64_t returned);
 
   std::filesystem::path path_;
+  Mode mode_;
   Result<> status_;
   int64_t file_ = -1;  ///< It and the datasets stay open after a failure, when closing may crash.
   std::deque<Column> columns_;

@@ -5,6 +5,7 @@
 #include "log/archive_places.h"
 #include "log/hole.h"
 #include "log/reserve.h"
+#include "log/run_comment.h"
 
 namespace pluck {
 namespace {
@@ -226,7 +227,7 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
   });
 }
 
-Result<> RunControl::carry_out(StartRun command, bool repeated) {
+Result<> RunControl::carry_out(const StartRun& command, bool repeated) {
   const LogState& state = log_.state();
   if (repeated && command.run <= state.run) {
     return {};
@@ -237,11 +238,12 @@ Result<> RunControl::carry_out(StartRun command, bool repeated) {
   if (command.run != next_run(state) || command.run.value > max_run_number) {
     return failure("run {} cannot follow run {}", command.run, state.run);
   }
+  PLUCK_TRY(check_comment(command.comment));
   PLUCK_TRY(check_reserved(command.run));
-  return start(command.run, clock_.now());
+  return start(command.run, clock_.now(), command.comment);
 }
 
-Result<> RunControl::carry_out(RollRun roll, bool repeated) {
+Result<> RunControl::carry_out(const RollRun& roll, bool repeated) {
   const LogState& state = log_.state();
   if (repeated && roll.run <= state.run) {
     return {};
@@ -249,18 +251,19 @@ Result<> RunControl::carry_out(RollRun roll, bool repeated) {
   if (state.phase != RunPhase::running || roll.run != state.run + 1 || roll.run.value > max_run_number) {
     return failure("run {} is not running", roll.run - 1);
   }
+  PLUCK_TRY(check_comment(roll.comment));
   PLUCK_TRY(check_reserved(roll.run));
   const DetectorTime now = clock_.now();
   stop(now);
-  return start(roll.run, now);
+  return start(roll.run, now, roll.comment);
 }
 
-Result<> RunControl::start(RunNumber run, DetectorTime at) {
+Result<> RunControl::start(RunNumber run, DetectorTime at, const std::string& comment) {
   spdlog::info("starting run {}", run);
   at = clock_.begin_run(at);
   open_settings_ = next_settings_;
   configuration_.restate();
-  const RunEvent started{run, at, RunStarted{*open_settings_}};
+  const RunEvent started{run, at, RunStarted{.settings = *open_settings_, .comment = comment}};
   const PageNumber page = log_.append(started);
   restatement_ = as_restatement(started, page);
   restate_after_ = page;

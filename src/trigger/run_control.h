@@ -77,8 +77,8 @@ class RunControl {
   /// A command that is sent again gets the answer that it would have had, and changes nothing.
   Result<> carry_out_once(const Command& command);
   // `repeated` is for commands that have no id.
-  Result<> carry_out(StartRun start, bool repeated);
-  Result<> carry_out(RollRun roll, bool repeated);
+  Result<> carry_out(const StartRun& command, bool repeated);
+  Result<> carry_out(const RollRun& roll, bool repeated);
   Result<> carry_out(SetPhase set, bool repeated);
   Result<> carry_out(SetExcluded set, bool repeated);
   Result<> carry_out(ReleaseRun release, bool repeated);
@@ -89,7 +89,7 @@ class RunControl {
 
   void skip_lost_tail(const PageHeader& last);
   Result<> check_reserved(RunNumber run);
-  Result<> start(RunNumber run, DetectorTime at);
+  Result<> start(RunNumber run, DetectorTime at, const std::string& comment);
   void begin_stopping(DetectorTime at);
   void stop(DetectorTime at);
   void finish_runs();

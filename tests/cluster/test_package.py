@@ -6,13 +6,14 @@ import subprocess
 import sys
 import time
 import tomllib
+from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import harness.cluster
-from checker.detector import MS
-from harness.client import window
+from checker.detector import MS, US
+from harness.client import decision, window
 from harness.waiting import PATIENCE_S, eventually, now
 
 BUILD = harness.cluster.BINARY.parent
@@ -83,6 +84,7 @@ def test_the_unpacked_package_does_the_main_job(folder, monkeypatch, configured)
         run = daq.start_run()
         daq.submit(pluck.Decision(f"k{n}", time.time_ns(), 0, 102_400, pluck.Random(3)) for n in range(100))
         daq.stop_run()
+        assert daq.status()["saved"] == 100
         print(sum(waveforms.array.count() for waveforms in daq.waveforms(run)))
     """
     environment = {"PYTHONPATH": root / "usr/lib/python3/dist-packages"}
@@ -112,7 +114,8 @@ def test_a_trigger_farm_built_on_the_installed_library(folder, running, cleanup)
     prefix = (folder / "installed").rename(folder / "moved")
     assert not [file for file in prefix.rglob("*.cmake") if str(BUILD.parent) in file.read_text()]
     with ThreadPoolExecutor() as pool:
-        program, ring_writer = pool.map(build_example, ["trigger_farm", "ring_writer"], [prefix] * 2)
+        examples = ["trigger_farm", "ring_writer", "online_filter"]
+        program, ring_writer, online_filter = pool.map(build_example, examples, [prefix] * 3)
     assert "ring_writer" in subprocess.run([ring_writer], capture_output=True, text=True).stderr
 
     cluster = running(settings={"detector.hold_s": 1, "admission.max_wait_s": 600})
@@ -152,3 +155,21 @@ def test_a_trigger_farm_built_on_the_installed_library(folder, running, cleanup)
         workers = [key.split("-")[0] for key in keys if key.startswith(name)]
         assert saved == len(workers) and len(set(workers)) == 8 and passed_over > 0
     assert cluster.verifies(1)
+
+    cluster.start_run()
+    chooser = subprocess.Popen(
+        [online_filter, cluster.config, "2", "2063"], stdout=subprocess.PIPE, text=True
+    )
+    cleanup.callback(chooser.kill)
+    for command in ("roll", "stop"):
+        cluster.submit(*(decision(f"k{n}", now() - n * MS, 0, 100 * US) for n in range(30)))
+        cluster.pluck("run", command)
+    peaks = {
+        f"{number} {record['trigger']}": max(
+            max(memoryview(b64decode(each["spans"][0]["samples"])).cast("H")) for each in record["fragments"]
+        )
+        for number in (2, 3)
+        for record in cluster.objects("get", "--run", number, "1-30")
+    }
+    chosen = chooser.communicate(timeout=PATIENCE_S)[0].splitlines()
+    assert sorted(chosen) == sorted(name for name, peak in peaks.items() if peak >= 2063) != []

@@ -108,7 +108,7 @@ void RecordChecker::end_record(const Record& record) {
 void RecordChecker::end_run(const RunInfo& run, const RecordQuery& query) {
   for (const auto& [trigger, logged] : ledger_.triggers()) {
     if (run_of(trigger) == run.number && logged.saved_at && logged.saved_at < began_at_ &&
-        query.matches(logged.accepted)) {
+        query.matches(logged.accepted, {})) {
       findings_.require(seen_.contains(trigger), "never changes", "{} has disappeared", name_of(trigger));
     }
   }

@@ -11,8 +11,9 @@ using testing::FieldsAre;
 constexpr Geometry detector{.modules = 4, .links_per_module = 2, .channels = 1, .sample_period = 1ns};
 
 /// Each nanosecond of a window is four bytes.
-std::vector<ExportFile> cut(FileLimits limits, const std::vector<Duration>& windows) {
-  FileCutter cutter(detector, limits, 5);
+std::vector<ExportFile> cut(FileLimits limits, const std::vector<Duration>& windows,
+                            ExportLayout layout = ExportLayout::groups) {
+  FileCutter cutter(detector, limits, 5, layout);
   std::vector<ExportFile> files;
   uint64_t number = 0;
   for (const Duration window : windows) {
@@ -33,6 +34,11 @@ TEST(FileCutter, ARecordBeyondTheLimitHasAFileOfItsOwn) {
   EXPECT_THAT(cut({.bytes = 1'000'000}, {1s, 100us, 100us, 100us, 1s, 1s, 1us}),
               ElementsAre(is_file(5, 1, 1), is_file(6, 2, 3), is_file(7, 4, 4), is_file(8, 5, 5),
                           is_file(9, 6, 6), is_file(10, 7, 7)));
+}
+
+TEST(FileCutter, TablesCountSharedSamplesOnceInEachFile) {
+  EXPECT_THAT(cut({.bytes = 1'000'000}, {200us, 200us, 200us, 300us, 200us, 200us}, ExportLayout::tables),
+              ElementsAre(is_file(5, 1, 3), is_file(6, 4, 4), is_file(7, 5, 6)));
 }
 
 TEST(FileCutter, FragmentsAreLimitedToo) {

@@ -29,8 +29,8 @@ TEST(Manifest, ComesBackAsItWasSaved) {
 
 TEST(Manifest, AnotherFormatIsRefusedByName) {
   const TemporaryFolder folder;
-  ASSERT_TRUE(replace_file(folder.path() / manifest_name(run), R"({"format_version":2})"));
-  EXPECT_THAT(load_manifest(folder.path(), run).error().message, testing::HasSubstr("has format 2"));
+  ASSERT_TRUE(replace_file(folder.path() / manifest_name(run), R"({"format_version":3})"));
+  EXPECT_THAT(load_manifest(folder.path(), run).error().message, testing::HasSubstr("has format 3"));
 }
 
 }  // namespace

@@ -124,6 +124,59 @@ TEST_F(ReadingTest, ModulesLargerThanTheCacheAreReadOnceAndPrintTheSame) {
   EXPECT_THAT(get(large, 1U << 20).error().message, HasSubstr("in none of its packs"));
 }
 
+TEST_F(ReadingTest, AnExcerptIsThatPartOfTheWholeAndCostsOnlyItsPieces) {
+  constexpr int64_t length = 40'000;
+  constexpr int64_t piece_length = 5'000;
+  std::vector<PackRef> packs;
+  uint64_t index_bytes = 0;
+  for (int64_t at = 0; at < length; at += piece_length) {
+    packs.push_back(
+        write_pack({piece(0, {samples(at, at + piece_length)}), piece(2, {samples(at, at + piece_length)})}));
+    index_bytes += packs.back().index_size;
+  }
+  const Gap gap{LinkId{1}, samples(9'000, 21'000)};
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    Record one = record(samples(0, length), packs, round % 2 == 0 ? std::vector{gap} : std::vector<Gap>());
+    one.accepted.modules = {ModuleId{0}, ModuleId{2}};
+    const int64_t begin = random() % length;
+    const SampleRange stretch = samples(begin, begin + 1 + random() % (length - begin));
+    one.excerpt.between = {detector.time_of(stretch.begin) - 1ns, detector.time_of(stretch.end)};
+    while (one.fragments(detector) == 0 || random() % 4 != 0) {
+      const LinkId link(random() % detector.links());
+      one.excerpt.links.add({link, link + 1});
+    }
+
+    nlohmann::json expected;
+    std::set<ModuleId> modules;
+    for (const uint32_t number : {0, 1, 2, 6, 7, 8}) {
+      const LinkId link{number};
+      if (!one.excerpt.links.empty() && !one.excerpt.links.contains(link)) {
+        continue;
+      }
+      modules.insert(detector.module_of(link));
+      nlohmann::json& fragment = expected.emplace_back(nlohmann::json{
+          {"link", number}, {"spans", nlohmann::json::array()}, {"missing", nlohmann::json::array()}});
+      SampleSet present{{stretch}};
+      if (const SampleRange lacking = gap.range & stretch;
+          !one.complete() && link == gap.link && !lacking.empty()) {
+        present.remove(lacking);
+        fragment["missing"].push_back(
+            {{"first", lacking.begin.value}, {"count", lacking.size()}, {"reason", "link_gap"}});
+      }
+      for (const SampleRange range : present.ranges) {
+        fragment["spans"].push_back(span(link, range));
+      }
+    }
+    blobs.bytes_read = 0;
+    // With the small cache, long stretches go through a file.
+    ASSERT_TRUE(get(one, round % 4 < 2 ? 64U << 20 : 256U << 10).value()["fragments"] == expected) << round;
+    const int64_t pieces = (stretch.end.value - 1) / piece_length - begin / piece_length + 1;
+    ASSERT_LE(blobs.bytes_read, index_bytes + modules.size() * pieces * (packs[0].blob.size * 51 / 100))
+        << round;
+  }
+}
+
 TEST_F(ReadingTest, ThousandsOfSmallPiecesTakeFewReads) {
   std::vector<StoredPiece> pieces;
   for (int64_t at = 0; at < 50'000; at += 10) {

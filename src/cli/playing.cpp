@@ -1,0 +1,80 @@
+#include "cli/playing.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/terminal.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration long_wait = 60s;
+constexpr Duration long_silence = 5s;
+
+/// Shows progress on a terminal, and anywhere explains what would otherwise look like a hang.
+class PlayWatcher {
+ public:
+  void operator()(const PlayProgress& progress) {
+    const Instant now = std::chrono::steady_clock::now();
+    if (progress.has_leader) {
+      led_at_ = now;
+    }
+    say_once(said_no_leader_, now - led_at_ > long_silence,
+             "no leader answers (is the cluster up?); still trying");
+    if (!progress.output) {
+      say_once(said_no_output_, true, progress.output.error().message + "; still sending");
+    }
+    const Duration due_in = progress.next_due_in.value_or(0ns);
+    say_once(said_long_wait_, due_in > long_wait, fmt::format("the next line is due in {} s", due_in / 1s));
+    // Events that scroll by on the same terminal are progress enough.
+    if (isatty(STDOUT_FILENO) == 0) {
+      const EventCounts& events = progress.events;
+      line_.show(fmt::format("{} sent, {} accepted, {} saved, {} refused", progress.sent, events.accepted,
+                             events.saved, events.refused));
+    }
+  }
+
+ private:
+  void say_once(bool& said, bool holds, std::string_view notice) {
+    if (!std::exchange(said, holds) && holds) {
+      line_.clear();
+      // Unlike fmt::print, this does not throw if the reader is gone.
+      std::fputs(fmt::format("pluck: {}\n", notice).c_str(), stderr);
+    }
+  }
+
+  ProgressLine line_;
+  Instant led_at_ = std::chrono::steady_clock::now();
+  bool said_no_leader_ = false;
+  bool said_no_output_ = false;
+  bool said_long_wait_ = false;
+};
+
+}  // namespace
+
+Result<> watch_playing(PlayOptions options,
+                       const std::function<Result<EventCounts>(const PlayOptions&)>& play) {
+  // Triggering must go on when the reader of the events exits.
+  std::signal(SIGPIPE, SIG_IGN);
+  PlayWatcher watcher;
+  options.on_progress = std::ref(watcher);
+  const Result<EventCounts> counts = play(options);
+  PLUCK_TRY(counts);
+  if (counts->invalid > 0) {
+    return bad_input(
+        "{}{}", counts->first_invalid,
+        counts->invalid > 1 ? fmt::format(" ({} lines were invalid in all)", counts->invalid) : "");
+  }
+  if (counts->unknown > counts->lost) {
+    return failure("the timeout ran out with {} unknown; submit them again with the same origin to find out",
+                   counts->unknown - counts->lost);
+  }
+  if (counts->lost > 0) {
+    return failure("{} ended in unknown, since the part of the log that may have held them is lost",
+                   counts->lost);
+  }
+  return {};
+}
+
+}  // namespace pluck

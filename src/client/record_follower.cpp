@@ -1,0 +1,221 @@
+#include "client/record_follower.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+namespace {
+
+constexpr size_t batch_records = 16384;
+constexpr size_t batch_bytes = 64U << 20;
+constexpr Duration ask_for_head_every = 50ms;
+
+}  // namespace
+
+Result<RecordFollower> RecordFollower::open(Reader& reader, RecordQuery query, FollowOptions options) {
+  if (options.from_now && options.first_run) {
+    return bad_input("follow either from a run or from now");
+  }
+  query.unsaved = RecordQuery::Unsaved::skip;
+  RecordFollower follower(reader, std::move(query), options);
+  const Result<RunNumber> first = options.first_run ? *options.first_run : reader.latest_run();
+  if (!first && options.forever && reader.runs().map(&std::vector<RunSummary>::empty).value_or(false)) {
+    return follower;
+  }
+  PLUCK_TRY(first);
+  follower.left_ = *first - 1;
+  const Result<RunWatch*> followed = follower.follow(*first);
+  PLUCK_TRY(followed);
+  PLUCK_TRY(follower.query_.check_fits((*followed)->run()));
+  PLUCK_TRY(options.from_now ? follower.skip_to_now() : Result<>());
+  return follower;
+}
+
+Result<> RecordFollower::skip_to_now() {
+  const RunWatch& latest = followed_.begin()->second;
+  PLUCK_TRY(latest.check_can_follow());
+  const Result<Head> head = reader_.head_for(latest.run());
+  PLUCK_TRY(head);
+  next_page_ = head->place.page + 1;
+  if (!head->state.draining.empty()) {
+    left_ = std::min(left_, head->state.draining.ranges.front().begin - 1);
+  }
+  return follow(left_ + 1).map([](RunWatch* /*run*/) {});
+}
+
+Result<RunWatch*> RecordFollower::follow(RunNumber run) {
+  if (!followed_.contains(run)) {
+    Result<RunWatch> watch = RunWatch::open(reader_, run);
+    PLUCK_TRY(watch);
+    followed_.emplace(run, std::move(*watch));
+  }
+  return &followed_.at(run);
+}
+
+Result<bool> RecordFollower::follow_next_run() {
+  const Result<RunNumber> latest = left_ == RunNumber{} ? RunNumber{max_run_number} : reader_.latest_run();
+  PLUCK_TRY(latest);
+  if (*latest <= left_) {
+    return false;
+  }
+  RunNumber next = *latest;
+  // A salvage skips numbers, and an archive's folder may have only some runs.
+  if (next > left_ + 1) {
+    if (listed_runs_.empty() || listed_runs_.back() <= left_) {
+      const Result<std::vector<RunSummary>> runs = reader_.runs();
+      PLUCK_TRY(runs);
+      listed_runs_.clear();
+      std::ranges::transform(*runs, std::back_inserter(listed_runs_), &RunSummary::run);
+    }
+    const auto found = std::ranges::upper_bound(listed_runs_, left_);
+    if (found == listed_runs_.end()) {
+      return false;
+    }
+    next = *found;
+  }
+  left_ = next - 1;
+  return follow(next).map([](RunWatch* /*run*/) { return true; });
+}
+
+Result<std::vector<Record>> RecordFollower::next() {
+  for (;;) {
+    if (!order_.empty()) {
+      if (Result<std::vector<Record>> records = look_up_some(); !records || !records->empty()) {
+        return records;
+      }
+    } else if (oldest_has_ended_) {
+      PLUCK_TRY(leave_oldest_run());
+    } else if (followed_.contains(left_ + 1)) {
+      PLUCK_TRY(read_order());
+    } else if (const Result<bool> goes_on = follow_next_run(); !goes_on.value_or(false)) {
+      PLUCK_TRY(goes_on);
+      if (!options_.forever) {
+        return whole_.map([] { return std::vector<Record>(); });
+      }
+      rest();
+    }
+  }
+}
+
+void RecordFollower::rest() {
+  reader_.work_until([&] { return std::chrono::steady_clock::now() >= ask_at_; });
+  ask_at_ = std::chrono::steady_clock::now() + ask_for_head_every;
+}
+
+Result<> RecordFollower::read_order() {
+  const RunWatch& oldest = followed_.begin()->second;
+  const RunInfo& run = oldest.run();
+  if (!oldest.has_stopped() && is_at_head_) {
+    PLUCK_TRY(oldest.check_can_follow());
+    rest();
+  }
+  // Oldest first, so that each run's head has all the pages that are read here.
+  for (auto& [number, each] : followed_) {
+    PLUCK_TRY(each.refresh());
+  }
+  PatientScan scan(
+      reader_.blobs_of(run), run.head, std::max(next_page_, run.first_page),
+      [&](const PageContents& pages) { return !pages.saved.empty() || pages.events.contains(run.number); },
+      std::bind_front(&RecordFollower::note_hole, this));
+  Result<> result;
+  const auto wants_more = [&] { return result && !oldest_has_ended_ && order_.size() < batch_records; };
+  reader_.work_until([&] {
+    for (std::optional<Page> page; wants_more() && (page = scan.next());) {
+      result = note_order(*page);
+    }
+    return !wants_more() || scan.finished();
+  });
+  PLUCK_TRY(scan.error() ? tl::unexpected(*scan.error()) : result);
+  is_at_head_ = scan.finished();
+  oldest_has_ended_ = oldest_has_ended_ || (is_at_head_ && oldest.has_stopped());
+  return {};
+}
+
+Result<> RecordFollower::note_order(const Page& page) {
+  const auto before = std::ssize(order_);
+  const auto note = [&](const Saved& saved) {
+    if (run_of(saved.trigger) > left_ &&
+        (query_.numbers.empty() || query_.numbers.contains(number_of(saved.trigger)))) {
+      order_.push_back(saved.trigger);
+    }
+  };
+  if (!page.for_each_entry([](const Accepted& /*accepted*/) {}, note)) {
+    return failure("log page {} is malformed", page.header.number);
+  }
+  std::sort(order_.begin() + before, order_.end());
+  next_page_ = page.header.number + 1;
+  oldest_has_ended_ = has_stopped(page.header.state, left_ + 1);
+  return {};
+}
+
+void RecordFollower::note_hole(const Hole& hole) {
+  next_page_ = hole.contents.pages.end;
+  if (!hole.contents.saved.empty()) {
+    note_losses(followed_.begin()->second.run(), {.pages = {{hole.contents.pages}}});
+  }
+}
+
+void RecordFollower::note_losses(const RunInfo& run, const Losses& losses) {
+  if (Result<> whole = check_whole(run, losses); !whole) {
+    spdlog::warn("{}", whole.error().message);
+    whole_ = whole_ ? std::move(whole) : whole_;
+  }
+}
+
+Result<std::vector<Record>> RecordFollower::look_up_some() {
+  const RunNumber run = run_of(order_.front());
+  const Result<RunWatch*> followed = follow(run);
+  PLUCK_TRY(followed);
+  run_ = (*followed)->run();
+  std::vector<std::pair<uint64_t, size_t>> places;  // Of each trigger number in the order.
+  for (size_t place = 0; place < std::min(order_.size(), most_at_once_) && run_of(order_[place]) == run;
+       ++place) {
+    places.emplace_back(number_of(order_[place]), place);
+  }
+  std::ranges::sort(places);
+  RecordQuery query = query_;
+  query.numbers = {};
+  for (const auto& [number, place] : places) {
+    query.numbers.add({number, number + 1});
+  }
+
+  std::vector<Record> records(places.size());
+  size_t bytes = 0;
+  const auto take = [&](Record&& record) -> Result<> {
+    bytes += places.size() > 1 ? footprint(record) : 0;
+    const size_t place = std::ranges::lower_bound(places, std::pair(record.number(), size_t{0}))->second;
+    records[place] = std::move(record);
+    return bytes <= batch_bytes ? Result<>() : failure("too many at once");
+  };
+  Losses losses;
+  const Result<> read = reader_.read_records(run_, std::move(query), take, &losses);
+  if (bytes > batch_bytes) {
+    most_at_once_ = places.size() / 2;
+    return std::vector<Record>();
+  }
+  PLUCK_TRY(read);
+  most_at_once_ = std::min(bytes < batch_bytes / 4 ? 2 * most_at_once_ : most_at_once_, batch_records);
+  note_losses(run_, losses);
+  order_.erase(order_.begin(), order_.begin() + std::ssize(places));
+  std::erase_if(records, [](const Record& record) { return !record.saved; });
+  return records;
+}
+
+Result<> RecordFollower::leave_oldest_run() {
+  const RunWatch& watch = followed_.begin()->second;
+  const Result<Losses> tail = watch.lost_tail(watch.least_triggers() + 1, query_.numbers);
+  PLUCK_TRY(tail);
+  note_losses(watch.run(), *tail);
+  followed_.erase(followed_.begin());
+  ++left_;
+  oldest_has_ended_ = is_at_head_ = false;
+  return {};
+}
+
+Result<> RecordFollower::read_samples(std::span<const Record> records, SampleSink& sink) {
+  Losses losses;
+  Result<> result = samples_.read(run_, records, sink, losses);
+  note_losses(run_, losses);
+  return result;
+}
+
+}  // namespace pluck

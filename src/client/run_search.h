@@ -1,0 +1,12 @@
+#pragma once
+
+#include "client/reader.h"
+
+namespace pluck {
+
+/// The runs that have a record for the query, or may have lost one, ascending. It goes by the records'
+/// windows, and not by when a run was open: a late decision is recorded in the run that is open when it
+/// arrives.
+Result<std::vector<RunNumber>> runs_to_search(Reader& reader, const RecordQuery& query);
+
+}  // namespace pluck

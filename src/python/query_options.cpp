@@ -1,0 +1,43 @@
+#include "python/query_options.h"
+
+#include "output/text.h"
+
+namespace pluck {
+
+std::pair<std::vector<std::string>, std::string> as_options(const RecordQuery& query) {
+  std::vector<std::string> options;
+  const auto add = [&](std::string_view name, const auto& value) {
+    options.push_back(fmt::format("--{}={}", name, value));
+  };
+  if (!query.numbers.empty()) {
+    add("triggers-from", "-");
+  }
+  if (query.time) {
+    add("from", nanoseconds(query.time->begin));
+    add("to", nanoseconds(query.time->end));
+  }
+  for (const ModuleId module : query.modules) {
+    add("module", module);
+  }
+  if (query.type) {
+    add("type", *query.type);
+  }
+  if (query.key) {
+    add("key", *query.key);
+  }
+  if (query.incomplete) {
+    options.emplace_back("--incomplete");
+  }
+  for (const std::string& links : range_names(query.excerpt.links)) {
+    add("links", links);
+  }
+  if (const TimeRange between = query.excerpt.between; between != Excerpt::all_time) {
+    options.insert(options.end(), {"--between", fmt::to_string(nanoseconds(between.begin)),
+                                   fmt::to_string(nanoseconds(between.end))});
+  }
+  return {options,
+          fmt::to_string(fmt::join(
+              range_names(query.numbers & RangeSet<uint64_t>{{{1, max_trigger_number + 1}}}), "\n"))};
+}
+
+}  // namespace pluck

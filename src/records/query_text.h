@@ -1,0 +1,23 @@
+// The parts of a query as people and their programs write them. An error names the text, and not its option.
+#pragma once
+
+#include <string_view>
+
+#include "core/range.h"
+#include "core/result.h"
+
+namespace pluck {
+
+/// Detector nanoseconds, or ISO 8601 with a zone, in which a space may stand for the T.
+Result<DetectorTime> parse_time(std::string_view text);
+
+/// A number, or an inclusive range such as "1-500".
+Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most = INT64_MAX);
+/// Such as "70-79,133".
+Result<RangeSet<uint64_t>> parse_number_list(std::string_view text, uint64_t most);
+
+inline constexpr size_t max_trigger_file_bytes = 128U << 20;
+/// A number or a range on each line, in any order. Blank lines, and those that begin with #, are passed over.
+Result<RangeSet<uint64_t>> parse_trigger_lines(std::string_view text);
+
+}  // namespace pluck
