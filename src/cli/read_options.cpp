@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <cstring>
+
 #include "client/run_search.h"
 #include "core/files.h"
 #include "records/query_text.h"
@@ -20,8 +22,8 @@ Result<RangeSet<uint64_t>> read_trigger_file(const std::string& file) {
     }
     return got >= 0;
   };
-  if (const Result<> done = with_file(file == "-" ? "/dev/stdin" : file, "read", read_all); !done) {
-    return bad_input("{}", done.error().message);
+  if (!(file == "-" ? read_all(STDIN_FILENO) : with_file(file, "read", read_all).has_value())) {
+    return bad_input("cannot read {}: {}", file, std::strerror(errno));
   }
   return parse_trigger_lines(text).map_error(
       [&](const Error& error) { return bad_input("--triggers-from {}: {}", file, error.message).value(); });

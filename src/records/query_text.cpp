@@ -112,13 +112,13 @@ Result<RangeSet<uint64_t>> parse_trigger_lines(std::string_view text) {
     if (line.find('\r') != absl::string_view::npos) {
       return bad_input("its lines end in CR alone; end them with LF or CRLF");
     }
-    if (line.empty() || line.front() == '#') {
+    if (line.empty() || line == "#" || absl::StartsWith(line, "# ")) {
       continue;
     }
     const Result<Range<uint64_t>> range = parse_number_range({line.data(), line.size()}, max_trigger_number);
     if (!range) {
-      return bad_input("line {}: {}. Write one trigger number a line, and # before any other text", number,
-                       range.error().message);
+      return bad_input("line {}: {}. Write one trigger number a line, and \"# \" before any other text",
+                       number, range.error().message);
     }
     ranges.push_back(*range);
   }

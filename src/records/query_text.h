@@ -17,7 +17,8 @@ Result<Range<uint64_t>> parse_number_range(std::string_view text, uint64_t most 
 Result<RangeSet<uint64_t>> parse_number_list(std::string_view text, uint64_t most);
 
 inline constexpr size_t max_trigger_file_bytes = 128U << 20;
-/// A number or a range on each line, in any order. Blank lines, and those that begin with #, are passed over.
+/// A number or a range on each line, in any order. Blank lines are passed over, and so are those that begin
+/// with "# ", which a spreadsheet's #N/A does not.
 Result<RangeSet<uint64_t>> parse_trigger_lines(std::string_view text);
 
 }  // namespace pluck

@@ -43,6 +43,7 @@ TEST(QueryText, AFileOfTriggersIsReadAsItWasSavedOrTheCauseIsNamed) {
             "3-5, 17");
   EXPECT_TRUE(parse_trigger_lines("").value().empty());
   EXPECT_THAT(parse_trigger_lines("1\n2 3\n").error().message, HasSubstr(R"(line 2: "2 3")"));
+  EXPECT_THAT(parse_trigger_lines("1\n#N/A\n").error().message, HasSubstr("line 2"));
   EXPECT_THAT(parse_trigger_lines("1,024\n").error().message, HasSubstr("plain digits"));
   EXPECT_THAT(parse_trigger_lines("1\0\n\0"sv).error().message, HasSubstr("UTF-16"));
   EXPECT_THAT(parse_trigger_lines("# chosen\r1\r2\r").error().message, HasSubstr("CR alone"));
