@@ -137,7 +137,7 @@ void describe_export(CommandLine& line) {
   command
       .add_option_function<std::string>(
           "--file-size",
-          [=](const std::string& text) { options->limits = {parse_file_size(text), UINT64_MAX}; },
+          [=](const std::string& text) { options->limits = {parse_file_size(text), UINT64_MAX, false}; },
           "Start a new file before one exceeds this, such as 1.5GB (default 256MiB or 250,000 fragments)")
       ->type_name("SIZE");
   add_workers(command, options->workers);

@@ -4,6 +4,12 @@
 #include "export/table_layout.h"
 
 namespace pluck {
+namespace {
+
+/// So the files together repeat at most one part in this many.
+constexpr uint64_t bytes_per_repeated_byte = 25;
+
+}  // namespace
 
 FileLimits FileCutter::cost_of(const Record& record) const {
   if (layout_ == ExportLayout::groups) {
@@ -20,11 +26,22 @@ FileLimits FileCutter::cost_of(const Record& record) const {
           record.accepted.modules.size()};
 }
 
+bool FileCutter::is_too_large(const Record& record, uint64_t bytes) const {
+  if (used_.bytes + bytes <= limits_.bytes) {
+    return false;
+  }
+  if (layout_ == ExportLayout::groups || !limits_.is_elastic) {
+    return true;
+  }
+  const uint64_t repeated = TableLayout::bytes_of(record, detector_, record.sample_bytes(detector_)) - bytes;
+  return repeated * bytes_per_repeated_byte <= used_.bytes;
+}
+
 std::optional<ExportFile> FileCutter::add(const Record& record) {
   FileLimits cost = cost_of(record);
   std::optional<ExportFile> full;
   if (open_.records > 0 &&
-      (used_.bytes + cost.bytes > limits_.bytes || used_.fragments + cost.fragments > limits_.fragments)) {
+      (is_too_large(record, cost.bytes) || used_.fragments + cost.fragments > limits_.fragments)) {
     full = cut();
     cost = cost_of(record);
   }

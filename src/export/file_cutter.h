@@ -12,6 +12,8 @@ struct FileLimits {
   /// HDF5's work grows with fragments, and each file has one writer. In tables the links of a module count as
   /// one.
   uint64_t fragments = 250'000;
+  /// Whether a file of tables grows past `bytes` while the next would have to repeat much of it.
+  bool is_elastic = true;
 };
 
 /// Decides which records share a file, before any is written. A record is never split, so one that exceeds a
@@ -31,6 +33,7 @@ class FileCutter {
 
  private:
   FileLimits cost_of(const Record& record) const;
+  bool is_too_large(const Record& record, uint64_t bytes) const;
 
   Geometry detector_;
   FileLimits limits_;

@@ -37,8 +37,14 @@ TEST(FileCutter, ARecordBeyondTheLimitHasAFileOfItsOwn) {
 }
 
 TEST(FileCutter, TablesCountSharedSamplesOnceInEachFile) {
-  EXPECT_THAT(cut({.bytes = 1'000'000}, {200us, 200us, 200us, 300us, 200us, 200us}, ExportLayout::tables),
+  EXPECT_THAT(cut({.bytes = 1'000'000, .is_elastic = false}, {200us, 200us, 200us, 300us, 200us, 200us},
+                  ExportLayout::tables),
               ElementsAre(is_file(5, 1, 3), is_file(6, 4, 4), is_file(7, 5, 6)));
+}
+
+TEST(FileCutter, TablesAreCutWhereLittleMustBeRepeated) {
+  EXPECT_THAT(cut({.bytes = 1'000'000}, {1s, 1s, 2s, 1s, 1ms}, ExportLayout::tables),
+              ElementsAre(is_file(5, 1, 4), is_file(6, 5, 5)));
 }
 
 TEST(FileCutter, FragmentsAreLimitedToo) {
