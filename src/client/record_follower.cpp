@@ -26,6 +26,13 @@ Result<RecordFollower> RecordFollower::open(Reader& reader, RecordQuery query, F
   const Result<RunWatch*> followed = follower.follow(*first);
   PLUCK_TRY(followed);
   PLUCK_TRY(follower.query_.check_fits((*followed)->run()));
+  if ((*followed)->run().stands_alone()) {
+    if (options.forever) {
+      return bad_input("only a cluster can be followed for ever");
+    }
+    PLUCK_TRY(follower.list_runs());
+    follower.is_archive_ = true;
+  }
   PLUCK_TRY(options.from_now ? follower.skip_to_now() : Result<>());
   return follower;
 }
@@ -51,29 +58,29 @@ Result<RunWatch*> RecordFollower::follow(RunNumber run) {
   return &followed_.at(run);
 }
 
+Result<> RecordFollower::list_runs() {
+  return reader_.runs().map([this](const std::vector<RunSummary>& runs) {
+    std::ranges::transform(runs, std::inserter(listed_runs_, listed_runs_.end()), &RunSummary::run);
+  });
+}
+
 Result<bool> RecordFollower::follow_next_run() {
-  const Result<RunNumber> latest = left_ == RunNumber{} ? RunNumber{max_run_number} : reader_.latest_run();
-  PLUCK_TRY(latest);
-  if (*latest <= left_) {
+  if (!is_archive_ && listed_runs_.upper_bound(left_) == listed_runs_.end()) {
+    // Before the first run there is no latest one.
+    const Result<RunNumber> latest = left_ == RunNumber{} ? RunNumber{max_run_number} : reader_.latest_run();
+    PLUCK_TRY(latest);
+    if (*latest > left_ + 1) {
+      PLUCK_TRY(list_runs());  // A salvage skips numbers.
+    } else {
+      listed_runs_.insert(*latest);
+    }
+  }
+  const auto next = listed_runs_.upper_bound(left_);
+  if (next == listed_runs_.end()) {
     return false;
   }
-  RunNumber next = *latest;
-  // A salvage skips numbers, and an archive's folder may have only some runs.
-  if (next > left_ + 1) {
-    if (listed_runs_.empty() || listed_runs_.back() <= left_) {
-      const Result<std::vector<RunSummary>> runs = reader_.runs();
-      PLUCK_TRY(runs);
-      listed_runs_.clear();
-      std::ranges::transform(*runs, std::back_inserter(listed_runs_), &RunSummary::run);
-    }
-    const auto found = std::ranges::upper_bound(listed_runs_, left_);
-    if (found == listed_runs_.end()) {
-      return false;
-    }
-    next = *found;
-  }
-  left_ = next - 1;
-  return follow(next).map([](RunWatch* /*run*/) { return true; });
+  left_ = *next - 1;
+  return follow(*next).map([](RunWatch* /*run*/) { return true; });
 }
 
 Result<std::vector<Record>> RecordFollower::next() {
@@ -133,7 +140,8 @@ Result<> RecordFollower::read_order() {
 Result<> RecordFollower::note_order(const Page& page) {
   const auto before = std::ssize(order_);
   const auto note = [&](const Saved& saved) {
-    if (run_of(saved.trigger) > left_ &&
+    const RunNumber run = run_of(saved.trigger);
+    if (run > left_ && (!is_archive_ || listed_runs_.contains(run)) &&
         (query_.numbers.empty() || query_.numbers.contains(number_of(saved.trigger)))) {
       order_.push_back(saved.trigger);
     }

@@ -12,7 +12,7 @@ struct FollowOptions {
   std::optional<RunNumber> first_run;  ///< By default the latest.
   /// In place of `first_run`: only the records that are saved from now on, of any run.
   bool from_now = false;
-  /// Whether to wait for the next run when none is open.
+  /// Whether to wait for the next run when none is open. Not for an archive.
   bool forever = false;
 };
 
@@ -40,6 +40,7 @@ class RecordFollower {
 
   Result<> skip_to_now();
   Result<RunWatch*> follow(RunNumber run);
+  Result<> list_runs();
   /// False if there is none yet.
   Result<bool> follow_next_run();
   Result<> read_order();
@@ -62,7 +63,8 @@ class RecordFollower {
   bool is_at_head_ = false;
   Instant ask_at_;
   size_t most_at_once_ = 1024;  ///< It follows the size of the records, which may have a megabyte of hits.
-  std::vector<RunNumber> listed_runs_;
+  std::set<RunNumber> listed_runs_;
+  bool is_archive_ = false;  ///< Then only the runs that its folder had at first are followed.
   RunInfo run_;
   Result<> whole_;  ///< The first loss.
   BatchSamples samples_{reader_};

@@ -3,6 +3,7 @@
 import base64
 import datetime
 import json
+import shutil
 import signal
 import subprocess
 
@@ -212,6 +213,9 @@ def test_a_follower_gets_each_record_once_in_the_order_of_saving(running, pluck)
     for _, reader in both_sources(cluster, pluck, [1, 2, 3, 4]):
         assert [record.key for record in reader.follow_records(1)] == [*order, "next0"]
         assert [record.run for record in reader.follow_records(2, pluck.Query(triggers=[1]))] == [2, 3, 4]
+    shutil.rmtree(cluster.root / "a/run-000002")
+    left = [key for key in order if by_key[key].record.run != 2]
+    assert [record.key for record in reader.follow_records(1)] == [*left, "next0"]
 
 
 def test_a_follower_gives_all_that_is_left_and_then_names_the_loss(running, pluck):  # noqa: F811
