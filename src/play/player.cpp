@@ -238,7 +238,8 @@ Result<EventCounts> play_source(const Config& config, const PlayOptions& options
 }  // namespace
 
 Result<EventCounts> play_pulses(const Config& config, const PlayOptions& options, const Pulses& pulses) {
-  const std::unique_ptr<LineSource> source = open_pulse_source(pulses, config.links.clock_offset);
+  const std::unique_ptr<LineSource> source =
+      open_pulse_source(pulses, [&] { return detector_now(config.links.clock_offset); });
   return play_lines(config, options, [&] { return source.get(); });
 }
 

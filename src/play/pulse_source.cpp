@@ -9,8 +9,8 @@ namespace {
 
 class PulseSource final : public LineSource {
  public:
-  PulseSource(Pulses pulses, Duration clock_offset)
-      : pulses_(std::move(pulses)), clock_offset_(clock_offset), random_(pulses_.seed) {
+  PulseSource(Pulses pulses, std::function<DetectorTime()> clock)
+      : pulses_(std::move(pulses)), clock_(std::move(clock)), random_(pulses_.seed) {
     PLUCK_CHECK(pulses_.hz >= least_pulse_hz && pulses_.hz <= most_pulse_hz);
   }
 
@@ -34,7 +34,8 @@ class PulseSource final : public LineSource {
   }
 
   Result<> wait(Duration limit) override {
-    const DetectorTime now = detector_now(clock_offset_);
+    follow_step();
+    const DetectorTime now = clock_();
     known_until_ = now + limit;
     if (!finished()) {
       std::this_thread::sleep_for(
@@ -49,12 +50,24 @@ class PulseSource final : public LineSource {
 
  private:
   static constexpr Duration least_wait = 200us;
+  static constexpr Duration least_step = 100ms;
+
+  void follow_step() {
+    const Instant before = std::chrono::steady_clock::now();
+    const DetectorTime booted_at = clock_() - before.time_since_epoch();
+    // Being held up between the two readings would look like a step.
+    if (std::chrono::steady_clock::now() - before < least_step / 2) {
+      const Duration step = booted_at - std::exchange(booted_at_, booted_at).value_or(booted_at);
+      origin_ += std::chrono::abs(step) >= least_step ? step : 0ns;
+    }
+  }
 
   double draw_periods() { return std::exponential_distribution<double>()(random_); }
   Duration offset() const { return Duration{std::llround(periods_ * std::nano::den / pulses_.hz)}; }
 
   Pulses pulses_;
-  Duration clock_offset_;
+  std::function<DetectorTime()> clock_;
+  std::optional<DetectorTime> booted_at_;  ///< By that clock, when it was last read.
   std::mt19937_64 random_;
   DetectorTime origin_;
   /// Later ones count as not read yet, so that giving up on the rest has an end.
@@ -65,8 +78,8 @@ class PulseSource final : public LineSource {
 
 }  // namespace
 
-std::unique_ptr<LineSource> open_pulse_source(Pulses pulses, Duration clock_offset) {
-  return std::make_unique<PulseSource>(std::move(pulses), clock_offset);
+std::unique_ptr<LineSource> open_pulse_source(Pulses pulses, std::function<DetectorTime()> clock) {
+  return std::make_unique<PulseSource>(std::move(pulses), std::move(clock));
 }
 
 }  // namespace pluck

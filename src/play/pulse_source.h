@@ -23,7 +23,8 @@ struct Pulses {
 };
 
 /// The times follow from the origin alone, so a sender that is held up shifts none of them. The first
-/// periodic one is at the origin. Each is due when its window ends.
-std::unique_ptr<LineSource> open_pulse_source(Pulses pulses, Duration clock_offset);
+/// periodic one is at the origin. Each is due when its window ends. A step of the clock moves the origin with
+/// it, so that it causes neither a silence nor a flood.
+std::unique_ptr<LineSource> open_pulse_source(Pulses pulses, std::function<DetectorTime()> clock);
 
 }  // namespace pluck
