@@ -83,10 +83,12 @@ void BlobReader::check_copies(const BlobRef& ref, Duration patience,
           copies.unheard.push_back(node);
         }
       }
+    } else {
+      copies.share_a_rack = !are_enough(search, search.good);
     }
     done(std::move(copies));
   };
-  queued_.push_back({ref, std::nullopt, pass_on, false, patience});
+  queued_.push_back({ref, std::nullopt, pass_on, false, patience, true});
   start_queued();
 }
 
@@ -100,6 +102,13 @@ void BlobReader::start_queued() {
     active_bytes_ += search.cost();
     advance(request, search);
   }
+}
+
+bool BlobReader::are_enough(const Search& search, std::span<const StorageId> nodes) const {
+  if (search.read) {
+    return !nodes.empty();
+  }
+  return (search.wants_two_racks ? view_.find_two_racks(nodes) : view_.find_two_apart(nodes)).has_value();
 }
 
 bool BlobReader::is_slow(StorageId node) const {
@@ -187,7 +196,7 @@ void BlobReader::advance(uint64_t request, Search& search) {
   size_t expected = 0;
   size_t possible = 0;
   const absl::InlinedVector<StorageId, 2> named = named_nodes(search);
-  const bool named_will_do = search.read || view_.find_two_apart(std::span(named));
+  const bool named_will_do = are_enough(search, named);
   for (const StorageId node : named) {
     expected += try_node(request, search, node) ? 1 : 0;
     if (named_will_do && expected == search.wanted()) {
@@ -218,9 +227,7 @@ bool BlobReader::is_hopeless(const Search& search, StorageId node) const {
 }
 
 bool BlobReader::is_over(const Search& search) const {
-  const bool has_enough =
-      search.read ? !search.good.empty() : view_.find_two_apart(std::span(search.good)).has_value();
-  return has_enough ||
+  return are_enough(search, search.good) ||
          std::ranges::all_of(view_.all(), [&](StorageId node) { return is_hopeless(search, node); });
 }
 

@@ -59,6 +59,7 @@ class BlobReader {
     std::function<void(const Search&)> done;
     bool at_hand = false;
     Duration patience{};           ///< With a named node that is silent, if longer than with any other.
+    bool wants_two_racks = false;  ///< It goes on looking while the good copies share a rack.
     Duration started{};            ///< By StorageView::listened.
     std::array<Attempt, 2> named;  ///< At its first and second copy.
     std::vector<Attempt> others;   ///< By node, or empty until all are asked.
@@ -76,6 +77,8 @@ class BlobReader {
   };
 
   void start_queued();
+  /// Whether good copies on these nodes would end the search.
+  bool are_enough(const Search& search, std::span<const StorageId> nodes) const;
   bool is_slow(StorageId node) const;
   bool has_waited_in_vain(const Search& search, StorageId node) const;
   bool passes_over(const Search& search, StorageId node) const;

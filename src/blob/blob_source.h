@@ -42,6 +42,7 @@ class BlobSource {
     std::vector<StorageId> good;
     std::vector<StorageId> unheard;    ///< If those are too few: the nodes in service that gave no answer.
     std::vector<std::string> folders;  ///< Those of an archive that have a good one.
+    bool share_a_rack = false;         ///< The good ones count as two, but all lie in one rack.
   };
   /// Has the copies read from their disks, for a report.
   virtual void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) = 0;

@@ -22,6 +22,10 @@ constexpr Duration pace_slack = 2ms;
 constexpr Duration bulk_hold = 100ms;
 
 constexpr Duration least_patience = 150ms;
+/// How long a put waits for a second rack. A builder needs that long to go past its silent partners. A leader
+/// knows all nodes, and would be deposed if it waited so long.
+constexpr Duration packs_wait_for_rack = 1500ms;
+constexpr Duration pages_wait_for_rack = 400ms;
 constexpr Duration check_interval = 5ms;
 constexpr Duration pause_after_refusal = 100ms;
 constexpr Duration pause_after_overload = 10ms;
@@ -54,6 +58,8 @@ void BlobWriter::put(const BlobRef& ref, const BlobLabel& label, std::vector<Byt
   const Key key{label.kind == BlobKind::pack ? packs : pages, next_request_++};
   Put& put = puts_[key] =
       Put{ref, label, std::move(parts), options.prefer_named, std::move(done), std::move(on_third)};
+  put.urgency = key.urgency;
+  put.began = world_.now();
   for (const StorageId node : options.holders) {
     put.copies.push_back({node, Progress::stored});
   }
@@ -74,7 +80,38 @@ void BlobWriter::give_up_pages() {
 
 std::optional<std::pair<StorageId, StorageId>> BlobWriter::find_pair(const Put& put, Progress worst) const {
   const auto counts = [&](Copy copy) { return copy.progress <= worst && !view_.is_retired(copy.node); };
-  return view_.find_two_apart(put.copies | std::views::filter(counts) | std::views::transform(&Copy::node));
+  auto nodes = put.copies | std::views::filter(counts) | std::views::transform(&Copy::node);
+  if (const auto pair = view_.find_two_racks(nodes)) {
+    return pair;
+  }
+  const auto pair = view_.find_two_apart(nodes);
+  return pair && may_share_a_rack(put) ? pair : std::nullopt;
+}
+
+bool BlobWriter::may_share_a_rack(const Put& put) const {
+  const Duration patience = put.urgency == pages ? pages_wait_for_rack : packs_wait_for_rack;
+  if (!view_.racks().matter() ||
+      (!is_down_to_one_rack_[put.urgency] && world_.now() < put.began + patience)) {
+    return false;
+  }
+  std::vector<StorageId> able;
+  std::ranges::copy_if(view_.in_use(), std::back_inserter(able), [&](StorageId node) {
+    return is_sound(node, put) && std::ranges::count(put.refusers, node) == 0 &&
+           std::ranges::count(unheard_by_leader_, node) == 0;
+  });
+  for (const Copy copy : put.copies) {
+    if (copy.progress == Progress::stored && !view_.is_retired(copy.node)) {
+      able.push_back(copy.node);
+    }
+  }
+  return !view_.find_two_racks(std::span(able));
+}
+
+bool BlobWriter::is_sound(StorageId node, const Put& put) const {
+  return view_.is_awaited(node) ||
+         (view_.takes(node, put.label.kind) && (put.urgency == pages || view_.room(node) >= put.ref.size) &&
+          targets_[node.value].windows[put.urgency].overdue == 0 &&
+          view_.silence(node) < delays_[put.urgency].patience());
 }
 
 bool BlobWriter::has_room(StorageId node, Urgency urgency, const Put& put) const {
@@ -84,13 +121,8 @@ bool BlobWriter::has_room(StorageId node, Urgency urgency, const Put& put) const
          world_.now() >= window.refused_until && view_.silence(node) < delays_[urgency].patience();
 }
 
-bool BlobWriter::packs_need_control_nodes(Urgency urgency, const Put& put) const {
-  const auto will_take = [&](StorageId node) {
-    const bool is_sound = view_.takes(node, BlobKind::pack) && view_.room(node) >= put.ref.size &&
-                          targets_[node.value].windows[urgency].overdue == 0 &&
-                          view_.silence(node) < delays_[urgency].patience();
-    return !view_.is_control(node) && (is_sound || view_.is_awaited(node));
-  };
+bool BlobWriter::packs_need_control_nodes(const Put& put) const {
+  const auto will_take = [&](StorageId node) { return !view_.is_control(node) && is_sound(node, put); };
   return !view_.find_two_apart(view_.in_use() | std::views::filter(will_take));
 }
 
@@ -151,6 +183,7 @@ bool BlobWriter::is_slow(StorageId node, Urgency urgency) const {
 
 std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
                                             std::optional<StorageId> partner) {
+  const auto shares_rack = [&](StorageId node) { return partner && view_.racks().share(node, *partner); };
   const auto cost = [&](StorageId node) {
     const bool is_page = urgency == pages;
     const bool named = put.prefer_named && (node == put.ref.first_copy || node == put.ref.second_copy);
@@ -164,15 +197,18 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
     const uint64_t owed = (owed_by(node, urgency) + put.ref.size) /
                           (!is_page && view_.is_much_emptier(node) ? emptier_node_weight : 1);
-    return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, unheard, spared, fuller,
-                      duty != LogDuty::control, slow, duty, !view_.is_local(node), owed, world_.random());
+    return std::tuple(slow || !named, is_late, view_.room(node) < put.ref.size, unheard, spared,
+                      shares_rack(node), fuller, duty != LogDuty::control, slow, duty, !view_.is_local(node),
+                      owed, world_.random());
   };
-  const bool spares_control = urgency != pages && !packs_need_control_nodes(urgency, put);
+  const bool spares_control = urgency != pages && !packs_need_control_nodes(put);
+  const bool needs_other_rack = partner && !may_share_a_rack(put);
   std::optional<StorageId> best;
   decltype(cost(*best)) least_cost;
   for (const StorageId node : view_.in_use()) {
-    if ((partner && !view_.are_apart(node, *partner)) || (spares_control && view_.is_control(node)) ||
-        !has_room(node, urgency, put) || std::ranges::count(put.copies, node, &Copy::node) > 0) {
+    if ((partner && !view_.are_apart(node, *partner)) || (needs_other_rack && shares_rack(node)) ||
+        (spares_control && view_.is_control(node)) || !has_room(node, urgency, put) ||
+        std::ranges::count(put.copies, node, &Copy::node) > 0) {
       continue;
     }
     if (const auto its_cost = cost(node); !best || its_cost < least_cost) {
@@ -274,6 +310,10 @@ void BlobWriter::on_done(StorageId node, const PutDone& done) {
   } else {
     const Duration pause = done.stored == StorageOutcome::later ? pause_after_overload : pause_after_refusal;
     target.windows[flight.mapped().put.urgency].refused_until = world_.now() + pause;
+    if (const auto put = puts_.find(key);
+        put != puts_.end() && std::ranges::count(put->second.refusers, node) == 0) {
+      put->second.refusers.push_back(node);
+    }
   }
   land(node, flight.mapped(), done.stored == StorageOutcome::yes);
 }
@@ -334,6 +374,7 @@ bool BlobWriter::finish_if_stored(Puts::iterator entry) {
   waiting_.erase(entry->first);
   Put put = std::move(puts_.extract(entry).mapped());
   std::tie(put.ref.first_copy, put.ref.second_copy) = *pair;
+  is_down_to_one_rack_[put.urgency] = view_.racks().share(pair->first, pair->second);
   put.done(put.ref);
   if (put.label.kind != BlobKind::pack) {
     third_copier_.send(next_request_++, put.ref, put.label, put.parts, put.third, std::move(put.on_third));

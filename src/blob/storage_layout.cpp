@@ -25,11 +25,11 @@ HostNames hosts_with(const Config& config, Role role) {
 
 struct StorageHosts {
   std::vector<StorageHost> control;
-  std::vector<StorageHost> others;  ///< In the order of their first nodes.
+  std::vector<StorageHost> others;  ///< Rack by rack, and in the order of their first nodes.
   bool are_real = false;            ///< Otherwise all nodes share one host.
 };
 
-StorageHosts find_storage_hosts(const Config& config) {
+StorageHosts find_storage_hosts(const Config& config, const StorageRacks& racks) {
   const HostNames all = hosts_with(config, Role::storage);
   const HostNames triggers = hosts_with(config, Role::trigger);
   const HostNames readouts = hosts_with(config, Role::readout);
@@ -47,7 +47,20 @@ StorageHosts find_storage_hosts(const Config& config) {
     kind.resize(std::max(kind.size(), place + 1));
     kind[place].emplace_back(node.index);
   }
+  std::ranges::stable_sort(hosts.others, {}, [&](const StorageHost& host) { return racks.of(host.front()); });
   return hosts;
+}
+
+/// Orders the hosts so that any stretch of them has each rack's share.
+void interleave_racks(std::vector<StorageHost>& hosts, const StorageRacks& racks) {
+  std::map<uint32_t, double> sizes;
+  std::map<StorageId, double> places;
+  for (const StorageHost& host : hosts) {
+    places[host.front()] = sizes[racks.of(host.front())]++ + 0.5;
+  }
+  std::ranges::stable_sort(hosts, {}, [&](const StorageHost& host) {
+    return places.at(host.front()) / sizes.at(racks.of(host.front()));
+  });
 }
 
 /// The hosts that are in a group with this one.
@@ -87,7 +100,7 @@ std::vector<LogDuty> log_duties(const Config& config) {
       duties[node.value] = duty;
     }
   };
-  const StorageHosts hosts = find_storage_hosts(config);
+  const StorageHosts hosts = find_storage_hosts(config, StorageRacks(config));
   for (const StorageHost& host : hosts.control) {
     assign(host, LogDuty::control);
   }
@@ -98,16 +111,22 @@ std::vector<LogDuty> log_duties(const Config& config) {
 }
 
 PartnerOrder partner_order(const Config& config, const Node& builder) {
-  const StorageHosts all = find_storage_hosts(config);
-  const std::vector<StorageHost>& ring = all.others;
+  const StorageRacks racks(config);
+  StorageHosts all = find_storage_hosts(config, racks);
+  std::vector<StorageHost>& ring = all.others;
   const auto name_of_host = [&](const StorageHost& host) -> std::string_view {
     return config.nodes_of(Role::storage)[host.front().value].host;
   };
   const ReadoutGroups groups(config);
   const HostNames group = all.are_real ? group_of(groups, builder.host) : HostNames{};
-  const auto is_outside = [&](const StorageHost& host) { return !group.contains(name_of_host(host)); };
-
   PartnerOrder order;
+  const auto is_in_other_rack = [&](const StorageHost& host) {
+    return racks.is_new(host.front(), order.local);
+  };
+  const auto is_outside = [&](const StorageHost& host) {
+    return !group.contains(name_of_host(host)) && is_in_other_rack(host);
+  };
+
   const size_t builders = config.nodes_of(Role::builder).size();
   size_t home = builder.index * ring.size() / builders;
   size_t partners = std::min(partners_for(ring.size(), builders), ring.size());
@@ -119,6 +138,8 @@ PartnerOrder partner_order(const Config& config, const Node& builder) {
     partners = std::min(partners_for(ring.size(), hosts_with(config, Role::builder).size()), ring.size() - 1);
     distances =
         spread_distances(ring.size(), ring.size() - std::ranges::count_if(ring, is_outside), partners);
+  } else {
+    interleave_racks(ring, racks);
   }
   for (size_t distance = 0; distance < ring.size(); ++distance) {
     distances.push_back(distance);
@@ -131,6 +152,7 @@ PartnerOrder partner_order(const Config& config, const Node& builder) {
       order.hosts.push_back(ring[place]);
     }
   }
+  std::ranges::stable_partition(order.hosts, is_in_other_rack);
   // A writer needs a choice more than it needs quiet partners, but half the usual number is choice enough.
   const auto outside = static_cast<size_t>(std::ranges::stable_partition(order.hosts, is_outside).begin() -
                                            order.hosts.begin());

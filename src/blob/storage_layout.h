@@ -2,9 +2,11 @@
 // node works out the same. It only steers: any two nodes on different hosts may hold a blob.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
+#include "blob/storage_racks.h"
 #include "core/config.h"
 
 namespace pluck {
@@ -44,6 +46,15 @@ std::optional<StorageId> find_third(std::span<const LogDuty> duties, uint64_t st
   return std::nullopt;
 }
 
+/// Likewise, but in a rack other than those of `holders`, if any wanted node is.
+template <class Wanted>
+std::optional<StorageId> find_third(std::span<const LogDuty> duties, const StorageRacks& racks,
+                                    std::array<StorageId, 2> holders, uint64_t start, Wanted wanted) {
+  const auto is_elsewhere = [&](StorageId node) { return racks.is_new(node, holders) && wanted(node); };
+  const std::optional<StorageId> third = find_third(duties, start, is_elsewhere);
+  return third || !racks.matter() ? third : find_third(duties, start, wanted);
+}
+
 /// The storage nodes of one host. On the only storage host, each node stands for a host of its own.
 using StorageHost = std::vector<StorageId>;
 
@@ -52,13 +63,14 @@ struct PartnerOrder {
   /// The nodes for the first copy, if its own host has any and there are other storage hosts.
   StorageHost local;
   /// All storage hosts, in the order in which it takes them into use: its own, its partners, the others
-  /// outside its group, those within, and the control hosts. The hosts of its group
+  /// outside its group, those within, those of its own rack, and the control hosts. The hosts of its group
   /// (core/groups.h) are busy when its own is.
   std::vector<StorageHost> hosts;
   size_t wanted = 0;  ///< How many hosts it uses while all are well.
 };
 
-/// Every host is a partner of equally many builders. Where each host has a builder, partners are mutual.
+/// Every host is a partner of equally many builders. Where each host has a builder, partners are mutual. With
+/// few or unequal racks both hold only roughly.
 PartnerOrder partner_order(const Config& config, const Node& builder);
 
 }  // namespace pluck

@@ -58,6 +58,7 @@ StorageView::StorageView(World& world, const Config& config, std::optional<Partn
       addresses_(addresses_of(config)),
       nodes_(config.nodes_of(Role::storage)),
       partners_(std::move(partners)),
+      racks_(config),
       duties_(log_duties(config)),
       always_dialled_(dials_on_demand && !duties_.empty() ? std::ranges::min(duties_) : LogDuty::none),
       links_(nodes_.size(), Link{.silent_since = Duration::zero()}),
@@ -172,16 +173,25 @@ void StorageView::follow_need(StorageId node) {
 void StorageView::review_partners() {
   const PartnerOrder& order = partners_.value();
   in_use_.clear();
-  size_t well = 0;
+  std::vector<StorageId> well_in_use;  // A node for each host.
+  const auto is_rack_wanted = [&](StorageId node) {
+    return racks_.matter() && !is_control(node) && std::ranges::any_of(well_in_use, [&](StorageId other) {
+             const auto is_elsewhere = [&](StorageId each) { return !racks_.share(each, other); };
+             return is_elsewhere(node) && std::ranges::count_if(well_in_use, is_elsewhere) < 2;
+           });
+  };
   for (const StorageHost& host : order.hosts) {
+    const bool is_wanted = well_in_use.size() < order.wanted || is_rack_wanted(host.front());
     for (const StorageId node : host) {
-      if (well < order.wanted) {
+      if (is_wanted) {
         extend_need(node);
         in_use_.push_back(node);
       }
       follow_need(node);
     }
-    well += std::ranges::any_of(host, std::bind_front(&StorageView::is_well, this)) ? 1 : 0;
+    if (is_wanted && std::ranges::any_of(host, std::bind_front(&StorageView::is_well, this))) {
+      well_in_use.push_back(host.front());
+    }
   }
 }
 

@@ -24,7 +24,8 @@ std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders&
 ///
 /// A builder dials and watches only the hosts that it needs: the first ones of its PartnerOrder, and one more
 /// for each of those that is down, silent, drained or much fuller than the others. So it is stuck only when
-/// all hosts but one are, as assured_room() assumes.
+/// all hosts but one are, as assured_room() assumes. It also takes hosts from further down until those that
+/// are well would span two racks without any one of them.
 ///
 /// A client that only reads stays connected to the nodes that keep the log, and to others while it need()s
 /// them.
@@ -73,8 +74,14 @@ class StorageView {
   /// Two of the nodes that are apart, if there are any.
   template <std::ranges::range Nodes>
   std::optional<std::pair<StorageId, StorageId>> find_two_apart(Nodes nodes) const {
-    const auto first = std::ranges::adjacent_find(nodes, std::bind_front(&StorageView::are_apart, this));
-    return first == nodes.end() ? std::nullopt : std::optional(std::pair(*first, *std::next(first)));
+    return find_two(nodes, std::bind_front(&StorageView::are_apart, this));
+  }
+  const StorageRacks& racks() const { return racks_; }
+  /// Likewise, but they must not share a rack either.
+  template <std::ranges::range Nodes>
+  std::optional<std::pair<StorageId, StorageId>> find_two_racks(Nodes nodes) const {
+    return find_two(nodes,
+                    [this](StorageId a, StorageId b) { return are_apart(a, b) && !racks_.share(a, b); });
   }
 
   bool can_store(BlobKind kind) const;
@@ -137,6 +144,12 @@ class StorageView {
   /// A host, and StorageRoom::filesystem.
   using FilesystemName = std::pair<std::string_view, uint64_t>;
 
+  template <class Nodes, class Differ>
+  static std::optional<std::pair<StorageId, StorageId>> find_two(Nodes& nodes, Differ differ) {
+    const auto first = std::ranges::adjacent_find(nodes, differ);
+    return first == nodes.end() ? std::nullopt : std::optional(std::pair(*first, *std::next(first)));
+  }
+
   std::vector<StorageId> nodes_for_packs(Duration patience) const;
   FilesystemName filesystem_of(StorageId node) const;
   std::vector<NodeRoom> rooms_of(std::span<const StorageId> nodes) const;
@@ -166,6 +179,7 @@ class StorageView {
   std::vector<StorageId> all_;
   std::optional<PartnerOrder> partners_;
   std::vector<StorageId> in_use_;
+  StorageRacks racks_;
   std::vector<LogDuty> duties_;
   LogDuty always_dialled_;  ///< The last such duty.
   bool has_several_hosts_ = false;

@@ -26,7 +26,7 @@ bool ThirdCopier::can_take(StorageId node, StorageId first, StorageId second) co
 }
 
 std::optional<StorageId> ThirdCopier::choose(StorageId first, StorageId second) {
-  return find_third(view_.duties(), world_.random(),
+  return find_third(view_.duties(), view_.racks(), {first, second}, world_.random(),
                     [&](StorageId node) { return can_take(node, first, second); });
 }
 

@@ -2,6 +2,7 @@
 
 #include "check/cluster_checks.h"
 #include "check/host_checks.h"
+#include "check/rack_checks.h"
 #include "check/storage_checks.h"
 #include "cli/command_line.h"
 #include "client/client.h"
@@ -100,6 +101,7 @@ Result<> check(const Config& config, const std::filesystem::path& file, const st
       host ? check_host(*host)
            : Findings{{"host", Verdict::note, "checked as a client only, since " + host.error().message}};
   findings.push_back(check_spare_storage(config, host ? &*host : nullptr));
+  std::ranges::move(check_racks(config), std::back_inserter(findings));
   std::ranges::move(check_file(config, host, file), std::back_inserter(findings));
   std::ranges::move(check_others(config, host), std::back_inserter(findings));
   for (const Finding& finding : findings) {

@@ -64,6 +64,7 @@ void print_json(const VerifyReport& report, RunNumber run) {
                                        {"values_checked", report.values_checked},
                                        {"pages", report.pages},
                                        {"packs", report.packs},
+                                       {"single_rack_blobs", report.single_rack_blobs},
                                        {"archive_files", report.archive_files},
                                        {"lost", losses_json(report.losses)},
                                        {"faults", report.faults.count},
@@ -83,6 +84,9 @@ void print_readable(const VerifyReport& report, RunNumber run, VerifyPart part) 
              report.archive.empty()
                  ? "for two good copies"
                  : fmt::format("with {} of {}", counted(report.archive_files, "file"), report.archive));
+  if (report.single_rack_blobs > 0) {
+    fmt::print("  {} of them found in one rack only\n", report.single_rack_blobs);
+  }
 }
 
 struct VerifyArguments : RunOptions {

@@ -4,8 +4,10 @@
 #include <cmath>
 #include <set>
 
+#include "blob/storage_racks.h"
 #include "cli/command_line.h"
 #include "client/client.h"
+#include "client/single_copies.h"
 #include "config/in_force.h"
 #include "core/wording.h"
 #include "log/archive_places.h"
@@ -65,6 +67,7 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   }
   json["archived"] = state != nullptr ? Json(archived_records(*state)) : Json();
   json["single_copy_blobs"] = status.single_copy_blobs;
+  json["single_rack_blobs"] = count_single_rack_blobs(config, status);
   json["repair_left_s"] = time_left(status, config, "repair_left_seconds");
   json["scrub_left_s"] = time_left(status, config, "scrub_left_seconds");
   json["leader"] = status.leader ? Json(config.node(*status.leader).name) : Json();
@@ -160,6 +163,10 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
   }
   print_row("Single copies",
             status.single_copy_blobs ? fmt::to_string(*status.single_copy_blobs) : "not known");
+  if (StorageRacks(config).matter()) {
+    const std::optional<uint64_t> count = count_single_rack_blobs(config, status);
+    print_row("In one rack", count ? fmt::to_string(*count) : "not known");
+  }
   if (status.single_copy_blobs.value_or(0) > 0) {
     const std::optional<double> left = time_left(status, config, "repair_left_seconds");
     print_row("Repair", left ? "ends in " + roughly(*left) : "no copy is being made at present");

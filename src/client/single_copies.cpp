@@ -59,6 +59,19 @@ std::optional<uint64_t> count_single_copies(const Config& config, const ClusterS
   return sum != 0 || (is_sure && all_have_heard) ? sum : std::nullopt;
 }
 
+std::optional<uint64_t> count_single_rack_blobs(const Config& config, const ClusterStatus& status) {
+  std::optional<uint64_t> sum;
+  bool is_complete = true;
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (!is_absent(status, node) && !status.is_retired(node.id)) {
+      const std::optional<double> count = find_metric(*status.reports[node.id.value], "single_rack_blobs");
+      sum = sum.value_or(0) + static_cast<uint64_t>(count.value_or(0));
+      is_complete = is_complete && count;
+    }
+  }
+  return sum != 0 || is_complete ? sum : std::nullopt;
+}
+
 std::vector<StorageId> newly_drained(const Config& config, const ClusterStatus& status,
                                      const LogState& state) {
   std::vector<StorageId> drained;

@@ -8,6 +8,10 @@ namespace pluck {
 /// Nothing if it cannot be known. It needs only the status's `reports` and `retired`.
 std::optional<uint64_t> count_single_copies(const Config& config, const ClusterStatus& status);
 
+/// How many copies are of blobs that lie in one rack, as far as the nodes that answer know. Nothing if one of
+/// them cannot tell yet.
+std::optional<uint64_t> count_single_rack_blobs(const Config& config, const ClusterStatus& status);
+
 /// The retired nodes that have passed all their data on, and that `state` does not call drained yet.
 ///
 /// Only a retired node knows of the blobs whose other copy is retired or lost too, so it must say so itself.

@@ -9,6 +9,7 @@
 
 #include "config/limits.h"
 #include "config/numbering.h"
+#include "core/wording.h"
 
 namespace pluck {
 namespace {
@@ -60,6 +61,29 @@ std::vector<std::string> read_host_names(Section& host, std::string_view key) {
   return names;
 }
 
+/// One for each of the table's hosts, which is empty if it names none.
+std::vector<std::string> read_racks(Section& host, size_t hosts) {
+  std::vector<std::string> racks;
+  for (const std::string& pattern : host.texts("rack")) {
+    std::ranges::move(expand(pattern), std::back_inserter(racks));
+    if (racks.back().empty() || !is_host_name(racks.back())) {
+      host.refuse("rack",
+                  fmt::format("\"{:.64}\" is not a name of letters, digits, dots, hyphens and underscores, "
+                              "nor a rising range of them such as \"r{{1..3}}\"",
+                              pattern));
+    }
+    if (racks.size() > max_hosts) {
+      break;
+    }
+  }
+  if (host.has("rack") && racks.size() != 1 && racks.size() != hosts) {
+    host.refuse("rack", fmt::format("has {} names for {}; give one, or one for each", racks.size(),
+                                    counted(hosts, "host")));
+  }
+  racks.resize(hosts, racks.empty() ? "" : racks.front());
+  return racks;
+}
+
 }  // namespace
 
 Placement::Placement(Section& root, Section& cluster, const Config& config)
@@ -109,9 +133,10 @@ std::vector<Placement::Machine> Placement::read_machines(Section& host) {
     host.refuse("address",
                 fmt::format("{:.64} is not four numbers from 0 to 255 without leading zeros", *bad));
   }
+  const std::vector<std::string> racks = read_racks(host, names.size());
   std::vector<Machine> machines;
   for (size_t i = 0; i < std::min(names.size(), addresses.size()); ++i) {
-    machines.push_back({names[i], addresses[i]});
+    machines.push_back({names[i], addresses[i], racks[i]});
   }
   return machines;
 }
@@ -178,7 +203,8 @@ std::vector<Node> Placement::nodes(std::span<const NodePlace> places) const {
               .host = place.host,
               .address = machines.at(place.host)->address,
               .port = static_cast<uint16_t>(base_port_ + place.port_offset),
-              .dir = folders_.at(place.disk)};
+              .dir = folders_.at(place.disk),
+              .rack = machines.at(place.host)->rack};
     nodes.push_back(node);
     if (node.role == Role::readout) {
       node.role = Role::link;
@@ -265,6 +291,9 @@ void Placement::describe(const Config& config, KeyValues& values) const {
     const Node& node = config.nodes_of(place.role)[place.index];
     values[fmt::format("host of {}", node.name)] =
         fmt::format("{} at {}{}{}", node.host, node.address, place.disk.empty() ? "" : ", in ", place.disk);
+    if (!node.rack.empty()) {
+      values[fmt::format("rack of {}", node.host)] = node.rack;
+    }
   }
 }
 

@@ -35,6 +35,7 @@ class Placement {
   struct Machine {
     std::string name;
     std::string address;
+    std::string rack;
   };
   /// A [[host]] table, which may stand for many machines.
   struct Group {

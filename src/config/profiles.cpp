@@ -108,14 +108,14 @@ constexpr std::string_view hosts_pattern =
 # The control hosts' storage nodes keep the log, and the others keep the samples.
 [[host]]
 name = "control1"
-triggers = 1
+{}triggers = 1
 etcd = 1
 storage = 1
 monitor = 1
 
 [[host]]
 name = "control{{2..3}}"
-triggers = 1
+{}triggers = 1
 etcd = 1
 storage = 1
 
@@ -124,7 +124,7 @@ storage = 1
 
 constexpr std::string_view rack_pattern = R"([[host]]
 name = "daq{{{:03}..{:03}}}"
-readouts = 1
+{}readouts = 1
 builders = 1
 storage = 1
 )";
@@ -136,15 +136,19 @@ builders = {}
 storage = {}
 )";
 
-/// A table for each rack.
+/// A table for each rack. The control hosts are in the first three.
 std::string host_tables(const Profile& profile) {
   const uint32_t each = profile.readouts / profile.racks;
+  const auto key = [&](std::string_view name) {
+    return profile.racks > 1 ? fmt::format("rack = \"{}\"\n", name) : "";
+  };
   std::vector<std::string> racks;
   racks.reserve(profile.racks);
   for (uint32_t rack = 0; rack < profile.racks; ++rack) {
-    racks.push_back(fmt::format(rack_pattern, rack * each + 1, (rack + 1) * each));
+    racks.push_back(
+        fmt::format(rack_pattern, rack * each + 1, (rack + 1) * each, key(fmt::format("r{}", rack + 1))));
   }
-  return fmt::format(hosts_pattern, fmt::join(racks, "\n"));
+  return fmt::format(hosts_pattern, key("r1"), key("r{2..3}"), fmt::join(racks, "\n"));
 }
 
 std::string waveform_keys(const WaveformFile& waveform) {

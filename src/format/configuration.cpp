@@ -24,6 +24,9 @@ Checksum shape_of(const Config& config) {
   }
   for (const Node& node : config.nodes) {
     put(node.role, node.host, node.port);
+    if (!node.rack.empty()) {
+      put(node.rack);
+    }
   }
   return checksum(shape.view());
 }

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "client/single_copies.h"
 #include "client/spare_storage.h"
 #include "core/wording.h"
 #include "format/link_trouble.h"
@@ -35,6 +36,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"no_leader", critical, "Wait 10 s for a takeover. Then check the trigger, etcd and storage nodes."},
     {"cannot_save", critical, "Restart or replace a storage node that it names. Accepted triggers are kept."},
     {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
+    {"rack_silent", critical, "Check the rack's power and its switch. Stop no other node until it is back."},
     {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
     {"readout_cut_off", critical, "Repair the path from the builders, or `pluck exclude` the node's links."},
     {"readout_trouble", critical,
@@ -47,6 +49,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"node_not_ready", warning, "Give it a minute, then read its log."},
     {"node_trouble", warning, "Give the node what it says that it lacks."},
     {"single_copies", warning, "Stop no storage node that answers until this clears."},
+    {"single_rack", warning, "Bring back the other racks' storage nodes, or make room on them."},
     {"modules_busy", warning, "Lower the rate or shorten the windows on these modules."},
     {"buffer_margin", warning, "Find what holds up saving, and do not restart these readout hosts."},
     {"slow_records", warning, "Look for a hot module, a silent node or a slow disk."},
@@ -167,15 +170,37 @@ class AlarmFinder {
     }
   }
 
+  /// Those in which no node answers, unless none does anywhere: then the cluster is down, or this host cut
+  /// off.
+  std::vector<std::string_view> silent_racks() const {
+    std::set<std::string_view> silent;
+    std::set<std::string_view> heard;
+    for (const Node& node : config_.nodes) {
+      if (status_.reports.at(node.id.value)) {
+        heard.insert(node.rack);
+      } else if (!node.rack.empty() && !status_.is_retired(node.id)) {
+        silent.insert(node.rack);
+      }
+    }
+    std::erase_if(silent, [&](std::string_view rack) { return heard.empty() || heard.contains(rack); });
+    return {silent.begin(), silent.end()};
+  }
+
   void check_nodes() {
+    const std::vector<std::string_view> racks = silent_racks();
+    raise_for(racks, "rack_silent",
+              "no answer from any node in rack {}, so records that need its links wait or have gaps");
+    const auto is_in_silent_rack = [&](const Node& node) {
+      return std::ranges::binary_search(racks, node.rack);
+    };
     using Answer = std::optional<Report>;
     const bool awaits_salvage = status_.trigger && status_.trigger->unknown_end;
-    raise_for(nodes_where([](const Node& node, const Answer& answer) {
-                return !answer && node.role == Role::readout;
+    raise_for(nodes_where([&](const Node& node, const Answer& answer) {
+                return !answer && node.role == Role::readout && !is_in_silent_rack(node);
               }),
               "readout_silent", "no answer from {}, so records that need those links wait or have gaps");
-    raise_for(nodes_where([](const Node& node, const Answer& answer) {
-                return !answer && node.role != Role::readout;
+    raise_for(nodes_where([&](const Node& node, const Answer& answer) {
+                return !answer && node.role != Role::readout && !is_in_silent_rack(node);
               }),
               "node_silent", "no answer from {}: dead, frozen or cut off");
     raise_for(nodes_where([&](const Node& /*node*/, const Answer& answer) {
@@ -262,6 +287,11 @@ class AlarmFinder {
       raise("single_copies",
             fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)",
                         *status_.single_copy_blobs));
+    }
+    if (const std::optional<uint64_t> count = count_single_rack_blobs(config_, status_); count > 0) {
+      raise("single_rack",
+            fmt::format("some saved data lies in one rack only, and would be lost with it ({} copies)",
+                        *count));
     }
   }
 

@@ -24,6 +24,14 @@ constexpr size_t max_transfers = 128;
 constexpr uint64_t spare_bytes_beside_packs = 512U << 10;
 constexpr Duration forecast_period = 5s;
 
+std::vector<BlobId> take_unjudged(Pairing& pairing) {
+  std::vector<BlobId> ids = pairing.unjudged.value().list({}, highest_blob_id, blobs_per_move);
+  for (const BlobId& id : ids) {
+    pairing.unjudged->erase(id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator& locator, CopyReader& reader,
@@ -38,6 +46,8 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
       started_(world.now()),
       first_incarnation_(world.random()),
       duties_(log_duties(config)),
+      racks_(config),
+      spread_(racks_, duties_, inventory),
       pace_(restore_burst),
       forecast_(forecast_period) {
   for (const Node& node : nodes_) {
@@ -56,11 +66,15 @@ void Repair::review_domains() {
   domains_without_ = orders_.current().retired;
   domains_ = failure_domains(config_, orders_.current());
   neighbours_.clear();
+  rack_mates_.clear();
   for (const StorageId node : partners_ | std::views::keys) {
     Pairing& pairing = inventory_.pairing(node);
     pairing.unjudged.reset();
     if (domains_[node.value] == domains_[inventory_.self().value]) {
       neighbours_.push_back(node);
+      pairing.unjudged = pairing.blobs;
+    } else if (racks_.share(node, inventory_.self())) {
+      rack_mates_.push_back(node);
       pairing.unjudged = pairing.blobs;
     }
   }
@@ -73,12 +87,23 @@ bool Repair::has_unjudged_blobs() {
 
 void Repair::judge_neighbours() {
   for (const StorageId node : neighbours_) {
-    BlobSet& unjudged = inventory_.pairing(node).unjudged.value();
-    for (const BlobId& id : unjudged.list({}, highest_blob_id, blobs_per_move)) {
-      unjudged.erase(id);
+    for (const BlobId& id : take_unjudged(inventory_.pairing(node))) {
       part_from_unfit_neighbours(id);
     }
   }
+}
+
+bool Repair::judge_rack_mates() {
+  for (const StorageId node : rack_mates_) {
+    const std::vector<BlobId> ids = take_unjudged(inventory_.pairing(node));
+    for (const BlobId& id : ids) {
+      spread_.consider(id);
+    }
+    if (ids.size() == blobs_per_move) {
+      return false;
+    }
+  }
+  return true;
 }
 
 /// A blob that is left with no partner counts as a single copy, and gets a new one.
@@ -150,12 +175,31 @@ bool Repair::is_given_up(StorageId node) const {
   return std::max({partner.silence(), partner.refusal(), partner.failure()}) > replace_after;
 }
 
+/// A pack has one partner, and one that answers is not given up for a node in this rack.
+bool Repair::is_welcome(const BlobId& id, StorageId node) const {
+  if (inventory_.is_page(id)) {
+    return !is_lost(node);
+  }
+  const auto gives_way = [&](StorageId partner) { return partner == node || is_out(partner); };
+  return can_be_partner(node) && (!racks_.share(node, inventory_.self()) ||
+                                  std::ranges::all_of(inventory_.partners_of(id), gives_way));
+}
+
 std::optional<uint64_t> Repair::single_copy_blobs() {
   review_domains();
   const uint64_t count = copies_to_make();
   const bool complete = std::ranges::all_of(
       partners_, [this](const auto& entry) { return is_out(entry.first) || entry.second.is_verified(); });
   return count > 0 || (complete && !has_unjudged_blobs()) ? std::optional(count) : std::nullopt;
+}
+
+std::optional<uint64_t> Repair::single_rack_blobs() {
+  review_domains();
+  if (orders_.current().is_retired(inventory_.self())) {
+    return 0;  // Its copies count for nothing, so their partners have single ones.
+  }
+  const bool is_complete = judge_rack_mates();
+  return is_complete || spread_.in_one_rack() > 0 ? std::optional(spread_.in_one_rack()) : std::nullopt;
 }
 
 uint64_t Repair::covered_partners() {
@@ -202,7 +246,7 @@ std::optional<Compared> Repair::answer(const Compare& question, bool takes_blobs
   for (uint32_t place = 0; place < question.blobs.size(); ++place) {
     if (!inventory_.segment_of(question.blobs[place])) {
       answer.lacking.push_back(place);
-    } else if (can_be_partner(asker) || (!is_lost(asker) && inventory_.is_page(question.blobs[place]))) {
+    } else if (is_welcome(question.blobs[place], asker)) {
       inventory_.pair_with(question.blobs[place], asker);
     }
   }
@@ -267,6 +311,28 @@ void Repair::find_new_partners() {
   } else if (!inventory_.pages_with_one_partner().empty()) {
     wake_all();
   }
+  spread_over_racks();
+}
+
+void Repair::spread_over_racks() {
+  if (orders_.current().is_retired(inventory_.self())) {
+    return;
+  }
+  judge_rack_mates();
+  const auto prospect_of = [this](StorageId node) {
+    using enum RackSpread::Prospect;
+    if (is_lost(node)) {
+      return never;
+    }
+    partners_.at(node).wake();
+    if (is_given_up(node)) {
+      return never;
+    }
+    return has_room_for_more(node) ? now : later;
+  };
+  for (const auto& [id, to] : spread_.plan(prospect_of)) {
+    expect_copy(id, to);
+  }
 }
 
 bool Repair::has_room_for_more(StorageId node) const {
@@ -275,7 +341,7 @@ bool Repair::has_room_for_more(StorageId node) const {
 }
 
 std::vector<StorageId> Repair::find_candidates() {
-  enum Rank : uint8_t { shares_blobs, shares_none, control, failing, unfit };
+  enum Rank : uint8_t { shares_blobs, shares_none, shares_rack, control, failing, unfit };
   const auto rank_of = [this](const Node& each) {
     const StorageId node{each.index};
     if (!can_be_partner(node) || partners_.at(node).silence() > 0s || partners_.at(node).refusal() > 0s) {
@@ -286,6 +352,9 @@ std::vector<StorageId> Repair::find_candidates() {
     }
     if (duties_[node.value] == LogDuty::control) {
       return control;
+    }
+    if (racks_.share(node, inventory_.self())) {
+      return shares_rack;
     }
     return inventory_.pairing(node).blobs.empty() ? shares_none : shares_blobs;
   };
@@ -312,6 +381,7 @@ void Repair::move_some(StorageId from, const BlobSet& blobs) {
     if (from != inventory_.self() && inventory_.is_page(id)) {
       inventory_.unpair_page(id, from);
       part_from_unfit_neighbours(id);
+      spread_.consider(id);
     } else {
       // By its name, so that two holders, or one that restarts, mostly pick the node that has it already.
       expect_copy(id, candidates[(id.writer + id.serial) % candidates.size()]);
@@ -364,10 +434,11 @@ void Repair::find_third_nodes() {
   next_for_third_ = pages.size() < blobs_per_move ? BlobId{} : pages.back();
   for (const BlobId& id : pages) {
     const StorageId partner = inventory_.partners_of(id).at(0);
-    const std::optional<StorageId> third = find_third(duties_, id.writer + id.serial, [&](StorageId node) {
-      return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) && !is_lost(node) &&
-             !is_given_up(node);
-    });
+    const std::optional<StorageId> third =
+        find_third(duties_, racks_, {inventory_.self(), partner}, id.writer + id.serial, [&](StorageId node) {
+          return is_fit_third(domains_, orders_.current(), node, inventory_.self(), partner) &&
+                 !is_lost(node) && !is_given_up(node);
+        });
     if (third) {
       partners_.at(*third).wake();
     }

@@ -8,6 +8,7 @@
 #include "storage/orders_keeper.h"
 #include "storage/pace.h"
 #include "storage/partner_watch.h"
+#include "storage/rack_spread.h"
 
 namespace pluck {
 
@@ -25,6 +26,8 @@ namespace pluck {
 /// the domains when nodes are retired or reinstated. It may hold only the third copy of a page, and only if
 /// there is no third domain.
 ///
+/// A partner in the node's own rack does count, but is the last choice, and RackSpread finds a better one.
+///
 /// A node talks to all others when it starts or loses something, and after that only to those that it shares
 /// blobs with. New partners are taken from among those, so their number does not grow with the cluster.
 class Repair {
@@ -36,6 +39,8 @@ class Repair {
   /// How many of this node's blobs a partner cannot show, which leaves a pack with one copy. Nothing
   /// while there may be some that have not been noticed.
   std::optional<uint64_t> single_copy_blobs();
+  /// How many have copies in this node's rack only. Nothing while some have yet to be looked at.
+  std::optional<uint64_t> single_rack_blobs();
   /// The silent partners that single_copy_blobs() fully accounts for, because this node had all that they
   /// expected of it and has lost nothing since.
   uint64_t covered_partners();
@@ -71,11 +76,15 @@ class Repair {
   bool can_be_partner(StorageId node) const;
   /// Whether it has been silent, or has not stored what it was offered, for so long that another must.
   bool is_given_up(StorageId node) const;
+  /// Whether a node that has shown the blob becomes a partner for it.
+  bool is_welcome(const BlobId& id, StorageId node) const;
   /// Whether every blob has a partner that counts, if it answers.
   bool is_settled();
   void review_domains();
   bool has_unjudged_blobs();
   void judge_neighbours();
+  /// Hands some of their blobs to `spread_`, and says whether those were the last.
+  bool judge_rack_mates();
   void part_from_unfit_neighbours(const BlobId& id);
   void wake_all();
   void tend_partners();
@@ -87,6 +96,7 @@ class Repair {
   void move_last_copies(StorageId from, const BlobSet& blobs);
   bool could_make_third_copies() const;
   void find_third_nodes();
+  void spread_over_racks();
   void expect_copy(const BlobId& id, StorageId node);
   uint64_t copies_to_make();
   void review_forecast();
@@ -114,7 +124,10 @@ class Repair {
   std::vector<uint32_t> domains_;
   std::optional<std::vector<StorageId>> domains_without_;  ///< The retired nodes that `domains_` allows for.
   std::vector<StorageId> neighbours_;                      ///< The other nodes of this one's domain.
+  std::vector<StorageId> rack_mates_;                      ///< Those of its rack, but not of its domain.
   std::vector<LogDuty> duties_;
+  StorageRacks racks_;
+  RackSpread spread_;
   std::vector<StorageId> discounted_;
   Instant next_move_{};
   BlobId next_for_third_;                       ///< Where find_third_nodes() goes on.

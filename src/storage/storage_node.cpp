@@ -278,8 +278,10 @@ class StorageNode final : public Machine {
     } else {
       // A blob that is here already is written again, since the copy may have gone bad unnoticed.
       const bool is_page = put.label.kind != BlobKind::pack;
-      if (put.restores && is_page) {
+      if (put.restores) {
         restoring_.insert(put.id);
+      }
+      if (put.restores && is_page) {
         space_.note_restored_page(blob.size());
       }
       writer_.write({put.id, put.label, put.checksum, static_cast<uint32_t>(blob.size()), 0, put.partner,
@@ -293,10 +295,9 @@ class StorageNode final : public Machine {
                                                               : space_.has_room_for_last_copy(size));
   }
 
-  /// Both of the other holders send a page that this node lacks.
+  /// Both of the other holders send a blob that this node lacks.
   bool is_second_offer(const PutBlob& put) const {
-    return put.restores && put.label.kind != BlobKind::pack &&
-           (restoring_.contains(put.id) || inventory_.segment_of(put.id));
+    return put.restores && (restoring_.contains(put.id) || inventory_.segment_of(put.id));
   }
 
   template <class Request>
@@ -429,11 +430,11 @@ class StorageNode final : public Machine {
   }
 
   /// A refused folder holds nothing of this cluster's, and its partners count what it should hold.
-  std::optional<uint64_t> single_copy_blobs() {
+  std::optional<uint64_t> count(std::optional<uint64_t> (Repair::*blobs)()) {
     if (orders_.refusal()) {
       return 0;
     }
-    return repair_ ? repair_->single_copy_blobs() : std::nullopt;
+    return repair_ ? std::invoke(blobs, *repair_) : std::nullopt;
   }
 
   std::vector<Metric> metrics() {
@@ -441,8 +442,11 @@ class StorageNode final : public Machine {
     const auto add = [&](std::string name, uint64_t value) {
       all.push_back({std::move(name), static_cast<double>(value)});
     };
-    if (const std::optional<uint64_t> single = single_copy_blobs()) {
+    if (const std::optional<uint64_t> single = count(&Repair::single_copy_blobs)) {
       add("single_copy_blobs", *single);
+    }
+    if (const std::optional<uint64_t> single = count(&Repair::single_rack_blobs)) {
+      add("single_rack_blobs", *single);
     }
     if (read_health_.reads_nothing()) {
       add("disk_out", 1);
@@ -528,7 +532,7 @@ class StorageNode final : public Machine {
   Instant next_sharing_review_{};
   Instant next_release_ = never;      ///< While a large release is under way.
   std::optional<Repair> repair_;      ///< Once its folder has been confirmed.
-  std::set<BlobId> restoring_;        ///< The pages from repair that are being written.
+  std::set<BlobId> restoring_;        ///< The blobs from repair that are being written.
   std::set<StorageId> once_retired_;  ///< By any orders since the start.
   std::set<Peer> listeners_;
   /// The leader that awaits an allocation, and when its heartbeat must be answered.

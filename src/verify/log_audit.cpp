@@ -147,6 +147,7 @@ void LogAudit::check_copies(const Blob& blob) {
   blobs_.check_copies(
       blob.ref, check_patience, lifetime_.guard([this, blob](const BlobSource::Copies& copies) {
         --checking_;
+        report_.single_rack_blobs += copies.share_a_rack ? 1 : 0;
         if (!blobs_.are_apart(copies.good)) {
           report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
                                          describe_too_few(copies)));

@@ -48,6 +48,7 @@ struct VerifyReport {
   uint64_t records_checked = 0;
   uint64_t pages = 0;
   uint64_t packs = 0;
+  uint64_t single_rack_blobs = 0;  ///< Those of them with two good copies, but in one rack. That is no fault.
   uint64_t fragments = 0;
   uint64_t sample_bytes = 0;
   std::string archive;          ///< Such as "the archive in /a", if the run is in one.

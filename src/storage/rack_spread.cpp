@@ -1,0 +1,96 @@
+#include "storage/rack_spread.h"
+
+#include <random>
+
+namespace pluck {
+namespace {
+
+/// At ten plans a second, more than repair can move.
+constexpr size_t blobs_per_plan = 1024;
+/// These can wait, and lie on the nodes that every commit waits for.
+constexpr size_t safe_pages_per_plan = 128;
+
+}  // namespace
+
+std::vector<BlobId> RackSpread::Round::take(size_t count) {
+  std::vector<BlobId> ids = blobs.list(next, highest_blob_id, count);
+  next = ids.size() < count ? BlobId{} : ids.back();
+  return ids;
+}
+
+std::vector<StorageId> RackSpread::holders_of(const BlobId& id, bool with_lacking) const {
+  std::vector<StorageId> nodes = inventory_.partners_of(id);
+  std::erase_if(
+      nodes, [&](StorageId node) { return !with_lacking && inventory_.pairing(node).lacking.contains(id); });
+  nodes.push_back(inventory_.self());
+  return nodes;
+}
+
+void RackSpread::consider(const BlobId& id) {
+  // A pack that is being moved has lost its partner in the rack, and counts until the new one has it.
+  const bool was_in_one = in_one_rack_.blobs.erase(id);
+  pages_in_two_racks_.blobs.erase(id);
+  if (!racks_.matter() || !inventory_.segment_of(id)) {
+    return;
+  }
+  const std::vector<StorageId> planned = holders_of(id, true);
+  const bool has_mate = racks_.count(planned) < planned.size();
+  const size_t racks = racks_.count(holders_of(id, false));
+  if (racks == 1 && (has_mate || was_in_one)) {
+    in_one_rack_.blobs.insert(id);
+  } else if (racks == 2 && has_mate) {
+    PLUCK_CHECK(inventory_.is_page(id));
+    pages_in_two_racks_.blobs.insert(id);
+  }
+}
+
+/// All packs of one pair go to one node, so a node's partners do not grow with the cluster.
+std::optional<StorageId> RackSpread::node_for_packs(StorageId mate, Prospects prospect_of) const {
+  const StorageId self = inventory_.self();
+  std::vector<StorageId> nodes;
+  for (StorageId node; node.value < duties_.size(); ++node) {
+    if (!racks_.share(node, self) && duties_[node.value] != LogDuty::control) {
+      nodes.push_back(node);
+    }
+  }
+  std::mt19937_64 draw(uint64_t{std::min(self, mate).value} << 32 | std::max(self, mate).value);
+  for (; !nodes.empty(); nodes.pop_back()) {
+    std::swap(nodes[draw() % nodes.size()], nodes.back());
+    if (prospect_of(nodes.back()) != Prospect::never) {
+      return nodes.back();
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<RackSpread::Move> RackSpread::plan(Prospects prospect_of) {
+  std::vector<BlobId> ids = in_one_rack_.take(blobs_per_plan);
+  std::ranges::copy(pages_in_two_racks_.take(safe_pages_per_plan), std::back_inserter(ids));
+  std::map<StorageId, std::optional<StorageId>> nodes_for_packs;
+  std::vector<Move> moves;
+  for (const BlobId& id : ids) {
+    consider(id);
+    if (!inventory_.segment_of(id)) {
+      continue;
+    }
+    const std::vector<StorageId> holders = holders_of(id, true);
+    if (racks_.count(holders) >= std::min<size_t>(holders.size(), 3)) {
+      continue;
+    }
+    std::optional<StorageId> to;
+    if (inventory_.is_page(id)) {
+      to = find_third(duties_, id.writer + id.serial, [&](StorageId node) {
+        return racks_.is_new(node, holders) && prospect_of(node) != Prospect::never;
+      });
+    } else {
+      const auto [known, is_new] = nodes_for_packs.try_emplace(holders.front());
+      to = known->second = is_new ? node_for_packs(holders.front(), prospect_of) : known->second;
+    }
+    if (to && prospect_of(*to) == Prospect::now) {
+      moves.push_back({id, *to});
+    }
+  }
+  return moves;
+}
+
+}  // namespace pluck
