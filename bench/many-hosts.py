@@ -53,7 +53,7 @@ def write_config(
     cluster: OwnCluster, options: argparse.Namespace, control: Sequence[str], data: Sequence[str]
 ) -> None:
     text = PATTERN.format(**vars(options))
-    cluster.config.write_text(text + striped_hosts(control, data))
+    cluster.config.write_text(text + striped_hosts(control, data, options.racks))
     cluster.text("credentials")
 
 
@@ -151,6 +151,7 @@ def run(options: argparse.Namespace, bench_options: Sequence[str]) -> bool:
 def init(options: argparse.Namespace) -> None:
     """Consecutive hosts share a machine, as they would a rack."""
     data = [options.data[host * len(options.data) // options.hosts] for host in range(options.hosts)]
+    options.racks = len(options.data) if options.racks is None else options.racks
     options.folder.mkdir(parents=True, exist_ok=True)
     write_config(OwnCluster(options.pluck, options.folder), options, options.control, data)
 
@@ -185,9 +186,11 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     alone.add_argument("--rounds", type=int, default=1, help="each with a new seed (%(default)s)")
     alone.add_argument("--client", type=Path, help="another program for `pluck bench` than the cluster's")
     alone.add_argument("--dir", default="/dev/shm", help="where the data goes (%(default)s)")
+    alone.add_argument("--racks", type=int, default=0, help="for the hosts to lie in (none)")
     spread = verb("init", "write the configuration and credentials for several machines")
     spread.add_argument("--control", nargs=3, required=True, metavar="ADDRESS", help="a host each")
     spread.add_argument("--data", nargs="+", required=True, metavar="ADDRESS", help="they share the hosts")
+    spread.add_argument("--racks", type=int, help="0 for none, as bae1f6b needs (one for each data machine)")
     up, down = verb("up", "start this machine's hosts"), verb("down", "end them, whatever is unsaved")
     for each in (up, down):
         each.add_argument("address", help="this machine's, as it was given to init")

@@ -20,17 +20,20 @@ def loopback_data(hosts: int) -> list[str]:
     return [f"127.0.{2 + host // 250}.{1 + host % 250}" for host in range(hosts)]
 
 
-def striped_hosts(control: Sequence[str], data: Sequence[str]) -> str:
-    """The [[host]] tables for hosts at those addresses, in the layout of `full`."""
+def striped_hosts(control: Sequence[str], data: Sequence[str], racks: int = 0) -> str:
+    """The [[host]] tables for hosts at those addresses, in the layout of `full`, or with `racks` of `array`."""
 
-    def table(name: str, address: str, *roles: str) -> str:
-        return f'\n[[host]]\nname = "{name}"\naddress = "{address}"\n' + "".join(f"{r} = 1\n" for r in roles)
+    def table(name: str, address: str, rack: int, *roles: str) -> str:
+        keys = {"name": name, "address": address} | ({"rack": f"r{rack}"} if racks else {})
+        lines = [f'{key} = "{value}"' for key, value in keys.items()] + [f"{role} = 1" for role in roles]
+        return "\n".join(["", "[[host]]", *lines, ""])
 
     return "".join(
-        table(f"control{n}", address, "triggers", "etcd", "storage", *(["monitor"] if n == 1 else []))
+        table(f"control{n}", address, n, "triggers", "etcd", "storage", *(["monitor"] if n == 1 else []))
         for n, address in enumerate(control, 1)
     ) + "".join(
-        table(f"daq{n}", address, "readouts", "builders", "storage") for n, address in enumerate(data, 1)
+        table(f"daq{n}", address, 1 + (n - 1) * racks // len(data), "readouts", "builders", "storage")
+        for n, address in enumerate(data, 1)
     )
 
 
@@ -39,20 +42,24 @@ class OwnCluster:
         self.pluck = pluck.resolve()
         self.config = folder / "pluck.toml"
 
-    def init(self, profile: str, base_port: int, hosts: int = 0) -> None:
+    def init(self, profile: str, base_port: int, hosts: int = 0, racks: int = 0) -> None:
         """With `hosts`, the links are striped over that many loopback addresses."""
         text = self.text("init", "--profile", profile, "--base-port", base_port, "-")
         text = text.replace("buffer_s = 10\n", f"buffer_s = {BUFFER_S}\n")
         if hosts:
             text = re.sub(r"(?m)^(readouts|builders|storage) = \d+\n", "", text)
             text = text.replace('# layout = "by_module"', 'layout = "striped"')
-            text += striped_hosts(LOOPBACK_CONTROL, loopback_data(hosts))
+            text += striped_hosts(LOOPBACK_CONTROL, loopback_data(hosts), racks)
         self.config.write_text(text)
 
-    def hosts(self, address: str | None = None) -> list[str]:
-        """Those at that address, or all."""
+    def hosts(self, address: str | None = None, rack: str | None = None) -> list[str]:
+        """Those at that address or in that rack, or all."""
         tables = tomllib.loads(self.config.read_text()).get("host", [])
-        return [table["name"] for table in tables if address in (None, table["address"])]
+        return [
+            table["name"]
+            for table in tables
+            if address in (None, table["address"]) and rack in (None, table.get("rack"))
+        ]
 
     def on_each_host(self, *arguments: object) -> None:
         choices = [["--host", host] for host in self.hosts()] or [[]]

@@ -79,6 +79,16 @@ size_t Copies::hosts_with(const BlobRef& ref) const {
   return hosts.size();
 }
 
+std::set<std::string_view> Copies::racks_with(const BlobRef& ref) const {
+  std::set<std::string_view> racks;
+  if (const auto found = blobs_.find(ref.id); found != blobs_.end()) {
+    for (const StorageId node : found->second.holders) {
+      racks.insert(config_.nodes_of(Role::storage)[node.value].rack);
+    }
+  }
+  return racks;
+}
+
 void Copies::require_untouched(StorageId node, const SimDisk::Files& folder) const {
   findings_.require(have_same_bytes(cluster_.disk(node).files, folder), "never changes",
                     "storage-{} has changed a folder from elsewhere", node);
@@ -96,6 +106,9 @@ void Copies::require_two(const BlobRef& ref, std::string_view what) const {
   findings_.require(std::ranges::any_of(holders, is_elsewhere), "two copies",
                     "a {} is committed that only storage nodes [{}] have synced", what,
                     fmt::join(holders, ", "));
+  const std::set<std::string_view> racks = racks_with(ref);
+  findings_.require(racks.size() != 1 || racks.contains("") || allows_one_rack_, "two racks",
+                    "a {} is committed that only {} has", what, fmt::join(racks, ""));
 }
 
 }  // namespace pluck::sim

@@ -1,4 +1,5 @@
-// Promise 2, first half: a blob counts only once it is synced on two storage nodes.
+// Promise 2, first half: a blob counts only once it is synced on two storage nodes, in two racks if there are
+// racks.
 //
 // It reads every blob and every acknowledgement off the network, and believes an acknowledgement only if the
 // blob's bytes are in the synced part of that node's disk.
@@ -21,6 +22,8 @@ class Copies {
   void on_transmit(NodeId from, NodeId to, const Message& message);
   /// Its disk has changed behind its back, so it may vouch for what is no longer there.
   void distrust(StorageId node) { distrusted_.insert(node); }
+  /// From now on no second rack may be able to take a copy.
+  void allow_one_rack() { allows_one_rack_ = true; }
 
   /// The blob as it was sent, if it was.
   const Bytes* find(const BlobRef& ref) const;
@@ -28,6 +31,8 @@ class Copies {
   bool has_refused(StorageId node, BlobId id) const;
   /// On how many hosts the blob is synced now, acknowledged or not.
   size_t hosts_with(const BlobRef& ref) const;
+  /// The racks of the nodes that have acknowledged it.
+  std::set<std::string_view> racks_with(const BlobRef& ref) const;
   void require_two(const BlobRef& ref, std::string_view what) const;
   void require_untouched(StorageId node, const SimDisk::Files& folder) const;
 
@@ -50,6 +55,7 @@ class Copies {
   /// By writer, storage node and request. A writer that has restarted uses the numbers again.
   std::map<std::tuple<NodeId, NodeId, uint64_t>, std::set<BlobId>> requests_;
   std::set<StorageId> distrusted_;
+  bool allows_one_rack_ = false;
 };
 
 }  // namespace pluck::sim

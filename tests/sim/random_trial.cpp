@@ -8,6 +8,7 @@
 #include "sim/dead_host.h"
 #include "sim/havoc.h"
 #include "sim/lost_disks.h"
+#include "sim/lost_rack.h"
 #include "sim/mishap.h"
 #include "sim/stall.h"
 #include "sim/tight_room.h"
@@ -141,6 +142,9 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   }
   if (seed % 20 == 13 && outcome.findings.empty()) {
     run(stall_config(), run_stall);
+  }
+  if (seed % 20 == 2 && outcome.findings.empty()) {
+    run(random_racked_config(random), run_lost_rack);
   }
   return outcome;
 }

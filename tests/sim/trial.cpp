@@ -134,7 +134,7 @@ bool Trial::reads_everything() {
                           reader.error().value_or(Error{}).message);
 }
 
-bool Trial::has_two_copies_of_everything() {
+std::vector<BlobRef> Trial::needed_blobs() const {
   std::map<BlobId, BlobRef> needed;
   for (const LoggedPage& page : ledger.pages()) {
     needed[page.ref.id] = page.ref;
@@ -145,8 +145,13 @@ bool Trial::has_two_copies_of_everything() {
       needed[pack.blob.id] = pack.blob;
     }
   }
-  std::vector<BlobRef> lacking;
-  std::ranges::copy(needed | std::views::values, std::back_inserter(lacking));
+  std::vector<BlobRef> blobs;
+  std::ranges::copy(needed | std::views::values, std::back_inserter(blobs));
+  return blobs;
+}
+
+bool Trial::has_two_copies_of_everything() {
+  std::vector<BlobRef> lacking = needed_blobs();
   const Duration deadline = loop.elapsed() + 60s;
   for (lacking = lacking_two_copies(lacking);
        !lacking.empty() && loop.elapsed() < deadline && findings.all().empty();

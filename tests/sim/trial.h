@@ -31,6 +31,10 @@ class Trial {
   void command(Action action);
   /// Only while the reader is idle.
   void read(RunNumber first_run, RecordQuery query);
+  /// Likewise. It waits, and notes a finding if that fails.
+  bool reads_everything();
+  /// The committed pages, and the packs of the records that have not been released.
+  std::vector<BlobRef> needed_blobs() const;
   /// Runs the loop for this long, or until there is a finding.
   void run_for(Duration length);
   /// Notes a finding, and returns false, unless `done` comes to hold in time.
@@ -61,7 +65,6 @@ class Trial {
   void check_pace();
   bool is_quiet() const;
   bool takes_a_new_trigger();
-  bool reads_everything();
   bool has_two_copies_of_everything();
   std::vector<BlobRef> lacking_two_copies(const std::vector<BlobRef>& blobs);
 };

@@ -47,6 +47,7 @@ class Layout:
     hosts: dict = field(default_factory=dict)  # the names of each host's nodes, links aside
     isolated: bool = False  # whether each host has a network namespace
     dirs: dict = field(default_factory=dict)  # by host: where its nodes' folders go, if not in "state"
+    racks: dict = field(default_factory=dict)  # by host
 
     def addresses(self):
         prefix = "10.213.0" if self.isolated else "127.0.0"
@@ -87,6 +88,8 @@ class Layout:
         keys = {"name": host, "address": self.addresses()[host]}
         if host in self.dirs:
             keys["dir"] = self.dirs[host]
+        if host in self.racks:
+            keys["rack"] = self.racks[host]
         for name in self.hosts[host]:
             role, number = name.split("-")
             keys.setdefault(HOST_KEYS[role], []).append(int(number))

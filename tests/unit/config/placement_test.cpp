@@ -42,6 +42,24 @@ const Node& node(const Config& config, std::string_view name) {
   return config.node(config.find_node(name).value());
 }
 
+TEST(Placement, ATableNamesOneRackOrOneForEachHost) {
+  const auto with = [](const std::string& rack) {
+    return hosts + "[[host]]\nname = \"s{1..3}\"\nstorage = 1\nrack = " + rack;
+  };
+  const auto racks = [&](const std::string& rack) {
+    const Config config = parse(with(rack)).value();
+    return fmt::format("{}|{}|{}", node(config, "storage-0").rack, node(config, "storage-2").rack,
+                       node(config, "etcd-0").rack);
+  };
+  EXPECT_EQ(racks("'a'"), "a|a|");
+  EXPECT_EQ(racks("'r{1..3}'"), "r1|r3|");
+  EXPECT_EQ(racks("['a', 'a', 'b']"), "a|b|");
+  EXPECT_THAT(refusal(with("['a', 'b']")), HasSubstr("has 2 names for 3 hosts"));
+  for (const std::string bad : {"[]", "''", "7", "'row 1'", "'r{1..999999}'"}) {
+    EXPECT_THAT(refusal(with(bad)), HasSubstr("host.rack")) << bad;
+  }
+}
+
 TEST(Placement, PortsAreCompactAndNodesAreInOrder) {
   const Config config = parse("[cluster]\nreadouts = 1500\nbase_port = 9000").value();
   std::multiset<uint32_t> ports;

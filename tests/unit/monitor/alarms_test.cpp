@@ -37,6 +37,19 @@ TEST_F(Alarms, AHealthyClusterHasNone) {
   EXPECT_THAT(alarms(), IsEmpty());
 }
 
+TEST_F(Alarms, ASilentRackHasOneInPlaceOfItsNodes) {
+  for (const std::string_view name : {"link-7", "readout-7", "builder-1", "etcd-2"}) {
+    config.nodes[config.find_node(name).value().value].rack = "r3";
+  }
+  report_of("readout-7").reset();
+  report_of("builder-1").reset();
+  EXPECT_THAT(alarms(), ElementsAre(alarm("readout_silent", "readout-7"), alarm("node_silent", "builder-1")));
+  report_of("etcd-2").reset();
+  report_of("builder-0").reset();
+  EXPECT_THAT(alarms(),
+              ElementsAre(alarm("rack_silent", "rack r3,"), alarm("node_silent", "from builder-0:")));
+}
+
 TEST_F(Alarms, CriticalOnesComeFirst) {
   report_of("builder-1").reset();
   report_of("etcd-0")->ready = false;

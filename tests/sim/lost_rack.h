@@ -1,0 +1,16 @@
+#pragma once
+
+#include "sim/trial.h"
+
+namespace pluck::sim {
+
+/// Two to four racks of hosts with a readout node, a builder and a storage node each. The trigger nodes lie
+/// in three racks, and may have storage nodes beside them.
+Config random_racked_config(SimRandom& random);
+
+/// Storage nodes are slow or fail one at a time, so that copies are hedged and mended. Then a rack loses its
+/// power or its uplink, often the leader's, and sometimes for long enough that repair replaces its copies.
+/// Meanwhile every record must be saved, and must read. The trial must not have begun.
+void run_lost_rack(Trial& trial);
+
+}  // namespace pluck::sim
