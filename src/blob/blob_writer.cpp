@@ -94,10 +94,11 @@ bool BlobWriter::may_share_a_rack(const Put& put) const {
       (!is_down_to_one_rack_[put.urgency] && world_.now() < put.began + patience)) {
     return false;
   }
+  const bool uses_control = may_use_control_nodes(put);
   std::vector<StorageId> able;
   std::ranges::copy_if(view_.in_use(), std::back_inserter(able), [&](StorageId node) {
-    return is_sound(node, put) && std::ranges::count(put.refusers, node) == 0 &&
-           std::ranges::count(unheard_by_leader_, node) == 0;
+    return is_sound(node, put) && (uses_control || !view_.is_control(node)) &&
+           std::ranges::count(put.refusers, node) == 0 && std::ranges::count(unheard_by_leader_, node) == 0;
   });
   for (const Copy copy : put.copies) {
     if (copy.progress == Progress::stored && !view_.is_retired(copy.node)) {
@@ -121,9 +122,9 @@ bool BlobWriter::has_room(StorageId node, Urgency urgency, const Put& put) const
          world_.now() >= window.refused_until && view_.silence(node) < delays_[urgency].patience();
 }
 
-bool BlobWriter::packs_need_control_nodes(const Put& put) const {
+bool BlobWriter::may_use_control_nodes(const Put& put) const {
   const auto will_take = [&](StorageId node) { return !view_.is_control(node) && is_sound(node, put); };
-  return !view_.find_two_apart(view_.in_use() | std::views::filter(will_take));
+  return put.urgency == pages || !view_.find_two_apart(view_.in_use() | std::views::filter(will_take));
 }
 
 uint64_t BlobWriter::owed_by(StorageId node, Urgency urgency) const {
@@ -201,7 +202,7 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
                       shares_rack(node), fuller, duty != LogDuty::control, slow, duty, !view_.is_local(node),
                       owed, world_.random());
   };
-  const bool spares_control = urgency != pages && !packs_need_control_nodes(put);
+  const bool spares_control = !may_use_control_nodes(put);
   const bool needs_other_rack = partner && !may_share_a_rack(put);
   std::optional<StorageId> best;
   decltype(cost(*best)) least_cost;

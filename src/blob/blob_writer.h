@@ -131,7 +131,7 @@ class BlobWriter {
   bool is_sound(StorageId node, const Put& put) const;
   Peer route(StorageId node, Urgency urgency);
   bool has_room(StorageId node, Urgency urgency, const Put& put) const;
-  bool packs_need_control_nodes(const Put& put) const;
+  bool may_use_control_nodes(const Put& put) const;
   uint64_t owed_by(StorageId node, Urgency urgency) const;
   bool should_hold_bulk() const;
   Duration time_past_port() const;

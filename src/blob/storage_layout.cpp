@@ -142,7 +142,8 @@ PartnerOrder partner_order(const Config& config, const Node& builder) {
     interleave_racks(ring, racks);
   }
   for (size_t distance = 0; distance < ring.size(); ++distance) {
-    distances.push_back(distance);
+    // The nearest hosts outside a rack are the same few for all of its builders.
+    distances.push_back(distance + (racks.matter() ? ring.size() / 2 : 0));
   }
   std::vector<bool> is_listed(ring.size());
   for (const size_t distance : distances) {

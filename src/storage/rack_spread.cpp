@@ -56,7 +56,7 @@ std::optional<StorageId> RackSpread::node_for_packs(StorageId mate, Prospects pr
   std::mt19937_64 draw(uint64_t{std::min(self, mate).value} << 32 | std::max(self, mate).value);
   for (; !nodes.empty(); nodes.pop_back()) {
     std::swap(nodes[draw() % nodes.size()], nodes.back());
-    if (prospect_of(nodes.back()) != Prospect::never) {
+    if (prospect_of(nodes.back()) != Prospect::none) {
       return nodes.back();
     }
   }
@@ -80,7 +80,7 @@ std::vector<RackSpread::Move> RackSpread::plan(Prospects prospect_of) {
     std::optional<StorageId> to;
     if (inventory_.is_page(id)) {
       to = find_third(duties_, id.writer + id.serial, [&](StorageId node) {
-        return racks_.is_new(node, holders) && prospect_of(node) != Prospect::never;
+        return racks_.is_new(node, holders) && prospect_of(node) != Prospect::none;
       });
     } else {
       const auto [known, is_new] = nodes_for_packs.try_emplace(holders.front());

@@ -24,7 +24,7 @@ class RackSpread {
     StorageId to;
   };
   /// What can be expected of a node that is to take a copy.
-  enum class Prospect : uint8_t { now, later, never };
+  enum class Prospect : uint8_t { now, later, none };
   using Prospects = absl::FunctionRef<Prospect(StorageId)>;
 
   RackSpread(const StorageRacks& racks, std::span<const LogDuty> duties, Inventory& inventory)

@@ -175,12 +175,15 @@ bool Repair::is_given_up(StorageId node) const {
   return std::max({partner.silence(), partner.refusal(), partner.failure()}) > replace_after;
 }
 
-/// A pack has one partner, and one that answers is not given up for a node in this rack.
+/// A pack has one partner. It is given up for a node in this rack only if it is out, or may never have got
+/// it.
 bool Repair::is_welcome(const BlobId& id, StorageId node) const {
   if (inventory_.is_page(id)) {
     return !is_lost(node);
   }
-  const auto gives_way = [&](StorageId partner) { return partner == node || is_out(partner); };
+  const auto gives_way = [&](StorageId partner) {
+    return partner == node || is_out(partner) || inventory_.pairing(partner).fresh.contains(id);
+  };
   return can_be_partner(node) && (!racks_.share(node, inventory_.self()) ||
                                   std::ranges::all_of(inventory_.partners_of(id), gives_way));
 }
@@ -322,11 +325,11 @@ void Repair::spread_over_racks() {
   const auto prospect_of = [this](StorageId node) {
     using enum RackSpread::Prospect;
     if (is_lost(node)) {
-      return never;
+      return none;
     }
     partners_.at(node).wake();
     if (is_given_up(node)) {
-      return never;
+      return none;
     }
     return has_room_for_more(node) ? now : later;
   };

@@ -183,6 +183,7 @@ TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
     EXPECT_EQ(storage.write(150), 150);
     EXPECT_LT(storage.longest_wait(), 1600ms);
     EXPECT_LT(storage.blobs.back().took, 100ms) << "only the first packs wait for the rack";
+    storage.loop.run_for(1s);
     EXPECT_EQ(*storage.metric(0, "single_rack_blobs"), 150);
     EXPECT_EQ(*storage.metric(6, "stored_blobs"), 0) << "control hosts are spared";
 
