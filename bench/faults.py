@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Pauses and kills one node after another under load on `wide`, and prints the wait that each costs.
 
-With --rack it stops the leader's whole rack instead, and prints the waits of the triggers that do not need it.
+With --rack it stops the leader's whole rack instead, and prints the waits of triggers that do not need it.
 """
 
 import argparse

@@ -21,7 +21,7 @@ def loopback_data(hosts: int) -> list[str]:
 
 
 def striped_hosts(control: Sequence[str], data: Sequence[str], racks: int = 0) -> str:
-    """The [[host]] tables for hosts at those addresses, in the layout of `full`, or with `racks` of `array`."""
+    """The [[host]] tables for hosts at those addresses, as in `full`, or with `racks` as in `array`."""
 
     def table(name: str, address: str, rack: int, *roles: str) -> str:
         keys = {"name": name, "address": address} | ({"rack": f"r{rack}"} if racks else {})

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration replace_after = 30s;
 /// After a start, the time in which partners from before it make themselves known.
 constexpr Duration settling_time = 2s;
+constexpr Duration leader_memory = replace_after / 2;
 constexpr Duration move_interval = 100ms;
 constexpr size_t blobs_per_move = 1024;
 /// A transfer that has had no answer for this long has failed.
@@ -348,6 +349,10 @@ std::vector<StorageId> Repair::find_candidates() {
   const auto rank_of = [this](const Node& each) {
     const StorageId node{each.index};
     if (!can_be_partner(node) || partners_.at(node).silence() > 0s || partners_.at(node).refusal() > 0s) {
+      return unfit;
+    }
+    // A rack that is cut off would copy all that it has within itself, while the others make the real copies.
+    if (racks_.share(node, inventory_.self()) && world_.now() > led_at_ + leader_memory) {
       return unfit;
     }
     if (partners_.at(node).failure() > 0s) {

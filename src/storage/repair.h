@@ -55,6 +55,9 @@ class Repair {
   /// Copies on these nodes, and on no others, are no second copies, since they would be lost with this one.
   void discount(const std::vector<StorageId>& nodes) { discounted_ = nodes; }
 
+  /// Call it whenever a leader is heard.
+  void note_leader() { led_at_ = world_.now(); }
+
   /// Nothing if the question makes no sense.
   std::optional<Compared> answer(const Compare& question, bool takes_blobs, bool takes_last_copies);
   /// For the connections that this node dialled.
@@ -117,6 +120,7 @@ class Repair {
   CopyReader& reader_;
   const OrdersKeeper& orders_;
   Instant started_;
+  Instant led_at_ = started_;
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;
   std::vector<PartnerWatch*> awake_;  ///< As of the last tend_partners().

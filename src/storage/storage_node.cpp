@@ -184,6 +184,9 @@ class StorageNode final : public Machine {
       orders_.hear(*ask.orders, bookmark_.current());
     }
     listeners_.insert(peer);
+    if (ask.keep && repair_) {
+      repair_->note_leader();
+    }
     if (ask.keep && !orders_.refusal() && space_.keep(*ask.keep) && !allocation_asker_) {
       allocation_asker_ = {peer, world_.now() + longest_answer_delay};
       return;

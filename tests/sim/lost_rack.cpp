@@ -1,5 +1,7 @@
 #include "sim/lost_rack.h"
 
+#include <fmt/ranges.h>
+
 #include "sim/configs.h"
 #include "sim/workload.h"
 
@@ -7,7 +9,7 @@ namespace pluck::sim {
 namespace {
 
 /// The pause lets the writers hear the node again, or they would have two to go round at once.
-void trouble_a_storage_node(Trial& trial) {
+void trouble_a_storage_node(Trial& trial, const std::function<void()>& at_end = [] {}) {
   using enum Faults::DiskTrouble;
   SimRandom& random = trial.loop.random();
   const Node& node = random.pick(trial.config.nodes_of(Role::storage));
@@ -17,31 +19,12 @@ void trouble_a_storage_node(Trial& trial) {
   } else {
     trial.faults.knock_out(node, length);
   }
+  trial.loop.after(length + 1ns, at_end);
   trial.run_for(length + 1500ms);
 }
 
-void cut_uplink(Trial& trial, const std::string& rack, Duration length) {
-  const auto is_inside = [&](NodeId place) {
-    return place.value < trial.config.nodes.size() && trial.config.node(place).rack == rack;
-  };
-  for (NodeId from; from.value < trial.cluster.network.size(); ++from) {
-    for (NodeId to; to.value < trial.cluster.network.size(); ++to) {
-      if (is_inside(from) != is_inside(to)) {
-        trial.faults.cut(from, to, length);
-      }
-    }
-    if (is_inside(from)) {
-      trial.faults.cut_from_etcd(from, length);
-    }
-  }
-}
-
 /// Until Faults::heal().
-void lose_rack(Trial& trial, const std::string& rack) {
-  if (trial.loop.random().chance(0.5)) {
-    cut_uplink(trial, rack, 1h);
-    return;
-  }
+void cut_power(Trial& trial, const std::string& rack) {
   std::set<std::string> hosts;
   for (const Node& node : trial.config.nodes) {
     if (node.rack == rack && hosts.insert(node.host).second) {
@@ -60,10 +43,31 @@ void await_two_racks(Trial& trial, std::string_view without) {
       return racks.size() - racks.count(without) >= 2;
     });
   }
-  trial.findings.require(blobs.empty(), "two racks", "repair leaves {} blobs in one rack", blobs.size());
+  if (!blobs.empty() && trial.findings.all().empty()) {
+    trial.findings.require(
+        false, "two racks",
+        "repair leaves {} blobs in one rack, such as one of storage-{} and storage-{} in {}", blobs.size(),
+        blobs[0].first_copy, blobs[0].second_copy, fmt::join(trial.copies.racks_with(blobs[0]), " and "));
+  }
 }
 
 }  // namespace
+
+void cut_uplink(Trial& trial, const std::string& rack, Duration length) {
+  const auto is_inside = [&](NodeId place) {
+    return place.value < trial.config.nodes.size() && trial.config.node(place).rack == rack;
+  };
+  for (NodeId from; from.value < trial.cluster.network.size(); ++from) {
+    for (NodeId to; to.value < trial.cluster.network.size(); ++to) {
+      if (is_inside(from) != is_inside(to)) {
+        trial.faults.cut(from, to, length);
+      }
+    }
+    if (is_inside(from)) {
+      trial.faults.cut_from_etcd(from, length);
+    }
+  }
+}
 
 Config random_racked_config(SimRandom& random) {
   const uint32_t racks = random.one_of({2U, 3U, 3U, 4U});
@@ -100,9 +104,14 @@ void run_lost_rack(Trial& trial) {
       trial.copies.allow_one_rack();
     }
     rack = random.chance(0.5) ? trial.leader().rack : random.pick(readouts).rack;
-    lose_rack(trial, rack);
+    const bool keeps_power = random.chance(0.5);
+    keeps_power ? cut_uplink(trial, rack, 1h) : cut_power(trial, rack);
     trial.run_for(random.between(0s, 3s));
-    trouble_a_storage_node(trial);
+    trouble_a_storage_node(trial, [&trial, rack, keeps_power] {
+      if (keeps_power) {  // The end of a node's isolation heals all of its paths.
+        cut_uplink(trial, rack, 1h);
+      }
+    });
   }
   trial.await("every trigger to be saved without a rack", [&] { return trial.ledger.unsaved() == 0; });
   trial.reads_everything();

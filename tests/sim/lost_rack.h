@@ -4,6 +4,9 @@
 
 namespace pluck::sim {
 
+/// The rack's nodes then reach each other, and nothing else.
+void cut_uplink(Trial& trial, const std::string& rack, Duration length);
+
 /// Two to four racks of hosts with a readout node, a builder and a storage node each. The trigger nodes lie
 /// in three racks, and may have storage nodes beside them.
 Config random_racked_config(SimRandom& random);

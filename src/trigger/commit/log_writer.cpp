@@ -326,6 +326,9 @@ Instant LogWriter::write_next_page(Instant now) {
     if (const std::optional<Instant> until = third_copy_.held_until(now)) {
       return *until;
     }
+    if (confirmed_beat_ < beat_before_naming_) {
+      return never;
+    }
     written_page_ = stored_page_;
   }
   const PageNumber number = written_page_ + 1;
@@ -373,6 +376,11 @@ void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
   const auto on_two = [this, header](const BlobRef& ref) {
     writing_ = false;
     stored_page_ = header.number;
+    // It may be this leader's own rack that is cut off. If one swap still got out, no successor could read
+    // the head of the log.
+    if (racks_.share(ref.first_copy, ref.second_copy)) {
+      beat_before_naming_ = after_confirmation().beat;
+    }
     third_copy_.on_stored(context_.world.now());
     catalog_ = catalog_after(ref, header);
     uncommitted_[header.number - committed_page_ - 1].ref = ref;

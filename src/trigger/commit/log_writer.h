@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "blob/storage_racks.h"
 #include "core/lifetime.h"
 #include "format/page.h"
 #include "trigger/admission/run_clock.h"
@@ -163,7 +164,7 @@ class LogWriter {
   std::vector<CatalogEntry> catalog_;  ///< For the next page to be written.
   PageNumber opening_page_;
   PageNumber stored_page_;   ///< On two nodes.
-  PageNumber written_page_;  ///< The same, unless that page waits for its third copy.
+  PageNumber written_page_;  ///< The same, unless that page waits for its third copy or a swap.
   ThirdCopyWait third_copy_;
   bool writing_ = false;
   Instant last_write_;
@@ -179,6 +180,8 @@ class LogWriter {
   Instant confirmed_at_;
   std::vector<StorageId> firmly_retired_;  ///< As in the last page written.
   uint64_t wanted_beat_ = 0;
+  uint64_t beat_before_naming_ = 0;  ///< No swap names the stored page until this one is confirmed.
+  StorageRacks racks_{context_.config};
   bool swapping_ = false;
   Instant last_swap_;
   bool deposed_ = false;

@@ -184,7 +184,9 @@ TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
     EXPECT_LT(storage.longest_wait(), 1600ms);
     EXPECT_LT(storage.blobs.back().took, 100ms) << "only the first packs wait for the rack";
     storage.loop.run_for(1s);
-    EXPECT_EQ(*storage.metric(0, "single_rack_blobs"), 150);
+    for (const uint32_t node : {0, 1, 2}) {
+      EXPECT_EQ(*storage.metric(node, "single_rack_blobs"), *storage.metric(node, "stored_blobs")) << node;
+    }
     EXPECT_EQ(*storage.metric(6, "stored_blobs"), 0) << "control hosts are spared";
 
     storage.leader->world.resume();
@@ -269,6 +271,16 @@ TEST(Racks, RepairAndDrainingGoStraightToAnotherRack) {
     EXPECT_EQ(storage.fewest_racks(), 2);
     EXPECT_EQ(storage.total("stored_blobs"), 600);
   }
+}
+
+TEST(Racks, ARackThatHearsNoLeaderMakesNoCopiesWithinItself) {
+  RackedStorage storage("aabb");
+  storage.write(100);
+  storage.leader->world.pause();
+  storage.world(2).crash();
+  storage.world(3).crash();
+  storage.loop.run_for(45s);
+  EXPECT_EQ(storage.total("stored_blobs"), 100);
 }
 
 TEST(Racks, RepairUsesItsOwnRackWhenNoOtherIsLeft) {
