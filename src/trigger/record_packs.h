@@ -19,6 +19,8 @@ struct ListedPacks {
   uint32_t count = 0;
 };
 
+using PackLists = absl::InlinedVector<ListedPacks, 3>;
+
 /// Where a record's samples are.
 struct RecordPacks {
   std::span<const PackRef* const> own;
@@ -36,11 +38,8 @@ struct KeptPacks {
   }
 
   void add(KeptPacks&& packs) {
-    if (own.empty() && lists.empty()) {
-      *this = std::move(packs);
-      return;
-    }
-    own.insert(own.end(), packs.own.begin(), packs.own.end());
+    std::ranges::copy(packs.own, std::back_inserter(own));
+    lists.reserve(lists.size() + packs.lists.size());
     std::ranges::move(packs.lists, std::back_inserter(lists));
   }
 
@@ -54,7 +53,7 @@ struct KeptPacks {
   }
 
   absl::InlinedVector<PackRef, 2> own;
-  std::vector<ListedPacks> lists;
+  PackLists lists;
 };
 
 }  // namespace pluck

@@ -21,6 +21,8 @@ class ShardSet {
     }
   }
 
+  friend bool operator==(ShardSet, ShardSet) = default;
+
  private:
   uint16_t bits_ = 0;
 };

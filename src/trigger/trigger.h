@@ -36,6 +36,7 @@ struct Trigger {
   ShardSet shards;              ///< Those that have a part of it.
   ShardSet unsecured;           ///< Those whose nodes have yet to acknowledge its claims.
   ShardSet unjoined;            ///< Those that owe it a piece of its record.
+  uint32_t join_slot = 0;       ///< In the PieceJoin, while only some shards have given their piece.
   absl::InlinedVector<Waiter, 1> waiters;
 };
 

@@ -49,8 +49,7 @@ void DiskRoom::remove(const Trigger& trigger) {
   }
 }
 
-uint64_t DiskRoom::need() const {
-  const int64_t all = needs_.total_size();
+uint64_t DiskRoom::need_of(int64_t all) const {
   int64_t samples = 0;
   for (const auto& [cohort, own] : samples_) {
     samples += std::min(own, all);
@@ -71,7 +70,8 @@ bool DiskRoom::need_fits(uint64_t bytes) const {
 bool DiskRoom::is_allocated_for(uint64_t bytes) {
   const uint64_t allocated = std::max(always_allocated, std::min(claim_.to_allocate(), allocated_bytes_));
   if (need_bound_ + bytes > allocated) {
-    need_bound_ = need();
+    const uint64_t most = need_of(needs_.most_total_size());
+    need_bound_ = most + bytes <= allocated ? most : need();
   }
   return need_bound_ + bytes <= allocated;
 }

@@ -60,7 +60,9 @@ class DiskRoom {
 
   /// Whether the unsaved triggers need at most this many bytes.
   bool need_fits(uint64_t bytes) const;
-  uint64_t need() const;
+  uint64_t need() const { return need_of(needs_.total_size()); }
+  /// If all their windows have so many samples.
+  uint64_t need_of(int64_t all) const;
   /// Whether they and a further record need at most `room`.
   bool fit_with(uint64_t bytes, uint64_t room) const { return bytes <= room && need_fits(room - bytes); }
   bool has_room_for(uint64_t bytes) const { return fit_with(bytes, free_bytes_ / copies); }
@@ -78,7 +80,8 @@ class DiskRoom {
   std::map<Cohort, int64_t> samples_;  ///< Of the unsaved triggers, over all modules and without sharing.
   uint64_t free_bytes_ = 0;
   uint64_t allocated_bytes_ = 0;
-  uint64_t need_bound_ = 0;  ///< What need() last gave, and what the triggers since then may have added.
+  uint64_t need_bound_ =
+      0;  ///< At least what need() last was, and what the triggers since then may have added.
   bool run_is_open_ = false;
   uint64_t awaited_bytes_ = 0;  ///< The largest record whose room is being allocated.
   Instant awaited_since_ = never;

@@ -8,7 +8,7 @@
 namespace pluck {
 namespace {
 
-/// So few cost little to count at once.
+/// So few cost little to count.
 constexpr int64_t few_windows = 2048;
 /// To count this many takes some tens of milliseconds, which is as long as one question may take.
 constexpr int64_t most_uncounted_windows = 1 << 19;
@@ -63,7 +63,7 @@ void Needs::add(Trigger& trigger) {
   add_windows(trigger, 1);
   SampleIndex growth{whole_frames(trigger.samples).size() * std::ssize(trigger.modules)};
   trigger.is_counted = false;
-  if (windows_ < few_windows || trigger.samples.size() >= long_samples_) {
+  if (trigger.samples.size() >= long_samples_) {
     growth.value = add_counted(trigger);
   } else {
     add_uncounted(trigger, 1);
@@ -158,13 +158,12 @@ int64_t Needs::total_size() {
   }
   const int64_t counted = all_.counted_.total_size();
   PLUCK_CHECK(counted <= audited + charged_since);
-  return std::min(counted + all_.all_uncounted_, audited + charged_since);
+  return most_total_size();
 }
 
-bool Needs::total_fits(int64_t limit) {
+int64_t Needs::most_total_size() const {
   const auto [audited, charged_since] = shards_.size_bound();
-  return audited + charged_since <= limit || all_.counted_.total_fits(limit - all_.all_uncounted_) ||
-         total_size() <= limit;
+  return std::min(all_.counted_.most_total_size() + all_.all_uncounted_, audited + charged_since);
 }
 
 std::optional<SampleIndex> Needs::first_needed(ModuleId module) const {

@@ -69,8 +69,10 @@ class Needs {
   const Account& of_share(uint32_t share) const { return shares_[share]; }
   /// At least the samples that are needed, over all modules. It is exact while the windows are few.
   int64_t total_size();
+  /// At least that, and at no cost.
+  int64_t most_total_size() const;
   /// Whether total_size() is at most `limit`.
-  bool total_fits(int64_t limit);
+  bool total_fits(int64_t limit) { return most_total_size() <= limit || total_size() <= limit; }
   std::optional<SampleIndex> first_needed(ModuleId module) const;
   /// On any module.
   std::optional<SampleIndex> first_needed() const;

@@ -127,6 +127,13 @@ void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
   demand_.remove(frames, trigger.modules);
 }
 
+/// The exact size costs a microsecond for each module, so a bound stands in for it until that has doubled.
+int64_t ClaimBook::size() {
+  const int64_t bound = demand_.most_total_size();
+  least_size_ = bound > 2 * least_size_ ? demand_.total_size() : std::min(least_size_, bound);
+  return demand_.most_total_size() + narrowed_size_;
+}
+
 std::vector<ModuleId> ClaimBook::overfull_modules() const {
   std::vector<ModuleId> modules;
   for (const uint32_t index : own_) {

@@ -46,7 +46,7 @@ class ClaimBook {
   /// The triggers up to this one that are not claimed by now have no part here.
   void note_numbered(TriggerId last) { claimed_ = last; }
   /// At least the samples that are needed, over all modules.
-  int64_t size() const { return demand_.total_size() + narrowed_size_; }
+  int64_t size();
   /// Those of the overfull nodes, once for each.
   std::vector<ModuleId> overfull_modules() const;
 
@@ -122,6 +122,7 @@ class ClaimBook {
   absl::flat_hash_map<TriggerId, Nodes> narrowed_;
   std::pair<SharedLinks, Nodes> last_awaited_;
   int64_t narrowed_size_ = 0;
+  int64_t least_size_ = 0;         ///< Of `demand_`, since that was last worked out.
   std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
   size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
   uint64_t serial_ = 0;

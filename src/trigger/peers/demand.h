@@ -38,6 +38,8 @@ class Demand {
   int64_t size(ModuleId module) const;
   /// Of all modules. Uncounted windows add their whole lengths, even where they overlap.
   int64_t total_size() const;
+  /// At least that, and at no cost.
+  int64_t most_total_size() const { return most_total_size_; }
   /// By how much size() would grow with this range.
   int64_t growth(ModuleId module, SampleRange range) const;
   /// Whether size() would be at most `limit` with this range added, which may be empty.

@@ -138,7 +138,7 @@ struct PlanningOutput {
     TriggerId id;
     absl::InlinedVector<uint32_t, 4> packs;  ///< Places in PlanningOutput::packs.
     std::vector<Gap> missing;
-    std::vector<ListedPacks> lists;
+    PackLists lists;
     SharedLinks
         awaited;  ///< Unless it is null, this is an interim record, which says nothing of these links.
   };

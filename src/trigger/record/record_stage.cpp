@@ -34,7 +34,7 @@ RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWrit
       sources_.shards.note_behind(*interim.awaited);
     }
     fetching_[id] = {.id = id,
-                     .packs = {.lists = std::move(interim.lists)},
+                     .packs = {.lists = {interim.lists.begin(), interim.lists.end()}},
                      .missing = std::move(interim.missing),
                      .links = std::move(interim.awaited)};
   }

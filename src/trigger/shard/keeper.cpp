@@ -179,7 +179,7 @@ void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
   }
 }
 
-void Keeper::audit(ShardAudit& audit) const {
+void Keeper::audit(ShardAudit& audit) {
   audit.size = claims_.size();
   audit.overfull = claims_.overfull_modules();
   std::ranges::copy_if(own_, std::back_inserter(audit.detoured),

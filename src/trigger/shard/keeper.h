@@ -36,7 +36,7 @@ class Keeper {
 
   /// Goes on while the budget lasts.
   void list_secured(std::vector<TriggerId>& secured, Budget& budget);
-  void audit(ShardAudit& audit) const;
+  void audit(ShardAudit& audit);
 
  private:
   void narrow(Entry& entry, const SharedLinks& awaited);

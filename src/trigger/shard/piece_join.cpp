@@ -3,7 +3,7 @@
 namespace pluck {
 namespace {
 
-constexpr size_t most_idle_places = 1U << 14;
+constexpr size_t most_idle_slots = 1U << 14;
 
 void add_to(RecordPiece& whole, RecordPiece&& piece) {
   whole.packs.add(std::move(piece.packs));
@@ -22,25 +22,46 @@ void PieceJoin::add(Trigger& trigger, uint32_t shard, RecordPiece&& piece) {
     pass_interim_if_whole(trigger);
     return;
   }
+  const bool is_first = trigger.unjoined == trigger.shards;
   trigger.unjoined.remove(shard);
   if (const auto found = interims_.find(trigger.id);
       found != interims_.end() && found->second.erase(shard) > 0 && found->second.empty()) {
     interims_.erase(found);
   }
-  if (trigger.shards.size() == 1) {
+  if (is_first && trigger.unjoined.empty()) {
     on_piece_(trigger, std::move(piece));
     return;
   }
-  const auto whole = finals_.try_emplace(trigger.id, trigger.id).first;
-  add_to(whole->second, std::move(piece));
+  if (is_first) {
+    trigger.join_slot = take_slot();
+  }
+  RecordPiece& whole = slots_[trigger.join_slot];
+  whole.id = trigger.id;
+  add_to(whole, std::move(piece));
   if (!trigger.unjoined.empty()) {
     pass_interim_if_whole(trigger);
     return;
   }
-  on_piece_(trigger, std::move(whole->second));
-  finals_.erase(whole);
-  if (finals_.capacity() > 16 * finals_.size() + most_idle_places) {
-    finals_.rehash(0);
+  on_piece_(trigger, std::move(whole));
+  free_slot(trigger.join_slot);
+}
+
+uint32_t PieceJoin::take_slot() {
+  if (free_slots_.empty()) {
+    slots_.emplace_back();
+    return slots_.size() - 1;
+  }
+  const uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  return slot;
+}
+
+void PieceJoin::free_slot(uint32_t slot) {
+  slots_[slot] = {};
+  free_slots_.push_back(slot);
+  if (free_slots_.size() == slots_.size() && slots_.size() > most_idle_slots) {
+    slots_.clear();
+    free_slots_ = std::vector<uint32_t>();
   }
 }
 
@@ -49,8 +70,8 @@ void PieceJoin::pass_interim_if_whole(Trigger& trigger) {
   if (found == interims_.end() || std::ssize(found->second) < trigger.unjoined.size()) {
     return;
   }
-  const auto finals = finals_.find(trigger.id);
-  RecordPiece whole = finals == finals_.end() ? RecordPiece{trigger.id} : finals->second;
+  RecordPiece whole =
+      trigger.unjoined == trigger.shards ? RecordPiece{trigger.id} : slots_[trigger.join_slot];
   for (auto& [shard, piece] : found->second) {
     whole.awaited = both(whole.awaited, piece.awaited);
     add_to(whole, std::move(piece));

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -24,11 +23,14 @@ class PieceJoin {
   void add(Trigger& trigger, uint32_t shard, RecordPiece&& piece);
 
  private:
+  uint32_t take_slot();
+  void free_slot(uint32_t slot);
   void pass_interim_if_whole(Trigger& trigger);
   SharedLinks both(const SharedLinks& a, const SharedLinks& b);
 
   OnPiece on_piece_;
-  absl::flat_hash_map<TriggerId, RecordPiece> finals_;             ///< Those so far, as one.
+  std::deque<RecordPiece> slots_;  ///< Each has the final pieces of a trigger so far, as one.
+  std::vector<uint32_t> free_slots_;
   std::map<TriggerId, std::map<uint32_t, RecordPiece>> interims_;  ///< By shard, until its final one.
   SharedLinks last_union_;
 };
