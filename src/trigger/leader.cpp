@@ -456,12 +456,13 @@ TriggerStatus Leader::status() const {
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
   status.backlog_bytes = shards_.backlog_bytes();
+  const std::vector<Needs::Extent> extents = needs_.extents();
   for (ModuleId id; id.value < config.detector.modules; ++id) {
     ModuleStatus& module = status.modules[id.value];
-    const std::optional<SampleIndex> first = needs_.first_needed(id);
+    const auto [first, size] = extents[id.value];
     const DetectorTime oldest = first ? config.detector.time_of(*first) : detector_now_;
     module.margin = config.buffer - std::max(0ns, detector_now_ - oldest);
-    module.hold_used = admission_.hold_used(id);
+    module.hold_used = admission_.hold_used(id, size);
     module.busy = admission_.is_busy(id);
     module.reachable = readouts_.modules().is_reachable(id);
     module.stalled = readouts_.modules().outage_of(id).has_value();

@@ -179,8 +179,8 @@ bool Admission::has_common_room(ModuleId module, int64_t samples) const {
   return used + samples <= shares_[0].hold_samples;
 }
 
-double Admission::hold_used(ModuleId module) const {
-  const int64_t used = std::min(needs_.all().size(module) + hold_taken(module), hold_samples_);
+double Admission::hold_used(ModuleId module, int64_t samples) const {
+  const int64_t used = std::min(samples + hold_taken(module), hold_samples_);
   return static_cast<double>(used) / static_cast<double>(hold_samples_);
 }
 

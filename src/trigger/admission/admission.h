@@ -73,7 +73,8 @@ class Admission {
   bool is_busy(ModuleId module, Asker asker = {}) const;
   /// Of the normal class, in the group where it is shortest.
   Duration least_wait() const { return least_wait_; }
-  double hold_used(ModuleId module) const;
+  /// By so many samples.
+  double hold_used(ModuleId module, int64_t samples) const;
   /// All that is turning triggers away now.
   std::vector<Inhibit> inhibits() const;
   /// If triggers are refused after they have waited for their room: since when they have waited.

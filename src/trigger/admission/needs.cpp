@@ -166,16 +166,37 @@ int64_t Needs::most_total_size() const {
   return std::min(all_.counted_.most_total_size() + all_.all_uncounted_, audited + charged_since);
 }
 
-std::optional<SampleIndex> Needs::first_needed(ModuleId module) const {
-  const std::vector<SampleRange> first = all_.exact_for(module).ranges(module, all_time, 1);
-  return first.empty() ? std::nullopt : std::optional(first.front().begin);
+std::vector<Needs::Extent> Needs::extents() const {
+  std::vector<SampleRange> hulls(detector_.modules, {all_time.end, all_time.begin});
+  for (const Trigger* trigger = unsaved_.after(counted_through_); trigger != nullptr;
+       trigger = unsaved_.after(trigger->id)) {
+    if (const SampleRange frames = whole_frames(trigger->samples); !trigger->is_counted && !frames.empty()) {
+      for (const ModuleId module : trigger->modules) {
+        SampleRange& hull = hulls[module.value];
+        hull = {std::min(hull.begin, frames.begin), std::max(hull.end, frames.end)};
+      }
+    }
+  }
+  std::vector<Extent> extents(detector_.modules);
+  for (ModuleId module; module.value < detector_.modules; ++module) {
+    const SampleRange hull = hulls[module.value];
+    auto& [first, size] = extents[module.value];
+    size = windows_ < few_windows
+               ? all_.size(module)
+               : all_.counted_.size(module) + std::min(all_.uncounted_[module.value], hull.size());
+    const std::vector<SampleRange> counted = all_.counted_.ranges(module, all_time, 1);
+    if (size > 0) {
+      first = counted.empty() ? hull.begin : std::min(hull.begin, counted.front().begin);
+    }
+  }
+  return extents;
 }
 
 std::optional<SampleIndex> Needs::first_needed() const {
   std::optional<SampleIndex> first;
-  for (ModuleId module; module.value < detector_.modules; ++module) {
-    if (const std::optional<SampleIndex> own = first_needed(module)) {
-      first = std::min(*own, first.value_or(*own));
+  for (const Extent& extent : extents()) {
+    if (extent.first) {
+      first = std::min(*extent.first, first.value_or(*extent.first));
     }
   }
   return first;

@@ -53,6 +53,11 @@ class Needs {
     int64_t all_uncounted_ = 0;
   };
 
+  struct Extent {
+    std::optional<SampleIndex> first;
+    int64_t size = 0;
+  };
+
   Needs(const Config& config, TriggerTable& unsaved, const Shards& shards);
   Needs(const Needs&) = delete;
   Needs& operator=(const Needs&) = delete;
@@ -73,7 +78,8 @@ class Needs {
   int64_t most_total_size() const;
   /// Whether total_size() is at most `limit`.
   bool total_fits(int64_t limit) { return most_total_size() <= limit || total_size() <= limit; }
-  std::optional<SampleIndex> first_needed(ModuleId module) const;
+  /// By module. Only few windows are counted for it, so the sizes of many may be too large.
+  std::vector<Extent> extents() const;
   /// On any module.
   std::optional<SampleIndex> first_needed() const;
 
