@@ -66,7 +66,13 @@ TEST_P(Sharded, ATriggerThatSharesAJobFromBeforeADoubtIsCheckedAgainstIt) {
   }
   const DetectorTime end = trial.submit(decision(module(0))).decision.t;
   trial.run_for(100ms);
-  trial.faults.lose_disk(StorageId{static_cast<uint32_t>(GetParam() % 3)}, Faults::DiskLoss::wiped, 10ms);
+  for (StorageId node; node.value < 3; ++node) {
+    if (node.value == GetParam() % 3) {
+      trial.faults.lose_disk(node, Faults::DiskLoss::wiped, 10ms);
+    } else {
+      trial.faults.trouble_disk(node, Faults::DiskTrouble::hung_reads, 1s);  // So that repair has to wait.
+    }
+  }
   trial.run_for(280ms);
   const Attempt& second = answered(trial.submit(decision(module(0), end - trial.loop.clock())));
   ASSERT_EQ(second.complete, true);
