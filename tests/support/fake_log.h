@@ -14,7 +14,7 @@
 namespace pluck {
 
 /// Answers one request for each call of serve().
-class FakeBlobs final : public BlobStore {
+class FakeBlobs : public BlobStore {
  public:
   BlobRef add(Bytes bytes) {
     const BlobRef ref{{1, blobs.size()}, bytes.size(), checksum(bytes.view())};
