@@ -8,7 +8,7 @@
 namespace pluck {
 namespace {
 
-/// So few cost little to count at once.
+/// So few cost little to count.
 constexpr int64_t few_windows = 2048;
 /// To count this many takes some tens of milliseconds, which is as long as one question may take.
 constexpr int64_t most_uncounted_windows = 1 << 19;
@@ -63,7 +63,7 @@ void Needs::add(Trigger& trigger) {
   add_windows(trigger, 1);
   SampleIndex growth{whole_frames(trigger.samples).size() * std::ssize(trigger.modules)};
   trigger.is_counted = false;
-  if (windows_ < few_windows || trigger.samples.size() >= long_samples_) {
+  if (trigger.samples.size() >= long_samples_) {
     growth.value = add_counted(trigger);
   } else {
     add_uncounted(trigger, 1);
@@ -158,25 +158,45 @@ int64_t Needs::total_size() {
   }
   const int64_t counted = all_.counted_.total_size();
   PLUCK_CHECK(counted <= audited + charged_since);
-  return std::min(counted + all_.all_uncounted_, audited + charged_since);
+  return most_total_size();
 }
 
-bool Needs::total_fits(int64_t limit) {
+int64_t Needs::most_total_size() const {
   const auto [audited, charged_since] = shards_.size_bound();
-  return audited + charged_since <= limit || all_.counted_.total_fits(limit - all_.all_uncounted_) ||
-         total_size() <= limit;
+  return std::min(all_.counted_.most_total_size() + all_.all_uncounted_, audited + charged_since);
 }
 
-std::optional<SampleIndex> Needs::first_needed(ModuleId module) const {
-  const std::vector<SampleRange> first = all_.exact_for(module).ranges(module, all_time, 1);
-  return first.empty() ? std::nullopt : std::optional(first.front().begin);
+std::vector<Needs::Extent> Needs::extents() const {
+  std::vector<SampleRange> hulls(detector_.modules, {all_time.end, all_time.begin});
+  for (const Trigger* trigger = unsaved_.after(counted_through_); trigger != nullptr;
+       trigger = unsaved_.after(trigger->id)) {
+    if (const SampleRange frames = whole_frames(trigger->samples); !trigger->is_counted && !frames.empty()) {
+      for (const ModuleId module : trigger->modules) {
+        SampleRange& hull = hulls[module.value];
+        hull = {std::min(hull.begin, frames.begin), std::max(hull.end, frames.end)};
+      }
+    }
+  }
+  std::vector<Extent> extents(detector_.modules);
+  for (ModuleId module; module.value < detector_.modules; ++module) {
+    const SampleRange hull = hulls[module.value];
+    auto& [first, size] = extents[module.value];
+    size = windows_ < few_windows
+               ? all_.size(module)
+               : all_.counted_.size(module) + std::min(all_.uncounted_[module.value], hull.size());
+    const std::vector<SampleRange> counted = all_.counted_.ranges(module, all_time, 1);
+    if (size > 0) {
+      first = counted.empty() ? hull.begin : std::min(hull.begin, counted.front().begin);
+    }
+  }
+  return extents;
 }
 
 std::optional<SampleIndex> Needs::first_needed() const {
   std::optional<SampleIndex> first;
-  for (ModuleId module; module.value < detector_.modules; ++module) {
-    if (const std::optional<SampleIndex> own = first_needed(module)) {
-      first = std::min(*own, first.value_or(*own));
+  for (const Extent& extent : extents()) {
+    if (extent.first) {
+      first = std::min(*extent.first, first.value_or(*extent.first));
     }
   }
   return first;

@@ -53,6 +53,11 @@ class Needs {
     int64_t all_uncounted_ = 0;
   };
 
+  struct Extent {
+    std::optional<SampleIndex> first;
+    int64_t size = 0;
+  };
+
   Needs(const Config& config, TriggerTable& unsaved, const Shards& shards);
   Needs(const Needs&) = delete;
   Needs& operator=(const Needs&) = delete;
@@ -69,9 +74,12 @@ class Needs {
   const Account& of_share(uint32_t share) const { return shares_[share]; }
   /// At least the samples that are needed, over all modules. It is exact while the windows are few.
   int64_t total_size();
+  /// At least that, and at no cost.
+  int64_t most_total_size() const;
   /// Whether total_size() is at most `limit`.
-  bool total_fits(int64_t limit);
-  std::optional<SampleIndex> first_needed(ModuleId module) const;
+  bool total_fits(int64_t limit) { return most_total_size() <= limit || total_size() <= limit; }
+  /// By module. Only few windows are counted for it, so the sizes of many may be too large.
+  std::vector<Extent> extents() const;
   /// On any module.
   std::optional<SampleIndex> first_needed() const;
 
