@@ -14,6 +14,7 @@ class ShardSeats;
 
 /// With less room than this on the disks, every trigger is refused.
 inline constexpr uint64_t least_free_bytes = 1U << 20;
+inline constexpr std::optional<uint32_t> no_successor;
 
 /// What a trigger node has whether it leads or stands by.
 struct TriggerContext {
@@ -27,6 +28,8 @@ struct TriggerContext {
   LateWitnesses& late_witnesses;
   const Config& config;
   const Node& self;
+  /// The standby to which a leader is to hand over, once there is one.
+  const std::optional<uint32_t>& successor = no_successor;
 
   /// Whether this node reaches enough of the others to save records.
   bool is_fit_to_lead() const { return blobs.can_store(BlobKind::page) && builders.any_answers(); }

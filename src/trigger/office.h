@@ -71,13 +71,15 @@ struct Office {
 
   Since<4> version_4;
   std::optional<Bequest> bequest;  ///< It goes with `lineage`.
+  /// The holder has stopped leading, and the trigger node of this index is to take over at once.
+  std::optional<uint32_t> successor;
 
   /// Version 3 may end before `refusals`. From there on each field that is empty is a zero byte.
   static constexpr size_t optional_fields = 5;
 
   /// In the oldest version that holds it, which more trigger nodes can read.
   std::string text() const {
-    if (bequest || (lineage && !lineage->given_up.empty())) {
+    if (bequest || successor || (lineage && !lineage->given_up.empty())) {
       Office marked = *this;
       marked.format = marked_office_format;
       return std::string(encode(marked, marked_office_format).text());

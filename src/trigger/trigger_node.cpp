@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "core/wording.h"
+#include "trigger/handover/candidacy.h"
+#include "trigger/handover/succession.h"
 #include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
 #include "trigger/shard/shard_seats.h"
@@ -21,15 +23,18 @@ class TriggerNode : public Machine {
         packet_loss_(world, config, self),
         notes_(world, config),
         late_witnesses_(world, config, *blobs_, notes_),
-        context_{world,        etcd,   *blobs_,         builders_, seats_,
-                 packet_loss_, notes_, late_witnesses_, config,    self},
+        colleagues_(world, config, self),
+        succession_(world, colleagues_),
+        candidacy_(world),
+        context_{world,           etcd,   *blobs_, builders_, seats_,          packet_loss_, notes_,
+                 late_witnesses_, config, self,    succession_.named()},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {}
 
   void on_open(Peer peer) override {
     notes_.on_open(peer);
-    if (NoteWatch::owns(peer)) {
+    if (NoteWatch::owns(peer) || colleagues_.owns(peer)) {
       return;
     }
     if (blobs_->owns(peer)) {
@@ -47,6 +52,11 @@ class TriggerNode : public Machine {
     if (NoteWatch::owns(peer)) {
       return;
     }
+    if (colleagues_.owns(peer)) {
+      colleagues_.on_close(peer);
+      return;
+    }
+    candidacy_.on_close(peer);
     const std::optional<uint32_t> builder = index_of(peer, builders_.nodes());
     if (blobs_->owns(peer)) {
       blobs_->on_close(peer);
@@ -84,29 +94,33 @@ class TriggerNode : public Machine {
     if (index_of(peer, readouts_)) {
       return seats_.on_message(peer, message);
     }
+    if (colleagues_.owns(peer)) {
+      return colleagues_.on_message(peer, message);
+    }
     if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
       return true;
     }
-    if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, AskSalvage, Detour>(
-            message, [&](auto body) { answer(peer, body); })) {
+    if (dispatch<AskStatus, AskStages, AskConfiguration, AskReport, GoOnWithout, AskSalvage, Detour, Probe,
+                 AskHandover>(message, [&](auto body) { answer(peer, body); })) {
       return true;
     }
     if (is_serving()) {
       return leader_->on_client_message(peer, message);
     }
     return (standby_ && standby_->relay().pass_on(peer, message)) ||
-           dispatch<Hello>(message, [&](const Hello& /*hello*/) {
-             context_.world.send(peer, NotLeader{standby_ ? standby_->unknown_end() : std::nullopt});
-           });
+           dispatch<Hello>(message, [&](const Hello& hello) { candidacy_.hold(peer, hello); });
   }
 
   Instant step() override {
     step_meter_.on_round(context_.world.now());
     change_role_if_due();
     Instant due = std::min(builders_.step(), packet_loss_.step());
+    succession_.step(is_serving());
     due = std::min(due, leader_ ? leader_->step() : standby_->step());
+    answer_hellos();
     late_witnesses_.step();
-    return std::min({due, notes_.step(), blobs_->step()});
+    return std::min({due, notes_.step(), blobs_->step(),
+                     colleagues_.step(std::bind_front(&Succession::probe_for, &succession_))});
   }
 
  private:
@@ -115,7 +129,7 @@ class TriggerNode : public Machine {
   void change_role_if_due() {
     proposes_ = proposes_ && !is_serving() && !(standby_ && standby_->sees_service());
     if (leader_ && leader_->is_deposed()) {
-      spdlog::warn("no longer the leader");
+      spdlog::log(succession_.named() ? spdlog::level::info : spdlog::level::warn, "no longer the leader");
       leader_.reset();
       const Instant now = context_.world.now();
       standby_ =
@@ -130,6 +144,18 @@ class TriggerNode : public Machine {
       }
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }
+  }
+
+  /// Those that came while this node did not serve.
+  void answer_hellos() {
+    const bool may_serve_soon = !is_serving() && (leader_ || candidacy_.is_offered());
+    candidacy_.release(!may_serve_soon, [this](Peer client, const Message& hello) {
+      if (is_serving()) {
+        leader_->on_client_message(client, hello);
+      } else {
+        context_.world.send(client, NotLeader{standby_ ? standby_->unknown_end() : std::nullopt});
+      }
+    });
   }
 
   void on_relay_line(Peer line) {
@@ -196,6 +222,17 @@ class TriggerNode : public Machine {
     }
   }
 
+  void answer(Peer peer, const Probe& probe) {
+    context_.world.send(peer,
+                        candidacy_.on_probe(probe, standby_.get(), [this] { return seats_.connect(); }));
+  }
+
+  void answer(Peer peer, const AskHandover& ask) {
+    const bool is_meant = is_serving() && status().epoch == ask.epoch;
+    context_.world.send(peer, is_meant ? succession_.request(ask.successor)
+                                       : HandoverState{"it no longer leads, and no other node does yet"});
+  }
+
   void answer(Peer peer, AskReport /*ask*/) {
     const TriggerStatus now = status();
     Report report{.ready = now.leading || (standby_ && standby_->is_ready()),
@@ -228,6 +265,9 @@ class TriggerNode : public Machine {
   PacketLoss packet_loss_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;
+  Colleagues colleagues_;
+  Succession succession_;
+  Candidacy candidacy_;
   TriggerContext context_;
   std::span<const Node> readouts_;
   Checksum shape_ = shape_of(context_.config);

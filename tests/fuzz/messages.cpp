@@ -1,5 +1,6 @@
 // The stories whose messages are tampered with. Peers that lie void every promise but one: no process ends.
 #include "etcd/etcd_node.h"
+#include "format/handover_messages.h"
 #include "fuzz/tamper.h"
 #include "sim/clients.h"
 #include "sim/cluster.h"
@@ -78,6 +79,7 @@ class ClusterStory final : sim::ReadObserver {
     submit_decisions();
     lose_leader_and_a_disk();
     submit_decisions();
+    hand_over();
     command(SetPhase{RunNumber{2}, RunPhase::stopped});
     command(SetRetired{StorageId{1}, false});
     operator_.tell(Role::trigger, GoOnWithout{StorageId{1}});
@@ -117,9 +119,16 @@ class ClusterStory final : sim::ReadObserver {
     operator_.tell(Role::trigger, AskStatus{});
   }
 
+  Office office() const { return Office::parse(cluster_.etcd.value()).value_or(Office{}); }
+
+  void hand_over() {
+    const Epoch epoch = office().epoch;
+    operator_.tell(Role::trigger, AskHandover{epoch});
+    await([&] { return office().epoch > epoch; });
+  }
+
   void lose_leader_and_a_disk() {
-    const uint32_t leader = Office::parse(cluster_.etcd.value()).value_or(Office{}).holder;
-    cluster_.crash(config_.nodes_of(Role::trigger)[leader]);
+    cluster_.crash(config_.nodes_of(Role::trigger)[office().holder]);
     cluster_.crash(config_.nodes_of(Role::storage)[0]);
     cluster_.disk(StorageId{0}).wipe();
     cluster_.start_all();

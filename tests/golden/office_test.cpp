@@ -62,5 +62,11 @@ TEST(Golden, TheValueInEtcdKeepsTheUnheardStorageNodes) {
   EXPECT_EQ(Office::parse(office.text()).value().unheard_storage, office.unheard_storage);
 }
 
+TEST(Golden, TheValueInEtcdKeepsTheSuccessor) {
+  Office office = example_office();
+  office.successor = 0;
+  EXPECT_EQ(Office::parse(office.text()).value().successor, 0U);
+}
+
 }  // namespace
 }  // namespace pluck

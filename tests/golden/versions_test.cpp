@@ -12,6 +12,7 @@
 #include "format/builder_messages.h"
 #include "format/configuration.h"
 #include "format/etcd_messages.h"
+#include "format/handover_messages.h"
 #include "format/link_report.h"
 #include "format/link_trouble.h"
 #include "format/note.h"
@@ -112,13 +113,14 @@ std::set<std::string> schemas(FormatVersion version) {
   return describe_all<PageHeader, PageBody, FolderStamp, ArchiveOrders, ArchiverState, Job, JobDone,
                       AskBuilder, BuilderState, KeepVia, KeptVia, AskStoredParts, StoredPartList, MakePart,
                       PartDone, AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd,
-                      AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report,
-                      Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob,
-                      CheckBlob, BlobFound, AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared,
-                      Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,
-                      CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack,
-                      Salvage, AskSalvage, SalvageState, AskNote, Noted, Detour, AskStages, StageTimes,
-                      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup>(version);
+                      Probe, Fitness, AskHandover, HandoverState, AskLinks, LinkReports, AskLinkTroubles,
+                      TrustLink, LinkTroubles, AskReport, Report, Fetch, Fetched, Keep, Kept, AskStorage,
+                      StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound, AskSurvey, Surveyed,
+                      FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit,
+                      Excess, Resubmit, Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus,
+                      TriggerStatus, GoOnWithout, TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted,
+                      Detour, AskStages, StageTimes, AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup>(
+      version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

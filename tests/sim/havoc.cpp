@@ -42,6 +42,7 @@ std::vector<Havoc::Strike> Havoc::process_faults() {
       [this] { faults_.slow_clock(any_node().host, random_.one_of({0.01, 0.5, 0.9}), any_length()); },
       [this] { stall_role(); },
       [this] { cut_all_power(); },
+      [this] { hand_over(); },
       [this] { ambush(); },
       [this] { ambush(); },
   };
@@ -109,6 +110,19 @@ void Havoc::cut_all_power() {
     }
   }
   faults_.replace_etcd(random_.spread(10ms, 1s));
+}
+
+/// Now and then a trigger node fails meanwhile.
+void Havoc::hand_over() {
+  if (!handover_) {
+    handover_.emplace(trial_.cluster.network, trial_.config);
+  }
+  const std::span<const Node> nodes = trial_.config.nodes_of(Role::trigger);
+  handover_->start(random_.chance(0.5) ? std::optional(random_.pick(nodes).index) : std::nullopt);
+  if (random_.chance(0.3)) {
+    trial_.loop.after(random_.between(40ms, 150ms),
+                      lifetime_.guard([=, this] { faults_.knock_out(random_.pick(nodes), any_length()); }));
+  }
 }
 
 void Havoc::partition() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sim/elsewhere.h"
+#include "sim/handover_command.h"
 #include "sim/trial.h"
 
 namespace pluck::sim {
@@ -26,6 +27,7 @@ class Havoc {
   void repeat();
   void stall_role();
   void cut_all_power();
+  void hand_over();
   void partition();
   void ambush();
   void lose_disk();
@@ -44,6 +46,7 @@ class Havoc {
   Duration longest_;
   std::vector<Strike> strikes_;
   std::optional<Elsewhere> other_cluster_;
+  std::optional<HandoverCommand> handover_;
   Lifetime lifetime_;
 };
 

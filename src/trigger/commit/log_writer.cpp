@@ -396,7 +396,7 @@ Duration LogWriter::swap_interval() const {
   if (written_page_ > committed_page_) {
     return page_swap_interval;
   }
-  if (wanted_beat_ <= confirmed_beat_) {
+  if (wanted_beat_ <= confirmed_beat_ && !context_.successor) {
     return idle_swap_interval;
   }
   return writing_ || draft_since_ != never ? confirming_swap_interval_between_pages
@@ -414,6 +414,8 @@ Instant LogWriter::swap_if_due(Instant now) {
   desired.beat = ++started_beat_;
   desired.stalled = !context_.is_fit_to_lead();
   desired.loses_packets = context_.packet_loss.is_heavy();
+  // What is not committed comes again from its clients. After a stall its samples might be gone by then.
+  desired.successor = delay() < context_.config.buffer / 2 ? context_.successor : std::nullopt;
   desired.silent_readouts = hooks_.silent_readouts();
   desired.silent_builders =
       desired.silent_readouts.empty() ? RangeSet<uint32_t>{} : context_.builders.silent();
@@ -521,6 +523,7 @@ void LogWriter::add_slow_commits(Office& desired) const {
 
 void LogWriter::adopt(const Office& office) {
   const std::optional<BlobRef> old_head = std::exchange(office_, office).head;
+  deposed_ = office.successor.has_value();
   confirmed_beat_ = office.beat;
   confirmed_at_ = context_.world.now();
   for (std::optional<BlobRef> reached = old_head; reached != office.head;) {

@@ -7,8 +7,7 @@
 namespace pluck {
 namespace {
 
-constexpr uint32_t most_clients = 64;
-static_assert(most_clients <= most_lines);
+static_assert(Relay::most_clients <= most_lines);
 /// A client without a leader asks more often than this, and a leader sends heartbeats more often.
 constexpr Duration recently = 300ms;
 /// What a client sends beyond this waits in the client, as it would without the relay.

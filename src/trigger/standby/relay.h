@@ -13,6 +13,9 @@ namespace pluck {
 /// client's. To the leader it is one more client, so all that holds for a session holds for a relayed one.
 class Relay {
  public:
+  /// It uses the lines to the leader that have lower numbers.
+  static constexpr uint32_t most_clients = 64;
+
   explicit Relay(World& world) : world_(world) {}
   ~Relay();
   Relay(const Relay&) = delete;

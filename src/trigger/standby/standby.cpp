@@ -11,6 +11,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration read_interval = 40ms;
+constexpr Duration close_read_interval = 3ms;
 constexpr Duration takeover_delay = 600ms;
 /// After etcd itself was away, the leader gets this long to write again.
 constexpr Duration grace = 250ms;
@@ -41,10 +42,15 @@ Instant Standby::step() {
     claim(*desired);
   } else if (now >= next_read_) {
     calling_ = true;
-    next_read_ = now + read_interval;
+    next_read_ = now + (now < closely_until_ ? close_read_interval : read_interval);
     context_.etcd.read(lifetime_.guard([this](const Register::Reply& reply) { observe(reply); }));
   }
   return calling_ ? never : next_read_;
+}
+
+void Standby::follow_closely(Instant until) {
+  closely_until_ = until;
+  next_read_ = std::min(next_read_, context_.world.now() + close_read_interval);
 }
 
 void Standby::observe(const Register::Reply& reply) {
@@ -119,6 +125,7 @@ std::optional<Office> Standby::next_claim() {
   Office desired = *office_;
   desired.holder = context_.self.index;
   desired.stalled = desired.loses_packets = false;
+  desired.successor.reset();
   if (office_->epoch == Epoch{0} || (search_ && search_->is_going_on())) {
     return claim_after_search(desired);
   }
@@ -203,7 +210,8 @@ bool Standby::leader_has_failed(const Office& office) {
       forbearance_.at(context_.world.now()) + (context_.packet_loss.is_heavy() ? takeover_delay : 0ms);
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
-         office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay + extra;
+         office.successor.value_or(office.holder) == context_.self.index ||
+         seen_at_ - changed_at_ >= takeover_delay + extra;
 }
 
 void Standby::claim(const Office& desired) {
@@ -257,6 +265,13 @@ void Standby::on_detour(Peer client, const Detour& detour) {
 bool Standby::is_ready() const {
   return etcd_answers_ && another_leads() && !follower_.error() && follower_.keeps_up(context_.world.now()) &&
          context_.blobs.can_store(BlobKind::page);
+}
+
+std::optional<std::string> Standby::obstacle() const {
+  if (!is_ready()) {
+    return activity();
+  }
+  return context_.is_fit_to_lead() ? std::nullopt : std::optional<std::string>("no builder answers it");
 }
 
 TriggerStatus Standby::status() const {

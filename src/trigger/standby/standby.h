@@ -18,8 +18,8 @@
 namespace pluck {
 
 /// A trigger node that does not lead. It follows the log, and raises the epoch when the leader's writes to
-/// etcd stop. Reads and timers only decide when to try: the swap succeeds only if the value, head included,
-/// is still the one that the ledger was built for (T5, T6).
+/// etcd stop, or one names it as the successor. Reads and timers only decide when to try: the swap succeeds
+/// only if the value, head included, is still the one that the ledger was built for (T5, T6).
 class Standby {
  public:
   struct Mandate {
@@ -44,6 +44,12 @@ class Standby {
 
   /// Whether it follows a leader, and could take over at once.
   bool is_ready() const;
+  /// Why it should not be handed the lead, in plain words.
+  std::optional<std::string> obstacle() const;
+  /// Until then it reads etcd with hardly a pause.
+  void follow_closely(Instant until);
+  /// Whether it has both heard from etcd and reached the head since then.
+  bool has_log_as_of(Instant then) const { return seen_at_ >= then && follower_.ledger().current_at >= then; }
   /// Whether etcd shows that some leader has committed its opening pages.
   bool sees_service() const { return office_ && office_->served_at; }
   TriggerStatus status() const;
@@ -87,6 +93,7 @@ class Standby {
   bool calling_ = false;
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.
   Instant next_read_;
+  Instant closely_until_ = Instant::min();
   std::optional<Mandate> mandate_;
   Lifetime lifetime_;
 };

@@ -1,0 +1,111 @@
+#include "client/handover_request.h"
+
+#include "client/lockout.h"
+#include "net/socket_world.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration round_interval = 40ms;
+/// For a takeover to end, and then for the standby to get ready. One that has just led must read the log.
+constexpr Duration patience = 5s;
+/// After the last request: for its offer to lapse, or else for any node to take over.
+constexpr Duration time_to_settle = offer_lifetime + 1s;
+
+class Runner final : public Machine {
+ public:
+  Runner(SocketWorld& world, const Config& config, HandoverRequest& request)
+      : world_(world), config_(config), request_(request) {}
+
+  bool on_message(Peer peer, const Message& message) override { return request_.on_message(peer, message); }
+  Instant step() override {
+    const Instant due = request_.step();
+    if (request_.result() || lockout(world_, config_)) {
+      world_.stop();
+    }
+    return due;
+  }
+
+ private:
+  SocketWorld& world_;
+  const Config& config_;
+  HandoverRequest& request_;
+};
+
+}  // namespace
+
+HandoverRequest::HandoverRequest(World& world, const Config& config, std::optional<uint32_t> successor)
+    : world_(world), nodes_(config.nodes_of(Role::trigger)), successor_(successor), since_(world.now()) {
+  for (const Node& node : nodes_) {
+    world_.dial(node.id);
+  }
+}
+
+bool HandoverRequest::on_message(Peer peer, const Message& message) {
+  const Node& node = nodes_[index_of(peer, nodes_).value()];
+  return result_ ||
+         dispatch<TriggerStatus, HandoverState>(message, [&](auto body) { hear(node, std::move(body)); });
+}
+
+void HandoverRequest::hear(const Node& node, const TriggerStatus& status) {
+  latest_epoch_ = std::max(latest_epoch_, status.epoch);
+  if (!status.leading || status.epoch < latest_epoch_) {
+    return;
+  }
+  if (!leader_) {
+    leader_ = {&node, status.epoch};
+    since_ = next_round_ = world_.now();
+  }
+  if (status.epoch > leader_->epoch || node.index == successor_) {
+    result_ = outcome({&node, status.epoch});
+  }
+}
+
+Result<HandoverRequest::Outcome> HandoverRequest::outcome(Term next) const {
+  const Node* const from = leader_.value().node;
+  if (successor_ ? next.node->index != *successor_ : next.node == from) {
+    return failure("{} has taken over instead; see `pluck status`", next.node->name);
+  }
+  return Outcome{from, next.node, next.epoch};
+}
+
+Result<HandoverRequest::Outcome> HandoverRequest::give_up() const {
+  if (std::ranges::none_of(nodes_, [this](const Node& node) { return world_.is_open(peer_of(node)); })) {
+    return failure("no trigger node answers; is the cluster up? `pluck up` starts it");
+  }
+  if (!leader_ || latest_epoch_ > leader_->epoch || !hindrance_) {
+    return failure("no leader answers; `pluck status` says what the cluster waits for");
+  }
+  return failure("{} has not handed over: {}", leader_->node->name, *hindrance_);
+}
+
+Instant HandoverRequest::step() {
+  const Instant now = world_.now();
+  if (!result_ && now >= since_ + patience + (leader_ ? time_to_settle : 0s)) {
+    result_ = give_up();
+  }
+  if (result_ || now < next_round_) {
+    return result_ ? never : next_round_;
+  }
+  next_round_ = now + round_interval;
+  for (const Node& node : nodes_) {
+    world_.send(peer_of(node), AskStatus{});
+  }
+  if (leader_ && world_.version_of(peer_of(*leader_->node)) < handover_version) {
+    result_ = failure("{} runs an earlier version, which cannot hand over", leader_->node->name);
+  } else if (leader_ && now < since_ + patience) {
+    world_.send(peer_of(*leader_->node), AskHandover{leader_->epoch, successor_});
+  }
+  return next_round_;
+}
+
+Result<HandoverRequest::Outcome> hand_over(const Config& config, std::optional<uint32_t> successor) {
+  const Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
+  PLUCK_TRY(world);
+  HandoverRequest request(**world, config, successor);
+  Runner runner(**world, config, request);
+  (*world)->run(runner);
+  return request.result() ? *request.result() : tl::unexpected(lockout(**world, config).value());
+}
+
+}  // namespace pluck

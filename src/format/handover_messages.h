@@ -1,0 +1,45 @@
+// What trigger nodes say to each other, and to an operator, so that the lead can be handed over.
+//
+// All of it is advice. Who leads is decided in etcd alone (trigger/office.h).
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "format/message.h"
+
+namespace pluck {
+
+/// These messages go only over connections of this version, or a later one.
+inline constexpr FormatVersion handover_version = 4;
+/// A leader withdraws an offer that has not led to a hand-over in this time.
+inline constexpr Duration offer_lifetime = 1s;
+
+/// From each trigger node to the others, again and again. It is answered at once with a Fitness.
+struct Probe {
+  static constexpr MessageKind kind = 140;
+  bool offers_lead = false;  ///< The sender leads, and will name the receiver once that is prepared.
+};
+
+struct Fitness {
+  static constexpr MessageKind kind = 141;
+  /// Why the node could not take over now, in plain words.
+  std::optional<std::string> obstacle;
+  /// It has caught up and connected since it was offered the lead.
+  bool is_prepared = false;
+};
+
+/// An operator's request to the leader, which answers with a HandoverState. It may be repeated.
+struct AskHandover {
+  static constexpr MessageKind kind = 142;
+  Epoch epoch;                        ///< No later leader heeds it.
+  std::optional<uint32_t> successor;  ///< The index of a trigger node. Nothing for the best standby.
+};
+
+struct HandoverState {
+  static constexpr MessageKind kind = 143;
+  /// What it waits for, in plain words.
+  std::string hindrance;
+};
+
+}  // namespace pluck

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "trigger/handover/colleagues.h"
+
+namespace pluck {
+
+/// The leader's side of a planned hand-over.
+///
+/// 1. It offers the lead to a standby, and goes on working while that prepares (candidacy.h).
+/// 2. Once the standby says that it has, the LogWriter's next swap names it in the Office. That swap commits
+///    what is written, and is the epoch's last.
+/// 3. The successor claims the office at once, in the way of any takeover.
+///
+/// So a hand-over is a takeover without the wait for silence, and rests on no rule of its own. Until the swap
+/// nothing is given up, and after it any node takes over if the successor does not.
+class Succession {
+ public:
+  Succession(const World& world, const Colleagues& colleagues) : world_(world), colleagues_(colleagues) {}
+
+  /// Begins a hand-over to that node or to the best standby, unless something stands in the way.
+  HandoverState request(std::optional<uint32_t> successor);
+
+  Probe probe_for(const Node& colleague) const;
+  /// The node that the next swap is to name.
+  const std::optional<uint32_t>& named() const { return named_; }
+
+  void step(bool leads);
+
+ private:
+  using Colleague = Colleagues::Colleague;
+  struct Offer {
+    const Colleague* to = nullptr;
+    Instant since;
+  };
+
+  void offer_to(const Colleague& colleague, std::string_view reason);
+
+  const World& world_;
+  const Colleagues& colleagues_;
+  std::optional<Offer> offer_;
+  std::optional<uint32_t> named_;
+};
+
+}  // namespace pluck
