@@ -1,52 +1,90 @@
 #!/usr/bin/python3
-"""Pauses and kills one node after another under load on `wide`, and prints the wait that each costs."""
+"""Slows, pauses and kills one node after another under load on `wide`, and prints the waits."""
 
 import argparse
+import itertools
 import json
 import os
+import random
 import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from own_cluster import OwnCluster, print_heading, print_row
 
+Node = dict[str, Any]
+# Returns the process that takes a killed one's place.
+Fault = Callable[[OwnCluster, Node], subprocess.Popen[bytes] | None]
+
 VICTIMS = ["leader", "etcd-0", "builder-0", "storage-0"]
-FAULTS = [(victim, fault) for fault in (signal.SIGSTOP, signal.SIGKILL) for victim in VICTIMS]
 OUTAGE_S = 2.5
-TURN_S = 4
+STUTTER_S = 5
 CALM_S = 3
 
 
-def inflict(cluster: OwnCluster, victim: str, fault: signal.Signals) -> subprocess.Popen[bytes] | None:
-    """Returns the process that takes a killed one's place."""
-    nodes = cluster.objects("nodes")
-    node = next(node for node in nodes if (node["leader"] if victim == "leader" else node["name"] == victim))
-    os.kill(node["pid"], fault)
+def hand_over(cluster: OwnCluster, _: Node) -> None:
+    cluster.text("handover")
+
+
+def freeze(node: Node, seconds: float) -> None:
+    os.kill(node["pid"], signal.SIGSTOP)
+    time.sleep(seconds)
+    os.kill(node["pid"], signal.SIGCONT)
+
+
+def stutter(_: OwnCluster, node: Node) -> None:
+    end = time.monotonic() + STUTTER_S
+    while time.monotonic() < end:
+        freeze(node, random.uniform(0.05, 0.25))
+        time.sleep(random.uniform(0.02, 0.1))
+
+
+def pause(_: OwnCluster, node: Node) -> None:
+    freeze(node, OUTAGE_S)
+
+
+def kill(cluster: OwnCluster, node: Node) -> subprocess.Popen[bytes]:
+    os.kill(node["pid"], signal.SIGKILL)
     time.sleep(OUTAGE_S)
-    if fault == signal.SIGSTOP:
-        os.kill(node["pid"], signal.SIGCONT)
-        return None
     command = cluster.command("node", node["name"])
     return subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
+# With the seconds until the next.
+TURNS: list[tuple[str, Fault, int]] = [
+    ("leader", hand_over, 4),
+    ("leader", stutter, 6),
+    *((victim, pause, 4) for victim in VICTIMS),
+    *((victim, kill, 4) for victim in VICTIMS),
+]
+
+
+def find_node(cluster: OwnCluster, victim: str) -> Node:
+    nodes: list[Node] = cluster.objects("nodes")
+    return next(node for node in nodes if (node["leader"] if victim == "leader" else node["name"] == victim))
+
+
 def measure(cluster: OwnCluster, rate: int, restarted: list[subprocess.Popen[bytes]]) -> None:
-    bench = cluster.command("bench", "--json", "--rate", rate, "--seconds", CALM_S + TURN_S * len(FAULTS))
+    starts = list(itertools.accumulate((length for *_, length in TURNS), initial=CALM_S))
+    bench = cluster.command("bench", "--json", "--rate", rate, "--seconds", starts[-1])
     with subprocess.Popen(bench, stdout=subprocess.PIPE) as load:
         while not cluster.objects("status")[0]["saved"] and load.poll() is None:
             time.sleep(0.05)
         began = time.monotonic()
-        for turn, (victim, fault) in enumerate(FAULTS):
-            time.sleep(max(0.0, began + CALM_S + turn * TURN_S - time.monotonic()))
-            if process := inflict(cluster, victim, fault):
+        for start, (victim, fault, _) in zip(starts, TURNS):
+            time.sleep(max(0.0, began + start - time.monotonic()))
+            if process := fault(cluster, find_node(cluster, victim)):
                 restarted.append(process)
         figures = json.loads(load.communicate()[0])
-    print_heading("Node", "Fault", "The worst second's p99, ms")
-    for turn, (victim, fault) in enumerate(FAULTS):
-        seconds = figures["series"][CALM_S + turn * TURN_S :][:TURN_S]
-        print_row(victim, fault.name, round(max(second["p99_ms"] or 0 for second in seconds)))
+    print_heading("Node", "Fault", "Each second's p99, ms", "Refused")
+    for start, (victim, fault, length) in zip(starts, TURNS):
+        seconds = figures["series"][start : start + length]
+        waits = ", ".join(str(round(second["p99_ms"] or 0)) for second in seconds)
+        print_row(victim, fault.__name__, waits, sum(second["refused"] for second in seconds))
     print({name: figures[name] for name in ["saved", "refused", "incomplete", "waits", "failed_checks"]})
 
 

@@ -70,10 +70,9 @@ class Rig {
       : cluster_(delays),
         builders_(cluster_, config),
         seats_(cluster_, config, builders_, 0, {}),
-        packet_loss_(cluster_, config, config.nodes_of(Role::trigger).front()),
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
-        leader_({cluster_, cluster_, cluster_, builders_, seats_, packet_loss_, notes_, late_witnesses_,
+        leader_({cluster_, cluster_, cluster_, builders_, seats_,  notes_, late_witnesses_,
                  config, config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
@@ -242,7 +241,6 @@ class Rig {
   InstantCluster cluster_;
   BuilderWatch builders_;
   ShardSeats seats_;
-  PacketLoss packet_loss_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;
   Leader leader_;

@@ -64,10 +64,8 @@ Register::Reply parse_swap(const Json& reply) {
 
 class EtcdRegister final : public Register {
  public:
-  EtcdRegister(SocketWorld& world, std::unique_ptr<Gateway> gateway, const Config& config, std::string host,
-               std::function<bool()> loses_packets)
+  EtcdRegister(SocketWorld& world, std::unique_ptr<Gateway> gateway, const Config& config, std::string host)
       : world_(world),
-        loses_packets_(std::move(loses_packets)),
         gateway_(std::move(gateway)),
         members_(config.nodes_of(Role::etcd).size()),
         member_(world.random() % members_),
@@ -82,11 +80,10 @@ class EtcdRegister final : public Register {
     });
   }
 
+  void avoid_own_host() override { nearest_.give_way(world_.now()); }
+
  private:
   void call(std::string path, const Json& request, Reply (*parse)(const Json&), Callback done) {
-    if (loses_packets_()) {
-      nearest_.give_way(world_.now());
-    }
     auto finish = [this, parse, done = std::move(done), member = member_,
                    start = world_.now()](const std::optional<Json>& json) {
       Reply reply = json ? parse(*json) : Reply{};
@@ -122,7 +119,6 @@ class EtcdRegister final : public Register {
   }
 
   SocketWorld& world_;
-  std::function<bool()> loses_packets_;
   std::unique_ptr<Gateway> gateway_;
   uint32_t members_;
   uint32_t member_;        ///< It is kept for as long as it answers, and no nearer one is found.
@@ -134,12 +130,10 @@ class EtcdRegister final : public Register {
 
 }  // namespace
 
-Result<std::unique_ptr<Register>> connect_etcd(SocketWorld& world, const Config& config, std::string host,
-                                               std::function<bool()> loses_packets) {
+Result<std::unique_ptr<Register>> connect_etcd(SocketWorld& world, const Config& config, std::string host) {
   Result<std::unique_ptr<Gateway>> gateway = Gateway::create(world, config);
   PLUCK_TRY(gateway);
-  return std::make_unique<EtcdRegister>(world, std::move(*gateway), config, std::move(host),
-                                        std::move(loses_packets));
+  return std::make_unique<EtcdRegister>(world, std::move(*gateway), config, std::move(host));
 }
 
 }  // namespace pluck

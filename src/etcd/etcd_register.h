@@ -9,10 +9,7 @@
 namespace pluck {
 
 /// The Register in the cluster's etcd, which need not be up yet. Its callbacks run on the world's thread. The
-/// world and the configuration must outlive it. `host` is the caller's. `loses_packets` says whether that
-/// host does so now, and is called before each call.
-Result<std::unique_ptr<Register>> connect_etcd(
-    SocketWorld& world, const Config& config, std::string host,
-    std::function<bool()> loses_packets = [] { return false; });
+/// world and the configuration must outlive it. `host` is the caller's.
+Result<std::unique_ptr<Register>> connect_etcd(SocketWorld& world, const Config& config, std::string host);
 
 }  // namespace pluck

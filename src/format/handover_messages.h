@@ -19,6 +19,21 @@ inline constexpr Duration offer_lifetime = 1s;
 struct Probe {
   static constexpr MessageKind kind = 140;
   bool offers_lead = false;  ///< The sender leads, and will name the receiver once that is prepared.
+  uint64_t audition = 0;     ///< Unless it is zero, the sender leads and asks for one with this id.
+};
+
+/// A moment in which a standby has taken all the processor time that it could get.
+struct Audition {
+  uint64_t id = 0;
+  double loss = 0;  ///< The part of the time in which it could not run.
+};
+
+/// What a trigger node has measured of its machine. The sums are as in core/hold_ups.h.
+struct Pace {
+  bool is_willing = false;  ///< To take the lead from a slower node.
+  Duration halts{};
+  Duration path_hold_ups{};
+  Audition audition;
 };
 
 struct Fitness {
@@ -27,6 +42,7 @@ struct Fitness {
   std::optional<std::string> obstacle;
   /// It has caught up and connected since it was offered the lead.
   bool is_prepared = false;
+  Pace pace;
 };
 
 /// An operator's request to the leader, which answers with a HandoverState. It may be repeated.

@@ -27,6 +27,9 @@ class Register {
   virtual void read(Callback done) = 0;
   /// Atomically replaces `expected` by `desired`, which is not empty. Linearizable, whichever way it goes.
   virtual void swap(std::string expected, std::string desired, Callback done) = 0;
+  /// Advice that the network holds up the caller's host, so no member there should lead etcd. It may be
+  /// repeated at any rate.
+  virtual void avoid_own_host() {}
 };
 
 }  // namespace pluck

@@ -4,7 +4,6 @@
 #include "net/register.h"
 #include "net/world.h"
 #include "trigger/peers/builder_watch.h"
-#include "trigger/peers/packet_loss.h"
 
 namespace pluck {
 
@@ -23,7 +22,6 @@ struct TriggerContext {
   BlobStore& blobs;
   BuilderWatch& builders;
   ShardSeats& seats;
-  const PacketLoss& packet_loss;
   NoteWatch& notes;
   LateWitnesses& late_witnesses;
   const Config& config;

@@ -61,8 +61,7 @@ struct Office {
   RangeSet<uint32_t> silent_builders;
   /// If the count in `head` is out of date. Refusals are worth no page, and full disks get no idle ones.
   std::optional<RefusalCount> refusals;
-  /// The holder's host loses many packets, and invites a standby whose host does not to take over.
-  bool loses_packets = false;
+  bool loses_packets = false;  ///< Only nodes of version 3 set it, or heed it.
   /// As in PageHeader, for the pages up to `head` that none of them tells of yet, and their triggers' runs.
   std::vector<SlowCommit> slow_commits;
   RangeSet<RunNumber> slowed_runs;

@@ -6,7 +6,6 @@
 #include "etcd/etcd_register.h"
 #include "net/socket_world.h"
 #include "note/note_file.h"
-#include "trigger/peers/packet_loss.h"
 #include "trigger/shard_layout.h"
 #include "trigger/trigger_node.h"
 
@@ -24,11 +23,7 @@ Duration processor_time() {
 Result<> run_trigger(const Config& config, const Node& node) {
   const auto world = SocketWorld::create(config, node.id);
   PLUCK_TRY(world);
-  PacketLoss loss(**world, config, node);
-  const auto etcd = connect_etcd(**world, config, node.host, [&loss] {
-    loss.step();
-    return loss.is_heavy();
-  });
+  const auto etcd = connect_etcd(**world, config, node.host);
   PLUCK_TRY(etcd);
   const uint32_t threads = shard_threads(config, std::thread::hardware_concurrency());
   run_with_note(**world, config, node,

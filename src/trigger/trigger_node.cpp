@@ -20,17 +20,24 @@ class TriggerNode : public Machine {
       : blobs_(BlobStore::create(world, config)),
         builders_(world, config),
         seats_(world, config, builders_, shard_threads, processor_time),
-        packet_loss_(world, config, self),
         notes_(world, config),
         late_witnesses_(world, config, *blobs_, notes_),
         colleagues_(world, config, self),
-        succession_(world, colleagues_),
+        meter_(processor_time),
+        pace_(world.now()),
+        slowness_(world, colleagues_, pace_),
+        succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{world,           etcd,   *blobs_, builders_, seats_,          packet_loss_, notes_,
+        context_{world,           etcd,   *blobs_, builders_, seats_,           notes_,
                  late_witnesses_, config, self,    succession_.named()},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
-        standby_(std::make_unique<Standby>(context_)) {}
+        standby_(std::make_unique<Standby>(context_)) {
+    pace_.watch(meter_);
+ for (uint32_t shard = 0; shard < seats_.layout().size(); ++shard) {
+ pace_.watch(seats_[shard].meter());
+}
+  }
 
   void on_open(Peer peer) override {
     notes_.on_open(peer);
@@ -75,6 +82,7 @@ class TriggerNode : public Machine {
   }
 
   bool on_message(Peer peer, const Message& message) override {
+    meter_.on_wake(context_.world);
     if (message.kind == Noted::kind || NoteWatch::owns(peer)) {
       return notes_.on_message(peer, message);
     }
@@ -112,18 +120,28 @@ class TriggerNode : public Machine {
   }
 
   Instant step() override {
+    meter_.on_wake(context_.world);
+    const Instant due = step_parts();
+    meter_.on_sleep(context_.world.now(), due);
+    return due;
+  }
+
+ private:
+  Instant step_parts() {
     step_meter_.on_round(context_.world.now());
     change_role_if_due();
-    Instant due = std::min(builders_.step(), packet_loss_.step());
+    Instant due = std::min(builders_.step(), pace_.step(context_.world.now()));
+    if (slowness_.has_slow_paths()) {
+      context_.etcd.avoid_own_host();
+    }
     succession_.step(is_serving());
-    due = std::min(due, leader_ ? leader_->step() : standby_->step());
+    due = std::min(due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect()));
     answer_hellos();
     late_witnesses_.step();
     return std::min({due, notes_.step(), blobs_->step(),
                      colleagues_.step(std::bind_front(&Succession::probe_for, &succession_))});
   }
 
- private:
   bool is_serving() const { return leader_ && leader_->is_serving() && !leader_->is_deposed(); }
 
   void change_role_if_due() {
@@ -223,8 +241,12 @@ class TriggerNode : public Machine {
   }
 
   void answer(Peer peer, const Probe& probe) {
-    context_.world.send(peer,
-                        candidacy_.on_probe(probe, standby_.get(), [this] { return seats_.connect(); }));
+    Fitness fitness = candidacy_.on_probe(probe, standby_.get(), [this] { return seats_.connect(); });
+    fitness.pace = slowness_.own();
+    if (probe.audition != 0 && standby_) {
+      pace_.begin_audition(probe.audition, context_.world.now());
+    }
+    context_.world.send(peer, fitness);
   }
 
   void answer(Peer peer, const AskHandover& ask) {
@@ -262,10 +284,12 @@ class TriggerNode : public Machine {
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
   ShardSeats seats_;
-  PacketLoss packet_loss_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;
   Colleagues colleagues_;
+  ThreadMeter meter_;
+  OwnPace pace_;
+  Slowness slowness_;
   Succession succession_;
   Candidacy candidacy_;
   TriggerContext context_;

@@ -4,7 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness import processes
 from harness.layout import THREE_SERVERS
+from harness.waiting import eventually
 
 
 def standbys(cluster):
@@ -45,3 +47,24 @@ def test_an_operators_mistakes_leave_the_lead_where_it_is(running):
     with ThreadPoolExecutor() as pool:
         assert list(pool.map(blamed, [[dead], [frozen], []])) == [{dead}, {frozen}, {dead, frozen}]
     assert (cluster.leader(), cluster.status()["epoch"]) == (leader, epoch)
+
+
+def offers(cluster):
+    return sum(
+        log.read_text().count("offering the lead") for log in cluster.root.glob("state/logs/trigger-*")
+    )
+
+
+def test_the_lead_leaves_a_slow_machine_once_another_is_quicker(running):
+    cluster = running(hosts=THREE_SERVERS)
+    leader, (slow, recovering) = cluster.leader(), standbys(cluster)
+    pids = cluster.pids(leader, slow, recovering)
+    processes.prefer(pids)
+    with cluster.load() as load:
+        with processes.stuttering(pids, 0.09, 0.03):
+            load.run_for(3)
+            assert offers(cluster) == 0
+        with processes.stuttering(pids[:2], 0.09, 0.03):
+            eventually(lambda: cluster.leader() == recovering, "a hand-over")
+            load.flows()
+    cluster.check()

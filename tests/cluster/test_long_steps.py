@@ -52,13 +52,13 @@ def restart_trigger_nodes(cluster, env):
         cluster.wait_until_healthy()
 
 
-def slow_down_leader(cluster):
-    """Its steps take ten times as long, so a step that is too long on some machines is so on all."""
+def slow_down_trigger_nodes(cluster):
+    """Their steps take ten times as long, so a step that is too long on some machines is so on all."""
     restart_trigger_nodes(
         cluster, {**preloading(compiled("slow_thread")), "SLOW_THREAD_SWITCHES": str(cluster.root)}
     )
-    (pid,) = cluster.pids(cluster.leader())
-    (cluster.root / str(pid)).touch()
+    for pid in cluster.pids(*cluster.names("trigger")):
+        (cluster.root / str(pid)).touch()
 
 
 def builders_seconds(cluster):
@@ -135,7 +135,7 @@ def test_a_record_with_millions_of_gaps_costs_no_takeover(running, cleanup):
     cluster = running(detector=detector, readouts=4, faults=faults, settings=settings)
     for name in cluster.names("storage"):  # They take gigabytes, so not even a failure keeps them.
         cleanup.callback(shutil.rmtree, cluster.folder(name), ignore_errors=True)
-    slow_down_leader(cluster)
+    slow_down_trigger_nodes(cluster)
     reign, begin = Reign(cluster), now()
     client = cluster.client([window("a", begin, begin + 5 * SECOND, send=0, modules="all")], timeout=60)
     client.wait_for("accepted")

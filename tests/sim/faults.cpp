@@ -48,6 +48,26 @@ void Faults::pause(NodeId place, Duration length) {
   end_after(length, [&world] { world.resume(); });
 }
 
+void Faults::starve(const Node& node, int64_t stretch, Duration length) {
+  loop_.trace("FAULT: {} is {} times as slow for {:.3f} s", node.name, stretch, seconds(length));
+  SimWorld& world = cluster_.world(node);
+  world.set_stretch(stretch);
+  end_after(length, [&world] { world.set_stretch(1); });
+}
+
+void Faults::stutter(const Node& node, Duration halt, Duration run, Duration length) {
+  const auto is_over = std::make_shared<bool>();
+  end_after(length, [is_over] { *is_over = true; });
+  halt_again(node.id, halt, run, is_over);
+}
+
+void Faults::halt_again(NodeId place, Duration halt, Duration run, const std::shared_ptr<bool>& is_over) {
+  if (!*is_over) {
+    pause(place, halt);
+    loop_.after(halt + run, [=, this] { halt_again(place, halt, run, is_over); });
+  }
+}
+
 void Faults::power_off(const std::string& host, Duration length) {
   loop_.trace("FAULT: the host of {} has no power for {:.3f} s", host, seconds(length));
   cluster_.power_off(host);
@@ -116,6 +136,12 @@ void Faults::lose_packets(double loss, Duration length) {
   loop_.trace("FAULT: {} of packets are lost for {:.3f} s", loss, seconds(length));
   cluster_.network.conditions.loss = loss;
   end_after(length, [this] { cluster_.network.conditions.loss = 0; });
+}
+
+void Faults::lose_packets_to(NodeId place, double loss, Duration length) {
+  loop_.trace("FAULT: {} of packets to {} are lost for {:.3f} s", loss, name(place), seconds(length));
+  cluster_.network.set_incoming_loss(place, loss);
+  end_after(length, [=, this] { cluster_.network.set_incoming_loss(place, 0); });
 }
 
 void Faults::skew_clock(const std::string& host, Duration offset) {

@@ -37,6 +37,10 @@ class Faults {
   // `place` is a node or a client.
   void crash(const Node& node, Duration length);
   void pause(NodeId place, Duration length);
+  /// Its work takes this many times as long.
+  void starve(const Node& node, int64_t stretch, Duration length);
+  /// It is frozen for `halt` and runs for `run`, by turns.
+  void stutter(const Node& node, Duration halt, Duration run, Duration length);
   void power_off(const std::string& host, Duration length);
   /// One way only.
   void cut(NodeId from, NodeId to, Duration length);
@@ -47,6 +51,7 @@ class Faults {
   void delay(NodeId place, Duration extra, Duration length);
   void reset_a_connection(NodeId place);
   void lose_packets(double loss, Duration length);
+  void lose_packets_to(NodeId place, double loss, Duration length);
   /// Before the nodes start.
   void skew_clock(const std::string& host, Duration offset);
   void jump_clock(const std::string& host, Duration offset, Duration length);
@@ -86,6 +91,7 @@ class Faults {
   void end_after(Duration length, std::function<void()> undo);
   void set_clock(const std::string& host, Duration offset);
   void lose_time(const std::string& host, double rate, Duration since, const std::shared_ptr<bool>& is_over);
+  void halt_again(NodeId place, Duration halt, Duration run, const std::shared_ptr<bool>& is_over);
   void excuse(NodeId place, Duration length);
   void garble(std::vector<Message>& messages);
   const std::string& name(NodeId place) const { return cluster_.network.name(place); }

@@ -43,6 +43,7 @@ std::vector<Havoc::Strike> Havoc::process_faults() {
       [this] { stall_role(); },
       [this] { cut_all_power(); },
       [this] { hand_over(); },
+      [this] { slow_down_a_trigger_node(); },
       [this] { ambush(); },
       [this] { ambush(); },
   };
@@ -122,6 +123,21 @@ void Havoc::hand_over() {
   if (random_.chance(0.3)) {
     trial_.loop.after(random_.between(40ms, 150ms),
                       lifetime_.guard([=, this] { faults_.knock_out(random_.pick(nodes), any_length()); }));
+  }
+}
+
+/// For long enough that the lead may leave it.
+void Havoc::slow_down_a_trigger_node() {
+  const Node& node =
+      random_.chance(0.7) ? trial_.leader() : random_.pick(trial_.config.nodes_of(Role::trigger));
+  const Duration length = random_.between(500ms, 4s);
+  switch (random_.below(3)) {
+    case 0:
+      return faults_.starve(node, random_.between(20, 1000), length);
+    case 1:
+      return faults_.stutter(node, length / 10, random_.spread(10ms, 300ms), length);
+    default:
+      return faults_.lose_packets_to(node.id, random_.one_of({0.05, 0.3}), length);
   }
 }
 

@@ -28,6 +28,7 @@ class Havoc {
   void stall_role();
   void cut_all_power();
   void hand_over();
+  void slow_down_a_trigger_node();
   void partition();
   void ambush();
   void lose_disk();

@@ -17,7 +17,7 @@ class SimProcess {
   explicit SimProcess(SimLoop& loop) : loop_(loop), born_(loop.random().between(1s, 1000h)) {}
   /// A further thread of that process, which is frozen and dies with it.
   explicit SimProcess(SimProcess* parent)
-      : loop_(parent->loop_), born_(parent->born_), alive_(parent->alive_), paused_(parent->paused_) {
+      : loop_(parent->loop_), main_(parent), born_(parent->born_), alive_(parent->alive_), paused_(parent->paused_) {
     parent->threads_.push_back(this);
   }
   SimProcess(const SimProcess&) = delete;
@@ -48,11 +48,19 @@ class SimProcess {
   void wake() {
     if (!woken_) {
       woken_ = true;
-      loop_.after(step_time_ + loop_.random().between(1us, 50us), [this] { take_batch(); });
+      const Duration work = step_time_ + loop_.random().between(1us, 50us);
+      loop_.after(work * main_->stretch_, [this, work] {
+        processor_time_ += work;
+        take_batch();
+      });
     }
   }
   /// Makes each batch of events and its step take this long, so that the process can run out of time.
   void set_step_time(Duration length) { step_time_ = length; }
+  /// Makes each take this many times its processor time.
+  void set_stretch(int64_t factor) { stretch_ = factor; }
+  /// Of the thread that is running.
+  Duration processor_time() const { return main_->running_->processor_time_; }
 
   void pause() {
     paused_ = true;
@@ -85,6 +93,7 @@ class SimProcess {
 
   void take_batch() {
     woken_ = false;
+    main_->running_ = this;
     for (size_t left = inbox_.size(); left > 0 && runnable(); --left) {
       const std::function<void()> work = std::move(inbox_.front());
       inbox_.pop_front();
@@ -96,6 +105,7 @@ class SimProcess {
   }
 
   void step() {
+    main_->running_ = this;
     wanted_ = machine_->step();
     set_alarm();
   }
@@ -119,8 +129,12 @@ class SimProcess {
   }
 
   SimLoop& loop_;
+  SimProcess* main_ = this;
+  const SimProcess* running_ = this;
   Duration born_;
   Duration step_time_{};
+  int64_t stretch_ = 1;
+  Duration processor_time_{};
   Machine* machine_ = nullptr;
   std::vector<SimProcess*> threads_;
   std::deque<std::function<void()>> inbox_;

@@ -162,6 +162,8 @@ class SimNetwork {
   }
   /// Adds to the delay of all that the node sends.
   void set_delay(NodeId node, Duration extra) { places_.at(node.value).extra_delay = extra; }
+  /// With this chance, a message to the node has to be sent again after a whole timeout.
+  void set_incoming_loss(NodeId node, double loss) { places_.at(node.value).incoming_loss = loss; }
   /// Makes the host's clock jump to this far ahead of the true time.
   void set_clock_offset(const std::string& host, Duration offset) { hosts_[host].clock_offset = offset; }
 
@@ -184,6 +186,7 @@ class SimNetwork {
     SimWorld* world = nullptr;
     bool powered = true;
     Duration extra_delay{};
+    double incoming_loss = 0;
     Duration sending_until{};
   };
 
@@ -208,6 +211,9 @@ class SimNetwork {
     SimRandom& random = loop_.random();
     const Duration resent =
         random.chance(conditions.loss) ? random.spread(1ms, conditions.retransmission) : 0ns;
+    if (const double loss = places_[to.value].incoming_loss; loss > 0 && random.chance(loss)) {
+      sent += conditions.retransmission;
+    }
     return sent + conditions.delay + place.extra_delay + resent + random.between(0ns, conditions.jitter);
   }
 

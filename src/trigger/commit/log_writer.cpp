@@ -413,7 +413,6 @@ Instant LogWriter::swap_if_due(Instant now) {
   Office desired = office_;
   desired.beat = ++started_beat_;
   desired.stalled = !context_.is_fit_to_lead();
-  desired.loses_packets = context_.packet_loss.is_heavy();
   // What is not committed comes again from its clients. After a stall its samples might be gone by then.
   desired.successor = delay() < context_.config.buffer / 2 ? context_.successor : std::nullopt;
   desired.silent_readouts = hooks_.silent_readouts();

@@ -6,37 +6,43 @@
 namespace pluck {
 
 HandoverState Succession::request(std::optional<uint32_t> successor) {
+  const auto is_wanted = [=](const Colleague& one) { return !successor || one.node->index == successor; };
+  if (const Colleague* const best = colleagues_.best(is_wanted); best != nullptr && !offer_) {
+    spdlog::info("offering the lead to {} on an operator's word", best->node->name);
+    offer_ = {best, world_.now()};
+  }
+  if (offer_) {
+    return {named_ ? "the leader cannot commit"
+                   : fmt::format("{} has not caught up with the log", offer_->to->node->name)};
+  }
   std::vector<std::string> obstacles;
   for (const Colleague& colleague : colleagues_.all()) {
-    if (successor.value_or(colleague.node->index) != colleague.node->index) {
-      continue;
-    }
-    if (std::optional<std::string> obstacle = colleagues_.obstacle_of(colleague)) {
-      obstacles.push_back(std::move(*obstacle));
-    } else if (!offer_) {
-      offer_to(colleague, "an operator has asked for it");
+    if (is_wanted(colleague)) {
+      obstacles.push_back(colleagues_.obstacle_of(colleague).value_or(""));
     }
   }
-  if (!offer_) {
-    return {obstacles.empty() ? "that is no standby" : fmt::to_string(fmt::join(obstacles, ", and "))};
-  }
-  return {named_ ? "the leader cannot commit"
-                 : fmt::format("{} has not caught up with the log", offer_->to->node->name)};
-}
-
-void Succession::offer_to(const Colleague& colleague, std::string_view reason) {
-  spdlog::info("offering the lead to {}: {}", colleague.node->name, reason);
-  offer_ = {&colleague, world_.now()};
+  return {fmt::to_string(fmt::join(obstacles, ", and "))};
 }
 
 Probe Succession::probe_for(const Node& colleague) const {
-  return {.offers_lead = offer_ && offer_->to->node->id == colleague.id};
+  return {.offers_lead = offer_ && offer_->to->node->id == colleague.id,
+          .audition = leads_since_ != never ? slowness_.audition() : 0};
 }
 
 void Succession::step(bool leads) {
-  if (offer_ &&
-      (!leads || world_.now() >= offer_->since + offer_lifetime || colleagues_.obstacle_of(*offer_->to))) {
+  const Instant now = world_.now();
+  // A slow node may learn late that its last swap has succeeded.
+  if (!leads && std::exchange(found_slow_at_, Instant::min()) > now - 3 * offer_lifetime) {
+    slowness_.begin_rest(now - leads_since_);
+  }
+  leads_since_ = leads ? std::min(leads_since_, now) : never;
+  if (offer_ && (!leads || now >= offer_->since + offer_lifetime || colleagues_.obstacle_of(*offer_->to))) {
     offer_.reset();
+  }
+  if (const auto verdict = leads && !offer_ ? slowness_.judge() : std::nullopt) {
+    spdlog::warn("offering the lead to {}: {}", verdict->quicker->node->name, verdict->cause);
+    offer_ = {verdict->quicker, now};
+    found_slow_at_ = now;
   }
   const bool is_taken = offer_ && offer_->to->asked_at >= offer_->since && offer_->to->fitness.is_prepared;
   named_ = is_taken ? std::optional(offer_->to->node->index) : std::nullopt;

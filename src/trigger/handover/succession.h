@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "trigger/handover/colleagues.h"
+#include "trigger/handover/slowness.h"
 
 namespace pluck {
 
@@ -18,7 +18,8 @@ namespace pluck {
 /// nothing is given up, and after it any node takes over if the successor does not.
 class Succession {
  public:
-  Succession(const World& world, const Colleagues& colleagues) : world_(world), colleagues_(colleagues) {}
+  Succession(const World& world, const Colleagues& colleagues, Slowness& slowness)
+      : world_(world), colleagues_(colleagues), slowness_(slowness) {}
 
   /// Begins a hand-over to that node or to the best standby, unless something stands in the way.
   HandoverState request(std::optional<uint32_t> successor);
@@ -27,6 +28,7 @@ class Succession {
   /// The node that the next swap is to name.
   const std::optional<uint32_t>& named() const { return named_; }
 
+  /// It also begins a hand-over if this node's machine is slow.
   void step(bool leads);
 
  private:
@@ -36,10 +38,11 @@ class Succession {
     Instant since;
   };
 
-  void offer_to(const Colleague& colleague, std::string_view reason);
-
   const World& world_;
   const Colleagues& colleagues_;
+  Slowness& slowness_;
+  Instant leads_since_ = never;
+  Instant found_slow_at_ = Instant::min();
   std::optional<Offer> offer_;
   std::optional<uint32_t> named_;
 };

@@ -99,6 +99,9 @@ void ShardSeat::on_close(Peer peer) {
 
 /// Answers to an earlier shard may come while there is none.
 bool ShardSeat::on_message(Peer peer, const Message& message) {
+  if (!is_inline()) {
+ meter_.on_wake(world_);
+}
   if (const auto builder = watched_builder(peer); builder && message.kind == BuilderState::kind) {
     return dispatch<BuilderState>(
         message, [&](BuilderState state) { builders_->on_state(*builder, std::move(state)); });
@@ -110,6 +113,7 @@ Instant ShardSeat::step() {
   if (is_inline()) {
     return shard_->step();
   }
+  meter_.on_wake(world_);
   if (!step_meter_) {
     step_meter_.emplace(processor_time_, world_.now());
   }
@@ -128,6 +132,7 @@ Instant ShardSeat::step() {
       });
     }
   }
+  meter_.on_sleep(world_.now(), due);
   return due;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 
+#include "trigger/handover/thread_meter.h"
 #include "trigger/shard/shard.h"
 #include "trigger/standby/step_meter.h"
 
@@ -29,6 +30,8 @@ class ShardSeat final : public Machine {
   std::optional<ShardReport> take_report();
   /// As in StepMeter, when the last report was made.
   Forbearance forbearance() const { return forbearance_; }
+  /// Of its own thread, if it has one.
+  ThreadMeter& meter() { return meter_; }
 
   // For the seat's thread.
   void on_open(Peer peer) override;
@@ -53,6 +56,7 @@ class ShardSeat final : public Machine {
   // Of the seat's thread.
   World& world_;
   StepMeter::ProcessorTime processor_time_;
+  ThreadMeter meter_{processor_time_};
   std::optional<StepMeter> step_meter_;
   std::optional<BuilderWatch> own_builders_;
   BuilderWatch* builders_;  ///< Null until a thread has connected.

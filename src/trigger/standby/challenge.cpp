@@ -8,7 +8,6 @@ constexpr Duration patience = 600ms;
 /// A storage node's answer that comes so soon may have been under way when it failed.
 constexpr Duration time_under_way = 100ms;
 constexpr Duration rest_after_deposal = 10s;
-constexpr Duration long_rest_after_deposal = 60s;
 
 bool lasts(Silence& reason, bool holds, Duration length, Instant now) {
   if (holds) {
@@ -22,9 +21,7 @@ bool lasts(Silence& reason, bool holds, Duration length, Instant now) {
 }  // namespace
 
 Challenge::Challenge(const TriggerContext& context, bool was_deposed)
-    : context_(context),
-      heeds_clients_from_(context.world.now() + (was_deposed ? rest_after_deposal : 0s)),
-      heeds_loss_from_(context.world.now() + (was_deposed ? long_rest_after_deposal : 0s)) {}
+    : context_(context), heeds_clients_from_(context.world.now() + (was_deposed ? rest_after_deposal : 0s)) {}
 
 bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_stranded_client, Duration extra) {
   const Instant now = context_.world.now();
@@ -42,9 +39,7 @@ bool Challenge::is_due(const Office& office, TriggerId accepted, bool has_strand
   // Only one side of a cut can be served, so a leader that takes other clients' triggers stays.
   const bool is_idle = std::exchange(accepted_, accepted) == accepted;
   const bool strands_clients = is_fit && is_idle && has_stranded_client && now >= heeds_clients_from_;
-  const bool loses_fewer =
-      is_fit && office.loses_packets && now >= heeds_loss_from_ && context_.packet_loss.is_slight();
-  return std::max({loses_fewer, hears_more_storage(office, extra) && is_fit,
+  return std::max({hears_more_storage(office, extra) && is_fit,
                    lasts(stall_, is_fit && office.stalled, patience + extra, now),
                    lasts(better_reach_, reaches_more, reach_patience + extra, now),
                    lasts(stranding_, strands_clients, patience + extra, now)});

@@ -7,8 +7,7 @@
 namespace pluck {
 
 /// A standby's reasons to take over from a leader that still writes to etcd, but is cut off from something
-/// that the standby reaches, or loses packets. A cut has to last a while, since connections come and go at
-/// different times.
+/// that the standby reaches. A cut has to last a while, since connections come and go at different times.
 class Challenge {
  public:
   Challenge(const TriggerContext& context, bool was_deposed);
@@ -27,8 +26,6 @@ class Challenge {
   TriggerId accepted_;
   /// Clients on both sides of a cut must not make two nodes depose each other without a pause.
   Instant heeds_clients_from_;
-  /// Nor must loss that follows the leader's traffic from host to host.
-  Instant heeds_loss_from_;
   Silence stall_;
   Silence better_reach_;
   Silence stranding_;

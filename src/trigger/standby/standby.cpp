@@ -31,7 +31,8 @@ Standby::Standby(const TriggerContext& context, bool was_deposed, Forbearance fo
       challenge_(context, was_deposed),
       forbearance_(forbearance) {}
 
-Instant Standby::step() {
+Instant Standby::step(bool goes_last) {
+  goes_last_ = goes_last;
   relay_.step();
   const Instant now = context_.world.now();
   const std::optional<Office> desired = claiming_ || mandate_ ? std::nullopt : next_claim();
@@ -205,9 +206,7 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
 
 bool Standby::leader_has_failed(const Office& office) {
   const LogState& state = follower_.ledger().header.state;
-  // A node that loses packets lets the others go first.
-  const Duration extra =
-      forbearance_.at(context_.world.now()) + (context_.packet_loss.is_heavy() ? takeover_delay : 0ms);
+  const Duration extra = forbearance_.at(context_.world.now()) + (goes_last_ ? takeover_delay : 0ms);
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
          office.successor.value_or(office.holder) == context_.self.index ||

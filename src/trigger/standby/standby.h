@@ -31,7 +31,8 @@ class Standby {
 
   explicit Standby(const TriggerContext& context, bool was_deposed = false, Forbearance forbearance = {});
 
-  Instant step();
+  /// With `goes_last` it lets the others come first in a takeover.
+  Instant step(bool goes_last);
   /// Something once this node has won the office.
   std::optional<Mandate> take_mandate() { return std::exchange(mandate_, std::nullopt); }
 
@@ -89,6 +90,7 @@ class Standby {
   Instant vacant_since_ = never;
   Instant seen_at_;
   std::optional<RunClock::Handover> run_clock_;  ///< From the office.
+  bool goes_last_ = false;
   bool is_rereading_ = false;
   bool calling_ = false;
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.

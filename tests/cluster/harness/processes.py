@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import signal
+import threading
 from pathlib import Path
 
 from .waiting import eventually
@@ -59,6 +60,26 @@ def pause(pids):
     """A thread stops only when it next runs, and first ends a write that it has begun."""
     send(pids, signal.SIGSTOP)
     eventually(lambda: all(_thread_states(pid) <= set("TZX") for pid in pids), f"{pids} to stop", every=0.001)
+
+
+@contextlib.contextmanager
+def stuttering(pids, halt_s, run_s):
+    """They are frozen and run by turns."""
+    over = threading.Event()
+
+    def stutter():
+        while not over.wait(run_s):
+            send(pids, signal.SIGSTOP)
+            over.wait(halt_s)
+            send(pids, signal.SIGCONT)
+
+    thread = threading.Thread(target=stutter)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
 
 
 def kill(pids):

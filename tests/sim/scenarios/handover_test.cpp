@@ -122,5 +122,94 @@ TEST_P(Scenario, ALeaderThatCannotCommitKeepsItsTriggersInsteadOfHandingOver) {
   EXPECT_EQ(answered(attempt).complete, true);
 }
 
+using Handicap = std::function<void(const Node&, Duration length)>;
+
+/// One of each kind, of a random strength.
+std::vector<Handicap> handicaps(Trial& trial) {
+  SimRandom& random = trial.loop.random();
+  Faults& faults = trial.faults;
+  const Duration halt = random.spread(60ms, 400ms);
+  return {[&, stretch = random.between(500, 1000)](const Node& node, Duration length) {
+            faults.starve(node, stretch, length);
+          },
+          [&, halt, run = random.between(40ms, halt)](const Node& node, Duration length) {
+            faults.stutter(node, halt, run, length);
+          },
+          [&, loss = random.one_of({0.15, 0.3})](const Node& node, Duration length) {
+            faults.lose_packets_to(node.id, loss, length);
+          },
+          [&, extra = random.spread(60ms, 200ms)](const Node& node, Duration length) {
+            faults.delay(node.id, extra, length);
+          }};
+}
+
+TEST_P(Scenario, TheLeadLeavesASlowMachineAndStaysAway) {
+  Trial& trial = begin();
+  const Node& slow = trial.leader();
+  const Epoch before = trial.office().epoch;
+  handicaps(trial).at(GetParam() % 4)(slow, 1h);
+  {
+    const Workload workload(trial, steady);
+    ASSERT_TRUE(names_a_successor(trial, 3s));
+    trial.run_for(1s);
+  }
+  EXPECT_LT(seconds(longest_wait_while(trial, [&] { trial.run_for(2s); })), 0.1);
+  EXPECT_NE(trial.leader().name, slow.name);
+  EXPECT_EQ(trial.office().epoch, before + 1);
+}
+
+TEST_P(Scenario, TheLeadPassesOverAStandbyThatWouldBeAsSlow) {
+  Trial& trial = begin();
+  const Epoch before = trial.office().epoch;
+  const Node& sound = next_standby(trial, 1 + GetParam() % 2);
+  trial.cluster.world(trial.leader()).set_step_time(2ms);
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.starve(node, node.id == sound.id ? 1 : 4, 1h);
+  }
+  longest_wait_while(trial, [&] { trial.run_for(3s); });
+  EXPECT_EQ(trial.leader().name, sound.name);
+  EXPECT_EQ(trial.office().epoch, before + 1);
+}
+
+TEST_P(Scenario, TheLeadStaysWhenAllThreeMachinesAreSlow) {
+  Trial& trial = begin();
+  const Epoch before = trial.office().epoch;
+  const Handicap handicap = handicaps(trial).at(GetParam() % 4);
+  const Workload workload(trial, {});
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    handicap(node, 1h);
+    trial.run_for(trial.loop.random().between(0ms, 50ms));
+  }
+  trial.run_for(20s);
+  EXPECT_EQ(trial.office().epoch, before);
+}
+
+TEST_P(Scenario, TheLeadStaysThroughAnOverloadAndSingleHoldUps) {
+  Trial& trial = begin();
+  const Epoch before = trial.office().epoch;
+  const NodeId leader = trial.leader().id;
+  const Workload workload(trial, {});
+  trial.cluster.network.world(leader).set_step_time(80ms);
+  trial.run_for(5s);
+  trial.cluster.network.world(leader).set_step_time(0ms);
+  trial.faults.pause(leader, 400ms);
+  trial.run_for(3s);
+  trial.faults.cut(leader, next_standby(trial, 1).id, 2s);
+  trial.faults.cut(leader, next_standby(trial, 2).id, 2s);
+  trial.run_for(5s);
+  EXPECT_EQ(trial.office().epoch, before);
+}
+
+TEST_P(Scenario, SlownessThatFollowsTheLeadMovesItEverMoreSeldom) {
+  Trial& trial = begin();
+  const Epoch before = trial.office().epoch;
+  for (const Duration end = trial.loop.elapsed() + 45s; trial.loop.elapsed() < end;
+       trial.loop.run_for(100ms)) {
+    trial.faults.delay(trial.leader().id, 100ms, 99ms);
+  }
+  EXPECT_GE(trial.office().epoch, before + 2);
+  EXPECT_LE(trial.office().epoch, before + 6);
+}
+
 }  // namespace
 }  // namespace pluck::sim
