@@ -57,7 +57,7 @@ def kill(cluster: OwnCluster, node: Node) -> subprocess.Popen[bytes]:
 # With the seconds until the next.
 TURNS: list[tuple[str, Fault, int]] = [
     ("leader", hand_over, 4),
-    ("leader", stutter, 6),
+    *((victim, stutter, 6) for victim in VICTIMS),
     *((victim, pause, 4) for victim in VICTIMS),
     *((victim, kill, 4) for victim in VICTIMS),
 ]

@@ -72,8 +72,8 @@ class Rig {
         seats_(cluster_, config, builders_, 0, {}),
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
-        leader_({cluster_, cluster_, cluster_, builders_, seats_,  notes_, late_witnesses_,
-                 config, config.nodes_of(Role::trigger).front()},
+        leader_({cluster_, cluster_, cluster_, builders_, seats_, notes_, late_witnesses_, config,
+                 config.nodes_of(Role::trigger).front()},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
         excess_(excess) {

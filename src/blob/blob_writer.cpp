@@ -157,8 +157,8 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const bool spared = !is_page && view_.is_control(node);
     const bool unheard = std::ranges::count(unheard_by_leader_, node) > 0;
     const bool slow = is_slow(node, urgency);
-    // A rest of a control node would send pages among the packs, where they wait longer still.
-    const LogDuty duty = is_page ? view_.duties()[node.value] : LogDuty::none;
+    const LogDuty duty =
+        is_page && !control_delays_.lags(node, world_.now()) ? view_.duties()[node.value] : LogDuty::none;
     const bool is_late = is_page && targets_[node.value].windows[pages].late > 0;
     const bool fuller = !is_page && view_.is_much_fuller(node);
     // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
@@ -347,6 +347,11 @@ Duration BlobWriter::late_after(Urgency urgency) const {
 
 void BlobWriter::note_delay(StorageId node, const Flight& flight) {
   const Duration delay = world_.now() - flight.sent_at;
+  if (flight.put.urgency == pages && view_.is_control(node)) {
+    control_delays_.note_control(node, delay, world_.now());
+  } else if (flight.put.urgency == pages) {
+    control_delays_.note_other(delay, world_.now());
+  }
   if (view_.is_local(node)) {
     local_delay_.note(delay);
     return;

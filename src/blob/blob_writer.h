@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "blob/control_delays.h"
 #include "blob/storage_view.h"
 #include "blob/third_copier.h"
 #include "blob/typical_delay.h"
@@ -158,6 +159,7 @@ class BlobWriter {
   /// hardly affects.
   std::vector<TypicalDelay> delays_;
   TypicalDelay local_delay_;
+  ControlDelays control_delays_;
   Duration round_trip_{};  ///< To the other host that was last sent a copy.
   /// When the latest bulk copies on other hosts were acknowledged, and their sizes.
   std::vector<std::pair<Instant, uint64_t>> recent_bulk_;

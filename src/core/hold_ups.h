@@ -16,6 +16,9 @@ class HoldUps {
   /// With this sum they are no accident.
   static constexpr Duration many = 3 * most_for_one;
 
+  /// Whether the one sum is clearly less than the other.
+  static bool are_few(Duration sum, Duration other) { return sum <= other / 4; }
+
   void note(Duration wait, Instant now) {
     if (wait >= shortest) {
       sum_ = std::min(at(now) + std::min(wait, most_for_one), 2 * many);

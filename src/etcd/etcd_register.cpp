@@ -69,14 +69,17 @@ class EtcdRegister final : public Register {
         gateway_(std::move(gateway)),
         members_(config.nodes_of(Role::etcd).size()),
         member_(world.random() % members_),
-        nearest_(*gateway_, config, std::move(host), [this](uint32_t member) { member_ = member; }) {}
+        nearest_(world, *gateway_, config, std::move(host), [this](uint32_t member) { member_ = member; }) {}
 
   void read(Callback done) override { call("/v3/kv/range", {{"key", key()}}, parse_read, std::move(done)); }
 
   void swap(std::string expected, std::string desired, Callback done) override {
     PLUCK_CHECK(!desired.empty());
     nearest_.before_write([this, request = swap_request(expected, desired), done = std::move(done)] {
-      call("/v3/kv/txn", request, parse_swap, done);
+      call("/v3/kv/txn", request, parse_swap, [this, done, start = world_.now()](Reply reply) {
+        nearest_.note_write(world_.now() - start, reply.outcome == Outcome::swapped);
+        done(std::move(reply));
+      });
     });
   }
 
@@ -92,9 +95,6 @@ class EtcdRegister final : public Register {
         return;
       }
       failures_ = 0;
-      if (reply.outcome == Outcome::swapped) {
-        nearest_.note_write();
-      }
       limit_ = std::clamp<Duration>(3 * (world_.now() - start), least_limit, most_limit);
       done(std::move(reply));
     };

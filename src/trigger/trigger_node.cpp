@@ -28,15 +28,15 @@ class TriggerNode : public Machine {
         slowness_(world, colleagues_, pace_),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{world,           etcd,   *blobs_, builders_, seats_,           notes_,
+        context_{world,           etcd,   *blobs_, builders_,          seats_, notes_,
                  late_witnesses_, config, self,    succession_.named()},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {
     pace_.watch(meter_);
- for (uint32_t shard = 0; shard < seats_.layout().size(); ++shard) {
- pace_.watch(seats_[shard].meter());
-}
+    for (uint32_t shard = 0; shard < seats_.layout().size(); ++shard) {
+      pace_.watch(seats_[shard].meter());
+    }
   }
 
   void on_open(Peer peer) override {

@@ -17,7 +17,11 @@ class SimProcess {
   explicit SimProcess(SimLoop& loop) : loop_(loop), born_(loop.random().between(1s, 1000h)) {}
   /// A further thread of that process, which is frozen and dies with it.
   explicit SimProcess(SimProcess* parent)
-      : loop_(parent->loop_), main_(parent), born_(parent->born_), alive_(parent->alive_), paused_(parent->paused_) {
+      : loop_(parent->loop_),
+        main_(parent),
+        born_(parent->born_),
+        alive_(parent->alive_),
+        paused_(parent->paused_) {
     parent->threads_.push_back(this);
   }
   SimProcess(const SimProcess&) = delete;

@@ -3,8 +3,6 @@
 namespace pluck {
 namespace {
 
-/// A standby's hold-ups are few if the leader's are this many times as much.
-constexpr int hold_up_ratio = 4;
 /// It must get this many times the leader's processor time, and lose that much less.
 constexpr double least_gain = 1.5;
 /// Of two threads on one host, one may share a core for a while, and so get half as much as the other.
@@ -18,7 +16,7 @@ constexpr Duration shortest_rest = 10s;
 constexpr Duration longest_rest = 1h;
 
 bool has_few_hold_ups(const Pace& pace, Duration leaders) {
-  return std::max(pace.halts, pace.path_hold_ups) <= leaders / hold_up_ratio;
+  return HoldUps::are_few(std::max(pace.halts, pace.path_hold_ups), leaders);
 }
 
 }  // namespace

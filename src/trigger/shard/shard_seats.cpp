@@ -100,8 +100,8 @@ void ShardSeat::on_close(Peer peer) {
 /// Answers to an earlier shard may come while there is none.
 bool ShardSeat::on_message(Peer peer, const Message& message) {
   if (!is_inline()) {
- meter_.on_wake(world_);
-}
+    meter_.on_wake(world_);
+  }
   if (const auto builder = watched_builder(peer); builder && message.kind == BuilderState::kind) {
     return dispatch<BuilderState>(
         message, [&](BuilderState state) { builders_->on_state(*builder, std::move(state)); });

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "etcd/etcd_register.h"
 #include "etcd/gateway.h"
@@ -105,10 +106,33 @@ class RealEtcdTest : public testing::Test, Machine {
     return true;
   }
   bool starts_afresh() { return settle(std::exchange(value, ""), "lost").empty() && advances(); }
+  bool leads(uint32_t index) {
+    std::optional<bool> answer;
+    gateway->call(index, "/v3/maintenance/status", Gateway::Json::object(), 5s, [&](const auto& reply) {
+      answer = reply && text_at(*reply, "/leader") == text_at(*reply, "/header/member_id");
+    });
+    return wait_for([&] { return answer.has_value(); }) && *answer;
+  }
+  /// With a writer on its host.
+  bool comes_to_lead(const Node& member) {
+    for (Node& node : apart.nodes) {
+      node.host = node.name;
+    }
+    // A look at the members comes to nothing if one of them is slow, so a new writer makes another.
+    for (int writer = 0; writer == 0 || (writer < 20 && !leads(member.index)); ++writer) {
+      etcd = connect_etcd(*world, apart, member.name).value();
+      for (int write = 0; write < 60; ++write) {
+        EXPECT_TRUE(advances());
+      }
+    }
+    return leads(member.index);
+  }
 
   LoopbackCluster cluster{Role::etcd, 3};
   const Config& config = with_different_addresses(cluster.config);
   std::unique_ptr<SocketWorld> world = SocketWorld::create(config, std::nullopt).value();
+  std::unique_ptr<Gateway> gateway = Gateway::create(*world, config).value();
+  Config apart = config;
   std::unique_ptr<Register> etcd = connect_etcd(*world, config, "here").value();
   std::array<pid_t, 3> nodes{};
   std::array<bool, 3> is_ready{};
@@ -155,29 +179,28 @@ TEST_F(RealEtcdTest, SwapsOnlyFromTheExpectedValue) {
 
 TEST_F(RealEtcdTest, TheMemberOnTheWritersHostComesToLead) {
   ASSERT_TRUE(ready());
-  const auto gateway = Gateway::create(*world, config).value();
-  const auto leads = [&](uint32_t index) {
-    std::optional<bool> answer;
-    gateway->call(index, "/v3/maintenance/status", Gateway::Json::object(), 5s, [&](const auto& reply) {
-      answer = reply && text_at(*reply, "/leader") == text_at(*reply, "/header/member_id");
-    });
-    return wait_for([&] { return answer.has_value(); }) && *answer;
-  };
-  Config apart = config;
-  for (Node& node : apart.nodes) {
-    node.host = node.name;
+  for (const Node& node : config.nodes) {
+    EXPECT_TRUE(comes_to_lead(node)) << node.name;
   }
-  for (const Node& node : apart.nodes) {
-    // A look at the members comes to nothing if one of them is slow, so a new writer makes another.
-    for (int writer = 0; writer < 20 && !leads(node.index); ++writer) {
-      etcd = connect_etcd(*world, apart, node.host).value();
-      for (int write = 0; write < 60; ++write) {
-        EXPECT_TRUE(advances());
+}
+
+/// Its halts are too short for etcd to elect another.
+TEST_F(RealEtcdTest, AMemberThatStuttersLosesTheLead) {
+  ASSERT_TRUE(ready() && comes_to_lead(config.nodes[0]));
+  {
+    const std::jthread stutter([this](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        signal_etcd(0, SIGSTOP);
+        std::this_thread::sleep_for(110ms);
+        signal_etcd(0, SIGCONT);
+        std::this_thread::sleep_for(60ms);
       }
+    });
+    for (const Instant end = world->now() + 60s; world->now() < end && leads(0);) {
+      EXPECT_TRUE(advances() && advances() && advances());
     }
-    EXPECT_TRUE(leads(node.index)) << node.name;
   }
-  etcd.reset();
+  EXPECT_FALSE(leads(0));
 }
 
 TEST_F(RealEtcdTest, OtherCredentialsGetNoAnswer) {

@@ -273,6 +273,30 @@ TEST_F(Placement, PagesCommitOnControlNodesWhileThoseWork) {
   EXPECT_EQ(slower_than(50ms), 0);
 }
 
+TEST_F(Placement, PagesGoRoundSlowControlDisksUnlessTheOthersAreNoQuicker) {
+  storage.client = storage.new_client();
+  storage.loop.run_for(1s);
+  const auto set_delays = [&](uint32_t first, Duration delay) {
+    for (uint32_t node = first; node < hosts + 2; ++node) {
+      storage.disks[node].conditions.delay = delay;
+    }
+  };
+  const Duration usual = storage.disks[0].conditions.delay;
+  set_delays(hosts, 40ms);
+  write(100, page_at(1, 1));
+  write(200, page_at(1, 2));
+  EXPECT_EQ(slower_than(15ms), 0);
+
+  set_delays(0, 40ms);
+  write(200, page_at(1, 3));
+  std::map<uint32_t, int> copies = write(200, page_at(1, 4));
+  EXPECT_GT(copies[hosts] + copies[hosts + 1], 150);
+
+  set_delays(0, usual);
+  write(3000, page_at(1, 5));
+  EXPECT_GE(write(90, page_at(1, 6)).begin()->first, hosts);
+}
+
 TEST_F(Placement, ALostNodeIsNoticedAndItsBlobsGoToNodesThatAreKnownAlready) {
   const uint32_t lost = *partners.begin();
   const int held = write(200)[lost];
