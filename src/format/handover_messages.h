@@ -29,7 +29,7 @@ struct Audition {
 };
 
 /// What a trigger node has measured of its machine. The sums are as in core/hold_ups.h.
-struct Pace {
+struct MachinePace {
   bool is_willing = false;  ///< To take the lead from a slower node.
   Duration halts{};
   Duration path_hold_ups{};
@@ -42,7 +42,7 @@ struct Fitness {
   std::optional<std::string> obstacle;
   /// It has caught up and connected since it was offered the lead.
   bool is_prepared = false;
-  Pace pace;
+  MachinePace pace;
 };
 
 /// An operator's request to the leader, which answers with a HandoverState. It may be repeated.

@@ -41,7 +41,7 @@ std::optional<std::string> Colleagues::obstacle_of(const Colleague& colleague) c
 }
 
 const Colleagues::Colleague* Colleagues::best(absl::FunctionRef<bool(const Colleague&)> is_wanted) const {
-  const auto cost = [](const Pace& pace) {
+  const auto cost = [](const MachinePace& pace) {
     return std::tuple(!pace.is_willing, std::max(pace.halts, pace.path_hold_ups), pace.audition.loss);
   };
   const Colleague* best = nullptr;

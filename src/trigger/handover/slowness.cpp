@@ -15,7 +15,7 @@ constexpr Duration longest_pause = 15s;
 constexpr Duration shortest_rest = 10s;
 constexpr Duration longest_rest = 1h;
 
-bool has_few_hold_ups(const Pace& pace, Duration leaders) {
+bool has_few_hold_ups(const MachinePace& pace, Duration leaders) {
   return HoldUps::are_few(std::max(pace.halts, pace.path_hold_ups), leaders);
 }
 
@@ -59,7 +59,7 @@ std::optional<Slowness::Verdict> Slowness::judge_paths() {
 }
 
 std::optional<Slowness::Verdict> Slowness::judge_audition(const Colleagues::Colleague& colleague) const {
-  const Pace& pace = colleague.fitness.pace;
+  const MachinePace& pace = colleague.fitness.pace;
   if (pace.audition.id != audition_.id || !pace.is_willing) {
     return std::nullopt;
   }
@@ -96,7 +96,7 @@ void Slowness::begin_rest(Duration led_for) {
   rests_until_ = world_.now() + rest_;
 }
 
-Pace Slowness::own() const {
+MachinePace Slowness::own() const {
   const Instant now = world_.now();
   return {.is_willing = now >= std::max(rests_until_, started_at_ + time_to_be_known),
           .halts = pace_.halts().at(now),

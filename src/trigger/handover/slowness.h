@@ -38,7 +38,7 @@ class Slowness {
   void begin_rest(Duration led_for);
 
   /// What the others are told.
-  Pace own() const;
+  MachinePace own() const;
   /// Whether another node's paths are much better. It holds before a leader gives way for that: while etcd is
   /// led from this host, no standby is ready.
   bool has_slow_paths() const;
