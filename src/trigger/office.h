@@ -61,8 +61,7 @@ struct Office {
   RangeSet<uint32_t> silent_builders;
   /// If the count in `head` is out of date. Refusals are worth no page, and full disks get no idle ones.
   std::optional<RefusalCount> refusals;
-  /// The holder's host loses many packets, and invites a standby whose host does not to take over.
-  bool loses_packets = false;
+  bool loses_packets = false;  ///< Only nodes of version 3 set it, or heed it.
   /// As in PageHeader, for the pages up to `head` that none of them tells of yet, and their triggers' runs.
   std::vector<SlowCommit> slow_commits;
   RangeSet<RunNumber> slowed_runs;
@@ -71,13 +70,15 @@ struct Office {
 
   Since<4> version_4;
   std::optional<Bequest> bequest;  ///< It goes with `lineage`.
+  /// The holder has stopped leading, and the trigger node of this index is to take over at once.
+  std::optional<uint32_t> successor;
 
   /// Version 3 may end before `refusals`. From there on each field that is empty is a zero byte.
   static constexpr size_t optional_fields = 5;
 
   /// In the oldest version that holds it, which more trigger nodes can read.
   std::string text() const {
-    if (bequest || (lineage && !lineage->given_up.empty())) {
+    if (bequest || successor || (lineage && !lineage->given_up.empty())) {
       Office marked = *this;
       marked.format = marked_office_format;
       return std::string(encode(marked, marked_office_format).text());

@@ -42,6 +42,8 @@ std::vector<Havoc::Strike> Havoc::process_faults() {
       [this] { faults_.slow_clock(any_node().host, random_.one_of({0.01, 0.5, 0.9}), any_length()); },
       [this] { stall_role(); },
       [this] { cut_all_power(); },
+      [this] { hand_over(); },
+      [this] { slow_down_a_trigger_node(); },
       [this] { ambush(); },
       [this] { ambush(); },
   };
@@ -109,6 +111,34 @@ void Havoc::cut_all_power() {
     }
   }
   faults_.replace_etcd(random_.spread(10ms, 1s));
+}
+
+/// Now and then a trigger node fails meanwhile.
+void Havoc::hand_over() {
+  if (!handover_) {
+    handover_.emplace(trial_.cluster.network, trial_.config);
+  }
+  const std::span<const Node> nodes = trial_.config.nodes_of(Role::trigger);
+  handover_->start(random_.chance(0.5) ? std::optional(random_.pick(nodes).index) : std::nullopt);
+  if (random_.chance(0.3)) {
+    trial_.loop.after(random_.between(40ms, 150ms),
+                      lifetime_.guard([=, this] { faults_.knock_out(random_.pick(nodes), any_length()); }));
+  }
+}
+
+/// For long enough that the lead may leave it.
+void Havoc::slow_down_a_trigger_node() {
+  const Node& node =
+      random_.chance(0.7) ? trial_.leader() : random_.pick(trial_.config.nodes_of(Role::trigger));
+  const Duration length = random_.between(500ms, 4s);
+  switch (random_.below(3)) {
+    case 0:
+      return faults_.starve(node, random_.between(20, 1000), length);
+    case 1:
+      return faults_.stutter(node, length / 10, random_.spread(10ms, 300ms), length);
+    default:
+      return faults_.lose_packets_to(node.id, random_.one_of({0.05, 0.3}), length);
+  }
 }
 
 void Havoc::partition() {

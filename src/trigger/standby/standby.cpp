@@ -11,6 +11,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration read_interval = 40ms;
+constexpr Duration close_read_interval = 3ms;
 constexpr Duration takeover_delay = 600ms;
 /// After etcd itself was away, the leader gets this long to write again.
 constexpr Duration grace = 250ms;
@@ -30,7 +31,8 @@ Standby::Standby(const TriggerContext& context, bool was_deposed, Forbearance fo
       challenge_(context, was_deposed),
       forbearance_(forbearance) {}
 
-Instant Standby::step() {
+Instant Standby::step(bool goes_last) {
+  goes_last_ = goes_last;
   relay_.step();
   const Instant now = context_.world.now();
   const std::optional<Office> desired = claiming_ || mandate_ ? std::nullopt : next_claim();
@@ -41,10 +43,15 @@ Instant Standby::step() {
     claim(*desired);
   } else if (now >= next_read_) {
     calling_ = true;
-    next_read_ = now + read_interval;
+    next_read_ = now + (now < closely_until_ ? close_read_interval : read_interval);
     context_.etcd.read(lifetime_.guard([this](const Register::Reply& reply) { observe(reply); }));
   }
   return calling_ ? never : next_read_;
+}
+
+void Standby::follow_closely(Instant until) {
+  closely_until_ = until;
+  next_read_ = std::min(next_read_, context_.world.now() + close_read_interval);
 }
 
 void Standby::observe(const Register::Reply& reply) {
@@ -119,6 +126,7 @@ std::optional<Office> Standby::next_claim() {
   Office desired = *office_;
   desired.holder = context_.self.index;
   desired.stalled = desired.loses_packets = false;
+  desired.successor.reset();
   if (office_->epoch == Epoch{0} || (search_ && search_->is_going_on())) {
     return claim_after_search(desired);
   }
@@ -198,12 +206,11 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
 
 bool Standby::leader_has_failed(const Office& office) {
   const LogState& state = follower_.ledger().header.state;
-  // A node that loses packets lets the others go first.
-  const Duration extra =
-      forbearance_.at(context_.world.now()) + (context_.packet_loss.is_heavy() ? takeover_delay : 0ms);
+  const Duration extra = forbearance_.at(context_.world.now()) + (goes_last_ ? takeover_delay : 0ms);
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
-         office.holder == context_.self.index || seen_at_ - changed_at_ >= takeover_delay + extra;
+         office.successor.value_or(office.holder) == context_.self.index ||
+         seen_at_ - changed_at_ >= takeover_delay + extra;
 }
 
 void Standby::claim(const Office& desired) {
@@ -257,6 +264,13 @@ void Standby::on_detour(Peer client, const Detour& detour) {
 bool Standby::is_ready() const {
   return etcd_answers_ && another_leads() && !follower_.error() && follower_.keeps_up(context_.world.now()) &&
          context_.blobs.can_store(BlobKind::page);
+}
+
+std::optional<std::string> Standby::obstacle() const {
+  if (!is_ready()) {
+    return activity();
+  }
+  return context_.is_fit_to_lead() ? std::nullopt : std::optional<std::string>("no builder answers it");
 }
 
 TriggerStatus Standby::status() const {

@@ -18,8 +18,8 @@
 namespace pluck {
 
 /// A trigger node that does not lead. It follows the log, and raises the epoch when the leader's writes to
-/// etcd stop. Reads and timers only decide when to try: the swap succeeds only if the value, head included,
-/// is still the one that the ledger was built for (T5, T6).
+/// etcd stop, or one names it as the successor. Reads and timers only decide when to try: the swap succeeds
+/// only if the value, head included, is still the one that the ledger was built for (T5, T6).
 class Standby {
  public:
   struct Mandate {
@@ -31,7 +31,8 @@ class Standby {
 
   explicit Standby(const TriggerContext& context, bool was_deposed = false, Forbearance forbearance = {});
 
-  Instant step();
+  /// With `goes_last` it lets the others come first in a takeover.
+  Instant step(bool goes_last);
   /// Something once this node has won the office.
   std::optional<Mandate> take_mandate() { return std::exchange(mandate_, std::nullopt); }
 
@@ -44,6 +45,12 @@ class Standby {
 
   /// Whether it follows a leader, and could take over at once.
   bool is_ready() const;
+  /// Why it should not be handed the lead, in plain words.
+  std::optional<std::string> obstacle() const;
+  /// Until then it reads etcd with hardly a pause.
+  void follow_closely(Instant until);
+  /// Whether it has both heard from etcd and reached the head since then.
+  bool has_log_as_of(Instant then) const { return seen_at_ >= then && follower_.ledger().current_at >= then; }
   /// Whether etcd shows that some leader has committed its opening pages.
   bool sees_service() const { return office_ && office_->served_at; }
   TriggerStatus status() const;
@@ -83,10 +90,12 @@ class Standby {
   Instant vacant_since_ = never;
   Instant seen_at_;
   std::optional<RunClock::Handover> run_clock_;  ///< From the office.
+  bool goes_last_ = false;
   bool is_rereading_ = false;
   bool calling_ = false;
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.
   Instant next_read_;
+  Instant closely_until_ = Instant::min();
   std::optional<Mandate> mandate_;
   Lifetime lifetime_;
 };
