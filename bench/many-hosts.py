@@ -45,6 +45,7 @@ LEADER_THREADS = {
     "shard": "Shards",
     "lone worker": "Planner",
     "worker": "Workers",
+    "porter": "Porters",
     "other": "Other",
 }
 

@@ -165,15 +165,16 @@ class AsioWorld final : public SocketWorld {
   }
 
   void pause_reading(Peer peer) override {
-    if (const auto found = channels_.find(peer); found != channels_.end()) {
-      found->second->paused = true;
+    if (const auto found = channels_.find(peer);
+        found != channels_.end() && !std::exchange(found->second->paused, true)) {
+      paused_.push_back(found->second);
     }
   }
 
   void resume_reading() override {
     for (const auto& channel : std::exchange(paused_, {})) {
       channel->paused = false;
-      if (channel->connection.socket().is_open()) {
+      if (std::exchange(channel->is_set_aside, false) && channel->connection.socket().is_open()) {
         await(channel, Tcp::socket::wait_read, readable_);
       }
     }
@@ -234,15 +235,16 @@ class AsioWorld final : public SocketWorld {
   void post(std::function<void()> work) override { enqueue(std::move(work)); }
 
  private:
-  /// While it is open it is in paused_, or in readable_ or waits to be, and likewise for writable_ if it has
+  /// While it is open it is set aside, or in readable_ or waits to be, and likewise for writable_ if it has
   /// unsent bytes.
   struct Channel {
     Peer peer;
     Connection connection;
     FormatVersion version = 0;
     bool is_local = stays_on_host(connection.socket());
-    bool paused = false;
-    bool watched = false;  ///< Whether the machine may be waiting for the unsent bytes to go.
+    bool paused = false;        ///< Whether it is in paused_.
+    bool is_set_aside = false;  ///< It has become readable while paused.
+    bool watched = false;       ///< Whether the machine may be waiting for the unsent bytes to go.
   };
   using Channels = std::vector<std::shared_ptr<Channel>>;
 
@@ -310,7 +312,7 @@ class AsioWorld final : public SocketWorld {
       }
       // The parent's lists keep the old Channel, which now looks closed.
       auto channel = std::make_shared<Channel>(std::move(*removed.mapped()));
-      channel->paused = false;
+      channel->paused = channel->is_set_aside = false;
       channel->connection.move_to(world_->io_);
       post([world = world_.get(), channel = std::move(channel)] { world->add(channel); });
       return true;
@@ -418,7 +420,9 @@ class AsioWorld final : public SocketWorld {
   void read_all() {
     is_reading_ = true;
     for (const auto& channel : readable_) {
-      if (channel->connection.socket().is_open()) {
+      if (channel->paused) {
+        channel->is_set_aside = true;
+      } else if (channel->connection.socket().is_open()) {
         read(channel);
       }
     }
@@ -446,9 +450,7 @@ class AsioWorld final : public SocketWorld {
       return channel->connection.socket().is_open();
     };
     const Connection::Outcome outcome = channel->connection.read(scratch_.span(), deliver);
-    if (outcome == Connection::Outcome::done && channel->paused) {
-      paused_.push_back(channel);
-    } else if (outcome == Connection::Outcome::done) {
+    if (outcome == Connection::Outcome::done) {
       await(channel, Tcp::socket::wait_read, readable_);
     } else if (outcome == Connection::Outcome::rejected) {
       drop(channel->peer, "a frame from it was damaged, malformed or oversized");

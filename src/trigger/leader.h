@@ -54,6 +54,7 @@ class Leader {
   }
   void on_client_lost(Peer peer);
   const Shards& shards() const { return shards_; }
+  Inbox& inbox() { return inbox_; }
   DrainWatch& drains() { return drains_; }
   Instant step();
 

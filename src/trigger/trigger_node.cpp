@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/wording.h"
+#include "trigger/intake/reception.h"
 #include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
 #include "trigger/shard/shard_seats.h"
@@ -15,13 +16,14 @@ class TriggerNode : public Machine {
  public:
   TriggerNode(World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
               StepMeter::ProcessorTime processor_time)
-      : blobs_(BlobStore::create(world, config)),
+      : reception_(world, config, *this, std::bind_front(&TriggerNode::on_decisions, this)),
+        blobs_(BlobStore::create(world, config)),
         builders_(world, config),
         seats_(world, config, builders_, shard_threads, processor_time),
         packet_loss_(world, config, self),
         notes_(world, config),
         late_witnesses_(world, config, *blobs_, notes_),
-        context_{world,        etcd,   *blobs_,         builders_, seats_,
+        context_{reception_,   etcd,   *blobs_,         builders_, seats_,
                  packet_loss_, notes_, late_witnesses_, config,    self},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
@@ -92,6 +94,9 @@ class TriggerNode : public Machine {
       return true;
     }
     if (is_serving()) {
+      if (message.kind == Submit::kind) {
+        reception_.hand_over(peer);
+      }
       return leader_->on_client_message(peer, message);
     }
     return (standby_ && standby_->relay().pass_on(peer, message)) ||
@@ -106,7 +111,9 @@ class TriggerNode : public Machine {
     Instant due = std::min(builders_.step(), packet_loss_.step());
     due = std::min(due, leader_ ? leader_->step() : standby_->step());
     late_witnesses_.step();
-    return std::min({due, notes_.step(), blobs_->step()});
+    due = std::min({due, notes_.step(), blobs_->step()});
+    reception_.end_step(leader_ ? leader_->inbox().settings_for_porters() : nullptr);
+    return due;
   }
 
  private:
@@ -130,6 +137,14 @@ class TriggerNode : public Machine {
       }
       leader_ = std::make_unique<Leader>(context_, std::move(*mandate));
     }
+  }
+
+  /// A Porter's client has a session, since the end of that closes the connection.
+  bool on_decisions(Peer peer, std::shared_ptr<InboxItem> item) {
+    if (is_serving()) {
+      leader_->inbox().add(peer, std::move(item));
+    }
+    return is_serving();
   }
 
   void on_relay_line(Peer line) {
@@ -222,6 +237,7 @@ class TriggerNode : public Machine {
     context_.world.send(peer, report);
   }
 
+  Reception reception_;
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
   ShardSeats seats_;

@@ -73,26 +73,25 @@ uint64_t complete_selection(Candidate& candidate, const RunSettings& settings) {
                                                                   : 0;
 }
 
-std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,
-                                                      const Config& config) {
+bool read_candidates(ByteView submit, const RunSettings& settings, const Config& config,
+                     std::vector<Candidate>& candidates) {
   Decoder decoder(submit);
   uint64_t count = 0;
   decoder.get(count);
   if (!decoder.ok() || count > max_submit_decisions) {
-    return std::nullopt;
+    return false;
   }
-  std::vector<Candidate> candidates;
   candidates.reserve(count);
-  while (candidates.size() < count) {
+  for (; count > 0; --count) {
     uint64_t tag = 0;
     decoder.get(tag);
     std::optional<Candidate> candidate = read_candidate(decoder, settings, config);
     if (!candidate) {
-      return std::nullopt;
+      return false;
     }
     candidates.emplace_back(std::move(*candidate)).tag = tag;
   }
-  return decoder.rest().empty() ? std::optional(std::move(candidates)) : std::nullopt;
+  return decoder.rest().empty();
 }
 
 }  // namespace pluck

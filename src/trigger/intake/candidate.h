@@ -46,8 +46,8 @@ std::optional<Candidate> read_candidate(Decoder& decoder, const RunSettings& set
 /// the work, in the units of a Budget.
 uint64_t complete_selection(Candidate& candidate, const RunSettings& settings);
 
-/// Reads the body of a Submit. Nothing if it is malformed.
-std::optional<std::vector<Candidate>> read_candidates(ByteView submit, const RunSettings& settings,
-                                                      const Config& config);
+/// Adds the decisions in the body of a Submit to `candidates`. False if it is malformed.
+bool read_candidates(ByteView submit, const RunSettings& settings, const Config& config,
+                     std::vector<Candidate>& candidates);
 
 }  // namespace pluck

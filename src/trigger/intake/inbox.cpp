@@ -6,7 +6,6 @@ namespace {
 constexpr size_t crowded_bytes = 48U << 20;
 /// Beyond this, clients with large queues keep their decisions. The others can add a third as much.
 constexpr size_t full_bytes = 64U << 20;
-constexpr size_t item_overhead = 256;
 constexpr size_t bytes_decoded_ahead = 2U << 20;
 constexpr size_t group_bytes = 128U << 10;
 constexpr size_t least_offloaded_bytes = 8U << 10;
@@ -48,20 +47,27 @@ bool Inbox::add(Peer peer, const Message& message) {
   if (message.kind != Submit::kind && message.kind != Excess::kind && message.kind != Command::kind) {
     return false;
   }
+  add(peer, std::make_shared<Item>(message));
+  return true;
+}
+
+void Inbox::add(Peer peer, std::shared_ptr<Item> item) {
   Queue& queue = queues_[peer];
   if (queue.items.empty()) {
     queue.turn = std::max(queue.turn, turn_);
     turns_.emplace(queue.turn, peer);
   }
-  Item& item = *queue.items.emplace_back(std::make_shared<Item>());
-  item.arrived = world_.now();
-  item.message = {.kind = message.kind, .body = message.body, .version = message.version};
-  queue.bytes += message.body.size() + item_overhead;
-  bytes_ += message.body.size() + item_overhead;
+  item->arrived = world_.now();
+  queue.bytes += item->room();
+  bytes_ += item->room();
+  queue.items.push_back(std::move(item));
   if (bytes_ > full_bytes && is_large(queue)) {
     world_.pause_reading(peer);
   }
-  return true;
+}
+
+std::shared_ptr<const RunSettings> Inbox::settings_for_porters() const {
+  return bytes_ <= bytes_decoded_ahead / 2 ? settings() : nullptr;
 }
 
 void Inbox::on_close(Peer peer) {
@@ -69,16 +75,6 @@ void Inbox::on_close(Peer peer) {
     turns_.erase({closed.mapped().turn, peer});
     bytes_ -= closed.mapped().bytes;
   }
-}
-
-void Inbox::Item::decode(const Config& config) {
-  content = std::monostate{};
-  if (message.kind != Submit::kind) {
-    dispatch<Excess, Command>(message, [this](auto body) { content = std::move(body); });
-  } else if (auto candidates = read_candidates(message.body.view(), *settings, config)) {
-    content = std::move(*candidates);
-  }
-  is_decoded.store(true, std::memory_order_release);
 }
 
 /// A decision of a few bytes may select every module, so on a large detector fewer bytes are worth a thread.
@@ -99,7 +95,7 @@ void Inbox::start_decoding(std::vector<std::shared_ptr<Item>> items, size_t byte
 /// Whether the item is decoded for the present settings. If they have changed, its decoding begins again.
 bool Inbox::make_ready(const std::shared_ptr<Item>& item) {
   if (item->is_decoded.load(std::memory_order_acquire) && item->settings != hooks_.settings()) {
-    start_decoding({item}, item->message.body.size());
+    start_decoding({item}, item->bytes);
   }
   return item->is_decoded.load(std::memory_order_acquire);
 }
@@ -114,9 +110,12 @@ void Inbox::decode_ahead() {
     const size_t most_started = bytes_decoded_ahead / turns_.size();
     const bool has_room = queue.started_bytes <= most_started / 2;
     while (has_room && queue.started < queue.items.size() && queue.started_bytes <= most_started) {
-      const Item& item = *group.emplace_back(queue.items[queue.started++]);
-      queue.started_bytes += item.message.body.size();
-      bytes += item.message.body.size();
+      const std::shared_ptr<Item>& item = queue.items[queue.started++];
+      queue.started_bytes += item->bytes;
+      if (item->settings == nullptr) {
+        group.push_back(item);
+        bytes += item->bytes;
+      }
       if (bytes >= group_bytes) {
         hand_over();
       }
@@ -147,7 +146,7 @@ bool Inbox::take_turns() {
     const std::pair<int64_t, Peer> place = *next;
     Queue& queue = queues_.at(place.second);
     any_needs_decoding = any_needs_decoding || queue.started == 0;
-    if (!make_ready(queue.items.front()) || hooks_.holds(place.second)) {
+    if (queue.started == 0 || !make_ready(queue.items.front()) || hooks_.holds(place.second)) {
       ++next;
     } else if (budget_.is_spent()) {
       return true;
@@ -163,13 +162,14 @@ void Inbox::take_turn(Peer peer, Queue& queue) {
   const int64_t left_before = budget_.left();
   budget_.spend(work_per_item);
   if (pass_on(peer, queue)) {
-    const size_t size = queue.items.front()->message.body.size();
+    const size_t size = queue.items.front()->bytes;
+    const size_t room = queue.items.front()->room();
     stays_.add(world_.now() - queue.items.front()->arrived);
     queue.items.pop_front();
     --queue.started;
     queue.started_bytes -= size;
-    queue.bytes -= size + item_overhead;
-    bytes_ -= size + item_overhead;
+    queue.bytes -= room;
+    bytes_ -= room;
     budget_.spend(size / bytes_per_work);
   }
   turns_.erase({queue.turn, peer});

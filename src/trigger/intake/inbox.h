@@ -1,26 +1,25 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
-#include <atomic>
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 
 #include "core/histogram.h"
 #include "format/trigger_messages.h"
 #include "net/world.h"
 #include "trigger/budget.h"
-#include "trigger/intake/candidate.h"
+#include "trigger/intake/inbox_item.h"
 
 namespace pluck {
 
 /// Clients' batches and commands, with a queue for each session.
 ///
 /// Until this is full, the leader reads its sockets as fast as they fill, so a backlog forms here, where the
-/// Throttle sees its age, and not unseen in the network. Large batches are decoded on other threads
-/// meanwhile, which leaves the sequencing thread only what depends on order.
+/// Throttle sees its age, and not unseen in the network. What no Porter has decoded is decoded on other
+/// threads meanwhile, which leaves the sequencing thread only what depends on order.
 ///
 /// The sessions that have something waiting get equal parts of the thread: the next turn goes to the one that
 /// has spent least of the budget, and an idle one saves nothing up. So one that asks little waits for no
@@ -49,6 +48,7 @@ class Inbox {
 
   /// Takes a Submit, an Excess or a Command. False if it is none of them.
   bool add(Peer peer, const Message& message);
+  void add(Peer peer, std::shared_ptr<InboxItem> item);
   /// Drops the session's items.
   void on_close(Peer peer);
   /// Passes on a millisecond's worth or so, while the budget lasts. True if more is ready.
@@ -59,21 +59,13 @@ class Inbox {
   Backlog backlog_of(Peer peer) const;
   /// Those by which decisions are examined.
   std::shared_ptr<const RunSettings> settings() const { return hooks_.settings(); }
+  /// The same, or null while so much waits that no more should come decoded.
+  std::shared_ptr<const RunSettings> settings_for_porters() const;
   /// How long the items that have left spent here.
   const CoarseHistogram& stays() const { return stays_; }
 
  private:
-  struct Item {
-    Instant arrived;
-    Message message;
-    std::shared_ptr<const RunSettings> settings;  ///< Those that it is decoded for.
-    /// The first alternative stands for a malformed message.
-    std::variant<std::monostate, std::vector<Candidate>, Excess, Command> content;
-    size_t passed = 0;                     ///< How many candidates have been passed on.
-    std::atomic<bool> is_decoded = false;  ///< Until then `content` belongs to the other thread.
-
-    void decode(const Config& config);
-  };
+  using Item = InboxItem;
 
   struct Queue {
     std::deque<std::shared_ptr<Item>> items;
@@ -97,7 +89,7 @@ class Inbox {
   const Config& config_;
   Budget& budget_;
   Hooks hooks_;
-  std::map<Peer, Queue> queues_;
+  absl::node_hash_map<Peer, Queue> queues_;
   absl::btree_set<std::pair<int64_t, Peer>> turns_;  ///< Of the queues that have items.
   int64_t turn_ = 0;                                 ///< The highest that has been taken.
   size_t bytes_ = 0;

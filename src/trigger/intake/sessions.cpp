@@ -28,7 +28,8 @@ void Sessions::open(Peer peer, const Hello& hello, const BusyState& busy) {
   if (same_client != sessions_.end()) {
     close(same_client->first);
   }
-  sessions_[peer] = {.hello = hello, .busy = busy};
+  index_[peer] = &(sessions_[peer] = {.hello = hello, .busy = busy});
+  heartbeat_due_ = {};
   world_.send(peer, Welcome{.epoch = log_.epoch(), .commands = log_.committed_state().commands.count});
   // No heartbeat will follow, and the client would take the last state that it had for the present one.
   if (hello.wants_busy_state && log_.is_out_of_touch()) {
@@ -48,12 +49,21 @@ void Sessions::on_close(Peer peer) {
       log_.settle_refusals(held.counted, false);
     }
   }
+  index_.erase(peer);
   sessions_.erase(peer);
 }
 
 Sessions::Session* Sessions::find(Peer peer) {
-  const auto found = sessions_.find(peer);
-  return found == sessions_.end() ? nullptr : &found->second;
+  const auto found = index_.find(peer);
+  return found == index_.end() ? nullptr : found->second;
+}
+
+Sessions::Session* Sessions::find_for_news(Peer peer) {
+  Session* session = find(peer);
+  if (session != nullptr && !std::exchange(session->has_news, true)) {
+    with_news_.push_back(peer);
+  }
+  return session;
 }
 
 bool Sessions::expect_answers(Peer peer, size_t count) {
@@ -62,7 +72,7 @@ bool Sessions::expect_answers(Peer peer, size_t count) {
 }
 
 void Sessions::tell_accepted(Waiter waiter, TriggerId trigger) {
-  if (Session* session = find(waiter.session)) {
+  if (Session* session = find_for_news(waiter.session)) {
     session->answers.accepted.push_back({waiter.tag, trigger});
     if (count_of(session->answers) >= answers_per_message) {
       send_answers(waiter.session, *session);
@@ -71,7 +81,7 @@ void Sessions::tell_accepted(Waiter waiter, TriggerId trigger) {
 }
 
 void Sessions::tell_saved(Waiter waiter, TriggerId trigger, bool complete) {
-  if (Session* session = find(waiter.session)) {
+  if (Session* session = find_for_news(waiter.session)) {
     --session->unanswered;
     session->answers.saved.push_back({waiter.tag, trigger, complete});
     if (count_of(session->answers) >= answers_per_message) {
@@ -81,7 +91,7 @@ void Sessions::tell_saved(Waiter waiter, TriggerId trigger, bool complete) {
 }
 
 void Sessions::tell_unknown(Waiter waiter) {
-  if (Session* session = find(waiter.session)) {
+  if (Session* session = find_for_news(waiter.session)) {
     --session->unanswered;
     session->answers.unknown.push_back(waiter.tag);
     if (count_of(session->answers) >= answers_per_message) {
@@ -93,7 +103,7 @@ void Sessions::tell_unknown(Waiter waiter) {
 void Sessions::refuse(Peer peer, std::span<const uint64_t> tags, const Refusal& refusal,
                       LogWriter::Mark mark) {
   const RefusalCount counted = log_.take_new_refusals();
-  Session* session = find(peer);
+  Session* session = find_for_news(peer);
   if (session == nullptr) {
     log_.settle_refusals(counted, false);
     return;
@@ -117,7 +127,7 @@ void Sessions::publish(absl::FunctionRef<const BusyState&(Peer)> state_of) {
     const BusyState& state = state_of(peer);
     if (std::tie(state.phase, state.everywhere, state.modules) !=
         std::tie(session.busy.phase, session.busy.everywhere, session.busy.modules)) {
-      session.heartbeat_due = {};
+      heartbeat_due_ = session.heartbeat_due = {};
     }
     session.busy = state;
   }
@@ -130,22 +140,36 @@ Instant Sessions::step() {
     return never;
   }
   const Instant now = world_.now();
-  Instant due = never;
-  for (auto& [peer, session] : sessions_) {
-    release_refusals(peer, session);
-    const bool heartbeat = now >= session.heartbeat_due;
-    if (heartbeat || count_of(session.answers) > 0) {
-      send_answers(peer, session);
+  std::erase_if(with_news_, [&](Peer peer) {
+    Session* session = find(peer);
+    if (session == nullptr) {
+      return true;
     }
-    if (heartbeat) {
+    release_refusals(peer, *session);
+    if (now < session->heartbeat_due && count_of(session->answers) > 0) {
+      send_answers(peer, *session);
+    }
+    session->has_news = !session->held.empty();
+    return !session->has_news;
+  });
+  if (now >= heartbeat_due_) {
+    send_heartbeats(now);
+  }
+  return heartbeat_due_;
+}
+
+void Sessions::send_heartbeats(Instant now) {
+  heartbeat_due_ = never;
+  for (auto& [peer, session] : sessions_) {
+    if (now >= session.heartbeat_due) {
+      send_answers(peer, session);
       session.heartbeat_due = now + session_heartbeat;
       if (session.hello.wants_busy_state) {
         world_.send(peer, session.busy);
       }
     }
-    due = std::min(due, session.heartbeat_due);
+    heartbeat_due_ = std::min(heartbeat_due_, session.heartbeat_due);
   }
-  return due;
 }
 
 void Sessions::release_refusals(Peer peer, Session& session) {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -32,7 +33,7 @@ class Sessions {
   void open(Peer peer, const Hello& hello, const BusyState& busy);
   void on_close(Peer peer);
   void close(Peer peer);
-  bool is_open(Peer peer) const { return sessions_.contains(peer); }
+  bool is_open(Peer peer) const { return index_.contains(peer); }
 
   /// Counts decisions that await a final answer. False if the session does not exist or may not have that
   /// many.
@@ -61,15 +62,22 @@ class Sessions {
     std::vector<HeldRefusals> held;
     BusyState busy;
     Instant heartbeat_due;
+    bool has_news = false;  ///< Whether it is in `with_news_`.
   };
 
   Session* find(Peer peer);
+  /// For a session that is about to get an answer or a held refusal.
+  Session* find_for_news(Peer peer);
+  void send_heartbeats(Instant now);
   void release_refusals(Peer peer, Session& session);
   void send_answers(Peer peer, Session& session);
 
   World& world_;
   LogWriter& log_;
-  absl::btree_map<Peer, Session> sessions_;
+  std::map<Peer, Session> sessions_;
+  absl::flat_hash_map<Peer, Session*> index_;
+  std::vector<Peer> with_news_;    ///< So that a step does not visit all.
+  Instant heartbeat_due_ = never;  ///< The earliest.
 };
 
 }  // namespace pluck

@@ -1,0 +1,112 @@
+#include "trigger/intake/reception.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t clients_per_door = 48;
+constexpr size_t most_doors = 4;
+constexpr Duration attempt_interval = 10s;
+/// A Porter is not woken just to hear that less than this has arrived.
+constexpr size_t least_reported_room = 32U << 10;
+
+}  // namespace
+
+Reception::Door::Door(Reception& reception, std::unique_ptr<Branch> thread)
+    : branch(std::move(thread)),
+      porter(branch->world(), reception.config_, [this, &reception](Porter::Load load) {
+        branch->post_back(
+            [this, &reception, load = std::move(load)]() mutable { reception.take(*this, std::move(load)); });
+      }) {
+  branch->start(porter);
+}
+
+Reception::Door* Reception::choose_door() {
+  Door* door = doors_.empty() ? nullptr : &*std::ranges::min_element(doors_, {}, &Door::clients);
+  if ((door == nullptr || door->clients >= clients_per_door) && doors_.size() < most_doors &&
+      now() >= next_attempt_) {
+    if (std::unique_ptr<Branch> thread = world_.branch("porter")) {
+      return &doors_.emplace_back(*this, std::move(thread));
+    }
+    next_attempt_ = now() + attempt_interval;
+  }
+  return door;
+}
+
+void Reception::end_step(const std::shared_ptr<const RunSettings>& settings) {
+  for (const Peer peer : std::exchange(newcomers_, {})) {
+    const Guest guest{choose_door(), world_.version_of(peer)};
+    if (guest.door != nullptr && guest.door->branch->adopt(peer)) {
+      guests_.emplace(peer, guest);
+      ++guest.door->clients;
+    }
+  }
+  for (Door& door : doors_) {
+    Porter::Errands& errands = door.errands;
+    if (errands.settings != settings || !errands.outgoing.empty() || errands.paused ||
+        errands.room_taken >= least_reported_room) {
+      errands.settings = settings;
+      door.branch->post([&door, due = std::exchange(errands, {.settings = settings})]() mutable {
+        door.porter.run(std::move(due));
+      });
+    }
+  }
+}
+
+void Reception::take(Door& door, Porter::Load load) {
+  door.errands.room_taken += load.room;
+  for (auto& [peer, what] : load.events) {
+    if (std::holds_alternative<std::monostate>(what)) {
+      guests_.erase(peer);
+      --door.clients;
+      node_.on_close(peer);
+    } else if (guests_.contains(peer)) {
+      auto* item = std::get_if<std::shared_ptr<InboxItem>>(&what);
+      if (!(item != nullptr ? on_item_(peer, std::move(*item))
+                            : node_.on_message(peer, std::get<Message>(what)))) {
+        close(peer);
+      }
+    }
+  }
+}
+
+void Reception::close(Peer peer) {
+  if (const auto guest = guests_.extract(peer)) {
+    guest.mapped().door->errands.outgoing.emplace_back(peer, std::nullopt);
+  } else {
+    world_.close(peer);
+  }
+}
+
+void Reception::transmit(Peer peer, MessageKind kind, Bytes body, std::span<const Bytes> payload) {
+  if (const auto guest = guests_.find(peer); guest != guests_.end()) {
+    guest->second.door->errands.outgoing.emplace_back(
+        peer, Message{kind, std::move(body), payload.empty() ? Bytes() : Bytes::join(payload)});
+  } else {
+    world_.transmit(peer, kind, std::move(body), payload);
+  }
+}
+
+FormatVersion Reception::version_of(Peer peer) const {
+  const auto guest = guests_.find(peer);
+  return guest != guests_.end() ? guest->second.version : world_.version_of(peer);
+}
+
+void Reception::pause_reading(Peer peer) {
+  if (const auto guest = guests_.find(peer); guest == guests_.end()) {
+    world_.pause_reading(peer);
+  } else if (Door& door = *guest->second.door; door.paused.insert(peer).second) {
+    door.errands.paused = door.paused;
+  }
+}
+
+void Reception::resume_reading() {
+  world_.resume_reading();
+  for (Door& door : doors_) {
+    if (!door.paused.empty()) {
+      door.paused.clear();
+      door.errands.paused.emplace();
+    }
+  }
+}
+
+}  // namespace pluck
