@@ -61,16 +61,21 @@ Saved& PageDraft::add_interim(TriggerId trigger, const SharedLinks& awaited) {
 
 size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
                             const SharedLinks& awaited) {
-  Saved& saved = awaited == nullptr ? body_.saved.emplace_back() : add_interim(trigger, awaited);
+  Saved& saved = awaited == nullptr ? last_saved_ : add_interim(trigger, awaited);
   saved.trigger = trigger;
   saved.missing = std::move(missing);
-  saved.lists.reserve(packs.lists.size());
-  for (const auto& [list, count] : packs.lists) {
-    saved.lists.push_back({place_of(list), count});
-  }
+  saved.lists.resize(packs.lists.size());
+  std::ranges::transform(packs.lists, saved.lists.begin(), [this](const ListedPacks& listed) {
+    return ListPrefix{place_of(listed.list), listed.count};
+  });
   const size_t packs_before = body_.packs.size();
-  for (const PackRef* pack : packs.own) {
-    saved.packs.push_back(place_of(*pack));
+  saved.packs.resize(packs.own.size());
+  std::ranges::transform(packs.own, saved.packs.begin(),
+                         [this](const PackRef* pack) { return place_of(*pack); });
+  if (awaited == nullptr) {
+    saved_.put(saved);
+    saved_triggers_.push_back(trigger);
+    contents_.saved.add({trigger, trigger + 1});
   }
   return body_.packs.size() - packs_before;
 }
@@ -81,15 +86,19 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
   events.put(body_.events);
   events.put(accepted_count_);
   accepted_.put(body_.packs);
-  accepted_.put(body_.saved);
-  accepted_.put(body_.pack_lists);
-  accepted_.put(body_.interim);
-  Finished finished{summarise(number, body_, std::move(contents_)), events.bytes(), accepted_.bytes()};
-  finished.interim = std::move(interim_);
-  finished.saved.reserve(body_.saved.size());
-  for (const Saved& saved : body_.saved) {
-    finished.saved.push_back(saved.trigger);
+  accepted_.put(saved_triggers_.size());
+  // A trigger is written as its difference from the one before. So the first of `saved_` is written anew, and
+  // what follows goes on from the last.
+  Encoder& last = saved_triggers_.empty() ? accepted_ : saved_;
+  last.put(body_.pack_lists);
+  last.put(body_.interim);
+  if (!saved_triggers_.empty()) {
+    accepted_.put(saved_triggers_.front());
+    accepted_.put_encoded(saved_.view().subspan(encode(saved_triggers_.front()).size()));
   }
+  Finished finished{summarise(number, body_, std::move(contents_)), events.bytes(), accepted_.bytes(),
+                    std::move(saved_triggers_), std::move(interim_)};
+  const size_t saved_bytes = saved_.size();
   const size_t packs = body_.packs.size();
   const size_t lists = body_.pack_lists.size();
   *this = {};
@@ -97,7 +106,8 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
   pack_places_.reserve(packs + packs / 2);
   list_places_.reserve(lists + lists / 2);
   accepted_.reserve(finished.entries.size());
-  body_.saved.reserve(finished.saved.size() + finished.saved.size() / 2);
+  saved_.reserve(saved_bytes);
+  saved_triggers_.reserve(finished.saved.size() + finished.saved.size() / 2);
   return finished;
 }
 

@@ -39,9 +39,12 @@ class PageDraft {
   uint32_t place_of(const PackRef& pack);
   uint32_t place_of(const PackList& list);
 
-  PageBody body_;     ///< But for its `accepted`.
-  Encoder accepted_;  ///< Those entries.
+  PageBody body_;  ///< But for `accepted` and `saved`, which are encoded while they are in the cache.
+  Encoder accepted_;
   uint64_t accepted_count_ = 0;
+  Encoder saved_;
+  std::vector<TriggerId> saved_triggers_;
+  Saved last_saved_;  ///< For its memory.
   PageContents contents_;
   std::vector<std::pair<TriggerId, SharedLinks>> interim_;
   absl::flat_hash_map<BlobId, uint32_t> pack_places_;
