@@ -11,6 +11,9 @@ constexpr size_t group_bytes = 128U << 10;
 constexpr size_t least_offloaded_bytes = 8U << 10;
 constexpr size_t modules_per_cost = 256;
 constexpr int64_t work_per_step = Budget::for_a_loop / 8;
+/// Each session makes the rest of a step longer. With a fixed part, many would leave little time to take
+/// their decisions.
+constexpr int64_t sessions_per_part = 32;
 /// What an item costs apart from its decisions.
 constexpr uint64_t work_per_item = 16;
 constexpr uint64_t bytes_per_work = 256;
@@ -130,7 +133,8 @@ bool Inbox::step() {
   decode_ahead();
   // With a budget of its own, the step's last turn ends with it. Otherwise a step would do up to half as much
   // again, depending on how the clients have cut their batches.
-  const int64_t work = std::min(budget_.left(), work_per_step);
+  const int64_t work =
+      std::min(budget_.left(), work_per_step * (1 + std::ssize(queues_) / sessions_per_part));
   const Budget of_loop = std::exchange(budget_, Budget(work));
   const bool more_is_ready = take_turns();
   budget_ = Budget(of_loop.left() - (work - budget_.left()));
