@@ -5,6 +5,7 @@
 #include "core/wording.h"
 #include "trigger/handover/candidacy.h"
 #include "trigger/handover/succession.h"
+#include "trigger/intake/reception.h"
 #include "trigger/late_witnesses.h"
 #include "trigger/leader.h"
 #include "trigger/shard/shard_seats.h"
@@ -17,7 +18,8 @@ class TriggerNode : public Machine {
  public:
   TriggerNode(World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
               StepMeter::ProcessorTime processor_time)
-      : blobs_(BlobStore::create(world, config)),
+      : reception_(world, config, *this, std::bind_front(&TriggerNode::on_decisions, this)),
+        blobs_(BlobStore::create(world, config)),
         builders_(world, config),
         seats_(world, config, builders_, shard_threads, processor_time),
         notes_(world, config),
@@ -28,7 +30,7 @@ class TriggerNode : public Machine {
         slowness_(world, colleagues_, pace_),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{world,           etcd,   *blobs_, builders_,          seats_, notes_,
+        context_{reception_,           etcd,   *blobs_, builders_,          seats_, notes_,
                  late_witnesses_, config, self,    succession_.named()},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
@@ -113,6 +115,9 @@ class TriggerNode : public Machine {
       return true;
     }
     if (is_serving()) {
+      if (message.kind == Submit::kind) {
+        reception_.hand_over(peer);
+      }
       return leader_->on_client_message(peer, message);
     }
     return (standby_ && standby_->relay().pass_on(peer, message)) ||
@@ -122,6 +127,7 @@ class TriggerNode : public Machine {
   Instant step() override {
     meter_.on_wake(context_.world);
     const Instant due = step_parts();
+    reception_.end_step(leader_ ? leader_->inbox().settings_for_porters() : nullptr);
     meter_.on_sleep(context_.world.now(), due);
     return due;
   }
@@ -174,6 +180,14 @@ class TriggerNode : public Machine {
         context_.world.send(client, NotLeader{standby_ ? standby_->unknown_end() : std::nullopt});
       }
     });
+  }
+
+  /// A Porter's client has a session, since the end of that closes the connection.
+  bool on_decisions(Peer peer, std::shared_ptr<InboxItem> item) {
+    if (is_serving()) {
+      leader_->inbox().add(peer, std::move(item));
+    }
+    return is_serving();
   }
 
   void on_relay_line(Peer line) {
@@ -281,6 +295,7 @@ class TriggerNode : public Machine {
     context_.world.send(peer, report);
   }
 
+  Reception reception_;
   std::unique_ptr<BlobStore> blobs_;
   BuilderWatch builders_;
   ShardSeats seats_;
