@@ -116,6 +116,15 @@ class RemoteBlobStore final : public BlobStore {
   }
 
   void keep_room(uint64_t bytes, uint64_t promised) override { view_.keep_room(bytes, promised); }
+  uint64_t log_room() const override {
+    uint64_t least = UINT64_MAX;
+    for (const StorageId node : view_.all()) {
+      if (view_.is_control(node) && view_.takes(node, BlobKind::page) && view_.room(node) > 0) {
+        least = std::min(least, view_.room(node));
+      }
+    }
+    return least;
+  }
   uint64_t allocated_bytes() const override { return view_.allocated_bytes(); }
   uint64_t free_bytes_heard_within(Duration silence) const override {
     return view_.free_bytes_heard_within(silence);

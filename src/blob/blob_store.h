@@ -128,7 +128,9 @@ class BlobStore : public Machine, public BlobSource {
   virtual bool can_store(BlobKind kind) const = 0;
   /// How many more bytes of packs fit, twice, on the nodes that answer. Room for the log is set aside.
   virtual uint64_t free_bytes() const = 0;
-  /// Has the nodes allocate that room for so many bytes, for as long as they are given orders.
+  /// The room of the fullest control node that has any, for pages.
+  virtual uint64_t log_room() const { return UINT64_MAX; }
+  /// Has the nodes allocate room for so many bytes, for as long as they are given orders.
   /// Repair is to leave room for `promised` bytes too, though that is not allocated.
   virtual void keep_room(uint64_t /*bytes*/, uint64_t /*promised*/) {}
   /// The part of free_bytes() that the nodes have allocated, as far as their filesystems can.

@@ -79,7 +79,11 @@ void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {
   }
   const Job& job = draft.job();
   StoredPart contents = StoredParts::describe(job, outcome.part);
-  blobs_.put_pack({.kind = BlobKind::pack, .run = job.run, .epoch = job.epoch, .run_id = job.run_id},
+  blobs_.put_pack({.kind = BlobKind::pack,
+                   .run = job.run,
+                   .epoch = job.epoch,
+                   .run_id = job.run_id,
+                   .volume = job.volume},
                   std::move(pack), is_bulk(job.job_class),
                   [this, done = order.done, began, fetched, contents = std::move(contents),
                    made = std::move(outcome)](const std::optional<BlobRef>& blob) mutable {

@@ -21,7 +21,8 @@ StoredPart StoredParts::describe(const Job& job, const Part& part) {
           .run_id = job.run_id,
           .wanted = job.wanted,
           .links = part.links - part.deferred,
-          .gaps = part.gaps};
+          .gaps = part.gaps,
+          .volume = job.volume};
 }
 
 void StoredParts::add(StoredPart part, Instant began) {

@@ -11,7 +11,7 @@ const ArchivePlace* place_of(const LogState& state, RunNumber run) {
 }
 
 uint64_t archived_records(const LogState& state) {
-  return state.archived.contains(state.run) ? state.counts.saved : 0;
+  return state.archived.contains(state.run) ? state.counts.saved : state.volumes.records;
 }
 
 void note_archived(LogState& state, RunNumber run, std::vector<ArchiveFolder> folders) {

@@ -58,6 +58,7 @@ void CopyReader::read_checked(const BlobId& id, Done<Checked> done) {
           return std::nullopt;
         }
         entry->label.run_id = name.run_id;
+        entry->label.volume = name.volume;
         return Checked{*entry, got.slice(entry_header_bytes, entry->size)};
       }));
     });

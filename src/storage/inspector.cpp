@@ -178,7 +178,9 @@ void Inspector::load(SegmentId id, uint64_t file_size) {
 }
 
 bool Inspector::is_released(const SegmentName& name) const {
-  return name.run && orders_.frees(*name.run, name.run_id);
+  const std::optional<VolumeId> volume = name.holds();
+  return volume &&
+         (orders_.frees(*volume, name.run_id) || (orders_.is_confirmed() && inventory_.has_sifted_out(name)));
 }
 
 void Inspector::add_footers() {

@@ -1,7 +1,5 @@
 #include "storage/inventory.h"
 
-#include <absl/container/btree_set.h>
-
 namespace pluck {
 namespace {
 
@@ -128,27 +126,62 @@ void Inventory::lose_all_but(SegmentId segment, const BlobSet& good) {
                       });
 }
 
+bool Inventory::is_freed(const SegmentName& name, const BlobId& id) const {
+  const std::optional<VolumeId> volume = name.holds();
+  return volume && orders_.frees(*volume, name.run_id, id);
+}
+
+/// A pass that is under way is not begun again for new orders, which may come faster than passes end.
 bool Inventory::release(const StorageOrders& orders) {
-  absl::btree_set<SegmentId> released;
+  needs_pass_ = needs_pass_ || orders.freed != orders_.freed;
+  orders_ = orders;
+  if (orders.freed.lossy.empty()) {
+    sifted_out_.clear();
+  }
+  absl::btree_set<SegmentId> whole;
+  absl::btree_set<SegmentId> lossy;
   for (const auto& [id, segment] : segments_) {
-    if (segment.name.run && orders.frees(*segment.name.run, segment.name.run_id)) {
-      released.insert(id);
+    const std::optional<VolumeId> volume = segment.name.holds();
+    if (volume && orders.frees(*volume, segment.name.run_id)) {
+      whole.insert(id);
+    } else if (volume && orders.freed.lossy.contains(*volume) &&
+               orders.means(run_of(*volume), segment.name.run_id)) {
+      lossy.insert(id);
     }
   }
-  if (!released.empty()) {
-    release_from_ = copies_
-                        .for_each_in([&](SegmentId id) { return released.contains(id); },
-                                     [this](const BlobId& id) { drop(id); }, release_from_, blobs_per_release)
-                        .value_or(BlobId{});
+  if (!release_from_ && (std::exchange(needs_pass_, false) || !whole.empty())) {
+    release_from_ = BlobId{};
   }
-  if (std::ranges::any_of(released, [this](SegmentId id) { return segments_.at(id).copies > 0; })) {
-    return false;
+  if (whole.empty() && lossy.empty()) {
+    release_from_.reset();
+  } else if (release_from_) {
+    const auto visit = [&](const BlobId& id) {
+      if (lossy.empty() || is_freed(segments_.at(segment_of(id).value()).name, id)) {
+        drop(id);
+      }
+    };
+    release_from_ =
+        copies_.for_each_in([&](SegmentId id) { return whole.contains(id) || lossy.contains(id); }, visit,
+                            *release_from_, blobs_per_release);
   }
-  for (const SegmentId id : released) {
-    forget_segment(id);
+  bool is_done = !release_from_ && !needs_pass_;
+  for (const SegmentId id : whole) {
+    if (segments_.at(id).copies == 0) {
+      forget_segment(id);
+    } else {
+      is_done = false;
+    }
   }
-  release_from_ = {};
-  return true;
+  for (const SegmentId id : lossy) {
+    // Only a footer tells all that a file holds. One without may be half copied.
+    if (const Segment& segment = segments_.at(id); segment.copies == 0 && segment.ends_in_footer &&
+                                                   !segment.suspect && !segment.unreadable &&
+                                                   !segment.damaged) {
+      sifted_out_.insert(segment.name.salt);
+      forget_segment(id);
+    }
+  }
+  return is_done;
 }
 
 void Inventory::pair_with(const BlobId& id, StorageId partner) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 
@@ -112,9 +113,13 @@ class Inventory {
   void count_find() { ++finds_; }
   /// From how many segments. One that has lost a copy takes no more.
   uint64_t segments_with_losses() const { return segments_with_losses_; }
-  /// Drops the segments of the runs that the orders free, and their copies. It takes some milliseconds at
-  /// most, so with many blobs it must be repeated until it returns true.
+  /// Drops the copies that the orders free, and the segments that have no others. It takes some milliseconds
+  /// at most, so with many blobs it must be repeated until it returns true.
   bool release(const StorageOrders& orders);
+  /// Whether the last orders free this blob, which lies in a segment that stays for a lost pack's sake.
+  bool is_freed(const SegmentName& name, const BlobId& id) const;
+  /// Whether release() has found that this segment of a volume with lost packs has none of them.
+  bool has_sifted_out(const SegmentName& name) const { return sifted_out_.contains(name.salt); }
 
   Pairing& pairing(StorageId partner) { return pairings_.at(partner.value); }
   /// The blob must be here. It starts out as neither fresh nor lacking.
@@ -150,7 +155,10 @@ class Inventory {
   StorageId self_;
   std::map<SegmentId, Segment> segments_;
   BlobMap copies_;
-  BlobId release_from_;
+  StorageOrders orders_;
+  std::optional<BlobId> release_from_;  ///< While a pass over the copies is under way.
+  bool needs_pass_ = false;
+  absl::btree_set<uint64_t> sifted_out_;  ///< By their salts.
   PageIndex pages_;
   SegmentId next_segment_;
   uint64_t next_segment_number_ = 0;

@@ -31,7 +31,7 @@ class OrdersKeeper {
   std::pair<FolderIdentity, Lineage> identity_with(const Bytes& newest_page) const;
   /// Why the folder is not used, if it is not.
   const std::optional<std::string>& refusal() const { return fault_ ? fault_ : objection_; }
-  bool frees(RunNumber run, RunId id) const { return is_confirmed() && orders_.frees(run, id); }
+  bool frees(VolumeId volume, RunId id) const { return is_confirmed() && orders_.frees(volume, id); }
 
   /// Whether it is refused only for the node's bookmark.
   bool awaits_salvage() const { return awaits_salvage_ && !fault_; }

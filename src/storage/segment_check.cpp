@@ -206,6 +206,9 @@ void SegmentCheck::fill_places(Segment& segment) const {
 }
 
 void SegmentCheck::adopt(const SegmentEntry& entry) {
+  if (inventory_.is_freed(name_, entry.id)) {
+    return;
+  }
   // A blob is written again when its earlier copy is damaged, so of two the later is the better bet.
   const std::optional<SegmentId> holder = inventory_.segment_of(entry.id);
   if (holder == id_ && mode_ == Mode::load) {

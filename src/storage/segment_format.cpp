@@ -109,7 +109,8 @@ uint64_t footer_bytes(uint64_t entries) {
 std::string SegmentName::file() const {
   const std::string holds = run ? fmt::format("run{}", *run) : "pages";
   const std::string id = run_id == RunId{} ? "" : fmt::format("-{:016x}", run_id);
-  return fmt::format("{}-{:08}-{:016x}{}.seg{}", holds, number, salt, id, format);
+  const std::string later_volume = volume == 1 ? "" : fmt::format("-v{}", volume);
+  return fmt::format("{}-{:08}-{:016x}{}{}.seg{}", holds, number, salt, id, later_volume, format);
 }
 
 std::optional<SegmentName> SegmentName::parse(const std::string& file) {
@@ -117,6 +118,7 @@ std::optional<SegmentName> SegmentName::parse(const std::string& file) {
   // NOLINTBEGIN(cert-err34-c): a name counts only if it comes out the same when printed again.
   if (uint32_t run = 0; std::sscanf(file.c_str(), "run%9" SCNu32, &run) == 1) {
     name.run = RunNumber{run};
+    std::sscanf(file.c_str(), "%*[^v]v%10" SCNu32, &name.volume);
   }
   std::sscanf(file.c_str(), "%*[^-]-%18" SCNu64 "-%16" SCNx64 "-%16" SCNx64, &name.number, &name.salt,
               &name.run_id.value);

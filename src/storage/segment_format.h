@@ -11,6 +11,7 @@
 #include "core/range.h"
 #include "format/blob.h"
 #include "format/lineage.h"
+#include "format/volume.h"
 #include "storage/disk.h"
 
 namespace pluck {
@@ -28,7 +29,12 @@ struct SegmentName {
   uint64_t salt = 0;
   uint16_t format = segment_format;
   RunId run_id;
+  uint32_t volume = 1;
 
+  /// Nothing for pages.
+  std::optional<VolumeId> holds() const {
+    return run ? std::optional(volume_id(*run, volume)) : std::nullopt;
+  }
   std::string file() const;
   static std::optional<SegmentName> parse(const std::string& file);
 };

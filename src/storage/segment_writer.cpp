@@ -39,8 +39,9 @@ Bytes padding_before(const SegmentEntry& entry, uint64_t end) {
 }  // namespace
 
 void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done, bool is_urgent) {
+  const BlobLabel& label = entry.label;
   const Holds holds =
-      entry.label.kind == BlobKind::pack ? Holds{entry.label.run, entry.label.run_id} : Holds{};
+      label.kind == BlobKind::pack ? Holds{volume_id(label.run, label.volume), label.run_id} : Holds{};
   Stream& stream = streams_[holds];
   stream.queue.push_back({entry, std::move(blob), std::move(done)});
   stream.queued_bytes += cost_of(entry);
@@ -55,6 +56,7 @@ void SegmentWriter::release(const StorageOrders& orders) {
     if (holds.first && orders.frees(*holds.first, holds.second)) {
       refuse_queued(stream);
     }
+    stream.is_archived = holds.first && orders.freed.volumes.contains(*holds.first);
   }
 }
 
@@ -127,7 +129,7 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
     if (segment == nullptr || segment->damaged) {
       return true;
     }
-    const bool finished = open.id == surplus || segment->size >= full_segment_bytes ||
+    const bool finished = open.id == surplus || stream.is_archived || segment->size >= full_segment_bytes ||
                           open.entries.size() >= full_segment_entries ||
                           world_.now() - open.used_at > idle_limit;
     if (finished) {
@@ -138,7 +140,8 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
 }
 
 void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, Instant now) {
-  const auto [run, run_id] = holds;
+  const auto [volume, run_id] = holds;
+  const std::optional<RunNumber> run = volume ? std::optional(run_of(*volume)) : std::nullopt;
   if (is_failing(lane)) {
     refuse_queued(stream);
   }
@@ -150,8 +153,11 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, I
       if (stream.open.size() >= (disk_.is_cramped() ? 1 : parallel)) {
         return;
       }
-      const SegmentName name{
-          .run = run, .number = inventory_.next_segment_number(), .salt = world_.random(), .run_id = run_id};
+      const SegmentName name{.run = run,
+                             .number = inventory_.next_segment_number(),
+                             .salt = world_.random(),
+                             .run_id = run_id,
+                             .volume = volume ? number_of(*volume) : 1};
       open = stream.open.insert(open, {inventory_.add_segment(name, 0)});
       open->began_cramped = disk_.is_cramped();
     }

@@ -13,7 +13,7 @@ namespace pluck {
 
 /// Appends blobs to segments in groups, and reports each only after its group's sync (S4).
 ///
-/// Pages, and each run's packs, have segments of their own. A segment has one append under way at most, so
+/// Pages, and each volume's packs, have segments of their own. A segment has one append under way at most, so
 /// only its last can be torn; speed comes from filling several segments at once. A segment whose append
 /// failed is never written again, since nobody can say what a failed sync left there. Its lane then takes
 /// nothing until a trial write has succeeded.
@@ -62,13 +62,14 @@ class SegmentWriter {
     bool began_cramped = false;
   };
   using OpenSegments = std::list<OpenSegment>;
-  /// SegmentName::run and run_id.
-  using Holds = std::pair<std::optional<RunNumber>, RunId>;
+  /// SegmentName::holds() and run_id.
+  using Holds = std::pair<std::optional<VolumeId>, RunId>;
   struct Stream {
     std::deque<Write> queue;
     uint64_t queued_bytes = 0;
     Instant gathers_until{};
     OpenSegments open;
+    bool is_archived = false;  ///< Only lost packs may still come.
   };
   struct LaneState {
     uint64_t unwritten_bytes = 0;

@@ -28,6 +28,8 @@ constexpr Duration pack_memory = 2s;
 /// Well before the leader would take the node for a slow one.
 constexpr Duration longest_answer_delay = 50ms;
 constexpr Duration release_pause = 5ms;
+/// A segment of a volume with lost packs can go only once it has its footer.
+constexpr Duration sifting_interval = 1s;
 constexpr Duration loss_memory = 10s;
 constexpr Duration stranger_memory = 2s;
 constexpr Duration sharing_review_interval = 250ms;
@@ -134,8 +136,10 @@ class StorageNode final : public Machine {
     }
     return is_disk_busy() ? DiskLoad::queued : DiskLoad::some;
   }
-  bool is_released(const BlobLabel& label) const {
-    return label.kind == BlobKind::pack && orders_.frees(label.run, label.run_id);
+  bool is_released(const PutBlob& put) const {
+    const BlobLabel& label = put.label;
+    return label.kind == BlobKind::pack && orders_.is_confirmed() &&
+           orders_.current().frees(volume_id(label.run, label.volume), label.run_id, put.id);
   }
   /// A leader needs pages to open its log, and gives orders only after that. So for pages it is the writer
   /// that judges whether the node is retired, or its folder another history's.
@@ -164,9 +168,13 @@ class StorageNode final : public Machine {
 
   void obey_orders() {
     writer_.release(orders_.current());
+    const size_t segments = inventory_.segments().size();
     const bool is_done = inventory_.release(orders_.current());
     next_release_ = is_done ? never : world_.now() + release_pause;
-    if (is_done) {
+    if (is_done && !orders_.current().freed.lossy.empty()) {
+      next_release_ = world_.now() + sifting_interval;
+    }
+    if (next_release_ == never || inventory_.segments().size() < segments) {
       inspector_.list_soon();
     }
   }
@@ -245,7 +253,7 @@ class StorageNode final : public Machine {
       if (put.restores) {
         restoring_.erase(put.id);
       }
-      const StorageOutcome otherwise = is_released(put.label) ? StorageOutcome::released : StorageOutcome::no;
+      const StorageOutcome otherwise = is_released(put) ? StorageOutcome::released : StorageOutcome::no;
       world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise, load()});
     };
     // A retired node that is switched on for a while may hand over what counted as lost. It may also be
@@ -271,7 +279,7 @@ class StorageNode final : public Machine {
         is_second_offer(put) ||
         (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
       world_.send(peer, PutDone{put.request, StorageOutcome::later});
-    } else if (is_released(put.label) || !takes(put.label.kind, blob.size()) ||
+    } else if (is_released(put) || !takes(put.label.kind, blob.size()) ||
                lacks_room_to_restore(put, blob.size()) || blob.size() > max_blob_bytes ||
                checksum(blob.view()) != put.checksum) {
       reply(false);
@@ -526,7 +534,7 @@ class StorageNode final : public Machine {
   SharedDisk sharing_;
   Instant gets_packs_until_{};
   Instant next_sharing_review_{};
-  Instant next_release_ = never;      ///< While a large release is under way.
+  Instant next_release_ = never;      ///< While there may be more to release.
   std::optional<Repair> repair_;      ///< Once its folder has been confirmed.
   std::set<BlobId> restoring_;        ///< The pages from repair that are being written.
   std::set<StorageId> once_retired_;  ///< By any orders since the start.

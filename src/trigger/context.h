@@ -15,6 +15,12 @@ class ShardSeats;
 /// With less room than this on the disks, every trigger is refused.
 inline constexpr uint64_t least_free_bytes = 1U << 20;
 
+/// The most by which a storage node pads a blob.
+inline constexpr uint64_t padding_bytes = 4096;
+constexpr uint64_t padded_size(uint64_t bytes) {
+  return (bytes + padding_bytes - 1) / padding_bytes * padding_bytes;
+}
+
 /// What a trigger node has whether it leads or stands by.
 struct TriggerContext {
   World& world;

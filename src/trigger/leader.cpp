@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/prefetch.h"
 
@@ -176,7 +177,8 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
 }
 
 void Leader::track(Trigger& trigger) {
-  trigger.cohort = {run_of(trigger.id), exclusion_changes_};
+  const VolumeId volume = unarchived_volume_of(log_.state(), trigger.id).value();
+  trigger.cohort = {run_of(trigger.id), exclusion_changes_, number_of(volume)};
   trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
   shards_.claim(trigger);
   needs_.add(trigger);
@@ -296,6 +298,9 @@ Instant Leader::step() {
   due = std::min(due, exchange_with_shards());
   run_loop([&] { due = std::min(due, records_.end_step()); });
   runs_.step(oldest_not_called_saved());
+  if (can_judge()) {
+    due = std::min(due, volumes_.step(oldest_not_called_saved()));
+  }
   departures_.step();
   due = std::min(due, drains_.step());
   due = std::min(due, log_.step());

@@ -25,6 +25,7 @@
 #include "trigger/standby/standby.h"
 #include "trigger/status_counts.h"
 #include "trigger/trigger_table.h"
+#include "trigger/volumes/volume_keeper.h"
 
 namespace pluck {
 
@@ -55,6 +56,7 @@ class Leader {
   void on_client_lost(Peer peer);
   const Shards& shards() const { return shards_; }
   DrainWatch& drains() { return drains_; }
+  ArchiveDesk& archivers() { return volumes_.desk(); }
   Instant step();
 
   TriggerStatus status() const;
@@ -102,6 +104,7 @@ class Leader {
   RunControl runs_;
   Departures departures_;
   DrainWatch drains_;
+  VolumeKeeper volumes_{context_, log_, runs_, run_clock_};
   Inbox inbox_;
   Throttle throttle_{context_.world, context_.config, inbox_};
   Reprieve reprieve_{context_.config};

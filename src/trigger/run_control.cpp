@@ -5,6 +5,7 @@
 #include "log/archive_places.h"
 #include "log/hole.h"
 #include "log/reserve.h"
+#include "log/volumes.h"
 
 namespace pluck {
 namespace {
@@ -97,6 +98,16 @@ void RunControl::restate_start() {
   const PageNumber page = log_.append(restatement_.value());
   const PageNumber first = log_.state().run_page;
   restate_after_ = is_open() ? std::optional(page + 3 * (page - first)) : std::nullopt;
+}
+
+void RunControl::restate() {
+  configuration_.restate();
+  if (restatement_) {
+    log_.append(*restatement_);
+  }
+  if (const LogState& state = log_.state(); is_open() && !state.excluded.empty()) {
+    log_.append({state.run, clock_.now(), ExclusionsChanged{state.excluded}});
+  }
 }
 
 bool RunControl::detector_has_changed() const {
@@ -269,6 +280,7 @@ Result<> RunControl::start(RunNumber run, DetectorTime at) {
   state.run = run;
   state.phase = RunPhase::running;
   state.counts = {};
+  state.volumes.records = 0;
   state.cursor = 0;
   state.run_page = page;
   // The detector may have shrunk since they were excluded.
@@ -312,6 +324,7 @@ void RunControl::stop() {
 void RunControl::begin_stopping(DetectorTime at) {
   const RunNumber run = log_.state().run;
   change_phase(run, RunPhase::stopping, at);
+  cut_last_volume(log_.change_state());
   if (restatement_) {
     restate_start();
   }
@@ -402,8 +415,12 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
   if (!has_stopped(log_.state(), release.run)) {
     return failure("run {} is still open", release.run);
   }
+  if (!release.archive.empty()) {
+    PLUCK_TRY(check_can_archive_whole(log_.state(), release.run, context_.config.archive.is_on()));
+  }
   LogState& state = log_.change_state();
   state.released.add({release.run, release.run + 1});
+  note_released(state, release.run, !release.archive.empty());
   if (!release.archive.empty()) {
     note_archived(state, release.run, std::move(release.archive));
   }

@@ -34,6 +34,9 @@ class RunControl {
   void on_ask_head(Peer peer, AskHead ask);
   /// Stops taking triggers, if the run is open.
   void stop();
+  /// Repeats in the next page what a reader that begins there needs: the configuration, and the latest run's
+  /// start and exclusions.
+  void restate();
 
   /// Call it once, after on_accepted() for all that is inherited. Ends the runs that a hole keeps from going
   /// on.

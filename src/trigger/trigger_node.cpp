@@ -59,6 +59,8 @@ class TriggerNode : public Machine {
     }
     if (builder || index_of(peer, readouts_)) {
       seats_.on_close(peer);
+    } else if (const auto archiver = index_of(peer, archivers_)) {
+      leader_->archivers().on_close(*archiver);
     } else {
       leader_->on_client_lost(peer);
     }
@@ -83,6 +85,13 @@ class TriggerNode : public Machine {
     }
     if (index_of(peer, readouts_)) {
       return seats_.on_message(peer, message);
+    }
+    if (const auto archiver = index_of(peer, archivers_)) {
+      return dispatch<ArchiverState>(message, [&](ArchiverState state) {
+        if (is_serving()) {
+          leader_->archivers().on_state(*archiver, std::move(state));
+        }
+      });
     }
     if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
       return true;
@@ -230,6 +239,7 @@ class TriggerNode : public Machine {
   LateWitnesses late_witnesses_;
   TriggerContext context_;
   std::span<const Node> readouts_;
+  std::span<const Node> archivers_ = context_.config.nodes_of(Role::archiver);
   Checksum shape_ = shape_of(context_.config);
   Checksum addresses_ = addresses_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.

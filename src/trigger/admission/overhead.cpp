@@ -2,11 +2,11 @@
 
 #include <set>
 
+#include "trigger/context.h"
+
 namespace pluck {
 namespace {
 
-/// The most by which a storage node pads a blob.
-constexpr uint64_t padding_bytes = 4096;
 /// For a small record in the log, and its pieces in a pack's index.
 constexpr uint64_t entry_bytes = 128;
 

@@ -5,6 +5,7 @@
 #include "log/catalog.h"
 #include "log/reserve.h"
 #include "log/selection.h"
+#include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/late_witnesses.h"
 
@@ -31,6 +32,7 @@ constexpr size_t boots_logged = 3;
 /// More than a stall has pages before they come only once a second.
 constexpr size_t most_slow_commits_in_etcd = 4000;
 constexpr size_t page_bytes = 4U << 20;
+constexpr size_t usual_header_bytes = 2048;
 constexpr size_t gap_bytes = 24;
 constexpr size_t max_uncommitted_bytes = 256U << 20;
 
@@ -113,6 +115,7 @@ void LogWriter::announce() {
                        state.ending != LogEnding::none,
                        {},
                        state.commands.count};
+  orders.freed = state.volumes.freed;
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
     context_.notes.offer(state, committed_place());
@@ -266,6 +269,11 @@ bool LogWriter::can_commit() const {
   return !is_out_of_touch() && context_.blobs.can_store(BlobKind::page) && delay() < stalled_after;
 }
 
+bool LogWriter::is_on_three_nodes(PageNumber page) const {
+  const bool has_only_two = committed_state_.storage_nodes < committed_state_.retired.size() + 3;
+  return committed_page_ >= page && (third_page_ >= page || has_only_two);
+}
+
 void LogWriter::mark_end() {
   const auto is_ending = [](const Sealed& page) { return page.commit.state.ending != LogEnding::none; };
   const bool is_announced =
@@ -297,6 +305,9 @@ void LogWriter::seal() {
   PageDraft::Finished page = draft_.finish(draft_page_);
   page.contents.events.add(std::exchange(slowed_runs_, {}));
   uncommitted_bytes_ += page.events.size() + page.entries.size();
+  const uint64_t room = padded_size(usual_header_bytes + page.events.size() + page.entries.size());
+  sealed_bytes_ += room;
+  count_volume_bytes(state_, room);
   uncommitted_.push_back(
       {std::move(page.contents),
        page.events,
@@ -383,6 +394,7 @@ void LogWriter::store(const PageHeader& header, const Sealed& sealed) {
     third_copy_.on_third(page);
     if (stored && kind == BlobKind::page) {
       state_.reserved_through = std::max(state_.reserved_through, reserve);
+      third_page_ = std::max(third_page_, page);
     }
   };
   writing_ = true;

@@ -67,6 +67,13 @@ class LogWriter {
   const std::optional<BlobRef>& head() const { return office_.head; }
   LogPlace committed_place() const { return {epoch(), committed_page_}; }
   const LogState& committed_state() const { return committed_state_; }
+  /// Whether the page is committed, and it or a later one is on three storage nodes, if so many are in
+  /// service.
+  bool is_on_three_nodes(PageNumber page) const;
+  /// The page that has the next change to the state.
+  PageNumber draft_page() const { return draft_page_; }
+  /// The room that one copy of this leader's pages takes, roughly.
+  uint64_t sealed_bytes() const { return sealed_bytes_; }
 
   /// The state with all that has been appended. Changes to it go into the next page.
   const LogState& state() const { return state_; }
@@ -159,11 +166,13 @@ class LogWriter {
   PageNumber draft_page_;
   std::deque<Sealed> uncommitted_;
   size_t uncommitted_bytes_ = 0;
+  uint64_t sealed_bytes_ = 0;
 
   std::vector<CatalogEntry> catalog_;  ///< For the next page to be written.
   PageNumber opening_page_;
   PageNumber stored_page_;   ///< On two nodes.
   PageNumber written_page_;  ///< The same, unless that page waits for its third copy.
+  PageNumber third_page_;    ///< The last that is on three nodes.
   ThirdCopyWait third_copy_;
   bool writing_ = false;
   Instant last_write_;

@@ -91,7 +91,10 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
   OpenJob& open = lane.open[group][job_class];
   const Task& task = *open.task;
   budget_.spend_on_trigger(groups_[group].modules.size() / 8);
-  Job job{.run = lane.key.cohort.run, .last_trigger = task.last_trigger, .job_class = job_class};
+  Job job{.run = lane.key.cohort.run,
+          .last_trigger = task.last_trigger,
+          .job_class = job_class,
+          .volume = lane.key.cohort.volume};
   if (!task.asked_again.empty()) {
     job.only = task.asked_again;
   } else if (task.only != nullptr) {

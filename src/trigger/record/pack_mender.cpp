@@ -1,5 +1,7 @@
 #include "trigger/record/pack_mender.h"
 
+#include "log/volumes.h"
+
 namespace pluck {
 namespace {
 
@@ -77,19 +79,24 @@ bool PackMender::is_in_doubt(RecordPacks packs, Instant since) {
                               [&](const ListedPacks& each) { return doubted_at(each.list) >= since; }));
 }
 
-PackMender::Verdict PackMender::judge(const KeptPacks& packs, RunNumber run, Instant since) {
+PackMender::Verdict PackMender::judge(const KeptPacks& packs, TriggerId trigger, Instant since) {
   if (may_have_missed_doubts_) {
     return Verdict::pending;
   }
   Verdict worst = Verdict::two_copies;
   // A released run's packs are meant to be gone.
-  if (blobs_.last_doubt() < since || log_.committed_state().released.contains(run)) {
+  if (blobs_.last_doubt() < since || log_.committed_state().released.contains(run_of(trigger))) {
+    return worst;
+  }
+  // So are an archived volume's. Its records are inherited if they share a page with a later volume's.
+  const std::optional<VolumeId> volume = unarchived_volume_of(log_.state(), trigger);
+  if (!volume) {
     return worst;
   }
   const auto judge_all = [&](std::span<const PackRef> some) {
     budget_.spend(1 + some.size());
     for (const PackRef& pack : some) {
-      worst = std::max(worst, judge(pack.blob, run, since));
+      worst = std::max(worst, judge(pack.blob, *volume, since));
     }
   };
   judge_all(packs.own);
@@ -102,11 +109,11 @@ PackMender::Verdict PackMender::judge(const KeptPacks& packs, RunNumber run, Ins
   return worst;
 }
 
-PackMender::Verdict PackMender::judge(const BlobRef& pack, RunNumber run, Instant since) {
+PackMender::Verdict PackMender::judge(const BlobRef& pack, VolumeId volume, Instant since) {
   if (doubted_at(pack) < since) {
     return Verdict::two_copies;
   }
-  Case& known = cases_.try_emplace(pack.id, Case{pack, run}).first->second;
+  Case& known = cases_.try_emplace(pack.id, Case{pack, volume}).first->second;
   if (known.state == Case::State::lost) {
     return Verdict::lost;
   }
@@ -147,8 +154,12 @@ void PackMender::on_copies(const BlobRef& pack, const std::vector<StorageId>& ho
       end(pack, bytes.error().kind == Error::Kind::lost ? Case::State::lost : Case::State::open);
       return;
     }
-    const RunNumber run = cases_.at(pack.id).run;
-    const BlobLabel label{.run = run, .epoch = log_.epoch(), .run_id = log_.state().lineage.id_of(run)};
+    const VolumeId volume = cases_.at(pack.id).volume;
+    const RunNumber run = run_of(volume);
+    const BlobLabel label{.run = run,
+                          .epoch = log_.epoch(),
+                          .run_id = log_.state().lineage.id_of(run),
+                          .volume = number_of(volume)};
     blobs_.add_copies(pack, label, std::move(*bytes), holders, lifetime_.guard(on_stored));
   };
   blobs_.get(pack, lifetime_.guard(on_read));

@@ -35,7 +35,7 @@ class PackMender {
   /// Whether a node with one of the packs has come into doubt since then, and the pack has not been shown
   /// twice after that. `since` is Trigger::packs_since.
   bool is_in_doubt(RecordPacks packs, Instant since);
-  Verdict judge(const KeptPacks& packs, RunNumber run, Instant since);
+  Verdict judge(const KeptPacks& packs, TriggerId trigger, Instant since);
   /// Whether a wait that began then should end. Pages can be stored, yet no pack has been mended for long, as
   /// when no disk has room or all copies are out of reach.
   bool is_hopeless(Instant waiting_since) const;
@@ -45,14 +45,14 @@ class PackMender {
     enum class State : uint8_t { open, under_way, mended, lost };
 
     BlobRef ref;  ///< Once it is mended, with the two nodes that have it.
-    RunNumber run;
+    VolumeId volume;
     State state = State::open;
     Instant began_at = Instant::min();  ///< The latest attempt.
   };
 
   Instant doubted_at(const BlobRef& pack) const;
   Instant doubted_at(const PackList& list);
-  Verdict judge(const BlobRef& pack, RunNumber run, Instant since);
+  Verdict judge(const BlobRef& pack, VolumeId volume, Instant since);
   void begin(Case& pack);
   void on_copies(const BlobRef& pack, const std::vector<StorageId>& holders);
   void end(const BlobRef& pack, Case::State state);

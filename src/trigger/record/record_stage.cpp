@@ -158,7 +158,7 @@ std::optional<RecordStage::Passed> RecordStage::advance(Draft& draft) {
 
 Verdict RecordStage::judge(const Draft& draft) {
   budget_.spend(1);
-  return mender_.judge(draft.packs, run_of(draft.id), draft.packs_since);
+  return mender_.judge(draft.packs, draft.id, draft.packs_since);
 }
 
 /// Those that the gaps blame, but that are no longer given up.

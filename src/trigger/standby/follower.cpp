@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/volumes.h"
 #include "trigger/intake/candidate.h"
 
 namespace pluck {
@@ -261,7 +262,7 @@ void Follower::finish() {
   // A leader that met a hole may have given up triggers that this node, having read those pages, still has.
   for (const Trigger* next = ledger_.unsaved.first(); next != nullptr;) {
     const TriggerId id = next->id;
-    if (is_settled(state, id, next->page)) {
+    if (is_settled(state, id, next->page) || is_in_closed_volume(state, id)) {
       ledger_.give_up({id, id + 1});
       next = ledger_.unsaved.after(id);
     } else {

@@ -1,0 +1,53 @@
+// The life of a volume, as changes to the log's state: open, cut, closed, archived, freed (format/volume.h).
+#pragma once
+
+#include "core/result.h"
+#include "format/archive_messages.h"
+#include "format/page.h"
+
+namespace pluck {
+
+/// Of FreedPacks::lost and VerifiedVolume::lost_packs.
+inline constexpr size_t max_lost_ranges = 64;
+
+/// The set may gain other packs too, first those between the nearest two of one writer.
+void add_lost(RangeSet<BlobId>& lost, const BlobId& pack);
+
+/// Null unless it is waiting.
+const LoggedVolume* find_volume(const LogState& state, VolumeId id);
+/// Nothing once the trigger's volume is archived, and its packs may be gone.
+std::optional<VolumeId> unarchived_volume_of(const LogState& state, TriggerId trigger);
+/// Whether the trigger's volume can gain no record.
+bool is_in_closed_volume(const LogState& state, TriggerId trigger);
+/// The numbers of the run's triggers whose volumes are not archived. It may include unused numbers.
+RangeSet<uint64_t> unarchived_triggers(const LogState& state, RunNumber run);
+/// The runs of which the set has every volume.
+RangeSet<RunNumber> whole_runs_in(const RangeSet<VolumeId>& volumes);
+bool is_wholly_archived(const LogState& state, RunNumber run);
+/// The stopped runs that were never cut, and are not archived.
+RangeSet<RunNumber> uncut_runs(const LogState& state);
+/// The lowest page that a waiting volume has.
+std::optional<PageNumber> first_unarchived_page(const LogState& state);
+
+/// Null if no volume takes triggers.
+const LoggedVolume* open_volume(const LogState& state);
+/// Lists the first volume of the latest run, with all that the run has so far.
+void open_first_volume(LogState& state, DetectorTime now);
+/// Later triggers belong to a new volume, which begins in `page`.
+void cut_volume(LogState& state, PageNumber page, DetectorTime now);
+/// The latest run takes no more triggers.
+void cut_last_volume(LogState& state);
+/// Adds to the size of the newest volume, unless that is closed.
+void count_volume_bytes(LogState& state, uint64_t bytes);
+
+/// Compares what an archiver has verified with the log's own word on the volume, and notes it as archived
+/// only if they agree (S9). For a volume that is archived already it notes what is no longer lost.
+Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verified);
+/// Orders these packs to be deleted. A run that has none left counts as released to the archive.
+void order_freed(LogState& state, FreedPacks packs);
+/// Whether the run may be archived as one volume, by an operator's command.
+Result<> check_can_archive_whole(const LogState& state, RunNumber run, bool archive_is_on);
+/// An operator has released the run, and so accepted its losses. `is_archived`: all of it went to an archive.
+void note_released(LogState& state, RunNumber run, bool is_archived);
+
+}  // namespace pluck

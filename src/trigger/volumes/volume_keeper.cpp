@@ -1,0 +1,119 @@
+#include "trigger/volumes/volume_keeper.h"
+
+#include "log/hole.h"
+#include "log/volumes.h"
+#include "trigger/volumes/cut_rule.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration review_interval = 20ms;
+constexpr Duration first_patience = 500ms;
+constexpr Duration longest_patience = 1min;
+
+}  // namespace
+
+uint64_t room_taken(const JobDone& report) {
+  uint64_t bytes = 0;
+  for (const Part& part : report.parts) {
+    bytes += padded_size(std::min(part.pack.blob.size, max_blob_bytes));
+  }
+  return bytes;
+}
+
+VolumeKeeper::VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs,
+                           const RunClock& clock)
+    : context_(context), log_(log), runs_(runs), clock_(clock), desk_(context, log) {}
+
+/// Volumes that were listed before the archive was switched off are still closed and freed.
+Instant VolumeKeeper::step(std::optional<TriggerId> oldest_unsaved) {
+  const Instant now = context_.world.now();
+  if (now < next_review_) {
+    return next_review_;
+  }
+  const bool is_on = context_.config.archive.is_on();
+  const VolumeLog& volumes = log_.state().volumes;
+  if (!is_on && volumes.waiting.empty() && volumes.freed == volumes.freeable) {
+    return next_review_ = never;
+  }
+  next_review_ = now + review_interval;
+  // Another page would undo a clean end.
+  if (log_.state().ending != LogEnding::none) {
+    return next_review_;
+  }
+  if (uncounted_bytes_ > 0) {
+    count_volume_bytes(log_.change_state(), std::exchange(uncounted_bytes_, 0));
+  }
+  close_saved(oldest_unsaved);
+  if (is_on) {
+    cut_if_due();
+    desk_.step(oldest_unsaved);
+  }
+  free_if_safe();
+  return next_review_;
+}
+
+void VolumeKeeper::cut_if_due() {
+  const LogState& state = log_.state();
+  const LoggedVolume* open = open_volume(state);
+  if (open == nullptr) {
+    if (is_open(state.phase) && state.volumes.waiting.size() < max_logged_volumes) {
+      open_first_volume(log_.change_state(), clock_.now());
+      page_bytes_at_cut_ = log_.sealed_bytes();
+    }
+  } else if (is_time_to_cut({.age = std::chrono::abs(clock_.now() - open->opened_at),
+                             .longest = context_.config.archive.volume_length,
+                             .bytes = open->bytes,
+                             .has_triggers = state.counts.accepted >= open->triggers.begin,
+                             .room = room_for(*open),
+                             .waiting = state.volumes.waiting.size()}) &&
+             log_.can_commit()) {
+    cut_volume(log_.change_state(), log_.draft_page(), clock_.now());
+    runs_.restate();
+    page_bytes_at_cut_ = log_.sealed_bytes();
+  }
+}
+
+/// Control hosts have only pages, and may be the first to be full.
+uint64_t VolumeKeeper::room_for(const LoggedVolume& open) const {
+  const uint64_t room = context_.blobs.free_bytes();
+  const uint64_t more_volumes = context_.blobs.log_room() / (log_.sealed_bytes() - page_bytes_at_cut_ + 1);
+  return more_volumes < room / (open.bytes + 1) ? more_volumes * open.bytes : room;
+}
+
+void VolumeKeeper::close_saved(std::optional<TriggerId> oldest_unsaved) {
+  const LogState& committed = log_.committed_state();
+  for (const LoggedVolume& volume : committed.volumes.waiting) {
+    const RunNumber run = run_of(volume.id);
+    if (volume.end || !volume.is_cut() || (volume.is_last && !has_stopped(committed, run)) ||
+        (oldest_unsaved && *oldest_unsaved < trigger_id(run, volume.triggers.end))) {
+      continue;
+    }
+    if (const LoggedVolume* latest = find_volume(log_.state(), volume.id);
+        latest != nullptr && !latest->end) {
+      std::ranges::find(log_.change_state().volumes.waiting, volume.id, &LoggedVolume::id)->end = {
+          log_.head().value(), committed.lineage.position(log_.committed_place())};
+    }
+  }
+}
+
+void VolumeKeeper::free_if_safe() {
+  const Instant now = context_.world.now();
+  if (awaited_ && log_.is_on_three_nodes(awaited_->page)) {
+    order_freed(log_.change_state(), std::move(awaited_->packs));
+    awaited_.reset();
+  }
+  if (const VolumeLog& volumes = log_.state().volumes; !awaited_ && volumes.freed != volumes.freeable) {
+    log_.change_state();
+    awaited_ = {volumes.freeable, log_.draft_page(), now, first_patience};
+  }
+  // The leader hears only of its own third copies, and an idle log writes none.
+  if (awaited_ && now >= awaited_->since + awaited_->patience &&
+      log_.state().storage_nodes >= context_.blobs.unheard().size() + 3) {
+    log_.change_state();
+    awaited_->since = now;
+    awaited_->patience = std::min(2 * awaited_->patience, longest_patience);
+  }
+}
+
+}  // namespace pluck

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "format/builder_messages.h"
+#include "trigger/run_control.h"
+#include "trigger/volumes/archive_desk.h"
+
+namespace pluck {
+
+/// The room that one copy of the job's packs takes on the disks, roughly.
+uint64_t room_taken(const JobDone& report);
+
+/// Takes each volume through its life in the log (S9):
+///
+///     open -> cut -> closed -> (ArchiveDesk) archived -> freed
+///
+/// A volume is closed only once all its records have been called `saved`, so no pack joins it later, and the
+/// leader needs none of its packs again. Its packs are freed only once a page that calls it archived is on
+/// three nodes. So a log that has lost its tail with two disks still knows where they went.
+///
+/// All that it knows is in the log, so a new leader goes on where the last one was.
+class VolumeKeeper {
+ public:
+  VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs, const RunClock& clock);
+
+  void count_stored(uint64_t bytes) { uncounted_bytes_ += bytes; }
+  ArchiveDesk& desk() { return desk_; }
+  /// Only once the takeover is complete. `oldest_unsaved` is as for RunControl::step().
+  Instant step(std::optional<TriggerId> oldest_unsaved);
+
+ private:
+  /// What a page has called freeable.
+  struct Awaited {
+    FreedPacks packs;
+    PageNumber page;
+    Instant since;
+    Duration patience;
+  };
+
+  void cut_if_due();
+  uint64_t room_for(const LoggedVolume& open) const;
+  void close_saved(std::optional<TriggerId> oldest_unsaved);
+  void free_if_safe();
+
+  TriggerContext context_;
+  LogWriter& log_;
+  RunControl& runs_;
+  const RunClock& clock_;
+  ArchiveDesk desk_;
+  uint64_t uncounted_bytes_ = 0;
+  uint64_t page_bytes_at_cut_ = 0;  ///< LogWriter::sealed_bytes() when this leader last opened a volume.
+  std::optional<Awaited> awaited_;
+  Instant next_review_{};
+};
+
+}  // namespace pluck
