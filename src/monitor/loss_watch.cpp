@@ -48,7 +48,7 @@ void LossWatch::add(const ClusterStatus& status) {
   const bool has_released = std::exchange(last_released_, state->released) != state->released;
   const std::lock_guard lock(mutex_);
   if (std::exchange(last_signs_, signs) != signs || history_ != history_before ||
-      (has_released && !findings_.runs.empty())) {
+      (has_released && !findings_.runs().empty())) {
     is_due_ = true;
     changed_.notify_all();
   }
@@ -91,17 +91,17 @@ bool LossWatch::audit(Client& client) {
           audit.poll(burst_bytes + static_cast<uint64_t>(bytes_per_second * seconds(Clock::now() - began)));
       return is_over || Clock::now() >= publish_at;
     });
-    // The packs may be gone because their run has been released meanwhile.
-    if (!audit.findings().runs.empty()) {
+    // The packs may be gone because they have been released or archived meanwhile.
+    if (!audit.findings().runs().empty()) {
       const Result<Head> now = client.head();
-      if (!now) {
+      if (!now || !now->state.lineage.includes(head->state.lineage.position(head->place))) {
         return false;
       }
-      head->state.released = now->state.released;
+      audit.catch_up(now->state);
     }
     publish(audit.findings(), *head, is_over && audit.is_conclusive());
   }
-  return audit.is_conclusive() && audit.findings().runs.empty();
+  return audit.is_conclusive() && audit.findings().runs().empty();
 }
 
 /// Earlier findings about the same history stand until a whole audit replaces them.
@@ -113,29 +113,32 @@ void LossWatch::publish(const LossAudit::Findings& findings, const Head& head, b
   }
   audited_ = state.lineage.position(head.place);
   findings_.pages.add(findings.pages);
-  findings_.runs.add(findings.runs);
-  for (const auto& [run, count] : findings.packs) {
-    findings_.packs[run] = std::max(findings_.packs[run], count);
+  findings_.runs_of_pages.add(findings.runs_of_pages);
+  for (const auto& [volume, count] : findings.packs) {
+    findings_.packs[volume] = std::max(findings_.packs[volume], count);
   }
-  findings_.runs = findings_.runs - state.released;
-  std::erase_if(findings_.packs, [&](const auto& entry) { return state.released.contains(entry.first); });
+  findings_.excuse(state);
 }
 
 std::vector<std::string> LossWatch::alarms() const {
   const std::lock_guard lock(mutex_);
-  if (findings_.runs.empty() || !history_ || !history_->includes(audited_)) {
+  if (findings_.runs().empty() || !history_ || !history_->includes(audited_)) {
     return {};
   }
+  std::map<RunNumber, uint64_t> packs;
+  for (const auto& [volume, count] : findings_.packs) {
+    packs[run_of(volume)] += count;
+  }
   std::vector<std::string> lost;
-  lost.reserve(findings_.packs.size() + 1);
-  for (const auto& [run, count] : findings_.packs) {
+  lost.reserve(packs.size() + 1);
+  for (const auto& [run, count] : packs) {
     lost.push_back(fmt::format("{} of run {}", counted(count, "pack"), run));
   }
   if (!findings_.pages.empty()) {
     lost.insert(lost.begin(), "log page " + some_of(range_names(findings_.pages), max_named));
   }
   return {fmt::format("saved data of run {} is lost: no storage node has a copy of {}",
-                      some_of(range_names(findings_.runs), max_named), some_of(lost, max_named))};
+                      some_of(range_names(findings_.runs()), max_named), some_of(lost, max_named))};
 }
 
 }  // namespace pluck

@@ -1,6 +1,6 @@
 #include "verify/loss_audit.h"
 
-#include <set>
+#include "log/volumes.h"
 
 namespace pluck {
 namespace {
@@ -14,18 +14,43 @@ bool has_entries(const PageContents& pages) {
   return !pages.accepted.empty() || !pages.saved.empty() || !pages.events.empty();
 }
 
+bool is_meant_to_be_gone(const LogState& state, VolumeId volume) {
+  return state.released.contains(run_of(volume)) || state.volumes.archived.contains(volume);
+}
+
 }  // namespace
+
+RangeSet<RunNumber> LossAudit::Findings::runs() const {
+  RangeSet<RunNumber> all = runs_of_pages;
+  for (const auto& [volume, count] : packs) {
+    all.add({run_of(volume), run_of(volume) + 1});
+  }
+  return all;
+}
+
+void LossAudit::Findings::excuse(const LogState& state) {
+  pages = pages - state.archived_pages;
+  runs_of_pages = pages.empty() ? RangeSet<RunNumber>() : runs_of_pages - state.released;
+  std::erase_if(packs, [&](const auto& entry) { return is_meant_to_be_gone(state, entry.first); });
+}
 
 LossAudit::LossAudit(BlobSource& blobs, const Head& head)
     : blobs_(blobs),
+      state_(head.state),
       unreleased_(RangeSet<RunNumber>{{{RunNumber{1}, head.state.run + 1}}} - head.state.released),
-      scan_(
-          blobs, head.page,
-          [this](const PageContents& pages) {
-            return !has_entries(pages) || !unreleased_runs_in(pages).empty();
-          },
-          std::bind_front(&LossAudit::note_hole, this)) {
+      scan_(blobs, head.page, std::bind_front(&LossAudit::is_wanted, this),
+            std::bind_front(&LossAudit::note_hole, this)) {
   scan_.pass_over_unreachable();
+}
+
+void LossAudit::catch_up(const LogState& state) {
+  state_ = state;
+  findings_.excuse(state);
+  std::erase_if(unchecked_, [&](const auto& pack) { return is_meant_to_be_gone(state, pack.second); });
+}
+
+bool LossAudit::is_wanted(const PageContents& pages) const {
+  return pages.pages.end > state_.first_page && (!has_entries(pages) || !unreleased_runs_in(pages).empty());
 }
 
 RangeSet<RunNumber> LossAudit::unreleased_runs_in(const PageContents& pages) const {
@@ -63,14 +88,14 @@ void LossAudit::note_hole(const Hole& hole) {
                                        : RangeSet<RunNumber>{{{latest_run_, latest_run_ + 1}}} & unreleased_;
   if (!runs.empty()) {
     findings_.pages.add(hole.contents.pages);
-    findings_.runs.add(runs);
+    findings_.runs_of_pages.add(runs);
   }
 }
 
 void LossAudit::take(const Page& page) {
   cost_ += request_cost + page.ref.size;
   latest_run_ = page.header.state.run;
-  const Result<PageBody> body = page.body();
+  Result<PageBody> body = page.body();
   if (!body) {
     note_hole({page.header.contents});
     return;
@@ -78,29 +103,32 @@ void LossAudit::take(const Page& page) {
   if (seen_.size() >= remembered_packs) {
     seen_earlier_ = std::exchange(seen_, {});
   }
-  std::set<RunNumber> runs;
-  for (const Saved& saved : body->saved) {
-    runs.insert(run_of(saved.trigger));
+  std::map<VolumeId, std::vector<Saved>> by_volume;
+  for (Saved& saved : body->saved) {
+    const std::optional<VolumeId> volume = unarchived_volume_of(state_, saved.trigger);
+    if (volume && !is_meant_to_be_gone(state_, *volume)) {
+      by_volume[*volume].push_back(std::move(saved));
+    }
   }
-  for (const RunNumber run : runs) {
-    for (const uint32_t place : body->packs_of(run)) {
+  for (auto& [volume, records] : by_volume) {
+    body->saved = std::move(records);
+    for (const uint32_t place : body->packs_of(run_of(volume))) {
       const BlobRef& pack = body->packs[place].blob;
-      if (unreleased_.contains(run) && seen_.insert(pack.id).second && !seen_earlier_.contains(pack.id)) {
-        unchecked_.emplace_back(pack, run);
+      if (seen_.insert(pack.id).second && !seen_earlier_.contains(pack.id)) {
+        unchecked_.emplace_back(pack, volume);
       }
     }
   }
 }
 
-void LossAudit::check(const BlobRef& pack, RunNumber run) {
+void LossAudit::check(const BlobRef& pack, VolumeId volume) {
   ++checking_;
   cost_ += request_cost;
   blobs_.get(pack, {{0, 0}, [](const Bytes& /*nothing*/) { return true; }},
-             lifetime_.guard([this, run](const Result<Bytes>& found) {
+             lifetime_.guard([this, volume](const Result<Bytes>& found) {
                --checking_;
                if (is_lost(found)) {
-                 ++findings_.packs[run];
-                 findings_.runs.add({run, run + 1});
+                 ++findings_.packs[volume];
                } else if (!found) {
                  is_conclusive_ = false;
                }

@@ -11,7 +11,8 @@
 namespace pluck {
 
 /// Finds the pages and packs of unreleased runs that no storage node has. Repair cannot: it starts from a
-/// copy.
+/// copy. It leaves out archived volumes, whose losses the log itself lists, so its work does not grow with a
+/// run.
 ///
 /// It reads the log once, and asks for no byte of each pack that the log names, which a node answers from
 /// its index. Damage inside a pack shows once the nodes' scrub has made them give it up.
@@ -19,8 +20,13 @@ class LossAudit {
  public:
   struct Findings {
     RangeSet<PageNumber> pages;
-    std::map<RunNumber, uint64_t> packs;  ///< How many each run has lost.
-    RangeSet<RunNumber> runs;             ///< Those that have lost either.
+    RangeSet<RunNumber> runs_of_pages;
+    std::map<VolumeId, uint64_t> packs;  ///< How many each volume has lost.
+
+    /// Those that have lost either.
+    RangeSet<RunNumber> runs() const;
+    /// Drops what is meant to be gone by this state.
+    void excuse(const LogState& state);
   };
 
   LossAudit(BlobSource& blobs, const Head& head);
@@ -33,22 +39,26 @@ class LossAudit {
   /// In bytes read from the storage nodes' disks, roughly.
   uint64_t cost() const { return cost_; }
 
+  /// What has been released or archived since the audit began is no loss, and is no longer looked for.
+  void catch_up(const LogState& state);
   const Findings& findings() const { return findings_; }
   /// False if something could not be checked, because nodes were away.
   bool is_conclusive() const { return is_conclusive_ && !scan_.error(); }
 
  private:
   RangeSet<RunNumber> unreleased_runs_in(const PageContents& pages) const;
+  bool is_wanted(const PageContents& pages) const;
   void note_hole(const Hole& hole);
   void take(const Page& page);
-  void check(const BlobRef& pack, RunNumber run);
+  void check(const BlobRef& pack, VolumeId volume);
 
   BlobSource& blobs_;
+  LogState state_;
   RangeSet<RunNumber> unreleased_;
   RunNumber latest_run_;  ///< Of the last page that was read.
   absl::flat_hash_set<BlobId> seen_;
   absl::flat_hash_set<BlobId> seen_earlier_;
-  std::deque<std::pair<BlobRef, RunNumber>> unchecked_;
+  std::deque<std::pair<BlobRef, VolumeId>> unchecked_;
   size_t checking_ = 0;
   uint64_t cost_ = 0;
   Findings findings_;

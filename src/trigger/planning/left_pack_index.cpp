@@ -121,7 +121,8 @@ std::optional<LeftPackIndex::Taken> LeftPackIndex::take_from(Job& job, const Log
     }
     std::map<uint32_t, SampleSet> parts = parts_with(module, wanted);
     std::erase_if(parts, [&](const auto& entry) {
-      return parts_[entry.first].run != job.run || parts_[entry.first].run_id != run_id;
+      const StoredPart& part = parts_[entry.first];
+      return part.run != job.run || part.run_id != run_id || part.volume != job.volume;
     });
     bool has_taken_all = true;
     for (const auto& [place, stored] : parts) {

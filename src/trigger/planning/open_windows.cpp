@@ -26,7 +26,7 @@ const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Plan& trigg
   const bool is_wide = trigger.all_modules() > few_modules;
   const Key key{module,
                 job_class,
-                trigger.cohort(),
+                trigger.cohort,
                 is_wide,
                 trigger.held.count(),
                 trigger.only,
@@ -39,7 +39,7 @@ const std::shared_ptr<SharedWindow>& OpenWindows::find_or_open(const Plan& trigg
     window->samples = {samples.begin, samples.begin};
     window->modules = {module};
     window->id = trigger.id;
-    window->exclusions = trigger.exclusions;
+    window->cohort = trigger.cohort;
     window->only = trigger.only;
     window->round = trigger.round;
     window->unfinished = 1;

@@ -234,7 +234,7 @@ bool Planner::can_share(const Task& task, const Plan& trigger, JobClass job_clas
 }
 
 void Planner::cover(Plan& trigger, Lanes::Request wanted, uint32_t depth) {
-  Lanes::Lane& lane = lanes_.lane_of({trigger.cohort(), trigger.only, depth});
+  Lanes::Lane& lane = lanes_.lane_of({trigger.cohort, trigger.only, depth});
   while (!wanted.range.empty()) {
     budget_.spend(1);
     Coverage::Stretch stretch = lane.coverage.first_stretch(wanted.module, wanted.range);

@@ -25,11 +25,10 @@ struct Wish {
   std::chrono::duration<uint16_t, std::deci> held{};
   /// Unless it is null, only these links are wanted. An earlier leader's interim record has the others.
   SharedLinks only;
-  uint32_t exclusions = 0;         ///< As in Cohort.
+  Cohort cohort;
   uint32_t modules_elsewhere = 0;  ///< So many more are wanted of other shards.
 
   size_t all_modules() const { return modules.size() + modules_elsewhere; }
-  Cohort cohort() const { return {run_of(id), exclusions}; }
   uint64_t bytes(const Geometry& detector) const { return detector.module_bytes(samples) * modules.size(); }
 };
 

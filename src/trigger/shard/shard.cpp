@@ -1,5 +1,7 @@
 #include "trigger/shard/shard.h"
 
+#include "trigger/volumes/volume_keeper.h"
+
 namespace pluck {
 
 Shard::Shard(World& world, const Config& config, BuilderWatch& builders, const ShardBlock& block, Epoch epoch,
@@ -41,6 +43,7 @@ void Shard::from_builder(JobDone done) {
     return;
   }
   report_.bytes_fetched += done.bytes_fetched;
+  report_.room_taken += room_taken(done);
   if (std::optional<Progress> progress = dispatcher_.on_done(std::move(done))) {
     planner_.on_progress(std::move(*progress));
   }
@@ -88,7 +91,7 @@ void Shard::plan(PlanOrder& order, Instant now) {
             .has_share = order.has_share,
             .held = order.held,
             .only = std::move(order.only),
-            .exclusions = order.cohort.exclusions};
+            .cohort = order.cohort};
   wish.modules_elsewhere = order.modules - wish.modules.size();
   planner_.plan(std::move(wish), detector.module_bytes({SampleIndex{0}, SampleIndex{entry.new_samples}}),
                 now);

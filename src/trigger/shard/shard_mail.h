@@ -70,6 +70,7 @@ struct ShardReport {
 
   std::vector<FinishedJob> jobs;
   uint64_t bytes_fetched = 0;
+  uint64_t room_taken = 0;  ///< By one copy of those jobs' packs.
   Instant made_at;
   std::vector<ByClass<JobBacklog>> backlogs;  ///< For each of the shard's groups.
   std::vector<RecordPiece> pieces;

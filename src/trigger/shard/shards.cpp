@@ -32,6 +32,7 @@ Shards::Shards(const TriggerContext& context, Parts parts, Hooks hooks)
     : context_(context),
       parts_(parts),
       on_secured_(std::move(hooks.on_secured)),
+      on_stored_(std::move(hooks.on_stored)),
       layout_(context.seats.layout()),
       groups_(context.config),
       join_(std::move(hooks.on_piece)),
@@ -188,6 +189,9 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   }
   if (report.bytes_fetched > 0) {
     parts_.log.change_state().counts.bytes_fetched += report.bytes_fetched;
+  }
+  if (report.room_taken > 0) {
+    on_stored_(report.room_taken);
   }
   line.sharing.on_report(report);
   for (size_t place = 0; place < report.backlogs.size(); ++place) {

@@ -35,6 +35,7 @@ class Shards {
     PieceJoin::OnPiece on_piece;
     /// All of its readout nodes have acknowledged its claims.
     std::function<void(TriggerId)> on_secured;
+    std::function<void(uint64_t room_taken)> on_stored;
   };
   /// The unsaved triggers need at most `audited + charged_since` samples, over all modules. Only an audit
   /// lowers that, so a late shard may cost a trigger its admission, but never its samples.
@@ -121,6 +122,7 @@ class Shards {
   TriggerContext context_;
   Parts parts_;
   std::function<void(TriggerId)> on_secured_;
+  std::function<void(uint64_t)> on_stored_;
   const ShardLayout& layout_;
   ReadoutGroups groups_;
   std::vector<Line> lines_;

@@ -64,6 +64,7 @@ class PlannerTest : public testing::Test {
   /// The bytes that jobs are asked to fetch for a long window, which is open to others for 15 ms.
   uint64_t plan_long_window(SampleIndex end) {
     input_.wishes.push_back({++last_, {end - 500ms / 1us, end}, {ModuleId{0}}});
+    input_.wishes.back().cohort.run = run_of(last_);
     uint64_t bytes = 0;
     for (const Duration until_next_round : {5ms, 0ms}) {
       for (const Order& order : run(until_next_round)) {
@@ -290,7 +291,7 @@ TEST_F(PlannerTest, TwoCohortsThatTakeTurnsHaveAJobEachAndShareWithinThemselves)
   const SampleIndex end{now_.time_since_epoch() / 1us};
   for (uint32_t number = 0; number < 100; ++number) {
     input_.wishes.push_back({++last_, {end - 100, end}, {ModuleId{0}}});
-    input_.wishes.back().exclusions = number % 2;
+    input_.wishes.back().cohort.exclusions = number % 2;
   }
   const std::vector<Order> orders = run();
   ASSERT_EQ(orders.size(), 2);
