@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from own_cluster import OwnCluster, print_heading, print_row
+from own_cluster import OwnCluster, print_heading, print_row, private_megabytes
 
 CONFIG = """
 [detector]
@@ -37,11 +37,6 @@ LOOKUPS = 100
 FAULTS = [signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL]
 SECONDS_PER_FAULT = 6
 SPARE_SECONDS = 25
-
-
-def private_megabytes(pid: int) -> float:
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon:")) * 1024 / 1e6
 
 
 def role_of(node: Any) -> str:

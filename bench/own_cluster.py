@@ -39,9 +39,10 @@ class OwnCluster:
         self.pluck = pluck.resolve()
         self.config = folder / "pluck.toml"
 
-    def init(self, profile: str, base_port: int, hosts: int = 0) -> None:
+    def init(self, profile: str, base_port: int, hosts: int = 0, waveform: Path | None = None) -> None:
         """With `hosts`, the links are striped over that many loopback addresses."""
-        text = self.text("init", "--profile", profile, "--base-port", base_port, "-")
+        replayed = ["--waveform", waveform.resolve()] if waveform else []
+        text = self.text("init", "--profile", profile, "--base-port", base_port, *replayed, "-")
         text = text.replace("buffer_s = 10\n", f"buffer_s = {BUFFER_S}\n")
         if hosts:
             text = re.sub(r"(?m)^(readouts|builders|storage) = \d+\n", "", text)
@@ -80,6 +81,11 @@ def run_together(commands: Sequence[Sequence[str]]) -> None:
         for done in pool.map(functools.partial(subprocess.run, capture_output=True, text=True), commands):
             if done.returncode != 0:
                 raise RuntimeError(done.stderr)
+
+
+def private_megabytes(pid: int) -> float:
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon:")) * 1024 / 1e6
 
 
 def print_row(*cells: object) -> None:

@@ -4,11 +4,24 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstring>
 
 namespace pluck {
+namespace {
 
 namespace fs = std::filesystem;
+
+std::atomic<uint64_t>& moved() {
+  static std::atomic<uint64_t> bytes = 0;
+  return bytes;
+}
+
+}  // namespace
+
+uint64_t PlainFile::moved_bytes() {
+  return moved();
+}
 
 std::span<std::byte> PlainFile::aligned(Buffer& memory) {
   return memory.span().subspan(-reinterpret_cast<uintptr_t>(memory.data()) % block_bytes);
@@ -80,6 +93,7 @@ Result<Bytes> PlainFile::read(ByteRange range, Buffer& memory) const {
     }
     if (got > 0) {
       done += got;
+      moved() += got;
     } else if (errno != EINTR && (errno != EINVAL || !pass_by_cache(false))) {
       return error("read");
     }
@@ -92,6 +106,7 @@ Result<> PlainFile::append(ByteView bytes) const {
     const ssize_t written = write(descriptor_, bytes.data(), bytes.size());
     if (written >= 0) {
       bytes = bytes.subspan(written);
+      moved() += written;
     } else if (errno != EINTR && (errno != EINVAL || !pass_by_cache(false))) {
       return error("write");
     }

@@ -15,6 +15,8 @@ class PlainFile {
   static constexpr uint64_t block_bytes = 4096;
   /// The part of the memory that begins at such a multiple.
   static std::span<std::byte> aligned(Buffer& memory);
+  /// What this process has read and written so far, which tells slow work from hanging work.
+  static uint64_t moved_bytes();
 
   static Result<PlainFile> open(const std::filesystem::path& path);
   /// Syncs it, so that what is read comes from the disk, and will still be there after a crash.

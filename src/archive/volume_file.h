@@ -17,6 +17,9 @@ inline constexpr uint32_t archive_format = 1;
 inline constexpr std::string_view index_file_name = "index.hdf5";
 
 enum class VolumeFileKind : uint8_t { packs, pages, index };
+constexpr VolumeFileKind last_of(VolumeFileKind /*type*/) {
+  return VolumeFileKind::index;
+}
 std::string_view name_of(VolumeFileKind kind);
 
 /// From the lowest to the highest serial that a file has of one writer.

@@ -1,18 +1,10 @@
 #include "archiver/archive_run.h"
 
-#include <fmt/ranges.h>
-
-#include <deque>
-#include <ranges>
-
 #include "archive/archive_folder.h"
-#include "archiver/volume_pair.h"
-#include "archiver/volume_plan.h"
-#include "archiver/volume_walk.h"
 #include "core/wording.h"
 #include "export/last_look.h"
 #include "log/archive_places.h"
-#include "tables/index_file.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {
@@ -22,99 +14,110 @@ namespace fs = std::filesystem;
 /// The first whose pages and commands can say where a run was archived.
 constexpr FormatVersion archiving_version = 4;
 
-/// Writes what the folders lack into a volume that has no manifest yet.
-class VolumeFiller final : public BlobTaker {
- public:
-  VolumeFiller(const VolumePair& volume, HeldBlobs& held, const ArchiveOptions& options)
-      : volume_(volume),
-        held_(held),
-        options_(options),
-        pages_(volume.folders(), VolumeFileKind::pages, options.file_bytes),
-        packs_(volume.folders(), VolumeFileKind::packs, options.file_bytes) {}
+bool is_archived_in_part(const LogState& state, RunNumber run) {
+  return state.volumes.archived.overlaps(volumes_of(run));
+}
 
-  bool has(const BlobId& id) const override { return held_[0].contains(id) && held_[1].contains(id); }
+void add_to(ArchiveReport& sum, const ArchiveReport& volume) {
+  sum.records += volume.records;
+  sum.files += volume.files;
+  sum.bytes += volume.bytes;
+  sum.mended += volume.mended;
+  sum.has_samples &= volume.has_samples;
+  sum.losses.add(volume.losses);
+}
 
-  Result<> take(const BlobRef& blob, PageNumber page, ByteView bytes) override {
-    if (progress_.bytes == 0) {
-      PLUCK_TRY(volume_.make_folders());
-    }
-    progress_.doing = "Writing";
-    progress_.bytes += blob.size;
-    held_[0].insert(blob.id);
-    held_[1].insert(blob.id);
-    return (page == PageNumber{} ? packs_ : pages_).add(blob, page, bytes);
-  }
-
-  void on_progress(uint64_t records) override {
-    progress_.records = records;
-    options_.on_progress(progress_);
-  }
-
-  Result<> finish(std::vector<VolumeFile>& files) {
-    for (VolumeWriter* writer : {&pages_, &packs_}) {
-      const Result<std::vector<VolumeFile>> written = writer->finish();
-      PLUCK_TRY(written);
-      files.insert(files.end(), written->begin(), written->end());
-    }
-    return {};
-  }
-
- private:
-  const VolumePair& volume_;
-  HeldBlobs& held_;
-  const ArchiveOptions& options_;
-  VolumeWriter pages_;
-  VolumeWriter packs_;
-  ArchiveProgress progress_{"Reading the log"};
-};
-
-/// A run's volume, and its supplements.
+/// A run's volumes, and the order to free them.
 class RunArchiver {
  public:
-  RunArchiver(const Config& config, const ArchiveOptions& options, Client& client, RunWatch& watch,
-              LogState state, VolumePlan plan)
-      : config_(config),
-        options_(options),
-        client_(client),
-        watch_(watch),
-        state_(std::move(state)),
-        run_(watch.run().number),
-        plan_(std::move(plan)),
-        report_{.run = run_,
-                .has_samples = !state_.released.contains(run_) || state_.archived.contains(run_),
-                .was_freed = state_.released.contains(run_)} {}
+  RunArchiver(const Config& config, const ArchiveOptions& options, Client& client, LogState state,
+              RunInfo run)
+      : config_(config), options_(options), client_(client), state_(std::move(state)), run_(std::move(run)) {}
 
   Result<ArchiveReport> archive(const std::vector<ArchiveFolder>& marked) {
+    PLUCK_TRY(plan());
     PLUCK_TRY(complete());
     Result<ClusterSigns> last_look;
-    if (!report_.was_freed && has_losses()) {
+    if (!report_.was_freed && has_losses() && !is_under_way()) {
       PLUCK_TRY(check_losses_accepted());
       last_look = take_last_look(config_, client_, [this] { return complete(); });
       PLUCK_TRY(last_look);
     }
-    for (VolumePair& volume : volumes_) {
-      PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
-      for (const VolumeFile& file : volume.manifest().files) {
-        ++report_.files;
-        report_.bytes += file.size;
-      }
+    for (VolumeArchiver& volume : volumes_) {
+      PLUCK_TRY(volume.check_two_copies());
     }
-    const ArchivePlace* place = place_of(state_, run_);
-    if (place == nullptr || place->folders != marked ||
-        state_.archived.contains(run_) != report_.has_samples) {
-      if (state_.archived.contains(run_) && has_losses() && !options_.accept_losses) {
-        return loss(
-            "these folders lack {}. If a supplement has that, put it beside the volume; if it was given up, "
-            "give --accept-losses",
-            report_.losses.in_words());
-      }
+    const ArchivePlace* place = place_of(state_, run_.number);
+    const bool has_moved = place == nullptr || place->folders != marked;
+    if (!is_under_way() && (has_moved || state_.archived.contains(run_.number) != report_.has_samples)) {
+      PLUCK_TRY(check_can_note(has_moved));
       PLUCK_TRY(client_.command(
-          ReleaseRun{run_, watch_.run().position(), {}, *last_look, {}, marked, report_.has_samples}));
+          ReleaseRun{run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples}));
     }
     return report_;
   }
 
  private:
+  /// Whether the archivers have more of it to do.
+  bool is_under_way() const {
+    return is_archived_in_part(state_, run_.number) &&
+           std::ranges::any_of(state_.volumes.waiting, [this](const LoggedVolume& volume) {
+             return run_of(volume.id) == run_.number;
+           });
+  }
+
+  Result<> plan() {
+    Result<std::map<uint32_t, VolumePlan>> plans;
+    if (is_archived_in_part(state_, run_.number)) {
+      plans = plan_archived_volumes(options_.folders, run_.number, state_.lineage);
+      PLUCK_TRY(plans);
+      std::erase_if(*plans, [this](const auto& plan) {
+        return !state_.volumes.archived.contains(volume_id(run_.number, plan.first));
+      });
+      if (plans->empty() && !state_.released.contains(run_.number)) {
+        return archived_elsewhere(state_, run_.number);
+      }
+    }
+    if (plans->empty()) {
+      PLUCK_TRY(RunWatch::open(client_, run_.number).map([this](RunWatch watch) {
+        watch_.emplace(std::move(watch));
+      }));
+      run_ = watch_.value().run();
+      PLUCK_TRY(plan_volume(client_, watch_.value()).map([&](VolumePlan whole) {
+        plans->emplace(1, std::move(whole));
+      }));
+    }
+    const auto& [highest, last] = *plans->rbegin();
+    absent_ = {{{1, uint64_t{highest} + (last.manifest.is_last() || is_under_way() ? 1 : 2)}}};
+    for (const LoggedVolume& waiting : state_.volumes.waiting) {
+      if (run_of(waiting.id) == run_.number) {
+        absent_.remove({number_of(waiting.id), uint64_t{number_of(waiting.id)} + 1});
+      }
+    }
+    for (auto& [number, plan] : *plans) {
+      absent_.remove({number, uint64_t{number} + 1});
+      volumes_.emplace_back(config_, options_, client_, state_, run_, std::move(plan));
+    }
+    return {};
+  }
+
+  /// It mends all that it can before it fails.
+  Result<> complete() {
+    report_ = {.run = run_.number,
+               .was_freed = state_.released.contains(run_.number),
+               .is_under_way = is_under_way(),
+               .absent = absent_};
+    lost_packs_ = 0;
+    Result<> all;
+    for (VolumeArchiver& volume : volumes_) {
+      if (Result<> whole = volume.complete(); all) {
+        all = std::move(whole);
+      }
+      add_to(report_, volume.report());
+      lost_packs_ += volume.lost_packs().size();
+    }
+    return all;
+  }
+
   bool has_losses() const { return lost_packs_ > 0 || !report_.losses.empty(); }
 
   Result<> check_losses_accepted() const {
@@ -127,153 +130,34 @@ class RunArchiver {
         report_.losses.empty() ? counted(lost_packs_, "pack") : report_.losses.in_words());
   }
 
-  /// After this both folders have all of the run that the cluster has.
-  Result<> complete() {
-    for (;;) {
-      VolumeName name = plan_.manifest.name;
-      name.supplement = volumes_.size();
-      VolumePair volume(options_.folders, name);
-      const Result<bool> has_manifest = volume.load_manifests();
-      PLUCK_TRY(has_manifest);
-      if (!*has_manifest) {
-        return fill(std::move(volume));
-      }
-      follow(volume);
-      PLUCK_TRY(make_whole(std::move(volume)));
-    }
-  }
-
-  void follow(const VolumePair& volume) {
-    const VolumeManifest& whole = volume.manifest();
-    report_.has_samples |= whole.has_samples() && volume.manifest(1).has_samples();
-    // What the log has said of the run since it was closed, such as how long that commit took, is not needed.
-    if (whole.pages.end > plan_.closed_in && whole.pages.end < plan_.manifest.pages.end) {
-      plan_.manifest.pages.end = whole.pages.end;
-      plan_.manifest.run.head = whole.run.head;
-      plan_.manifest.run.head_place = whole.run.head_place;
-    }
-  }
-
-  Result<> make_whole(VolumePair volume) {
-    const auto on_mended = [this](const std::string& fault) {
-      ++report_.mended;
-      options_.on_note(fmt::format("{}. It has been written again.", fault));
+  Result<> check_can_note(bool has_moved) const {
+    const RangeSet<VolumeId> lacking = state_.volumes.lacking();
+    const auto is_needed = [&](Range<uint64_t> numbers) {
+      const VolumeId zero = volume_id(run_.number, 0);
+      return has_moved || lacking.overlaps({zero + numbers.begin, zero + numbers.end});
     };
-    const auto on_progress = [this](uint64_t bytes) {
-      options_.on_progress({"Reading back", report_.records, bytes});
-    };
-    const Result<> whole = volume.make_whole(held_, {on_mended, on_progress});
-    if (is_lost(whole) && !report_.was_freed) {
-      return failure("{}. The cluster still has the run: move {} away, and repeat this",
-                     whole.error().message,
-                     fmt::format("{} and {}", volume.folders()[0].native(), volume.folders()[1].native()));
+    if (std::ranges::any_of(absent_.ranges, is_needed) || !volumes_.back().planned().is_last()) {
+      return failure("neither folder has volume {}; put it back in one, and repeat this",
+                     list_ranges(absent_));
     }
-    PLUCK_TRY(whole);
-    volumes_.push_back(std::move(volume));
+    if (state_.archived.contains(run_.number) && has_losses() && !options_.accept_losses) {
+      return loss(
+          "these folders lack {}. If a supplement has that, put it beside the volume; if it was given up, "
+          "give --accept-losses",
+          report_.losses.in_words());
+    }
     return {};
-  }
-
-  /// A supplement that would have nothing is left out.
-  Result<> fill(VolumePair volume) {
-    // The storage nodes no longer have this run's packs, so a volume without them would only hide them.
-    const bool must_find_packs = state_.archived.contains(run_);
-    VolumeManifest manifest = plan_.manifest;
-    manifest.name.supplement = volumes_.size();
-    manifest.run.released = !report_.has_samples;
-    Result<std::vector<VolumeFile>> files = volume.take_over_files(held_);
-    PLUCK_TRY(files);
-    if (must_find_packs && files->empty()) {
-      return report_as_it_is();
-    }
-    VolumeFiller filler(volume, held_, options_);
-    const Result<WalkedVolume> walked =
-        walk_volume(client_, watch_.run(), manifest.pages, report_.has_samples, filler);
-    PLUCK_TRY(walked);
-    PLUCK_TRY(filler.finish(*files));
-    if (must_find_packs && volumes_.empty() && walked->lost_packs > 0) {
-      return archived_elsewhere();
-    }
-    PLUCK_TRY(note(*walked, manifest));
-    if (files->empty()) {
-      PLUCK_CHECK(!volumes_.empty());
-      report_.losses = volumes_.back().manifest().losses;
-      // A page that is lost now cannot vouch for its packs.
-      report_.losses.add(report_.was_freed ? Losses() : manifest.losses);
-      return {};
-    }
-    manifest.files = std::move(*files);
-    PLUCK_TRY(volume.make_folders());
-    PLUCK_TRY(index(volume.folders(), manifest));
-    report_.losses = manifest.losses;
-    volume.set_manifest(manifest);
-    return make_whole(std::move(volume));
-  }
-
-  /// A freed run gains no supplement. One that was moved away would get a namesake that calls its packs lost.
-  Result<> report_as_it_is() {
-    if (volumes_.empty() || !volumes_.back().manifest().has_samples()) {
-      return archived_elsewhere();
-    }
-    report_.records = volumes_.back().manifest().records;
-    report_.losses = volumes_.back().manifest().losses;
-    return {};
-  }
-
-  Result<> note(const WalkedVolume& walked, VolumeManifest& manifest) {
-    lost_packs_ = walked.lost_packs;
-    if (lost_packs_ > 0 && !report_.was_freed) {
-      const Result<Head> head = client_.head();
-      PLUCK_TRY(head);
-      if (head->state.released.contains(run_)) {
-        return failure("it was freed while it was being read; repeat this");
-      }
-    }
-    report_.records = manifest.records = length_of(walked.saved);
-    manifest.incomplete = walked.incomplete;
-    manifest.windows = walked.windows;
-    manifest.triggers = {1, walked.accepted.empty() ? 1 : walked.accepted.ranges.back().end};
-    manifest.losses.pages = walked.lost_pages;
-    return watch_.lost_tail(manifest.triggers.end).map([&](const Losses& tail) {
-      manifest.losses.add(tail);
-    });
-  }
-
-  Result<> index(const Folders& folders, VolumeManifest& manifest) {
-    options_.on_progress({"Indexing", report_.records});
-    const fs::path scratch = new_draft_of(folders[0] / index_file_name);
-    const Result<Losses> losses =
-        write_index(client_, watch_.run(), {1, max_trigger_number + 1}, scratch, lost_packs_ > 0);
-    const Result<VolumeFile> file =
-        losses.and_then([&](const Losses&) { return add_index(scratch, folders); });
-    std::error_code ignored;
-    fs::remove(scratch, ignored);
-    PLUCK_TRY(file);
-    manifest.losses.add(*losses);
-    manifest.files.push_back(*file);
-    return {};
-  }
-
-  Result<> archived_elsewhere() const {
-    const ArchivePlace* place = place_of(state_, run_);
-    return failure(
-        "the storage nodes have freed it, and neither folder has its whole volume. It was archived{}; give a "
-        "folder that has it as one of the two",
-        place == nullptr
-            ? " before"
-            : fmt::format(" in {}",
-                          fmt::join(place->folders | std::views::transform(&ArchiveFolder::path), " and ")));
   }
 
   const Config& config_;
   const ArchiveOptions& options_;
   Client& client_;
-  RunWatch& watch_;
   LogState state_;
-  RunNumber run_;
-  VolumePlan plan_;
+  RunInfo run_;
+  std::optional<RunWatch> watch_;
+  std::deque<VolumeArchiver> volumes_;
+  RangeSet<uint64_t> absent_;
   ArchiveReport report_;
-  std::deque<VolumePair> volumes_;  ///< The whole ones.
-  HeldBlobs held_;
   uint64_t lost_packs_ = 0;
 };
 
@@ -282,7 +166,7 @@ Result<> check_can_archive(const Head& head, const RunInfo& run) {
     return failure(
         "the end of the log is unknown; bring the disks back or run `pluck salvage`, and repeat this");
   }
-  if (run.open) {
+  if (run.open && !is_archived_in_part(head.state, run.number)) {
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
   }
   if (head.state.version < archiving_version) {
@@ -292,24 +176,41 @@ Result<> check_can_archive(const Head& head, const RunInfo& run) {
   return {};
 }
 
+/// A disk that replaces one of `[archive]` takes its identity, so that the archivers go on with it.
+Result<> renew_marks(const ArchiveOptions& options, const LogState& state) {
+  for (const fs::path& folder : options.new_folders) {
+    for (const ArchiveFolder& logged : state.volumes.folders) {
+      if (std::error_code ignored;
+          fs::equivalent(folder, logged.path, ignored) && is_lost(read_mark(folder))) {
+        PLUCK_TRY(
+            write_text(folder / mark_file_name, mark_text(logged.id), DraftFiles::Existing::is_replaced));
+        options.on_note(fmt::format("{} has its mark, and the archivers use it again.", logged.path));
+      }
+    }
+  }
+  return {};
+}
+
 Result<ArchiveReport> archive(const Config& config, ArchiveOptions options, Client& client, const Head& head,
-                              RunWatch& watch) {
-  PLUCK_TRY(check_can_archive(head, watch.run()));
+                              const RunInfo& run) {
+  PLUCK_TRY(check_can_archive(head, run));
   const Result<Folders> folders = check_folders(config, options.folders, options.same_filesystem);
   PLUCK_TRY(folders);
   options.folders = *folders;
-  const auto marked =
-      mark_folders(options.folders, head.state.archives, options.new_folders, options.on_note);
+  std::vector<ArchivePlace> known = head.state.archives;
+  known.push_back({head.state.volumes.folders});
+  const auto marked = mark_folders(options.folders, known, options.new_folders, options.on_note);
   PLUCK_TRY(marked);
-  const auto lock = RunLock::take(*marked, watch.run().number, options.on_note);
+  const auto lock = RunLock::take(*marked, run.number, options.on_note);
   PLUCK_TRY(lock);
   // Whoever held the lock may have freed the run.
-  PLUCK_TRY(watch.refresh());
   const Result<Head> now = client.head();
   PLUCK_TRY(now);
-  Result<VolumePlan> plan = plan_volume(client, watch);
-  PLUCK_TRY(plan);
-  return RunArchiver(config, options, client, watch, now->state, std::move(*plan)).archive(*marked);
+  if (!now->state.lineage.includes(run.position())) {
+    return failure(
+        "the storage folders have been emptied or restored, so it is no longer the one that was being read");
+  }
+  return RunArchiver(config, options, client, now->state, run).archive(*marked);
 }
 
 }  // namespace
@@ -319,13 +220,14 @@ Result<ArchiveReport> archive_run(const Config& config, const ArchiveOptions& op
   PLUCK_TRY(client);
   const Result<Head> head = (*client)->head();
   PLUCK_TRY(head);
+  PLUCK_TRY(renew_marks(options, head->state));
   if (!options.run && head->state.run == RunNumber{0}) {
     return failure("no run has been started");
   }
   const RunNumber run = options.run.value_or(head->state.run);
-  Result<RunWatch> watch = RunWatch::open(**client, run);
-  PLUCK_TRY(watch);
-  return archive(config, options, **client, *head, *watch).map_error([&](const Error& error) {
+  const Result<RunInfo> found = (*client)->find_run(run);
+  PLUCK_TRY(found);
+  return archive(config, options, **client, *head, *found).map_error([&](const Error& error) {
     return Error{
         error.kind,
         fmt::format("run {} is not {}: {}", run,

@@ -58,7 +58,7 @@ Result<uint64_t> mark_folder(const fs::path& folder, std::span<const ArchivePlac
   PLUCK_TRY(write_text(folder / mark_file_name, mark_text(logged.value_or(random_id())),
                        is_damaged ? DraftFiles::Existing::is_replaced : DraftFiles::Existing::stays));
   if (is_damaged || logged) {
-    on_note(fmt::format("{}. It has been written again.", id.error().message));
+    on_note(mended_note(id.error().message));
   }
   return read_mark(folder);
 }
@@ -101,6 +101,35 @@ Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::spa
   }
   std::ranges::sort(marked, {}, &ArchiveFolder::id);
   return marked;
+}
+
+Result<> check_marks(const Folders& folders, std::span<const ArchiveFolder> marks) {
+  for (const fs::path& folder : folders) {
+    const auto logged = std::ranges::find(marks, folder.native(), &ArchiveFolder::path);
+    if (logged == marks.end()) {
+      return failure("the log has no mark for {}; every host needs the same paths in [archive]",
+                     folder.native());
+    }
+    const Result<uint64_t> id = read_mark(folder);
+    if (is_lost(id)) {
+      return failure(
+          "{}. Mount the folder's disk; if that was replaced or the mark is damaged, see `pluck archive "
+          "--new-folder`",
+          id.error().message);
+    }
+    PLUCK_TRY(id);
+    if (*id != logged->id) {
+      return failure("{} has another mark than the log, so on this host it is not the archive's folder",
+                     folder.native());
+    }
+  }
+  return {};
+}
+
+std::optional<uint64_t> room_in(const fs::path& folder) {
+  std::error_code error;
+  const fs::space_info space = fs::space(folder, error);
+  return error || space.capacity == 0 ? std::nullopt : std::optional(space.available);
 }
 
 Result<> make_folder(const fs::path& folder) {

@@ -24,6 +24,16 @@ Result<std::vector<ArchiveFolder>> mark_folders(const Folders& folders, std::spa
                                                 std::span<const std::filesystem::path> new_folders,
                                                 const OnNote& on_note);
 
+/// Fails unless each folder has its mark from `marks`.
+Result<> check_marks(const Folders& folders, std::span<const ArchiveFolder> marks);
+
+/// Nothing if its file system does not say.
+std::optional<uint64_t> room_in(const std::filesystem::path& folder);
+
+inline std::string mended_note(const std::string& fault) {
+  return fmt::format("{}. It has been written again.", fault);
+}
+
 /// It may exist, and its parent must.
 Result<> make_folder(const std::filesystem::path& folder);
 

@@ -66,6 +66,14 @@ void set_times_apart(std::array<CopyOnDisk, 2>& copies) {
 
 }  // namespace
 
+Result<FileState> see_file(const fs::path& folder, const VolumeFile& file) {
+  Result<FileState> state = state_of_file(folder / file.name);
+  if (state && state->bytes != file.size) {
+    return failure("{} shows {} of its {} bytes", (folder / file.name).native(), state->bytes, file.size);
+  }
+  return state;
+}
+
 VolumePair::VolumePair(const Folders& archives, const VolumeName& name)
     : archives_(archives),
       name_(name),
@@ -125,7 +133,48 @@ Result<std::vector<VolumeFile>> VolumePair::take_over_files(HeldBlobs& held) con
   return files;
 }
 
-Result<> VolumePair::make_whole(HeldBlobs& held, const Observer& observer) {
+bool VolumePair::has_begun() const {
+  return !names_if_any(folders_[0]).empty() || !names_if_any(folders_[1]).empty();
+}
+
+void VolumePair::build_in(const Folders& drafts) {
+  folders_ = drafts;
+  copies_ = {{{drafts[0]}, {drafts[1]}}};
+}
+
+void VolumePair::rely_on(std::span<const VolumeFile> files) {
+  std::ranges::transform(files, std::inserter(read_by_others_, read_by_others_.end()), &VolumeFile::name);
+}
+
+Result<> VolumePair::check_share(std::vector<VolumeFile> files, HeldBlobs& held, const OnNote& on_mended) {
+  set_manifest({.files = std::move(files)});
+  const auto [first, second] = check_both(held, {on_mended});
+  for (const size_t copy : both) {
+    std::ranges::for_each(mended_.at(copy), on_mended);
+  }
+  return first ? second : first;
+}
+
+Result<> VolumePair::list_blobs(HeldBlobs& held) const {
+  HeldBlobs listed = held;
+  for (const size_t copy : both) {
+    for (const VolumeFile& file : manifest(copy).files) {
+      if (file.kind == VolumeFileKind::index) {
+        continue;
+      }
+      Result<BlobIndex> index = read_blob_index(folders_.at(copy) / file.name, file.size, file.blobs);
+      PLUCK_TRY(index);
+      if (index->damaged > 0) {
+        return loss("the index of {} is damaged", file.name);
+      }
+      note_held(listed.at(copy), {file, std::move(index->entries)});
+    }
+  }
+  held = std::move(listed);
+  return {};
+}
+
+std::array<Result<>, 2> VolumePair::check_both(HeldBlobs& held, const Observer& observer) {
   std::atomic<uint64_t> bytes = 0;
   std::array<std::future<Result<>>, 2> checks;
   for (const size_t copy : both) {
@@ -137,7 +186,15 @@ Result<> VolumePair::make_whole(HeldBlobs& held, const Observer& observer) {
     while (checks.at(copy).wait_for(100ms) != std::future_status::ready) {
       observer.on_progress(bytes);
     }
-    results.at(copy) = checks.at(copy).get().and_then([&] { return publish_manifest(copy); });
+    results.at(copy) = checks.at(copy).get();
+  }
+  return results;
+}
+
+Result<> VolumePair::make_whole(HeldBlobs& held, const Observer& observer) {
+  std::array<Result<>, 2> results = check_both(held, observer);
+  for (const size_t copy : both) {
+    results.at(copy) = results.at(copy).and_then([&] { return publish_manifest(copy); });
     std::ranges::for_each(mended_.at(copy), observer.on_mended);
   }
   PLUCK_TRY(results[0]);
@@ -165,6 +222,11 @@ Result<> VolumePair::check_files(size_t copy, BlobSet& held, std::atomic<uint64_
 
 Result<> VolumePair::check_file(size_t copy, const VolumeFile& file, BlobSet& held) {
   const fs::path path = folders_.at(copy) / file.name;
+  if (read_by_others_.contains(file.name)) {
+    return see_file(folders_.at(copy), file).map([&](const FileState& state) {
+      copies_.at(copy).files[path] = state;
+    });
+  }
   const auto check = [&]() -> Result<> {
     const Result<FileState> before = state_of_file(path);
     const Result<SoundFile> sound = check_volume_file(path, file);
@@ -204,7 +266,7 @@ Result<> VolumePair::publish_manifest(size_t copy) {
   copies_.at(copy).files[path] = *state;
   PLUCK_TRY(sync_path(path));
   drop_from_cache(path);
-  const Result<VolumeManifest> written = load_volume_manifest(archives_.at(copy), name_);
+  const Result<VolumeManifest> written = load_manifest_in(folders_.at(copy));
   PLUCK_TRY(written);
   if (volume_manifest_text(*written) != text) {
     return failure("another `pluck archive` has written {} meanwhile; repeat this", path.native());
@@ -221,7 +283,7 @@ void VolumePair::remove_leftovers(size_t copy) const {
     }
   }
   for (const std::string& name : names_if_any(folders_.at(copy))) {
-    if (kind_of_file(name) && !listed.contains(name)) {
+    if ((kind_of_file(name) && !listed.contains(name)) || (!read_by_others_.empty() && is_draft(name))) {
       discard(folders_.at(copy) / name);
     }
   }
@@ -234,6 +296,22 @@ Result<> VolumePair::check_two_copies(const Config& config, bool same_filesystem
   }
   set_times_apart(copies_);
   return check_separate(copies_[0], copies_[1], same_filesystem);
+}
+
+Result<> VolumePair::publish() {
+  for (const size_t copy : both) {
+    const fs::path whole = volume_path(archives_.at(copy), name_);
+    std::error_code error;
+    fs::rename(folders_.at(copy), whole, error);
+    if (error) {
+      return failure("cannot create {}: {}", whole.native(), error.message());
+    }
+    PLUCK_TRY(sync_path(whole.parent_path()));
+    folders_.at(copy) = whole;
+    // Only now can a host whose share was dealt again add nothing more.
+    remove_leftovers(copy);
+  }
+  return {};
 }
 
 }  // namespace pluck

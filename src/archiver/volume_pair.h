@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <optional>
+#include <set>
 
 #include "archive/volume_manifest.h"
 #include "archiver/folder_pair.h"
@@ -18,6 +19,9 @@ namespace pluck {
 
 /// The blobs of the sound files in each folder.
 using HeldBlobs = std::array<BlobSet, 2>;
+
+/// Fails unless the file is there at its full size.
+Result<FileState> see_file(const std::filesystem::path& folder, const VolumeFile& file);
 
 class VolumePair {
  public:
@@ -35,17 +39,31 @@ class VolumePair {
   void set_manifest(const VolumeManifest& manifest) { manifests_ = {manifest, manifest}; }
   const VolumeManifest& manifest(size_t copy = 0) const { return manifests_.at(copy).value(); }
 
+  /// Whether either folder has any part of it.
+  bool has_begun() const;
+  /// Has a volume that has not begun built in these folders. publish() gives them their real names.
+  void build_in(const Folders& drafts);
+  /// Others have read these files back, so it is enough to see them.
+  void rely_on(std::span<const VolumeFile> files);
+  /// Reads the files back from both folders, as make_whole() does, for one who writes only a share.
+  Result<> check_share(std::vector<VolumeFile> files, HeldBlobs& held, const OnNote& on_mended);
+  /// For a volume that the log calls verified: adds the blobs that its files' indexes list.
+  Result<> list_blobs(HeldBlobs& held) const;
+
   struct Observer {
     OnNote on_mended;
-    std::function<void(uint64_t bytes)> on_progress;  ///< Called many times a second.
+    std::function<void(uint64_t bytes)> on_progress = [](uint64_t) {};  ///< Called many times a second.
   };
   /// It mends all that it can before it fails. The error is of the kind `lost` if a file has no good copy.
   Result<> make_whole(HeldBlobs& held, const Observer& observer);
 
   /// For a volume that is whole: its files are those that were read, and no one fault could take both copies.
   Result<> check_two_copies(const Config& config, bool same_filesystem);
+  /// After those two, for one that was built in other folders.
+  Result<> publish();
 
  private:
+  std::array<Result<>, 2> check_both(HeldBlobs& held, const Observer& observer);
   Result<> check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes);
   Result<> check_file(size_t copy, const VolumeFile& file, BlobSet& held);
   Result<> publish_manifest(size_t copy);
@@ -57,6 +75,7 @@ class VolumePair {
   std::array<std::optional<VolumeManifest>, 2> manifests_;
   std::array<std::optional<Error>, 2> manifest_damage_;
   bool was_whole_ = false;
+  std::set<std::string> read_by_others_;
   std::array<CopyOnDisk, 2> copies_;
   std::array<std::vector<std::string>, 2> mended_;  ///< What was wrong with each such file.
 };

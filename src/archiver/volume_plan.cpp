@@ -1,5 +1,8 @@
 #include "archiver/volume_plan.h"
 
+#include "archive/archive_folder.h"
+#include "recall/listed_eras.h"
+
 namespace pluck {
 namespace {
 
@@ -88,31 +91,88 @@ EraId era_of(const Page& page) {
   return lineage.eras.empty() ? EraId{page.ref.id.writer} : lineage.position({}).era;
 }
 
+/// What follows from the page in which a volume was opened.
+Result<VolumeManifest> begin_manifest(Client& client, const RunInfo& run, uint32_t number,
+                                      PageNumber opened_in) {
+  const Result<Page> first = first_page(client, run, opened_in, [](const PageHeader&) { return true; });
+  PLUCK_TRY(first);
+  const Result<PageNumber> begin = number == 1 ? first_idle_page_before(client, first->header) : opened_in;
+  PLUCK_TRY(begin);
+  const auto configuration = configuration_in(client, run, first->header.state.configured_page);
+  PLUCK_TRY(configuration);
+  return VolumeManifest{.name = {.run = run.number, .number = number},
+                        .run = run,
+                        .configuration = *configuration,
+                        .pages = {.begin = std::min(*begin, opened_in)},
+                        .losses = {.settings = run.start_is_lost}};
+}
+
+void end_at(VolumeManifest& manifest, const BlobRef& page, LogPlace place) {
+  manifest.pages.end = place.page + 1;
+  manifest.run.head = page;
+  manifest.run.head_place = place;
+}
+
+VolumePlan plan_from(VolumeManifest manifest) {
+  manifest.files.clear();
+  manifest.losses = {.settings = manifest.losses.settings};
+  // A page that comes back may have later triggers of the run.
+  const Range<uint64_t> triggers{manifest.triggers.begin,
+                                 manifest.is_last() ? max_trigger_number + 1 : manifest.triggers.end};
+  const PageNumber last = manifest.pages.end - 1;
+  return {std::move(manifest), last, triggers};
+}
+
 }  // namespace
 
 Result<VolumePlan> plan_volume(Client& client, const RunWatch& watch) {
   const RunInfo& run = watch.run();
-  const Result<Page> first = first_page(client, run, run.first_page, [](const PageHeader&) { return true; });
-  PLUCK_TRY(first);
-  const Result<PageNumber> begin = first_idle_page_before(client, first->header);
-  PLUCK_TRY(begin);
-  const auto configuration = configuration_in(client, run, first->header.state.configured_page);
-  PLUCK_TRY(configuration);
+  Result<VolumeManifest> manifest = begin_manifest(client, run, 1, run.first_page);
+  PLUCK_TRY(manifest);
   const Result<RunEnd> end = find_end(client, run);
   PLUCK_TRY(end);
+  manifest->name.cluster = end->closing.header.state.lineage.cluster;
+  manifest->name.era = era_of(end->closing);
+  end_at(*manifest, end->last.ref, {end->last.header.epoch, end->last.header.number});
+  return VolumePlan{
+      .manifest = std::move(*manifest), .closed_in = end->closing.header.number, .watch = &watch};
+}
 
-  const PageHeader& last = end->last.header;
-  VolumeManifest manifest{.name = {.cluster = end->closing.header.state.lineage.cluster,
-                                   .run = run.number,
-                                   .era = era_of(end->closing)},
-                          .run = run,
-                          .stopped_at = watch.livetime().span.end,
-                          .configuration = *configuration,
-                          .pages = {std::min(*begin, run.first_page), last.number + 1},
-                          .losses = {.settings = run.start_is_lost}};
-  manifest.run.head = end->last.ref;
-  manifest.run.head_place = {last.epoch, last.number};
-  return VolumePlan{std::move(manifest), end->closing.header.number};
+Result<VolumePlan> plan_volume(Client& client, const RunInfo& run, const LoggedVolume& volume) {
+  Result<VolumeManifest> manifest = begin_manifest(client, run, number_of(volume.id), volume.first_page);
+  PLUCK_TRY(manifest);
+  const auto& [page, position] = volume.end.value();
+  manifest->name.cluster = position.cluster;
+  manifest->name.era = position.era;
+  manifest->run.open = !volume.is_last;
+  manifest->run.is_cut_short = run.is_cut_short && volume.is_last;
+  manifest->triggers = volume.triggers;
+  end_at(*manifest, page, position.place);
+  return VolumePlan{std::move(*manifest), position.place.page, volume.triggers};
+}
+
+Result<std::map<uint32_t, VolumePlan>> plan_archived_volumes(const Folders& folders, RunNumber run,
+                                                             const Lineage& lineage,
+                                                             std::optional<uint32_t> only) {
+  std::map<uint32_t, VolumePlan> plans;
+  for (const std::filesystem::path& folder : folders) {
+    const Result<std::vector<VolumeName>> names = volumes_of(folder, run);
+    PLUCK_TRY(names);
+    for (const VolumeName& name : *names) {
+      if (name.supplement > 0 || name.number != only.value_or(name.number) || plans.contains(name.number)) {
+        continue;
+      }
+      Result<VolumeManifest> manifest = load_volume_manifest(folder, name);
+      if (is_lost(manifest)) {
+        continue;
+      }
+      PLUCK_TRY(manifest);
+      if (may_include(lineage, manifest->run.position())) {
+        plans.emplace(name.number, plan_from(std::move(*manifest)));
+      }
+    }
+  }
+  return plans;
 }
 
 }  // namespace pluck

@@ -1,59 +1,75 @@
 #include "archiver/volume_walk.h"
 
-#include <deque>
-
+#include "archiver/blob_fetch.h"
 #include "storage/blob_set.h"
 
 namespace pluck {
 namespace {
 
-constexpr size_t blobs_ahead = 1024;
-constexpr uint64_t bytes_ahead = 16U << 20;
-
 class VolumeWalk {
  public:
-  VolumeWalk(BlobStore& blobs, const RunInfo& run, Range<PageNumber> pages, bool with_packs, BlobTaker& taker)
-      : blobs_(blobs),
-        run_(run.number),
-        with_packs_(with_packs),
+  VolumeWalk(Client& client, const RunInfo& run, const VolumeExtent& extent, BlobTaker& taker)
+      : pages_(client.blobs_of(run)),
+        packs_(client.blobs()),
+        run_(run),
+        extent_(extent),
         taker_(taker),
+        opened_at_(run.started_at),
         scan_(
-            blobs, run.head, pages.begin,
-            [pages](const PageContents& contents) { return contents.pages.overlaps(pages); },
-            [this, pages](const Hole& hole) { walked_.lost_pages.add(hole.contents.pages & pages); }) {}
+            pages_, run.head, extent.pages.begin,
+            [this](const PageContents& contents) { return contents.pages.overlaps(extent_.pages); },
+            [this](const Hole& hole) { walked_.lost_pages.add(hole.contents.pages & extent_.pages); }),
+        fetch_(std::bind_front(&BlobTaker::take, &taker)) {}
 
   /// Says whether it has finished.
   Result<bool> advance() {
-    for (; !queue_.empty() && queue_.front().bytes; queue_.pop_front(), --asked_) {
-      PLUCK_TRY(hand_over(queue_.front()));
-      asked_bytes_ -= queue_.front().ref.size;
-    }
-    for (std::optional<Page> page; queue_.size() < blobs_ahead && (page = scan_.next());) {
-      PLUCK_TRY(page->body().map([&](const PageBody& body) { note(*page, body); }));
-    }
-    for (; asked_ < std::min(queue_.size(), blobs_ahead) && asked_bytes_ < bytes_ahead; ++asked_) {
-      asked_bytes_ += queue_[asked_].ref.size;
-      ask(queue_[asked_]);
-    }
+    const Result<bool> fetched = fetch_.advance([this]() -> Result<> {
+      for (std::optional<Page> page; fetch_.has_room() && (page = scan_.next());) {
+        PLUCK_TRY(page->body().map([&](PageBody body) { note(*page, std::move(body)); }));
+      }
+      return {};
+    });
+    PLUCK_TRY(fetched);
     if (const std::optional<Error> error = scan_.error()) {
       return tl::unexpected(*error);
     }
-    return scan_.finished() && queue_.empty();
+    return scan_.finished() && *fetched;
   }
 
-  const WalkedVolume& walked() const { return walked_; }
+  WalkedVolume walked() && {
+    RunHistory history(run_.number, opened_at_, run_.settings.detector);
+    if (cut_at_) {
+      history.add({run_.number, *cut_at_, PhaseChanged{RunPhase::stopping}});
+    }
+    std::ranges::for_each(events_, [&](const RunEvent& event) { history.add(event); });
+    walked_.livetime = history.livetime(opened_at_);
+    walked_.lost_packs = fetch_.lost_packs();
+    return std::move(walked_);
+  }
 
  private:
-  struct Wanted {
-    BlobRef ref;
-    PageNumber page;
-    int attempts = 0;
-    std::optional<Result<Bytes>> bytes;
-  };
+  bool is_own(TriggerId trigger) const {
+    return run_of(trigger) == run_.number && extent_.triggers.contains(number_of(trigger));
+  }
 
-  void note(const Page& page, const PageBody& body) {
+  void note(const Page& page, PageBody body) {
+    std::erase_if(body.saved, [this](const Saved& saved) { return !is_own(saved.trigger); });
+    count(body);
+    note_times(page.header.state, body);
+    if (is_new(page.ref)) {
+      fetch_.add(pages_, page.ref, page.header.number);
+    }
+    for (const uint32_t place : extent_.with_packs ? body.packs_of(run_.number) : std::vector<uint32_t>()) {
+      if (const BlobRef& pack = body.packs[place].blob; is_new(pack) && !taker_.passes_on(pack)) {
+        fetch_.add(packs_, pack, {});
+      }
+    }
+    taker_.on_progress(records_);
+  }
+
+  void count(const PageBody& body) {
     for (const Accepted& accepted : body.accepted) {
-      if (run_of(accepted.trigger) == run_) {
+      if (is_own(accepted.trigger)) {
         const TimeRange window = accepted.decision.window();
         const TimeRange so_far = walked_.accepted.empty() ? window : walked_.windows;
         walked_.windows = {std::min(so_far.begin, window.begin), std::max(so_far.end, window.end)};
@@ -61,73 +77,55 @@ class VolumeWalk {
       }
     }
     for (const Saved& saved : body.saved) {
-      if (const uint64_t number = number_of(saved.trigger); run_of(saved.trigger) == run_ &&
-                                                            walked_.accepted.contains(number) &&
-                                                            !walked_.saved.contains(number)) {
+      if (const uint64_t number = number_of(saved.trigger);
+          walked_.accepted.contains(number) && !walked_.saved.contains(number)) {
         walked_.saved.add({number, number + 1});
         walked_.incomplete += saved.missing.empty() ? 0 : 1;
         ++records_;
       }
     }
-    want(page.ref, page.header.number);
-    for (const uint32_t place : with_packs_ ? body.packs_of(run_) : std::vector<uint32_t>()) {
-      want(body.packs[place].blob, {});
-    }
-    taker_.on_progress(records_);
   }
 
-  void want(const BlobRef& ref, PageNumber page) {
-    if (!taker_.has(ref.id) && not_taken_.insert(ref.id)) {
-      queue_.push_back({ref, page});
-    }
-  }
-
-  void ask(Wanted& wanted) {
-    blobs_.get(wanted.ref, lifetime_.guard([this, &wanted](Result<Bytes> bytes) {
-      if (bytes || is_lost(bytes) || ++wanted.attempts == read_attempts) {
-        wanted.bytes = std::move(bytes);
-      } else {
-        ask(wanted);
+  void note_times(const LogState& state, PageBody& body) {
+    for (const LoggedVolume& volume : state.volumes.waiting) {
+      if (volume.id == extent_.id && number_of(volume.id) > 1) {
+        opened_at_ = volume.opened_at;
+      } else if (volume.id == extent_.id + 1) {
+        cut_at_ = volume.opened_at;
       }
-    }));
+    }
+    for (RunEvent& event : body.events) {
+      if (event.run == run_.number && !std::holds_alternative<GapPart>(event.what)) {
+        events_.push_back(std::move(event));
+      }
+    }
   }
 
-  Result<> hand_over(const Wanted& wanted) {
-    const Result<Bytes>& bytes = wanted.bytes.value();
-    if (is_lost(bytes) && wanted.page == PageNumber{}) {
-      ++walked_.lost_packs;
-      return {};
-    }
-    if (!bytes) {
-      return failure("cannot read a {}: {}", wanted.page == PageNumber{} ? "pack" : "log page",
-                     bytes.error().message);
-    }
-    not_taken_.erase(wanted.ref.id);
-    return taker_.take(wanted.ref, wanted.page, bytes->view());
-  }
+  bool is_new(const BlobRef& blob) { return !taker_.has(blob.id) && seen_.insert(blob.id); }
 
-  BlobStore& blobs_;
-  RunNumber run_;
-  bool with_packs_;
+  BlobSource& pages_;
+  BlobSource& packs_;
+  const RunInfo& run_;
+  VolumeExtent extent_;
   BlobTaker& taker_;
   WalkedVolume walked_;
   uint64_t records_ = 0;
+  DetectorTime opened_at_;
+  std::optional<DetectorTime> cut_at_;
+  std::vector<RunEvent> events_;
+  BlobSet seen_;
   PatientScan scan_;
-  std::deque<Wanted> queue_;
-  size_t asked_ = 0;  ///< The first of the queue.
-  uint64_t asked_bytes_ = 0;
-  BlobSet not_taken_;  ///< Those in the queue, and the lost ones.
-  Lifetime lifetime_;
+  BlobFetch fetch_;
 };
 
 }  // namespace
 
-Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, Range<PageNumber> pages, bool with_packs,
+Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker) {
-  VolumeWalk walk(client.blobs(), run, pages, with_packs, taker);
+  VolumeWalk walk(client, run, extent, taker);
   Result<bool> finished = false;
   client.work_until([&] { return (finished = walk.advance()).value_or(true); });
-  return finished.map([&](bool /*is_finished*/) { return walk.walked(); });
+  return finished.map([&](bool /*is_finished*/) { return std::move(walk).walked(); });
 }
 
 }  // namespace pluck

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "client/client.h"
+#include "records/livetime.h"
 
 namespace pluck {
 
@@ -12,6 +13,8 @@ class BlobTaker {
   virtual ~BlobTaker() = default;
 
   virtual bool has(const BlobId& id) const = 0;
+  /// Whether it sees to this pack in another way, so that the walk need not fetch it.
+  virtual bool passes_on(const BlobRef& pack) = 0;
   /// The bytes have the blob's checksum. The page is 0 for a pack. From then on it has() the blob.
   virtual Result<> take(const BlobRef& blob, PageNumber page, ByteView bytes) = 0;
   /// Called for each page.
@@ -25,12 +28,20 @@ struct WalkedVolume {
   uint64_t incomplete = 0;
   TimeRange windows;
   RangeSet<PageNumber> lost_pages;
-  uint64_t lost_packs = 0;
+  std::vector<BlobRef> lost_packs;
+  Livetime livetime;  ///< Of a volume that was cut from its run: from its own opening to that of the next.
 };
 
-/// Reads these pages, and gives the taker those that it lacks, and likewise the packs of the run's records,
-/// in the order of the log. It holds a bounded number of bytes. A blob that is only out of reach is an error.
-Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, Range<PageNumber> pages, bool with_packs,
+struct VolumeExtent {
+  VolumeId id;
+  Range<PageNumber> pages;
+  Range<uint64_t> triggers;
+  bool with_packs = true;
+};
+
+/// Reads the pages, and gives the taker those that it lacks, and likewise the packs of the triggers' records,
+/// in the order of the log.
+Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker);
 
 }  // namespace pluck

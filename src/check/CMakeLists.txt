@@ -1,1 +1,1 @@
-pluck_library(check pluck_launch pluck_link)
+pluck_library(check pluck_archiver pluck_launch pluck_link pluck_monitor)

@@ -2,10 +2,12 @@
 #include <csignal>
 
 #include "archiver/archive_run.h"
+#include "archiver/worker_processes.h"
 #include "cli/copy_options.h"
 #include "core/wording.h"
 #include "output/json.h"
 #include "output/losses_json.h"
+#include "output/text.h"
 
 namespace pluck {
 namespace {
@@ -17,18 +19,32 @@ void print_json(const ArchiveReport& report) {
   if (!report.losses.empty()) {
     summary["lost"] = losses_json(report.losses);
   }
+  for (const Range<uint64_t> numbers : report.absent.ranges) {
+    summary["absent_volumes"].push_back({numbers.begin, numbers.end - 1});
+  }
   fmt::print("{}\n", json_text(summary));
 }
 
+std::string_view part_of(const ArchiveReport& report) {
+  if (report.is_under_way || !report.absent.empty()) {
+    return "a part of ";
+  }
+  return report.losses.empty() ? "" : "all that is left of ";
+}
+
 void print_text(const ArchiveReport& report) {
-  fmt::print("Both folders hold {}run {}: {}, {:.1f} MB in {} each.\n",
-             report.losses.empty() ? "" : "all that is left of ", report.run,
+  fmt::print("Both folders hold {}run {}: {}, {:.1f} MB in {} each.\n", part_of(report), report.run,
              counted(report.records, "record"), megabytes(report.bytes), counted(report.files, "file"));
   if (!report.losses.empty()) {
     fmt::print("Lost: {}{}.\n", report.losses.in_words(),
                report.was_freed ? ", unless a supplement with that has been moved away" : "");
   }
-  if (!report.has_samples) {
+  if (!report.absent.empty()) {
+    fmt::print("Neither has volume {}, which was archived.\n", list_ranges(report.absent));
+  }
+  if (report.is_under_way) {
+    fmt::print("The rest is left to the archivers.\n");
+  } else if (!report.has_samples) {
     fmt::print("The run was released before, so its samples are only in its exports.\n");
   } else {
     fmt::print("The storage nodes {} its samples.\n", report.was_freed ? "had already freed" : "now free");
@@ -37,6 +53,13 @@ void print_text(const ArchiveReport& report) {
 
 Result<> archive_command(const Config& config, ArchiveOptions options, bool json) {
   std::signal(SIGXFSZ, SIG_IGN);  // So that `ulimit -f` gives a message.
+  // The file's word on its own two folders holds here too.
+  const auto is_same = [](const std::filesystem::path& one, const std::filesystem::path& other) {
+    std::error_code ignored;
+    return std::filesystem::equivalent(one, other, ignored);
+  };
+  options.same_filesystem |= config.archive.same_filesystem &&
+                             std::ranges::is_permutation(options.folders, config.archive.dirs, is_same);
   ProgressReport progress;
   options.on_progress = [&](const ArchiveProgress& now) { progress.show(now.doing, now.records, now.bytes); };
   options.on_note = [&](const std::string& note) {
@@ -74,6 +97,8 @@ void describe(CommandLine& line) {
           "--file-size", [=](const std::string& text) { options->file_bytes = parse_file_size(text); },
           "Start a new file before one exceeds this (default 4GB)")
       ->type_name("SIZE");
+
+  line.add_without_config(archive_worker_command, "Do one task for an archiver", work_for_archiver).group("");
 }
 
 const Registration registration(describe);

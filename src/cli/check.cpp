@@ -1,5 +1,6 @@
 // pluck check
 
+#include "check/archive_checks.h"
 #include "check/cluster_checks.h"
 #include "check/host_checks.h"
 #include "check/storage_checks.h"
@@ -102,6 +103,7 @@ Result<> check(const Config& config, const std::filesystem::path& file, const st
   findings.push_back(check_spare_storage(config, host ? &*host : nullptr));
   std::ranges::move(check_file(config, host, file), std::back_inserter(findings));
   std::ranges::move(check_others(config, host), std::back_inserter(findings));
+  std::ranges::move(check_archive(config, host ? &*host : nullptr), std::back_inserter(findings));
   for (const Finding& finding : findings) {
     print(finding, json);
   }

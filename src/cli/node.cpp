@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "archiver/run.h"
 #include "builder/run.h"
 #include "cli/command_line.h"
 #include "config/host_copy.h"
@@ -37,7 +38,7 @@ void exit_on_request() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
-Result<> run_role(const Config& config, const Node& node) {
+Result<> run_role(const Config& config, const Node& node, const std::filesystem::path& config_file) {
   switch (node.role) {
     case Role::link:
       return run_link(config, node);
@@ -54,7 +55,7 @@ Result<> run_role(const Config& config, const Node& node) {
     case Role::monitor:
       return run_monitor(config, node);
     case Role::archiver:
-      break;
+      return run_archiver(config, node, config_file);
   }
   return {};
 }
@@ -81,7 +82,7 @@ Result<> prepare_and_run(const Host& host, const Node& node, const std::filesyst
     // Whatever restarts this node, such as systemd, starts it from the new copy.
     confirmation = confirm_copy(host, config_file, [] { _exit(1); });
   }
-  return run_role(config, node);
+  return run_role(config, node, config_file);
 }
 
 Result<> run_node(const Config& config, const std::filesystem::path& config_file, const std::string& name,

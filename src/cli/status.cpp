@@ -10,6 +10,7 @@
 #include "core/wording.h"
 #include "log/archive_places.h"
 #include "monitor/alarms.h"
+#include "monitor/archive_lag.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -64,6 +65,9 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
     json[name] = state != nullptr ? Json(state->counts.*count) : Json();
   }
   json["archived"] = state != nullptr ? Json(archived_records(*state)) : Json();
+  const std::optional<ArchiveLag> lag = archive_lag(status, config);
+  json["archive"] = lag ? lag->json() : Json();
+  json["until_full_s"] = seconds_until_full(status, config);
   json["single_copy_blobs"] = status.single_copy_blobs;
   json["repair_left_s"] = time_left(status, config, "repair_left_seconds");
   json["scrub_left_s"] = time_left(status, config, "scrub_left_seconds");
@@ -111,14 +115,16 @@ void print_run(const LogState* state) {
 
 void print_nodes(const ClusterStatus& status, const Config& config) {
   std::vector<std::string> counts;
-  for (const Role role :
-       {Role::readout, Role::trigger, Role::etcd, Role::builder, Role::storage, Role::monitor}) {
+  for (const Role role : {Role::readout, Role::trigger, Role::etcd, Role::builder, Role::storage,
+                          Role::monitor, Role::archiver}) {
     const std::span<const Node> nodes = config.nodes_of(role);
     const auto ready = std::ranges::count_if(nodes, [&](const Node& node) {
       const std::optional<Report>& report = status.reports.at(node.id.value);
       return report && report->ready;
     });
-    counts.push_back(fmt::format("{} {}/{}", name_of(role), ready, nodes.size()));
+    if (!nodes.empty()) {
+      counts.push_back(fmt::format("{} {}/{}", name_of(role), ready, nodes.size()));
+    }
   }
   print_row("Nodes ready", fmt::to_string(fmt::join(counts, ", ")));
 }
@@ -157,6 +163,14 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
     print_slowest(leader.slowest);
   } else {
     print_row("Leader", status.trigger ? "none: " + status.trigger->activity : "none");
+  }
+  if (const std::optional<ArchiveLag> lag = archive_lag(status, config)) {
+    print_row("Archive",
+              fmt::format("{} of this run; {}", counted(archived_records(*log_state(status)), "record"),
+                          lag->in_words()));
+  }
+  if (const std::optional<double> left = seconds_until_full(status, config)) {
+    print_row("Disks", fmt::format("the first is full in {}, unless something is freed", roughly(*left)));
   }
   print_row("Single copies",
             status.single_copy_blobs ? fmt::to_string(*status.single_copy_blobs) : "not known");

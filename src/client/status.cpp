@@ -1,6 +1,7 @@
 #include "client/status.h"
 
 #include <algorithm>
+#include <set>
 
 #include "client/single_copies.h"
 #include "format/etcd_messages.h"
@@ -190,6 +191,17 @@ void StatusPoll::find_retired(ClusterStatus& status) const {
       if (std::ranges::count(status.trigger->state->retired, StorageId{node.index}) > 0) {
         status.retired.push_back(node.id);
       }
+    }
+  }
+  std::set<std::string_view> storing;
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    if (!status.is_retired(node.id)) {
+      storing.insert(node.host);
+    }
+  }
+  for (const Node& node : config_.nodes_of(Role::archiver)) {
+    if (!storing.contains(node.host)) {
+      status.retired.push_back(node.id);
     }
   }
 }

@@ -169,6 +169,21 @@ void read_admission(Section& section, Config& config) {
   }
 }
 
+void read_archive(Section& root, Config& config) {
+  Section& section = root.section("archive");
+  ArchiveSettings& archive = config.archive;
+  for (const std::string& written : section.texts("dirs")) {
+    archive.dirs.push_back(section.unvisited_folder("dirs", written));
+  }
+  archive.same_filesystem = section.flag("same_filesystem", false);
+  archive.volume_length = section.duration("volume_s", {1s, 24h}, archive.volume_length);
+  if (root.has("archive") && archive.dirs.size() != 2) {
+    section.refuse("dirs", fmt::format("must list two folders, not {}", archive.dirs.size()));
+  } else if (archive.is_on() && archive.dirs[0] == archive.dirs[1]) {
+    section.refuse("dirs", "names one folder twice, and each copy needs its own");
+  }
+}
+
 Result<> check_nesting(std::string_view text, const std::filesystem::path& file) {
   size_t number = 0;
   for (const auto line : std::views::split(text, '\n')) {
@@ -205,6 +220,7 @@ Result<ParsedConfig> parse_values(const ConfigSource& source, const std::filesys
   read_links(root.section("links"), config);
   read_selection(root.section("selection"), config);
   read_admission(root.section("admission"), config);
+  read_archive(root, config);
   const Placement placement(root, cluster, config);
   document.refuse_unknown_keys();
   PLUCK_TRY(document.verdict());

@@ -60,12 +60,26 @@ std::vector<std::string> read_host_names(Section& host, std::string_view key) {
   return names;
 }
 
+/// One on each storage host, numbered as the hosts' first storage nodes are ordered.
+std::vector<NodePlace> archivers_beside(std::span<const NodePlace> places) {
+  std::vector<NodePlace> archivers;
+  std::set<std::string_view> hosts;
+  for (const NodePlace& place : places) {
+    if (place.role == Role::storage && hosts.insert(place.host).second) {
+      archivers.push_back(
+          {.role = Role::archiver, .index = static_cast<uint32_t>(archivers.size()), .host = place.host});
+    }
+  }
+  return archivers;
+}
+
 }  // namespace
 
 Placement::Placement(Section& root, Section& cluster, const Config& config)
     : root_(root),
       cluster_(cluster),
       base_port_(cluster.integer("base_port", {1, last_port}, 7000)),
+      has_archivers_(config.archive.is_on()),
       folders_{{"", config.dir}} {
   const std::vector<Section*> hosts = root.sections("host");
   const auto counted = [&](Role role, std::string_view key, Bounds<int64_t> total, uint32_t usual) {
@@ -151,6 +165,9 @@ std::vector<NodePlace> Placement::places(std::span<const NodePlace> earlier) con
     if (check_total(kind)) {
       std::ranges::move(places_of(kind, earlier), std::back_inserter(places));
     }
+  }
+  if (has_archivers_) {
+    std::ranges::move(archivers_beside(places), std::back_inserter(places));
   }
   assign_ports(places, earlier);
   uint64_t ports = 0;

@@ -63,6 +63,7 @@ class Placement {
   Section& root_;
   Section& cluster_;
   uint32_t base_port_;
+  bool has_archivers_;
   std::vector<Kind> kinds_;
   std::vector<Group> groups_;
   std::map<std::string, std::filesystem::path> folders_;  ///< By how they are written.

@@ -80,6 +80,10 @@ base_port = {base_port}
 # Parts of the backlog that only triggers of one type may use.
 # shares = {{ beam = 0.2 }}
 
+# Two folders on different disks, to which records move by themselves. See docs/archive.md.
+# [archive]
+# dirs = ["/mnt/first/archive", "/mnt/second/archive"]
+
 [links]
 # "udp" has the link nodes receive real links' packets. See docs/links.md.
 # source = "simulated"

@@ -64,6 +64,17 @@ size_t edit_distance(std::string_view from, std::string_view to) {
   return row.back();
 }
 
+std::filesystem::path without_links(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::path real = std::filesystem::weakly_canonical(folder, error);
+  // The folder may be another host's, which this one is not allowed to look into.
+  return error ? folder.lexically_normal() : real;
+}
+
+std::filesystem::path without_last_slash(const std::filesystem::path& folder) {
+  return folder.has_filename() ? folder : folder.parent_path();
+}
+
 }  // namespace
 
 template <class T>
@@ -115,6 +126,14 @@ Duration Section::duration(std::string_view key, Bounds<Duration> bounds, std::o
   return from_seconds(number(key, {seconds(bounds.least), seconds(bounds.most)}));
 }
 
+bool Section::flag(std::string_view key, bool fallback) {
+  const toml::node* node = find(key);
+  if (node != nullptr && !node->is_boolean()) {
+    refuse(key, fmt::format("must be true or false, not {}", describe(*node)));
+  }
+  return noted(key, node != nullptr ? node->value_or(fallback) : fallback);
+}
+
 std::string Section::text(std::string_view key, std::optional<std::string> fallback) {
   const toml::node* node = find(key, fallback.has_value());
   return noted(key, node != nullptr ? text_of(*node, key) : std::move(fallback).value_or(""));
@@ -136,19 +155,20 @@ size_t Section::choice(std::string_view key, std::initializer_list<std::string_v
   return found - names.begin();
 }
 
-std::filesystem::path Section::folder(std::string_view key, const std::string& written) {
+std::filesystem::path Section::base_of(std::string_view key, const std::string& written) {
   if (written.starts_with('~') || written.starts_with('$') || written.find("/$") != std::string::npos) {
     refuse(key, "~ and $VARIABLES are not expanded here; write the whole path");
   }
-  std::error_code error;
-  const std::filesystem::path whole =
-      std::filesystem::absolute(document_.file_, error).parent_path() / written;
-  std::filesystem::path folder = std::filesystem::weakly_canonical(whole, error);
-  if (error) {
-    // The folder may be another host's, which this one is not allowed to look into.
-    folder = whole.lexically_normal();
-  }
-  return folder.has_filename() ? folder : folder.parent_path();
+  std::error_code ignored;
+  return std::filesystem::absolute(document_.file_, ignored).parent_path();
+}
+
+std::filesystem::path Section::folder(std::string_view key, const std::string& written) {
+  return without_last_slash(without_links(base_of(key, written) / written));
+}
+
+std::filesystem::path Section::unvisited_folder(std::string_view key, const std::string& written) {
+  return without_last_slash((without_links(base_of(key, written)) / written).lexically_normal());
 }
 
 std::vector<int64_t> Section::integers(std::string_view key, Bounds<int64_t> bounds) {

@@ -44,12 +44,15 @@ class Section {
   double number(std::string_view key, Bounds<double> bounds, std::optional<double> fallback = {});
   /// Written in seconds.
   Duration duration(std::string_view key, Bounds<Duration> bounds, std::optional<Duration> fallback = {});
+  bool flag(std::string_view key, bool fallback);
   std::string text(std::string_view key, std::optional<std::string> fallback = {});
   /// The place in `names` of the key's text.
   size_t choice(std::string_view key, std::initializer_list<std::string_view> names,
                 std::optional<size_t> fallback = {});
   /// Absolute and without symbolic links, whether or not it exists. It is relative to the file.
   std::filesystem::path folder(std::string_view key, const std::string& written);
+  /// The same, but it keeps the links in `written`, and so never looks at a mount that may hang.
+  std::filesystem::path unvisited_folder(std::string_view key, const std::string& written);
 
   /// These take one value as a list of one, and an absent key as an empty list.
   std::vector<int64_t> integers(std::string_view key, Bounds<int64_t> bounds);
@@ -70,6 +73,7 @@ class Section {
   int64_t integer_of(const toml::node& node, std::string_view key, Bounds<int64_t> bounds);
   std::string text_of(const toml::node& node, std::string_view key);
   void refuse(const toml::node* node, std::string_view key, std::string_view cause);
+  std::filesystem::path base_of(std::string_view key, const std::string& written);
   std::string path_of(std::string_view key) const;
   template <class T>
   T noted(std::string_view key, T value);

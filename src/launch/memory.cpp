@@ -85,7 +85,6 @@ uint64_t process_bytes(const Config& config, Role role) {
     case Role::readout:
       return 4 * megabyte;
     case Role::monitor:
-    case Role::archiver:
       return 16 * megabyte;
     case Role::etcd:
       return 200 * megabyte;  // With its log in shared memory.

@@ -10,6 +10,7 @@
 #include "client/spare_storage.h"
 #include "core/wording.h"
 #include "format/link_trouble.h"
+#include "monitor/archive_lag.h"
 #include "monitor/trends.h"
 #include "output/text.h"
 
@@ -22,6 +23,7 @@ constexpr double most_dead_ratio = 0.01;
 /// The edge of the bucket of waits that lies just above the promised 250 ms.
 constexpr Duration longest_wait = 262144us;
 constexpr Duration least_time_until_full = 30min;
+constexpr uint64_t most_waiting_volumes = 3;
 constexpr Duration longest_slow_spell = 10s;
 constexpr Duration longest_lull = 60s;
 constexpr Duration clock_tolerance = 500ms;
@@ -51,7 +53,10 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"buffer_margin", warning, "Find what holds up saving, and do not restart these readout hosts."},
     {"slow_records", warning, "Look for a hot module, a silent node or a slow disk."},
     {"slow_host", warning, "Look at the host's processors, disk and network, and at what else runs there."},
-    {"disk_filling", warning, "Export and release a run."},
+    {"archive_trouble", warning,
+     "Mend the folder or host that it names. Nothing is freed until it is archived."},
+    {"archive_behind", warning, "Clear the archive's other alarms, or find what slows its folders."},
+    {"disk_filling", warning, "Archive a run, or find what holds up the archive."},
     {"clock_skew", warning, "Fix time synchronisation on these hosts."},
     {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
     {"links_excluded", warning, "Include the links again once they are repaired."},
@@ -73,6 +78,7 @@ class AlarmFinder {
     check_fragments();
     check_exclusions();
     check_clocks();
+    check_archive();
     check_trends();
     std::ranges::stable_sort(alarms_, {}, &Alarm::kind);
     return std::move(alarms_);
@@ -189,10 +195,12 @@ class AlarmFinder {
 
   /// What nodes say of themselves.
   void check_reports() {
-    for (const Role role : {Role::readout, Role::storage, Role::trigger, Role::etcd, Role::builder}) {
-      const std::string_view kind = role == Role::readout   ? "readout_trouble"
-                                    : role == Role::storage ? "storage_trouble"
-                                                            : "node_trouble";
+    for (const auto& [role, kind] : {std::pair(Role::readout, "readout_trouble"),
+                                     {Role::storage, "storage_trouble"},
+                                     {Role::trigger, "node_trouble"},
+                                     {Role::etcd, "node_trouble"},
+                                     {Role::builder, "node_trouble"},
+                                     {Role::archiver, "archive_trouble"}}) {
       size_t count = 0;
       for (const Node& node : config_.nodes_of(role)) {
         const std::optional<Report>& report = status_.reports.at(node.id.value);
@@ -312,6 +320,32 @@ class AlarmFinder {
     }
   }
 
+  void check_archive() {
+    if (!lag_) {
+      return;
+    }
+    if (lag_->volumes > most_waiting_volumes) {
+      raise("archive_behind",
+            fmt::format("the archive is {} volumes behind: {}", lag_->volumes, lag_->in_words()));
+    }
+    if (lag_->awaits_third_node) {
+      raise("archive_behind",
+            "archived volumes are not freed until a third storage node has the log's word on them");
+    }
+    RangeSet<RunNumber> runs;
+    for (const Range<VolumeId> volumes : log_state(status_)->volumes.lacking().ranges) {
+      runs.add({run_of(volumes.begin), run_of(volumes.end - 1) + 1});
+    }
+    raise_for(range_names(runs), "archive_trouble",
+              "run {} is archived without some lost data; bring its disk back, or see `pluck archive "
+              "--accept-losses`");
+  }
+
+  /// Then the disks grow only from one volume to the next.
+  bool does_archive_keep_up() const {
+    return lag_ && lag_->fit > 0 && lag_->volumes < most_waiting_volumes && !lag_->awaits_third_node;
+  }
+
   void check_trends() {
     const double span = seconds(recent_span);
     if (const double count = trend(incomplete_metric).value_or(0); count > 0) {
@@ -323,7 +357,7 @@ class AlarmFinder {
             fmt::format("over 1% of the records of the last {:g} s waited longer than 250 ms", span));
     }
     if (const std::optional<double> left = trend(until_full_metric);
-        left && *left > 0 && *left < seconds(least_time_until_full)) {
+        left && *left > 0 && *left < seconds(least_time_until_full) && !does_archive_keep_up()) {
       raise("disk_filling",
             fmt::format("at this rate a storage disk is full within {:.0f} min", std::ceil(*left / 60)));
     }
@@ -331,6 +365,7 @@ class AlarmFinder {
 
   const ClusterStatus& status_;
   const Config& config_;
+  std::optional<ArchiveLag> lag_ = archive_lag(status_, config_);
   std::vector<Alarm> alarms_;
 };
 

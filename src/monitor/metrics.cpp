@@ -5,7 +5,9 @@
 #include <limits>
 #include <map>
 
+#include "log/archive_places.h"
 #include "monitor/alarms.h"
+#include "monitor/archive_lag.h"
 #include "monitor/trends.h"
 
 namespace pluck {
@@ -58,6 +60,8 @@ void add_run(Families& out, const LogState& state) {
   out.add("triggers_refused_total", "Decisions refused in the latest run.", state.counts.refused);
   out.add("records_saved_total", "Records saved in the latest run.", state.counts.saved);
   out.add("records_incomplete_total", "Records saved with gaps in the latest run.", state.counts.incomplete);
+  out.add("records_archived_total", "Records of the latest run that are in both folders of an archive.",
+          archived_records(state));
   out.add("fetched_bytes_total", "Sample bytes fetched for the latest run.", state.counts.bytes_fetched);
 }
 
@@ -143,6 +147,13 @@ void add_leader(Families& out, const TriggerStatus& leader) {
   }
 }
 
+void add_archive(Families& out, const ArchiveLag& lag) {
+  out.add("archive_lag_seconds", "The age of the oldest volume that is not archived.", seconds(lag.age));
+  out.add("archive_waiting_bytes", "The size of the volumes that are not archived.", lag.bytes);
+  out.add("archive_waiting_volumes", "Those of them that take no more triggers.", lag.volumes);
+  out.add("archive_waiting_runs", "Earlier runs that are not archived.", lag.runs);
+}
+
 void add_node(Families& out, const Node& node, const std::optional<Report>& report) {
   const std::string_view role = name_of(node.role);
   const Labels labels{{"node", node.name}, {"role", std::string(role)}, {"host", node.host}};
@@ -176,6 +187,9 @@ std::string prometheus_text(const ClusterStatus& status, const Config& config) {
   if (status.leader && log_state(status) != nullptr) {
     add_run(out, *log_state(status));
     add_leader(out, *status.trigger);
+  }
+  if (const std::optional<ArchiveLag> lag = archive_lag(status, config)) {
+    add_archive(out, *lag);
   }
   if (status.stages) {
     add_stages(out, *status.stages, config.nodes_of(Role::builder));

@@ -4,6 +4,7 @@
 
 #include "log/reserve.h"
 #include "monitor/alarms.h"
+#include "monitor/archive_lag.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -115,12 +116,15 @@ std::string_view node_state(const ClusterStatus& status, const Node& node) {
 
 Json roles_json(const ClusterStatus& status, const Config& config) {
   Json roles = Json::array();
-  for (const Role role : {Role::trigger, Role::etcd, Role::builder, Role::storage, Role::readout}) {
+  for (const Role role :
+       {Role::trigger, Role::etcd, Role::builder, Role::storage, Role::archiver, Role::readout}) {
     Json states = Json::array();
     for (const Node& node : config.nodes_of(role)) {
       states.push_back(node_state(status, node));
     }
-    roles.push_back({{"name", name_of(role)}, {"states", std::move(states)}});
+    if (!states.empty()) {
+      roles.push_back({{"name", name_of(role)}, {"states", std::move(states)}});
+    }
   }
   return roles;
 }
@@ -152,6 +156,7 @@ Json alarms_json(const std::vector<Alarm>& alarms) {
 
 Json overview_json(const ClusterStatus& status, const Trends& trends, const Config& config) {
   const Activity recent = trends.recent();
+  const std::optional<ArchiveLag> lag = archive_lag(status, config);
   return {{"buffer_s", seconds(config.buffer)},
           {"run", run_json(log_state(status))},
           {"leader", leader_json(status, config)},
@@ -162,6 +167,7 @@ Json overview_json(const ClusterStatus& status, const Trends& trends, const Conf
           {"modules", modules_json(status, recent, config.detector)},
           {"roles", roles_json(status, config)},
           {"disks", disks_json(status, trends, config)},
+          {"archive", lag ? Json(lag->json()) : Json()},
           {"single_copy_blobs", status.single_copy_blobs}};
 }
 

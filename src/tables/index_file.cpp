@@ -1,14 +1,12 @@
 #include "tables/index_file.h"
 
-#include "client/run_watch.h"
 #include "tables/record_tables.h"
 
 namespace pluck {
 
-Result<Losses> write_index(Reader& reader, const RunInfo& run, Range<uint64_t> triggers,
-                           const std::filesystem::path& path, bool find_lost_samples) {
-  const Result<RunWatch> watch = RunWatch::open(reader, run.number);
-  PLUCK_TRY(watch);
+Result<Losses> write_index(Reader& reader, const RunInfo& run, const IndexContents& contents,
+                           const std::filesystem::path& path) {
+  const auto& [triggers, livetime, livetime_lacks_pages, find_lost_samples] = contents;
   TableFile file(path);
   RecordTables tables(file, run);
   Losses losses;
@@ -22,9 +20,9 @@ Result<Losses> write_index(Reader& reader, const RunInfo& run, Range<uint64_t> t
     PLUCK_TRY(query.with_packs ? reader.read_samples(run, query, sink, &losses)
                                : reader.read_records(run, query, add, &losses));
   }
-  write_livetime_table(file, watch->livetime());
+  write_livetime_table(file, livetime);
   write_lost_table(file, losses);
-  file.attribute("livetime_lacks_pages", watch->losses().empty() ? 0 : 1);
+  file.attribute("livetime_lacks_pages", livetime_lacks_pages ? 1 : 0);
   return file.close().map([&] { return losses; });
 }
 

@@ -8,6 +8,7 @@
 #include <regex>
 #include <set>
 
+#include "archiver/task_exchange.h"
 #include "format/archive_messages.h"
 #include "format/builder_messages.h"
 #include "format/configuration.h"
@@ -109,16 +110,16 @@ std::set<std::string> describe_all(FormatVersion version) {
 }
 
 std::set<std::string> schemas(FormatVersion version) {
-  return describe_all<PageHeader, PageBody, FolderStamp, ArchiveOrders, ArchiverState, Job, JobDone,
-                      AskBuilder, BuilderState, KeepVia, KeptVia, AskStoredParts, StoredPartList, MakePart,
-                      PartDone, AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd,
-                      AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report,
-                      Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob,
-                      CheckBlob, BlobFound, AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared,
-                      Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,
-                      CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack,
-                      Salvage, AskSalvage, SalvageState, AskNote, Noted, Detour, AskStages, StageTimes,
-                      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup>(version);
+  return describe_all<PageHeader, PageBody, FolderStamp, ArchiveOrders, ArchiverState, AskTask, TaskAnswer,
+                      Job, JobDone, AskBuilder, BuilderState, KeepVia, KeptVia, AskStoredParts,
+                      StoredPartList, MakePart, PartDone, AskConfiguration, KnownConfiguration, AskEtcdState,
+                      EtcdState, RetireEtcd, AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles,
+                      AskReport, Report, Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob,
+                      PutDone, GetBlob, CheckBlob, BlobFound, AskSurvey, Surveyed, FindPage, PageFound,
+                      Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers,
+                      Command, CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout,
+                      TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, Detour, AskStages,
+                      StageTimes, AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

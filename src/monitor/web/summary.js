@@ -57,8 +57,17 @@ function diskFigure(disks) {
       rooms.length > 0 ? `least room ${bytes(Math.min(...rooms))}` : '');
 }
 
+/** @param {Overview['archive']} archive */
+function archiveFigures(archive) {
+  if (!archive) {
+    return [];
+  }
+  const room = archive.free_bytes === null ? '' : `, room for ${bytes(archive.free_bytes)}`;
+  return [figure('Archive lag', duration(archive.lag_s), `${bytes(archive.waiting_bytes)} wait${room}`)];
+}
+
 /** @param {Overview} overview */
-export function showFigures({run, leader, recent, history, disks}) {
+export function showFigures({run, leader, recent, history, disks, archive}) {
   const now = history[history.length - 1] || recent;
   /** @param {'accepted'|'saved'|'refused'} name */
   const total = (name) => run ? `${count(run[name])} in this run` : '';
@@ -72,5 +81,6 @@ export function showFigures({run, leader, recent, history, disks}) {
     figure(
         'Fetched', `${bytes(recent.bytes_per_s)}/s`, leader ? `backlog ${bytes(leader.backlog_bytes)}` : ''),
     diskFigure(disks),
+    ...archiveFigures(archive),
   ]);
 }

@@ -58,6 +58,7 @@ interface Overview {
   modules: ModuleStatus[];
   roles: Array<{name: string, states: string[]}>;
   disks: Disk[];
+  archive: {lag_s: number, waiting_bytes: number, free_bytes: number|null}|null;
   single_copy_blobs: number|null;
 }
 

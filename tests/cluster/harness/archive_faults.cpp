@@ -1,5 +1,7 @@
 // Preloaded into `pluck archive`. It stops before its rename number $STOP_AT_RENAME, has no locks if
 // $NO_LOCKS is set, and changes a bit in each large write to a file whose path has $SPOIL in it.
+// In an archiver, the one worker that removes the file $STOP_ONCE stops before it gives a file a name that
+// has $STOP_BEFORE in it, or if that is "volume", before it gives a volume its name.
 #include <dlfcn.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -19,10 +21,20 @@ Function* real(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
 }
 
-void count_rename() {
+bool is_last_step_for(const std::string& name) {
+  const char* part = std::getenv("STOP_BEFORE");
+  if (part == nullptr) {
+    return false;
+  }
+  const auto has = [&](const char* text) { return name.find(text) != std::string::npos; };
+  return (part == std::string("volume") ? has("/volume-") && !has(".partial") : has(part)) &&
+         unlink(std::getenv("STOP_ONCE")) == 0;
+}
+
+void count_rename(const char* to) {
   static std::atomic<int> renames = 0;
   const char* number = std::getenv("STOP_AT_RENAME");
-  if (number != nullptr && std::to_string(++renames) == number) {
+  if ((number != nullptr && std::to_string(++renames) == number) || is_last_step_for(to)) {
     std::raise(SIGSTOP);
   }
 }
@@ -37,12 +49,12 @@ bool is_spoiled(int file) {
 }  // namespace
 
 extern "C" int rename(const char* from, const char* to) {
-  count_rename();
+  count_rename(to);
   return real<decltype(rename)>("rename")(from, to);
 }
 
 extern "C" int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
-  count_rename();
+  count_rename(to);
   return real<decltype(renameat2)>("renameat2")(from_folder, from, to_folder, to, flags);
 }
 

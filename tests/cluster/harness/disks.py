@@ -19,6 +19,7 @@ from .waiting import eventually
 
 CLONE_NEWNS = 0x20000
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 
 
 class Disk:
@@ -119,13 +120,24 @@ class ImageDisk(Disk):
 
     def cut_power(self):
         """Nothing more is written: neither the page cache nor the journal."""
+        self._control(EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH)
+
+    @contextlib.contextmanager
+    def frozen(self):
+        self._control(FIFREEZE)
+        try:
+            yield
+        finally:
+            self._control(FITHAW)
+
+    def _control(self, request, argument=0):
         descriptor = os.open(self._folder, os.O_RDONLY | os.O_DIRECTORY)
         try:
             device = os.fstat(descriptor).st_dev
             backing = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/loop/backing_file")
             if not backing.exists() or backing.read_text() != f"{self._image}\n":
                 raise RuntimeError(f"{self._folder} is not on {self._image}, and must not be shut down")
-            fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+            fcntl.ioctl(descriptor, request, struct.pack("I", argument))
         finally:
             os.close(descriptor)
 

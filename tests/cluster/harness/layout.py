@@ -53,6 +53,8 @@ class Layout:
         return {host: f"{prefix}.{n}" for n, host in enumerate([*self.hosts, CLIENTS], 2)}
 
     def host_of(self, name):
+        """For an archiver, each host must have one storage node at most."""
+        name = name.replace("archiver", "storage")
         return next(
             (host for host, names in self.hosts.items() if name.replace("link", "readout") in names), None
         )

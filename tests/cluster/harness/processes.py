@@ -31,6 +31,14 @@ def is_alive(pid):
     return not _thread_states(pid) <= set("ZX")
 
 
+def is_paused(pid):
+    return _thread_states(pid) == {"T"}
+
+
+def parent_of(pid):
+    return int(_read(pid, "stat").rpartition(b") ")[2].split()[1])
+
+
 def started_in(root):
     """All inherit PLUCK_TEST but etcd, which is a child of one that does, and dies with it."""
     pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]

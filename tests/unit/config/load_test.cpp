@@ -36,6 +36,21 @@ std::string refusal(const std::string& text) {
   return config || config.error().kind != Error::Kind::bad_input ? "not refused" : config.error().message;
 }
 
+TEST(Load, AnArchiveHasTwoFoldersAndAddsOneNodeAfterAllOthers) {
+  const Config config = parsed(minimal + "[archive]\ndirs = [\"a/\", \"/mnt/b\"]\n");
+  EXPECT_THAT(config.archive.dirs, ElementsAre("/somewhere/a", "/mnt/b"));
+  EXPECT_FALSE(config.archive.same_filesystem);
+  ASSERT_EQ(config.nodes.size(), parsed(minimal).nodes.size() + 1);
+  EXPECT_EQ(std::ranges::max(config.nodes, {}, &Node::port).name, "archiver-0");
+  for (const auto& [keys, cause] : {std::pair("", "must list two folders, not 0"),
+                                    {R"(dirs = "a")", "not 1"},
+                                    {R"(dirs = ["a", "./a"])", "twice"},
+                                    {R"(dirs = ["a", "~/b"])", "not expanded"},
+                                    {"same_filesystem = 1", "true or false"}}) {
+    EXPECT_THAT(refusal(minimal + "[archive]\n" + keys), HasSubstr(cause));
+  }
+}
+
 TEST(Load, FillsInDefaults) {
   const Config config = parsed(minimal + "[simulation]\nseed = 9\n");
   EXPECT_EQ(config.detector, (Geometry{4, 10, 64, 640ns}));

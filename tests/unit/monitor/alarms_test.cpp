@@ -37,6 +37,23 @@ TEST_F(Alarms, AHealthyClusterHasNone) {
   EXPECT_THAT(alarms(), IsEmpty());
 }
 
+TEST_F(Alarms, DisksFillOnlyOnceTheArchiveFallsBehind) {
+  config.archive.dirs = {"/a", "/b"};
+  config.nodes.push_back({.id = NodeId{static_cast<uint32_t>(config.nodes.size())},
+                          .role = Role::archiver,
+                          .name = "archiver-0"});
+  status.reports.emplace_back(Report{.ready = true, .clock = status.during.begin, .metrics = {{"fit", 1}}});
+  set_trend(until_full_metric, 30);
+  std::vector<LoggedVolume>& waiting = leader().state.value().volumes.waiting;
+  const LoggedVolume cut{
+      .id = volume_id(RunNumber{1}, 1), .opened_at = status.during.end - 9s, .bytes = 500'000};
+  waiting.assign(2, cut);
+  EXPECT_THAT(alarms(), IsEmpty());
+  waiting.assign(4, cut);
+  EXPECT_THAT(alarms(),
+              ElementsAre(alarm("archive_behind", "2.0 MB of the last 9 s"), alarm("disk_filling", "1 min")));
+}
+
 TEST_F(Alarms, CriticalOnesComeFirst) {
   report_of("builder-1").reset();
   report_of("etcd-0")->ready = false;

@@ -1,0 +1,349 @@
+#include "archiver/volume_archiver.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "archive/archive_folder.h"
+#include "archiver/attempt_folders.h"
+#include "log/archive_places.h"
+#include "tables/index_file.h"
+
+namespace pluck {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Writes what the folders lack into a volume that has no manifest yet.
+class VolumeFiller final : public BlobTaker {
+ public:
+  VolumeFiller(const VolumePair& volume, HeldBlobs& held, const ArchiveOptions& options,
+               WriteShare* for_others)
+      : volume_(volume),
+        held_(held),
+        options_(options),
+        for_others_(for_others),
+        pages_(volume.folders(), VolumeFileKind::pages, options.file_bytes),
+        packs_(volume.folders(), VolumeFileKind::packs, options.file_bytes) {}
+
+  bool has(const BlobId& id) const override { return held_[0].contains(id) && held_[1].contains(id); }
+
+  bool passes_on(const BlobRef& pack) override {
+    if (for_others_ != nullptr) {
+      for_others_->packs.push_back(pack);
+    }
+    return for_others_ != nullptr;
+  }
+
+  Result<> take(const BlobRef& blob, PageNumber page, ByteView bytes) override {
+    if (progress_.bytes == 0 && for_others_ == nullptr) {
+      PLUCK_TRY(volume_.make_folders());
+    }
+    progress_.doing = "Writing";
+    progress_.bytes += blob.size;
+    held_[0].insert(blob.id);
+    held_[1].insert(blob.id);
+    return (page == PageNumber{} ? packs_ : pages_).add(blob, page, bytes);
+  }
+
+  void on_progress(uint64_t records) override {
+    progress_.records = records;
+    options_.on_progress(progress_);
+  }
+
+  Result<> finish(std::vector<VolumeFile>& files) {
+    for (VolumeWriter* writer : {&pages_, &packs_}) {
+      const Result<std::vector<VolumeFile>> written = writer->finish();
+      PLUCK_TRY(written);
+      files.insert(files.end(), written->begin(), written->end());
+    }
+    return {};
+  }
+
+ private:
+  const VolumePair& volume_;
+  HeldBlobs& held_;
+  const ArchiveOptions& options_;
+  WriteShare* for_others_;
+  VolumeWriter pages_;
+  VolumeWriter packs_;
+  ArchiveProgress progress_{"Reading the log"};
+};
+
+/// So that a folder that is full costs the storage nodes no reads.
+Result<> check_room_for(const Folders& folders, std::span<const BlobRef> packs) {
+  uint64_t bytes = 0;
+  for (const BlobRef& pack : packs) {
+    bytes += pack.size;
+  }
+  for (const fs::path& folder : folders) {
+    if (const uint64_t room = room_in(folder).value_or(bytes); room < bytes) {
+      return failure("{} is full: it has room for {} bytes, and the packs take {}", folder.native(), room,
+                     bytes);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+VolumeArchiver::VolumeArchiver(const Config& config, const ArchiveOptions& options, Client& client,
+                               const LogState& state, RunInfo run, VolumePlan plan, const OtherHosts* hosts)
+    : config_(config),
+      options_(options),
+      client_(client),
+      state_(state),
+      run_(std::move(run)),
+      plan_(std::move(plan)),
+      hosts_(hosts),
+      report_{.run = run_.number,
+              .has_samples = !is_released(state, run_.number),
+              .was_freed = state.released.contains(run_.number) || state.volumes.freeable.has_all_of(id())},
+      is_only_archived_(report_.has_samples && report_.was_freed) {
+  run_.first_page = std::max(run_.first_page, plan_.manifest.pages.begin);
+}
+
+Result<> VolumeArchiver::complete() {
+  for (;;) {
+    VolumeAttempt attempt{plan_.manifest.name, hosts_ != nullptr ? hosts_->attempt : 0};
+    attempt.name.supplement = whole_;
+    clear_attempts_before(options_.folders, attempt);
+    VolumePair volume(options_.folders, attempt.name);
+    const Result<bool> has_manifest = volume.load_manifests();
+    PLUCK_TRY(has_manifest);
+    if (*has_manifest) {
+      follow(volume);
+      PLUCK_TRY(take_whole(std::move(volume)));
+      continue;
+    }
+    if (hosts_ == nullptr) {
+      return fill_in_place(std::move(volume));
+    }
+    if (volume.has_begun()) {
+      // Only `pluck archive` or damage leaves a volume without its manifest.
+      const auto lock = RunLock::take(state_.volumes.folders, run_.number, [](const std::string&) {});
+      PLUCK_TRY(lock);
+      return volume.load_manifests() == false ? fill_in_place(std::move(volume))
+                                              : failure("another has written the volume meanwhile");
+    }
+    Result<> filled = fill_with_hosts(volume, attempt);
+    clear_attempts_before(options_.folders, {attempt.name, attempt.number + 1});
+    return filled;
+  }
+}
+
+Result<> VolumeArchiver::check_two_copies() {
+  for (VolumePair& volume : unchecked_) {
+    PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
+  }
+  return {};
+}
+
+void VolumeArchiver::follow(const VolumePair& volume) {
+  const VolumeManifest& whole = volume.manifest();
+  report_.has_samples |= whole.has_samples() && volume.manifest(1).has_samples();
+  // What the log has said of the run since it was closed, such as how long that commit took, is not needed.
+  if (whole.pages.end > plan_.closed_in && whole.pages.end < plan_.manifest.pages.end) {
+    plan_.manifest.pages.end = whole.pages.end;
+    plan_.manifest.run.head = whole.run.head;
+    plan_.manifest.run.head_place = whole.run.head_place;
+  }
+}
+
+Result<> VolumeArchiver::make_whole(VolumePair& volume) {
+  const auto on_mended = [this](const std::string& fault) {
+    ++report_.mended;
+    options_.on_note(mended_note(fault));
+  };
+  const auto on_progress = [this](uint64_t bytes) {
+    options_.on_progress({"Reading back", report_.records, bytes});
+  };
+  Result<> whole = volume.make_whole(held_, {on_mended, on_progress});
+  if (is_lost(whole) && !report_.was_freed && !state_.volumes.archived.contains(id())) {
+    return failure("{}. The cluster still has the run: move {} and {} away{}", whole.error().message,
+                   volume.folders()[0].native(), volume.folders()[1].native(),
+                   hosts_ == nullptr ? ", and repeat this" : "");
+  }
+  return whole;
+}
+
+void VolumeArchiver::add_whole(const VolumePair& volume) {
+  ++whole_;
+  last_ = volume.manifest();
+  for (const VolumeFile& file : last_->files) {
+    ++report_.files;
+    report_.bytes += file.size;
+  }
+}
+
+Result<> VolumeArchiver::take_whole(VolumePair volume) {
+  if (hosts_ != nullptr && hosts_->is_verified && whole_ == 0 && volume.list_blobs(held_)) {
+    add_whole(volume);
+    return {};
+  }
+  PLUCK_TRY(make_whole(volume));
+  add_whole(unchecked_.emplace_back(std::move(volume)));
+  // Its writer's witness may have seen it in only one of these folders, or none may have been asked.
+  for (size_t copy = 0; copy < 2 && hosts_ != nullptr && hosts_->must_see; ++copy) {
+    PLUCK_TRY(hosts_->ask(SeeFiles{{last_.value().name}, unchecked_.back().manifest(copy).files, copy}));
+  }
+  return {};
+}
+
+Result<> VolumeArchiver::fill_in_place(VolumePair volume) {
+  Result<std::vector<VolumeFile>> files = volume.take_over_files(held_);
+  PLUCK_TRY(files);
+  // The storage nodes no longer have the packs, so a volume without them would only hide them.
+  if (is_only_archived_ && files->empty()) {
+    return report_as_it_is();
+  }
+  const Result<bool> has_any = fill(volume, std::move(*files), nullptr);
+  PLUCK_TRY(has_any);
+  return *has_any ? take_whole(std::move(volume)) : Result<>();
+}
+
+Result<> VolumeArchiver::fill_with_hosts(VolumePair& volume, const VolumeAttempt& attempt) {
+  for (const fs::path& archive : options_.folders) {
+    PLUCK_TRY(make_folder(run_path(archive, run_.number)));
+  }
+  volume.build_in(attempt_folders(options_.folders, attempt));
+  PLUCK_TRY(volume.make_folders());
+  const Result<bool> has_any = fill(volume, {}, &attempt);
+  PLUCK_TRY(has_any);
+  if (!*has_any) {
+    return {};
+  }
+  if (hosts_->must_see) {
+    PLUCK_TRY(hosts_->ask(SeeFiles{attempt, volume.manifest().files}));
+  }
+  PLUCK_TRY(make_whole(volume));
+  PLUCK_TRY(volume.check_two_copies(config_, options_.same_filesystem));
+  PLUCK_TRY(volume.publish());
+  add_whole(volume);
+  return {};
+}
+
+/// A supplement that would have nothing is left out.
+Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> files,
+                                  const VolumeAttempt* attempt) {
+  VolumeManifest manifest = plan_.manifest;
+  manifest.name.supplement = whole_;
+  manifest.run.released = !report_.has_samples;
+  WriteShare for_others{attempt != nullptr ? *attempt : VolumeAttempt{}};
+  VolumeFiller filler(volume, held_, options_, attempt != nullptr ? &for_others : nullptr);
+  const Result<WalkedVolume> walked =
+      walk_volume(client_, run_, {id(), manifest.pages, plan_.triggers, report_.has_samples}, filler);
+  PLUCK_TRY(walked);
+  PLUCK_TRY(filler.finish(files));
+  lost_packs_ = walked->lost_packs;
+  PLUCK_TRY(have_written(volume, for_others, files));
+  if (is_only_archived_ && whole_ == 0 && !lost_packs_.empty()) {
+    return archived_elsewhere(state_, run_.number);
+  }
+  PLUCK_TRY(note(*walked, manifest));
+  if (files.empty() && last_) {
+    report_.losses = last_->losses;
+    // A page that is lost now cannot vouch for its packs.
+    report_.losses.add(report_.was_freed ? Losses() : manifest.losses);
+    return false;
+  }
+  manifest.files = std::move(files);
+  PLUCK_TRY(attempt == nullptr ? volume.make_folders() : Result<>());
+  PLUCK_TRY(index(volume.folders(), *walked, manifest));
+  report_.losses = manifest.losses;
+  volume.set_manifest(manifest);
+  return true;
+}
+
+Result<> VolumeArchiver::have_written(VolumePair& volume, const WriteShare& share,
+                                      std::vector<VolumeFile>& files) {
+  if (share.packs.empty()) {
+    return {};
+  }
+  PLUCK_TRY(whole_ == 0 ? check_room_for(options_.folders, share.packs) : Result<>());
+  const Result<TaskResult> written = hosts_->ask(share);
+  PLUCK_TRY(written);
+  uint64_t packs = written->lost.size();
+  for (const VolumeFile& file : written->files) {
+    packs += file.blobs;
+  }
+  if (packs != share.packs.size()) {
+    return failure("the hosts account for {} of its {} packs", packs, share.packs.size());
+  }
+  std::ranges::for_each(written->mended, options_.on_note);
+  std::ranges::copy(written->files, std::back_inserter(files));
+  volume.rely_on(written->files);
+  lost_packs_ = written->lost;
+  return {};
+}
+
+/// A freed volume gains no supplement. One that was moved away would get a namesake that calls its packs
+/// lost.
+Result<> VolumeArchiver::report_as_it_is() {
+  if (!last_ || !last_->has_samples()) {
+    return archived_elsewhere(state_, run_.number);
+  }
+  report_.records = last_->records;
+  report_.losses = last_->losses;
+  return {};
+}
+
+Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manifest) {
+  if (!lost_packs_.empty() && !report_.was_freed) {
+    const Result<Head> head = client_.head();
+    PLUCK_TRY(head);
+    if (head->state.released.contains(run_.number) ||
+        head->state.volumes.archived.contains(id()) != state_.volumes.archived.contains(id())) {
+      return failure("it was freed while it was being read; repeat this");
+    }
+  }
+  report_.records = manifest.records = length_of(walked.saved);
+  manifest.incomplete = walked.incomplete;
+  manifest.windows = walked.windows;
+  manifest.triggers = {plan_.triggers.begin,
+                       std::max({plan_.triggers.begin, manifest.triggers.end,
+                                 walked.accepted.empty() ? 0 : walked.accepted.ranges.back().end})};
+  manifest.losses.pages = walked.lost_pages;
+  if (plan_.watch != nullptr) {
+    return plan_.watch->lost_tail(manifest.triggers.end).map([&](const Losses& tail) {
+      manifest.losses.add(tail);
+    });
+  }
+  if (manifest.run.is_cut_short) {
+    manifest.losses.records.add({manifest.triggers.end, max_trigger_number + 1});
+  }
+  return {};
+}
+
+Result<> VolumeArchiver::index(const Folders& folders, const WalkedVolume& walked, VolumeManifest& manifest) {
+  options_.on_progress({"Indexing", report_.records});
+  const RunWatch* const watch = plan_.watch;
+  const IndexContents contents{plan_.triggers, watch != nullptr ? watch->livetime() : walked.livetime,
+                               watch != nullptr ? !watch->losses().empty() : !walked.lost_pages.empty(),
+                               !lost_packs_.empty()};
+  if (manifest.is_last()) {
+    manifest.stopped_at = contents.livetime.span.end;
+  }
+  const fs::path scratch = new_draft_of(folders[0] / index_file_name);
+  const Result<Losses> losses = write_index(client_, run_, contents, scratch);
+  const Result<VolumeFile> file = losses.and_then([&](const Losses&) { return add_index(scratch, folders); });
+  std::error_code ignored;
+  fs::remove(scratch, ignored);
+  PLUCK_TRY(file);
+  manifest.losses.add(*losses);
+  manifest.files.push_back(*file);
+  return {};
+}
+
+tl::unexpected<Error> archived_elsewhere(const LogState& state, RunNumber run) {
+  const ArchivePlace* place = place_of(state, run);
+  return failure(
+      "the storage nodes have freed it, and neither folder has its whole volume. It was archived{}; give a "
+      "folder that has it as one of the two",
+      place == nullptr
+          ? " before"
+          : fmt::format(" in {}",
+                        fmt::join(place->folders | std::views::transform(&ArchiveFolder::path), " and ")));
+}
+
+}  // namespace pluck

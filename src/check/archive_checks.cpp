@@ -1,0 +1,61 @@
+#include "check/archive_checks.h"
+
+#include <cmath>
+#include <future>
+#include <thread>
+
+#include "archiver/archive_tasks.h"
+#include "client/client.h"
+#include "monitor/alarms.h"
+#include "monitor/archive_lag.h"
+
+namespace pluck {
+namespace {
+
+constexpr std::string_view topic = "archive";
+
+Result<TaskResult> look_at_folders(const Config& config, const std::vector<ArchiveFolder>& marks) {
+  std::packaged_task<Result<TaskResult>()> look([config, marks] {
+    TaskHelp help;
+    return do_task(config, {marks, CheckFolders{}}, help);
+  });
+  std::future<Result<TaskResult>> answer = look.get_future();
+  std::thread(std::move(look)).detach();
+  return answer.wait_for(archive_patience) == std::future_status::ready
+             ? answer.get()
+             : failure("one of its folders has not answered for {:g} s", seconds(archive_patience));
+}
+
+}  // namespace
+
+Findings check_archive(const Config& config, const Host* host) {
+  if (!config.archive.is_on()) {
+    return {};
+  }
+  const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
+  const std::optional<ArchiveLag> lag = status ? archive_lag(*status, config) : std::nullopt;
+  Findings findings;
+  if (host != nullptr && std::ranges::count(host->nodes(), Role::archiver, &Node::role) > 0) {
+    const auto look =
+        look_at_folders(config, lag ? log_state(*status)->volumes.folders : std::vector<ArchiveFolder>());
+    findings.push_back({topic, look ? Verdict::ok : Verdict::fault,
+                        look ? "this host can use both folders" : look.error().message});
+  }
+  if (!lag) {
+    return findings;
+  }
+  for (const Alarm& alarm : find_alarms(*status, config)) {
+    if (alarm.kind->name.starts_with(topic)) {
+      findings.push_back({topic, Verdict::fault, alarm.text});
+    }
+  }
+  const std::optional<double> left = seconds_until_full(*status, config);
+  findings.push_back(
+      {topic, Verdict::note,
+       lag->in_words() + (left ? fmt::format("; if it stopped, a disk would be full within {:.0f} min",
+                                             std::ceil(*left / 60))
+                               : "")});
+  return findings;
+}
+
+}  // namespace pluck

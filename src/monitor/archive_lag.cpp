@@ -1,0 +1,62 @@
+#include "monitor/archive_lag.h"
+
+#include "core/wording.h"
+#include "log/volumes.h"
+#include "monitor/trends.h"
+
+namespace pluck {
+
+std::string ArchiveLag::in_words() const {
+  std::string text = bytes == 0 && runs == 0 && volumes == 0
+                         ? "nothing waits"
+                         : fmt::format("{:.1f} MB of the last {:.0f} s wait", megabytes(bytes), seconds(age));
+  if (runs > 0) {
+    text += fmt::format(", and {}", counted(runs, "earlier run"));
+  }
+  return room ? fmt::format("{}; the folders have room for {:.1f} GB", text, *room / 1e9) : text;
+}
+
+nlohmann::ordered_json ArchiveLag::json() const {
+  return {{"lag_s", seconds(age)},
+          {"waiting_bytes", bytes},
+          {"waiting_volumes", volumes},
+          {"waiting_runs", runs},
+          {"free_bytes", room}};
+}
+
+std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config& config) {
+  const LogState* const state = log_state(status);
+  if (!config.archive.is_on() || state == nullptr) {
+    return std::nullopt;
+  }
+  ArchiveLag lag{.runs = length_of(uncut_runs(*state))};
+  for (const LoggedVolume& volume : state->volumes.waiting) {
+    lag.volumes += volume.is_cut() ? 1 : 0;
+    lag.bytes += volume.bytes;
+    lag.age = std::max<Duration>(lag.age, status.during.end + state->run_clock_lead - volume.opened_at);
+  }
+  for (const Node& node : config.nodes_of(Role::archiver)) {
+    const Report report = status.reports.at(node.id.value).value_or(Report{});
+    lag.fit += find_metric(report, "fit") == 1 ? 1 : 0;
+    if (const std::optional<double> room = find_metric(report, "free_bytes")) {
+      lag.room = std::min(*room, lag.room.value_or(*room));
+    }
+  }
+  const auto is_missed = [&](const Node& node) {
+    return is_absent(status, node) && !status.is_retired(node.id);
+  };
+  lag.awaits_third_node = state->volumes.freeable != state->volumes.freed &&
+                          std::ranges::any_of(config.nodes_of(Role::storage), is_missed);
+  return lag;
+}
+
+std::optional<double> seconds_until_full(const ClusterStatus& status, const Config& config) {
+  for (const Node& monitor : config.nodes_of(Role::monitor)) {
+    if (const std::optional<Report>& report = status.reports.at(monitor.id.value)) {
+      return find_metric(*report, until_full_metric);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace pluck

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "client/status.h"
+#include "output/json.h"
+
+namespace pluck {
+
+/// What the archivers still have to do.
+struct ArchiveLag {
+  uint64_t volumes = 0;            ///< Those that take no more triggers.
+  uint64_t runs = 0;               ///< Earlier ones that were never cut. The next two leave them out.
+  uint64_t bytes = 0;              ///< With those of the open volume.
+  Duration age{};                  ///< Of the oldest volume.
+  uint64_t fit = 0;                ///< The archivers that can use both folders.
+  std::optional<double> room;      ///< In the folder that has less.
+  bool awaits_third_node = false;  ///< Whether archived packs stay since too few storage nodes answer.
+
+  std::string in_words() const;
+  nlohmann::ordered_json json() const;
+};
+
+/// Nothing without `[archive]`, or if no trigger node knows the log.
+std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config& config);
+
+/// The monitor node's forecast for the first storage disk, if nothing more were freed.
+std::optional<double> seconds_until_full(const ClusterStatus& status, const Config& config);
+
+}  // namespace pluck
