@@ -141,13 +141,17 @@ Result<VolumePlan> plan_volume(Client& client, const RunWatch& watch) {
 Result<VolumePlan> plan_volume(Client& client, const RunInfo& run, const LoggedVolume& volume) {
   Result<VolumeManifest> manifest = begin_manifest(client, run, number_of(volume.id), volume.first_page);
   PLUCK_TRY(manifest);
-  const auto& [page, position] = volume.end.value();
+  const LogPosition& position = volume.end.value().position;
+  // Readers begin at a volume's last page, so a lost one cannot be that.
+  const Result<Page> last =
+      first_page(client, run, position.place.page, [](const PageHeader&) { return true; });
+  PLUCK_TRY(last);
   manifest->name.cluster = position.cluster;
-  manifest->name.era = position.era;
+  manifest->name.era = era_of(*last);
   manifest->run.open = !volume.is_last;
   manifest->run.is_cut_short = run.is_cut_short && volume.is_last;
   manifest->triggers = volume.triggers;
-  end_at(*manifest, page, position.place);
+  end_at(*manifest, last->ref, {last->header.epoch, last->header.number});
   return VolumePlan{std::move(*manifest), position.place.page, volume.triggers};
 }
 

@@ -39,14 +39,17 @@ bool are_the_same(std::span<const ArchiveFolder> some, std::span<const ArchiveFo
 }
 
 /// A page has the checksums of all earlier ones, so the last one stands for them.
-Result<> compare(const LoggedVolume& logged, const VerifiedVolume& verified) {
+Result<> compare(const Lineage& lineage, const LoggedVolume& logged, const VerifiedVolume& verified) {
   if (!logged.end) {
     return failure("it is not closed");
   }
   const auto name_of = [](const VolumeEnd& end) {
     return std::tie(end.page.id, end.page.checksum, end.position);
   };
-  if (name_of(verified.end) != name_of(*logged.end)) {
+  // If that page is lost, the volume ends with the next one of this history that is left.
+  const LogPosition& last = verified.end.position;
+  const bool ends_later = last.place.page > logged.end->position.place.page && lineage.includes(last);
+  if (name_of(verified.end) != name_of(*logged.end) && !ends_later) {
     return failure("it ends with another page than the log's volume does");
   }
   if (verified.pages.begin > logged.first_page || !verified.pages.contains(logged.end->position.place.page)) {
@@ -74,7 +77,7 @@ Result<> check(const LogState& state, VolumeId id, const VerifiedVolume& verifie
     return failure("it has no samples");
   }
   if (const LoggedVolume* logged = find_volume(state, id)) {
-    return compare(*logged, verified);
+    return compare(state.lineage, *logged, verified);
   }
   if (state.volumes.archived.contains(id) || (number_of(id) == 1 && uncut_runs(state).contains(run))) {
     return {};

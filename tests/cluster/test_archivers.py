@@ -262,3 +262,31 @@ def test_what_is_lost_is_listed_and_follows_as_a_supplement(running, what, retur
         assert "--accept-losses" in cluster.pluck("archive", *pair, expect=1).stderr
         cluster.pluck("archive", "--accept-losses", *pair)
         wait_until_archived(cluster)
+
+
+def test_a_volume_whose_last_page_is_lost_is_archived_and_freed_ones_are_no_loss(archiving):
+    cluster, pair = archiving(SHORT_VOLUMES)
+    save(cluster, "freed", 3)
+    eventually(lambda: not blobs.packs(cluster, 1), "a volume to be freed")
+    away = pair[1].rename(cluster.root / "away")
+    save(cluster, "waits", 3)
+    first = max(blobs.pages(cluster)) + 1
+    cluster.stop_run()
+    cluster.start_run()
+    save(cluster, "later", 1)
+    end = blobs.page_with(cluster, "later0").page
+    cluster.down()
+    for number, page in blobs.pages(cluster).items():
+        if first <= number < end:
+            page.destroy()
+    cluster.up()
+    wait_for_alarm(cluster, "no storage node has a copy of log page")
+    assert not any("pack" in alarm for alarm in cluster.status()["alarms"])
+    away.rename(pair[1])
+
+    def last_manifest():
+        whole = (manifest(volume) for volume in volumes(pair[1]) if volume.suffix != ".partial")
+        return next((each for each in whole if each["is_last"]), None)
+
+    assert eventually(last_manifest, "the run's last volume")["lost"]["log_pages"]
+    wait_for_alarm(cluster, "archived without some lost data")

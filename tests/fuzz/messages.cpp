@@ -1,6 +1,7 @@
 // The stories whose messages are tampered with. Peers that lie void every promise but one: no process ends.
 #include "etcd/etcd_node.h"
 #include "fuzz/tamper.h"
+#include "sim/archiving.h"
 #include "sim/clients.h"
 #include "sim/cluster.h"
 #include "sim/configs.h"
@@ -44,7 +45,8 @@ class Operator final : public Machine {
   const Config& config_;
 };
 
-/// Readout, trigger, builder and storage nodes and their clients, through runs, a takeover and a repair.
+/// Readout, trigger, builder, storage and archiver nodes and their clients, through runs, a takeover and a
+/// repair.
 class ClusterStory final : sim::ReadObserver {
  public:
   static bool play(Tamperer& tamperer) { return ClusterStory().run(tamperer); }
@@ -56,7 +58,7 @@ class ClusterStory final : sim::ReadObserver {
     config.buffer = 500ms;
     config.hold = 500ms;
     config.simulation.faults = {{.link = LinkId{1}, .start = 100ms, .length = 100ms, .every = 300ms}};
-    return config;
+    return sim::with_archive(config, 300ms);
   }
 
   LogPosition head_position() {
@@ -138,7 +140,7 @@ class ClusterStory final : sim::ReadObserver {
   SimLoop loop_;
   sim::Cluster cluster_{loop_, config_};
   sim::Sender sender_{cluster_.network, config_, "client", [](const sim::Attempt& /*attempt*/) {}};
-  sim::Reader reader_{cluster_.network, config_};
+  sim::Reader reader_{cluster_.network, config_, *cluster_.archive};
   Operator operator_{cluster_.network, config_};
   int decisions_ = 0;
   int open_commands_ = 0;

@@ -118,7 +118,7 @@ class StoredCluster : public testing::Test, ReadObserver {
   SimLoop loop_;
   Cluster cluster_{loop_, config_};
   Sender sender_{cluster_.network, config_, "client", [](const Attempt& /*attempt*/) {}};
-  Reader reader_{cluster_.network, config_};
+  Reader reader_{cluster_.network, config_, *cluster_.archive};
   Text listing_;
   std::vector<Accepted> accepted_;
   uint64_t sample_bytes_ = 0;

@@ -66,11 +66,12 @@ void Sender::note(const DecisionEvent& event) {
   on_news_(attempt);
 }
 
-Reader::Reader(SimNetwork& network, const Config& config)
+Reader::Reader(SimNetwork& network, const Config& config, const ArchiveFolders& archive)
     : config_(config),
       world_(network.start(network.add_client("reader"))),
       session_(world_, config),
-      blobs_(BlobStore::create(world_, config, {.dials_on_demand = true, .yields_to_writes = true})) {
+      blobs_(BlobStore::create(world_, config, {.dials_on_demand = true, .yields_to_writes = true})),
+      source_(*blobs_, archive) {
   world_.run(*this);
 }
 
@@ -117,12 +118,12 @@ Result<bool> Reader::advance() {
   if (run_ > head_->state.run) {
     return false;
   }
-  if (head_->state.released.contains(run_) || head_->state.skipped.contains(run_)) {
+  if (is_released(head_->state, run_) || head_->state.skipped.contains(run_)) {
     ++run_;
     return true;
   }
   if (!reading_) {
-    reading_.reset(new Reading{RunLookup(*blobs_, *head_, run_, settings_of(config_))});
+    reading_.reset(new Reading{RunLookup(source_, *head_, run_, settings_of(config_))});
   }
   return advance(*reading_);
 }
@@ -135,8 +136,8 @@ Result<bool> Reader::advance(Reading& reading) {
     }
     PLUCK_TRY(*found);
     reading.run = **found;
-    reading.scan.emplace(*blobs_, *reading.run, query_);
-    reading.samples = SampleReader::create(*blobs_, reading.run->settings.detector);
+    reading.scan.emplace(source_, *reading.run, query_);
+    reading.samples = SampleReader::create(source_, reading.run->settings.detector);
   }
   while (reading.samples->has_room()) {
     std::optional<Record> record = reading.scan->next();

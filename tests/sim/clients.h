@@ -9,6 +9,7 @@
 #include "client/session.h"
 #include "records/record_scan.h"
 #include "records/sample_reader.h"
+#include "sim/archive_folders.h"
 #include "support/sim_world.h"
 
 namespace pluck::sim {
@@ -68,7 +69,7 @@ class ReadObserver : public SampleSink {
 /// Reads records and their samples the way `pluck get` does.
 class Reader final : public Machine {
  public:
-  Reader(SimNetwork& network, const Config& config);
+  Reader(SimNetwork& network, const Config& config, const ArchiveFolders& archive);
 
   NodeId place() const { return world_.self(); }
   bool idle() const { return observer_ == nullptr; }
@@ -103,6 +104,7 @@ class Reader final : public Machine {
   SimWorld& world_;
   Session session_;
   std::unique_ptr<BlobStore> blobs_;
+  WithArchive source_;
   ReadObserver* observer_ = nullptr;
   RecordQuery query_;
   std::optional<Head> head_;

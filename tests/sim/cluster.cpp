@@ -3,6 +3,7 @@
 #include "builder/builder.h"
 #include "link/simulated_links.h"
 #include "readout/readout_node.h"
+#include "sim/archiver.h"
 #include "sim/boards.h"
 #include "storage/storage_node.h"
 #include "trigger/trigger_node.h"
@@ -99,6 +100,8 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
                    ? nullptr
                    : std::make_shared<LocalRings>(RingLayout(config_, readout), memories_[readout].rings);
       });
+    case Role::archiver:
+      return make_archiver(world, *archive, config_, node);
     default:
       PLUCK_CHECK(node.role == Role::storage);
       disks_[node.index].mount(world);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ring/current_rings.h"
+#include "sim/archive_folders.h"
 #include "support/sim_bookmark_store.h"
 #include "support/sim_disk.h"
 #include "support/sim_note_store.h"
@@ -39,6 +40,8 @@ class Cluster {
   SimNetwork network;
   SimEtcd etcd;
   std::map<std::string, std::optional<HostNote>> notes;  ///< By host. Entries must not be erased.
+  /// Clusters may share it, if it is replaced before they start.
+  std::shared_ptr<ArchiveFolders> archive = std::make_shared<ArchiveFolders>();
   /// What trigger nodes start from, if that is not the cluster's configuration.
   std::optional<Config> trigger_config;
   /// For the trigger nodes that start from now on. Without it, each draws its own.

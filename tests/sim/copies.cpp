@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "sim/elsewhere.h"
+#include "storage/segment_format.h"
 
 namespace pluck::sim {
 namespace {
@@ -26,6 +27,17 @@ bool is_synced_on(const SimDisk& disk, const Bytes& blob) {
 
 }  // namespace
 
+std::set<BlobId> blobs_in(const std::string& file, const SimDisk::Contents& contents) {
+  const std::optional<SegmentName> name = SegmentName::parse(file);
+  SegmentScanner scanner(name ? name->salt : 0, name ? contents.bytes.size() : 0);
+  for (ByteRange part = scanner.wanted(); !part.empty(); part = scanner.wanted()) {
+    scanner.feed(ByteView(contents.bytes).subspan(part.begin, part.size()));
+  }
+  std::set<BlobId> blobs;
+  std::ranges::transform(scanner.entries(), std::inserter(blobs, blobs.end()), &SegmentEntry::id);
+  return blobs;
+}
+
 void Copies::on_transmit(NodeId from, NodeId to, const Message& message) {
   dispatch<PutBlob>(message, [&](const PutBlob& put) { note_put(from, to, put, message.payload); });
   dispatch<PutDone>(message, [&](const PutDone& done) { note_done(from, to, done); });
@@ -35,6 +47,9 @@ void Copies::note_put(NodeId from, NodeId to, const PutBlob& put, const Bytes& b
   const Blob& blob = blobs_.try_emplace(put.id, Blob{bytes, put.label}).first->second;
   findings_.require(blob.bytes.text() == bytes.text(), "two copies", "{} sends other bytes for blob {:x}-{}",
                     cluster_.network.name(from), put.id.writer, put.id.serial);
+  findings_.require(blob.label.volume == put.label.volume, "archive",
+                    "{} moves blob {:x}-{} to another volume", cluster_.network.name(from), put.id.writer,
+                    put.id.serial);
   requests_[{from, to, put.request}].insert(put.id);
 }
 

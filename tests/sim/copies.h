@@ -13,6 +13,9 @@
 
 namespace pluck::sim {
 
+/// The good blobs in the file, if it is a segment.
+std::set<BlobId> blobs_in(const std::string& file, const SimDisk::Contents& contents);
+
 class Copies {
  public:
   Copies(const Config& config, Cluster& cluster, Findings& findings)
@@ -26,6 +29,9 @@ class Copies {
   const Bytes* find(const BlobRef& ref) const;
   /// Whether the node only ever answered that it could not store the blob. Some of it may be in a file.
   bool has_refused(StorageId node, BlobId id) const;
+  bool has_acknowledged(StorageId node, BlobId id) const { return blobs_.at(id).holders.contains(node); }
+  size_t nodes_that_synced(const BlobRef& ref) const { return blobs_.at(ref.id).holders.size(); }
+  const BlobLabel& label_of(BlobId id) const { return blobs_.at(id).label; }
   /// On how many hosts the blob is synced now, acknowledged or not.
   size_t hosts_with(const BlobRef& ref) const;
   void require_two(const BlobRef& ref, std::string_view what) const;

@@ -10,8 +10,10 @@ constexpr int takeovers = 4;
 
 }  // namespace
 
-BareCluster::BareCluster(const Config& cluster_config, uint64_t seed, const Folders& backup)
+BareCluster::BareCluster(const Config& cluster_config, uint64_t seed, const Folders& backup,
+                         const std::shared_ptr<ArchiveFolders>& archive)
     : config(cluster_config), loop(seed) {
+  cluster.archive = archive ? archive : cluster.archive;
   for (uint32_t node = 0; node < backup.size(); ++node) {
     cluster.disk(StorageId{node}).files = backup[node];
   }

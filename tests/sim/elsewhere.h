@@ -16,7 +16,8 @@ using Folders = std::vector<SimDisk::Files>;  ///< By storage node.
 class BareCluster {
  public:
   /// Starts on the backup, or on empty folders.
-  BareCluster(const Config& cluster_config, uint64_t seed, const Folders& backup = {});
+  BareCluster(const Config& cluster_config, uint64_t seed, const Folders& backup = {},
+              const std::shared_ptr<ArchiveFolders>& archive = nullptr);
 
   Head head();
   void command(Action action);

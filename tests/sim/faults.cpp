@@ -279,6 +279,21 @@ void Faults::misplace_folder(StorageId node, const SimDisk::Files& folder, Durat
   restart_on(folder);
 }
 
+void Faults::trouble_archive(ArchiveTrouble trouble, Duration length) {
+  using Health = ArchiveFolders::Folder::Health;
+  constexpr std::array words{"fails", "hangs", "has namesakes"};
+  loop_.trace("FAULT: the archive {} for {:.3f} s", words.at(static_cast<size_t>(trouble)), seconds(length));
+  ArchiveFolders& archive = *cluster_.archive;
+  if (trouble == ArchiveTrouble::namesakes) {
+    archive.has_namesakes = true;
+    end_after(length, [&archive] { archive.has_namesakes = false; });
+    return;
+  }
+  Health& health = loop_.random().pick(archive.both).health;
+  health = trouble == ArchiveTrouble::hung ? Health::hung : Health::failing;
+  end_after(length, [&health] { health = Health::well; });
+}
+
 void Faults::garble_replies(double chance, Duration length) {
   loop_.trace("FAULT: {} of readout replies are garbled for {:.3f} s", chance, seconds(length));
   garbled_ = chance;

@@ -30,6 +30,7 @@ class Faults {
     small
   };
   enum class DiskLoss : uint8_t { wiped, rolled_back, damaged };
+  enum class ArchiveTrouble : uint8_t { failing, hung, namesakes };
 
   Faults(SimLoop& loop, const Config& config, Cluster& cluster, Witnesses witnesses)
       : loop_(loop), config_(config), cluster_(cluster), witnesses_(witnesses) {}
@@ -71,6 +72,9 @@ class Faults {
   /// Afterwards it gets its own back.
   void misplace_folder(StorageId node, const SimDisk::Files& folder, Duration length);
   void note_repaired() { lost_disk_.reset(); }
+
+  /// The first two strike one of its folders.
+  void trouble_archive(ArchiveTrouble trouble, Duration length);
 
   /// Readout nodes' replies are doubled, withheld, damaged or given another's bytes.
   void garble_replies(double chance, Duration length);

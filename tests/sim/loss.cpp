@@ -1,6 +1,7 @@
 #include "sim/loss.h"
 
 #include <cstring>
+#include <ranges>
 
 #include "log/reserve.h"
 #include "sim/workload.h"
@@ -119,18 +120,13 @@ void Loss::check_dropped() {
 
 void Loss::note_what_no_disk_has() {
   std::set<BlobId> left;
+  std::ranges::copy(trial_.cluster.archive->both[0].blobs | std::views::keys,
+                    std::inserter(left, left.end()));
   for (const Node& node : trial_.config.nodes_of(Role::storage)) {
     for (const auto& [file, contents] : trial_.cluster.disk(StorageId{node.index}).files) {
-      const std::optional<SegmentName> name = SegmentName::parse(file);
-      SegmentScanner scanner(name ? name->salt : 0, name ? contents.bytes.size() : 0);
-      for (ByteRange part = scanner.wanted(); !part.empty(); part = scanner.wanted()) {
-        scanner.feed(ByteView(contents.bytes).subspan(part.begin, part.size()));
-      }
-      for (const SegmentEntry& entry : scanner.entries()) {
-        if (!trial_.copies.has_refused(StorageId{node.index}, entry.id)) {
-          left.insert(entry.id);
-        }
-      }
+      std::ranges::copy_if(blobs_in(file, contents), std::inserter(left, left.end()), [&](const BlobId& id) {
+        return !trial_.copies.has_refused(StorageId{node.index}, id);
+      });
     }
   }
   for (const LoggedPage& page : trial_.ledger.pages()) {
@@ -201,7 +197,7 @@ void Loss::reads_what_is_left() {
     return;
   }
   for (const auto& [id, trigger] : trial_.ledger.triggers()) {
-    if (!trial_.ledger.state().released.contains(run_of(id))) {
+    if (!is_released(trial_.ledger.state(), run_of(id))) {
       check_read(id);
     }
   }

@@ -4,6 +4,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "sim/archiving.h"
 #include "sim/configs.h"
 #include "sim/dead_host.h"
 #include "sim/havoc.h"
@@ -78,6 +79,7 @@ void run_havoc(Trial& trial) {
     {
       const Workload workload(trial, random_traffic(random, trial.config.detector));
       const Havoc havoc(trial);
+      const ArchiveHavoc archive_havoc(trial);
       trial.run_for(random.between(2s, 10s));
     }
     trial.settle();
@@ -141,6 +143,19 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   }
   if (seed % 20 == 13 && outcome.findings.empty()) {
     run(stall_config(), run_stall);
+  }
+  if (seed % 5 == 0 && outcome.findings.empty()) {
+    const bool is_tight = seed % 20 == 0;
+    const Config plain = is_tight ? random_tight_config(random) : random_config(random);
+    run(with_archive(plain, random.spread(50ms, 3s)), [&](Trial& trial) {
+      if (is_tight) {
+        run_tight_room(trial);
+      } else {
+        run_havoc(trial);
+        run_last_round(trial, random);
+      }
+      require_all_archived(trial);
+    });
   }
   return outcome;
 }

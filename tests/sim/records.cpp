@@ -48,7 +48,7 @@ void RecordChecker::on_head(const Head& head) {
 /// A run may be released while it is read.
 std::vector<Record> RecordChecker::prepare(Record record) {
   const bool is_deleted =
-      has_lost_samples(record) && ledger_.state().released.contains(run_of(record.accepted.trigger));
+      has_lost_samples(record) && is_released(ledger_.state(), run_of(record.accepted.trigger));
   if (is_deleted) {
     seen_.insert(record.accepted.trigger);
     return {};

@@ -22,6 +22,7 @@ Trial::Trial(uint64_t seed, Config cluster_config)
   cluster.etcd.on_write = [this](NodeId /*writer*/, const std::string& value) {
     if (const std::optional<BlobRef> head = Office::parse(value).value().head) {
       ledger.commit(*head);
+      deletions.on_commit();
     }
   };
   cluster.on_start = [this](const Node& started) {
@@ -175,6 +176,12 @@ std::vector<BlobRef> Trial::lacking_two_copies(const std::vector<BlobRef>& blobs
     });
   }
   await("the storage nodes to check their copies", [&] { return tally->answers == blobs.size(); }, 60s);
+  const FreedPacks& freed = ledger.state().volumes.freed;
+  std::erase_if(tally->lacking, [&](const BlobRef& blob) {
+    const BlobLabel& label = copies.label_of(blob.id);
+    return label.kind == BlobKind::pack ? freed.has(volume_id(label.run, label.volume), blob.id)
+                                        : label.page < ledger.state().first_page;
+  });
   return tally->lacking;
 }
 

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "sim/bounds.h"
+#include "sim/deletions.h"
 #include "sim/faults.h"
 #include "sim/records.h"
 #include "trigger/office.h"
@@ -47,6 +48,7 @@ class Trial {
   Cluster cluster{loop, config};
   Copies copies{config, cluster, findings};
   Ledger ledger{loop, copies, findings};
+  DeletionChecker deletions{config, cluster, copies, ledger, findings};
   AnswerChecker answers{loop, config, ledger, findings};
   GapChecker gaps{loop, config, ledger, findings};
   RecordChecker records{loop, config, ledger, findings};
@@ -54,7 +56,7 @@ class Trial {
   Faults faults{loop, config, cluster, {copies, answers, gaps}};
   std::deque<Sender> senders;
   Sender console;  ///< The operator's client.
-  Reader reader{cluster.network, config};
+  Reader reader{cluster.network, config, *cluster.archive};
 
  private:
   void on_transmit(NodeId from, NodeId to, std::vector<Message>& messages);

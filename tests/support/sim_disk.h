@@ -140,6 +140,9 @@ class SimDisk final : public Disk {
         done(failure("cannot remove {}: Read-only file system", file));
         return;
       }
+      if (on_remove && files.contains(file)) {
+        on_remove(file, files.at(file));
+      }
       removed_.insert(files.extract(file));
       done({});
     });
@@ -172,6 +175,7 @@ class SimDisk final : public Disk {
   /// Tests may read, copy and change them at any time.
   Files files;
   uint64_t bytes_read = 0;
+  std::function<void(const std::string&, const Contents&)> on_remove;
 
  private:
   void later(std::function<void()> work) {

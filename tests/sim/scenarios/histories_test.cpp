@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/reserve.h"
+#include "sim/archiving.h"
 #include "sim/configs.h"
 #include "sim/elsewhere.h"
 #include "sim/salvage_command.h"
@@ -26,7 +27,10 @@ class Histories : public testing::TestWithParam<uint64_t> {
     bool is_whole = false;
   };
 
-  Histories() { spdlog::set_level(spdlog::level::off); }
+  explicit Histories(Config cluster_config = small_config({.storage = nodes}))
+      : config(std::move(cluster_config)) {
+    spdlog::set_level(spdlog::level::off);
+  }
 
   const Node& storage(uint32_t node) const { return config.nodes_of(Role::storage)[node]; }
   void put(uint32_t node, const SimDisk::Files& folder) { cluster.disk(StorageId{node}).roll_back(folder); }
@@ -36,7 +40,7 @@ class Histories : public testing::TestWithParam<uint64_t> {
     cluster.start(storage(node));
   }
 
-  void work_and_stop() {
+  void empty_refused_folders(double chance) {
     live.loop.run_for(500ms);
     has_refused_folder = false;
     const LogState state = live.head().state;
@@ -44,7 +48,7 @@ class Histories : public testing::TestWithParam<uint64_t> {
       const std::optional<Bookmark>& bookmark = cluster.bookmark(StorageId{node});
       if (!bookmark || bookmark->position().era != state.lineage.position({}).era) {
         // The numbers after a salvage must be reserved on three nodes.
-        if (random.chance(0.5) || next_run(state) > state.reserved_through) {
+        if (random.chance(chance) || next_run(state) > state.reserved_through) {
           empty_under_node(node);
           live.loop.run_for(2s);
         } else {
@@ -52,6 +56,10 @@ class Histories : public testing::TestWithParam<uint64_t> {
         }
       }
     }
+  }
+
+  void work_and_stop() {
+    empty_refused_folders(0.5);
     live.take_run();
     live.loop.run_for(1100ms);
     live.command(SetPhase{live.head().state.run, random.one_of({RunPhase::stopped, RunPhase::paused})});
@@ -109,9 +117,10 @@ class Histories : public testing::TestWithParam<uint64_t> {
   }
 
   Folders try_elsewhere(const Backup& backup) {
-    BareCluster trial(config, random.next(), backup.folders);
+    BareCluster trial(config, random.next(), backup.folders, cluster.archive);
     trial.restart_leader();
     trial.take_run();
+    trial.loop.run_for(config.archive.is_on() ? 2s : 0s);
     return trial.shut_down();
   }
 
@@ -177,7 +186,29 @@ class Histories : public testing::TestWithParam<uint64_t> {
     EXPECT_EQ(plan.next_run.value_or(next_run(state)), next_run(state));
   }
 
-  const Config config = small_config({.storage = nodes});
+  void go_through_all_rounds() {
+    for (int round = 0; round < rounds && !HasFailure(); ++round) {
+      work_and_stop();
+      const bool needs_no_operator = meddle();
+      Folders before;
+      for (uint32_t node = 0; node < nodes; ++node) {
+        before.push_back(cluster.disk(StorageId{node}).files);
+      }
+      if (start()) {
+        EXPECT_TRUE(has_all_that_was_confirmed()) << story;
+        continue;
+      }
+      story += fmt::format(" doubt: {};", salvage.doubt().value_or(UnknownEnd{}).cause);
+      EXPECT_FALSE(needs_no_operator);
+      for (uint32_t node = 0; node < nodes; ++node) {
+        EXPECT_TRUE(have_same_bytes(before[node], cluster.disk(StorageId{node}).files));
+      }
+      choose_a_side();
+    }
+    EXPECT_FALSE(HasFailure()) << story;
+  }
+
+  const Config config;
   BareCluster live{config, GetParam()};
   Cluster& cluster = live.cluster;
   SimRandom& random = live.loop.random();
@@ -194,25 +225,36 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Histories, testing::Range<uint64_t>(1, 41),
                          testing::PrintToStringParamName());
 
 TEST_P(Histories, OnlyAnOperatorGivesUpWhatWasConfirmed) {
-  for (int round = 0; round < rounds && !HasFailure(); ++round) {
-    work_and_stop();
-    const bool needs_no_operator = meddle();
-    Folders before;
-    for (uint32_t node = 0; node < nodes; ++node) {
-      before.push_back(cluster.disk(StorageId{node}).files);
-    }
-    if (start()) {
-      EXPECT_TRUE(has_all_that_was_confirmed()) << story;
-      continue;
-    }
-    story += fmt::format(" doubt: {};", salvage.doubt().value_or(UnknownEnd{}).cause);
-    EXPECT_FALSE(needs_no_operator);
-    for (uint32_t node = 0; node < nodes; ++node) {
-      EXPECT_TRUE(have_same_bytes(before[node], cluster.disk(StorageId{node}).files));
-    }
-    choose_a_side();
+  go_through_all_rounds();
+}
+
+/// Volumes of the same numbers come again and again, and trial restores write to the same folders.
+class ArchivedHistories : public Histories {
+ protected:
+  ArchivedHistories() : Histories(with_archive(small_config({.storage = nodes}), 1500ms)) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ArchivedHistories, testing::Range<uint64_t>(1, 21),
+                         testing::PrintToStringParamName());
+
+TEST_P(ArchivedHistories, NoHistoryDeletesAPackThatTheArchiveLacks) {
+  size_t deleted = 0;
+  for (uint32_t node = 0; node < nodes; ++node) {
+    cluster.disk(StorageId{node}).on_remove = [&](const std::string& file,
+                                                  const SimDisk::Contents& contents) {
+      for (const BlobId& pack : file.starts_with("run") ? blobs_in(file, contents) : std::set<BlobId>()) {
+        EXPECT_TRUE(cluster.archive->both_have(pack)) << story;
+        ++deleted;
+      }
+    };
   }
-  EXPECT_FALSE(HasFailure()) << story;
+  go_through_all_rounds();
+  empty_refused_folders(1);
+  live.take_run();
+  live.command(SetPhase{live.head().state.run, RunPhase::stopped});
+  live.loop.run_for(10s);
+  const LogState state = live.head().state;
+  EXPECT_TRUE(state.volumes.waiting.empty() && state.archived.contains(state.run)) << story;
+  EXPECT_GT(deleted, 0);
 }
 
 class LongHistories : public Histories {};

@@ -1,0 +1,37 @@
+#include "sim/archive_folders.h"
+
+namespace pluck::sim {
+
+void ArchiveFolders::Folder::put(const VolumeName& name, const Volume& volume) {
+  volumes[name] = volume;
+  for (const Blob& blob : volume.blobs) {
+    blobs[blob.name.ref.id] = blob;
+  }
+}
+
+void WithArchive::get(const BlobRef& ref, Read read, GetCallback done) {
+  nodes_.get(ref, read, [this, ref, read, done = std::move(done)](Result<Bytes> bytes) {
+    if (const auto found = folder_.blobs.find(ref.id); !bytes && found != folder_.blobs.end()) {
+      bytes = found->second.bytes.slice(read.range.begin, read.range.size());
+      PLUCK_CHECK(read.is_intact(*bytes));
+    }
+    done(std::move(bytes));
+  });
+}
+
+void WithArchive::find_page(const PageSearch& search, FindCallback done) {
+  nodes_.find_page(search, [this, search, done = std::move(done)](Result<std::optional<LabelledBlob>> best) {
+    for (const auto& [id, blob] : folder_.blobs) {
+      const BlobLabel& label = blob.name.label;
+      if (best && search.pages.contains(label.page) && search.earliest_epoch <= label.epoch &&
+          label.epoch <= search.latest_epoch &&
+          (!*best ||
+           std::tie((*best)->label.epoch, (*best)->label.page) < std::tie(label.epoch, label.page))) {
+        best = blob.name;
+      }
+    }
+    done(std::move(best));
+  });
+}
+
+}  // namespace pluck::sim

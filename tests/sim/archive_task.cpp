@@ -1,0 +1,232 @@
+#include "sim/archive_task.h"
+
+#include <ranges>
+
+#include "log/log_scan.h"
+#include "log/volumes.h"
+
+namespace pluck::sim {
+namespace {
+
+using Kind = ArchiveJob::Kind;
+
+class FillTask final : public FolderTask {
+ public:
+  FillTask(const Workshop& shop, const ArchiveJob& job, std::vector<ArchiveFolder> marks)
+      : FolderTask(shop), job_(job), run_(run_of(job.volume.id)), marks_(std::move(marks)) {
+    ask_head();
+  }
+
+  void answer(const TaskResult& result) override { answer_ = result; }
+
+ private:
+  enum class Stage : uint8_t { planning, reading_pages, writing_packs, seeing, first_folder, second_folder };
+
+  void ask_head() {
+    head_.reset();
+    shop().session.ask_head(lifetime_.guard([this](const Head& head) { head_ = head; }));
+  }
+
+  std::optional<TaskNews> advance() override {
+    if (answer_ && answer_->error) {
+      return *answer_;
+    }
+    if (!head_ || shop().world.now() < busy_until_) {
+      return std::nullopt;
+    }
+    switch (stage_) {
+      case Stage::planning:
+        return plan();
+      case Stage::reading_pages:
+        return read_pages();
+      case Stage::writing_packs:
+        return answer_ ? std::optional(take_packs()) : std::nullopt;
+      case Stage::seeing:
+        if (answer_) {
+          stage_ = Stage::first_folder;
+          ask_head();
+        }
+        return std::nullopt;
+      case Stage::first_folder:
+        return write_first_folder();
+      case Stage::second_folder:
+        return finish();
+    }
+    return std::nullopt;
+  }
+
+  TaskNews plan() {
+    const LogState& state = head_->state;
+    LoggedVolume& planned = job_.volume;
+    if (job_.kind == Kind::supplement) {
+      const auto& volumes = shop().folders.both[0].volumes;
+      const auto whole = std::ranges::find_if(volumes, [&](const auto& each) {
+        return volume_id(each.first.run, each.first.number) == planned.id &&
+               state.lineage.includes(each.second.manifest.end.position);
+      });
+      if (whole == volumes.end()) {
+        return TaskResult{.error = "the folders lack the volume"};
+      }
+      const VerifiedVolume& listed = whole->second.manifest;
+      planned = {
+          .id = planned.id, .first_page = listed.pages.begin, .triggers = listed.triggers, .end = listed.end};
+    } else if (number_of(planned.id) == 1) {
+      planned.first_page = std::max(state.first_page, PageNumber{1});
+    }
+    if (job_.kind == Kind::whole_run) {
+      planned.triggers = {1, max_trigger_number};
+    }
+    manifest_ = {.pages = {planned.first_page, planned.first_page},
+                 .triggers = planned.triggers,
+                 .has_samples = !state.released.contains(run_)};
+    scan_.emplace(
+        shop().blobs, head_->page,
+        [first = planned.first_page](const PageContents& contents) { return contents.pages.end > first; },
+        [this](const Hole& hole) { manifest_.lost_pages.add(hole.contents.pages); });
+    stage_ = Stage::reading_pages;
+    return TaskProgress{};
+  }
+
+  std::optional<TaskNews> read_pages() {
+    const std::optional<Page> page = scan_->next();
+    if (scan_->error()) {
+      return TaskResult{.error = scan_->error()->message};
+    }
+    if (page) {
+      take(*page);
+      const LogState& state = page->header.state;
+      const std::optional<VolumeEnd>& end = job_.volume.end;
+      if (end ? page->header.number < end->position.place.page
+              : state.run < run_ || !has_stopped(state, run_)) {
+        return TaskProgress{};
+      }
+    } else if (!scan_->finished()) {
+      return std::nullopt;
+    }
+    scan_.reset();
+    if (job_.kind != Kind::supplement && shop().folders.both[0].volumes.contains(name())) {
+      stage_ = Stage::second_folder;
+      return TaskProgress{};
+    }
+    stage_ = Stage::writing_packs;
+    WriteShare all{{name(), job_.attempt}};
+    std::ranges::copy(packs_ | std::views::values, std::back_inserter(all.packs));
+    return all;
+  }
+
+  void take(const Page& page) {
+    const PageHeader& header = page.header;
+    const LogState& state = header.state;
+    if (state.run < run_ && (state.phase != RunPhase::stopped || !state.draining.empty())) {
+      manifest_.pages.begin = header.number + 1;
+      blobs_.clear();
+      return;
+    }
+    manifest_.pages.end = header.number + 1;
+    manifest_.end = {page.ref, state.lineage.position({header.epoch, header.number})};
+    Encoder whole;
+    whole.put(header);
+    whole.put_encoded(page.encoded_body.view());
+    blobs_.push_back(
+        {{page.ref, {.kind = BlobKind::page, .epoch = header.epoch, .page = header.number}}, whole.bytes()});
+
+    const auto is_own = [this](TriggerId id) {
+      return run_of(id) == run_ && manifest_.triggers.contains(number_of(id));
+    };
+    const PageBody body = page.body().value();
+    for (const Saved& saved : body.saved) {
+      if (!is_own(saved.trigger)) {
+        continue;
+      }
+      ++manifest_.records;
+      std::vector<uint32_t> places = body.packs_in(saved.lists);
+      places.insert(places.end(), saved.packs.begin(), saved.packs.end());
+      for (const uint32_t place : manifest_.has_samples ? places : std::vector<uint32_t>()) {
+        packs_[body.packs[place].blob.id] = body.packs[place].blob;
+      }
+    }
+  }
+
+  TaskNews take_packs() {
+    const TaskResult written = std::exchange(answer_, std::nullopt).value();
+    for (const VolumeFile& file : written.files) {
+      std::ranges::copy(shop().folders.shares.at(file.name), std::back_inserter(blobs_));
+    }
+    for (const BlobRef& pack : written.lost) {
+      add_lost(manifest_.lost_packs, pack.id);
+    }
+    stage_ = Stage::seeing;
+    return SeeFiles{{name(), job_.attempt}, written.files};
+  }
+
+  VolumeName name() const {
+    return {manifest_.end.position.cluster, run_, number_of(job_.volume.id), manifest_.end.position.era};
+  }
+
+  TaskNews write_first_folder() {
+    manifest_.lost_pages.remove({{}, std::max(manifest_.pages.begin, head_->state.first_page)});
+    manifest_.lacks_records = manifest_.records < manifest_.triggers.size();
+    manifest_.log.pages = RangeSet<PageNumber>{{manifest_.pages}} - manifest_.lost_pages;
+    if (ArchiveFolders::Folder& first = shop().folders.both[0];
+        job_.kind == Kind::supplement || !first.volumes.contains(name())) {
+      first.put(name(), {manifest_, blobs_});
+    }
+    stage_ = Stage::second_folder;
+    busy_until_ = shop().world.now() + 1ms;
+    return TaskProgress{};
+  }
+
+  TaskNews finish() {
+    auto& [first, second] = shop().folders.both;
+    second.put(name(), first.volumes.at(name()));
+    VerifiedVolume verified = first.volumes.at(name()).manifest;
+    verified.folders = marks_;
+    verified.verified_at = head_->state.lineage.position(head_->place);
+    return TaskResult{.verified = std::move(verified)};
+  }
+
+  ArchiveJob job_;
+  RunNumber run_;
+  std::vector<ArchiveFolder> marks_;
+  Stage stage_ = Stage::planning;
+  Instant busy_until_{};
+  std::optional<Head> head_;
+  std::optional<LogScan> scan_;
+  VerifiedVolume manifest_;
+  std::vector<ArchiveFolders::Blob> blobs_;
+  std::map<BlobId, BlobRef> packs_;
+  std::optional<TaskResult> answer_;
+  Lifetime lifetime_;
+};
+
+/// All that it says fits the job, but for the last page.
+class NamesakeTask final : public FolderTask {
+ public:
+  NamesakeTask(const Workshop& shop, const LoggedVolume& volume, const std::vector<ArchiveFolder>& marks)
+      : FolderTask(shop),
+        found_{.folders = marks,
+               .end = volume.end.value(),
+               .verified_at = volume.end->position,
+               .pages = {volume.first_page, volume.end->position.place.page + 1},
+               .triggers = volume.triggers,
+               .records = volume.triggers.size()} {
+    ++found_.end.page.id.writer;
+  }
+
+ private:
+  std::optional<TaskNews> advance() override { return TaskResult{.verified = found_}; }
+
+  VerifiedVolume found_;
+};
+
+}  // namespace
+
+std::unique_ptr<FolderTask> fill_volume(const Workshop& shop, const ArchiveJob& job,
+                                        const std::vector<ArchiveFolder>& marks) {
+  if (shop.folders.has_namesakes && job.kind == Kind::volume) {
+    return std::make_unique<NamesakeTask>(shop, job.volume, marks);
+  }
+  return std::make_unique<FillTask>(shop, job, marks);
+}
+
+}  // namespace pluck::sim

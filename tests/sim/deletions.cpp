@@ -1,0 +1,86 @@
+#include "sim/deletions.h"
+
+#include <ranges>
+
+#include "records/record.h"
+
+namespace pluck::sim {
+
+DeletionChecker::DeletionChecker(const Config& config, Cluster& cluster, const Copies& copies,
+                                 const Ledger& ledger, Findings& findings)
+    : config_(config), cluster_(cluster), copies_(copies), ledger_(ledger), findings_(findings) {
+  for (const Node& node : config.archive.is_on() ? config.nodes_of(Role::storage) : std::span<const Node>()) {
+    const StorageId id{node.index};
+    cluster.disk(id).on_remove = std::bind_front(&DeletionChecker::check_removal, this, id);
+  }
+}
+
+void DeletionChecker::for_each_unarchived(const std::function<void(TriggerId, const BlobId&)>& visit) const {
+  for (const auto& [id, trigger] : ledger_.triggers()) {
+    if (!trigger.saved_at || is_released(ledger_.state(), run_of(id))) {
+      continue;
+    }
+    for (const PackRef& pack : trigger.packs) {
+      if (!cluster_.archive->both_have(pack.blob.id)) {
+        visit(id, pack.blob.id);
+      }
+    }
+  }
+}
+
+void DeletionChecker::on_commit() {
+  if (const FreedPacks& ordered = ledger_.state().volumes.freed; ordered != checked_) {
+    check_orders();
+    check_third_copy(ordered);
+    checked_ = ordered;
+  }
+}
+
+void DeletionChecker::check_orders() {
+  const LogState& state = ledger_.state();
+  const StorageOrders orders{
+      .lineage = state.lineage, .released = state.released, .freed = state.volumes.freed};
+  for_each_unarchived([&](TriggerId trigger, const BlobId& pack) {
+    const BlobLabel& label = copies_.label_of(pack);
+    findings_.require(!orders.frees(volume_id(label.run, label.volume), label.run_id, pack), "archive",
+                      "the log orders a pack of {} to be deleted that is not in both folders",
+                      name_of(trigger));
+  });
+}
+
+void DeletionChecker::check_third_copy(const FreedPacks& ordered) {
+  RangeSet<VolumeId> fresh = ordered.volumes - checked_.volumes;
+  for (const auto [first, end] : (ledger_.state().released - ledger_.state().archived).ranges) {
+    fresh.remove({volume_id(first, 0), volume_id(end, 0)});
+  }
+  const auto vouches = [&](const LoggedPage& page) {
+    const LogState& state = page.header.state;
+    return (fresh - state.volumes.archived).empty() &&
+           (copies_.nodes_that_synced(page.ref) >= 3 || state.storage_nodes < state.retired.size() + 3);
+  };
+  findings_.require(fresh.empty() || std::ranges::any_of(ledger_.pages() | std::views::reverse, vouches),
+                    "archive", "a volume is freed, and no page on three nodes calls it archived");
+}
+
+void DeletionChecker::check_removal(StorageId node, const std::string& file,
+                                    const SimDisk::Contents& contents) {
+  const std::set<BlobId> blobs = blobs_in(file, contents);
+  if (blobs.empty()) {
+    return;
+  }
+  for_each_unarchived([&](TriggerId trigger, const BlobId& pack) {
+    findings_.require(!blobs.contains(pack) || !copies_.has_acknowledged(node, pack), "archive",
+                      "storage-{} deletes a pack of {} that is not in both folders", node, name_of(trigger));
+  });
+}
+
+size_t DeletionChecker::pack_files() const {
+  size_t files = 0;
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    files += std::ranges::count_if(cluster_.disk(StorageId{node.index}).files,
+                                   [](const auto& file) { return file.first.starts_with("run"); });
+  }
+  return files;
+}
+
+}  // namespace pluck::sim

@@ -1,0 +1,36 @@
+// Nothing that a record needs is deleted before both of the archive's folders have it (S8, S9).
+//
+// It looks at each committed order, and at each file that a storage node removes. What a record needs it
+// takes from the ledger, so it depends neither on the leader's volumes nor on the packs' labels being right.
+#pragma once
+
+#include "sim/ledger.h"
+
+namespace pluck::sim {
+
+class DeletionChecker {
+ public:
+  DeletionChecker(const Config& config, Cluster& cluster, const Copies& copies, const Ledger& ledger,
+                  Findings& findings);
+
+  /// Call it after each commit.
+  void on_commit();
+  /// For every record so far.
+  void check_orders();
+  /// The files of packs on all disks.
+  size_t pack_files() const;
+
+ private:
+  void check_third_copy(const FreedPacks& ordered);
+  void check_removal(StorageId node, const std::string& file, const SimDisk::Contents& contents);
+  void for_each_unarchived(const std::function<void(TriggerId, const BlobId&)>& visit) const;
+
+  const Config& config_;
+  Cluster& cluster_;
+  const Copies& copies_;
+  const Ledger& ledger_;
+  Findings& findings_;
+  FreedPacks checked_;
+};
+
+}  // namespace pluck::sim

@@ -1,0 +1,137 @@
+#include "log/volumes.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "log/archive_places.h"
+
+namespace pluck {
+namespace {
+
+constexpr RunNumber run{2};
+
+class Volumes : public testing::Test {
+ protected:
+  Volumes() {
+    state.lineage.begin({EraId{7}, {}, RunNumber{1}});
+    state.run = run;
+    state.phase = RunPhase::running;
+    state.run_page = PageNumber{10};
+    state.volumes.folders = {{1, "/a"}, {2, "/b"}};
+    open_first_volume(state, {});
+  }
+
+  /// Gives the open volume ten triggers, closes it, and returns what a good archiver would say.
+  VerifiedVolume fill(bool is_last = false) {
+    const size_t place = state.volumes.waiting.size() - 1;
+    const PageNumber page = open_volume(state)->first_page + 5;
+    state.counts.accepted += 10;
+    if (is_last) {
+      cut_last_volume(state);
+      state.phase = RunPhase::stopped;
+    } else {
+      cut_volume(state, page, {});
+    }
+    LoggedVolume& volume = state.volumes.waiting[place];
+    volume.end = {{.id = {3, page.value}}, state.lineage.position({Epoch{1}, page})};
+    return {.folders = state.volumes.folders,
+            .end = *volume.end,
+            .verified_at = volume.end->position,
+            .pages = {volume.first_page, page + 1},
+            .triggers = volume.triggers,
+            .records = 10};
+  }
+  bool note(uint32_t number, const VerifiedVolume& verified) {
+    const bool is_noted = note_verified(state, volume_id(run, number), verified).has_value();
+    order_freed(state, state.volumes.freeable);
+    return is_noted;
+  }
+  bool is_freed(uint32_t number, BlobId pack = {}) const {
+    return state.volumes.freed.has(volume_id(run, number), pack);
+  }
+
+  LogState state;
+};
+
+TEST_F(Volumes, AReportThatDiffersFromTheLogFreesNothing) {
+  const VerifiedVolume good = fill();
+  const std::vector<void (*)(VerifiedVolume&)> flaws{
+      [](VerifiedVolume& it) { ++it.folders[1].id; },
+      [](VerifiedVolume& it) { it.folders.pop_back(); },
+      [](VerifiedVolume& it) { ++it.end.page.id.serial; },
+      [](VerifiedVolume& it) { it.end.page.checksum = Checksum{1}; },
+      [](VerifiedVolume& it) { ++it.end.position.era; },
+      [](VerifiedVolume& it) { ++it.end.position.era, ++it.end.position.place.page; },
+      [](VerifiedVolume& it) { ++it.verified_at.era; },
+      [](VerifiedVolume& it) { ++it.pages.begin; },
+      [](VerifiedVolume& it) { it.pages.end = it.pages.end - 1; },
+      [](VerifiedVolume& it) { ++it.triggers.end; },
+      [](VerifiedVolume& it) { --it.records; },
+      [](VerifiedVolume& it) { it.has_samples = false; }};
+  for (const auto spoil : flaws) {
+    VerifiedVolume bad = good;
+    spoil(bad);
+    EXPECT_FALSE(note(1, bad));
+  }
+  EXPECT_FALSE(note(2, good));
+  EXPECT_FALSE(note(3, good));
+  EXPECT_TRUE(state.volumes.archived.empty() && state.volumes.freed.volumes.empty());
+  EXPECT_TRUE(note(1, good) && is_freed(1) && !is_freed(2));
+}
+
+TEST_F(Volumes, InAnyOrderEachFreesOnlyItselfAndTheLastFreesTheRun) {
+  std::vector<std::pair<uint32_t, VerifiedVolume>> left;
+  for (uint32_t number = 1; number <= 20; ++number) {
+    left.emplace_back(number, fill(number == 20));
+  }
+  std::ranges::shuffle(left, std::mt19937(1));
+  for (; !left.empty(); left.pop_back()) {
+    for (const auto& [number, verified] : left) {
+      EXPECT_FALSE(is_freed(number));
+      EXPECT_EQ(unarchived_volume_of(state, trigger_id(run, 10 * number)), volume_id(run, number));
+    }
+    EXPECT_FALSE(state.released.contains(run));
+    EXPECT_EQ(archived_records(state), 200 - 10 * left.size());
+    ASSERT_TRUE(note(left.back().first, left.back().second));
+    EXPECT_TRUE(is_freed(left.back().first));
+  }
+  EXPECT_TRUE(state.released.contains(run) && state.archived.contains(run));
+  EXPECT_EQ(state.volumes.freed.volumes, RangeSet<VolumeId>{{volumes_of(run)}});
+  EXPECT_EQ(uncut_runs(state), (RangeSet<RunNumber>{{{RunNumber{1}, run}}}));
+}
+
+TEST_F(Volumes, WhatIsLostStaysUntilASupplementOrAnOperatorSaysSo) {
+  const BlobId lost{5, 5};
+  const VerifiedVolume whole = fill();
+  VerifiedVolume lacking = whole;
+  add_lost(lacking.lost_packs, lost);
+  lacking.lost_pages = {{{PageNumber{11}, PageNumber{12}}}};
+  EXPECT_TRUE(note(1, lacking) && !is_freed(1));
+  lacking.lost_pages = {};
+  EXPECT_TRUE(note(1, lacking) && is_freed(1, {5, 6}) && !is_freed(1, lost));
+  EXPECT_TRUE(note(1, whole) && note(1, lacking) && is_freed(1, lost));
+
+  lacking = fill(true);
+  add_lost(lacking.lost_packs, lost);
+  EXPECT_TRUE(note(2, lacking) && !is_freed(2, lost) && !state.released.contains(run));
+  note_released(state, run, true);
+  EXPECT_TRUE(is_freed(2, lost) && state.volumes.lacking().empty() && state.volumes.freed.lost.empty());
+}
+
+TEST(LostPacks, TheSetIsBoundedAndNeverLeavesOneOut) {
+  for (const uint64_t writers : {1, 5, 500}) {
+    std::mt19937_64 random(writers);
+    RangeSet<BlobId> set;
+    std::vector<BlobId> packs;
+    while (packs.size() < 2000) {
+      add_lost(set, packs.emplace_back(2 * (random() % writers), random() % 100'000));
+    }
+    EXPECT_LE(set.ranges.size(), max_lost_ranges);
+    EXPECT_TRUE(std::ranges::all_of(packs, [&](const BlobId& pack) { return set.contains(pack); }));
+    EXPECT_TRUE(writers > max_lost_ranges || !set.contains({1, 0}));
+  }
+}
+
+}  // namespace
+}  // namespace pluck
