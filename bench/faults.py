@@ -28,6 +28,7 @@ VICTIMS = ["leader", "etcd-0", "builder-0", "storage-0"]
 OUTAGE_S = 2.5
 STUTTER_S = 5
 CALM_S = 3
+PHASE_S = 4
 RACKS = 3
 HOSTS_IN_RACK = 10
 REPAIR_AFTER_S = 30
@@ -123,10 +124,10 @@ def lose_a_rack(cluster: OwnCluster, rate: int, fault: signal.Signals) -> None:
     play("Calm", 30)
     lost_at = time.monotonic() + CALM_S
     threading.Timer(CALM_S, stop_the_rack).start()
-    play("The rack goes", CALM_S + TURN_S)
-    play("It is gone", TURN_S)
+    play("The rack goes", CALM_S + PHASE_S)
+    play("It is gone", PHASE_S)
     time.sleep(max(0.0, lost_at + REPAIR_AFTER_S - 1 - time.monotonic()))
-    play("Repair", 2 * TURN_S)
+    play("Repair", 2 * PHASE_S)
     while cluster.objects("status")[0]["single_copy_blobs"]:
         time.sleep(1)
     for run in cluster.objects("runs"):
@@ -146,7 +147,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         cluster = OwnCluster(options.pluck, Path(folder))
         if options.rack:
-            cluster.init("demo", options.base_port, RACKS * HOSTS_IN_RACK, RACKS)
+            cluster.init("demo", options.base_port, RACKS * HOSTS_IN_RACK, racks=RACKS)
         else:
             cluster.text("init", "--profile", "wide", "--base-port", options.base_port)
         try:

@@ -1,5 +1,6 @@
 // pluck check
 
+#include "check/archive_checks.h"
 #include "check/cluster_checks.h"
 #include "check/host_checks.h"
 #include "check/rack_checks.h"
@@ -104,6 +105,7 @@ Result<> check(const Config& config, const std::filesystem::path& file, const st
   std::ranges::move(check_racks(config), std::back_inserter(findings));
   std::ranges::move(check_file(config, host, file), std::back_inserter(findings));
   std::ranges::move(check_others(config, host), std::back_inserter(findings));
+  std::ranges::move(check_archive(config, host ? &*host : nullptr), std::back_inserter(findings));
   for (const Finding& finding : findings) {
     print(finding, json);
   }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/volumes.h"
 #include "trigger/commit/logged_arrears.h"
 #include "trigger/prefetch.h"
 
@@ -43,7 +44,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       stages_(context.config, mandate.office.epoch),
       shards_(context, {log_, unsaved_, readouts_, left_packs_, stages_},
               {.on_piece = std::bind_front(&RecordStage::on_piece, &records_),
-               .on_secured = [this](TriggerId id) { secured_.push(id); }}),
+               .on_secured = [this](TriggerId id) { secured_.push(id); },
+               .on_stored = [this](uint64_t bytes) { volumes_.count_stored(bytes); }}),
       waiting_room_(context.config, readouts_.modules(), std::bind_front(&Leader::on_ripe, this)),
       admission_(context, log_, shards_, needs_, departures_),
       judge_(context, keys_, log_, sessions_, throttle_, reprieve_, runs_, admission_, readouts_.modules(),
@@ -176,7 +178,8 @@ void Leader::accept(Waiter waiter, Candidate& candidate) {
 }
 
 void Leader::track(Trigger& trigger) {
-  trigger.cohort = {run_of(trigger.id), exclusion_changes_};
+  const VolumeId volume = unarchived_volume_of(log_.state(), trigger.id).value();
+  trigger.cohort = {run_of(trigger.id), exclusion_changes_, number_of(volume)};
   trigger.ripe_at = waiting_room_.ripe_at(trigger, {now_, detector_now_});
   shards_.claim(trigger);
   needs_.add(trigger);
@@ -296,6 +299,9 @@ Instant Leader::step() {
   due = std::min(due, exchange_with_shards());
   run_loop([&] { due = std::min(due, records_.end_step()); });
   runs_.step(oldest_not_called_saved());
+  if (can_judge()) {
+    due = std::min(due, volumes_.step(oldest_not_called_saved()));
+  }
   departures_.step();
   due = std::min(due, drains_.step());
   due = std::min(due, log_.step());

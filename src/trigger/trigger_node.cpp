@@ -30,7 +30,7 @@ class TriggerNode : public Machine {
         slowness_(world, colleagues_, pace_),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{reception_,           etcd,   *blobs_, builders_,          seats_, notes_,
+        context_{reception_,      etcd,   *blobs_, builders_,          seats_, notes_,
                  late_witnesses_, config, self,    succession_.named()},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
@@ -78,6 +78,8 @@ class TriggerNode : public Machine {
     }
     if (builder || index_of(peer, readouts_)) {
       seats_.on_close(peer);
+    } else if (const auto archiver = index_of(peer, archivers_)) {
+      leader_->archivers().on_close(*archiver);
     } else {
       leader_->on_client_lost(peer);
     }
@@ -106,6 +108,13 @@ class TriggerNode : public Machine {
     }
     if (colleagues_.owns(peer)) {
       return colleagues_.on_message(peer, message);
+    }
+    if (const auto archiver = index_of(peer, archivers_)) {
+      return dispatch<ArchiverState>(message, [&](ArchiverState state) {
+        if (is_serving()) {
+          leader_->archivers().on_state(*archiver, std::move(state));
+        }
+      });
     }
     if (message.kind == AskConfiguration::kind && standby_ && standby_->relay().pass_on(peer, message)) {
       return true;
@@ -309,6 +318,7 @@ class TriggerNode : public Machine {
   Candidacy candidacy_;
   TriggerContext context_;
   std::span<const Node> readouts_;
+  std::span<const Node> archivers_ = context_.config.nodes_of(Role::archiver);
   Checksum shape_ = shape_of(context_.config);
   Checksum addresses_ = addresses_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
