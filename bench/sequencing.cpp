@@ -73,7 +73,7 @@ class Rig {
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
         leader_({cluster_, cluster_, cluster_, builders_, seats_, notes_, late_witnesses_, config,
-                 config.nodes_of(Role::trigger).front()},
+                 config.nodes_of(Role::trigger).front(), archive_},
                 {.office = {.token = 1, .epoch = Epoch{1}}}),
         config_(config),
         excess_(excess) {
@@ -243,6 +243,7 @@ class Rig {
   ShardSeats seats_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;
+  PageArchive archive_;
   Leader leader_;
   const Config& config_;
   size_t excess_;

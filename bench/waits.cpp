@@ -131,7 +131,7 @@ class ModelLeader final : public Machine {
         notes_(cluster_, config),
         late_witnesses_(cluster_, config, cluster_, notes_),
         leader_({cluster_, cluster_, cluster_, builders_, seats_, notes_, late_witnesses_, config,
-                 config.nodes_of(Role::trigger).front()},
+                 config.nodes_of(Role::trigger).front(), archive_},
                 {.office = {.token = 1, .epoch = Epoch{1}}}) {
     for (const Node& builder : builders_.nodes()) {
       process_.dial(builder.id);
@@ -252,6 +252,7 @@ class ModelLeader final : public Machine {
   ShardSeats seats_;
   NoteWatch notes_;
   LateWitnesses late_witnesses_;
+  PageArchive archive_;
   Leader leader_;
   Duration stepped_at_{};
   std::optional<Traffic> traffic_;

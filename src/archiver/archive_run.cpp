@@ -1,9 +1,11 @@
 #include "archiver/archive_run.h"
 
 #include "archive/archive_folder.h"
+#include "client/run_list.h"
 #include "core/wording.h"
 #include "export/last_look.h"
 #include "log/archive_places.h"
+#include "log/volumes.h"
 #include "output/text.h"
 
 namespace pluck {
@@ -48,11 +50,17 @@ class RunArchiver {
     }
     const ArchivePlace* place = place_of(state_, run_.number);
     const bool has_moved = place == nullptr || place->folders != marked;
-    if (!is_under_way() && (has_moved || state_.archived.contains(run_.number) != report_.has_samples)) {
+    Result<ArchivedLog> log = news_for_log();
+    PLUCK_TRY(log);
+    if (!is_under_way() &&
+        (has_moved || !log->pages.empty() || state_.archived.contains(run_.number) != report_.has_samples)) {
       PLUCK_TRY(check_can_note(has_moved));
-      PLUCK_TRY(client_.command(
-          ReleaseRun{run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples}));
+      PLUCK_TRY(client_.command(ReleaseRun{
+          run_.number, run_.position(), {}, *last_look, {}, marked, report_.has_samples, std::move(*log)}));
     }
+    const RangeSet<RunNumber> earlier = RangeSet<RunNumber>{{{RunNumber{1}, run_.number}}} - state_.skipped -
+                                        whole_runs_in(state_.volumes.archived);
+    report_.log_waits_for = earlier.empty() ? std::nullopt : std::optional(earlier.ranges.front().begin);
     return report_;
   }
 
@@ -116,6 +124,22 @@ class RunArchiver {
       lost_packs_ += volume.lost_packs().size();
     }
     return all;
+  }
+
+  Result<ArchivedLog> news_for_log() {
+    RangeSet<PageNumber> pages = options_.accept_losses ? report_.losses.pages : RangeSet<PageNumber>();
+    RangeSet<PageNumber> own;
+    for (const VolumeArchiver& volume : volumes_) {
+      pages.add(volume.verified_pages());
+      own.add(volume.planned().pages);
+    }
+    pages = (pages & own) - state_.archived_pages;
+    if (is_archived_in_part(state_, run_.number)) {
+      return ArchivedLog{pages};
+    }
+    return sum_up(client_, run_.number).map([&](const ArchivedRun& ended) {
+      return ArchivedLog{pages, ended};
+    });
   }
 
   bool has_losses() const { return lost_packs_ > 0 || !report_.losses.empty(); }
@@ -225,7 +249,12 @@ Result<ArchiveReport> archive_run(const Config& config, const ArchiveOptions& op
     return failure("no run has been started");
   }
   const RunNumber run = options.run.value_or(head->state.run);
-  const Result<RunInfo> found = (*client)->find_run(run);
+  Result<RunInfo> found = (*client)->find_run(run);
+  // The folders that the log names may have moved. The given ones have all that there is of a freed run.
+  if (!found && head->state.released.contains(run) && is_wholly_archived(head->state, run)) {
+    found =
+        RunInfo{.number = run, .head = head->page, .lineage = head->state.lineage, .head_place = head->place};
+  }
   PLUCK_TRY(found);
   return archive(config, options, **client, *head, *found).map_error([&](const Error& error) {
     return Error{

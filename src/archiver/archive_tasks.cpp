@@ -5,6 +5,7 @@
 #include "archiver/attempt_folders.h"
 #include "archiver/blob_fetch.h"
 #include "archiver/volume_archiver.h"
+#include "client/run_list.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -140,7 +141,13 @@ class TaskDoer {
     VolumeArchiver archiver(config_, options_, *client_, head->state, *run, std::move(*plan), &hosts);
     PLUCK_TRY(archiver.complete());
     PLUCK_TRY(archiver.check_two_copies());
-    return note_verified(archiver, *run);
+    PLUCK_TRY(note_verified(archiver, *run));
+    if (is_verified || !archiver.planned().is_last()) {
+      return {};
+    }
+    return sum_up(*client_, run->number).map([this](ArchivedRun ended) {
+      result_.verified.log.ended = std::move(ended);
+    });
   }
 
   Result<TaskResult> ask(const TaskNews& question) const {
@@ -178,7 +185,8 @@ class TaskDoer {
         .records = report.records,
         .has_samples = report.has_samples,
         .lacks_records = !report.losses.records.empty(),
-        .lost_pages = report.losses.pages};
+        .lost_pages = report.losses.pages,
+        .log = {archiver.verified_pages()}};
     for (const BlobRef& pack : archiver.lost_packs()) {
       add_lost(result_.verified.lost_packs, pack.id);
     }

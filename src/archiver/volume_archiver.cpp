@@ -194,7 +194,9 @@ Result<> VolumeArchiver::fill_in_place(VolumePair volume) {
   Result<std::vector<VolumeFile>> files = volume.take_over_files(held_);
   PLUCK_TRY(files);
   // The storage nodes no longer have the packs, so a volume without them would only hide them.
-  if (is_only_archived_ && files->empty()) {
+  const bool is_log_freed =
+      report_.was_freed && last_ && last_->losses.pages.empty() && last_->pages.begin < state_.first_page;
+  if ((is_only_archived_ || is_log_freed) && files->empty()) {
     return report_as_it_is();
   }
   const Result<bool> has_any = fill(volume, std::move(*files), nullptr);
@@ -280,7 +282,7 @@ Result<> VolumeArchiver::have_written(VolumePair& volume, const WriteShare& shar
 /// A freed volume gains no supplement. One that was moved away would get a namesake that calls its packs
 /// lost.
 Result<> VolumeArchiver::report_as_it_is() {
-  if (!last_ || !last_->has_samples()) {
+  if (!last_ || (report_.has_samples && !last_->has_samples())) {
     return archived_elsewhere(state_, run_.number);
   }
   report_.records = last_->records;
@@ -289,11 +291,19 @@ Result<> VolumeArchiver::report_as_it_is() {
 }
 
 Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manifest) {
-  if (!lost_packs_.empty() && !report_.was_freed) {
+  const bool misses_packs = !lost_packs_.empty() && !report_.was_freed;
+  if (misses_packs || !walked.lost_pages.empty()) {
     const Result<Head> head = client_.head();
     PLUCK_TRY(head);
-    if (head->state.released.contains(run_.number) ||
-        head->state.volumes.archived.contains(id()) != state_.volumes.archived.contains(id())) {
+    const LogState& now = head->state;
+    const bool misses_freed_pages =
+        whole_ == 0 && walked.lost_pages.overlaps(Range<PageNumber>{{}, now.first_page});
+    if (misses_freed_pages && state_.volumes.archived.contains(id())) {
+      return archived_elsewhere(state_, run_.number);
+    }
+    if (misses_freed_pages ||
+        (misses_packs && (now.released.contains(run_.number) ||
+                          now.volumes.archived.contains(id()) != state_.volumes.archived.contains(id())))) {
       return failure("it was freed while it was being read; repeat this");
     }
   }
@@ -304,6 +314,9 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
                        std::max({plan_.triggers.begin, manifest.triggers.end,
                                  walked.accepted.empty() ? 0 : walked.accepted.ranges.back().end})};
   manifest.losses.pages = walked.lost_pages;
+  verified_pages_.add(
+      RangeSet<PageNumber>{{{manifest.pages.begin, walked.next_run_from.value_or(manifest.pages.end)}}} -
+      walked.lost_pages);
   if (plan_.watch != nullptr) {
     return plan_.watch->lost_tail(manifest.triggers.end).map([&](const Losses& tail) {
       manifest.losses.add(tail);

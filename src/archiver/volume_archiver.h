@@ -42,8 +42,9 @@ struct ArchiveReport {
   bool has_samples = true;
   bool was_freed = false;  ///< Already.
   Losses losses;
-  bool is_under_way = false;  ///< Whether the archivers have more of it to do.
-  RangeSet<uint64_t> absent;  ///< The numbers of archived volumes that neither folder has.
+  std::optional<RunNumber> log_waits_for;  ///< The first earlier run that is not archived.
+  bool is_under_way = false;               ///< Whether the archivers have more of it to do.
+  RangeSet<uint64_t> absent;               ///< The numbers of archived volumes that neither folder has.
 };
 
 /// How an archiver has other hosts take part.
@@ -70,6 +71,8 @@ class VolumeArchiver {
   /// Without its files and counts.
   const VolumeManifest& planned() const { return plan_.manifest; }
   const std::vector<BlobRef>& lost_packs() const { return lost_packs_; }
+  /// As in ArchivedLog::pages, as far as the log has not been told so.
+  const RangeSet<PageNumber>& verified_pages() const { return verified_pages_; }
 
  private:
   void follow(const VolumePair& volume);
@@ -100,6 +103,7 @@ class VolumeArchiver {
   std::deque<VolumePair> unchecked_;    ///< Those that check_two_copies() is for.
   HeldBlobs held_;
   std::vector<BlobRef> lost_packs_;
+  RangeSet<PageNumber> verified_pages_;
 };
 
 /// Why folders that lack a run which was archived are no use.

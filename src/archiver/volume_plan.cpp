@@ -23,24 +23,31 @@ Result<Page> first_page(Client& client, const RunInfo& run, PageNumber from,
   return found ? Result<Page>(*found) : failure("the log has no fitting page from page {} on", from);
 }
 
-/// Going back ends at a page that is lost.
-Result<PageNumber> first_idle_page_before(Client& client, PageHeader page) {
-  while (!page.catalog.empty()) {
-    const BlobRef ref = page.catalog.back().last_page;
-    std::optional<Result<Bytes>> bytes;
-    client.blobs().get(ref, [&](Result<Bytes> got) { bytes = std::move(got); });
-    client.work_until([&] { return bytes.has_value(); });
-    if (is_lost(*bytes)) {
-      break;
+/// Those that are archived already are left out.
+Result<PageNumber> first_idle_page_before(Client& client, const PageHeader& page) {
+  const Result<Head> head = client.head();
+  PLUCK_TRY(head);
+  const RangeSet<PageNumber> archived =
+      head->state.archived_pages & RangeSet<PageNumber>{{{{}, page.number}}};
+  const PageNumber lowest = archived.empty() ? PageNumber{1} : archived.ranges.back().end;
+  for (uint64_t reach = 1;; reach *= 4) {
+    const PageNumber from = page.number - std::min(reach, page.number - lowest);
+    std::optional<PageNumber> after_run;
+    const auto note = [&](const Page& earlier, const PageBody& /*body*/) {
+      const LogState& state = earlier.header.state;
+      if (state.phase != RunPhase::stopped || !state.draining.empty()) {
+        after_run = page.number;
+      } else if (after_run) {
+        after_run = std::min(*after_run, earlier.header.number);
+      }
+    };
+    PLUCK_TRY(client.read_pages(
+        {.head = head->page}, from,
+        [&](const PageContents& pages) { return pages.pages.begin < page.number; }, note, pass_over));
+    if (after_run || from == lowest) {
+      return after_run.value_or(lowest);
     }
-    Result<Page> earlier = bytes->and_then([&](const Bytes& got) { return parse_page(ref, got); });
-    PLUCK_TRY(earlier);
-    if (earlier->header.state.phase != RunPhase::stopped || !earlier->header.state.draining.empty()) {
-      break;
-    }
-    page = std::move(earlier->header);
   }
-  return page.number;
 }
 
 Result<std::optional<std::string>> configuration_in(Client& client, const RunInfo& run, PageNumber number) {

@@ -55,6 +55,9 @@ class VolumeWalk {
   void note(const Page& page, PageBody body) {
     std::erase_if(body.saved, [this](const Saved& saved) { return !is_own(saved.trigger); });
     count(body);
+    if (page.header.state.run > run_.number && !walked_.next_run_from) {
+      walked_.next_run_from = std::min(page.header.number, page.header.state.run_page);
+    }
     note_times(page.header.state, body);
     if (is_new(page.ref)) {
       fetch_.add(pages_, page.ref, page.header.number);

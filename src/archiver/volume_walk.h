@@ -28,6 +28,7 @@ struct WalkedVolume {
   uint64_t incomplete = 0;
   TimeRange windows;
   RangeSet<PageNumber> lost_pages;
+  std::optional<PageNumber> next_run_from;  ///< The first page that a later run needs.
   std::vector<BlobRef> lost_packs;
   Livetime livetime;  ///< Of a volume that was cut from its run: from its own opening to that of the next.
 };

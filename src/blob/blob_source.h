@@ -34,6 +34,13 @@ class BlobSource {
   virtual void get(const BlobRef& ref, Read read, GetCallback done) = 0;
   void get(const BlobRef& ref, GetCallback done) { get(ref, Read::whole(ref), std::move(done)); }
 
+  using PageCallback = std::function<void(const BlobRef&, Result<Bytes>)>;
+  /// Gets the log page that has this number, or a head if that is 0. A source of one run may give the run's
+  /// last page instead, if the one that was asked for is freed and comes before or after all of the run's.
+  virtual void get_page(const BlobRef& ref, PageNumber /*number*/, PageCallback done) {
+    get(ref, std::bind_front(std::move(done), ref));
+  }
+
   using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
   /// Finds a log page whose name was only in a lost one.
   virtual void find_page(const PageSearch& search, FindCallback done) = 0;
@@ -48,8 +55,9 @@ class BlobSource {
   virtual void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) = 0;
   /// Whether two of the nodes are in different failure domains, so that their copies count as two.
   virtual bool are_apart(std::span<const StorageId> nodes) const { return nodes.size() >= 2; }
-  /// Whether a volume of an archive lists it, so that the storage nodes need not have it.
-  virtual bool is_archived(const BlobRef& /*ref*/) { return false; }
+  /// Tells whether a volume of an archive lists it, so that the storage nodes need not have it. It may do so
+  /// at once.
+  virtual void check_archived(const BlobRef& /*ref*/, const std::function<void(bool)>& done) { done(false); }
 };
 
 }  // namespace pluck

@@ -49,6 +49,9 @@ void print_text(const ArchiveReport& report) {
   } else {
     fmt::print("The storage nodes {} its samples.\n", report.was_freed ? "had already freed" : "now free");
   }
+  if (report.log_waits_for) {
+    fmt::print("They keep its log until run {} is archived too.\n", *report.log_waits_for);
+  }
 }
 
 Result<> archive_command(const Config& config, ArchiveOptions options, bool json) {

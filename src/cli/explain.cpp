@@ -62,7 +62,8 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->committed_at())) : Json();
   json["lost"] = trace.record.lost;
   json["released"] = run.released;
-  json["archived"] = run.archive != nullptr;
+  json["archived"] =
+      run.archive && (run.archive->is_whole || (!trace.blobs.empty() && !trace.blobs.back().folders.empty()));
   json["delays"] = json["missing"] = json["blobs"] = Json::array();
   for (const Conclusion& delay : explanation.delays) {
     json["delays"].push_back({{"cause", delay.cause}, {"text", delay.text}});
@@ -168,10 +169,13 @@ void print_copies(const TriggerTrace& trace, const RunInfo& run) {
         std::exchange(label, ""),
         fmt::format("{}{}: {}", name_of(holds), count > 1 ? fmt::format(" ({} packs)", count) : "", where));
   }
+  const bool may_lack = std::ranges::any_of(trace.blobs, [](const TriggerTrace::Blob& blob) {
+    return blob.copies.size() + blob.folders.size() < 2;
+  });
   if (run.released) {
     print_row("", "samples: deleted when the run was released, and now only in its exports");
-  } else if (run.archive && !run.archive->lacks.empty()) {
-    print_row("", fmt::format("The run is in {}, but {}.", run.archive->place, run.archive->lacks));
+  } else if (const std::string lacks = run.archive && may_lack ? run.archive->lacks() : ""; !lacks.empty()) {
+    print_row("", fmt::format("The run is in {}, but {}.", run.archive->place, lacks));
   }
 }
 

@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <ranges>
-#include <thread>
 
 #include "core/standard_streams.h"
 
@@ -17,7 +16,7 @@ RunSummary summarise(const RunCandidate& candidate, const FolderSearch& search) 
   RunSummary summary{.run = candidate.newest.run,
                      .samples = RunSummary::Samples::archived,
                      .origin = candidate.origin(),
-                     .lacks = take_stock(candidate, {&search, 1}).lacks};
+                     .lacks = take_stock(candidate, {&search, 1}).lacks()};
   const VolumeManifest* newest = candidate.newest_manifest();
   if (newest == nullptr) {
     return summary;
@@ -64,7 +63,34 @@ std::string describe_all(const FolderSearch& search) {
 /// For a search that has no candidate at all.
 std::string name_unfinished(const FolderSearch& search) {
   return search.volumes->empty() ? fmt::format("its volumes are missing from {}", search.folder.native())
-                                 : take_stock({*search.volumes}, {&search, 1}).lacks;
+                                 : take_stock({*search.volumes}, {&search, 1}).lacks();
+}
+
+FolderSearch search_in(const fs::path& folder, std::span<const FoundVolume> loose, RunNumber run,
+                       SearchDepth depth) {
+  if (loose.empty()) {
+    return search_folder(folder, run, depth);
+  }
+  std::vector<FoundVolume> volumes;
+  std::ranges::copy_if(loose, std::back_inserter(volumes),
+                       [run](const FoundVolume& volume) { return volume.name.run == run; });
+  return {folder, std::move(volumes)};
+}
+
+InArchive locate(const RunCandidate& candidate, const fs::path& folder, bool is_loose) {
+  auto place = std::make_shared<RunPlace>();
+  place->run = candidate.newest.run;
+  place->folders = {folder};
+  place->loose = is_loose ? candidate.volumes : std::vector<FoundVolume>();
+  place->is_own = candidate.has;
+  place->as_of = {candidate.newest.cluster, candidate.newest.era, {}};
+  place->take_stock = [folder, loose = place->loose, newest = candidate.newest, has = candidate.has] {
+    const FolderSearch search = search_in(folder, loose, newest.run, SearchDepth::all);
+    std::vector<FoundVolume> volumes = search.volumes.value_or(std::vector<FoundVolume>());
+    std::erase_if(volumes, std::not_fn(has));
+    return take_stock({std::move(volumes), newest}, {&search, 1});
+  };
+  return in_archive(std::move(place));
 }
 
 }  // namespace
@@ -98,14 +124,8 @@ Result<std::vector<RunNumber>> Archive::run_numbers() const {
   return std::vector(runs.begin(), runs.end());
 }
 
-FolderSearch Archive::search_for(RunNumber run) const {
-  if (loose_.empty()) {
-    return search_folder(address_.folder, run);
-  }
-  std::vector<FoundVolume> volumes;
-  std::ranges::copy_if(loose_, std::back_inserter(volumes),
-                       [run](const FoundVolume& volume) { return volume.name.run == run; });
-  return {address_.folder, std::move(volumes)};
+FolderSearch Archive::search_for(RunNumber run, SearchDepth depth) const {
+  return search_in(address_.folder, loose_, run, depth);
 }
 
 std::vector<RunCandidate> Archive::candidates_in(const FolderSearch& search) const {
@@ -121,7 +141,7 @@ Result<std::vector<RunSummary>> Archive::runs() {
   std::vector<RunSummary> summaries;
   for (const RunNumber run : *numbers) {
     look();
-    const FolderSearch search = search_for(run);
+    const FolderSearch search = search_for(run, SearchDepth::all);
     const std::vector<RunCandidate> candidates = candidates_in(search);
     for (const RunCandidate& candidate : candidates) {
       summaries.push_back(summarise(candidate, search));
@@ -140,7 +160,7 @@ Result<RunNumber> Archive::latest_run() {
   const Result<std::vector<RunNumber>> numbers = run_numbers();
   PLUCK_TRY(numbers);
   for (const RunNumber run : *numbers | std::views::reverse) {
-    const FolderSearch search = search_for(run);
+    const FolderSearch search = search_for(run, SearchDepth::newest);
     PLUCK_TRY(search.volumes);
     // One that is not whole is the latest all the same, so that nobody gets an earlier run in its place.
     if (address_.origin.empty() || !candidates_in(search).empty()) {
@@ -153,27 +173,27 @@ Result<RunNumber> Archive::latest_run() {
 
 Result<RunInfo> Archive::find_run(RunNumber run) {
   const std::string& folder = address_.folder.native();
-  const FolderSearch search = search_for(run);
+  const FolderSearch search = search_for(run, SearchDepth::newest);
   PLUCK_TRY(search.volumes);
   const std::vector<RunCandidate> candidates = candidates_in(search);
   if (candidates.size() > 1) {
     return bad_input(
         "{} has several runs {}, from different clusters or histories. Choose one by its origin "
         "(--origin):{}",
-        folder, run, describe_all(search));
+        folder, run, describe_all(search_for(run, SearchDepth::all)));
   }
   if (candidates.empty()) {
-    const std::string others = describe_all(search);
+    const std::string others = describe_all(search_for(run, SearchDepth::all));
     if (!others.empty()) {
       return failure("{} has no run {} of the origin {}, but these:{}", folder, run, address_.origin, others);
     }
     return search.volumes->empty() ? failure("the archive in {} has no volume of run {}", folder, run)
                                    : loss("run {} cannot be read: {}", run, name_unfinished(search));
   }
-  InArchive archive = take_stock(candidates.front(), {&search, 1});
+  InArchive archive = locate(candidates.front(), address_.folder, !loose_.empty());
   const VolumeManifest* newest = candidates.front().newest_manifest();
   if (newest == nullptr) {
-    return loss("run {} cannot be read: {}", run, archive.lacks);
+    return loss("run {} cannot be read: {}", run, archive.lacks());
   }
   RunInfo info = newest->run;
   PLUCK_TRY(find_head(*newest, info, archive));
@@ -185,15 +205,17 @@ Result<RunInfo> Archive::find_run(RunNumber run) {
 }
 
 Result<> Archive::find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive) {
-  FolderReader reader(*archive.volumes, archive_files());
-  Result<Page> head = reader.read_page(run.head);
+  const fs::path& folder = archive.volumes->folders.front();
+  Shelves shelves(folder);
+  VolumeShelf& shelf = shelves.of(archive.volumes);
+  Result<Page> head = shelf.read_page(run.head, run.head_place.page);
   if (is_lost(head)) {
-    const Result<std::optional<Page>> earlier = reader.newest_page({run.first_page, newest.pages.end});
+    const Result<std::optional<Page>> earlier = shelf.newest_page({run.first_page, newest.pages.end});
     PLUCK_TRY(earlier);
     const std::optional<Page>& page = *earlier;
     if (!page) {
       return loss("run {} cannot be read: the files of its log pages in {} are damaged or missing",
-                  run.number, address_.folder.native());
+                  run.number, folder.native());
     }
     head = *page;
   }
@@ -218,7 +240,8 @@ Result<> Archive::find_head(const VolumeManifest& newest, RunInfo& run, InArchiv
 
 Result<Head> Archive::head_for(const RunInfo& run) {
   PLUCK_CHECK(run.stands_alone());
-  const Result<Page> page = FolderReader(*run.archive->volumes, archive_files()).read_page(run.head);
+  const Result<Page> page =
+      Shelves(address_.folder).of(run.archive->volumes).read_page(run.head, run.head_place.page);
   PLUCK_TRY(page);
   const PageHeader& header = page->header;
   Head head{.page = run.head,
@@ -234,10 +257,17 @@ Result<Head> Archive::head_for(const RunInfo& run) {
 
 void Archive::work_until(const std::function<bool()>& done) {
   for (look(); !done(); look()) {
-    if (!read_from_folders() && !std::exchange(works_again_, false)) {
-      std::this_thread::sleep_for(look_every);
+    if (!read_from_folders()) {
+      std::unique_lock lock(mutex_);
+      has_work_.wait_for(lock, look_every, [this] { return std::exchange(works_again_, false); });
     }
   }
+}
+
+void Archive::work_again() {
+  const std::lock_guard lock(mutex_);
+  works_again_ = true;
+  has_work_.notify_one();
 }
 
 }  // namespace pluck

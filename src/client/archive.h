@@ -1,6 +1,8 @@
 #pragma once
 
+#include <condition_variable>
 #include <filesystem>
+#include <mutex>
 
 #include "client/reader.h"
 
@@ -20,6 +22,7 @@ class Archive final : public Reader {
  public:
   /// The folder may also be a volume, or have only volumes in it. It fails if it is none of these.
   static Result<std::unique_ptr<Archive>> open(ArchiveAddress address);
+  ~Archive() override { leave_folders(); }
 
   /// Each of the runs that share a number has its own entry.
   Result<std::vector<RunSummary>> runs() override;
@@ -28,21 +31,23 @@ class Archive final : public Reader {
   Result<Head> head_for(const RunInfo& run) override;
 
   void work_until(const std::function<bool()>& done) override;
-  void work_again() override { works_again_ = true; }
+  void work_again() override;
 
  private:
   Archive(ArchiveAddress address, std::vector<FoundVolume> loose)
       : address_(std::move(address)), loose_(std::move(loose)) {}
   BlobSource* storage_nodes() override { return nullptr; }
   Result<std::vector<RunNumber>> run_numbers() const;
-  FolderSearch search_for(RunNumber run) const;
+  FolderSearch search_for(RunNumber run, SearchDepth depth) const;
   /// Those of the chosen origin.
   std::vector<RunCandidate> candidates_in(const FolderSearch& search) const;
   /// Moves the head back to a page that can be read, and notes what lies beyond it.
-  Result<> find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive);
+  static Result<> find_head(const VolumeManifest& newest, RunInfo& run, InArchive& archive);
 
   ArchiveAddress address_;
   std::vector<FoundVolume> loose_;  ///< Empty if the folder is laid out as an archive.
+  std::mutex mutex_;
+  std::condition_variable has_work_;
   bool works_again_ = false;
 };
 

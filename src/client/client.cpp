@@ -97,12 +97,14 @@ void Client::see_to_held_reads() {
     const Inquiry answered = *std::exchange(inquiry_, std::nullopt);
     for (const auto& [run, count] : answered.held) {
       RunBlobs& blobs = run_blobs().at(run);
-      blobs.use(blobs.has_archive() ? nullptr : archive_of(run, answered.answer->state));
+      blobs.use(locate_archived(*answered.answer, run, patience_));
       blobs.resume(std::min(count, blobs.held()));
+      work_again();
     }
   }
   const bool is_new = !inquiry_;
   for (auto& [run, blobs] : run_blobs()) {
+    blobs.hold_slow_reads(world_->now());
     if (blobs.held() == 0) {
       continue;
     }
@@ -119,11 +121,17 @@ void Client::see_to_held_reads() {
   }
 }
 
-std::shared_ptr<const InArchive> Client::archive_of(RunNumber run, const LogState& state) {
-  return find_archived(state, run, patience_, [this] { look(); });
+std::shared_ptr<const InArchive> Client::archive_of(RunNumber run, const Head& head) {
+  const std::shared_ptr<InArchive> archive = locate_archived(head, run, patience_);
+  if (archive && archive->is_whole) {
+    archive->has_volumes = archive->volumes->has_any([this] { look(); });
+  }
+  return archive;
 }
 
-Client::~Client() = default;
+Client::~Client() {
+  leave_folders();
+}
 
 Session& Client::session() {
   if (!session_) {
@@ -155,7 +163,7 @@ void Client::work_until(const std::function<bool()>& done) {
 
 Result<> Client::without_threads(const std::function<Result<>()>& work) {
   wait_for_look_ups();
-  return work();
+  return Reader::without_threads(work);
 }
 
 Result<> Client::await_leader(const std::function<bool()>& answered, bool may_take_long) {
@@ -189,6 +197,16 @@ Result<> Client::await_leader(const std::function<bool()>& answered, bool may_ta
 
 Result<Head> Client::head() {
   return ask_head(false);
+}
+
+Result<Head> Client::head_for(const RunInfo& run) {
+  return head().map([&](Head now) {
+    blobs_of({.number = run.number,
+              .head = now.page,
+              .head_place = now.place,
+              .archive = locate_archived(now, run.number, patience_)});
+    return now;
+  });
 }
 
 Result<Head> Client::ask_head(bool wants_new_page) {
@@ -329,7 +347,7 @@ Result<Head> Client::readable_head() {
 }
 
 Result<std::vector<RunSummary>> Client::runs() {
-  return readable_head().and_then([this](const Head& now) { return list_runs(*this, now); });
+  return list_runs(*this, {RunNumber{1}, RunNumber{max_run_number} + 1});
 }
 
 Result<RunNumber> Client::latest_run() {
@@ -347,10 +365,15 @@ Result<RunInfo> Client::find_run(RunNumber run) {
   if (now->state.skipped.contains(run)) {
     return failure("there is no run {}: its number was skipped when the end of the log was lost", run);
   }
-  const std::shared_ptr<const InArchive> archive = archive_of(run, now->state);
-  RunLookup lookup(blobs_of({.number = run, .archive = archive}), *now, run, settings_of(config_));
+  const std::shared_ptr<const InArchive> archive = archive_of(run, *now);
+  RunLookup lookup(blobs_of({.number = run, .head = now->page, .head_place = now->place, .archive = archive}),
+                   *now, run, settings_of(config_));
   std::optional<Result<RunInfo>> answer;
   work_until([&] { return (answer = lookup.poll()).has_value(); });
+  if (archive && !archive->has_volumes && (!*answer || (*answer)->start_is_lost) &&
+      now->state.first_page > PageNumber{}) {
+    return failure("run {} is only in {}, but {}", run, archive->place, archive->lacks());
+  }
   PLUCK_TRY(*answer);
   RunInfo& found = **answer;
   found.is_cut_short = now->state.cut_short.contains(run);
@@ -363,13 +386,13 @@ Result<> Client::check_still_stored(const RunInfo& run) {
   const Result<Head> now = head();
   PLUCK_TRY(now);
   PLUCK_TRY(check_not_released({.number = run.number, .released = is_released(now->state, run.number)}));
-  if (run.archive || !now->state.archived.contains(run.number)) {
+  if ((run.archive && run.archive->is_whole) || !locate_archived(*now, run.number, patience_)) {
     return {};
   }
   if (has_failed_reads_unasked_) {
     return failure("run {} was archived while it was being read; read it again", run.number);
   }
-  return check_not_released({.number = run.number, .archive = archive_of(run.number, now->state)});
+  return check_not_released({.number = run.number, .archive = archive_of(run.number, *now)});
 }
 
 }  // namespace pluck

@@ -50,7 +50,7 @@ class Client final : public Reader {
   Result<std::vector<RunSummary>> runs() override;
   Result<RunNumber> latest_run() override;
   Result<RunInfo> find_run(RunNumber run) override;
-  Result<Head> head_for(const RunInfo& /*run*/) override { return head(); }
+  Result<Head> head_for(const RunInfo& run) override;
   Result<> check_still_stored(const RunInfo& run) override;
 
   /// The storage nodes alone. For a run's blobs, see blobs_of(). The client then keeps to these nodes.
@@ -64,7 +64,7 @@ class Client final : public Reader {
 
  private:
   class Driver;
-  /// The question to the leader whether runs have been archived since their reading began.
+  /// The question to the leader whether more of some runs has been archived since their reading began.
   struct Inquiry {
     std::map<RunNumber, size_t> held;  ///< How many reads of each had failed by then.
     Instant overdue_at;
@@ -82,7 +82,8 @@ class Client final : public Reader {
   std::unique_ptr<BlobStore> open_store();
   Instant step_parts();
   void see_to_held_reads();
-  std::shared_ptr<const InArchive> archive_of(RunNumber run, const LogState& state);
+  /// As locate_archived(), and it looks whether a run that is whole there has any volume.
+  std::shared_ptr<const InArchive> archive_of(RunNumber run, const Head& head);
   Result<> set_phase(RunPhase phase);
 
   const Config& config_;

@@ -11,17 +11,19 @@ constexpr size_t records_at_once = 4096;
 }  // namespace
 
 BlobSource& Reader::blobs_of(const RunInfo& run) {
-  RunBlobs& blobs = run_blobs_.try_emplace(run.number, storage_nodes(), archive_files_).first->second;
+  RunBlobs& blobs = run_blobs_.try_emplace(run.number, storage_nodes(), folders_).first->second;
   blobs.use(run.archive);
+  blobs.note_head(run.head.id, run.head_place.page);
   return blobs;
 }
 
 bool Reader::read_from_folders() {
-  bool has_read = false;
-  for (auto& [run, blobs] : run_blobs_) {
-    has_read = blobs.step() || has_read;
-  }
-  return has_read;
+  return folders_.step();
+}
+
+Result<> Reader::without_threads(const std::function<Result<>()>& work) {
+  folders_.rest();
+  return work();
 }
 
 void Reader::look() const {

@@ -16,10 +16,10 @@ namespace pluck {
 /// Reading runs and records, as blocking calls. A Client reads through a cluster, and an Archive from a
 /// folder.
 ///
-/// It works on the caller's thread, and is for one thread at a time. Callbacks must not call it.
+/// It is for one thread at a time, on which its callbacks come. They must not call it.
 class Reader {
  public:
-  Reader() = default;
+  Reader() : folders_([this] { work_again(); }) {}
   Reader(const Reader&) = delete;
   Reader& operator=(const Reader&) = delete;
   virtual ~Reader() = default;
@@ -56,10 +56,10 @@ class Reader {
   /// Passes samples to the sink until the reader is idle and `feed` has returned true. `feed` is called after
   /// each batch of events, to add records to the reader, and says whether it has added the last.
   Result<> deliver_all(SampleReader& reader, SampleSink& sink, const std::function<Result<bool>()>& feed);
-  /// Has `done` asked again without waiting for an event.
+  /// Has `done` asked again without waiting for an event. From any thread.
   virtual void work_again() = 0;
   /// Calls `work` while the reader has no other thread, as fork() needs.
-  virtual Result<> without_threads(const std::function<Result<>()>& work) { return work(); }
+  virtual Result<> without_threads(const std::function<Result<>()>& work);
 
  protected:
   /// A call's deadline and a part's last callbacks are noticed at least this often.
@@ -68,8 +68,9 @@ class Reader {
   /// Null if there are none.
   virtual BlobSource* storage_nodes() = 0;
   std::map<RunNumber, RunBlobs>& run_blobs() { return run_blobs_; }
-  OpenArchiveFiles& archive_files() { return archive_files_; }
-  /// As RunBlobs::step, for all runs.
+  /// A destructor must call it before work_again() ceases to work.
+  void leave_folders() { folders_.close(); }
+  /// Passes on what has come from the folders, and says whether anything has.
   bool read_from_folders();
   void look() const;
   void warn_once(const std::string& text);
@@ -78,7 +79,7 @@ class Reader {
  private:
   std::function<void()> while_waiting_;
   std::set<std::string> warnings_;
-  OpenArchiveFiles archive_files_;
+  FolderThreads folders_;
   std::map<RunNumber, RunBlobs> run_blobs_;
 };
 

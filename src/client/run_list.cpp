@@ -8,8 +8,11 @@ constexpr uint64_t reach_factor = 4;
 
 class RunLister {
  public:
-  RunLister(Reader& reader, const Head& head) : reader_(reader), head_(head), log_{.head = head.page} {
-    for (RunNumber run{1}; run <= head.state.run; ++run) {
+  RunLister(Reader& reader, const Head& head, Range<RunNumber> wanted)
+      : reader_(reader), head_(head), wanted_(wanted), log_{.head = head.page} {
+    // One more, whose start tells where the last ends.
+    for (RunNumber run = wanted.begin; run <= head.state.run && runs_.lower_bound(wanted.end) == runs_.end();
+         ++run) {
       if (!head.state.skipped.contains(run)) {
         runs_[run].summary.run = run;
       }
@@ -18,8 +21,10 @@ class RunLister {
 
   Result<std::vector<RunSummary>> list() {
     PLUCK_TRY(find_starts());
+    runs_.erase(runs_.lower_bound(wanted_.end), runs_.end());
     PLUCK_TRY(count_records());
     PLUCK_TRY(find_ends());
+    PLUCK_TRY(recall_freed());
     std::vector<RunSummary> summaries;
     summaries.reserve(runs_.size());
     for (auto& [number, run] : runs_) {
@@ -39,7 +44,7 @@ class RunLister {
 
   using Visit = std::function<void(const Page&, const PageBody&)>;
   Result<> read(LogScan::Wanted wanted, const Visit& visit, OnHole on_hole = [](const Hole& /*hole*/) {}) {
-    return reader_.read_pages(log_, {}, std::move(wanted), visit, std::move(on_hole));
+    return reader_.read_pages(log_, head_.state.first_page, std::move(wanted), visit, std::move(on_hole));
   }
 
   Run* find(RunNumber run) {
@@ -158,6 +163,30 @@ class RunLister {
     }
   }
 
+  Result<> recall_freed() {
+    const auto has_them = [this](const PageContents& pages) {
+      return pages.pages.contains(head_.state.archived_runs_page);
+    };
+    return read(has_them, [this](const Page& /*page*/, const PageBody& body) {
+      for (const RunEvent& event : body.events) {
+        if (const auto* archived = std::get_if<ArchivedRuns>(&event.what)) {
+          std::ranges::for_each(archived->runs, std::bind_front(&RunLister::recall, this));
+        }
+      }
+    });
+  }
+
+  void recall(const ArchivedRun& kept) {
+    if (Run* run = find(kept.run);
+        run != nullptr && run->first_page.value_or(PageNumber{}) < head_.state.first_page) {
+      RunSummary& summary = run->summary;
+      summary.started_at = kept.started_at;
+      summary.stopped_at = kept.stopped_at;
+      summary.saved = kept.saved;
+      summary.incomplete = kept.incomplete;
+    }
+  }
+
   RunPhase phase_of(RunNumber run) const {
     return run == head_.state.run          ? head_.state.phase
            : has_stopped(head_.state, run) ? RunPhase::stopped
@@ -174,21 +203,48 @@ class RunLister {
                                                              : stored;
     summary.is_cut_short = state.cut_short.contains(summary.run);
     if (!summary.started_at || !summary.saved || (!summary.stopped_at && !is_open(phase))) {
-      summary.lacks = "the log has lost the pages that tell its start, its end or its counts";
+      summary.lacks =
+          summary.samples != stored && state.first_page > PageNumber{}
+              ? "the log no longer has its start, its end or its counts; `pluck runs --archive` may"
+              : "the log has lost the pages that tell its start, its end or its counts";
     }
     return summary;
   }
 
   Reader& reader_;
   const Head& head_;
+  Range<RunNumber> wanted_;
   RunInfo log_;
   std::map<RunNumber, Run> runs_;
 };
 
 }  // namespace
 
-Result<std::vector<RunSummary>> list_runs(Reader& reader, const Head& head) {
-  return RunLister(reader, head).list();
+Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs) {
+  for (Result<Head> head = client.readable_head();;) {
+    PLUCK_TRY(head);
+    Result<std::vector<RunSummary>> summaries = RunLister(client, *head, runs).list();
+    if (head->state.archives.empty() && summaries &&
+        std::ranges::all_of(*summaries, &std::string::empty, &RunSummary::lacks)) {
+      return summaries;
+    }
+    // Pages that were freed meanwhile have passed for lost ones.
+    const PageNumber first_page = head->state.first_page;
+    head = client.readable_head();
+    if (!head || head->state.first_page == first_page) {
+      return summaries;
+    }
+  }
+}
+
+Result<ArchivedRun> sum_up(Client& client, RunNumber run) {
+  const Result<std::vector<RunSummary>> summaries = list_runs(client, {run, run + 1});
+  PLUCK_TRY(summaries);
+  if (summaries->empty()) {
+    return failure("there is no run {}", run);
+  }
+  const RunSummary& summary = summaries->front();
+  return ArchivedRun{run, summary.started_at, summary.stopped_at, summary.saved, summary.incomplete};
 }
 
 }  // namespace pluck

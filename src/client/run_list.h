@@ -1,10 +1,14 @@
 #pragma once
 
-#include "client/reader.h"
+#include "client/client.h"
 
 namespace pluck {
 
-/// Every run of the log with this head. It reads a few pages round each start and end, however long the runs.
-Result<std::vector<RunSummary>> list_runs(Reader& reader, const Head& head);
+/// Those of these runs that the log has. It reads a few pages round each start and end, however long the
+/// runs, and no archive.
+Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs);
+
+/// What the log is to keep of a stopped run once its pages are freed.
+Result<ArchivedRun> sum_up(Client& client, RunNumber run);
 
 }  // namespace pluck

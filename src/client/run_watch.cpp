@@ -34,7 +34,7 @@ Result<> RunWatch::refresh() {
   run_.head = head->page;
   run_.lineage = head->state.lineage;
   run_.head_place = head->place;
-  run_.released = run_.released || (!run_.archive && is_released(head->state, run_.number));
+  run_.released = run_.released || (!run_.stands_alone() && is_released(head->state, run_.number));
   as_of_ = head->run_clock;
   PLUCK_TRY(read_events());
   // A head without a place calls every run stopped, whether or not it was.
@@ -59,7 +59,7 @@ void RunWatch::end_with_archive(const InArchive& archive) {
 
 Result<> RunWatch::check_can_follow() const {
   if (!has_stopped() && run_.stands_alone()) {
-    return failure("run {} cannot be followed further: {}", run_.number, run_.archive->lacks);
+    return failure("run {} cannot be followed further: {}", run_.number, run_.archive->lacks());
   }
   if (has_stopped() || is_placed(run_.head_place)) {
     return {};

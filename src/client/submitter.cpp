@@ -213,7 +213,8 @@ void Submitter::on_answers(const Answers& answers) {
       finish(*slot, {.kind = unknown,
                      .tag = slot->tag,
                      .decision = slot->decision,
-                     .detail = "the part of the log that may have held it is lost"});
+                     .detail = "the part of the log that may have held it is lost, or in an archive that the "
+                               "leader cannot read"});
     }
   }
 }

@@ -216,7 +216,7 @@ Result<ReleaseReport> release_run(const Config& config, const ReleaseOptions& op
   PLUCK_TRY(client);
   const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
-  if (watch->run().released || watch->run().archive) {
+  if (watch->run().released || (watch->run().archive && watch->run().archive->is_whole)) {
     return ReleaseReport{.was_released = true};
   }
   const Result<Checked> checked = check_copies(config, options, **client, *watch);

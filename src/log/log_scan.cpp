@@ -101,7 +101,7 @@ void LogScan::read_ahead() {
       continue;
     }
     if (!std::exchange(subtree->requested, true)) {
-      read(subtree, subtree->entry.last_page);
+      read(subtree, subtree->entry.last_page, subtree->is_head() ? PageNumber{} : subtree->pages().end - 1);
     }
     bytes += subtree->entry.last_page.size;
     ++place;
@@ -110,20 +110,32 @@ void LogScan::read_ahead() {
   taken_ = 0;
 }
 
-void LogScan::read(const Held& subtree, const BlobRef& ref) {
-  blobs_.get(ref, lifetime_.guard([this, subtree, ref](const Result<Bytes>& bytes) {
-    if (subtree->has_arrived()) {
-      return;
-    }
-    Result<Page> page = bytes.and_then([&](const Bytes& got) { return parse_page(ref, got); });
-    if (page) {
-      take(*subtree, std::move(*page));
-    } else if (is_lost(page) && on_hole_ && !subtree->is_head()) {
-      look_before(subtree, subtree->pages().end - 1);
-    } else {
-      fail(*subtree, page.error());
-    }
-  }));
+void LogScan::read(const Held& subtree, const BlobRef& ref, PageNumber number) {
+  blobs_.get_page(
+      ref, number,
+      lifetime_.guard([this, subtree, asked = ref.id](const BlobRef& given, const Result<Bytes>& bytes) {
+        if (subtree->has_arrived()) {
+          return;
+        }
+        Result<Page> page = bytes.and_then([&](const Bytes& got) { return parse_page(given, got); });
+        if (page && given.id != asked) {
+          take_instead(*subtree, std::move(*page));
+        } else if (page) {
+          take(*subtree, std::move(*page));
+        } else if (is_lost(page) && on_hole_ && !subtree->is_head()) {
+          look_before(subtree, subtree->pages().end - 1);
+        } else {
+          fail(*subtree, page.error());
+        }
+      }));
+}
+
+void LogScan::take_instead(Subtree& subtree, Page last_of_run) {
+  subtree.is_beside = !subtree.is_head() && !subtree.pages().contains(last_of_run.header.number);
+  if (!subtree.is_beside) {
+    subtree.entry.last_page = last_of_run.ref;
+    take(subtree, std::move(last_of_run));
+  }
 }
 
 void LogScan::take(Subtree& subtree, Page page) {
@@ -157,7 +169,7 @@ void LogScan::look_before(const Held& subtree, PageNumber end) {
     if (!found) {
       fail(*subtree, found.error());
     } else if (*found && knows_epoch) {
-      read(subtree, (*found)->ref);
+      read(subtree, (*found)->ref, (*found)->label.page);
     } else if (*found) {
       take_if_same_epoch(subtree, **found, subtree->named_by);
     } else {
@@ -179,7 +191,7 @@ void LogScan::take_if_same_epoch(const Held& subtree, const LabelledBlob& found,
     if (!page && !is_lost(page)) {
       fail(*subtree, page.error());
     } else if (page && page->header.epoch == found.label.epoch) {
-      read(subtree, found.ref);
+      read(subtree, found.ref, found.label.page);
     } else if (const auto earlier =
                    page ? first_entry_from(page->header, subtree->pages().end) : std::nullopt) {
       take_if_same_epoch(subtree, found, *earlier);

@@ -50,17 +50,19 @@ class LogScan {
     BlobRef named_by;  ///< The page whose catalog has the entry.
     bool requested = false;
     bool expanded = false;     ///< Whether its earlier pages stand before it in pending_.
+    bool is_beside = false;    ///< None of them is of the run that the source has.
     std::optional<Page> page;  ///< The last of them that can be read.
     std::optional<Hole> hole;  ///< Those after it.
 
     Range<PageNumber> pages() const { return entry.contents.pages; }
     bool is_head() const { return entry.contents.pages.end == PageNumber{0}; }
-    bool has_arrived() const { return page || hole; }
+    bool has_arrived() const { return page || hole || is_beside; }
   };
   using Held = std::shared_ptr<Subtree>;
 
   void read_ahead();
-  void read(const Held& subtree, const BlobRef& ref);
+  void read(const Held& subtree, const BlobRef& ref, PageNumber number);
+  void take_instead(Subtree& subtree, Page last_of_run);
   void take(Subtree& subtree, Page page);
   void take_if_same_epoch(const Held& subtree, const LabelledBlob& found, const BlobRef& later);
   void look_before(const Held& subtree, PageNumber end);

@@ -5,7 +5,7 @@
 namespace pluck {
 namespace {
 
-constexpr size_t max_remembered_whole = 1U << 16;
+constexpr size_t max_remembered_whole = 1U << 14;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ Result<Bytes> FolderReader::read_copy(const RunVolumes::File& file, const BlobRe
   return !bytes || part.is_intact(*bytes) ? bytes : loss("{} is damaged", file.path);
 }
 
-Result<Bytes> FolderReader::read_any_copy(const BlobRef& ref, const BlobSource::Read& part) {
+Result<Bytes> FolderReader::read(const BlobRef& ref, const BlobSource::Read& part) {
   std::optional<Error> passing;
   for (const RunVolumes::File* file : volumes_.files_that_may_hold(ref.id)) {
     Result<Bytes> bytes = read_copy(*file, ref, part);
@@ -33,20 +33,15 @@ Result<Bytes> FolderReader::read_any_copy(const BlobRef& ref, const BlobSource::
   return passing ? tl::unexpected(*passing) : loss("the archive has no good copy");
 }
 
-Result<Bytes> FolderReader::read(const BlobRef& ref, const BlobSource::Read& part) {
-  if (volumes_.checks_whole_blobs() && part.range.size() < ref.size && !whole_.contains(ref.id)) {
-    PLUCK_TRY(read_any_copy(ref, BlobSource::Read::whole(ref)));
+Result<> FolderReader::check_whole(const BlobRef& ref) {
+  if (!whole_.contains(ref.id)) {
+    PLUCK_TRY(read(ref, BlobSource::Read::whole(ref)));
     if (whole_.size() == max_remembered_whole) {
       whole_.clear();
     }
     whole_.insert(ref.id);
   }
-  Result<Bytes> bytes = read_any_copy(ref, part);
-  if (is_lost(bytes) && part.range.size() < ref.size && lists(ref)) {
-    whole_.erase(ref.id);
-    volumes_.check_whole_blobs();
-  }
-  return bytes;
+  return {};
 }
 
 Result<Page> FolderReader::read_page(const BlobRef& ref) {
@@ -92,17 +87,6 @@ bool FolderReader::lists(const BlobRef& ref) {
     const Result<std::optional<BlobEntry>> found = files_.find(*file, ref.id);
     return !found || found->has_value();
   });
-}
-
-std::vector<std::string> FolderReader::folders_with_good_copy(const BlobRef& ref) {
-  std::vector<std::string> folders;
-  for (const RunVolumes::File* file : volumes_.files_that_may_hold(ref.id)) {
-    const std::string& folder = file->volume->folder.native();
-    if (std::ranges::count(folders, folder) == 0 && read_copy(*file, ref, BlobSource::Read::whole(ref))) {
-      folders.push_back(folder);
-    }
-  }
-  return folders;
 }
 
 }  // namespace pluck

@@ -7,7 +7,7 @@
 
 namespace pluck {
 
-/// Reads a run's blobs from its volumes, from whichever folder has a good copy. Its calls block.
+/// Reads blobs from some volumes, from whichever has a good copy. Its calls block.
 ///
 /// It trusts no index or manifest for the bytes: they must pass the caller's test, which comes from the log.
 class FolderReader {
@@ -17,17 +17,17 @@ class FolderReader {
 
   /// The error is `lost` unless a file could not be read for a reason that may pass, such as its permissions.
   Result<Bytes> read(const BlobRef& ref, const BlobSource::Read& part);
+  /// It remembers the latest that were.
+  Result<> check_whole(const BlobRef& ref);
   Result<Page> read_page(const BlobRef& ref);
   /// The newest of these pages that is sound. Volumes hold only committed pages, so a number is enough.
   Result<std::optional<Page>> newest_page(Range<PageNumber> pages);
 
   /// Whether the index of some file has it.
   bool lists(const BlobRef& ref);
-  std::vector<std::string> folders_with_good_copy(const BlobRef& ref);
 
  private:
   Result<Bytes> read_copy(const RunVolumes::File& file, const BlobRef& ref, const BlobSource::Read& part);
-  Result<Bytes> read_any_copy(const BlobRef& ref, const BlobSource::Read& part);
   /// As newest_page(), within one file.
   Result<std::optional<Page>> newest_page_in(const RunVolumes::File& file, Range<PageNumber> pages);
 

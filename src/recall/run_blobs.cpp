@@ -1,97 +1,302 @@
 #include "recall/run_blobs.h"
 
 namespace pluck {
+namespace {
+
+/// With a node down, the others cannot say that a blob is gone.
+constexpr Duration slow_read = 500ms;
+constexpr size_t remembered_heads = 1024;
+
+struct FolderCopy {
+  BlobRef ref;
+  Result<Bytes> bytes;
+  bool is_listed = false;
+};
+
+FolderCopy read_from(VolumeShelf& shelf, VolumeShelf::Sought sought, bool is_freed_page) {
+  if (is_freed_page) {
+    sought = shelf.last_page_if_beside(sought.near).value_or(sought);
+  }
+  Result<Bytes> bytes = shelf.read(sought);
+  const bool is_listed = bytes || shelf.lists(sought);
+  return {sought.ref, std::move(bytes), is_listed};
+}
+
+/// It is lost only if both say so.
+Result<Bytes> worse(const Error& archived, const Error& stored) {
+  return tl::unexpected(archived.kind == Error::Kind::lost ? stored : archived);
+}
+
+std::optional<LabelledBlob> labelled(const std::optional<Page>& page) {
+  if (!page) {
+    return std::nullopt;
+  }
+  return LabelledBlob{page->ref,
+                      {.kind = BlobKind::page, .epoch = page->header.epoch, .page = page->header.number}};
+}
+
+}  // namespace
+
+void RunBlobs::Search::finish(const BlobRef& given, Result<Bytes> bytes) {
+  if (done) {
+    std::exchange(done, nullptr)(given, std::move(bytes));
+  }
+}
 
 void RunBlobs::use(std::shared_ptr<const InArchive> archive) {
-  if (archive && archive != archive_) {
-    reader_.emplace(*archive->volumes, files_);
+  if (!archive) {
+    return;
+  }
+  const RunPlace& told = *archive->volumes;
+  checks_whole_blobs_ = checks_whole_blobs_ || told.checks_whole_blobs;
+  if (!archive_ || told.as_of.era != place().as_of.era || told.as_of.place >= place().as_of.place) {
     archive_ = std::move(archive);
   }
 }
 
-void RunBlobs::resume(size_t count) {
-  for (; count > 0; --count, held_.pop_front()) {
-    due_.push_back(std::move(held_.front()));
+void RunBlobs::note_head(const BlobId& head, PageNumber number) {
+  if (heads_.empty() || heads_.front().first != head) {
+    heads_.emplace_front(head, number);
+    heads_.resize(std::min(heads_.size(), remembered_heads));
   }
 }
 
-bool RunBlobs::step() {
-  const std::deque<std::function<void()>> due = std::exchange(due_, {});
-  for (const std::function<void()>& work : due) {
-    work();
+void RunBlobs::hold_slow_reads(Instant now) {
+  if (now < next_review_) {
+    return;
   }
-  return !due.empty();
+  next_review_ = now + slow_read;
+  for (const std::weak_ptr<Search>& slow : std::exchange(at_nodes_before_, std::exchange(at_nodes_, {}))) {
+    if (!slow.expired()) {
+      held_.emplace_back([this, slow] {
+        if (const Held search = slow.lock(); search && search->done && archive_) {
+          ask_folders(search, false, [](const Error& /*error*/) {});
+        }
+      });
+    }
+  }
+}
+
+void RunBlobs::resume(size_t count) {
+  for (; count > 0; --count) {
+    const std::function<void()> read = std::move(held_.front());
+    held_.pop_front();
+    read();
+  }
 }
 
 void RunBlobs::get(const BlobRef& ref, Read read, GetCallback done) {
-  if (reader_) {
-    due_.emplace_back(
-        std::bind_front(&RunBlobs::get_from_folders, this, ref, std::move(read), std::move(done)));
-    return;
+  const auto search = std::make_shared<Search>(Search{
+      ref,
+      std::move(read),
+      {},
+      near_,
+      [done = std::move(done)](const BlobRef& /*same*/, Result<Bytes> bytes) { done(std::move(bytes)); }});
+  if (are_likely_archived()) {
+    begin_with_folders(search);
+  } else {
+    begin_with_nodes(search);
   }
+}
+
+void RunBlobs::get_page(const BlobRef& ref, PageNumber number, PageCallback done) {
+  if (number != PageNumber{}) {
+    near_ = number;
+  } else if (const auto head = std::ranges::find(heads_, ref.id, &std::pair<BlobId, PageNumber>::first);
+             head != heads_.end()) {
+    number = head->second;
+  }
+  const auto search =
+      std::make_shared<Search>(Search{ref, Read::whole(ref), number, number, std::move(done)});
+  if (nodes_ == nullptr || is_freed(number) ||
+      (archive_ && archive_->is_whole && place().pages.contains(number))) {
+    begin_with_folders(search);
+  } else {
+    begin_with_nodes(search);
+  }
+}
+
+void RunBlobs::begin_with_folders(const Held& search) {
+  ask_folders(search, archive_->is_whole,
+              [this, search, was_whole = archive_->is_whole,
+               was_freed = is_freed(search->number)](const Error& archived) {
+                if (nodes_ == nullptr || was_freed) {
+                  search->finish(search->ref, tl::unexpected(archived));
+                } else if (was_whole && search->number == PageNumber{}) {
+                  nodes_->get(search->ref, search->read, [search, archived](Result<Bytes> stored) {
+                    search->finish(search->ref, stored ? std::move(stored) : worse(archived, stored.error()));
+                  });
+                } else {
+                  begin_with_nodes(search);
+                }
+              });
+}
+
+void RunBlobs::begin_with_nodes(const Held& search) {
   PLUCK_CHECK(nodes_ != nullptr);
-  nodes_->get(ref, read, [this, ref, read, done = std::move(done)](Result<Bytes> bytes) {
-    if (bytes) {
-      done(std::move(bytes));
+  at_nodes_.push_back(search);
+  // The caller's test may not outlast its callback, which a folder may bring about first.
+  const Read read{search->read.range,
+                  [search](const Bytes& bytes) { return !search->done || search->read.is_intact(bytes); }};
+  nodes_->get(search->ref, read, [this, search](Result<Bytes> stored) {
+    if (stored || !search->done) {
+      search->finish(search->ref, std::move(stored));
       return;
     }
-    held_.emplace_back([this, ref, read, done, bytes] {
-      const Result<Bytes> archived = reader_ ? reader_->read(ref, read) : bytes;
-      done(is_lost(archived) ? bytes : archived);
+    held_.emplace_back([this, search, stored] {
+      if (!archive_) {
+        search->finish(search->ref, stored);
+        return;
+      }
+      ask_folders(search, true, [search, stored](const Error& archived) {
+        search->finish(search->ref, worse(archived, stored.error()));
+      });
     });
   });
 }
 
-void RunBlobs::get_from_folders(const BlobRef& ref, const Read& read, const GetCallback& done) {
-  Result<Bytes> archived = reader_->read(ref, read);
-  if (archived || nodes_ == nullptr) {
-    done(std::move(archived));
-    return;
-  }
-  nodes_->get(ref, read, [archived, done](const Result<Bytes>& stored) {
-    done(stored || is_lost(archived) ? stored : archived);
-  });
+void RunBlobs::ask_folders(const Held& search, bool is_thorough,
+                           const std::function<void(const Error&)>& otherwise) {
+  struct Outcome {
+    Error error{Error::Kind::lost, "the archive has no good copy"};
+    bool is_listed = false;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  const VolumeShelf::Sought sought{search->ref, search->read.range, search->near,
+                                   is_thorough && search->number == PageNumber{},
+                                   checks_whole_blobs_ || place().checks_whole_blobs};
+  const auto ask = [volumes = archive_->volumes, sought, is_freed = is_freed(search->number)](
+                       Shelves& shelves) { return read_from(shelves.of(volumes), sought, is_freed); };
+  const auto take = [search, outcome](const std::filesystem::path& /*folder*/,
+                                      const Result<FolderCopy>& copy) {
+    const Result<Bytes> bytes = copy.and_then([](const FolderCopy& found) { return found.bytes; });
+    // A page has been checked on the folder's thread.
+    if (bytes && search->done && (search->number != PageNumber{} || search->read.is_intact(*bytes))) {
+      search->finish(copy->ref, bytes);
+    } else if (!bytes && !is_lost(bytes)) {
+      outcome->error = bytes.error();
+    }
+    outcome->is_listed = outcome->is_listed || (copy && copy->is_listed);
+    return !search->done;
+  };
+  const auto done = [this, search, outcome, otherwise] {
+    if (!search->done) {
+      return;
+    }
+    if (outcome->is_listed && outcome->error.kind == Error::Kind::lost &&
+        search->read.range.size() < search->ref.size) {
+      checks_whole_blobs_ = true;
+      place().check_whole_blobs();
+    }
+    otherwise(outcome->error);
+  };
+  folders_.ask<FolderCopy>(place().folders, place().patience, {ask, take, done});
 }
 
 void RunBlobs::find_page(const PageSearch& search, FindCallback done) {
-  if (reader_) {
-    due_.emplace_back(std::bind_front(&RunBlobs::find_in_folders, this, search, std::move(done)));
-  } else {
+  if (!archive_) {
     nodes_->find_page(search, std::move(done));
-  }
-}
-
-void RunBlobs::find_in_folders(const PageSearch& search, const FindCallback& done) {
-  const auto labelled = [](const Page& page) {
-    return LabelledBlob{page.ref,
-                        {.kind = BlobKind::page, .epoch = page.header.epoch, .page = page.header.number}};
-  };
-  // The search is narrow to keep out pages that were never committed. Volumes have none, and a catalog entry
-  // does not list the epochs of all its pages.
-  const Range<PageNumber> pages{nodes_ == nullptr ? PageNumber{} : search.pages.begin, search.pages.end};
-  const Result<std::optional<LabelledBlob>> archived = reader_->newest_page(pages).map(
-      [&](const std::optional<Page>& page) { return page ? std::optional(labelled(*page)) : std::nullopt; });
-  const std::optional<LabelledBlob> at_hand = archived.value_or(std::nullopt);
-  PageSearch later = search;
-  later.pages.begin = at_hand ? at_hand->label.page + 1 : search.pages.begin;
-  if (nodes_ == nullptr || later.pages.empty()) {
-    done(archived);
     return;
   }
-  nodes_->find_page(later, [archived, done](const Result<std::optional<LabelledBlob>>& stored) {
-    done(stored && !stored->has_value() ? archived : stored);
-  });
+  // The search is narrow to keep out pages that were never committed. Volumes have none, and a catalog entry
+  // does not list the epochs of all its pages.
+  const bool asks_nodes = nodes_ != nullptr && !is_freed(search.pages.end - 1);
+  const Range<PageNumber> pages{asks_nodes ? search.pages.begin : PageNumber{}, search.pages.end};
+  const auto newest = [volumes = archive_->volumes, pages](Shelves& shelves) {
+    return shelves.of(volumes).newest_page(pages);
+  };
+  find_newest_page(folders_, place().folders, place().patience, newest,
+                   [this, search, asks_nodes,
+                    done = std::move(done)](const Result<std::optional<LabelledBlob>>& archived) {
+                     const std::optional<LabelledBlob> at_hand = archived.value_or(std::nullopt);
+                     PageSearch later = search;
+                     later.pages.begin = at_hand ? at_hand->label.page + 1 : search.pages.begin;
+                     if (!asks_nodes || later.pages.empty()) {
+                       done(archived);
+                       return;
+                     }
+                     nodes_->find_page(later,
+                                       [archived, done](const Result<std::optional<LabelledBlob>>& stored) {
+                                         done(stored && !stored->has_value() ? archived : stored);
+                                       });
+                   });
+}
+
+void find_newest_page(FolderThreads& threads, std::span<const std::filesystem::path> folders,
+                      Duration patience, std::function<Result<std::optional<Page>>(Shelves&)> find,
+                      BlobSource::FindCallback done) {
+  const auto best = std::make_shared<Result<std::optional<LabelledBlob>>>();
+  const auto take = [best](const std::filesystem::path& /*folder*/, const Result<std::optional<Page>>& page) {
+    const Result<std::optional<LabelledBlob>> found = page.map(labelled);
+    const auto rank = [](const Result<std::optional<LabelledBlob>>& each) {
+      return std::pair(each.value_or(std::nullopt).value_or(LabelledBlob{}).label.page, !each);
+    };
+    *best = rank(found) > rank(*best) ? found : *best;
+    return found.has_value();
+  };
+  threads.ask<std::optional<Page>>(
+      folders, patience, {std::move(find), take, [best, done = std::move(done)] { done(*best); }, true});
+}
+
+void RunBlobs::find_folders_with(const VolumeShelf::Sought& sought, const std::function<void(Copies)>& done) {
+  const auto copies = std::make_shared<Copies>();
+  const auto ask = [volumes = archive_->volumes, sought](Shelves& shelves) {
+    return shelves.of(volumes).read(sought);
+  };
+  const auto take = [copies](const std::filesystem::path& folder, const Result<Bytes>& bytes) {
+    if (bytes) {
+      copies->folders.push_back(folder);
+    }
+    return bytes.has_value();
+  };
+  folders_.ask<Bytes>(place().folders, place().patience,
+                      {ask, take, [copies, done] { done(*copies); }, true});
 }
 
 void RunBlobs::check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) {
-  due_.emplace_back([this, ref, patience, done = std::move(done)] {
-    Copies archived{.folders = reader_ ? reader_->folders_with_good_copy(ref) : std::vector<std::string>()};
-    if (nodes_ == nullptr || !archived.folders.empty()) {
-      done(std::move(archived));
-    } else {
-      nodes_->check_copies(ref, patience, done);
+  const auto unless_freed_since = [this, sought = VolumeShelf::Sought{ref, {0, ref.size}, near_, true},
+                                   done](const Copies& stored) {
+    if (are_apart(stored.good)) {
+      done(stored);
+      return;
     }
-  });
+    held_.emplace_back([this, sought, done, stored] {
+      if (!archive_) {
+        done(stored);
+        return;
+      }
+      find_folders_with(sought, [done, stored](const Copies& archived) {
+        done(archived.folders.empty() ? stored : archived);
+      });
+    });
+  };
+  if (!are_likely_archived()) {
+    nodes_->check_copies(ref, patience, unless_freed_since);
+    return;
+  }
+  find_folders_with(whole(ref),
+                    [this, ref, patience, unless_freed_since, done = std::move(done)](Copies archived) {
+                      if (nodes_ == nullptr || !archived.folders.empty()) {
+                        done(std::move(archived));
+                      } else {
+                        nodes_->check_copies(ref, patience, unless_freed_since);
+                      }
+                    });
+}
+
+void RunBlobs::check_archived(const BlobRef& ref, const std::function<void(bool)>& done) {
+  if (!are_likely_archived()) {
+    done(false);
+    return;
+  }
+  const auto is_listed = std::make_shared<bool>();
+  const auto ask = [volumes = archive_->volumes, sought = whole(ref)](Shelves& shelves) {
+    return shelves.of(volumes).lists(sought);
+  };
+  const auto take = [is_listed](const std::filesystem::path& /*folder*/, const Result<bool>& lists) {
+    return *is_listed = lists.value_or(false);
+  };
+  folders_.ask<bool>(place().folders, place().patience, {ask, take, [is_listed, done] { done(*is_listed); }});
 }
 
 }  // namespace pluck

@@ -2,50 +2,87 @@
 
 #include <deque>
 
-#include "recall/folder_reader.h"
+#include "recall/folder_threads.h"
 
 namespace pluck {
 
-/// One run's pages and packs, wherever they are: in its volumes, or else on the storage nodes, if there are
-/// any. The volumes come first, since it takes all nodes two rounds to say that they lack a blob.
+/// One run's pages and packs, wherever they are: in its volumes, or on the storage nodes, if there are any.
+/// The volumes come first for what is likely to be archived, since it takes all nodes two rounds to say that
+/// they lack a blob.
 ///
-/// A run may be archived while it is read. So a read that the nodes fail is held until the owner has asked
-/// the log about that, and called resume().
+/// More of a run may be archived and freed while it is read. So a read that the nodes fail, or keep waiting,
+/// is held until the owner has asked the log about that, and called resume().
 class RunBlobs final : public BlobSource {
  public:
-  /// `nodes` is null for an archive that is read by itself. It and `files` must outlive this.
-  RunBlobs(BlobSource* nodes, OpenArchiveFiles& files) : nodes_(nodes), files_(files) {}
+  /// `nodes` is null for an archive that is read by itself. It and `folders` must outlive this.
+  RunBlobs(BlobSource* nodes, FolderThreads& folders) : nodes_(nodes), folders_(folders) {}
 
-  /// Null changes nothing.
+  /// Null changes nothing, and nor does what an earlier head has told.
   void use(std::shared_ptr<const InArchive> archive);
-  bool has_archive() const { return archive_ != nullptr; }
+  /// Scans may begin at this page, even after it has been freed.
+  void note_head(const BlobId& head, PageNumber number);
 
+  /// Call it after each event.
+  void hold_slow_reads(Instant now);
   /// How many reads are held, oldest first.
   size_t held() const { return held_.size(); }
-  /// Tries the first of those in the archive, or fails them if there is none.
+  /// Tries the first of those in the archive. Those that the nodes have failed end there.
   void resume(size_t count);
 
-  /// Does the reads from folders that are due, and says whether there were any.
-  bool step();
-
   void get(const BlobRef& ref, Read read, GetCallback done) override;
+  void get_page(const BlobRef& ref, PageNumber number, PageCallback done) override;
   void find_page(const PageSearch& search, FindCallback done) override;
   void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) override;
   bool are_apart(std::span<const StorageId> nodes) const override {
     return nodes_ != nullptr && nodes_->are_apart(nodes);
   }
-  bool is_archived(const BlobRef& ref) override { return reader_ && reader_->lists(ref); }
+  void check_archived(const BlobRef& ref, const std::function<void(bool)>& done) override;
 
  private:
-  void get_from_folders(const BlobRef& ref, const Read& read, const GetCallback& done);
-  void find_in_folders(const PageSearch& search, const FindCallback& done);
+  struct Search {
+    BlobRef ref;
+    Read read;
+    PageNumber number;  ///< 0 unless it is a page whose number is known.
+    PageNumber near;
+    PageCallback done;  ///< Until it has been called.
+
+    void finish(const BlobRef& given, Result<Bytes> bytes);
+  };
+  using Held = std::shared_ptr<Search>;
+
+  const RunPlace& place() const { return *archive_->volumes; }
+  bool is_freed(PageNumber page) const {
+    return archive_ && page != PageNumber{} && page < place().first_page;
+  }
+  /// Of the blobs that the latest pages name.
+  bool are_likely_archived() const {
+    return archive_ && (archive_->is_whole || place().pages.contains(near_));
+  }
+  VolumeShelf::Sought whole(const BlobRef& ref) const {
+    return {ref, {0, ref.size}, near_, archive_->is_whole};
+  }
+
+  void begin_with_folders(const Held& search);
+  void begin_with_nodes(const Held& search);
+  /// Finishes the search if a folder has the blob.
+  void ask_folders(const Held& search, bool is_thorough, const std::function<void(const Error&)>& otherwise);
+  void find_folders_with(const VolumeShelf::Sought& sought, const std::function<void(Copies)>& done);
 
   BlobSource* nodes_;
-  OpenArchiveFiles& files_;
+  FolderThreads& folders_;
   std::shared_ptr<const InArchive> archive_;
-  std::optional<FolderReader> reader_;
-  std::deque<std::function<void()>> due_;
+  bool checks_whole_blobs_ = false;
+  std::deque<std::pair<BlobId, PageNumber>> heads_;  ///< The latest first.
+  PageNumber near_;                                  ///< The last page that was asked for by its number.
+  std::vector<std::weak_ptr<Search>> at_nodes_;      ///< Begun since the last review of slow reads.
+  std::vector<std::weak_ptr<Search>> at_nodes_before_;
+  Instant next_review_{};
   std::deque<std::function<void()>> held_;
 };
+
+/// The newest of the pages that `find` gives in these folders.
+void find_newest_page(FolderThreads& threads, std::span<const std::filesystem::path> folders,
+                      Duration patience, std::function<Result<std::optional<Page>>(Shelves&)> find,
+                      BlobSource::FindCallback done);
 
 }  // namespace pluck

@@ -1,7 +1,6 @@
 #include "recall/run_volumes.h"
 
 #include "core/wording.h"
-#include "log/archive_places.h"
 #include "recall/listed_eras.h"
 
 namespace pluck {
@@ -11,10 +10,8 @@ namespace fs = std::filesystem;
 
 constexpr size_t max_named_problems = 10;
 
-/// `has_end` says whether the run is known to end with volume `last`.
-void name_problems(const RunCandidate& candidate, const fs::path& folder, uint32_t last, bool has_end,
+void name_problems(const RunCandidate& candidate, const fs::path& folder, RangeSet<uint64_t> missing,
                    std::vector<std::string>& problems) {
-  RangeSet<uint64_t> missing{{{1, uint64_t{last} + 1}}};
   for (const FoundVolume& volume : candidate.volumes) {
     if (volume.folder != folder) {
       const auto is_its_copy = [&](const FoundVolume& own) {
@@ -42,11 +39,9 @@ void name_problems(const RunCandidate& candidate, const fs::path& folder, uint32
             ? fmt::format("volume {} is missing from {}", range.begin, folder.native())
             : fmt::format("volumes {}-{} are missing from {}", range.begin, range.end - 1, folder.native()));
   }
-  if (!has_end) {
-    problems.push_back(fmt::format("the run goes on in volume {}, and {} has no whole volume after {}",
-                                   last + 1, folder.native(), last));
-  }
 }
+
+}  // namespace
 
 /// Version 1 gave a cluster no identity, so its volumes count only if there are no others.
 RunCandidate own_candidate(std::vector<RunCandidate> candidates, const Lineage& lineage) {
@@ -71,8 +66,6 @@ RunCandidate own_candidate(std::vector<RunCandidate> candidates, const Lineage& 
   }
   return nameless;
 }
-
-}  // namespace
 
 RunVolumes::RunVolumes(std::vector<FoundVolume> volumes, std::vector<std::string> problems)
     : volumes_(std::move(volumes)), problems_(std::move(problems)) {
@@ -112,45 +105,34 @@ absl::InlinedVector<const RunVolumes::File*, 2> RunVolumes::files_that_may_hold(
   return files;
 }
 
-InArchive take_stock(RunCandidate candidate, std::span<const FolderSearch> searches) {
-  const VolumeManifest* newest = candidate.newest_manifest();
-  const bool has_volumes = newest != nullptr;
-  std::vector<std::string> folders;
-  std::vector<std::string> problems;
-  for (const FolderSearch& search : searches) {
-    folders.push_back(search.folder);
-    if (search.volumes) {
-      name_problems(candidate, search.folder, candidate.newest.number, !has_volumes || newest->is_last(),
-                    problems);
-    } else {
-      problems.push_back(search.volumes.error().message);
-    }
-  }
-  return {.volumes = std::make_shared<RunVolumes>(std::move(candidate.volumes), problems),
-          .place = fmt::format("the archive in {}", fmt::join(folders, " and ")),
-          .lacks = some_of(problems, max_named_problems),
-          .has_volumes = has_volumes};
+std::string RunVolumes::lacks() const {
+  return some_of(problems_, max_named_problems);
 }
 
-std::shared_ptr<const InArchive> find_archived(const LogState& state, RunNumber run, Duration patience,
-                                               const std::function<void()>& look) {
-  const ArchivePlace* place = place_of(state, run);
-  if (place == nullptr && !state.archived.contains(run)) {
-    return nullptr;
+RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> searches, const DueVolumes& due) {
+  const VolumeManifest* newest = candidate.newest_manifest();
+  const bool has_end = due || newest == nullptr || newest->is_last();
+  const uint64_t last = candidate.newest.number;
+  RangeSet<uint64_t> expected{{{1, last + 1}}};
+  if (due) {
+    // A run's last volume also stands for the numbers after it.
+    expected = due->contains(UINT32_MAX) ? expected & *due : *due;
+    std::erase_if(candidate.volumes,
+                  [&](const FoundVolume& each) { return !due->contains(each.name.number); });
   }
-  if (place == nullptr) {
-    return std::make_shared<InArchive>(
-        InArchive{.volumes = std::make_shared<RunVolumes>(std::vector<FoundVolume>()),
-                  .place = "an archive",
-                  .lacks = "the log has forgotten its folders; give one with --archive",
-                  .has_volumes = false});
+  std::vector<std::string> problems;
+  for (const FolderSearch& search : searches) {
+    if (!search.volumes) {
+      problems.push_back(search.volumes.error().message);
+      continue;
+    }
+    name_problems(candidate, search.folder, expected, problems);
+    if (!has_end) {
+      problems.push_back(fmt::format("the run goes on in volume {}, and {} has no whole volume after {}",
+                                     last + 1, search.folder.native(), last));
+    }
   }
-  std::vector<fs::path> folders;
-  std::ranges::transform(place->folders, std::back_inserter(folders), &ArchiveFolder::path);
-  std::ranges::sort(folders);
-  const std::vector<FolderSearch> searches = search_folders(folders, run, patience, look);
-  return std::make_shared<InArchive>(
-      take_stock(own_candidate(candidates_among(searches), state.lineage), searches));
+  return RunVolumes(std::move(candidate.volumes), std::move(problems));
 }
 
 }  // namespace pluck

@@ -2,13 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
-
 #include "recall/volume_search.h"
 
 namespace pluck {
 
-/// The files of a run's volumes, pooled. It opens none, so threads and forked processes may share it.
+/// The files of some volumes of a run, pooled. It opens none.
 class RunVolumes {
  public:
   struct File {
@@ -18,17 +16,16 @@ class RunVolumes {
   };
 
   explicit RunVolumes(std::vector<FoundVolume> volumes, std::vector<std::string> problems = {});
+  RunVolumes(const RunVolumes&) = delete;
+  RunVolumes& operator=(const RunVolumes&) = delete;
 
   std::span<const File> files() const { return files_; }
   /// In the order of files(), which is that of the folders within a volume.
   absl::InlinedVector<const File*, 2> files_that_may_hold(const BlobId& id) const;
   /// For each folder, the volumes that it lacks or whose manifests cannot be read.
   const std::vector<std::string>& problems() const { return problems_; }
-
-  /// A reader lists a lost pack's samples as missing before it begins a record, by whether it can read the
-  /// pack's index. So once there is damage, each pack is checked whole before any part of it is returned.
-  bool checks_whole_blobs() const { return checks_whole_blobs_; }
-  void check_whole_blobs() const { checks_whole_blobs_ = true; }
+  /// The first of those, in one text.
+  std::string lacks() const;
 
  private:
   struct Span {
@@ -42,14 +39,16 @@ class RunVolumes {
   std::vector<std::string> problems_;
   std::vector<File> files_;
   absl::flat_hash_map<uint64_t, std::vector<Span>> spans_;  ///< By writer, ascending.
-  mutable std::atomic<bool> checks_whole_blobs_ = false;
 };
 
-/// What these folders have of the candidate, and what they lack.
-InArchive take_stock(RunCandidate candidate, std::span<const FolderSearch> searches);
+/// The numbers of a run's volumes that are archived, or nothing if all are.
+using DueVolumes = std::optional<RangeSet<uint64_t>>;
 
-/// The run as that history of its cluster has archived it. Null if it has not.
-std::shared_ptr<const InArchive> find_archived(const LogState& state, RunNumber run, Duration patience,
-                                               const std::function<void()>& look);
+/// What these folders have of the candidate, and what they lack.
+RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> searches,
+                      const DueVolumes& due = {});
+
+/// The run as that history of its cluster has archived it.
+RunCandidate own_candidate(std::vector<RunCandidate> candidates, const Lineage& lineage);
 
 }  // namespace pluck

@@ -2,6 +2,8 @@
 
 #include <future>
 #include <map>
+#include <ranges>
+#include <set>
 #include <thread>
 
 #include "recall/folder_reader.h"
@@ -24,18 +26,19 @@ bool lacks_manifest(const fs::path& volume) {
 
 /// The volumes that one era closed.
 struct Branch {
-  const FoundVolume* newest = nullptr;
+  VolumeName newest;
+  std::optional<DetectorTime> started_at;  ///< The run, by that volume's manifest.
   Lineage lineage;  ///< Of that volume's last page. Empty if it is not needed, or cannot be read.
 
   bool has(const FoundVolume& volume) const {
     const VolumeName& name = volume.name;
-    if (name.cluster == newest->name.cluster && name.era == newest->name.era) {
+    if (name.cluster == newest.cluster && name.era == newest.era) {
       return true;
     }
-    if (!newest->manifest || name.number >= newest->name.number) {
+    if (!started_at || name.number >= newest.number) {
       return false;
     }
-    return volume.manifest ? volume.manifest->run.started_at == newest->manifest->run.started_at &&
+    return volume.manifest ? volume.manifest->run.started_at == started_at &&
                                  may_include(lineage, volume.manifest->run.position())
                            : lineage.includes({name.cluster, name.era, {}});
   }
@@ -55,7 +58,8 @@ Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volum
       .value_or(Lineage{});
 }
 
-std::vector<Branch> branches_of(std::span<const FoundVolume> volumes) {
+/// Each with its newest volume.
+std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const FoundVolume> volumes) {
   const auto rank = [](const FoundVolume& volume) {
     return std::tuple(volume.manifest.has_value(), volume.name.supplement == 0, volume.name.number);
   };
@@ -66,28 +70,40 @@ std::vector<Branch> branches_of(std::span<const FoundVolume> volumes) {
       best = best == nullptr || rank(volume) > rank(*best) ? &volume : best;
     }
   }
-  std::vector<Branch> branches;
+  std::vector<std::pair<Branch, const FoundVolume*>> branches;
   branches.reserve(newest.size());
   for (const auto& [origin, volume] : newest) {
-    branches.push_back({volume, newest.size() > 1 ? lineage_of(*volume, volumes) : Lineage{}});
+    branches.emplace_back(
+        Branch{volume->name,
+               volume->manifest ? std::optional(volume->manifest->run.started_at) : std::nullopt,
+               newest.size() > 1 ? lineage_of(*volume, volumes) : Lineage{}},
+        volume);
   }
   return branches;
 }
 
 }  // namespace
 
-FolderSearch search_folder(const fs::path& folder, RunNumber run) {
+FolderSearch search_folder(const fs::path& folder, RunNumber run, SearchDepth depth) {
   if (std::error_code error; !fs::is_directory(folder, error)) {
     return {folder,
             failure("cannot read {}: {}", folder.native(), error ? error.message() : "it is no folder")};
   }
   const auto load = [&](const std::vector<VolumeName>& names) {
     std::vector<FoundVolume> volumes;
-    for (const VolumeName& name : names) {
+    std::set<std::pair<ClusterId, EraId>> told;
+    for (const VolumeName& name : names | std::views::reverse) {
+      if (told.contains({name.cluster, name.era})) {
+        continue;
+      }
       const fs::path path = volume_path(folder, name);
       FoundVolume& volume = volumes.emplace_back(folder, path, name, load_volume_manifest(folder, name));
       volume.is_unfinished = !volume.manifest && lacks_manifest(path);
+      if (depth == SearchDepth::newest && volume.manifest && name.supplement == 0) {
+        told.emplace(name.cluster, name.era);
+      }
     }
+    std::ranges::reverse(volumes);
     return volumes;
   };
   return {folder, volumes_of(folder, run).map(load)};
@@ -109,11 +125,12 @@ Result<std::vector<FoundVolume>> find_loose_volumes(const fs::path& folder) {
 }
 
 std::vector<FolderSearch> search_folders(std::span<const fs::path> folders, RunNumber run, Duration patience,
-                                         const std::function<void()>& look) {
+                                         const std::function<void()>& look, SearchDepth depth) {
   std::vector<std::future<FolderSearch>> answers;
   std::vector<FolderSearch> searches;
   for (const fs::path& folder : folders) {
-    std::packaged_task<FolderSearch()> task([folder, run] { return search_folder(folder, run); });
+    std::packaged_task<FolderSearch()> task(
+        [folder, run, depth] { return search_folder(folder, run, depth); });
     answers.push_back(task.get_future());
     std::thread(std::move(task)).detach();
     searches.push_back({folder, failure("{} does not answer", folder.native())});
@@ -137,14 +154,14 @@ std::vector<FolderSearch> search_folders(std::span<const fs::path> folders, RunN
 
 const VolumeManifest* RunCandidate::newest_manifest() const {
   const VolumeManifest* last = nullptr;
-  for (VolumeName name = newest;; ++name.supplement) {
-    const auto found = std::ranges::find_if(
-        volumes, [&](const FoundVolume& volume) { return volume.name == name && volume.manifest; });
-    if (found == volumes.end()) {
-      return last;
+  for (const FoundVolume& volume : volumes) {
+    VolumeName supplemented = volume.name;
+    supplemented.supplement = newest.supplement;
+    if (supplemented == newest && volume.manifest && (last == nullptr || last->name < volume.name)) {
+      last = &*volume.manifest;
     }
-    last = &*found->manifest;
   }
+  return last;
 }
 
 std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searches) {
@@ -155,16 +172,16 @@ std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searche
     }
   }
   std::ranges::stable_sort(volumes, {}, [](const FoundVolume& volume) { return volume.name.number; });
-  const std::vector<Branch> branches = branches_of(volumes);
+  const auto branches = branches_of(volumes);
   std::vector<RunCandidate> candidates;
-  for (const Branch& branch : branches) {
-    const auto goes_on_from_it = [&](const Branch& other) {
-      return &other != &branch && other.has(*branch.newest);
+  for (const auto& [branch, newest] : branches) {
+    const auto goes_on_from_it = [volume = newest](const Branch& other) {
+      return other.newest != volume->name && other.has(*volume);
     };
-    if (std::ranges::none_of(branches, goes_on_from_it)) {
-      RunCandidate& candidate = candidates.emplace_back(RunCandidate{.newest = branch.newest->name});
-      std::ranges::copy_if(volumes, std::back_inserter(candidate.volumes),
-                           std::bind_front(&Branch::has, &branch));
+    if (std::ranges::none_of(branches | std::views::keys, goes_on_from_it)) {
+      RunCandidate& candidate = candidates.emplace_back(
+          RunCandidate{.newest = branch.newest, .has = std::bind_front(&Branch::has, branch)});
+      std::ranges::copy_if(volumes, std::back_inserter(candidate.volumes), candidate.has);
     }
   }
   return candidates;

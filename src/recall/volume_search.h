@@ -23,11 +23,18 @@ struct FolderSearch {
   Result<std::vector<FoundVolume>> volumes;
 };
 
-FolderSearch search_folder(const std::filesystem::path& folder, RunNumber run);
+enum class SearchDepth : uint8_t {
+  all,
+  newest  ///< Of each era, the volumes from the last sound one on. That is enough to tell the candidates.
+};
+
+FolderSearch search_folder(const std::filesystem::path& folder, RunNumber run,
+                           SearchDepth depth = SearchDepth::all);
 /// Searches them side by side, since a mount may hang. It gives up on one after `patience`, or sooner once
 /// another has volumes, and leaves that one's thread behind. Meanwhile it calls `look` many times a second.
 std::vector<FolderSearch> search_folders(std::span<const std::filesystem::path> folders, RunNumber run,
-                                         Duration patience, const std::function<void()>& look);
+                                         Duration patience, const std::function<void()>& look,
+                                         SearchDepth depth = SearchDepth::all);
 
 /// For volumes that were taken out of their archive, as from a tape: the folder itself, or those in it, if
 /// they have a manifest. Only that tells a volume's run, so one that is damaged is an error.
@@ -37,6 +44,7 @@ Result<std::vector<FoundVolume>> find_loose_volumes(const std::filesystem::path&
 struct RunCandidate {
   std::vector<FoundVolume> volumes;  ///< Ascending by number.
   VolumeName newest;                 ///< Of those with a manifest, and with a sound one if there is any.
+  std::function<bool(const FoundVolume&)> has;  ///< Also tells of those that the search has left out.
 
   /// Null if no manifest can be read.
   const VolumeManifest* newest_manifest() const;

@@ -15,7 +15,7 @@ Result<> check_not_released(const RunInfo& run) {
   }
   if (run.archive && !run.archive->has_volumes) {
     return failure("the samples of run {} are in {}, but {}", run.number, run.archive->place,
-                   run.archive->lacks);
+                   run.archive->lacks());
   }
   return {};
 }
@@ -24,7 +24,7 @@ Result<> check_whole(const RunInfo& run, const Losses& losses) {
   if (!run.archive || losses.empty()) {
     return losses.check(run.number);
   }
-  const std::string& lacks = run.archive->lacks;
+  const std::string lacks = run.archive->lacks();
   return loss("run {} lacks data, of which {} has no good copy: {}{}{}", run.number, run.archive->place,
               losses.in_words(), lacks.empty() ? "" : "; ", lacks);
 }

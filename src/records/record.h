@@ -1,6 +1,7 @@
 // A record as readers see it, and the ways to ask for one.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,15 +12,16 @@
 
 namespace pluck {
 
-class RunVolumes;
+struct RunPlace;
 
-/// What a reader has found of a run in an archive.
+/// What a reader knows of a run that is in an archive, in whole or in part.
 struct InArchive {
-  std::shared_ptr<RunVolumes> volumes;
+  std::shared_ptr<const RunPlace> volumes;
   std::string place;  ///< Such as "the archive in /a and /b".
-  /// Names each volume that is missing or cannot be read. Empty if there is none.
-  std::string lacks;
-  bool has_volumes = true;
+  /// Names each volume that is missing or cannot be read, by reading every manifest. Empty if there is none.
+  std::function<std::string()> lacks;
+  bool is_whole = true;     ///< False while some of the run is only on the storage nodes.
+  bool has_volumes = true;  ///< False if it is whole, and none was found.
 
   /// Whether it is read without the cluster. Only then do the next two count.
   bool stands_alone = false;
@@ -43,7 +45,7 @@ struct RunInfo {
   Lineage lineage;  ///< Of the head.
   LogPlace head_place;
   bool is_cut_short = false;                 ///< Whether a salvage ended it where the log that was left did.
-  std::shared_ptr<const InArchive> archive;  ///< Null unless it is archived.
+  std::shared_ptr<const InArchive> archive;  ///< Null unless some of it is archived.
   std::string comment;
 
   bool stands_alone() const { return archive && archive->stands_alone; }

@@ -93,11 +93,21 @@ RunLookup::RunLookup(BlobSource& blobs, const Head& head, RunNumber run, std::op
            .lineage = head.state.lineage,
            .head_place = head.place} {
   if (run > RunNumber{0} && run <= latest_) {
-    scan_.emplace(
-        blobs, head.page, run == latest_ ? head.state.run_page : PageNumber{},
-        [start = trigger_id(run, 0)](const PageContents& pages) { return pages.accepted.contains(start); },
-        [this](const Hole& hole) { first_hole_ = first_hole_.value_or(hole.contents.pages); });
+    const PageNumber from = run == latest_ ? head.state.run_page : PageNumber{};
+    // A run that has pages on the storage nodes repeats its start there, so it needs no archive.
+    freed_start_ = from < head.state.first_page ? std::optional(from) : std::nullopt;
+    scan_from(std::max(from, head.state.first_page));
   }
+}
+
+void RunLookup::scan_from(PageNumber page) {
+  first_hole_.reset();
+  scan_.emplace(
+      blobs_, run_.head, page,
+      [start = trigger_id(run_.number, 0)](const PageContents& pages) {
+        return pages.accepted.contains(start);
+      },
+      [this](const Hole& hole) { first_hole_ = first_hole_.value_or(hole.contents.pages); });
 }
 
 std::optional<Result<RunInfo>> RunLookup::poll() {
@@ -111,6 +121,10 @@ std::optional<Result<RunInfo>> RunLookup::poll() {
     }
   }
   if (!scan_->finished()) {
+    return std::nullopt;
+  }
+  if (const std::optional<PageNumber> from = std::exchange(freed_start_, std::nullopt)) {
+    scan_from(*from);
     return std::nullopt;
   }
   if (scan_->error() || !first_hole_ || !stand_in_ || std::exchange(run_.start_is_lost, true)) {

@@ -46,6 +46,7 @@ class RunLookup {
   std::optional<Result<RunInfo>> poll();
 
  private:
+  void scan_from(PageNumber page);
   /// Nothing if the page does not have the run's start.
   std::optional<Result<RunInfo>> find_start(const Page& page);
 
@@ -53,6 +54,7 @@ class RunLookup {
   std::optional<RunSettings> stand_in_;
   std::optional<Range<PageNumber>> first_hole_;
   RunNumber latest_;
+  std::optional<PageNumber> freed_start_;  ///< Where to look next, if the scan has left out freed pages.
   RunInfo run_;
   std::optional<PatientScan> scan_;
 };

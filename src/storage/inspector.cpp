@@ -179,8 +179,8 @@ void Inspector::load(SegmentId id, uint64_t file_size) {
 
 bool Inspector::is_released(const SegmentName& name) const {
   const std::optional<VolumeId> volume = name.holds();
-  return volume &&
-         (orders_.frees(*volume, name.run_id) || (orders_.is_confirmed() && inventory_.has_sifted_out(name)));
+  return (volume && orders_.frees(*volume, name.run_id)) ||
+         (orders_.is_confirmed() && (inventory_.has_emptied(name) || inventory_.has_sifted_out(name)));
 }
 
 void Inspector::add_footers() {

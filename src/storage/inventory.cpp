@@ -4,6 +4,9 @@ namespace pluck {
 namespace {
 
 constexpr size_t blobs_per_release = 8192;
+/// A page is looked for among all partners.
+constexpr size_t pages_per_release = 1024;
+constexpr size_t remembered_emptied = 4096;
 
 }  // namespace
 
@@ -74,6 +77,10 @@ void Inventory::add(SegmentId segment, const SegmentEntry& entry, bool fresh) {
     drop(entry.id);
   }
   Segment& holder = segments_.at(segment);
+  if (freed_.has(entry.label)) {
+    ++holder.freed_pages;
+    return;
+  }
   ++holder.copies;
   holder.newest_page = std::max(holder.newest_page, PageRank::of(entry));
   if (holder.places) {
@@ -118,12 +125,11 @@ void Inventory::lose(const BlobId& id) {
 }
 
 void Inventory::lose_all_but(SegmentId segment, const BlobSet& good) {
-  copies_.for_each_in([&](SegmentId each) { return each == segment; },
-                      [&](const BlobId& id) {
-                        if (!good.contains(id)) {
-                          lose(id);
-                        }
-                      });
+  for_each_in(segment, [&](const BlobId& id) {
+    if (!good.contains(id)) {
+      lose(id);
+    }
+  });
 }
 
 bool Inventory::is_freed(const SegmentName& name, const BlobId& id) const {
@@ -182,6 +188,24 @@ bool Inventory::release(const StorageOrders& orders) {
     }
   }
   return is_done;
+}
+
+bool Inventory::free_pages(FreedPages freed) {
+  freed_ = freed;
+  return freed.end == PageNumber{} || pages_.take(freed, pages_per_release, [this](const BlobId& id) {
+    if (const std::optional<SegmentId> segment = segment_of(id); segment && is_page(id)) {
+      ++segments_.at(*segment).freed_pages;
+      drop(id);
+    }
+  });
+}
+
+void Inventory::forget_emptied(SegmentId id) {
+  if (emptied_.size() == remembered_emptied) {
+    emptied_.pop_front();
+  }
+  emptied_.push_back(segments_.at(id).name.salt);
+  forget_segment(id);
 }
 
 void Inventory::pair_with(const BlobId& id, StorageId partner) {
@@ -251,7 +275,7 @@ Result<std::optional<BlobId>> Inventory::newest_page() {
   const auto newest =
       std::ranges::max_element(segments_, {}, [](const auto& entry) { return entry.second.newest_page; });
   const std::optional<PageRank> page = newest == segments_.end() ? std::nullopt : newest->second.newest_page;
-  if (!page) {
+  if (!page || is_freed(*page)) {
     return std::nullopt;
   }
   if (!segment_of(page->id)) {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <deque>
 #include <map>
 
 #include "format/storage_messages.h"
@@ -35,8 +36,9 @@ struct PageRank {
 struct Segment {
   SegmentName name;
   std::string file = name.file();
-  uint64_t size = 0;    ///< As far as it is known to be synced.
-  uint32_t copies = 0;  ///< How many of the inventory's copies lie in it.
+  uint64_t size = 0;         ///< As far as it is known to be synced.
+  uint32_t copies = 0;       ///< How many of the inventory's copies lie in it.
+  uint32_t freed_pages = 0;  ///< About how many of its pages are freed. With any, it takes no more.
   /// Where they lie, and perhaps others. Nothing: a Locator reads that from the footer.
   std::optional<absl::btree_map<BlobId, StoredCopy>> places{std::in_place};
   std::optional<FooterIndex> footer;    ///< Whenever there are no `places`.
@@ -121,6 +123,17 @@ class Inventory {
   /// Whether release() has found that this segment of a volume with lost packs has none of them.
   bool has_sifted_out(const SegmentName& name) const { return sifted_out_.contains(name.salt); }
 
+  /// Drops these pages, and ignores any more copies of them. It too must be repeated until it returns true.
+  bool free_pages(FreedPages freed);
+  const FreedPages& freed() const { return freed_; }
+  /// For a segment that holds nothing but freed pages, and whose file is to be deleted.
+  void forget_emptied(SegmentId id);
+  /// It remembers only the latest. The file of another is loaded, and emptied again.
+  bool has_emptied(const SegmentName& name) const { return std::ranges::count(emptied_, name.salt) > 0; }
+  void for_each_in(SegmentId segment, absl::FunctionRef<void(const BlobId&)> visit) {
+    copies_.for_each_in([&](SegmentId each) { return each == segment; }, visit);
+  }
+
   Pairing& pairing(StorageId partner) { return pairings_.at(partner.value); }
   /// The blob must be here. It starts out as neither fresh nor lacking.
   void pair_with(const BlobId& id, StorageId partner);
@@ -145,9 +158,12 @@ class Inventory {
   bool note_damaged_page(LogPlace place);
   const std::optional<LogPlace>& newest_damaged_page() const { return newest_damaged_; }
   /// Whether the newest page that it has listed since the start is gone.
-  bool has_lost_newest_page() const { return newest_ever_ && !segment_of(newest_ever_->id); }
+  bool has_lost_newest_page() const {
+    return newest_ever_ && !is_freed(*newest_ever_) && !segment_of(newest_ever_->id);
+  }
 
  private:
+  bool is_freed(const PageRank& page) const { return freed_.has(page.epoch, page.number); }
   void drop(const BlobId& id);
   void unpair(const BlobId& id);
   void note_partners(const BlobId& page, size_t count);
@@ -160,6 +176,8 @@ class Inventory {
   bool needs_pass_ = false;
   absl::btree_set<uint64_t> sifted_out_;  ///< By their salts.
   PageIndex pages_;
+  FreedPages freed_;
+  std::deque<uint64_t> emptied_;  ///< The salts of such segments.
   SegmentId next_segment_;
   uint64_t next_segment_number_ = 0;
   uint64_t stored_bytes_ = 0;

@@ -30,4 +30,14 @@ std::optional<BlobId> PageIndex::find(const PageSearch& search,
   return best ? std::optional(std::get<BlobId>(*best)) : std::nullopt;
 }
 
+bool PageIndex::take(FreedPages freed, size_t limit, absl::FunctionRef<void(const BlobId&)> visit) {
+  for (auto& [series, pages] : series_) {
+    for (; limit > 0 && !pages.empty() && freed.has(series.epoch, pages.begin); ++pages.begin, --limit) {
+      visit({series.writer, series.offset + pages.begin.value});
+    }
+  }
+  std::erase_if(series_, [](const auto& entry) { return entry.second.empty(); });
+  return limit > 0;
+}
+
 }  // namespace pluck

@@ -8,6 +8,17 @@
 
 namespace pluck {
 
+/// The pages that a leader has freed. A later one may use their numbers again, after a salvage.
+struct FreedPages {
+  Epoch epoch;
+  PageNumber end;
+
+  bool has(Epoch of, PageNumber page) const { return of <= epoch && page < end; }
+  bool has(const BlobLabel& label) const {
+    return label.kind != BlobKind::pack && has(label.epoch, label.page);
+  }
+};
+
 /// Finds a node's log pages by their numbers.
 ///
 /// A leader names its pages with consecutive serials, so one entry describes all the pages of an epoch,
@@ -17,6 +28,8 @@ class PageIndex {
   void add(const BlobId& id, const BlobLabel& label);
   /// The page that best fits the search, of those that the node still holds.
   std::optional<BlobId> find(const PageSearch& search, absl::FunctionRef<bool(const BlobId&)> is_held) const;
+  /// Shows the names that freed pages may have, and forgets them. False if it has stopped at the limit.
+  bool take(FreedPages freed, size_t limit, absl::FunctionRef<void(const BlobId&)> visit);
 
  private:
   struct Series {

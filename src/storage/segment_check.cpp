@@ -209,6 +209,11 @@ void SegmentCheck::adopt(const SegmentEntry& entry) {
   if (inventory_.is_freed(name_, entry.id)) {
     return;
   }
+  // Only a load counts the freed ones, or each round of the scrub would.
+  if (inventory_.freed().has(entry.label) && mode_ != Mode::load &&
+      inventory_.find_segment(id_)->freed_pages > 0) {
+    return;
+  }
   // A blob is written again when its earlier copy is damaged, so of two the later is the better bet.
   const std::optional<SegmentId> holder = inventory_.segment_of(entry.id);
   if (holder == id_ && mode_ == Mode::load) {
@@ -219,7 +224,7 @@ void SegmentCheck::adopt(const SegmentEntry& entry) {
   } else if (!holder ||
              (mode_ == Mode::load && inventory_.find_segment(*holder)->name.number <= name_.number)) {
     inventory_.add(id_, entry, fresh_);
-    if (!holder) {
+    if (!holder && !inventory_.freed().has(entry.label)) {
       inventory_.count_find();
     }
   }

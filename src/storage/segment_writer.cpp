@@ -89,6 +89,12 @@ Instant SegmentWriter::step() {
   return std::min({next, lanes_[0].next_trial, lanes_[1].next_trial});
 }
 
+bool SegmentWriter::is_open(SegmentId segment) const {
+  return std::ranges::any_of(streams_ | std::views::values, [segment](const Stream& stream) {
+    return std::ranges::count(stream.open, segment, &OpenSegment::id) > 0;
+  });
+}
+
 void SegmentWriter::look_for_hangs() {
   for (LaneState& lane : lanes_) {
     lane.hangs_for.reset();
@@ -126,7 +132,7 @@ void SegmentWriter::close_finished(Stream& stream, Disk::Lane lane, std::optiona
       return false;
     }
     const Segment* segment = inventory_.find_segment(open.id);
-    if (segment == nullptr || segment->damaged) {
+    if (segment == nullptr || segment->damaged || segment->freed_pages > 0) {
       return true;
     }
     const bool finished = open.id == surplus || stream.is_archived || segment->size >= full_segment_bytes ||

@@ -37,6 +37,8 @@ class SegmentWriter {
   void release(const StorageOrders& orders);
   Instant step();
 
+  /// Whether it may still append to the segment.
+  bool is_open(SegmentId segment) const;
   bool is_failing(Disk::Lane lane) const { return state(lane).failing; }
   /// Whether an append has been under way for seconds, as of the last step().
   bool hangs(Disk::Lane lane) const { return state(lane).hangs_for.has_value(); }

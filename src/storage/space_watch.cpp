@@ -91,7 +91,7 @@ void SpaceWatch::on_measured(Disk::Space space) {
   is_known_ = true;
 }
 
-/// A release frees packs, and never the log.
+/// A release frees packs. Only an archive frees the log.
 std::string SpaceWatch::way_to_make_room(Budget budget, bool is_quota) const {
   uint64_t log_bytes = 0;
   for (const auto& [id, segment] : inventory_.segments()) {
@@ -101,9 +101,11 @@ std::string SpaceWatch::way_to_make_room(Budget budget, bool is_quota) const {
   if (log_bytes <= pack_bytes || log_bytes < budget.reserve) {
     return "export and release a run";
   }
-  return fmt::format("the log has {:.3g} MB, which no release frees, and runs' samples only {:.3g} MB; {}",
-                     static_cast<double>(log_bytes) / 1e6, static_cast<double>(pack_bytes) / 1e6,
-                     is_quota ? "raise storage_quota_bytes" : "free other space, or enlarge the disk");
+  return fmt::format(
+      "the log has {:.3g} MB, which no release frees, and runs' samples only {:.3g} MB; stop the run and "
+      "`pluck archive` every run, or {}",
+      static_cast<double>(log_bytes) / 1e6, static_cast<double>(pack_bytes) / 1e6,
+      is_quota ? "raise storage_quota_bytes" : "enlarge the disk");
 }
 
 std::optional<std::string> SpaceWatch::shortage() const {

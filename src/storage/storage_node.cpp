@@ -9,6 +9,7 @@
 #include "storage/inspector.h"
 #include "storage/intake.h"
 #include "storage/outage_gate.h"
+#include "storage/page_sweeper.h"
 #include "storage/read_health.h"
 #include "storage/read_queue.h"
 #include "storage/repair.h"
@@ -55,6 +56,7 @@ class StorageNode final : public Machine {
         reader_(disk, inventory_, locator_),
         reads_(world),
         inspector_(world, disk, inventory_, orders_),
+        sweeper_(world, inventory_, orders_, reader_, writer_, [this] { inspector_.list_soon(); }),
         read_health_(world, disk, inventory_),
         space_(world, disk, inventory_, writer_, config.storage_quota_bytes) {}
 
@@ -101,11 +103,13 @@ class StorageNode final : public Machine {
       obey_orders();
     }
     const Instant next_read = reads_.step(unwritten_bytes() > 0);
+    const Instant next_sweep = sweeper_.step(
+        [this](uint64_t bytes) { return takes(BlobKind::page, 0) && space_.has_room_for_last_copy(bytes); });
     locator_.step();
     bookmark_.on_stamped(orders_.stamped());
-    const Instant next =
-        std::min({next_read, writer_.step(), inspector_.step(is_disk_busy()), space_.step(), bookmark_.step(),
-                  read_health_.step(), next_release_, blank_guard_.step(is_blank()), report_allocation()});
+    const Instant next = std::min({next_read, next_sweep, writer_.step(), inspector_.step(is_disk_busy()),
+                                   space_.step(), bookmark_.step(), read_health_.step(), next_release_,
+                                   blank_guard_.step(is_blank()), report_allocation()});
     if (inspector_.is_loaded()) {
       orders_.step(inventory_, reader_);
     }
@@ -278,9 +282,11 @@ class StorageNode final : public Machine {
     if (!put.restores && put.label.kind == BlobKind::pack) {
       gets_packs_until_ = world_.now() + pack_memory;
     }
-    if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes ||
-        is_second_offer(put) ||
-        (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
+    if (put.restores && inventory_.freed().has(put.label)) {
+      world_.send(peer, PutDone{put.request, StorageOutcome::released, load()});
+    } else if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes ||
+               is_second_offer(put) ||
+               (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
       world_.send(peer, PutDone{put.request, StorageOutcome::later});
     } else if (is_released(put) || !takes(put.label.kind, blob.size()) ||
                lacks_room_to_restore(put, blob.size()) || blob.size() > max_blob_bytes ||
@@ -536,6 +542,7 @@ class StorageNode final : public Machine {
   CopyReader reader_;
   ReadQueue reads_;
   Inspector inspector_;
+  PageSweeper sweeper_;
   ReadHealth read_health_;
   SpaceWatch space_;
   SharedDisk sharing_;

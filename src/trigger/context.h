@@ -9,6 +9,7 @@ namespace pluck {
 
 class LateWitnesses;
 class NoteWatch;
+class PageArchive;
 class ShardSeats;
 
 /// With less room than this on the disks, every trigger is refused.
@@ -32,6 +33,7 @@ struct TriggerContext {
   LateWitnesses& late_witnesses;
   const Config& config;
   const Node& self;
+  PageArchive& archive;
   /// The standby to which a leader is to hand over, once there is one.
   const std::optional<uint32_t>& successor = no_successor;
 

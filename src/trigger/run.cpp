@@ -6,6 +6,7 @@
 #include "etcd/etcd_register.h"
 #include "net/socket_world.h"
 #include "note/note_file.h"
+#include "recall/folder_pages.h"
 #include "trigger/shard_layout.h"
 #include "trigger/trigger_node.h"
 
@@ -25,9 +26,11 @@ Result<> run_trigger(const Config& config, const Node& node) {
   PLUCK_TRY(world);
   const auto etcd = connect_etcd(**world, config, node.host);
   PLUCK_TRY(etcd);
+  const auto wake = [&world] { (*world)->post([] {}); };
   const uint32_t threads = shard_threads(config, std::thread::hardware_concurrency());
-  run_with_note(**world, config, node,
-                *make_trigger_node(**world, **etcd, config, node, threads, processor_time));
+  run_with_note(
+      **world, config, node,
+      *make_trigger_node(**world, **etcd, config, node, threads, processor_time, open_archived_pages(wake)));
   return {};
 }
 

@@ -40,7 +40,12 @@ RunControl::RunControl(const TriggerContext& context, LogWriter& log, const Ledg
       open_settings_(std::make_shared<RunSettings>(ledger.settings)),
       next_settings_(next_settings(context.config, configuration)),
       clock_(clock),
-      restatement_(ledger.restatement) {
+      restatement_(ledger.restatement),
+      prefix_(context, log, ledger, configuration, [this] {
+        if (restatement_) {
+          restate_start();
+        }
+      }) {
   if (is_salvage(log.epoch(), ledger.header)) {
     skip_lost_tail(ledger.header);
   }
@@ -109,6 +114,7 @@ void RunControl::restate() {
   if (const LogState& state = log_.state(); is_open() && !state.excluded.empty()) {
     log_.append({state.run, clock_.now(), ExclusionsChanged{state.excluded}});
   }
+  dead_time_.restate();
 }
 
 bool RunControl::detector_has_changed() const {
@@ -207,6 +213,7 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
     restate_start();
   }
   finish_runs();
+  prefix_.step();
   std::erase_if(releases_, std::bind_front(&RunControl::decide, this));
   std::erase_if(rolls_, [&](const Roll& roll) {
     const bool done = dead_time_.is_final(roll.ended) || context_.world.now() >= roll.answer_by;
@@ -426,6 +433,7 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
   note_released(state, release.run, !release.archive.empty());
   if (!release.archive.empty()) {
     note_archived(state, release.run, std::move(release.archive));
+    note_archived_log(release.log);
   }
   if (release.has_samples) {
     state.archived.add({release.run, release.run + 1});

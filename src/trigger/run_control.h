@@ -9,6 +9,7 @@
 #include "trigger/admission/dead_time_log.h"
 #include "trigger/commit/log_writer.h"
 #include "trigger/configuration_log.h"
+#include "trigger/log_prefix.h"
 #include "trigger/return_check.h"
 #include "trigger/standby/follower.h"
 
@@ -41,6 +42,8 @@ class RunControl {
   /// Call it once, after on_accepted() for all that is inherited. Ends the runs that a hole keeps from going
   /// on.
   void settle_inheritance();
+
+  void note_archived_log(const ArchivedLog& archived) { prefix_.note_archived(archived); }
 
   void on_accepted(RunNumber run) { ++unsaved_[run]; }
   /// Call it straight after appending the record.
@@ -111,6 +114,7 @@ class RunControl {
   RunClock& clock_;
   std::optional<RunEvent> restatement_;  ///< Of the latest run's start.
   std::optional<PageNumber> restate_after_;
+  LogPrefix prefix_;
   std::map<RunNumber, uint64_t> unsaved_;
   std::vector<Reply> replies_;
   std::vector<Stop> stops_;

@@ -17,9 +17,10 @@ namespace {
 class TriggerNode : public Machine {
  public:
   TriggerNode(World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
-              StepMeter::ProcessorTime processor_time)
+              StepMeter::ProcessorTime processor_time, std::unique_ptr<PageArchive> archive)
       : reception_(world, config, *this, std::bind_front(&TriggerNode::on_decisions, this)),
         blobs_(BlobStore::create(world, config)),
+        archive_(std::move(archive)),
         builders_(world, config),
         seats_(world, config, builders_, shard_threads, processor_time),
         notes_(world, config),
@@ -30,8 +31,8 @@ class TriggerNode : public Machine {
         slowness_(world, colleagues_, pace_),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{reception_,      etcd,   *blobs_, builders_,          seats_, notes_,
-                 late_witnesses_, config, self,    succession_.named()},
+        context_{reception_, etcd, *blobs_,   builders_,          seats_, notes_, late_witnesses_,
+                 config,     self, *archive_, succession_.named()},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {
@@ -144,6 +145,7 @@ class TriggerNode : public Machine {
  private:
   Instant step_parts() {
     step_meter_.on_round(context_.world.now());
+    archive_->step();
     change_role_if_due();
     Instant due = std::min(builders_.step(), pace_.step(context_.world.now()));
     if (slowness_.has_slow_paths()) {
@@ -306,6 +308,7 @@ class TriggerNode : public Machine {
 
   Reception reception_;
   std::unique_ptr<BlobStore> blobs_;
+  std::unique_ptr<PageArchive> archive_;
   BuilderWatch builders_;
   ShardSeats seats_;
   NoteWatch notes_;
@@ -334,8 +337,10 @@ class TriggerNode : public Machine {
 
 std::unique_ptr<Machine> make_trigger_node(World& world, Register& etcd, const Config& config,
                                            const Node& self, uint32_t shard_threads,
-                                           StepMeter::ProcessorTime processor_time) {
-  return std::make_unique<TriggerNode>(world, etcd, config, self, shard_threads, std::move(processor_time));
+                                           StepMeter::ProcessorTime processor_time,
+                                           std::unique_ptr<PageArchive> archive) {
+  return std::make_unique<TriggerNode>(world, etcd, config, self, shard_threads, std::move(processor_time),
+                                       std::move(archive));
 }
 
 }  // namespace pluck

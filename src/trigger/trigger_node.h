@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "log/whole_log.h"
 #include "net/register.h"
 #include "net/world.h"
 #include "trigger/standby/step_meter.h"
@@ -12,6 +13,7 @@ namespace pluck {
 /// take no time, as in the simulator. With no `shard_threads` its one shard is inline.
 std::unique_ptr<Machine> make_trigger_node(
     World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
-    StepMeter::ProcessorTime processor_time = [] { return Duration{}; });
+    StepMeter::ProcessorTime processor_time = [] { return Duration{}; },
+    std::unique_ptr<PageArchive> archive = std::make_unique<PageArchive>());
 
 }  // namespace pluck

@@ -48,7 +48,7 @@ bool LogAudit::poll() {
     check_page(*page);
   }
   for (; checking_ < max_checks && !unchecked_.empty(); unchecked_.pop_front()) {
-    check_copies(unchecked_.front());
+    check_unless_archived(unchecked_.front());
   }
   if (!scan_.finished() || checking_ > 0) {
     return false;
@@ -129,9 +129,7 @@ void LogAudit::check_saved(const Saved& saved) {
 void LogAudit::note_blob(const Blob& blob) {
   if (part_.has_page(blob.page.value)) {
     ++(blob.is_pack ? report_.packs : report_.pages);
-    if (!blobs_.is_archived(blob.ref)) {
-      unchecked_.push_back(blob);
-    }
+    unchecked_.push_back(blob);
   }
 }
 
@@ -142,13 +140,24 @@ bool LogAudit::is_new_pack(const BlobId& id) {
   return packs_.insert(id).second && !earlier_packs_.contains(id);
 }
 
-void LogAudit::check_copies(const Blob& blob) {
+void LogAudit::check_unless_archived(const Blob& blob) {
   ++checking_;
+  blobs_.check_archived(blob.ref, lifetime_.guard([this, blob](bool is_archived) {
+    if (is_archived) {
+      --checking_;
+    } else {
+      check_copies(blob);
+    }
+  }));
+}
+
+/// One that is in folders now has been archived meanwhile.
+void LogAudit::check_copies(const Blob& blob) {
   blobs_.check_copies(
       blob.ref, check_patience, lifetime_.guard([this, blob](const BlobSource::Copies& copies) {
         --checking_;
         report_.single_rack_blobs += copies.share_a_rack ? 1 : 0;
-        if (!blobs_.are_apart(copies.good)) {
+        if (copies.folders.empty() && !blobs_.are_apart(copies.good)) {
           report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
                                          describe_too_few(copies)));
         }

@@ -35,6 +35,7 @@ class LogAudit {
   void check_saved(const Saved& saved);
   void note_blob(const Blob& blob);
   bool is_new_pack(const BlobId& id);
+  void check_unless_archived(const Blob& blob);
   void check_copies(const Blob& blob);
   void check_totals();
 

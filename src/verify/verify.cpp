@@ -181,8 +181,9 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
   if (info->archive) {
     report.archive = info->archive->place;
     report.losses = info->archive->tail;
-    parts.push_back(
-        std::async(std::launch::async, [&] { return audit_volumes(*info->archive->volumes, options.part); }));
+    parts.push_back(std::async(std::launch::async, [&] {
+      return audit_volumes(info->archive->volumes->take_stock(), options.part);
+    }));
   }
   LogAudit audit(client.blobs_of(*info), *info, options.part, report);
   client.work_until([&] {

@@ -198,7 +198,6 @@ def test_either_folder_will_do_and_what_both_lack_is_named(running):
     assert_only_verify_tells(f"volume 1 is missing from {a}")
 
     shutil.rmtree(b)
-    assert cluster.objects("list") == before[0]
     for command in (["get", 1], ["export", "none"], ["verify"]):
         said = cluster.pluck(*command, expect=1).stderr
         assert f"volume 1 is missing from {a}" in said and f"cannot read {b}" in said

@@ -2,7 +2,11 @@
 
 import time
 
+import pytest
+
 from checker.detector import MS, US, Detector
+from harness import blobs
+from harness.archives import archive, folders
 from harness.client import decision
 from harness.waiting import eventually, now
 from test_release import release, two_copies
@@ -32,7 +36,21 @@ def test_a_paused_run_logs_no_link_losses_on_full_disks(configured, cleanup):
     release(cluster, *two_copies(cluster))
 
 
-def test_a_log_that_fills_the_quota_asks_for_a_larger_one_and_goes_on_with_it(running):
+def raise_the_quota(cluster):
+    cluster.down()
+    cluster.reconfigure(settings={"cluster.storage_quota_bytes": 100_000_000})
+    cluster.up()
+
+
+def archive_the_run(cluster):
+    cluster.stop_run()
+    archive(cluster, folders(cluster))
+    eventually(lambda: not any(map(cluster.alarms_of, cluster.names("storage"))), "room")
+    eventually(lambda: len(blobs.pages(cluster)) < 10, "the log to go")
+
+
+@pytest.mark.parametrize("remedy", [raise_the_quota, archive_the_run])
+def test_a_log_that_fills_the_quota_names_two_remedies_and_goes_on_with_either(running, remedy):
     detector = Detector(links_per_module=1, channels=1)
     cluster = running(detector=detector, settings={"cluster.storage_quota_bytes": 3_000_000})
     first = cluster.submit(decision("first"))[0]
@@ -52,9 +70,8 @@ def test_a_log_that_fills_the_quota_asks_for_a_larger_one_and_goes_on_with_it(ru
 
     (alarm,) = eventually(commands_raise_the_alarm, "the alarm")
     assert "raise storage_quota_bytes" in alarm and "export and release" not in alarm
-    cluster.down()
-    cluster.reconfigure(settings={"cluster.storage_quota_bytes": 100_000_000})
-    cluster.up()
+    assert "`pluck archive` every run" in alarm
+    remedy(cluster)
     cluster.start_run()
     assert cluster.results(decision("after")) == ["saved"]
     assert cluster.alarms_of("storage-0") == []

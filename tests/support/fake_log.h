@@ -129,7 +129,8 @@ class FakeLog {
     }
     ++header_.number;
     header_.contents = summarise(header_.number, body);
-    header_.state = {.run = run, .phase = RunPhase::running, .run_page = PageNumber{1}};
+    header_.state = {
+        .run = run, .phase = RunPhase::running, .run_page = PageNumber{1}, .first_page = first_page};
     head = blobs.add(Bytes::join(std::array{encode(header_), encode(body)}));
     blobs.pages.push_back({head, {.kind = BlobKind::page, .epoch = header_.epoch, .page = header_.number}});
   }
@@ -191,6 +192,7 @@ class FakeLog {
   RunSettings settings{.detector = detector, .selection = {.weights = {1, 1, 1, 1}}, .simulation_seed = 1};
   FakeBlobs blobs;
   BlobRef head;
+  PageNumber first_page;  ///< For the pages to come.
 
  private:
   PageHeader header_;

@@ -65,6 +65,18 @@ void DeadTimeLog::take_over(DetectorTime leaderless_since) {
   }
 }
 
+void DeadTimeLog::restate() {
+  const RunNumber run = log_.state().run;
+  const auto open = accounts_.find(run);
+  if (open == accounts_.end() || !is_open(log_.state().phase)) {
+    return;
+  }
+  log_.append({run, clock_.now(), AccountingBegan{shared_types_}});
+  for (const auto& [inhibit, since] : open->second.spells) {
+    log_spell(run, open->second, inhibit, since);
+  }
+}
+
 /// The most that the last leader may have been adding up counts as dead.
 void DeadTimeLog::log_withheld(RunNumber run, const Account& account) {
   const Instant end = outage_.value().begin;

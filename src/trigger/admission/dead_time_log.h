@@ -30,6 +30,8 @@ class DeadTimeLog {
   void inherit(RunNumber run) { accounts_.try_emplace(run); }
   /// A new leader's first word: nobody has led since then.
   void take_over(DetectorTime leaderless_since);
+  /// Logs again what holds in the open run, for a reader that lacks the earlier pages.
+  void restate();
   /// The time that take_over() has logged.
   const std::optional<Range<Instant>>& outage() const { return outage_; }
   /// Whether all of the run's dead time has been appended to the log.

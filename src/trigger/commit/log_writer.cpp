@@ -116,6 +116,7 @@ void LogWriter::announce() {
                        {},
                        state.commands.count};
   orders.freed = state.volumes.freed;
+  orders.first_page = state.first_page;
   if (is_open() && context_.world.now() < last_swap_ + out_of_touch_after) {
     context_.blobs.announce(std::move(orders));
     context_.notes.offer(state, committed_place());
@@ -163,6 +164,12 @@ void LogWriter::settle_refusals(RefusalCount refusals, bool were_told) {
     held_refusals_.count -= count;
     state_.counts.refused -= were_told ? 0 : count;
   }
+}
+
+PageNumber LogWriter::first_unsettled_page() const {
+  RangeSet<PageNumber> ungated = hooks_.ungated_pages();
+  ungated.add({committed_page_ + 1, draft_page_ + 1});
+  return std::min(ungated.ranges.front().begin, hooks_.oldest_unsaved_page().value_or(draft_page_));
 }
 
 LogState LogWriter::told_state() const {

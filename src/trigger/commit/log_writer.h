@@ -75,6 +75,8 @@ class LogWriter {
   PageNumber draft_page() const { return draft_page_; }
   /// The room that one copy of this leader's pages takes, roughly.
   uint64_t sealed_bytes() const { return sealed_bytes_; }
+  /// The pages before it are committed, and all their triggers and records have been called `saved`.
+  PageNumber first_unsettled_page() const;
 
   /// The state with all that has been appended. Changes to it go into the next page.
   const LogState& state() const { return state_; }

@@ -7,7 +7,7 @@ constexpr uint64_t work_per_entry = 2;
 
 }  // namespace
 
-DecisionSearch::DecisionSearch(BlobStore& blobs, const BlobRef& head, std::vector<OldDecision> sought,
+DecisionSearch::DecisionSearch(BlobSource& blobs, const BlobRef& head, std::vector<OldDecision> sought,
                                Instant now)
     : blobs_(blobs), head_(head), sought_(std::move(sought)), progressed_at_(now) {
   std::vector<DetectorTime> times;

@@ -29,7 +29,7 @@ class DecisionSearch {
     unreachable   ///< It or its record may be in a page that cannot be read for now.
   };
 
-  DecisionSearch(BlobStore& blobs, const BlobRef& head, std::vector<OldDecision> sought, Instant now);
+  DecisionSearch(BlobSource& blobs, const BlobRef& head, std::vector<OldDecision> sought, Instant now);
 
   /// Takes the pages that have arrived, while the budget lasts, and passes over those that keep it waiting
   /// for longer than `patience`. True once the search is over.
@@ -54,7 +54,7 @@ class DecisionSearch {
   void note_hole(const Hole& hole);
   void search_for_records();
 
-  BlobStore& blobs_;
+  BlobSource& blobs_;
   BlobRef head_;
   std::vector<OldDecision> sought_;
   RangeSet<DetectorTime> times_;

@@ -37,7 +37,8 @@ Judge::Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sess
       modules_(modules),
       budget_(budget),
       hooks_(std::move(hooks)),
-      old_decisions_(context.blobs, keys, budget,
+      whole_log_(context.blobs, context.archive, log.committed_state()),
+      old_decisions_(whole_log_, keys, budget,
                      {.judge = std::bind_front(&Judge::on_old_decision, this),
                       .on_unreadable_head = [this] { log_.change_state(); },
                       .on_no_room = [this](Peer session) { sessions_.close(session); }}) {}

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "log/whole_log.h"
 #include "trigger/admission/admission.h"
 #include "trigger/intake/old_decisions.h"
 #include "trigger/intake/reprieve.h"
@@ -87,6 +88,7 @@ class Judge {
   const ModuleWatch& modules_;
   Budget& budget_;
   Hooks hooks_;
+  WholeLog whole_log_;
   OldDecisions old_decisions_;
   Refused refused_;
   std::map<Peer, uint64_t> awaiting_room_;  ///< With the size of the record.

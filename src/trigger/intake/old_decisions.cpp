@@ -20,7 +20,7 @@ size_t bytes_of(const OldDecision& decision) {
 
 }  // namespace
 
-OldDecisions::OldDecisions(BlobStore& blobs, KeyIndex& keys, Budget& budget, Hooks hooks)
+OldDecisions::OldDecisions(BlobSource& blobs, KeyIndex& keys, Budget& budget, Hooks hooks)
     : blobs_(blobs), keys_(keys), budget_(budget), hooks_(std::move(hooks)) {}
 
 bool OldDecisions::Queue::add(OldDecision decision) {

@@ -76,8 +76,15 @@ bool Follower::keeps_up(Instant now) const {
 
 void Follower::scan(Stage stage, LogScan::Wanted wanted) {
   stage_ = stage;
-  scan_ = std::make_unique<LogScan>(blobs_, target_.ref, std::move(wanted),
-                                    std::bind_front(&Follower::on_hole, this));
+  const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& contents) {
+    const bool is_freed = contents.pages.end <= target_.header.state.first_page;
+    if (is_freed && stage_ == Stage::finding_start && wanted(contents)) {
+      freed_windows_.add(contents.windows);
+    }
+    return !is_freed && wanted(contents);
+  };
+  scan_ =
+      std::make_unique<LogScan>(blobs_, target_.ref, unless_freed, std::bind_front(&Follower::on_hole, this));
 }
 
 Result<> Follower::take(const Page& page) {
@@ -103,13 +110,14 @@ Result<> Follower::take(const Page& page) {
 Result<> Follower::on_head(const Page& page) {
   target_ = page;
   const PageNumber known = ledger_.header.number;
-  if (!ledger_.head || known >= page.header.number) {
+  if (!ledger_.head || known >= page.header.number || known + 1 < page.header.state.first_page) {
     ledger_ = {};
   } else if (page.header.number - known <= max_lag) {
     read_on();
     return {};
   }
   first_page_ = page.header.number;
+  freed_windows_ = {};
   const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
   scan(Stage::finding_start, [horizon = horizon(), needed](const PageContents& contents) {
     return contents.pages.end > needed || contents.windows.overlaps(TimeRange{horizon, DetectorTime::max()});
@@ -139,13 +147,16 @@ void Follower::start_afresh_from(PageNumber first) {
   ledger_ = {};
   ledger_.has_holes = has_holes;
   ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
+  ledger_.keys.doubt(freed_windows_);
   first_page_ = first;
-  scan(Stage::applying,
-       [first, ungated = target_.header.ungated, run_page = target_.header.state.run_page,
-        configured_page = target_.header.state.configured_page](const PageContents& contents) {
-         return contents.pages.end > first || ungated.overlaps(contents.pages) ||
-                contents.pages.contains(run_page) || contents.pages.contains(configured_page);
-       });
+  const LogState& state = target_.header.state;
+  RangeSet<PageNumber> earlier = target_.header.ungated;
+  for (const PageNumber page : {state.run_page, state.configured_page, state.archived_runs_page}) {
+    earlier.add({page, page + 1});
+  }
+  scan(Stage::applying, [first, earlier](const PageContents& contents) {
+    return contents.pages.end > first || earlier.overlaps(contents.pages);
+  });
 }
 
 Result<> Follower::apply(const Page& page) {
@@ -237,6 +248,9 @@ void Follower::note_settings(const Page& page, const PageBody& body) {
                configured != nullptr && page.header.number >= ledger_.configured_page) {
       ledger_.configured = *configured;
       ledger_.configured_page = page.header.number;
+    } else if (const auto* runs = std::get_if<ArchivedRuns>(&event.what);
+               runs != nullptr && stage_ == Stage::applying) {
+      ledger_.archived_runs = *runs;
     }
   }
 }

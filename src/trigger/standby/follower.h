@@ -27,6 +27,7 @@ struct Ledger {
   RunNumber lacks_settings_of;           ///< The latest run whose start has been looked for in vain.
   std::optional<Configured> configured;  ///< The latest, unless that is lost.
   PageNumber configured_page;
+  ArchivedRuns archived_runs;  ///< The latest that could be read.
   KeyIndex keys;
   TriggerTable unsaved;               ///< With what the log says of them.
   InterimRecords interim;             ///< Of some of those.
@@ -87,6 +88,7 @@ class Follower {
   Stage stage_ = Stage::reading_head;
   /// In a fresh ledger, earlier pages are read only for the run's settings.
   PageNumber first_page_;
+  RangeSet<DetectorTime> freed_windows_;  ///< Of the freed pages that a fresh ledger would have read.
   bool follows_hole_ = false;
   SharedLinks last_awaited_;
   std::unique_ptr<LogScan> scan_;

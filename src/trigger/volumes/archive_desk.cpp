@@ -26,10 +26,12 @@ constexpr uint64_t attempts_of_an_epoch = 1U << 26;
 
 }  // namespace
 
-ArchiveDesk::ArchiveDesk(const TriggerContext& context, LogWriter& log)
+ArchiveDesk::ArchiveDesk(const TriggerContext& context, LogWriter& log,
+                         std::function<void(const ArchivedLog&)> on_archived)
     : world_(context.world),
       config_(context.config),
       log_(log),
+      on_archived_(std::move(on_archived)),
       nodes_(config_.nodes_of(Role::archiver)),
       archivers_(nodes_.size()) {
   for (const Node& node : nodes_) {
@@ -151,8 +153,10 @@ void ArchiveDesk::take(uint32_t archiver, const ArchiveOutcome& outcome) {
     spdlog::error("volume {} of run {} is not freed, although {} has written it: {}",
                   number_of(outcome.volume), run_of(outcome.volume), nodes_[archiver].name,
                   noted.error().message);
-  } else if (task.job.kind != Kind::supplement || state.volumes.freeable != log_.state().volumes.freeable) {
+  } else if (task.job.kind != Kind::supplement || state.volumes.freeable != log_.state().volumes.freeable ||
+             !(outcome.verified.log.pages - state.archived_pages).empty()) {
     log_.change_state() = std::move(state);
+    on_archived_(outcome.verified.log);
   }
 }
 

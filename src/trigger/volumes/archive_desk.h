@@ -15,7 +15,8 @@ namespace pluck {
 /// leader leaves each job with an archiver that says it is at work on it.
 class ArchiveDesk {
  public:
-  ArchiveDesk(const TriggerContext& context, LogWriter& log);
+  ArchiveDesk(const TriggerContext& context, LogWriter& log,
+              std::function<void(const ArchivedLog&)> on_archived);
 
   void on_state(uint32_t archiver, ArchiverState state);
   void on_close(uint32_t archiver) { archivers_[archiver].owes_answer = false; }
@@ -54,6 +55,7 @@ class ArchiveDesk {
   World& world_;
   const Config& config_;
   LogWriter& log_;
+  std::function<void(const ArchivedLog&)> on_archived_;
   std::span<const Node> nodes_;
   std::vector<Archiver> archivers_;
   std::map<VolumeId, Task> tasks_;

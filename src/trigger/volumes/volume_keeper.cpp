@@ -23,7 +23,11 @@ uint64_t room_taken(const JobDone& report) {
 
 VolumeKeeper::VolumeKeeper(const TriggerContext& context, LogWriter& log, RunControl& runs,
                            const RunClock& clock)
-    : context_(context), log_(log), runs_(runs), clock_(clock), desk_(context, log) {}
+    : context_(context),
+      log_(log),
+      runs_(runs),
+      clock_(clock),
+      desk_(context, log, std::bind_front(&RunControl::note_archived_log, &runs)) {}
 
 /// Volumes that were listed before the archive was switched off are still closed and freed.
 Instant VolumeKeeper::step(std::optional<TriggerId> oldest_unsaved) {

@@ -26,9 +26,9 @@ SampleRange window_of(uint64_t trigger) {
 
 /// A run in which each page accepts a trigger and saves the one before, with a pack of its own. A copy of it
 /// is a backup.
-class ArchivedRun {
+class WrittenRun {
  public:
-  ArchivedRun(fs::path folder, uint64_t era) : folder_(std::move(folder)) {
+  WrittenRun(fs::path folder, uint64_t era) : folder_(std::move(folder)) {
     begin_era(era);
     header_.state.run = run;
     header_.state.phase = RunPhase::running;
@@ -178,7 +178,7 @@ class ArchiveTest : public testing::Test {
   }
 
   TemporaryFolder folder_;
-  ArchivedRun log_{folder_.path(), 10};
+  WrittenRun log_{folder_.path(), 10};
 };
 
 TEST_F(ArchiveTest, VolumesOfSeveralErasAreOneRun) {
@@ -191,7 +191,7 @@ TEST_F(ArchiveTest, VolumesOfSeveralErasAreOneRun) {
   const std::vector<RunSummary> runs = open()->runs().value();
   ASSERT_EQ(runs.size(), 1);
   EXPECT_EQ(runs[0].saved, 741);
-  EXPECT_EQ(runs[0].stopped_at, ArchivedRun::stopped_at);
+  EXPECT_EQ(runs[0].stopped_at, WrittenRun::stopped_at);
   EXPECT_EQ(runs[0].lacks, "");
 }
 
@@ -253,23 +253,23 @@ TEST_F(ArchiveTest, ADamagedLastPageCostsNoRecord) {
   const std::unique_ptr<Archive> archive = open();
   const RunWatch watch = RunWatch::open(*archive, run).value();
   EXPECT_EQ(watch.losses().in_words(), "log page 23");
-  EXPECT_EQ(watch.livetime().span.end, ArchivedRun::stopped_at);
+  EXPECT_EQ(watch.livetime().span.end, WrittenRun::stopped_at);
 }
 
 TEST_F(ArchiveTest, HistoriesThatPartWithinARunAreToldApartAndShareTheirPast) {
   log_.add_volume(10);
-  ArchivedRun restored = log_;
+  WrittenRun restored = log_;
   log_.add_volume(10);
   log_.add_volume(10, true);
   restored.begin_era(20);
   restored.add_volume(5, true);
-  ArchivedRun stranger(folder_.path(), 30);
+  WrittenRun stranger(folder_.path(), 30);
   stranger.add_volume(3, true);
 
   EXPECT_THAT(read().error,
               AllOf(HasSubstr(log_.origin()), HasSubstr(restored.origin()), HasSubstr(stranger.origin())));
   EXPECT_EQ(open()->runs().value().size(), 3);
-  for (const ArchivedRun* chosen : {&log_, &restored, &stranger}) {
+  for (const WrittenRun* chosen : {&log_, &restored, &stranger}) {
     EXPECT_EQ(read({}, chosen->origin()).whole, numbers(1, chosen->saved()));
     EXPECT_EQ(read({}, chosen->origin()).error, "");
   }
@@ -277,7 +277,7 @@ TEST_F(ArchiveTest, HistoriesThatPartWithinARunAreToldApartAndShareTheirPast) {
 
 TEST_F(ArchiveTest, ADamagedManifestDoesNotHandItsRunToAnotherCluster) {
   overwrite(log_.add_volume(10, true) / manifest_file_name, 200, 1);
-  ArchivedRun(folder_.path(), 30).add_volume(3, true);
+  WrittenRun(folder_.path(), 30).add_volume(3, true);
   EXPECT_THAT(read().error, HasSubstr("several runs 1"));
   EXPECT_THAT(read({}, log_.origin()).error, HasSubstr("manifest.json"));
 }
@@ -287,7 +287,7 @@ TEST_F(ArchiveTest, WhateverIsMissingOrDamagedEachRecordIsRightOrNamedAndSoundVo
     SCOPED_TRACE(seed);
     std::mt19937 dice(seed);
     fs::remove_all(run_path(folder_.path(), run));
-    ArchivedRun log(folder_.path(), 10);
+    WrittenRun log(folder_.path(), 10);
     RangeSet<uint64_t> sound;
     for (uint32_t left = 1 + dice() % 5; left-- > 0;) {
       const uint64_t first = log.saved() + 1;

@@ -43,6 +43,24 @@ TEST_F(FollowerTest, ALedgerThatIsFarBehindIsKeptIfAFreshOneTakesMorePages) {
   }
 }
 
+/// Their times are recent, as they are after a clock has been set back.
+TEST_F(FollowerTest, FreedPagesAreNotReadAndTheirDecisionsAreNotTakenForNew) {
+  write(3);
+  catch_up();
+  const Accepted freed = FakeLog::accepted(++accepted_, samples(5'000'000, 5'000'010));
+  log_.write({.accepted = {freed}});
+  for (const LabelledBlob& page : log_.blobs.pages) {
+    log_.blobs.blobs[page.ref.id] = {};
+  }
+  log_.first_page = log_.blobs.pages.back().label.page + 1;
+  write(20);
+  catch_up();
+  Ledger ledger = follower_.take_ledger();
+  EXPECT_FALSE(ledger.has_holes);
+  EXPECT_FALSE(ledger.keys.rules_out(DecisionId::of(freed.decision)));
+  EXPECT_TRUE(ledger.keys.rules_out(DecisionId::of(FakeLog::accepted(0, samples(0, 10)).decision)));
+}
+
 TEST_F(FollowerTest, ItDoesNotKeepUpByReachingAHeadThatIsLongOutOfDate) {
   write(10);
   EXPECT_FALSE(follower_.keeps_up(now_));

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "blob/blob_source.h"
+#include "core/lifetime.h"
+#include "format/page.h"
+
+namespace pluck {
+
+/// The archived pages of all runs, for a Machine: no call blocks. Callbacks come from inside step(), and
+/// those for a folder that hangs come with an error. This one has no pages.
+class PageArchive {
+ public:
+  virtual ~PageArchive() = default;
+
+  /// The state tells the folders, and whose volumes count.
+  virtual void get(const LogState& state, const BlobRef& page, PageNumber number,
+                   BlobSource::GetCallback done);
+  virtual void find_newest(const LogState& state, PageNumber end, BlobSource::FindCallback done);
+  /// Says whether it has called anything back.
+  virtual bool step();
+
+ protected:
+  void soon(std::function<void()> work) { due_.push_back(std::move(work)); }
+
+ private:
+  std::vector<std::function<void()>> due_;
+};
+
+/// The log with its freed prefix. A freed page that the archive does not give counts as lost, so nobody waits
+/// for a folder that this host may never see.
+class WholeLog final : public BlobSource {
+ public:
+  /// `committed` is kept up to date by its owner.
+  WholeLog(BlobSource& nodes, PageArchive& archive, const LogState& committed)
+      : nodes_(nodes), archive_(archive), committed_(committed) {}
+
+  void get(const BlobRef& ref, Read read, GetCallback done) override {
+    nodes_.get(ref, std::move(read), std::move(done));
+  }
+  void get_page(const BlobRef& ref, PageNumber number, PageCallback done) override;
+  void find_page(const PageSearch& search, FindCallback done) override;
+  void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) override {
+    nodes_.check_copies(ref, patience, std::move(done));
+  }
+
+ private:
+  bool is_freed(PageNumber page) const { return page != PageNumber{} && page < committed_.first_page; }
+
+  BlobSource& nodes_;
+  PageArchive& archive_;
+  const LogState& committed_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck

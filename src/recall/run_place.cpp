@@ -1,0 +1,91 @@
+#include "recall/run_place.h"
+
+#include <fmt/ranges.h>
+
+#include "log/archive_places.h"
+#include "log/hole.h"
+#include "recall/listed_eras.h"
+
+namespace pluck {
+namespace {
+
+DueVolumes due_volumes(const LogState& state, RunNumber run) {
+  const auto is_its = [run](const LoggedVolume& volume) { return run_of(volume.id) == run; };
+  if (has_stopped(state, run) && std::ranges::none_of(state.volumes.waiting, is_its)) {
+    return std::nullopt;
+  }
+  const VolumeId zero = volume_id(run, 0);
+  RangeSet<uint64_t> numbers;
+  for (const Range<VolumeId> archived : state.volumes.archived.ranges) {
+    if (const auto own = archived & Range<VolumeId>{zero + 1, volumes_of(run).end}; !own.empty()) {
+      numbers.add({own.begin - zero, own.end - zero});
+    }
+  }
+  return numbers;
+}
+
+}  // namespace
+
+bool RunPlace::has_any(const std::function<void()>& look) const {
+  const auto has_own = [this](const FolderSearch& search) {
+    return search.volumes && std::ranges::any_of(*search.volumes, is_own);
+  };
+  // The newest of an era may be of a history that was given up.
+  const auto has_others = [](const FolderSearch& search) {
+    return search.volumes && !search.volumes->empty();
+  };
+  const std::vector<FolderSearch> newest = search_folders(folders, run, patience, look, SearchDepth::newest);
+  return std::ranges::any_of(newest, has_own) ||
+         (std::ranges::any_of(newest, has_others) &&
+          std::ranges::any_of(search_folders(folders, run, patience, look), has_own));
+}
+
+InArchive in_archive(std::shared_ptr<const RunPlace> place) {
+  const std::vector<std::string> folders(place->folders.begin(), place->folders.end());
+  if (folders.empty()) {
+    return {std::move(place), "an archive",
+            [] { return "the log has forgotten its folders; give one with --archive"; }};
+  }
+  return {place, fmt::format("the archive in {}", fmt::join(folders, " and ")),
+          [place] { return place->take_stock().lacks(); }};
+}
+
+std::shared_ptr<RunPlace> place_in_history(const LogState& state, RunNumber run) {
+  auto place = std::make_shared<RunPlace>();
+  place->run = run;
+  if (const ArchivePlace* logged = place_of(state, run)) {
+    std::ranges::transform(logged->folders, std::back_inserter(place->folders), &ArchiveFolder::path);
+    std::ranges::sort(place->folders);
+  }
+  // Version 1 gave neither a cluster nor a run an identity.
+  place->is_own = [lineage = state.lineage](const FoundVolume& volume) {
+    return volume.manifest &&
+           (volume.name.cluster == ClusterId{} ? lineage.id_of(volume.name.run) == RunId{}
+                                               : may_include(lineage, volume.manifest->run.position()));
+  };
+  place->as_of = state.lineage.position({});
+  place->pages = state.archived_pages;
+  place->first_page = state.first_page;
+  return place;
+}
+
+std::shared_ptr<InArchive> locate_archived(const Head& head, RunNumber run, Duration patience) {
+  const LogState& state = head.state;
+  if (place_of(state, run) == nullptr && !state.archived.contains(run) &&
+      !state.volumes.archived.overlaps(volumes_of(run))) {
+    return nullptr;
+  }
+  const DueVolumes due = due_volumes(state, run);
+  const std::shared_ptr<RunPlace> place = place_in_history(state, run);
+  place->patience = patience;
+  place->as_of.place = head.place;
+  place->take_stock = [folders = place->folders, run, patience, lineage = state.lineage, due] {
+    const std::vector<FolderSearch> searches = search_folders(folders, run, patience, [] {});
+    return take_stock(own_candidate(candidates_among(searches), lineage), searches, due);
+  };
+  auto archive = std::make_shared<InArchive>(in_archive(place));
+  archive->is_whole = !due;
+  return archive;
+}
+
+}  // namespace pluck

@@ -1,0 +1,216 @@
+#include "recall/volume_shelf.h"
+
+#include <numeric>
+#include <ranges>
+
+namespace pluck {
+namespace {
+
+constexpr size_t max_open_volumes = 16;
+constexpr size_t max_shelves = 64;
+/// A scan reads its pages ahead of its packs, and a record may be saved in the next volume's pages.
+constexpr size_t near_volumes = 2;
+
+}  // namespace
+
+std::optional<size_t> last_begun_by(PageNumber page, size_t count,
+                                    absl::FunctionRef<std::optional<PageNumber>(size_t)> beginning_of) {
+  std::optional<size_t> last;
+  for (Range<size_t> left{0, count}; !left.empty();) {
+    const size_t middle = std::midpoint(left.begin, left.end);
+    size_t next = middle;
+    std::optional<PageNumber> beginning;
+    while (!beginning && next < left.end) {
+      beginning = beginning_of(next++);
+    }
+    if (beginning && *beginning <= page) {
+      last = next - 1;
+      left.begin = next;
+    } else {
+      left.end = middle;
+    }
+  }
+  return last;
+}
+
+void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
+  if (place == place_) {
+    return;
+  }
+  std::vector<Volume> earlier = std::exchange(volumes_, {});
+  if (place_ && place_->as_of.era != place->as_of.era) {
+    earlier.clear();
+  }
+  place_ = place;
+  open_.clear();
+  std::vector<VolumeName> names;
+  std::ranges::transform(place->loose, std::back_inserter(names), &FoundVolume::name);
+  if (names.empty()) {
+    names = volumes_of(folder_, place->run).value_or(names);
+  }
+  std::ranges::stable_sort(names, {}, &VolumeName::number);
+  for (const VolumeName& name : names) {
+    if (volumes_.empty() || volumes_.back().number() != name.number) {
+      volumes_.emplace_back();
+    }
+    volumes_.back().names.push_back(name);
+  }
+  for (Volume& known : earlier) {
+    const auto same = std::ranges::lower_bound(volumes_, known.number(), {}, &Volume::number);
+    if (known.outline && same != volumes_.end() && same->names == known.names) {
+      *same = std::move(known);
+    }
+  }
+}
+
+std::vector<FoundVolume> VolumeShelf::load(const Volume& volume) const {
+  std::vector<FoundVolume> found;
+  std::ranges::copy_if(place_->loose, std::back_inserter(found),
+                       [&](const FoundVolume& each) { return each.name.number == volume.number(); });
+  for (const VolumeName& name : found.empty() ? volume.names : std::span<const VolumeName>()) {
+    found.emplace_back(folder_, volume_path(folder_, name), name, load_volume_manifest(folder_, name));
+  }
+  std::erase_if(found, [this](const FoundVolume& each) { return !each.manifest || !place_->is_own(each); });
+  return found;
+}
+
+VolumeShelf::Outline VolumeShelf::outline_of(std::span<const FoundVolume> found) {
+  const VolumeManifest& first = *found.front().manifest;
+  Outline outline{first.pages, first.run.head, first.is_last()};
+  for (const FoundVolume& volume : found) {
+    outline.is_ambiguous = outline.is_ambiguous || volume.name.era != first.name.era;
+    outline.pages.begin = std::min(outline.pages.begin, volume.manifest->pages.begin);
+    for (const VolumeFile& file : volume.manifest->files) {
+      for (const BlobSpan& span : file.spans) {
+        Range<uint64_t>& all = outline.serials.try_emplace(span.writer, span.first, span.first).first->second;
+        all = {std::min(all.begin, span.first), std::max(all.end, span.last + 1)};
+      }
+    }
+  }
+  return outline;
+}
+
+FolderReader& VolumeShelf::open(Volume& volume) {
+  if (const auto known = std::ranges::find(open_, volume.number(), &OpenVolume::number);
+      known != open_.end()) {
+    open_.splice(open_.begin(), open_, known);
+    return known->reader;
+  }
+  std::vector<FoundVolume> found = load(volume);
+  volume.was_read = true;
+  volume.outline = found.empty() ? std::nullopt : std::optional(outline_of(found));
+  if (open_.size() == max_open_volumes) {
+    open_.pop_back();
+  }
+  return open_.emplace_front(volume.number(), std::move(found), files_).reader;
+}
+
+const std::optional<VolumeShelf::Outline>& VolumeShelf::outline(Volume& volume) {
+  if (!volume.was_read) {
+    open(volume);
+  }
+  return volume.outline;
+}
+
+std::optional<size_t> VolumeShelf::volume_with(PageNumber page) {
+  return last_begun_by(page, volumes_.size(), [this](size_t place) {
+    const std::optional<Outline>& known = outline(volumes_[place]);
+    return known ? std::optional(known->pages.begin) : std::nullopt;
+  });
+}
+
+bool VolumeShelf::any_holder(const Sought& sought, absl::FunctionRef<bool(FolderReader&)> is_enough) {
+  const size_t nearest = sought.near == PageNumber{} ? volumes_.size() : volume_with(sought.near).value_or(0);
+  const auto does = [&](size_t place, size_t distance) {
+    if (place >= volumes_.size() ||
+        (!volumes_[place].was_read && distance > near_volumes && !sought.is_thorough)) {
+      return false;
+    }
+    const std::optional<Outline>& known = outline(volumes_[place]);
+    const BlobId& id = sought.ref.id;
+    return known && known->serials.contains(id.writer) && known->serials.at(id.writer).contains(id.serial) &&
+           is_enough(open(volumes_[place]));
+  };
+  for (size_t distance = 0; distance <= volumes_.size(); ++distance) {
+    if ((distance <= nearest && does(nearest - distance, distance)) ||
+        (distance > 0 && does(nearest + distance, distance))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<Bytes> VolumeShelf::read(const Sought& sought) {
+  const BlobRef& ref = sought.ref;
+  const bool is_part = sought.range != ByteRange{0, ref.size};
+  const BlobSource::Read read = is_part ? BlobSource::Read{sought.range, [](const Bytes&) { return true; }}
+                                        : BlobSource::Read::whole(ref);
+  Result<Bytes> best = loss("the archive has no good copy");
+  any_holder(sought, [&](FolderReader& reader) {
+    const Result<> whole = is_part && sought.checks_whole ? reader.check_whole(ref) : Result<>();
+    if (Result<Bytes> bytes = whole.and_then([&] { return reader.read(ref, read); }); !is_lost(bytes)) {
+      best = std::move(bytes);
+    }
+    return best.has_value();
+  });
+  return best;
+}
+
+Result<Page> VolumeShelf::read_page(const BlobRef& ref, PageNumber number) {
+  return read({ref, {0, ref.size}, number}).and_then(std::bind_front(parse_page, ref));
+}
+
+bool VolumeShelf::lists(const Sought& sought) {
+  return any_holder(sought, [&](FolderReader& reader) { return reader.lists(sought.ref); });
+}
+
+Result<std::optional<Page>> VolumeShelf::newest_page(Range<PageNumber> pages) {
+  std::optional<Page> newest;
+  const std::optional<size_t> last = pages.empty() ? std::nullopt : volume_with(pages.end - 1);
+  for (Volume& volume : std::span(volumes_).first(last ? *last + 1 : 0) | std::views::reverse) {
+    const std::optional<Outline>& known = outline(volume);
+    if (known && known->pages.end <= pages.begin) {
+      break;
+    }
+    Result<std::optional<Page>> found = open(volume).newest_page(pages);
+    PLUCK_TRY(found);
+    if (std::optional<Page>& page = *found) {
+      pages.begin = page->header.number + 1;
+      newest = std::move(page);
+    }
+  }
+  return newest;
+}
+
+std::optional<PageNumber> VolumeShelf::first_page() {
+  for (Volume& volume : volumes_) {
+    if (const std::optional<Outline>& known = outline(volume)) {
+      return known->pages.begin;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<VolumeShelf::Sought> VolumeShelf::last_page_if_beside(PageNumber page) {
+  if (volumes_.empty()) {
+    return std::nullopt;
+  }
+  const std::optional<Outline>& first = outline(volumes_.front());
+  const std::optional<Outline>& last = outline(volumes_.back());
+  const bool is_before = volumes_.front().number() == 1 && first && page < first->pages.begin;
+  if (!last || last->is_ambiguous || !(is_before || (last->is_last && page >= last->pages.end))) {
+    return std::nullopt;
+  }
+  return Sought{last->head, {0, last->head.size}, last->pages.end - 1};
+}
+
+VolumeShelf& Shelves::of(const std::shared_ptr<const RunPlace>& place) {
+  if (shelves_.size() == max_shelves && !shelves_.contains(place->run)) {
+    shelves_.clear();
+  }
+  VolumeShelf& shelf = shelves_.try_emplace(place->run, folder_, files_).first->second;
+  shelf.turn_to(place);
+  return shelf;
+}
+
+}  // namespace pluck

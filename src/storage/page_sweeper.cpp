@@ -1,0 +1,86 @@
+#include "storage/page_sweeper.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration sweep_interval = 250ms;
+constexpr Duration pause_within_sweep = 5ms;
+/// They share their syncs with the pages that commits wait for.
+constexpr size_t pages_moved_at_once = 4;
+constexpr uint64_t always_moved_bytes = 128U << 10;
+
+/// Whether all that it holds is known, and some of that is freed.
+bool is_swept(const Segment& segment) {
+  return segment.freed_pages > 0 && !segment.suspect && !segment.unreadable;
+}
+
+}  // namespace
+
+Instant PageSweeper::step(absl::FunctionRef<bool(uint64_t)> has_room) {
+  const StorageOrders& orders = orders_.current();
+  if (!orders_.is_confirmed() || orders_.stamped().page < orders.first_page) {
+    return never;
+  }
+  if (world_.now() < next_sweep_) {
+    return next_sweep_;
+  }
+  const bool is_done = inventory_.free_pages({orders.as_of.epoch, orders.first_page});
+  if (orders.first_page == PageNumber{}) {
+    return never;
+  }
+  if (is_done && moving_ == 0) {
+    if (to_move_.empty()) {
+      forget_empty_segments();
+      choose_pages_to_move(has_room);
+    }
+    for (size_t begun = 0; begun < pages_moved_at_once && !to_move_.empty(); ++begun) {
+      const BlobId page = to_move_.front();
+      to_move_.pop_front();
+      move(page);
+    }
+  }
+  next_sweep_ = world_.now() + (is_done && to_move_.empty() ? sweep_interval : pause_within_sweep);
+  return next_sweep_;
+}
+
+void PageSweeper::forget_empty_segments() {
+  std::vector<SegmentId> empty;
+  for (const auto& [id, segment] : inventory_.segments()) {
+    if (is_swept(segment) && segment.copies == 0 && !writer_.is_open(id)) {
+      empty.push_back(id);
+    }
+  }
+  for (const SegmentId id : empty) {
+    inventory_.forget_emptied(id);
+    on_emptied_();
+  }
+}
+
+void PageSweeper::choose_pages_to_move(absl::FunctionRef<bool(uint64_t)> has_room) {
+  const auto sparse = std::ranges::find_if(inventory_.segments(), [&](const auto& entry) {
+    const Segment& segment = entry.second;
+    if (!is_swept(segment) || writer_.is_open(entry.first)) {
+      return false;
+    }
+    const uint64_t kept = segment.size * segment.copies / (segment.copies + segment.freed_pages);
+    return kept <= std::max(segment.size / 2, always_moved_bytes) && has_room(kept);
+  });
+  if (sparse != inventory_.segments().end()) {
+    inventory_.for_each_in(sparse->first, [this](const BlobId& page) { to_move_.push_back(page); });
+  }
+}
+
+/// The old copy counts until the new one is synced.
+void PageSweeper::move(const BlobId& page) {
+  ++moving_;
+  reader_.read_checked(page, [this](const Result<std::optional<CopyReader::Checked>>& copy) {
+    const auto done = [this](bool /*is_stored*/) { --moving_; };
+    if (const std::optional<CopyReader::Checked> sound = copy.value_or(std::nullopt)) {
+      writer_.write(sound->entry, sound->blob, done);
+    } else {
+      done(false);
+    }
+  });
+}
+
+}  // namespace pluck
