@@ -265,7 +265,7 @@ TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
   }
   run();
   ASSERT_EQ(output_.records.size(), 1);
-  const std::vector<ListedPacks>& lists = output_.records[0].lists;
+  const PackLists& lists = output_.records[0].lists;
   EXPECT_EQ(lists.at(0).count, 2 * jobs[ModuleId{0}]);
   EXPECT_EQ(lists.at(0).list->back().blob.size, 7);
   EXPECT_EQ(lists.at(1).count, jobs[ModuleId{2}]);
