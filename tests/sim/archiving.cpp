@@ -58,12 +58,13 @@ void require_all_archived(Trial& trial) {
            state.volumes.freed == state.volumes.freeable && trial.answers.open_commands() == 0;
   };
   const auto is_empty = [&] {
-    return trial.deletions.pack_files() == 0 || !trial.ledger.state().volumes.lacking().empty();
+    return trial.deletions.pack_files().empty() || !trial.ledger.state().volumes.lacking().empty();
   };
   if (trial.await("every volume to be archived", is_done, 60s) &&
       trial.await("the disks to be free of packs", is_empty)) {
     trial.deletions.check_orders();
   }
+  trial.loop.trace("the packs that are left: {}", fmt::join(trial.deletions.pack_files(), ", "));
 }
 
 }  // namespace pluck::sim

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "records/record.h"
+#include "storage/segment_format.h"
 
 namespace pluck::sim {
 
@@ -74,11 +75,16 @@ void DeletionChecker::check_removal(StorageId node, const std::string& file,
   });
 }
 
-size_t DeletionChecker::pack_files() const {
-  size_t files = 0;
+std::vector<std::string> DeletionChecker::pack_files() const {
+  const StorageOrders orders{ledger_.state().lineage};
+  std::vector<std::string> files;
   for (const Node& node : config_.nodes_of(Role::storage)) {
-    files += std::ranges::count_if(cluster_.disk(StorageId{node.index}).files,
-                                   [](const auto& file) { return file.first.starts_with("run"); });
+    for (const auto& [file, contents] : cluster_.disk(StorageId{node.index}).files) {
+      const std::optional<SegmentName> name = SegmentName::parse(file);
+      if (name && name->run && orders.means(*name->run, name->run_id)) {
+        files.push_back(fmt::format("{}/{} of {} bytes", node.name, file, contents.bytes.size()));
+      }
+    }
   }
   return files;
 }

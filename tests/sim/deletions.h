@@ -17,8 +17,9 @@ class DeletionChecker {
   void on_commit();
   /// For every record so far.
   void check_orders();
-  /// The files of packs on all disks.
-  size_t pack_files() const;
+  /// The files of packs on all disks, but for those of a run whose start was never committed. No order names
+  /// that run (S6).
+  std::vector<std::string> pack_files() const;
 
  private:
   void check_third_copy(const FreedPacks& ordered);

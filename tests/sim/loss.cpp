@@ -1,7 +1,6 @@
 #include "sim/loss.h"
 
 #include <cstring>
-#include <ranges>
 
 #include "log/reserve.h"
 #include "sim/workload.h"
@@ -120,8 +119,12 @@ void Loss::check_dropped() {
 
 void Loss::note_what_no_disk_has() {
   std::set<BlobId> left;
-  std::ranges::copy(trial_.cluster.archive->both[0].blobs | std::views::keys,
-                    std::inserter(left, left.end()));
+  // A leader looks in the archive only for what has been freed.
+  for (const auto& [id, blob] : trial_.cluster.archive->both[0].blobs) {
+    if (blob.name.label.kind == BlobKind::pack || blob.name.label.page < trial_.ledger.state().first_page) {
+      left.insert(id);
+    }
+  }
   for (const Node& node : trial_.config.nodes_of(Role::storage)) {
     for (const auto& [file, contents] : trial_.cluster.disk(StorageId{node.index}).files) {
       std::ranges::copy_if(blobs_in(file, contents), std::inserter(left, left.end()), [&](const BlobId& id) {

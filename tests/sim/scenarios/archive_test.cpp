@@ -77,7 +77,7 @@ TEST_P(Archiving, NothingIsFreedWhileTheLogHasOnlyTwoOfThreeNodes) {
   trial.run_for(5s);
   EXPECT_TRUE(is_wholly_archived(trial.ledger.state(), RunNumber{1}));
   EXPECT_FALSE(is_freed(trial, trigger));
-  EXPECT_GT(trial.deletions.pack_files(), 0);
+  EXPECT_GT(trial.deletions.pack_files().size(), 0);
   require_all_archived(trial);
 }
 
@@ -108,7 +108,7 @@ TEST_P(Archiving, ALostPackPinsNothingAndIsKeptWhenItComesBackUntilItIsArchived)
   answered(trial.submit(decision()));
   carry_out(SetPhase{RunNumber{1}, RunPhase::stopped});
   trial.faults.heal();
-  trial.await("the rest to be freed", [&] { return trial.deletions.pack_files() == 0; });
+  trial.await("the rest to be freed", [&] { return trial.deletions.pack_files().empty(); });
   EXPECT_FALSE(volumes(trial).lacking().empty());
 
   trial.faults.trouble_archive(failing, 1h);
@@ -134,7 +134,7 @@ TEST_P(Archiving, ThePacksThatALostPageNamesStayUntilItComesBack) {
   trial.faults.heal();
   require_all_archived(trial);
   EXPECT_FALSE(volumes(trial).lacking().empty());
-  EXPECT_GT(trial.deletions.pack_files(), 0);
+  EXPECT_GT(trial.deletions.pack_files().size(), 0);
 
   trial.faults.crash(trial.node(Role::storage, 0), 10ms);
   trial.cluster.disk(StorageId{0}).roll_back(intact);
