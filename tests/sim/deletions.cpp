@@ -81,7 +81,8 @@ std::vector<std::string> DeletionChecker::pack_files() const {
   for (const Node& node : config_.nodes_of(Role::storage)) {
     for (const auto& [file, contents] : cluster_.disk(StorageId{node.index}).files) {
       const std::optional<SegmentName> name = SegmentName::parse(file);
-      if (name && name->run && orders.means(*name->run, name->run_id)) {
+      if (name && name->run && orders.means(*name->run, name->run_id) &&
+          !ledger_.state().skipped.contains(*name->run)) {
         files.push_back(fmt::format("{}/{} of {} bytes", node.name, file, contents.bytes.size()));
       }
     }

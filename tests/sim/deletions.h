@@ -17,8 +17,8 @@ class DeletionChecker {
   void on_commit();
   /// For every record so far.
   void check_orders();
-  /// The files of packs on all disks, but for those of a run whose start was never committed. No order names
-  /// that run (S6).
+  /// The files of packs on all disks. It leaves out runs whose start was never committed or was given up,
+  /// since no order may name those (S6).
   std::vector<std::string> pack_files() const;
 
  private:
