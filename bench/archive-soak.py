@@ -142,7 +142,10 @@ class Soak:
 
     def print_trends(self) -> None:
         status = self.cluster.objects("status")[0]
-        memory = sum(private_megabytes(node["pid"]) for node in self.cluster.objects("nodes") if node["pid"])
+        memory = 0.0
+        for node in self.cluster.objects("nodes"):
+            with contextlib.suppress(OSError, StopIteration):  # It is not running.
+                memory += private_megabytes(node["pid"])
         lookup = self.cluster.seconds("get", "--run", 1, "--json", 1 + status["archived"] // 2)
         figures = [self.fillings(), status["archive"]["lag_s"], self.fullest, memory, lookup * 1e3]
         logs = megabytes_in(self.options.folder, "state/logs/*")

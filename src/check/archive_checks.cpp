@@ -35,7 +35,10 @@ Findings check_archive(const Config& config, const Host* host) {
   const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
   const std::optional<ArchiveLag> lag = status ? archive_lag(*status, config) : std::nullopt;
   Findings findings;
-  if (host != nullptr && std::ranges::count(host->nodes(), Role::archiver, &Node::role) > 0) {
+  const auto is_silent_archiver = [&](const Node* node) {
+    return node->role == Role::archiver && (!lag || !status->reports.at(node->id.value));
+  };
+  if (host != nullptr && std::ranges::any_of(host->nodes(), is_silent_archiver)) {
     const auto look =
         look_at_folders(config, lag ? log_state(*status)->volumes.folders : std::vector<ArchiveFolder>());
     findings.push_back({topic, look ? Verdict::ok : Verdict::fault,

@@ -5,8 +5,8 @@
 
 namespace pluck {
 
-/// The folders of `[archive]` as this host sees them, if it has an archiver, and then what a cluster that is
-/// up says of them. `host` may be null.
+/// What the cluster says of the folders of `[archive]`. It looks at them itself only in place of this host's
+/// archiver, since a mount may hang. `host` may be null.
 Findings check_archive(const Config& config, const Host* host);
 
 }  // namespace pluck

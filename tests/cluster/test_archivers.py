@@ -177,6 +177,7 @@ def test_a_full_folder_frees_nothing_and_a_hanging_one_holds_up_no_restart(confi
     # No signal ends a process that writes to a frozen filesystem.
     with disk.frozen():
         wait_for_alarm(cluster, "hangs")
+        assert "hangs" in cluster.pluck("check", expect=1).stdout
         cluster.down()
         cluster.up()
     finish(cluster, pair)
