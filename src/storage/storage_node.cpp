@@ -257,9 +257,7 @@ class StorageNode final : public Machine {
 
   void put(Peer peer, const PutBlob& put, const Bytes& blob) {
     const auto reply = [this, peer, put](bool stored) {
-      if (put.restores) {
-        restoring_.erase(put.id);
-      }
+      being_written_.erase(put.id);
       const StorageOutcome otherwise = is_released(put) ? StorageOutcome::released : StorageOutcome::no;
       world_.send(peer, PutDone{put.request, stored ? StorageOutcome::yes : otherwise, load()});
     };
@@ -295,9 +293,7 @@ class StorageNode final : public Machine {
     } else {
       // A blob that is here already is written again, since the copy may have gone bad unnoticed.
       const bool is_page = put.label.kind != BlobKind::pack;
-      if (put.restores) {
-        restoring_.insert(put.id);
-      }
+      being_written_.insert(put.id);
       if (put.restores && is_page) {
         space_.note_restored_page(blob.size());
       }
@@ -314,7 +310,7 @@ class StorageNode final : public Machine {
 
   /// Both of the other holders send a blob that this node lacks.
   bool is_second_offer(const PutBlob& put) const {
-    return put.restores && (restoring_.contains(put.id) || inventory_.segment_of(put.id));
+    return put.restores && (being_written_.contains(put.id) || inventory_.segment_of(put.id));
   }
 
   template <class Request>
@@ -550,7 +546,7 @@ class StorageNode final : public Machine {
   Instant next_sharing_review_{};
   Instant next_release_ = never;      ///< While there may be more to release.
   std::optional<Repair> repair_;      ///< Once its folder has been confirmed.
-  std::set<BlobId> restoring_;        ///< The blobs from repair that are being written.
+  std::set<BlobId> being_written_;    ///< Taken, and not yet answered.
   std::set<StorageId> once_retired_;  ///< By any orders since the start.
   std::set<Peer> listeners_;
   /// The leader that awaits an allocation, and when its heartbeat must be answered.

@@ -34,6 +34,19 @@ TEST(SingleCopyBlobs, IsZeroUnderLoad) {
   EXPECT_EQ(storage.total("restored_blobs_total"), 0);
 }
 
+TEST(SingleCopyBlobs, ThoseThatASlowDiskIsStillWritingAreNotWrittenAgain) {
+  SimulatedStorage storage("ab");
+  storage.put(pack_of(1), 100);
+  storage.loop.run_for(3s);
+  storage.disks[1].conditions.hung = true;
+  storage.start_put(pack_of(1), 100);
+  storage.loop.run_for(4500ms);
+  storage.disks[1].conditions.hung = false;
+  storage.loop.run_for(10s);
+  EXPECT_EQ(storage.total("restored_blobs_total"), 0);
+  EXPECT_TRUE(storage.all_on_two_disks());
+}
+
 TEST(SingleCopyBlobs, CountsTheBlobsOfADeadOrFrozenNode) {
   SimulatedStorage storage;
   put_packs(storage, 100);
