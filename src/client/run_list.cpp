@@ -184,6 +184,8 @@ class RunLister {
       summary.stopped_at = kept.stopped_at;
       summary.saved = kept.saved;
       summary.incomplete = kept.incomplete;
+      summary.comment = kept.comment;
+      summary.windows = kept.windows;
     }
   }
 
@@ -218,6 +220,29 @@ class RunLister {
   std::map<RunNumber, Run> runs_;
 };
 
+/// From the catalog, so it may be wider than the truth.
+Result<TimeRange> windows_of(Client& client, RunNumber run) {
+  const Result<Head> head = client.readable_head();
+  PLUCK_TRY(head);
+  const RangeSet<TriggerId> own{{{trigger_id(run, 0), trigger_id(run + 1, 0)}}};
+  RangeSet<DetectorTime> windows;
+  const auto note_unless_mixed = [&](const PageContents& pages) {
+    if (!own.overlaps(pages.accepted)) {
+      return false;
+    }
+    if (pages.pages.size() > 1 && pages.pages.end > head->state.first_page &&
+        !(pages.accepted - own).empty()) {
+      return true;
+    }
+    windows.add(pages.windows);
+    return false;
+  };
+  PLUCK_TRY(client.read_pages(
+      {.head = head->page}, {}, note_unless_mixed, [](const Page& /*page*/, const PageBody& /*body*/) {},
+      [&](const Hole& hole) { windows.add(hole.contents.windows); }));
+  return windows.empty() ? TimeRange{} : TimeRange{windows.ranges.front().begin, windows.ranges.back().end};
+}
+
 }  // namespace
 
 Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs) {
@@ -244,7 +269,11 @@ Result<ArchivedRun> sum_up(Client& client, RunNumber run) {
     return failure("there is no run {}", run);
   }
   const RunSummary& summary = summaries->front();
-  return ArchivedRun{run, summary.started_at, summary.stopped_at, summary.saved, summary.incomplete};
+  return windows_of(client, run).map([&](TimeRange windows) {
+    return ArchivedRun{run,           summary.started_at, summary.stopped_at,
+                       summary.saved, summary.incomplete, summary.comment,
+                       windows};
+  });
 }
 
 }  // namespace pluck

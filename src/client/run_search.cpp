@@ -14,7 +14,7 @@ RangeSet<RunNumber> runs_in(const PageContents& pages) {
   return runs;
 }
 
-/// Of runs whose pages are all on the storage nodes, those that the log's catalog rules out. It reads a few
+/// Those of the runs that the catalog rules out, and that have no archived volume. It reads a few
 /// pages for each of the others.
 Result<RangeSet<RunNumber>> rule_out(Reader& reader, RangeSet<RunNumber> runs, const RecordQuery& query) {
   if (runs.empty()) {
@@ -29,6 +29,11 @@ Result<RangeSet<RunNumber>> rule_out(Reader& reader, RangeSet<RunNumber> runs, c
       },
       [&](const Page& page, const PageBody& /*body*/) { runs = runs - runs_in(page.header.contents); },
       [&](const Hole& hole) { runs = runs - runs_in(hole.contents); }));
+  const Result<Head> head = reader.head_for(*latest);
+  PLUCK_TRY(head);
+  for (const Range<VolumeId> archived : head->state.volumes.archived.ranges) {
+    runs.remove({run_of(archived.begin), run_of(archived.end - 1) + 1});
+  }
   return runs;
 }
 

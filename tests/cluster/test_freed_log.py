@@ -54,7 +54,7 @@ def test_a_runs_log_goes_once_that_of_all_earlier_runs_can_and_reads_as_before(r
     cluster.stop_run()
     cluster.start_run()
     save(cluster, "rolled")
-    cluster.runs.append(int(cluster.pluck("run", "roll").stdout))
+    cluster.runs.append(int(cluster.pluck("run", "roll", "--comment", "the last").stdout))
     save(cluster, "last")
     cluster.stop_run()
     pair, daq = folders(cluster), pluck.Cluster(cluster.config)
@@ -65,6 +65,7 @@ def test_a_runs_log_goes_once_that_of_all_earlier_runs_can_and_reads_as_before(r
         return cluster.objects("list", "--run", 1), runs, run_lines(cluster), waveforms
 
     before = everything()
+    sought = cluster.objects("list", "--run", 2)[5]
     old_folder = back_up(cluster, "storage-1")
     release(cluster, 1)
     for run in (3, 2, 1):
@@ -86,6 +87,7 @@ def test_a_runs_log_goes_once_that_of_all_earlier_runs_can_and_reads_as_before(r
         shutil.rmtree(volumes(pair[1], run)[0])
         assert f"volume 1 is missing from {pair[1]}" in cluster.pluck("list", "--run", run, expect=1).stderr
     assert answers(cluster, 2) == before[1][0] and run_lines(cluster) == before[2]
+    assert cluster.objects("list", "--at", sought["t"]) == [sought]
     assert_takes_data(cluster)
 
 
@@ -130,9 +132,7 @@ def test_readers_go_on_when_their_pages_and_their_head_are_freed_and_a_node_is_d
     assert [record["trigger"] for record in (first, *rest)] == list(range(1, 301))
 
 
-def test_a_running_run_is_followed_read_and_retried_while_its_volumes_are_freed(
-    archiving, pluck
-):  # noqa: F811
+def test_a_running_run_is_followed_read_and_retried_while_it_is_freed(archiving, pluck):  # noqa: F811
     cluster, pair = archiving(SHORT_VOLUMES)
     daq, lines = pluck.Cluster(cluster.config), [decision("0", modules="all")]
     cluster.submit(*lines)
