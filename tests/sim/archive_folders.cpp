@@ -34,4 +34,13 @@ void WithArchive::find_page(const PageSearch& search, FindCallback done) {
   });
 }
 
+void FolderPagesModel::get(const LogState& state, const BlobRef& page, PageNumber number,
+                           BlobSource::GetCallback done) {
+  if (folders_.is_hidden_from_leaders || !folders_.both_have(page.id)) {
+    PageArchive::get(state, page, number, std::move(done));
+  } else {
+    soon(std::bind_front(std::move(done), folders_.both[0].blobs.at(page.id).bytes));
+  }
+}
+
 }  // namespace pluck::sim

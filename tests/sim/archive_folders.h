@@ -6,6 +6,7 @@
 
 #include "archiver/archive_work.h"
 #include "blob/blob_store.h"
+#include "log/whole_log.h"
 
 namespace pluck::sim {
 
@@ -33,6 +34,7 @@ struct ArchiveFolders {
   std::map<std::string, std::vector<Blob>> shares;  ///< By file name. They count for nothing yet.
   /// While it is set, archivers take the volume of another history for the one that they were to write.
   bool has_namesakes = false;
+  bool is_hidden_from_leaders = false;
 
   bool is_any(Folder::Health health) const { return both[0].health == health || both[1].health == health; }
   bool both_have(const BlobId& id) const { return both[0].blobs.contains(id) && both[1].blobs.contains(id); }
@@ -53,6 +55,18 @@ class WithArchive final : public BlobSource {
  private:
   BlobStore& nodes_;
   const ArchiveFolders::Folder& folder_;
+};
+
+/// The folders as a trigger node reads them.
+class FolderPagesModel final : public PageArchive {
+ public:
+  explicit FolderPagesModel(const ArchiveFolders& folders) : folders_(folders) {}
+
+  void get(const LogState& state, const BlobRef& page, PageNumber number,
+           BlobSource::GetCallback done) override;
+
+ private:
+  const ArchiveFolders& folders_;
 };
 
 }  // namespace pluck::sim

@@ -123,6 +123,9 @@ class FillTask final : public FolderTask {
       return;
     }
     manifest_.pages.end = header.number + 1;
+    if (state.run > run_) {
+      next_run_from_ = next_run_from_.value_or(state.run_page);
+    }
     manifest_.end = {page.ref, state.lineage.position({header.epoch, header.number})};
     Encoder whole;
     whole.put(header);
@@ -167,6 +170,10 @@ class FillTask final : public FolderTask {
     manifest_.lost_pages.remove({{}, std::max(manifest_.pages.begin, head_->state.first_page)});
     manifest_.lacks_records = manifest_.records < manifest_.triggers.size();
     manifest_.log.pages = RangeSet<PageNumber>{{manifest_.pages}} - manifest_.lost_pages;
+    manifest_.log.pages.remove({next_run_from_.value_or(manifest_.pages.end), manifest_.pages.end});
+    if (job_.volume.is_last || job_.kind == Kind::whole_run) {
+      manifest_.log.ended = {.run = run_};
+    }
     if (ArchiveFolders::Folder& first = shop().folders.both[0];
         job_.kind == Kind::supplement || !first.volumes.contains(name())) {
       first.put(name(), {manifest_, blobs_});
@@ -193,6 +200,7 @@ class FillTask final : public FolderTask {
   std::optional<Head> head_;
   std::optional<LogScan> scan_;
   VerifiedVolume manifest_;
+  std::optional<PageNumber> next_run_from_;
   std::vector<ArchiveFolders::Blob> blobs_;
   std::map<BlobId, BlobRef> packs_;
   std::optional<TaskResult> answer_;

@@ -1,5 +1,6 @@
 #include "sim/archiving.h"
 
+#include "log/hole.h"
 #include "log/volumes.h"
 
 namespace pluck::sim {
@@ -63,6 +64,15 @@ void require_all_archived(Trial& trial) {
   if (trial.await("every volume to be archived", is_done, 60s) &&
       trial.await("the disks to be free of packs", is_empty)) {
     trial.deletions.check_orders();
+    trial.await(
+        "the log to be freed",
+        [&] {
+          const LogState& state = trial.ledger.state();
+          return !state.volumes.lacking().empty() ||
+                 (state.first_page > PageNumber{1} &&
+                  has_stopped(trial.ledger.pages().at(state.first_page.value - 1).header.state, state.run));
+        },
+        90s);
   }
   trial.loop.trace("the packs that are left: {}", fmt::join(trial.deletions.pack_files(), ", "));
 }

@@ -91,9 +91,10 @@ std::unique_ptr<Machine> Cluster::make_machine(const Node& node, SimWorld& world
     case Role::trigger:
       process.etcd = std::make_unique<SimRegister>(etcd, world);
       process.config = std::make_unique<Config>(trigger_config.value_or(config_));
-      return make_trigger_node(world, *process.etcd, *process.config, node,
-                               shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
-                               [&world] { return world.processor_time(); });
+      return make_trigger_node(
+          world, *process.etcd, *process.config, node,
+          shard_threads ? *shard_threads : loop_.random().one_of({0U, 2U, 8U}),
+          [&world] { return world.processor_time(); }, std::make_unique<FolderPagesModel>(*archive));
     case Role::builder:
       // In a third of the trials the builders go without rings, as they do until they have mapped them.
       return make_builder(world, config_, node, [this](uint32_t readout) {

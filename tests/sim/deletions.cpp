@@ -30,6 +30,7 @@ void DeletionChecker::for_each_unarchived(const std::function<void(TriggerId, co
 }
 
 void DeletionChecker::on_commit() {
+  log_.on_commit();
   if (const FreedPacks& ordered = ledger_.state().volumes.freed; ordered != checked_) {
     check_orders();
     check_third_copy(ordered);
@@ -66,6 +67,10 @@ void DeletionChecker::check_third_copy(const FreedPacks& ordered) {
 void DeletionChecker::check_removal(StorageId node, const std::string& file,
                                     const SimDisk::Contents& contents) {
   const std::set<BlobId> blobs = blobs_in(file, contents);
+  if (file.starts_with("pages")) {
+    log_.check_removal(node, file, blobs);
+    return;
+  }
   if (blobs.empty()) {
     return;
   }

@@ -4,7 +4,7 @@
 // takes from the ledger, so it depends neither on the leader's volumes nor on the packs' labels being right.
 #pragma once
 
-#include "sim/ledger.h"
+#include "sim/freed_log.h"
 
 namespace pluck::sim {
 
@@ -32,6 +32,7 @@ class DeletionChecker {
   const Ledger& ledger_;
   Findings& findings_;
   FreedPacks checked_;
+  FreedLogChecker log_{config_, cluster_, copies_, ledger_, findings_};
 };
 
 }  // namespace pluck::sim

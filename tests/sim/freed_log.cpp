@@ -1,0 +1,85 @@
+#include "sim/freed_log.h"
+
+#include "log/hole.h"
+#include "log/volumes.h"
+
+namespace pluck::sim {
+namespace {
+
+size_t freed_pages(const LogState& state) {
+  return std::max(state.first_page, PageNumber{1}).value - 1;
+}
+
+}  // namespace
+
+void FreedLogChecker::on_commit() {
+  const std::span pages(ledger_.pages());
+  const size_t freed = freed_pages(ledger_.state());
+  if (const size_t before = std::exchange(checked_, freed); freed > before) {
+    for (const LoggedPage& page : pages.first(freed).subspan(before)) {
+      check_freed(page);
+    }
+    check_kept(pages.subspan(freed));
+  }
+}
+
+void FreedLogChecker::check_freed(const LoggedPage& page) {
+  const PageHeader& header = page.header;
+  findings_.require(cluster_.archive->both_have(page.ref.id), "freed log", "page {} is not in both folders",
+                    header.number);
+  findings_.require(page.committed_at + config_.buffer <= ledger_.pages().back().committed_at, "freed log",
+                    "page {} may have decisions that are not too late yet", header.number);
+  for (const TriggerRange accepted : header.contents.accepted.ranges) {
+    const TriggerId last = accepted.end - 1;
+    findings_.require(number_of(last) == 0 || !unarchived_volume_of(ledger_.state(), last), "freed log",
+                      "page {} accepts {}, whose volume is not archived", header.number, name_of(last));
+  }
+  findings_.require(header.state.run == RunNumber{0} ||
+                        ledger_.state().volumes.archived.overlaps(volumes_of(header.state.run)),
+                    "freed log", "page {} is of run {}, which is not in the archive", header.number,
+                    header.state.run);
+}
+
+void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
+  const LogState& state = ledger_.state();
+  const auto has_start = [&](const LoggedPage& page) {
+    return std::ranges::any_of(page.events, [&](const RunEvent& event) {
+      return event.run == state.run && as_restatement(event, {});
+    });
+  };
+  const auto is_restatable = [&](const LoggedPage& page) {
+    return has_start(page) && copies_.hosts_with(page.ref) > 0;
+  };
+  findings_.require(
+      std::ranges::any_of(kept, has_start) || std::ranges::none_of(ledger_.pages(), is_restatable),
+      "freed log", "no page is left with the settings of run {}", state.run);
+  findings_.require(state.configured_page >= state.first_page, "freed log",
+                    "no page is left with the configuration");
+  findings_.require(state.archived_runs_page == PageNumber{} || state.archived_runs_page >= state.first_page,
+                    "freed log", "no page is left with the archived runs");
+  const auto vouches = [&](const LoggedPage& page) {
+    const LogState& then = page.header.state;
+    return then.archived_pages.contains(state.first_page - 1) &&
+           (copies_.nodes_that_synced(page.ref) >= 3 || then.storage_nodes < then.retired.size() + 3);
+  };
+  findings_.require(std::ranges::any_of(kept, vouches), "freed log",
+                    "no page on three nodes calls it archived");
+}
+
+void FreedLogChecker::check_removal(StorageId node, const std::string& file, std::set<BlobId> blobs) {
+  for (const auto& [other, contents] : cluster_.disk(node).files) {
+    if (other != file && other.starts_with("pages")) {
+      for (const BlobId& moved : blobs_in(other, contents)) {
+        blobs.erase(moved);
+      }
+    }
+  }
+  for (const LoggedPage& page : std::span(ledger_.pages()).subspan(freed_pages(ledger_.state()))) {
+    // After a salvage the log may have forgotten that it had freed them.
+    findings_.require(!blobs.contains(page.ref.id) || !copies_.has_acknowledged(node, page.ref.id) ||
+                          (ledger_.state().salvaged_at && cluster_.archive->both_have(page.ref.id)),
+                      "freed log", "storage-{} deletes its only copy of page {}", node, page.header.number);
+  }
+}
+
+}  // namespace pluck::sim

@@ -1,0 +1,31 @@
+// The log is freed only as far as nobody needs the storage nodes for it (S10).
+//
+// It looks at each committed first page, and at each file of pages that a storage node removes.
+#pragma once
+
+#include "sim/ledger.h"
+
+namespace pluck::sim {
+
+class FreedLogChecker {
+ public:
+  FreedLogChecker(const Config& config, Cluster& cluster, const Copies& copies, const Ledger& ledger,
+                  Findings& findings)
+      : config_(config), cluster_(cluster), copies_(copies), ledger_(ledger), findings_(findings) {}
+
+  void on_commit();
+  void check_removal(StorageId node, const std::string& file, std::set<BlobId> blobs);
+
+ private:
+  void check_freed(const LoggedPage& page);
+  void check_kept(std::span<const LoggedPage> kept);
+
+  const Config& config_;
+  Cluster& cluster_;
+  const Copies& copies_;
+  const Ledger& ledger_;
+  Findings& findings_;
+  size_t checked_ = 0;  ///< How many pages.
+};
+
+}  // namespace pluck::sim
