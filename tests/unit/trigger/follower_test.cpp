@@ -58,7 +58,8 @@ TEST_F(FollowerTest, FreedPagesAreNotReadAndTheirDecisionsAreNotTakenForNew) {
   Ledger ledger = follower_.take_ledger();
   EXPECT_FALSE(ledger.has_holes);
   EXPECT_FALSE(ledger.keys.rules_out(DecisionId::of(freed.decision)));
-  EXPECT_TRUE(ledger.keys.rules_out(DecisionId::of(FakeLog::accepted(0, samples(0, 10)).decision)));
+  EXPECT_TRUE(
+      ledger.keys.rules_out(DecisionId::of(FakeLog::accepted(0, samples(9'000'000, 9'000'010)).decision)));
 }
 
 TEST_F(FollowerTest, ItDoesNotKeepUpByReachingAHeadThatIsLongOutOfDate) {
