@@ -19,16 +19,21 @@ bool PageArchive::step() {
   return !due.empty();
 }
 
+void WholeLog::get_archived(const BlobRef& ref, PageNumber number, const Error& otherwise,
+                            PageCallback done) {
+  archive_.get(committed_, ref, number, [ref, otherwise, done = std::move(done)](Result<Bytes> bytes) {
+    done(ref, bytes ? std::move(bytes) : tl::unexpected(otherwise));
+  });
+}
+
 void WholeLog::get_page(const BlobRef& ref, PageNumber number, PageCallback done) {
   if (is_freed(number)) {
-    archive_.get(committed_, ref, number, [ref, done = std::move(done)](Result<Bytes> bytes) {
-      done(ref, bytes ? std::move(bytes) : loss("{}", bytes.error().message));
-    });
+    get_archived(ref, number, {Error::Kind::lost, "no folder gives it"}, std::move(done));
     return;
   }
   nodes_.get(ref, lifetime_.guard([this, ref, number, done = std::move(done)](Result<Bytes> bytes) {
-    if (!bytes && is_freed(number)) {
-      get_page(ref, number, done);
+    if (!bytes && committed_.archived_pages.contains(number)) {
+      get_archived(ref, number, bytes.error(), done);
     } else {
       done(ref, std::move(bytes));
     }
@@ -36,14 +41,22 @@ void WholeLog::get_page(const BlobRef& ref, PageNumber number, PageCallback done
 }
 
 void WholeLog::find_page(const PageSearch& search, FindCallback done) {
-  if (!is_freed(search.pages.end - 1)) {
-    nodes_.find_page(search, std::move(done));
-    return;
+  using Found = Result<std::optional<LabelledBlob>>;
+  const auto look_for_later = [this, pages = search.pages, done = std::move(done)](const Found& stored) {
+    const Range<PageNumber> later{stored && *stored ? (*stored)->label.page + 1 : pages.begin, pages.end};
+    if (!stored || !committed_.archived_pages.overlaps(later)) {
+      done(stored);
+      return;
+    }
+    archive_.find_newest(committed_, later.end, [later, stored, done](const Found& archived) {
+      done(archived && *archived && later.contains((*archived)->label.page) ? archived : stored);
+    });
+  };
+  if (is_freed(search.pages.end - 1)) {
+    look_for_later(std::nullopt);
+  } else {
+    nodes_.find_page(search, lifetime_.guard(look_for_later));
   }
-  archive_.find_newest(committed_, search.pages.end,
-                       [done = std::move(done)](const Result<std::optional<LabelledBlob>>& found) {
-                         done(found.value_or(std::nullopt));
-                       });
 }
 
 }  // namespace pluck

@@ -45,6 +45,7 @@ class WholeLog final : public BlobSource {
 
  private:
   bool is_freed(PageNumber page) const { return page != PageNumber{} && page < committed_.first_page; }
+  void get_archived(const BlobRef& ref, PageNumber number, const Error& otherwise, PageCallback done);
 
   BlobSource& nodes_;
   PageArchive& archive_;

@@ -34,7 +34,7 @@ std::optional<size_t> last_begun_by(PageNumber page, size_t count,
 }
 
 void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
-  if (place == place_) {
+  if (!std::exchange(trouble_, std::nullopt) && place == place_) {
     return;
   }
   std::vector<Volume> earlier = std::exchange(volumes_, {});
@@ -46,7 +46,9 @@ void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
   std::vector<VolumeName> names;
   std::ranges::transform(place->loose, std::back_inserter(names), &FoundVolume::name);
   if (names.empty()) {
-    names = volumes_of(folder_, place->run).value_or(names);
+    names = volumes_of(folder_, place->run)
+                .map_error([this](const Error& error) { trouble_ = error; })
+                .value_or(names);
   }
   std::ranges::stable_sort(names, {}, &VolumeName::number);
   for (const VolumeName& name : names) {
@@ -63,12 +65,15 @@ void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
   }
 }
 
-std::vector<FoundVolume> VolumeShelf::load(const Volume& volume) const {
+std::vector<FoundVolume> VolumeShelf::load(const Volume& volume) {
   std::vector<FoundVolume> found;
   std::ranges::copy_if(place_->loose, std::back_inserter(found),
                        [&](const FoundVolume& each) { return each.name.number == volume.number(); });
   for (const VolumeName& name : found.empty() ? volume.names : std::span<const VolumeName>()) {
     found.emplace_back(folder_, volume_path(folder_, name), name, load_volume_manifest(folder_, name));
+    if (const Result<VolumeManifest>& manifest = found.back().manifest; !manifest && !is_lost(manifest)) {
+      trouble_ = manifest.error();
+    }
   }
   std::erase_if(found, [this](const FoundVolume& each) { return !each.manifest || !place_->is_own(each); });
   return found;
@@ -153,7 +158,7 @@ Result<Bytes> VolumeShelf::read(const Sought& sought) {
     }
     return best.has_value();
   });
-  return best;
+  return is_lost(best) && trouble_ ? tl::unexpected(*trouble_) : best;
 }
 
 Result<Page> VolumeShelf::read_page(const BlobRef& ref, PageNumber number) {
@@ -161,7 +166,7 @@ Result<Page> VolumeShelf::read_page(const BlobRef& ref, PageNumber number) {
 }
 
 bool VolumeShelf::lists(const Sought& sought) {
-  return any_holder(sought, [&](FolderReader& reader) { return reader.lists(sought.ref); });
+  return any_holder(sought, [&](FolderReader& reader) { return reader.lists(sought.ref); }) || trouble_;
 }
 
 Result<std::optional<Page>> VolumeShelf::newest_page(Range<PageNumber> pages) {
@@ -179,7 +184,7 @@ Result<std::optional<Page>> VolumeShelf::newest_page(Range<PageNumber> pages) {
       newest = std::move(page);
     }
   }
-  return newest;
+  return trouble_ ? tl::unexpected(*trouble_) : Result<std::optional<Page>>(std::move(newest));
 }
 
 std::optional<PageNumber> VolumeShelf::first_page() {

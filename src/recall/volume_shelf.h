@@ -30,7 +30,7 @@ class VolumeShelf {
   VolumeShelf(std::filesystem::path folder, OpenArchiveFiles& files)
       : folder_(std::move(folder)), files_(files) {}
 
-  /// Lists the folder, unless this is the place of the last call.
+  /// Lists the folder, unless this is the place of the last call, and there has been no trouble since.
   void turn_to(const std::shared_ptr<const RunPlace>& place);
   const std::shared_ptr<const RunPlace>& place() const { return place_; }
 
@@ -72,7 +72,7 @@ class VolumeShelf {
   };
 
   static Outline outline_of(std::span<const FoundVolume> found);
-  std::vector<FoundVolume> load(const Volume& volume) const;
+  std::vector<FoundVolume> load(const Volume& volume);
   FolderReader& open(Volume& volume);
   const std::optional<Outline>& outline(Volume& volume);
   std::optional<size_t> volume_with(PageNumber page);
@@ -83,7 +83,9 @@ class VolumeShelf {
   OpenArchiveFiles& files_;
   std::shared_ptr<const RunPlace> place_;
   std::vector<Volume> volumes_;  ///< Ascending.
-  std::list<OpenVolume> open_;   ///< The latest first.
+  /// Why a listing or a manifest could not be read, if that may pass. Nothing is then called lost.
+  std::optional<Error> trouble_;
+  std::list<OpenVolume> open_;  ///< The latest first.
 };
 
 /// What one thread has open in one folder.

@@ -221,7 +221,13 @@ void Inspector::remove_released() {
   if (!removing_ && !to_remove_.empty()) {
     removing_ = true;
     // A file that cannot be removed shows up in the next listing.
-    disk_.remove(to_remove_.back(), [this](const Result<>&) { removing_ = false; });
+    disk_.remove(to_remove_.back(),
+                 [this, name = SegmentName::parse(to_remove_.back())](const Result<>& removed) {
+                   removing_ = false;
+                   if (removed && name) {
+                     inventory_.note_removed(*name);
+                   }
+                 });
     to_remove_.pop_back();
   }
 }

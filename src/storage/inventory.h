@@ -130,6 +130,8 @@ class Inventory {
   void forget_emptied(SegmentId id);
   /// It remembers only the latest. The file of another is loaded, and emptied again.
   bool has_emptied(const SegmentName& name) const { return std::ranges::count(emptied_, name.salt) > 0; }
+  /// If the file comes back, it may have the last copy of a page that had been moved out of it.
+  void note_removed(const SegmentName& name) { std::erase(emptied_, name.salt); }
   void for_each_in(SegmentId segment, absl::FunctionRef<void(const BlobId&)> visit) {
     copies_.for_each_in([&](SegmentId each) { return each == segment; }, visit);
   }

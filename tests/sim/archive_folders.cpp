@@ -43,4 +43,15 @@ void FolderPagesModel::get(const LogState& state, const BlobRef& page, PageNumbe
   }
 }
 
+void FolderPagesModel::find_newest(const LogState& /*state*/, PageNumber end, BlobSource::FindCallback done) {
+  std::optional<LabelledBlob> newest;
+  for (const auto& [id, blob] : folders_.both[0].blobs) {
+    if (const PageNumber page = blob.name.label.page;
+        page < end && page > newest.value_or(LabelledBlob{}).label.page) {
+      newest = blob.name;
+    }
+  }
+  soon(std::bind_front(std::move(done), folders_.is_hidden_from_leaders ? std::nullopt : newest));
+}
+
 }  // namespace pluck::sim

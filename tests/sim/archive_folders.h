@@ -64,6 +64,7 @@ class FolderPagesModel final : public PageArchive {
 
   void get(const LogState& state, const BlobRef& page, PageNumber number,
            BlobSource::GetCallback done) override;
+  void find_newest(const LogState& state, PageNumber end, BlobSource::FindCallback done) override;
 
  private:
   const ArchiveFolders& folders_;
