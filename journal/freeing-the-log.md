@@ -29,8 +29,8 @@ anyway. The leader still waits out the keys' retention by its steady clock, so t
 | Delete only segments that are wholly freed | Up to 128 MiB, twice, would stay after the last run was archived. With a small quota that is all of it. |
 | **Close a segment at its first freed page, and write the rest again if that is at most half** | Built. It needs no format, and copies fewer bytes than it frees. |
 
-The rule of the half alone failed a cluster test once, in which some freed page stayed for good. The likely cause, which the next run did not show, is that pages are moved into two segments
-at once, so that one of them can have one page that is freed next and two that are not. Now a rest of up to 128 KiB is always moved.
+The rule of the half alone failed a cluster test two times in three: some freed page stayed for good. The likely cause, which was not observed, is that pages are moved into two segments
+at once, so that one of them can have one page that is freed next and two that are not. Now a rest of up to 128 KiB is always moved, and the test passed ten times in ten.
 
 A node drops pages only once its stamp is beyond them. A cold start compares what the catalog says that a node has held with that stamp, so a node with no page left is a witness like any other.
 An order frees by number and epoch, since a leader after a salvage uses the numbers again. Only repair is refused a freed page: a leader's own write must never fail for that.
@@ -48,8 +48,12 @@ Old folders needed nothing. Lineages had replaced the proof by old pages, and fo
 | A folder that hangs | Reads on the reader's thread, as before; or a thread for each folder | Threads, which the leader needed anyway. |
 | A storage node is down while a volume is freed | Wait until the read fails, in 5 to 30 s; or try the folders once it is slow | The latter, after 0.5 to 1 s. |
 
+A manifest that could not be read for want of descriptors at first counted as a missing volume, so `verify` called records lost. An older cluster test caught that on a busy machine.
+
 ## Retries
 
 Answering `unknown` for all freed times would have been enough for safety. But volumes can be seconds long on small disks, and a trigger source that comes back after a minute sends all its open decisions again.
 So the leader's search reads the folders, on their threads. It has no run to start from, and bisects the runs too. Whatever a folder does not give counts as lost, and not as out of reach:
 a control host may never have the mount, and the retry would wait for ever.
+
+The first version asked the folders only for freed pages. The simulator found retries that ended in `unknown` after the loss of pages that were archived, and not freed yet.

@@ -25,6 +25,7 @@ class Copies {
   void on_transmit(NodeId from, NodeId to, const Message& message);
   /// Its disk has changed behind its back, so it may vouch for what is no longer there.
   void distrust(StorageId node) { distrusted_.insert(node); }
+  bool is_distrusted(StorageId node) const { return distrusted_.contains(node); }
   /// From now on no second rack may be able to take a copy.
   void allow_one_rack() { allows_one_rack_ = true; }
 

@@ -67,6 +67,10 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
 }
 
 void FreedLogChecker::check_removal(StorageId node, const std::string& file, std::set<BlobId> blobs) {
+  // The copies that it had synced elsewhere may have been taken from it since.
+  if (copies_.is_distrusted(node)) {
+    return;
+  }
   for (const auto& [other, contents] : cluster_.disk(node).files) {
     if (other != file && other.starts_with("pages")) {
       for (const BlobId& moved : blobs_in(other, contents)) {
