@@ -50,6 +50,22 @@ So 20 kHz costs a third of a core, and a GB of samples 0.7 CPU-seconds in large 
 10 s of data took 6 s. The p99 is 1.2 to 1.8 times that without the archive. The archive doubles the shared disk's writes, which is the likely
 cause, but that was not shown, and the 535 ms was not explained. Folders on disks of their own were not measured.
 
+One volume of 2.3 GB went to two hosts, in files of 1.14 GB each, and took 7 s. 600 modules at 200 kHz could not be measured: at a load of 120
+the machine refused 93% of the triggers with or without the archive.
+
+## The soak
+
+`bench/archive-soak.py --quota-mb 60 --seed 226676`, once, at a load of 30 to 200. At 20 kHz the busiest node wrote its quota in 39 s, and did so 20 times,
+with 16 nodes killed or paused, an outage of each folder, a corrupted copy and a cold start. Each folder alone had all 16,065,952 saved records, in 569 volumes, with every
+sample right. 12,819 decisions were refused and 56,079 records had gaps, none of them more than 3 s from a fault.
+
+| From the fifth filling on | Was |
+|---|---|
+| The lag, between faults | 0.9 to 3.0 s |
+| The fullest node | 15 to 27 MB |
+| A lookup | 56 to 303 ms, with no trend |
+| All nodes' memory together | 182 MB after the cold start, and 227 to 242 MB from the fifteenth. It rose by 30 MB at once when the machine's load did, and by about 2 MB a filling otherwise. So it is not shown to be flat. |
+
 ## Wrong guesses
 
 - The first end-to-end trial failed for every volume: the manifest was read back from the volume's real name, which it did not have yet.
