@@ -9,10 +9,15 @@ namespace pluck::sim {
 namespace {
 
 /// The pause lets the writers hear the node again, or they would have two to go round at once.
-void trouble_a_storage_node(Trial& trial, const std::function<void()>& at_end = [] {}) {
+void trouble_a_storage_node(
+    Trial& trial, std::string_view lost_rack = {}, const std::function<void()>& at_end = [] {}) {
   using enum Faults::DiskTrouble;
   SimRandom& random = trial.loop.random();
-  const Node& node = random.pick(trial.config.nodes_of(Role::storage));
+  const Node* victim = nullptr;
+  while (victim == nullptr || victim->rack == lost_rack) {  // The end of its trouble would bring it back.
+    victim = &random.pick(trial.config.nodes_of(Role::storage));
+  }
+  const Node& node = *victim;
   const Duration length = random.between(100ms, 2s);
   if (random.chance(0.6)) {
     trial.faults.trouble_disk(StorageId{node.index}, random.one_of({slow, hung, failing_writes}), length);
@@ -107,7 +112,7 @@ void run_lost_rack(Trial& trial) {
     const bool keeps_power = random.chance(0.5);
     keeps_power ? cut_uplink(trial, rack, 1h) : cut_power(trial, rack);
     trial.run_for(random.between(0s, 3s));
-    trouble_a_storage_node(trial, [&trial, rack, keeps_power] {
+    trouble_a_storage_node(trial, rack, [&trial, rack, keeps_power] {
       if (keeps_power) {  // The end of a node's isolation heals all of its paths.
         cut_uplink(trial, rack, 1h);
       }

@@ -184,9 +184,8 @@ TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
     EXPECT_LT(storage.longest_wait(), 1600ms);
     EXPECT_LT(storage.blobs.back().took, 100ms) << "only the first packs wait for the rack";
     storage.loop.run_for(1s);
-    for (const uint32_t node : {0, 1, 2}) {
-      EXPECT_EQ(*storage.metric(node, "single_rack_blobs"), *storage.metric(node, "stored_blobs")) << node;
-    }
+    // The local node may know only of the partner that a pack was first meant for.
+    EXPECT_EQ(*storage.metric(1, "single_rack_blobs") + *storage.metric(2, "single_rack_blobs"), 150);
     EXPECT_EQ(*storage.metric(6, "stored_blobs"), 0) << "control hosts are spared";
 
     storage.leader->world.resume();
