@@ -48,6 +48,9 @@ Old folders needed nothing. Lineages had replaced the proof by old pages, and fo
 | A folder that hangs | Reads on the reader's thread, as before; or a thread for each folder | Threads, which the leader needed anyway. |
 | A storage node is down while a volume is freed | Wait until the read fails, in 5 to 30 s; or try the folders once it is slow | The latter, after 0.5 to 1 s. |
 
+`get --archive` of one record took 19 to 21 ms among 40 volumes and 64 to 82 ms among 4,000, in three runs each, on tmpfs and at a load of 110. What still grows is probably the listing of the run's folder. The
+reader before took 0.53 to 0.67 s to parse the 4,000 manifests, which had only two files each. It could not read these pages, so that is its time to open the run, and no more.
+
 A manifest that could not be read for want of descriptors at first counted as a missing volume, so `verify` called records lost. An older cluster test caught that on a busy machine.
 
 ## Retries
