@@ -20,17 +20,21 @@ struct Probe {
   static constexpr MessageKind kind = 140;
   bool offers_lead = false;  ///< The sender leads, and will name the receiver once that is prepared.
   uint64_t audition = 0;     ///< Unless it is zero, the sender leads and asks for one with this id.
+  /// The network may keep the sender from naming anybody, so the receiver is to end this epoch by itself.
+  std::optional<Epoch> yields;
 };
 
-/// A moment in which a standby has taken all the processor time that it could get.
+/// What a standby got of its machine when it tried (trigger/handover/own_pace.h).
 struct Audition {
   uint64_t id = 0;
-  double loss = 0;  ///< The part of the time in which it could not run.
+  double cores = 0;  ///< While it worked without a pause, on one thread.
+  double loss = 0;   ///< The part of the time in which it could not run, in the worse half.
 };
 
 /// What a trigger node has measured of its machine. The sums are as in core/hold_ups.h.
 struct MachinePace {
   bool is_willing = false;  ///< To take the lead from a slower node.
+  uint64_t boot = 0;        ///< As in Uptime.
   Duration halts{};
   Duration path_hold_ups{};
   Audition audition;

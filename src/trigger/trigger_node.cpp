@@ -151,7 +151,7 @@ class TriggerNode : public Machine {
     if (slowness_.has_slow_paths()) {
       context_.etcd.avoid_own_host();
     }
-    succession_.step(is_serving());
+    succession_.step(is_serving() ? std::optional(epoch_) : std::nullopt);
     due = std::min(due, leader_ ? leader_->step() : standby_->step(slowness_.is_suspect()));
     answer_hellos();
     late_witnesses_.step();
@@ -172,6 +172,7 @@ class TriggerNode : public Machine {
     } else if (std::optional<Standby::Mandate> mandate = standby_ ? standby_->take_mandate() : std::nullopt) {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
+      epoch_ = mandate->office.epoch;
       took_office_at_ = context_.world.now();
       // The earlier leader may have heard them, and hands down packs on them.
       for (const StorageId node : blobs_->unheard()) {
@@ -275,7 +276,7 @@ class TriggerNode : public Machine {
   }
 
   void answer(Peer peer, const AskHandover& ask) {
-    const bool is_meant = is_serving() && status().epoch == ask.epoch;
+    const bool is_meant = is_serving() && epoch_ == ask.epoch;
     context_.world.send(peer, is_meant ? succession_.request(ask.successor)
                                        : HandoverState{"it no longer leads, and no other node does yet"});
   }
@@ -326,6 +327,7 @@ class TriggerNode : public Machine {
   Checksum addresses_ = addresses_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
   bool proposes_ = context_.config.standing != Standing::in_force;
+  Epoch epoch_;  ///< In which it has last taken office.
   Instant took_office_at_;
   StepMeter step_meter_;
   /// Exactly one of these two exists.

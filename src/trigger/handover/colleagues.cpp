@@ -12,7 +12,7 @@ constexpr Duration calm_after = 2s;
 constexpr Duration patience = 500ms;
 /// A lost packet blocks its connection, for longer with each further loss, and the news must still get
 /// through.
-constexpr uint32_t lines_to_other_hosts = 6;
+constexpr uint32_t lines_to_other_hosts = 8;
 
 }  // namespace
 
@@ -121,7 +121,7 @@ void Colleagues::probe(size_t colleague, const Probe& probe) {
 bool Colleagues::is_calm() const {
   const Instant now = world_.now();
   return std::ranges::none_of(lines_, [&](const Line& line) {
-    return Range<Duration>{probe_interval, calm_after}.contains(line.wait_until(now)) ||
+    return line.wait_until(now) >= probe_interval ||
            paths_[line.colleague].hold_ups.has_one_since(now - calm_after);
   });
 }
@@ -130,6 +130,12 @@ Instant Colleagues::step(absl::FunctionRef<Probe(const Node&)> probe_for) {
   note_own_turn();
   if (last_turn_ >= next_round_) {
     next_round_ = last_turn_ + probe_interval;
+    for (Line& line : lines_) {
+      // It can count for no more, so there is no need to wait for its answer.
+      if (line.wait_until(last_turn_) >= HoldUps::most_for_one && std::exchange(line.is_timed, false)) {
+        paths_[line.colleague].hold_ups.note(HoldUps::most_for_one, last_turn_);
+      }
+    }
     const bool is_due = ++rounds_ % calm_rounds == 0 || !is_calm();
     for (size_t colleague = 0; colleague < colleagues_.size(); ++colleague) {
       if (const Probe next = probe_for(*colleagues_[colleague].node); is_due || next.offers_lead) {

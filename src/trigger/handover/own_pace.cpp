@@ -15,6 +15,7 @@ Instant OwnPace::step(Instant now) {
   for (Thread& thread : threads_) {
     const ThreadMeter::Loss loss = thread.meter->take();
     thread.lost += loss.total;
+    work_ += loss.work;
     worst = {std::max(worst.total, loss.total), std::max(worst.longest_halt, loss.longest_halt)};
   }
   // The threads of a frozen process report the same halt, one after another.
@@ -24,14 +25,20 @@ Instant OwnPace::step(Instant now) {
   if (now >= span_began_ + span) {
     end_span(now);
   }
-  if (effort_.id == audition_.id) {
-    return never;
+  return effort_.id == audition_.id ? never : go_on_with_audition(now, worst.total);
+}
+
+Instant OwnPace::go_on_with_audition(Instant now, Duration lost) {
+  constexpr Duration nap = 1ms;
+  effort_.lost += lost;
+  if (now >= effort_.since + span) {
+    const double loss = std::min(1.0, seconds(effort_.lost) / seconds(now - effort_.since));
+    if (effort_.cores) {
+      audition_ = {effort_.id, *effort_.cores, std::max(loss, 1 - *effort_.cores)};
+    }
+    effort_ = {.id = effort_.id, .since = now, .cores = 1 - loss};
   }
-  effort_.lost += worst.total;
-  if (now >= effort_.since + audition_length) {
-    audition_ = {effort_.id, seconds(effort_.lost) / seconds(now - effort_.since)};
-  }
-  return now;
+  return effort_.cores ? now + nap : now;
 }
 
 void OwnPace::end_span(Instant now) {
@@ -39,6 +46,7 @@ void OwnPace::end_span(Instant now) {
   for (Thread& thread : threads_) {
     most = std::max(most, std::exchange(thread.lost, 0ns));
   }
+  cores_ = seconds(std::exchange(work_, 0ns)) / seconds(now - span_began_);
   loss_before_ = std::exchange(loss_, seconds(most) / seconds(now - std::exchange(span_began_, now)));
 }
 

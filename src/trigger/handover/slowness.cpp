@@ -5,8 +5,9 @@ namespace {
 
 /// It must get this many times the leader's processor time, and lose that much less.
 constexpr double least_gain = 1.5;
-/// Of two threads on one host, one may share a core for a while, and so get half as much as the other.
-constexpr double least_gain_on_one_host = 2.25;
+/// Of two threads on one machine, one may share a core for a while, and so get half as much as the other.
+constexpr double least_gain_on_one_machine = 2.25;
+constexpr double whole_core = 0.95;
 /// A node that has just started has had no time to be held up.
 constexpr Duration time_to_be_known = 2s;
 constexpr Duration lately = 1s;
@@ -54,7 +55,7 @@ std::optional<Slowness::Verdict> Slowness::judge_paths() {
     return colleague.asked_at >= held_up_since_ && colleague.fitness.pace.is_willing &&
            has_few_hold_ups(colleague.fitness.pace, own);
   });
-  return best != nullptr ? std::optional(Verdict{best, "the network keeps holding this node up"})
+  return best != nullptr ? std::optional(Verdict{best, "the network keeps holding this node up", true})
                          : std::nullopt;
 }
 
@@ -65,18 +66,27 @@ std::optional<Slowness::Verdict> Slowness::judge_audition(const Colleagues::Coll
   }
   const Duration halts = pace_.halts().at(world_.now());
   const double loss = pace_.lasting_loss();
-  const double gain = colleague.shares_host ? least_gain_on_one_host : least_gain;
-  if (loss >= OwnPace::starving_loss && 1 - pace.audition.loss >= gain * (1 - loss) &&
-      least_gain * pace.audition.loss <= loss && pace.halts < HoldUps::many) {
+  if (loss >= OwnPace::starving_loss && pace.halts < HoldUps::many && gets_more_time(colleague)) {
     return Verdict{&colleague,
                    fmt::format("this node cannot run for {:.0f}% of the time, and that one for {:.0f}%",
                                100 * loss, 100 * pace.audition.loss)};
   }
-  if (halts >= HoldUps::many && pace.audition.loss < OwnPace::starving_loss &&
+  if (halts >= HoldUps::many && pace.audition.cores > 1 - OwnPace::starving_loss &&
       has_few_hold_ups(pace, halts)) {
     return Verdict{&colleague, "this node keeps being halted"};
   }
   return std::nullopt;
+}
+
+bool Slowness::gets_more_time(const Colleagues::Colleague& colleague) const {
+  const Audition& audition = colleague.fitness.pace.audition;
+  const bool shares_machine = colleague.shares_host || (boot_ != 0 && colleague.fitness.pace.boot == boot_);
+  const double gain = shares_machine ? least_gain_on_one_machine : least_gain;
+  const double loss = pace_.lasting_loss();
+  // This node's threads may share an allowance that the audition has had to itself.
+  const bool has_more_cores =
+      audition.cores >= least_gain * pace_.cores() || (!shares_machine && audition.cores >= whole_core);
+  return has_more_cores && 1 - audition.loss >= gain * (1 - loss) && least_gain * audition.loss <= loss;
 }
 
 void Slowness::call_audition_if_due() {
@@ -99,6 +109,7 @@ void Slowness::begin_rest(Duration led_for) {
 MachinePace Slowness::own() const {
   const Instant now = world_.now();
   return {.is_willing = now >= std::max(rests_until_, started_at_ + time_to_be_known),
+          .boot = boot_,
           .halts = pace_.halts().at(now),
           .path_hold_ups = colleagues_.path_hold_ups_so_far(),
           .audition = pace_.audition()};

@@ -25,6 +25,7 @@ class Slowness {
   struct Verdict {
     const Colleagues::Colleague* quicker = nullptr;
     std::string cause;
+    bool blames_network = false;
   };
 
   Slowness(World& world, const Colleagues& colleagues, const OwnPace& pace)
@@ -53,12 +54,14 @@ class Slowness {
 
   std::optional<Verdict> judge_paths();
   std::optional<Verdict> judge_audition(const Colleagues::Colleague& colleague) const;
+  bool gets_more_time(const Colleagues::Colleague& colleague) const;
   void call_audition_if_due();
 
   World& world_;
   const Colleagues& colleagues_;
   const OwnPace& pace_;
   Instant started_at_;
+  uint64_t boot_ = world_.uptime().boot;
   Instant held_up_since_ = never;  ///< On both paths, many times.
   Call audition_;
   Duration pause_{};  ///< After that audition.

@@ -25,11 +25,14 @@ HandoverState Succession::request(std::optional<uint32_t> successor) {
 }
 
 Probe Succession::probe_for(const Node& colleague) const {
-  return {.offers_lead = offer_ && offer_->to->node->id == colleague.id,
-          .audition = leads_since_ != never ? slowness_.audition() : 0};
+  const bool is_chosen = offer_ && offer_->to->node->id == colleague.id;
+  return {.offers_lead = is_chosen,
+          .audition = leads_since_ != never ? slowness_.audition() : 0,
+          .yields = is_chosen ? offer_->yields : std::nullopt};
 }
 
-void Succession::step(bool leads) {
+void Succession::step(std::optional<Epoch> epoch) {
+  const bool leads = epoch.has_value();
   const Instant now = world_.now();
   // A slow node may learn late that its last swap has succeeded.
   if (!leads && std::exchange(found_slow_at_, Instant::min()) > now - 3 * offer_lifetime) {
@@ -41,7 +44,7 @@ void Succession::step(bool leads) {
   }
   if (const auto verdict = leads && !offer_ ? slowness_.judge() : std::nullopt) {
     spdlog::warn("offering the lead to {}: {}", verdict->quicker->node->name, verdict->cause);
-    offer_ = {verdict->quicker, now};
+    offer_ = {verdict->quicker, now, verdict->blames_network ? epoch : std::nullopt};
     found_slow_at_ = now;
   }
   const bool is_taken = offer_ && offer_->to->asked_at >= offer_->since && offer_->to->fitness.is_prepared;

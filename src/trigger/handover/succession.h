@@ -16,6 +16,9 @@ namespace pluck {
 ///
 /// So a hand-over is a takeover without the wait for silence, and rests on no rule of its own. Until the swap
 /// nothing is given up, and after it any node takes over if the successor does not.
+///
+/// Where the network is the trouble, each of those exchanges may take a second. There the offer alone lets
+/// the standby take over.
 class Succession {
  public:
   Succession(const World& world, const Colleagues& colleagues, Slowness& slowness)
@@ -28,14 +31,15 @@ class Succession {
   /// The node that the next swap is to name.
   const std::optional<uint32_t>& named() const { return named_; }
 
-  /// It also begins a hand-over if this node's machine is slow.
-  void step(bool leads);
+  /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow.
+  void step(std::optional<Epoch> epoch);
 
  private:
   using Colleague = Colleagues::Colleague;
   struct Offer {
     const Colleague* to = nullptr;
     Instant since;
+    std::optional<Epoch> yields;  ///< As in Probe.
   };
 
   const World& world_;

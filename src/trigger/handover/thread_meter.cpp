@@ -34,6 +34,7 @@ void ThreadMeter::count_until(Instant now) {
   const Duration work = reading_ - before;
   const Duration wanted = std::exchange(wanted_, 0ns);
   const std::scoped_lock lock(mutex_);
+  loss_.work += work;
   loss_.total += std::max(0ns, wanted - work);
   if (wanted > most_stretch * work) {
     loss_.longest_halt = std::max(loss_.longest_halt, wanted - work);

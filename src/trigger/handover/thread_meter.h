@@ -20,6 +20,7 @@ class ThreadMeter {
   struct Loss {
     Duration total{};
     Duration longest_halt{};  ///< In which it has done next to nothing.
+    Duration work{};
   };
 
   /// All calls but take() come from the thread itself.

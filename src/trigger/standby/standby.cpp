@@ -49,7 +49,8 @@ Instant Standby::step(bool goes_last) {
   return calling_ ? never : next_read_;
 }
 
-void Standby::follow_closely(Instant until) {
+void Standby::follow_closely(Instant until, std::optional<Epoch> yielded) {
+  yielded_ = yielded;
   closely_until_ = until;
   next_read_ = std::min(next_read_, context_.world.now() + close_read_interval);
 }
@@ -209,6 +210,7 @@ bool Standby::leader_has_failed(const Office& office) {
   const Duration extra = forbearance_.at(context_.world.now()) + (goes_last_ ? takeover_delay : 0ms);
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
+         (yielded_ == office.epoch && context_.world.now() < closely_until_) ||
          office.successor.value_or(office.holder) == context_.self.index ||
          seen_at_ - changed_at_ >= takeover_delay + extra;
 }

@@ -47,8 +47,8 @@ class Standby {
   bool is_ready() const;
   /// Why it should not be handed the lead, in plain words.
   std::optional<std::string> obstacle() const;
-  /// Until then it reads etcd with hardly a pause.
-  void follow_closely(Instant until);
+  /// Until then it reads etcd with hardly a pause, and takes over from the leader of `yielded`.
+  void follow_closely(Instant until, std::optional<Epoch> yielded);
   /// Whether it has both heard from etcd and reached the head since then.
   bool has_log_as_of(Instant then) const { return seen_at_ >= then && follower_.ledger().current_at >= then; }
   /// Whether etcd shows that some leader has committed its opening pages.
@@ -96,6 +96,7 @@ class Standby {
   bool claiming_ = false;  ///< While it holds, the ledger must stay where it is.
   Instant next_read_;
   Instant closely_until_ = Instant::min();
+  std::optional<Epoch> yielded_;
   std::optional<Mandate> mandate_;
   Lifetime lifetime_;
 };

@@ -150,7 +150,7 @@ TEST_P(Scenario, TheLeadLeavesASlowMachineAndStaysAway) {
   handicaps(trial).at(GetParam() % 4)(slow, 1h);
   {
     const Workload workload(trial, steady);
-    ASSERT_TRUE(names_a_successor(trial, 3s));
+    trial.await("a hand-over", [&] { return trial.office().epoch > before; }, 3s);
     trial.run_for(1s);
   }
   EXPECT_LT(seconds(longest_wait_while(trial, [&] { trial.run_for(2s); })), 0.1);
