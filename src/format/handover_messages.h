@@ -46,6 +46,7 @@ struct Fitness {
   std::optional<std::string> obstacle;
   /// It has caught up and connected since it was offered the lead.
   bool is_prepared = false;
+  bool is_in_office = false;
   MachinePace pace;
 };
 

@@ -163,7 +163,7 @@ class TriggerNode : public Machine {
 
   void change_role_if_due() {
     proposes_ = proposes_ && !is_serving() && !(standby_ && standby_->sees_service());
-    if (leader_ && leader_->is_deposed()) {
+    if (leader_ && (leader_->is_deposed() || succession_.is_complete())) {
       spdlog::log(succession_.named() ? spdlog::level::info : spdlog::level::warn, "no longer the leader");
       leader_.reset();
       const Instant now = context_.world.now();

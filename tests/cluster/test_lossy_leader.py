@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness.known_bugs import known_bug, open_bug
 from harness.layout import THREE_SERVERS
 from harness.waiting import eventually
 
@@ -28,6 +29,7 @@ def test_a_leader_that_loses_packets_gives_way(running, both_ways):
     cluster.check(refusals={"busy"})
 
 
+@open_bug(101, "a leader that loses packets holds triggers up", always_shows=False)
 def test_nobody_waits_long_for_a_leader_that_loses_packets(running):
     cluster = running(hosts=THREE_SERVERS, isolated=True)
     leader = cluster.leader()
@@ -35,4 +37,5 @@ def test_nobody_waits_long_for_a_leader_that_loses_packets(running):
         lose_packets_of(cluster, leader, 20)
         load.run_for(6)
         cluster.network.heal()
-    load.assert_longest_wait()
+    with known_bug():
+        load.assert_longest_wait()

@@ -14,7 +14,7 @@ constexpr Duration longest_hold = 200ms;
 
 Fitness Candidacy::on_probe(const Probe& probe, Standby* standby, absl::FunctionRef<bool()> connect) {
   if (standby == nullptr) {
-    return {.obstacle = "in office"};
+    return {.obstacle = "in office", .is_in_office = true};
   }
   Fitness fitness{.obstacle = standby->obstacle()};
   if (probe.offers_lead) {

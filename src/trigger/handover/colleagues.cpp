@@ -89,6 +89,13 @@ void Colleagues::note_own_turn() {
   }
 }
 
+/// The path works, so a probe that was sent just before is held up by itself.
+void Colleagues::time_overtaken(size_t colleague, Instant asked_at) {
+  for (Line& line : lines_) {
+    line.is_timed |= line.colleague == colleague && line.asked_at > asked_at - 2 * probe_interval;
+  }
+}
+
 bool Colleagues::on_message(Peer peer, const Message& message) {
   note_own_turn();
   Line& line = *std::ranges::find(lines_, peer, &Line::peer);
@@ -97,6 +104,9 @@ bool Colleagues::on_message(Peer peer, const Message& message) {
   return asked_at && dispatch<Fitness>(message, [&](Fitness fitness) {
            Path& path = paths_[line.colleague];
            path.has_answered = true;
+           if (world_.now() - *asked_at < probe_interval) {
+             time_overtaken(line.colleague, *asked_at);
+           }
            path.hold_ups.note(wait, world_.now());
            if (Colleague& colleague = colleagues_[line.colleague]; *asked_at > colleague.asked_at) {
              colleague.fitness = std::move(fitness);

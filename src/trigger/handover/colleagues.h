@@ -62,6 +62,7 @@ class Colleagues {
 
   static Duration least_sum(std::span<const Path> paths, Instant now);
   bool is_calm() const;
+  void time_overtaken(size_t colleague, Instant asked_at);
   void note_own_turn();
   void probe(size_t colleague, const Probe& probe);
 

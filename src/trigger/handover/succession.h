@@ -31,6 +31,10 @@ class Succession {
   /// The node that the next swap is to name.
   const std::optional<uint32_t>& named() const { return named_; }
 
+  /// Whether the chosen standby has taken over. A leader on a bad network may not hear that from etcd for
+  /// long.
+  bool is_complete() const { return offer_ && offer_->to->fitness.is_in_office; }
+
   /// `epoch` is set while this node leads. It also begins a hand-over if its machine is slow.
   void step(std::optional<Epoch> epoch);
 

@@ -273,7 +273,7 @@ TEST_F(Placement, PagesCommitOnControlNodesWhileThoseWork) {
   EXPECT_EQ(slower_than(50ms), 0);
 }
 
-TEST_F(Placement, PagesGoRoundSlowControlDisksUnlessTheOthersAreNoQuicker) {
+TEST_F(Placement, PagesGoRoundSlowControlDisksUnlessTheOthersAreSlowerStill) {
   storage.client = storage.new_client();
   storage.loop.run_for(1s);
   const auto set_delays = [&](uint32_t first, Duration delay) {
@@ -287,7 +287,8 @@ TEST_F(Placement, PagesGoRoundSlowControlDisksUnlessTheOthersAreNoQuicker) {
   write(200, page_at(1, 2));
   EXPECT_EQ(slower_than(15ms), 0);
 
-  set_delays(0, 40ms);
+  set_delays(0, 120ms);
+  set_delays(hosts, 40ms);
   write(200, page_at(1, 3));
   std::map<uint32_t, int> copies = write(200, page_at(1, 4));
   EXPECT_GT(copies[hosts] + copies[hosts + 1], 150);
