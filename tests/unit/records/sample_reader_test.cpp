@@ -169,11 +169,12 @@ TEST_F(ReadingTest, AnExcerptIsThatPartOfTheWholeAndCostsOnlyItsPieces) {
       }
     }
     blobs.bytes_read = 0;
-    // With the small cache, long stretches go through a file.
-    ASSERT_TRUE(get(one, round % 4 < 2 ? 64U << 20 : 256U << 10).value()["fragments"] == expected) << round;
+    ASSERT_TRUE(get(one).value()["fragments"] == expected) << round;
     const int64_t pieces = (stretch.end.value - 1) / piece_length - begin / piece_length + 1;
     ASSERT_LE(blobs.bytes_read, index_bytes + modules.size() * pieces * (packs[0].blob.size * 51 / 100))
         << round;
+    // A cache of four pieces sends long stretches through a file, and reads those of five pieces repeatedly.
+    ASSERT_TRUE(get(one, 256U << 10).value()["fragments"] == expected) << round;
   }
 }
 
