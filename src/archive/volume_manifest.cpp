@@ -201,7 +201,7 @@ std::string volume_manifest_text(const VolumeManifest& manifest) {
   if (!run.comment.empty()) {
     json["run_comment"] = run.comment;
   }
-  return sealed_text(std::move(json));
+  return sealed_text(json);
 }
 
 Result<VolumeManifest> parse_volume_manifest(std::string_view text) {
