@@ -222,10 +222,14 @@ RangeSet<Duration> GapChecker::unwritten(LinkId link, const Readout& readout, Du
       const Duration begin = start + fault.start;
       const Range<Duration> stamps{begin + offsets.begin - frame, begin + offsets.end + fault.length + frame};
       // A step of its host's clock gives the link a new boot, which may be wrong from its start. Its return
-      // is then a correction.
-      const bool may_be_corrected = fault.kind == LinkFault::Kind::clock_jump &&
-                                    !readout.clock.was_right({begin - frame, begin + fault.length + frame}) &&
-                                    (readout.clock.stepped_at(stamps) || readout.clock.was_slow_at(stamps));
+      // is then a correction. So it is after a freeze that a simulated link cannot make up for.
+      const bool has_stepped = !readout.clock.was_right({begin - frame, begin + fault.length + frame}) &&
+                               (readout.clock.stepped_at(stamps) || readout.clock.was_slow_at(stamps));
+      const bool has_thawed = config_.links.are_simulated() &&
+                              std::ranges::any_of(readout.links_stopped.ranges, [&](Range<Duration> stop) {
+                                return stop.size() > config_.buffer && stamps.contains(stop.end);
+                              });
+      const bool may_be_corrected = fault.kind == LinkFault::Kind::clock_jump && (has_stepped || has_thawed);
       const Duration proof = may_be_corrected ? link_clock_proof + frame : 0ns;
       times.add({stamps.begin, stamps.end + proof});
     }
