@@ -69,6 +69,8 @@ sample right. 12,819 decisions were refused and 56,079 records had gaps, none of
 ## Wrong guesses
 
 - The first end-to-end trial failed for every volume: the manifest was read back from the volume's real name, which it did not have yet.
+- The step that reads files back first made its folder, as mending needs. So a woken archiver's share, whose packs were freed by then, brought
+  its attempt's folder back, empty. One run in ten of the test of a freeze showed it.
 - A soak cannot run on freed packs alone. At 2 kHz the log by itself filled 24 MB in 75 s.
 - The alarm `disk_filling` would have stood for ever on disks that hold minutes. It is now kept back while the archive keeps up.
 - Each volume's index first was to have the whole run's live time, which means reading all earlier volumes. It has its own stretch.

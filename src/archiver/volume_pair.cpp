@@ -206,7 +206,10 @@ Result<> VolumePair::make_whole(HeldBlobs& held, const Observer& observer) {
 }
 
 Result<> VolumePair::check_files(size_t copy, BlobSet& held, std::atomic<uint64_t>& bytes) {
-  PLUCK_TRY(make_folder(folders_.at(copy)));
+  // An attempt's folder that a successor has taken away must stay away.
+  if (folders_.at(copy) == volume_path(archives_.at(copy), name_)) {
+    PLUCK_TRY(make_folder(folders_.at(copy)));
+  }
   Result<> all;
   for (const VolumeFile& file : manifest(copy).files) {
     Result<> checked = check_file(copy, file, held);
