@@ -193,7 +193,9 @@ std::optional<StorageId> BlobWriter::choose(Urgency urgency, const Put& put,
     const bool slow = is_slow(node, urgency);
     const LogDuty duty =
         is_page && !control_delays_.lags(node, world_.now()) ? view_.duties()[node.value] : LogDuty::none;
-    const bool is_late = is_page && targets_[node.value].windows[pages].late > 0;
+    const bool is_late =
+        is_page && (targets_[node.value].windows[pages].late > 0 ||
+                    (!view_.is_control(node) && control_delays_.of_others(world_.now()) > late_after(pages)));
     const bool fuller = !is_page && view_.is_much_fuller(node);
     // Each pack with no copy on a much emptier node uses up twice as much of the room that is short.
     const uint64_t owed = (owed_by(node, urgency) + put.ref.size) /

@@ -17,6 +17,7 @@ class ControlDelays {
   void note_control(StorageId node, Duration delay, Instant now) { control_[node].note(delay, now); }
   void note_other(Duration delay, Instant now) { others_.note(delay, now); }
 
+  Duration of_others(Instant now) const { return others_.at(now); }
   bool lags(StorageId node, Instant now) const {
     const auto found = control_.find(node);
     return found != control_.end() && found->second.at(now) > 2 * others_.at(now) + margin;
