@@ -12,7 +12,7 @@ recur: a leader that was cut off cost at most 1.08 s in 10 trials, and a given-u
 stay in office, and fell further and further behind. When it was replaced, etcd's own leader stayed on that host, so the next leader's commits were as slow. The same loss
 on a standby's host cost at most 1.3 s in 4 trials.
 
-**Fix.** In part. Each trigger node watches the kernel's counters of its connections (`trigger/peers/packet_loss.h`). If it loses 5% or more towards most other hosts, it has
+**First fix.** In part, and since replaced. Each trigger node watches the kernel's counters of its connections (`trigger/peers/packet_loss.h`). If it loses 5% or more towards most other hosts, it has
 etcd's member on its host hand over, and as leader it says so in etcd. A standby that sees no such loss then takes over at once. Longest waits at 20%, on a busy machine:
 
 | | Trials | Over 2 s | Longest | Median of the longest |
@@ -25,12 +25,12 @@ etcd's member on its host hand over, and as leader it says so in etcd. A standby
 
 In three of those four the takeover came only after 1.5 to 2 s. The evidence of loss, and the word of it, travel over the lossy path too. So the promise of 2 s is not restored.
 
-**Loss on the way in only** is not mended at all, as a later tester found. With 20% of the packets to the leader's host lost, nobody took over in 8 of 8 trials of 8 or 18 s. The
+**Loss on the way in only** was not mended by that, as a later tester found. With 20% of the packets to the leader's host lost, nobody took over in 8 of 8 trials of 8 or 18 s. The
 longest wait was over 2 s in 4, and up to 4.2 s. Nothing accepted was lost. With 20% of its outgoing packets lost, it gave way in 7 of 7, and waits were at most 1.2 s. By reading, a node
 counts only its own lost packets, and lost acknowledgements show little, since later ones cover them. Counting the rise of `tcpi_rcv_ooopack` too might help. It was not tried.
 
-**Test.** In `test_lossy_leader.py`, `test_a_leader_that_loses_packets_gives_way` passes. The test of the 2 s is expected to fail. It is not strict, since the losses are random.
-`test_a_leader_that_loses_incoming_packets_gives_way` is a strict expected failure. It loses 10%, so that the leader is not taken for dead by chance.
+**Second fix.** The trigger nodes time probes to each other, in place of the counters ([the design and its figures](../the-lead-leaves-a-slow-machine.md)). With 20% of incoming packets
+lost the lead moved in 11 of 11 trials, and no wait was over 1.6 s. With 20% both ways, 5 of the last 60 trials on a very busy machine still had a wait over 2 s, and the longest was 3.5 s.
+Waits of up to 1.7 s also came seconds after the lead had left, while the host's builder and storage node were still in use.
 
-**Cost.** A trigger node makes up to 48 system calls every 50 ms, for nodes on other hosts only. When all hosts begin to lose packets at once, a standby may take over before it has
-seen its own loss. At 7% that happened once in each of 3 trials, and the longest waits were 1.0 to 1.7 s instead of 0.6 to 1.0 s.
+**Test.** In `test_lossy_leader.py`, `test_a_leader_that_loses_packets_gives_way` passes for both directions. The test of the 2 s is expected to fail. It is not strict, since the losses are random.
