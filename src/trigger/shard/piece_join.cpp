@@ -1,5 +1,7 @@
 #include "trigger/shard/piece_join.h"
 
+#include "trigger/prefetch.h"
+
 namespace pluck {
 namespace {
 
@@ -46,11 +48,18 @@ void PieceJoin::add(Trigger& trigger, uint32_t shard, RecordPiece&& piece) {
   free_slot(trigger.join_slot);
 }
 
+void PieceJoin::prefetch_for(const Trigger& trigger) const {
+  if (trigger.unjoined != trigger.shards) {
+    prefetch(&slots_[trigger.join_slot]);
+  }
+}
+
 uint32_t PieceJoin::take_slot() {
   if (free_slots_.empty()) {
     slots_.emplace_back();
     return slots_.size() - 1;
   }
+  prefetch(&slots_[free_slots_[free_slots_.size() - std::min(free_slots_.size(), prefetch_distance)]]);
   const uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   return slot;

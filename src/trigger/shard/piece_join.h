@@ -21,6 +21,7 @@ class PieceJoin {
 
   /// The shard must be in Trigger::unjoined.
   void add(Trigger& trigger, uint32_t shard, RecordPiece&& piece);
+  void prefetch_for(const Trigger& trigger) const;
 
  private:
   uint32_t take_slot();

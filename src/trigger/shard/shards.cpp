@@ -197,14 +197,7 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   for (size_t place = 0; place < report.backlogs.size(); ++place) {
     backlogs_[layout_[shard].groups[place]] = report.backlogs[place];
   }
-  for (size_t place = 0; place < report.pieces.size(); ++place) {
-    prefetch(&report.pieces[std::min(place + prefetch_distance, report.pieces.size() - 1)]);
-    RecordPiece& piece = report.pieces[place];
-    budget.spend_on_trigger(piece.packs.lists.size() + piece.missing.size());
-    Trigger* trigger = parts_.unsaved.find(piece.id);
-    PLUCK_CHECK(trigger != nullptr);
-    join_.add(*trigger, shard, std::move(piece));
-  }
+  take(shard, report.pieces, budget);
   line.work_done = report.work;
   line.is_full = report.is_full;
   if (std::exchange(line.audit_silence, {}).waiting() && !report.audit) {
@@ -212,6 +205,28 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   }
   if (report.audit) {
     take(line, std::move(*report.audit));
+  }
+}
+
+/// The pieces come from another core, and their triggers and slots have left the cache.
+void Shards::take(uint32_t shard, std::span<RecordPiece> pieces, Budget& budget) {
+  std::array<Trigger*, 4 * prefetch_distance> triggers{};
+  while (!pieces.empty()) {
+    const size_t count = std::min(pieces.size(), triggers.size());
+    prefetch(pieces.data(), count);
+    for (size_t place = 0; place < count; ++place) {
+      triggers[place] = parts_.unsaved.find(pieces[place].id);
+      PLUCK_CHECK(triggers[place] != nullptr);
+      prefetch(triggers[place]);
+    }
+    for (const Trigger* trigger : std::span(triggers).first(count)) {
+      join_.prefetch_for(*trigger);
+    }
+    for (size_t place = 0; place < count; ++place) {
+      budget.spend_on_trigger(pieces[place].packs.lists.size() + pieces[place].missing.size());
+      join_.add(*triggers[place], shard, std::move(pieces[place]));
+    }
+    pieces = pieces.subspan(count);
   }
 }
 
