@@ -148,8 +148,14 @@ Instant BuilderWatch::step() {
       in_doubt_.add(some.readouts);
     }
   }
+  const bool is_all_well = in_doubt_.empty() && std::ranges::all_of(nodes_, [this](const Node& node) {
+                             return is_usable(node.index);
+                           });
   for (size_t turn = 0; turn < std::min(turns_per_round, builders_.size()); ++turn) {
-    ask_soon(next_turn_++ % builders_.size());
+    const uint32_t builder = next_turn_++ % builders_.size();
+    if (!is_all_well || !reserve_.contains(builder)) {
+      ask_soon(builder);
+    }
   }
   for (const Node& node : nodes_) {
     Builder& builder = builders_[node.index];

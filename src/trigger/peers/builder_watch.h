@@ -44,6 +44,9 @@ class BuilderWatch {
   /// Asks it in the next round, and not only in its turn.
   void ask_soon(uint32_t builder) { builders_[builder].is_due = true; }
 
+  /// While all is well it loses its turns, since it is needed only if others fail.
+  void keep_in_reserve(uint32_t builder) { reserve_.add({builder, builder + 1}); }
+
   /// Has the builders try these readout nodes too, in the next round.
   void ask_about(std::span<const Unreached> readouts);
 
@@ -69,6 +72,7 @@ class BuilderWatch {
   /// A builder connects only to the readout nodes that it uses. So all are asked to try those that one lacks.
   RangeSet<uint32_t> in_doubt_;
   RangeSet<uint32_t> asked_about_;
+  RangeSet<uint32_t> reserve_;
   Instant next_round_;
   size_t next_turn_ = 0;
 };

@@ -25,8 +25,10 @@ void WindowCount::list(WindowTree::Step step) {
   } else if (const auto place = std::ranges::lower_bound(steps_, step.at, {}, &WindowTree::Step::at);
              place->at != step.at) {
     steps_.insert(place, step);
-  } else if ((place->by += step.by) == 0) {
+  } else if (place->by + step.by == 0) {
     steps_.erase(place);
+  } else {
+    place->by += step.by;
   }
 }
 

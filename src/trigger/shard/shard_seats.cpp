@@ -1,6 +1,21 @@
 #include "trigger/shard/shard_seats.h"
 
 namespace pluck {
+namespace {
+
+/// So that the questions to builders do not grow with the number of shards.
+void reserve_others_builders(const Config& config, const ShardBlock& block, BuilderWatch& builders) {
+  const ReadoutGroups groups(config);
+  for (uint32_t group = 0; group < groups.size(); ++group) {
+    if (!std::ranges::binary_search(block.groups, group)) {
+      for (const uint32_t builder : groups[group].builders) {
+        builders.keep_in_reserve(builder);
+      }
+    }
+  }
+}
+
+}  // namespace
 
 ShardSeat::ShardSeat(World& world, const Config& config, BuilderWatch& builders, const ShardBlock& block,
                      std::unique_ptr<Branch> branch, StepMeter::ProcessorTime processor_time)
@@ -39,6 +54,7 @@ bool ShardSeat::connect() {
     }
     if (builders_ == nullptr) {
       builders_ = &own_builders_.emplace(world_, config_);
+      reserve_others_builders(config_, block_, *builders_);
     }
     is_connected_ = are_open && builders_->any_answers();
   });
