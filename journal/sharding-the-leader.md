@@ -76,7 +76,8 @@ That is far from the tenth that must be serial. On real sockets the sequencer's 
 | A pool of slots. The misses of the cache stayed. | 11 |
 | Pieces, triggers and slots are prefetched, 32 at a time | Neither is among the first 22. The slots and the prefetching take 3. |
 
-Each shard first asked all builders in turn whether they were well, which took the leader over its 2.5 messages for a trigger in `RealShape`. Now it asks other shards' builders only while something is wrong.
+Each shard first asked all builders in turn whether they were well. Now it asks other shards' builders only while something is wrong. That was a wrong guess at why `RealShape` had 2.54 messages for a trigger:
+its leader had no threads, and the burst had met the round of all hosts' notes. Those now go in batches.
 
 ## What is left
 

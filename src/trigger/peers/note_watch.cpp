@@ -10,6 +10,8 @@ constexpr Duration note_interval = 1s;
 constexpr Duration dial_patience = 250ms;
 /// So that a round over many hosts is not made for each of them.
 constexpr Duration least_round_interval = 20ms;
+constexpr int64_t hosts_per_batch = 32;
+constexpr Duration batch_interval = 100ms;
 constexpr Duration stuck_after = 10s;
 constexpr Duration offer_lease = 500ms;
 constexpr uint32_t own_line = most_lines - 1;
@@ -104,8 +106,10 @@ void NoteWatch::ask(Host& host) {
     }
   }
   world_.send(line, question);
-  host.asked_news = news_;
-  host.due = world_.now() + note_interval;
+  // News goes to all hosts at once. They then drift apart, or each second would bring the same burst.
+  const bool is_news = std::exchange(host.asked_news, news_) != news_;
+  const int64_t batch = is_news ? (&host - hosts_.data()) / hosts_per_batch : 0;
+  host.due = world_.now() + note_interval - batch * batch_interval % (note_interval / 2);
 }
 
 Instant NoteWatch::step() {
