@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "log/reserve.h"
+#include "log/volumes.h"
 #include "sim/workload.h"
 #include "storage/segment_format.h"
 
@@ -122,7 +123,9 @@ void Loss::note_what_no_disk_has() {
   // A leader looks in the archive only for what has been freed.
   for (const auto& [id, blob] : trial_.cluster.archive->both[0].blobs) {
     if (blob.name.label.kind == BlobKind::pack || blob.name.label.page < trial_.ledger.state().first_page) {
-      left.insert(id);
+      if (left.insert(id).second) {
+        only_in_archive_.insert(id);
+      }
     }
   }
   for (const Node& node : trial_.config.nodes_of(Role::storage)) {
@@ -146,10 +149,21 @@ void Loss::note_what_no_disk_has() {
   }
 }
 
+/// A pack that no disk has is lost (S2), unless the log says that its volume is archived.
+bool Loss::was_lost_before_it_was_archived(TriggerId trigger) const {
+  const std::vector<LoggedPage>& pages = trial_.ledger.pages();
+  const auto noted = std::ranges::find_if(
+      pages, [&](const LoggedPage& page) { return page.header.state.damaged.may_have(trigger); });
+  return noted != pages.end() && unarchived_volume_of(noted->header.state, trigger) &&
+         std::ranges::any_of(trial_.ledger.find(trigger)->packs,
+                             [this](const PackRef& pack) { return only_in_archive_.contains(pack.blob.id); });
+}
+
 void Loss::check_said_damaged() {
   for (const auto& [id, said_at] : trial_.answers.said_damaged()) {
-    trial_.findings.require(trial_.ledger.find(id) == nullptr || !had_its_packs(id, said_at), "answers",
-                            "{} is said to be incomplete, while its packs are there", name_of(id));
+    trial_.findings.require(trial_.ledger.find(id) == nullptr || !had_its_packs(id, said_at) ||
+                                was_lost_before_it_was_archived(id),
+                            "answers", "{} is said to be incomplete, while its packs are there", name_of(id));
   }
 }
 
