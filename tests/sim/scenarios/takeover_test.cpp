@@ -84,6 +84,27 @@ auto drop_later_leaders_pages(Trial& trial) {
   return tap;
 }
 
+TEST_P(Scenario, ANewLeaderWritesItsSecondPageOnlyOnceTheFirstIsCommitted) {
+  Trial& trial = begin();
+  trial.cluster.etcd.latency = 50ms;  // Longer than pages are apart.
+  const Epoch old = trial.office().epoch;
+  const auto tap = trial.cluster.network.tap;
+  size_t pages = 0;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    tap(from, to, messages);
+    dispatch<PutBlob>(Message(messages.front()), [&](const PutBlob& put) {
+      if (put.label.kind == BlobKind::page && put.label.epoch > old) {
+        ++pages;
+        EXPECT_GE(trial.ledger.pages().back().header.epoch, put.label.epoch);
+      }
+    });
+  };
+  trial.faults.crash(trial.leader(), 1s);
+  trial.run_for(2s);
+  trial.cluster.network.tap = tap;
+  EXPECT_GT(pages, 0U);
+}
+
 TEST_P(Scenario, ANewLeaderAnswersNothingUntilItsSecondPageIsCommitted) {
   Trial& trial = begin();
   const auto tap = drop_later_leaders_pages(trial);

@@ -1,0 +1,50 @@
+#include "trigger/handover/colleagues.h"
+
+#include <gtest/gtest.h>
+
+#include "support/sim_config.h"
+
+namespace pluck {
+namespace {
+
+/// Keeps the probes until they are answered.
+class Paths final : public World {
+ public:
+  Instant now() const override { return time; }
+  DetectorTime clock() const override { return {}; }
+  uint64_t random() override { return 1; }
+  void keep_open(Peer /*dialled*/) override {}
+  bool is_open(Peer /*peer*/) const override { return true; }
+  void close(Peer /*peer*/) override {}
+  void transmit(Peer peer, MessageKind /*kind*/, Bytes /*body*/,
+                std::span<const Bytes> /*payload*/) override {
+    probed.push_back(peer);
+  }
+  size_t queued_bytes(Peer /*peer*/) const override { return 0; }
+
+  Instant time{1h};
+  std::vector<Peer> probed;
+};
+
+TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
+  const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
+  Paths paths;
+  Colleagues colleagues(paths, config, config.nodes.front());
+  const auto run = [&](Duration length, bool is_cut) {
+    for (const Instant end = paths.time + length; paths.time < end; paths.time += 1ms) {
+      colleagues.step([](const Node& /*node*/) { return Probe{}; });
+      for (; !is_cut && !paths.probed.empty(); paths.probed.pop_back()) {
+        ASSERT_TRUE(colleagues.on_message(paths.probed.back(), {Fitness::kind, encode(Fitness{})}));
+      }
+    }
+  };
+  run(1s, false);
+  EXPECT_EQ(colleagues.path_hold_ups(), 0ns);
+  run(600ms, true);
+  run(1ms, false);
+  EXPECT_GT(colleagues.path_hold_ups(), 0ns);
+  EXPECT_LE(colleagues.path_hold_ups(), HoldUps::most_for_one);
+}
+
+}  // namespace
+}  // namespace pluck
