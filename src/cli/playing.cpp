@@ -66,6 +66,10 @@ Result<> watch_playing(PlayOptions options,
         "{}{}", counts->first_invalid,
         counts->invalid > 1 ? fmt::format(" ({} lines were invalid in all)", counts->invalid) : "");
   }
+  if (counts->unknown > 0 && options.is_interrupted()) {
+    return failure("interrupted with {} unknown; `pluck list` will show those that were saved",
+                   counts->unknown);
+  }
   if (counts->unknown > counts->lost) {
     return failure("the timeout ran out with {} unknown; submit them again with the same origin to find out",
                    counts->unknown - counts->lost);

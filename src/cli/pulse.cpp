@@ -37,7 +37,8 @@ Result<> pulse(const Config& config, Pulses pulses) {
   PLUCK_TRY(check_decision(pulses.model));
   PLUCK_TRY(check_selector(pulses.model.selector, settings_of(config)));
   stop_at_signals();
-  return watch_playing({}, [&](const PlayOptions& options) { return play_pulses(config, options, pulses); });
+  return watch_playing({.is_interrupted = pulses.is_stopped},
+                       [&](const PlayOptions& options) { return play_pulses(config, options, pulses); });
 }
 
 void add_length(CLI::App& command, const std::string& name, Duration& length, const std::string& purpose) {

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration wait_for_leader = 500ms;
 /// At high rates, decisions that are due this close together go out as one batch.
 constexpr Duration shortest_sleep = 200us;
+/// Long enough for a takeover.
+constexpr Duration wait_when_interrupted = 5s;
 constexpr Duration progress_every = 250ms;
 constexpr size_t max_batch_lines = 1024;
 constexpr size_t max_batch_bytes = 4U << 20;
@@ -59,6 +61,9 @@ class Player {
   bool goes_on() {
     if (!lockout_) {
       lockout_ = client_->lockout();
+    }
+    if (options_.is_interrupted()) {
+      deadline_ = std::min(deadline_, now() + wait_when_interrupted);
     }
     return !lockout_ && now() < deadline_;
   }

@@ -24,6 +24,8 @@ struct PlayOptions {
   std::optional<DetectorTime> origin;
   /// How long after the start every line that has no final event ends in `unknown`.
   std::optional<Duration> timeout;
+  /// Once this holds, the timeout has a few seconds left at most.
+  std::function<bool()> is_interrupted = [] { return false; };
   /// Called a few times a second.
   std::function<void(const PlayProgress&)> on_progress;
 };

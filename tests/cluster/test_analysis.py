@@ -255,3 +255,14 @@ def test_pulses_come_at_their_times_with_their_window_type_and_selector(running,
     assert "modules" in cluster.pluck("pulse", "--hz", 1, "--modules", 8, expect=2).stderr
     with pytest.raises(pluck.BadInput, match="--hz"):
         daq.pulse(0)
+
+
+def test_sigterm_ends_pulse_while_the_cluster_is_down(cluster):
+    cluster.down()
+    pulse = cluster.spawn("pulse", "--hz", 100, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+    next(line for line in pulse.stderr if b"no leader answers" in line)
+    pulse.terminate()
+    output, errors = pulse.communicate(timeout=PATIENCE_S)
+    _, *events = map(json.loads, output.splitlines())
+    assert {event["event"] for event in events} == {"unknown"}
+    assert pulse.returncode == 1 and f"interrupted with {len(events)} unknown" in errors.decode()
