@@ -9,7 +9,7 @@ from checker.transcript import Outcome
 from checker.violation import Findings, require, separately
 from harness.cluster import FailedRead
 from soak.bulk import STATES, Answer, Answers, Traffic
-from soak.faults import Episode
+from soak.faults import EVERY_HOST_OFF, Episode
 from soak.trends import Sample, find_growth, find_kept_peaks
 from soak.verdict import describe
 from soak.waits import MachineStall, Waits, check_stretch
@@ -201,12 +201,20 @@ RELEASED = "pluck: run 2 has been released, so its samples are only in its expor
         (1, 11, 41, "pluck: no leader answers", True),
         (1, 11, 13, "pluck: no leader answers", False),
         (1, 15, 45, "pluck: no leader answers", False),
+        (1, 61, 63, "pluck: no node answers", True),
+        (1, 61, 61.5, "pluck: no node answers", False),
+        (1, 61, 63, "pluck: no leader answers", False),
+        (1, 57, 59, "pluck: no node answers", False),
+        (1, 65, 67, "pluck: no node answers", False),
+        (1, 11, 13, "pluck: no node answers", False),
+        (1, 11, 41, "pluck: no node answers", False),
     ],
 )
 def test_a_failed_read_needs_a_cause(run, began_s, ended_s, errors, has_cause):
     read = FailedRead(moment(began_s), moment(ended_s), run, errors)
+    episodes = [episode(10, 14, "kill etcd-1", "kill etcd-2"), episode(60, 64, EVERY_HOST_OFF)]
     with Findings().collecting() as findings:
-        check_failed_reads([read], {2: moment(50)}, [episode(10, 14, "kill etcd-1", "kill etcd-2")])
+        check_failed_reads([read], {2: moment(50)}, episodes)
     assert [kind for kind, _ in findings.grouped()] == ([] if has_cause else ["durable failed read"])
 
 

@@ -19,6 +19,7 @@ from .crew import Crew
 
 ROLES = ("link", "readout", "trigger", "etcd", "builder", "storage", "monitor")
 NETWORK_FAULTS = ("cut", "deaf", "mute", "lossy", "slow")
+EVERY_HOST_OFF = "power everything"
 
 
 def is_spared(name: str) -> bool:
@@ -30,6 +31,9 @@ class Episode(NamedTuple):
     begin: int
     end: int
     faults: list[str]  # in words
+
+    def stops_every_node(self) -> bool:
+        return EVERY_HOST_OFF in self.faults
 
 
 class Snapshot:

@@ -10,7 +10,7 @@ from harness.disks import ImageDisk
 from harness.waiting import now
 
 from .crew import Crew
-from .faults import Faults
+from .faults import EVERY_HOST_OFF, Faults
 
 
 class PowerFaults(Faults):
@@ -46,7 +46,7 @@ class PowerFaults(Faults):
 
     def _every_host(self) -> None:
         began = now()
-        self._tell("power everything")
+        self._tell(EVERY_HOST_OFF)
         self._freeze(self._cluster.servers(), list(self._disks))
         self._cluster.kill_everything()
         self._cluster.lose_memory()

@@ -11,6 +11,8 @@ from .faults import Episode
 OLDEST_S = 15
 # For the leader, and for the storage nodes that hold the records.
 READER_WAITS_S = 30
+# For a trigger node, before it asks whether any node is up.
+READER_DIALS_S = 1
 
 
 class Witnesses(Load):
@@ -53,11 +55,18 @@ class Witnesses(Load):
 
 
 def check_failed_reads(reads: list[FailedRead], released: dict[int, int], episodes: list[Episode]) -> None:
-    """A read may fail only if it says that its run was released, or has waited in vain through faults."""
+    """A read may fail only if it says that its run was released, or has waited in vain through faults.
+
+    The wait is short only if it says that no node answers, and every host was off.
+    """
     for read in reads:
         says_released = f"run {read.run} has been released" in read.errors
         is_released = read.run in released and released[read.run] <= read.ended
-        has_waited = read.ended - read.began >= READER_WAITS_S * SECOND
-        met_a_fault = any(begin <= read.ended and read.began <= end for begin, end, _ in episodes)
+        met = [episode for episode in episodes if episode.begin <= read.ended and read.began <= episode.end]
+        if "no node answers" in read.errors:
+            wait_s, met_a_fault = READER_DIALS_S, any(episode.stops_every_node() for episode in met)
+        else:
+            wait_s, met_a_fault = READER_WAITS_S, bool(met)
+        has_waited = read.ended - read.began >= wait_s * SECOND
         with separately(read.ended, "failed read"):
             require((says_released and is_released) or (has_waited and met_a_fault), "durable", read)
