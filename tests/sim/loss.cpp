@@ -120,9 +120,11 @@ void Loss::check_dropped() {
 
 void Loss::note_what_no_disk_has() {
   std::set<BlobId> left;
-  // A leader looks in the archive only for what has been freed.
+  // A leader looks in the archive only for the pages that the log calls archived.
+  const LogState& state = trial_.ledger.state();
   for (const auto& [id, blob] : trial_.cluster.archive->both[0].blobs) {
-    if (blob.name.label.kind == BlobKind::pack || blob.name.label.page < trial_.ledger.state().first_page) {
+    if (blob.name.label.kind == BlobKind::pack || blob.name.label.page < state.first_page ||
+        state.archived_pages.contains(blob.name.label.page)) {
       if (left.insert(id).second) {
         only_in_archive_.insert(id);
       }
