@@ -48,8 +48,10 @@ class RunArchiver {
     for (VolumeArchiver& volume : volumes_) {
       PLUCK_TRY(volume.check_two_copies());
     }
-    const ArchivePlace* place = place_of(state_, run_.number);
-    const bool has_moved = place == nullptr || place->folders != marked;
+    if (!config_.archive.is_on()) {  // There are no archivers to leave the rest to.
+      PLUCK_TRY(check_can_archive_whole(state_, run_.number, false));
+    }
+    const bool has_moved = !is_noted_in(state_, run_.number, marked);
     Result<ArchivedLog> log = news_for_log();
     PLUCK_TRY(log);
     if (!is_under_way() &&
@@ -111,6 +113,7 @@ class RunArchiver {
   /// It mends all that it can before it fails.
   Result<> complete() {
     report_ = {.run = run_.number,
+               .has_samples = absent_.empty() || !is_released(state_, run_.number),
                .was_freed = state_.released.contains(run_.number),
                .is_under_way = is_under_way(),
                .absent = absent_};
@@ -154,15 +157,29 @@ class RunArchiver {
         report_.losses.empty() ? counted(lost_packs_, "pack") : report_.losses.in_words());
   }
 
+  /// A new pair needs all volumes. Otherwise only those that list a loss have anything left to free.
+  RangeSet<uint64_t> needed_but_absent(bool has_moved) const {
+    if (has_moved) {
+      return absent_;
+    }
+    const VolumeId zero = volume_id(run_.number, 0);
+    const RangeSet<VolumeId> lacking =
+        state_.volumes.lacking() & RangeSet<VolumeId>{{volumes_of(run_.number)}};
+    RangeSet<uint64_t> numbers;
+    for (const Range<VolumeId> range : lacking.ranges) {
+      numbers.add({range.begin - zero, range.end - zero});
+    }
+    for (const VolumeArchiver& present : volumes_) {
+      const uint64_t number = present.planned().name.number;
+      numbers.remove({number, number + 1});
+    }
+    return numbers;
+  }
+
   Result<> check_can_note(bool has_moved) const {
-    const RangeSet<VolumeId> lacking = state_.volumes.lacking();
-    const auto is_needed = [&](Range<uint64_t> numbers) {
-      const VolumeId zero = volume_id(run_.number, 0);
-      return has_moved || lacking.overlaps({zero + numbers.begin, zero + numbers.end});
-    };
-    if (std::ranges::any_of(absent_.ranges, is_needed) || !volumes_.back().planned().is_last()) {
+    if (const RangeSet<uint64_t> needed = needed_but_absent(has_moved); !needed.empty()) {
       return failure("neither folder has volume {}; put it back in one, and repeat this",
-                     list_ranges(absent_));
+                     list_ranges(needed));
     }
     if (state_.archived.contains(run_.number) && has_losses() && !options_.accept_losses) {
       return loss(

@@ -349,14 +349,11 @@ Result<> VolumeArchiver::index(const Folders& folders, const WalkedVolume& walke
 }
 
 tl::unexpected<Error> archived_elsewhere(const LogState& state, RunNumber run) {
-  const ArchivePlace* place = place_of(state, run);
+  const std::vector<std::string> folders = folders_of(state, run);
   return failure(
       "the storage nodes have freed it, and neither folder has its whole volume. It was archived{}; give a "
       "folder that has it as one of the two",
-      place == nullptr
-          ? " before"
-          : fmt::format(" in {}",
-                        fmt::join(place->folders | std::views::transform(&ArchiveFolder::path), " and ")));
+      folders.empty() ? " before" : fmt::format(" in {}", fmt::join(folders, " and ")));
 }
 
 }  // namespace pluck

@@ -13,10 +13,11 @@ namespace {
 namespace fs = std::filesystem;
 
 RunSummary summarise(const RunCandidate& candidate, const FolderSearch& search) {
+  const RunVolumes stock = take_stock(candidate, {&search, 1});
   RunSummary summary{.run = candidate.newest.run,
                      .samples = RunSummary::Samples::archived,
                      .origin = candidate.origin(),
-                     .lacks = take_stock(candidate, {&search, 1}).lacks()};
+                     .lacks = stock.lacks()};
   const VolumeManifest* newest = candidate.newest_manifest();
   if (newest == nullptr) {
     return summary;
@@ -25,7 +26,8 @@ RunSummary summarise(const RunCandidate& candidate, const FolderSearch& search) 
   summary.started_at = newest->run.start_is_lost ? std::nullopt : std::optional(newest->run.started_at);
   summary.stopped_at = newest->stopped_at;
   summary.comment = newest->run.comment;
-  summary.samples = newest->has_samples() ? summary.samples : RunSummary::Samples::released;
+  summary.samples = newest->has_samples() && stock.released_records().empty() ? summary.samples
+                                                                              : RunSummary::Samples::released;
   summary.is_cut_short = newest->run.is_cut_short;
   // The counts of a volume's last supplement hold for all of it.
   std::map<uint32_t, const VolumeManifest*> volumes;
@@ -75,6 +77,20 @@ FolderSearch search_in(const fs::path& folder, std::span<const FoundVolume> loos
   std::ranges::copy_if(loose, std::back_inserter(volumes),
                        [run](const FoundVolume& volume) { return volume.name.run == run; });
   return {folder, std::move(volumes)};
+}
+
+/// Whether the run's folder has nothing but attempts at its first volume.
+bool is_yet_to_come(const fs::path& folder, RunNumber run) {
+  const Result<std::vector<std::string>> names = names_in(run_path(folder, run));
+  return names && !names->empty() && std::ranges::all_of(*names, [](const std::string& name) {
+           return name.starts_with("volume-000001-") && name.ends_with(".partial");
+         });
+}
+
+bool has_any_samples(const RunVolumes& stock) {
+  return std::ranges::any_of(stock.files(), [](const RunVolumes::File& file) {
+    return file.volume->manifest->has_samples() && file.volume->manifest->records > 0;
+  });
 }
 
 InArchive locate(const RunCandidate& candidate, const fs::path& folder, bool is_loose) {
@@ -160,6 +176,9 @@ Result<RunNumber> Archive::latest_run() {
   const Result<std::vector<RunNumber>> numbers = run_numbers();
   PLUCK_TRY(numbers);
   for (const RunNumber run : *numbers | std::views::reverse) {
+    if (is_yet_to_come(address_.folder, run)) {
+      continue;
+    }
     const FolderSearch search = search_for(run, SearchDepth::newest);
     PLUCK_TRY(search.volumes);
     // One that is not whole is the latest all the same, so that nobody gets an earlier run in its place.
@@ -196,6 +215,7 @@ Result<RunInfo> Archive::find_run(RunNumber run) {
     return loss("run {} cannot be read: {}", run, archive.lacks());
   }
   RunInfo info = newest->run;
+  info.released = info.released && !has_any_samples(archive.volumes->take_stock());
   PLUCK_TRY(find_head(*newest, info, archive));
   archive.stands_alone = true;
   archive.stopped_at = newest->stopped_at;

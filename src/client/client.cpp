@@ -378,6 +378,7 @@ Result<RunInfo> Client::find_run(RunNumber run) {
   RunInfo& found = **answer;
   found.is_cut_short = now->state.cut_short.contains(run);
   found.archive = archive;
+  found.latest_archive = run_blobs().at(run).latest_archive();
   warn_if_cut_short(found);
   return std::move(found);
 }

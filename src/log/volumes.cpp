@@ -97,7 +97,7 @@ void take_off_the_list(LogState& state, VolumeId id, uint64_t records) {
   volumes.freeable.volumes.remove(only(id));
   volumes.records += run == state.run ? records : 0;
   std::erase_if(volumes.waiting, [id](const LoggedVolume& volume) { return volume.id == id; });
-  note_archived(state, run, volumes.folders);
+  note_volume_in(state, run, volumes.folders);
 }
 
 void spare_nothing_of(FreedPacks& packs, Range<VolumeId> volumes) {

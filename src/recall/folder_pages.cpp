@@ -36,6 +36,7 @@ struct ArchivedHistory {
       }
     }
     std::ranges::sort(all);
+    all.erase(std::ranges::unique(all).begin(), all.end());
   }
 };
 

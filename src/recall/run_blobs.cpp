@@ -51,6 +51,7 @@ void RunBlobs::use(std::shared_ptr<const InArchive> archive) {
   checks_whole_blobs_ = checks_whole_blobs_ || told.checks_whole_blobs;
   if (!archive_ || told.as_of.era != place().as_of.era || told.as_of.place >= place().as_of.place) {
     archive_ = std::move(archive);
+    latest_->note(archive_);
   }
 }
 

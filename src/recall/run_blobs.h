@@ -19,6 +19,8 @@ class RunBlobs final : public BlobSource {
 
   /// Null changes nothing, and nor does what an earlier head has told.
   void use(std::shared_ptr<const InArchive> archive);
+  /// It follows use().
+  std::shared_ptr<const LatestArchive> latest_archive() const { return latest_; }
   /// Scans may begin at this page, even after it has been freed.
   void note_head(const BlobId& head, PageNumber number);
 
@@ -71,6 +73,7 @@ class RunBlobs final : public BlobSource {
   BlobSource* nodes_;
   FolderThreads& folders_;
   std::shared_ptr<const InArchive> archive_;
+  std::shared_ptr<LatestArchive> latest_ = std::make_shared<LatestArchive>();
   bool checks_whole_blobs_ = false;
   std::deque<std::pair<BlobId, PageNumber>> heads_;  ///< The latest first.
   PageNumber near_;                                  ///< The last page that was asked for by its number.

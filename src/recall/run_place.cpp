@@ -47,16 +47,13 @@ InArchive in_archive(std::shared_ptr<const RunPlace> place) {
             [] { return "the log has forgotten its folders; give one with --archive"; }};
   }
   return {place, fmt::format("the archive in {}", fmt::join(folders, " and ")),
-          [place] { return place->take_stock().lacks(); }};
+          [place] { return place->take_stock().why_data_is_absent(); }};
 }
 
 std::shared_ptr<RunPlace> place_in_history(const LogState& state, RunNumber run) {
   auto place = std::make_shared<RunPlace>();
   place->run = run;
-  if (const ArchivePlace* logged = place_of(state, run)) {
-    std::ranges::transform(logged->folders, std::back_inserter(place->folders), &ArchiveFolder::path);
-    std::ranges::sort(place->folders);
-  }
+  std::ranges::copy(folders_of(state, run), std::back_inserter(place->folders));
   // Version 1 gave neither a cluster nor a run an identity.
   place->is_own = [lineage = state.lineage](const FoundVolume& volume) {
     return volume.manifest &&
@@ -71,7 +68,7 @@ std::shared_ptr<RunPlace> place_in_history(const LogState& state, RunNumber run)
 
 std::shared_ptr<InArchive> locate_archived(const Head& head, RunNumber run, Duration patience) {
   const LogState& state = head.state;
-  if (place_of(state, run) == nullptr && !state.archived.contains(run) &&
+  if (folders_of(state, run).empty() && !state.archived.contains(run) &&
       !state.volumes.archived.overlaps(volumes_of(run))) {
     return nullptr;
   }

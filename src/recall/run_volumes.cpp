@@ -10,6 +10,12 @@ namespace fs = std::filesystem;
 
 constexpr size_t max_named_problems = 10;
 
+size_t copies_of(const VolumeName& name, const RunCandidate& candidate) {
+  const auto number_of = [](const FoundVolume& each) { return each.name.number; };
+  return std::ranges::count_if(std::ranges::equal_range(candidate.volumes, name.number, {}, number_of),
+                               [&](const FoundVolume& each) { return each.name == name && each.manifest; });
+}
+
 void name_problems(const RunCandidate& candidate, const fs::path& folder, RangeSet<uint64_t> missing,
                    std::vector<std::string>& problems) {
   for (const FoundVolume& volume : candidate.volumes) {
@@ -17,7 +23,7 @@ void name_problems(const RunCandidate& candidate, const fs::path& folder, RangeS
       const auto is_its_copy = [&](const FoundVolume& own) {
         return own.folder == folder && own.name == volume.name;
       };
-      if (volume.name.supplement > 0 && volume.manifest &&
+      if (volume.name.supplement > 0 && volume.manifest && copies_of(volume.name, candidate) < 2 &&
           std::ranges::none_of(candidate.volumes, is_its_copy)) {
         problems.push_back(fmt::format("supplement {} of volume {} is missing from {}",
                                        volume.name.supplement, volume.name.number, folder.native()));
@@ -109,6 +115,28 @@ std::string RunVolumes::lacks() const {
   return some_of(problems_, max_named_problems);
 }
 
+RangeSet<uint64_t> RunVolumes::released_records() const {
+  RangeSet<uint64_t> without_samples;
+  RangeSet<uint64_t> with_samples;
+  for (const FoundVolume& volume : volumes_) {
+    if (volume.manifest) {
+      (volume.manifest->has_samples() ? with_samples : without_samples).add(volume.manifest->triggers);
+    }
+  }
+  return without_samples - with_samples;
+}
+
+std::string RunVolumes::why_data_is_absent() const {
+  std::vector<std::string> reasons = problems_;
+  for (const RangeSet<uint64_t> released = released_records();
+       const Range<uint64_t> range : released.ranges) {
+    reasons.push_back(fmt::format(
+        "records {}-{} were archived after the run's release, so their samples are only in its exports",
+        range.begin, range.end - 1));
+  }
+  return some_of(reasons, max_named_problems);
+}
+
 RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> searches, const DueVolumes& due) {
   const VolumeManifest* newest = candidate.newest_manifest();
   const bool has_end = due || newest == nullptr || newest->is_last();
@@ -120,10 +148,19 @@ RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> sear
     std::erase_if(candidate.volumes,
                   [&](const FoundVolume& each) { return !due->contains(each.name.number); });
   }
+  // A run may have gone to several pairs in turn, so a volume needs two copies, and not one in each folder.
+  for (const FoundVolume& volume : candidate.volumes) {
+    if (volume.name.supplement == 0 && copies_of(volume.name, candidate) >= 2) {
+      expected.remove({volume.name.number, uint64_t{volume.name.number} + 1});
+    }
+  }
+  const bool has_all_twice = newest != nullptr && has_end && expected.empty();
   std::vector<std::string> problems;
   for (const FolderSearch& search : searches) {
     if (!search.volumes) {
-      problems.push_back(search.volumes.error().message);
+      if (!has_all_twice) {
+        problems.push_back(search.volumes.error().message);
+      }
       continue;
     }
     name_problems(candidate, search.folder, expected, problems);

@@ -22,10 +22,15 @@ class RunVolumes {
   std::span<const File> files() const { return files_; }
   /// In the order of files(), which is that of the folders within a volume.
   absl::InlinedVector<const File*, 2> files_that_may_hold(const BlobId& id) const;
-  /// For each folder, the volumes that it lacks or whose manifests cannot be read.
+  /// For each folder, the volumes whose manifests cannot be read, and those that it lacks, unless two others
+  /// have them.
   const std::vector<std::string>& problems() const { return problems_; }
   /// The first of those, in one text.
   std::string lacks() const;
+  /// The numbers of the records whose volumes have no samples, since the run was released before.
+  RangeSet<uint64_t> released_records() const;
+  /// Names both kinds, for a reader that has missed something.
+  std::string why_data_is_absent() const;
 
  private:
   struct Span {

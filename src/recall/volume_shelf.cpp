@@ -197,11 +197,15 @@ std::optional<PageNumber> VolumeShelf::first_page() {
 }
 
 std::optional<VolumeShelf::Sought> VolumeShelf::last_page_if_beside(PageNumber page) {
-  if (volumes_.empty()) {
+  // Another cluster or history may have volumes with higher numbers.
+  const auto newest_first = volumes_ | std::views::reverse;
+  const auto own =
+      std::ranges::find_if(newest_first, [this](Volume& each) { return outline(each).has_value(); });
+  if (own == newest_first.end()) {
     return std::nullopt;
   }
   const std::optional<Outline>& first = outline(volumes_.front());
-  const std::optional<Outline>& last = outline(volumes_.back());
+  const std::optional<Outline>& last = outline(*own);
   const bool is_before = volumes_.front().number() == 1 && first && page < first->pages.begin;
   if (!last || last->is_ambiguous || !(is_before || (last->is_last && page >= last->pages.end))) {
     return std::nullopt;

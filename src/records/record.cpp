@@ -11,7 +11,10 @@ constexpr uint64_t slice_bytes_per_module = 16U << 20;
 
 Result<> check_not_released(const RunInfo& run) {
   if (run.released) {
-    return failure("run {} has been released, so its samples are only in its exports", run.number);
+    return failure("run {} has been released, so its samples are only in its exports{}", run.number,
+                   run.archive && !run.stands_alone()
+                       ? ", and in any volumes that were archived before; --archive reads those"
+                       : "");
   }
   if (run.archive && !run.archive->has_volumes) {
     return failure("the samples of run {} are in {}, but {}", run.number, run.archive->place,
@@ -21,11 +24,13 @@ Result<> check_not_released(const RunInfo& run) {
 }
 
 Result<> check_whole(const RunInfo& run, const Losses& losses) {
-  if (!run.archive || losses.empty()) {
+  const std::shared_ptr<const InArchive> archive =
+      run.latest_archive ? run.latest_archive->known() : run.archive;
+  if (!archive || losses.empty()) {
     return losses.check(run.number);
   }
-  const std::string lacks = run.archive->lacks();
-  return loss("run {} lacks data, of which {} has no good copy: {}{}{}", run.number, run.archive->place,
+  const std::string lacks = archive->lacks();
+  return loss("run {} lacks data, of which {} has no good copy: {}{}{}", run.number, archive->place,
               losses.in_words(), lacks.empty() ? "" : "; ", lacks);
 }
 

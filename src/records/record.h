@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,23 @@ struct InArchive {
   std::optional<DetectorTime> stopped_at;
 };
 
+/// What a reader has last heard of a run's archive, which grows while the run is read. Threads may share it.
+class LatestArchive {
+ public:
+  std::shared_ptr<const InArchive> known() const {
+    const std::lock_guard lock(mutex_);
+    return archive_;
+  }
+  void note(std::shared_ptr<const InArchive> archive) {
+    const std::lock_guard lock(mutex_);
+    archive_ = std::move(archive);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const InArchive> archive_;
+};
+
 /// What a reader needs to know of a run, as of one head of the log.
 struct RunInfo {
   RunNumber number;
@@ -47,6 +65,7 @@ struct RunInfo {
   bool is_cut_short = false;                 ///< Whether a salvage ended it where the log that was left did.
   std::shared_ptr<const InArchive> archive;  ///< Null unless some of it is archived.
   std::string comment;
+  std::shared_ptr<const LatestArchive> latest_archive;  ///< Of the Client that found it, if one did.
 
   bool stands_alone() const { return archive && archive->stands_alone; }
   LogPosition position() const { return lineage.position(head_place); }

@@ -29,11 +29,13 @@ std::string describe_too_few(BlobSource::Copies found) {
 
 }  // namespace
 
-LogAudit::LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report)
+LogAudit::LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report,
+                   RangeSet<uint64_t> released)
     : blobs_(blobs),
       run_(run),
       part_(part),
       report_(report),
+      released_(std::move(released)),
       scan_(
           blobs, run.head, run.first_page, [this](const PageContents& pages) { return is_wanted(pages); },
           std::bind_front(&LogAudit::note_hole, this)) {}
@@ -78,7 +80,7 @@ void LogAudit::check_page(const Page& page) {
   if (state.run == run_.number) {
     logged_counts_ = state.counts;
   }
-  const Result<PageBody> body = page.body();
+  Result<PageBody> body = page.body();
   if (!body) {
     report_.faults.add(body.error().message);
     return;
@@ -93,6 +95,8 @@ void LogAudit::check_page(const Page& page) {
       check_saved(saved);
     }
   }
+  std::erase_if(body->saved,
+                [this](const Saved& saved) { return released_.contains(number_of(saved.trigger)); });
   for (const uint32_t pack : body->packs_of(run_.number)) {
     if (!run_.released && is_new_pack(body->packs[pack].blob.id)) {
       note_blob({body->packs[pack].blob, page.header.number, true});

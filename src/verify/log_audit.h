@@ -15,8 +15,10 @@ namespace pluck {
 /// as RecordScan joins them, which would hide a doubled one.
 class LogAudit {
  public:
-  /// Fills in the counts of the log and of blobs, and adds to the faults.
-  LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report);
+  /// Fills in the counts of the log and of blobs, and adds to the faults. The `released` records need no
+  /// packs.
+  LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report,
+           RangeSet<uint64_t> released = {});
 
   /// Call it after each event, until it returns true.
   bool poll();
@@ -43,6 +45,7 @@ class LogAudit {
   RunInfo run_;
   VerifyPart part_;
   VerifyReport& report_;
+  RangeSet<uint64_t> released_;
   uint64_t last_accepted_ = 0;
   RangeSet<uint64_t> saved_;
   RangeSet<uint64_t> lost_decisions_;

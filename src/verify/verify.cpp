@@ -58,6 +58,8 @@ class Shares {
   }
 
   std::atomic<uint64_t> records_read = 0;
+  RangeSet<uint64_t>
+      released;  ///< Records whose samples were never archived. It is set before the threads start.
 
  private:
   uint64_t size_;
@@ -77,7 +79,9 @@ Result<bool> check_share(Reader& client, const RunInfo& run, Shares& shares, Sam
     for (std::optional<Record> record; reader.has_room() && (record = scan.next()); found_any = true) {
       if (record->saved) {
         ++records;
-        reader.add(std::move(*record));
+        if (!shares.released.contains(record->number())) {
+          reader.add(std::move(*record));
+        }
       } else if (record->lost) {
         losses.records.add({record->number(), record->number() + 1});
       }
@@ -164,6 +168,9 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
       options.threads != 0 ? options.threads : std::clamp(available_cores(), 1U, max_threads);
   const uint64_t cache_bytes = std::min(cache_bytes_in_all / threads, max_cache_bytes_per_thread);
   Shares shares(rough_length(client, *info), threads, options.part);
+  if (info->stands_alone()) {
+    shares.released = info->archive->volumes->take_stock().released_records();
+  }
   std::vector<std::future<VerifyReport>> parts(has_samples ? threads : 0);
   for (std::future<VerifyReport>& part : parts) {
     part = std::async(std::launch::async,
@@ -185,7 +192,7 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
       return audit_volumes(info->archive->volumes->take_stock(), options.part);
     }));
   }
-  LogAudit audit(client.blobs_of(*info), *info, options.part, report);
+  LogAudit audit(client.blobs_of(*info), *info, options.part, report, shares.released);
   client.work_until([&] {
     show_progress();
     return audit.poll();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "log/archive_places.h"
 #include "log/volumes.h"
 
 namespace pluck {
@@ -126,7 +127,9 @@ void ArchiveDesk::take_marks(uint32_t archiver) {
   const bool is_wanted = are_configured(logged) ? archivers_[archiver].state.replaces == logged : true;
   if (is_wanted && marked != logged && are_configured(marked) && marked[0].id < marked[1].id) {
     spdlog::info("the archive is in {} and {}", marked[0].path, marked[1].path);
-    log_.change_state().volumes.folders = marked;
+    LogState& state = log_.change_state();
+    state.volumes.folders = marked;
+    note_paths(state, marked);
   }
 }
 

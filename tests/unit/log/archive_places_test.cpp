@@ -7,7 +7,7 @@
 namespace pluck {
 namespace {
 
-using Folders = std::vector<ArchiveFolder>;
+using Paths = std::vector<std::string>;
 
 TEST(ArchivePlaces, ARunIsInItsLatestPairAndAFolderAtItsLatestPath) {
   LogState state;
@@ -15,9 +15,21 @@ TEST(ArchivePlaces, ARunIsInItsLatestPairAndAFolderAtItsLatestPath) {
   note_archived(state, RunNumber{2}, {{1, "/a"}, {2, "/b"}});
   EXPECT_EQ(state.archives.size(), 1U);
   note_archived(state, RunNumber{2}, {{3, "/c"}, {1, "/moved"}});
-  EXPECT_EQ(place_of(state, RunNumber{1})->folders, (Folders{{1, "/moved"}, {2, "/b"}}));
-  EXPECT_EQ(place_of(state, RunNumber{2})->folders, (Folders{{1, "/moved"}, {3, "/c"}}));
-  EXPECT_EQ(place_of(state, RunNumber{3}), nullptr);
+  EXPECT_EQ(folders_of(state, RunNumber{1}), (Paths{"/b", "/moved"}));
+  EXPECT_EQ(folders_of(state, RunNumber{2}), (Paths{"/c", "/moved"}));
+  EXPECT_EQ(folders_of(state, RunNumber{3}), Paths{});
+}
+
+TEST(ArchivePlaces, ARunStaysInEachPairThatGotAVolumeUntilANewPairHasAll) {
+  LogState state;
+  const RunNumber run{1};
+  note_volume_in(state, run, {{1, "/a"}, {2, "/b"}});
+  note_volume_in(state, run, {{3, "/c"}, {2, "/b"}});
+  EXPECT_EQ(folders_of(state, run), (Paths{"/b", "/c", "/a"}));
+  note_archived(state, run, {{3, "/c"}, {2, "/b"}});
+  EXPECT_EQ(folders_of(state, run), (Paths{"/b", "/c", "/a"}));
+  note_archived(state, run, {{1, "/a"}, {3, "/c"}});
+  EXPECT_EQ(folders_of(state, run), (Paths{"/a", "/c"}));
 }
 
 TEST(ArchivePlaces, ThePairsThatWereUsedLeastLatelyAreForgotten) {
@@ -27,9 +39,9 @@ TEST(ArchivePlaces, ThePairsThatWereUsedLeastLatelyAreForgotten) {
     note_archived(state, RunNumber{run + 1}, {{1, "/a"}, {run + 2, std::string(100, 'x')}});
   }
   EXPECT_LE(encode(state.archives).size(), max_archive_places_bytes);
-  EXPECT_NE(place_of(state, RunNumber{1}), nullptr);
-  EXPECT_EQ(place_of(state, RunNumber{2}), nullptr);
-  EXPECT_NE(place_of(state, RunNumber{900}), nullptr);
+  EXPECT_NE(folders_of(state, RunNumber{1}), Paths{});
+  EXPECT_EQ(folders_of(state, RunNumber{2}), Paths{});
+  EXPECT_NE(folders_of(state, RunNumber{900}), Paths{});
 }
 
 }  // namespace
