@@ -81,7 +81,7 @@ its leader had no threads, and the burst had met the round of all hosts' notes. 
 
 ## What is left
 
-- Measure on a quiet machine, in turn with the leader before.
+- [On a quiet machine](the-sharded-leader-on-a-quiet-machine.md) the sequencer is still the limit.
 - One shard that is far behind holds up all new decisions, as the one planner did.
 - There are still at most 16 groups, and a million unsaved triggers.
 - A host's return (the other groups' waits) was not measured again.
