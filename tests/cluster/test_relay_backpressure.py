@@ -13,19 +13,21 @@ from test_counted_memory import memory
 def test_a_standby_keeps_little_of_what_it_relays(running):
     cluster = running(hosts=HOST_FOR_EACH_NODE, isolated=True)
     leader = cluster.leader()
-    standbys = cluster.pids(*set(cluster.names("trigger")) - {leader})
+    standby, other = sorted(set(cluster.names("trigger")) - {leader})
+    cluster.kill(other)  # Or the leader would find that its own port is the slow one, and hand over.
+    (pid,) = cluster.pids(standby)
     cluster.network.split([leader], [CLIENTS])
     client = cluster.client()
     client.feed(decision("first"))
     client.wait_for("saved")
     cluster.pluck("run", "pause")  # Or the growth is mostly the log's pages, which every standby reads.
-    before = sum(memory(pid, "VmHWM") for pid in standbys)
+    before = memory(pid, "VmHWM")
     unthrottle = cluster.network.throttle(leader, 20)
     long_line = json.dumps(decision("KEY", now(), modules=[0] * 100_000), separators=(",", ":"))
     for n in range(500):
         client.feed(long_line.replace("KEY", str(n)).encode())
     time.sleep(2)
-    growth = sum(memory(pid, "VmHWM") for pid in standbys) - before
+    growth = memory(pid, "VmHWM") - before
     unthrottle()
     client.process.stdin.close()
     client.process.wait(60)
