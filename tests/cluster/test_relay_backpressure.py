@@ -16,6 +16,7 @@ def test_a_standby_keeps_little_of_what_it_relays(running):
     standby, other = sorted(set(cluster.names("trigger")) - {leader})
     cluster.kill(other)  # Or the leader would find that its own port is the slow one, and hand over.
     (pid,) = cluster.pids(standby)
+    logged = len((cluster.root / "state" / "logs" / f"{standby}.log").read_text())
     cluster.network.split([leader], [CLIENTS])
     client = cluster.client()
     client.feed(decision("first"))
@@ -31,5 +32,6 @@ def test_a_standby_keeps_little_of_what_it_relays(running):
     unthrottle()
     client.process.stdin.close()
     client.process.wait(60)
+    assert "taking over" not in (cluster.root / "state" / "logs" / f"{standby}.log").read_text()[logged:]
     assert len(client.heard("saved", "refused")) == 501
     assert growth < 8_000_000
