@@ -11,9 +11,11 @@ void ArchiveFolders::Folder::put(const VolumeName& name, const Volume& volume) {
 
 void WithArchive::get(const BlobRef& ref, Read read, GetCallback done) {
   nodes_.get(ref, read, [this, ref, read, done = std::move(done)](Result<Bytes> bytes) {
-    if (const auto found = folder_.blobs.find(ref.id); !bytes && found != folder_.blobs.end()) {
-      bytes = found->second.bytes.slice(read.range.begin, read.range.size());
-      PLUCK_CHECK(read.is_intact(*bytes));
+    if (const auto found = folder_.blobs.find(ref.id);
+        !bytes && found != folder_.blobs.end() && read.range.end <= found->second.bytes.size()) {
+      if (Bytes part = found->second.bytes.slice(read.range.begin, read.range.size()); read.is_intact(part)) {
+        bytes = std::move(part);
+      }
     }
     done(std::move(bytes));
   });
