@@ -153,6 +153,9 @@ class FillTask final : public FolderTask {
   TaskNews take_packs() {
     const TaskResult written = std::exchange(answer_, std::nullopt).value();
     for (const VolumeFile& file : written.files) {
+      if (!shop().folders.shares.contains(file.name)) {
+        return TaskResult{.error = "the folders lack a share"};
+      }
       std::ranges::copy(shop().folders.shares.at(file.name), std::back_inserter(blobs_));
     }
     for (const BlobRef& pack : written.lost) {
