@@ -197,6 +197,17 @@ TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
   }
 }
 
+TEST(Racks, TwoHoldersInOneRackAreNotEnoughWhileAnotherCanTakeACopy) {
+  RackedStorage storage("aaabbb");
+  storage.loop.run_for(1s);
+  const SimulatedStorage::Blob& blob = storage.put(pack_of(1));
+  const auto mended = storage.await<BlobRef>([&](BlobStore& store, auto done) {
+    store.add_copies(*blob.ref, pack_of(1), blob.bytes, std::array{StorageId{0}, StorageId{1}},
+                     [done](const std::optional<BlobRef>& ref) { done(ref.value()); });
+  });
+  EXPECT_NE(storage.rack(mended.first_copy.value), storage.rack(mended.second_copy.value));
+}
+
 TEST(Racks, PagesLieInThreeRacksWhereverTheControlHostsAre) {
   for (const std::string_view control : {"abc", "aab", "aaa"}) {
     RackedStorage storage("aaabbbccc", control);

@@ -47,6 +47,17 @@ TEST(SingleCopyBlobs, ThoseThatASlowDiskIsStillWritingAreNotWrittenAgain) {
   EXPECT_TRUE(storage.all_on_two_disks());
 }
 
+TEST(SingleCopyBlobs, AreRestoredIntoTheirOwnVolume) {
+  SimulatedStorage storage("ab");
+  BlobLabel label = pack_of(1);
+  label.volume = 3;
+  storage.put(label, 100);
+  storage.restart(1, [](SimDisk& disk) { disk.wipe(); });
+  ASSERT_TRUE(storage.within(30s, [&] { return storage.all_on_two_disks(); }));
+  EXPECT_TRUE(std::ranges::any_of(
+      storage.disks[1].files, [](const auto& file) { return file.first.find("-v3.") != std::string::npos; }));
+}
+
 TEST(SingleCopyBlobs, CountsTheBlobsOfADeadOrFrozenNode) {
   SimulatedStorage storage;
   put_packs(storage, 100);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/sim_config.h"
+#include "trigger/handover/slowness.h"
 
 namespace pluck {
 namespace {
@@ -44,6 +45,21 @@ TEST(Colleagues, ACutIsOneHoldUpHoweverManyProbesItCatches) {
   run(1ms, false);
   EXPECT_GT(colleagues.path_hold_ups(), 0ns);
   EXPECT_LE(colleagues.path_hold_ups(), HoldUps::most_for_one);
+}
+
+TEST(Slowness, ANodeThatHasHandedOverRestsAndLongerEachTime) {
+  const Config config{.nodes = sim_nodes({{Role::trigger, 3}})};
+  Paths paths;
+  const Colleagues colleagues(paths, config, config.nodes.front());
+  const OwnPace pace(paths.time);
+  Slowness slowness(paths, colleagues, pace);
+  for (const Duration rest : {10s, 40s}) {
+    slowness.begin_rest(1s);
+    paths.time += rest - 1s;
+    EXPECT_FALSE(slowness.own().is_willing);
+    paths.time += 1s;
+    EXPECT_TRUE(slowness.own().is_willing);
+  }
 }
 
 }  // namespace
