@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `test_archive_changes.py::test_a_release_hides_no_samples_that_were_archived_before`.
 
-**What is left.** Through the cluster a released run's samples are still refused. The message now points to `--archive`. The alarm of full disks still advises a release when the cause is a missing folder of the archive.
+**What is left.** Through the cluster a released run's samples are still refused. The message now points to `--archive`.
+
+**The advice that led to it.** The alarm of full disks advised a release even when the cause was a missing folder of the archive. With `[archive]` it now points to the archive's alarms. `test_archivers.py::test_a_bare_mount_point_is_not_used_and_ends_in_busy_until_the_disk_is_back` checks that the status never speaks of a release.

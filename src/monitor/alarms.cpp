@@ -44,7 +44,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"readout_trouble", critical,
      "Do what it says. Otherwise check the link and its process, or lower the rate on its module."},
     {"storage_trouble", critical,
-     "Free space or check the disk. Others take the copies, unless cannot_save shows."},
+     "Do what it says, or check the disk. Others take the copies, unless cannot_save shows."},
     {"nothing_recorded", warning, "Look at the trigger source, and at the answers that it gets."},
     {"records_incomplete", warning, "Open an incomplete record to see what is missing and why."},
     {"node_silent", warning, "Restart the node. Others do its work, unless a critical alarm says not."},

@@ -10,6 +10,9 @@ constexpr uint64_t largest_reserve_bytes = 512U << 20;
 constexpr uint64_t reserved_inodes = 16;
 /// Far less than a full segment, since one may be finished early.
 constexpr uint64_t bytes_per_inode = 16U << 20;
+/// Whatever else frees a run's packs would keep them out of the archive.
+constexpr std::string_view archive_advice =
+    "room comes back as the archive catches up, so mend what archive_trouble or archive_behind names";
 
 uint64_t reserve_for(uint64_t capacity) {
   return std::min(capacity / 8, largest_reserve_bytes);
@@ -93,6 +96,11 @@ void SpaceWatch::on_measured(Disk::Space space) {
 
 /// A release frees packs. Only an archive frees the log.
 std::string SpaceWatch::way_to_make_room(Budget budget, bool is_quota) const {
+  const std::string_view enlarge = is_quota ? "raise storage_quota_bytes" : "enlarge the disk";
+  if (has_archive_) {
+    return fmt::format("{}; if neither shows, {}{}", archive_advice,
+                       is_quota ? "" : "delete other programs' files or ", enlarge);
+  }
   uint64_t log_bytes = 0;
   for (const auto& [id, segment] : inventory_.segments()) {
     log_bytes += segment.name.run ? 0 : segment.size;
@@ -104,8 +112,7 @@ std::string SpaceWatch::way_to_make_room(Budget budget, bool is_quota) const {
   return fmt::format(
       "the log has {:.3g} MB, which no release frees, and runs' samples only {:.3g} MB; stop the run and "
       "`pluck archive` every run, or {}",
-      static_cast<double>(log_bytes) / 1e6, static_cast<double>(pack_bytes) / 1e6,
-      is_quota ? "raise storage_quota_bytes" : "enlarge the disk");
+      static_cast<double>(log_bytes) / 1e6, static_cast<double>(pack_bytes) / 1e6, enlarge);
 }
 
 std::optional<std::string> SpaceWatch::shortage() const {
@@ -116,8 +123,8 @@ std::optional<std::string> SpaceWatch::shortage() const {
                        way_to_make_room(is_quota ? quota_budget() : filesystem_budget(), is_quota));
   }
   if (space_.free_inodes < 2 * reserved_inodes) {
-    return fmt::format("the disk is {}, with {} free inodes: delete other files, or export and release a run",
-                       state, space_.free_inodes);
+    return fmt::format("the disk is {}, with {} free inodes: delete other files{}", state, space_.free_inodes,
+                       has_archive_ ? fmt::format("; {}", archive_advice) : ", or export and release a run");
   }
   return std::nullopt;
 }

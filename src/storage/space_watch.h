@@ -18,8 +18,13 @@ namespace pluck {
 class SpaceWatch {
  public:
   SpaceWatch(World& world, Disk& disk, const Inventory& inventory, const SegmentWriter& writer,
-             uint64_t quota)
-      : world_(world), disk_(disk), inventory_(inventory), writer_(writer), quota_(quota) {}
+             const Config& config)
+      : world_(world),
+        disk_(disk),
+        inventory_(inventory),
+        writer_(writer),
+        quota_(config.storage_quota_bytes),
+        has_archive_(config.archive.is_on()) {}
 
   bool is_known() const { return is_known_; }
   StorageRoom room() const;
@@ -69,6 +74,7 @@ class SpaceWatch {
   const Inventory& inventory_;
   const SegmentWriter& writer_;
   uint64_t quota_;
+  bool has_archive_;
   Disk::Space space_;
   bool is_known_ = false;
   std::optional<RoomToKeep> to_keep_;

@@ -58,7 +58,7 @@ class StorageNode final : public Machine {
         inspector_(world, disk, inventory_, orders_),
         sweeper_(world, inventory_, orders_, reader_, writer_, [this] { inspector_.list_soon(); }),
         read_health_(world, disk, inventory_),
-        space_(world, disk, inventory_, writer_, config.storage_quota_bytes) {}
+        space_(world, disk, inventory_, writer_, config) {}
 
   void on_close(Peer peer) override {
     listeners_.erase(peer);

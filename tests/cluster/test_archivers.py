@@ -132,6 +132,9 @@ def test_a_bare_mount_point_is_not_used_and_ends_in_busy_until_the_disk_is_back(
     use_up_quota(cluster)
     status = cluster.status()
     assert status["archived"] < status["saved"] and status["archive"]["waiting_volumes"] > 0
+    full = [alarm for alarm in status["alarms"] if "the disk is" in alarm]
+    assert full and all("archive_trouble" in alarm for alarm in full)
+    assert "release" not in cluster.pluck("status").stdout
     assert Site(cluster).get("overview")["archive"]["waiting_bytes"] > 0
     assert "Mount the folder's disk" in cluster.pluck("check", expect=1).stdout
     away.rename(pair[1])  # It fails unless that is still empty.
