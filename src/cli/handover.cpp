@@ -25,12 +25,18 @@ Result<> move_lead(const Config& config, const Options& options) {
   }
   const Result<HandoverRequest::Outcome> outcome = hand_over(config, successor);
   PLUCK_TRY(outcome);
-  const auto [from, to, epoch] = *outcome;
+  const auto [from, to, epoch, was_handed] = *outcome;
   if (options.json) {
-    const nlohmann::ordered_json object{{"leader", to->name}, {"epoch", epoch.value}, {"before", from->name}};
+    const nlohmann::ordered_json object{
+        {"leader", to->name}, {"epoch", epoch.value}, {"before", from->name}, {"handed_over", was_handed}};
     fmt::print("{}\n", object.dump());
   } else if (from == to) {
     fmt::print("{} leads already. To move the lead away from it, name another node, or none.\n", to->name);
+  } else if (!was_handed) {
+    fmt::print(
+        "{} has taken over, and leads in epoch {}. {} did not hand over to it, and may have failed; see "
+        "`pluck status`.\n",
+        to->name, epoch, from->name);
   } else {
     fmt::print("{} has handed over to {}, which leads in epoch {}.\n", from->name, to->name, epoch);
   }

@@ -56,17 +56,29 @@ void HandoverRequest::hear(const Node& node, const TriggerStatus& status) {
     leader_ = {&node, status.epoch};
     since_ = next_round_ = world_.now();
   }
-  if (status.epoch > leader_->epoch || node.index == successor_) {
-    result_ = outcome({&node, status.epoch});
+  const bool is_later = status.epoch > leader_->epoch;
+  if (is_later && world_.version_of(peer_of(node)) >= handover_version) {
+    next_ = {&node, status.epoch};
+    world_.send(peer_of(node), AskHandover{leader_->epoch, successor_});
+  } else if (is_later || node.index == successor_) {
+    result_ = outcome({&node, status.epoch}, false);
   }
 }
 
-Result<HandoverRequest::Outcome> HandoverRequest::outcome(Term next) const {
+void HandoverRequest::hear(const Node& node, HandoverState state) {
+  if (next_ && next_->node == &node) {
+    result_ = outcome(*next_, state.was_handed);
+  } else {
+    hindrance_ = std::move(state.hindrance);
+  }
+}
+
+Result<HandoverRequest::Outcome> HandoverRequest::outcome(Term next, bool was_handed) const {
   const Node* const from = leader_.value().node;
   if (successor_ ? next.node->index != *successor_ : next.node == from) {
     return failure("{} has taken over instead; see `pluck status`", next.node->name);
   }
-  return Outcome{from, next.node, next.epoch};
+  return Outcome{from, next.node, next.epoch, was_handed};
 }
 
 Result<HandoverRequest::Outcome> HandoverRequest::give_up() const {

@@ -18,6 +18,7 @@ class HandoverRequest final : public Machine {
     const Node* from = nullptr;
     const Node* to = nullptr;  ///< The same, if the wanted node led already.
     Epoch epoch;
+    bool was_handed = false;  ///< Otherwise `to` led already, or has won a takeover.
   };
 
   /// `successor` is the index of a trigger node, or nothing for the best standby.
@@ -36,8 +37,8 @@ class HandoverRequest final : public Machine {
   };
 
   void hear(const Node& node, const TriggerStatus& status);
-  void hear(const Node& /*node*/, HandoverState state) { hindrance_ = std::move(state.hindrance); }
-  Result<Outcome> outcome(Term next) const;
+  void hear(const Node& node, HandoverState state);
+  Result<Outcome> outcome(Term next, bool was_handed) const;
   Result<Outcome> give_up() const;
 
   World& world_;
@@ -46,6 +47,7 @@ class HandoverRequest final : public Machine {
   Instant since_;  ///< When the leader was found, or else the start.
   Instant next_round_;
   std::optional<Term> leader_;
+  std::optional<Term> next_;  ///< A later leader, which is asked how it came to lead.
   Epoch latest_epoch_;
   std::optional<std::string> hindrance_;
   std::optional<Result<Outcome>> result_;

@@ -50,7 +50,7 @@ struct Fitness {
   MachinePace pace;
 };
 
-/// An operator's request to the leader, which answers with a HandoverState. It may be repeated.
+/// An operator's request to the leader, which may be repeated. Any trigger node answers with a HandoverState.
 struct AskHandover {
   static constexpr MessageKind kind = 142;
   Epoch epoch;                        ///< No later leader heeds it.
@@ -61,6 +61,8 @@ struct HandoverState {
   static constexpr MessageKind kind = 143;
   /// What it waits for, in plain words.
   std::string hindrance;
+  /// The leader of the epoch in question has handed over to the node that answers.
+  bool was_handed = false;
 };
 
 }  // namespace pluck

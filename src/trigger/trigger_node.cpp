@@ -173,6 +173,7 @@ class TriggerNode : public Machine {
       standby_.reset();
       mandate->proposes = proposes_ && mandate->office.follows_down;
       epoch_ = mandate->office.epoch;
+      handed_from_ = mandate->handed_from;
       took_office_at_ = context_.world.now();
       // The earlier leader may have heard them, and hands down packs on them.
       for (const StorageId node : blobs_->unheard()) {
@@ -278,7 +279,8 @@ class TriggerNode : public Machine {
   void answer(Peer peer, const AskHandover& ask) {
     const bool is_meant = is_serving() && epoch_ == ask.epoch;
     context_.world.send(peer, is_meant ? succession_.request(ask.successor)
-                                       : HandoverState{"it no longer leads, and no other node does yet"});
+                                       : HandoverState{"it no longer leads, and no other node does yet",
+                                                       handed_from_ == ask.epoch});
   }
 
   void answer(Peer peer, AskReport /*ask*/) {
@@ -327,7 +329,8 @@ class TriggerNode : public Machine {
   Checksum addresses_ = addresses_of(context_.config);
   /// Until any leader has served. After that, `pluck apply` may have changed what is in force.
   bool proposes_ = context_.config.standing != Standing::in_force;
-  Epoch epoch_;  ///< In which it has last taken office.
+  Epoch epoch_;                       ///< In which it has last taken office.
+  std::optional<Epoch> handed_from_;  ///< As in the Mandate for that.
   Instant took_office_at_;
   StepMeter step_meter_;
   /// Exactly one of these two exists.

@@ -20,7 +20,7 @@ def test_a_handover_loses_and_refuses_nothing(running):
     epoch = cluster.status()["epoch"]
     with cluster.load() as load:
         for turn, (before, leader) in enumerate([(first, third), (third, first), (first, second)], 1):
-            expected = {"leader": leader, "epoch": epoch + turn, "before": before}
+            expected = {"leader": leader, "epoch": epoch + turn, "before": before, "handed_over": True}
             assert cluster.objects("handover", leader) == [expected]
             load.flows()
         assert f"{second} has handed over to" in cluster.pluck("handover").stdout

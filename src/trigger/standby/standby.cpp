@@ -205,19 +205,27 @@ std::optional<Office> Standby::claim_after_search(Office desired) {
   return desired;
 }
 
+bool Standby::is_chosen_by(const Office& office) const {
+  return office.successor == context_.self.index ||
+         (yielded_ == office.epoch && context_.world.now() < closely_until_);
+}
+
 bool Standby::leader_has_failed(const Office& office) {
   const LogState& state = follower_.ledger().header.state;
   const Duration extra = forbearance_.at(context_.world.now()) + (goes_last_ ? takeover_delay : 0ms);
   return challenge_.is_due(office, trigger_id(state.run, state.counts.accepted), relay_.has_stranded_client(),
                            extra) ||
-         (yielded_ == office.epoch && context_.world.now() < closely_until_) ||
-         office.successor.value_or(office.holder) == context_.self.index ||
+         is_chosen_by(office) || (!office.successor && office.holder == context_.self.index) ||
          seen_at_ - changed_at_ >= takeover_delay + extra;
 }
 
 void Standby::claim(const Office& desired) {
   calling_ = true;
   claiming_ = true;
+  // A claim whose answer was lost is made again, from this node's own office.
+  if (another_leads() || !office_ || office_->epoch == Epoch{0}) {
+    handed_from_ = office_ && is_chosen_by(*office_) ? std::optional(office_->epoch) : std::nullopt;
+  }
   context_.etcd.swap(
       value_.value_or(""), desired.text(), lifetime_.guard([this, desired](Register::Reply reply) {
         claiming_ = false;
@@ -226,6 +234,7 @@ void Standby::claim(const Office& desired) {
           if (desired.epoch != Epoch{0}) {
             spdlog::info("taking over in epoch {}", desired.epoch);
             mandate_ = {desired, follower_.take_ledger()};
+            mandate_->handed_from = handed_from_;
             context_.notes.stop_seeking();
             context_.late_witnesses.take_office(desired.bequest.value_or(Bequest{}).plan);
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);

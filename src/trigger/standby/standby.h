@@ -26,7 +26,8 @@ class Standby {
     Office office;  ///< As it now stands in etcd.
     Ledger ledger;
     RunClock::Handover run_clock;
-    bool proposes = false;  ///< Whether the node's own configuration is to replace the log's.
+    bool proposes = false;             ///< Whether the node's own configuration is to replace the log's.
+    std::optional<Epoch> handed_from;  ///< The epoch whose leader chose this node, if one did.
   };
 
   explicit Standby(const TriggerContext& context, bool was_deposed = false, Forbearance forbearance = {});
@@ -65,6 +66,7 @@ class Standby {
   /// come back since they were sought. So a ledger with holes is built once more.
   bool must_reread();
   void end_search();
+  bool is_chosen_by(const Office& office) const;
   bool leader_has_failed(const Office& office);
   bool leaves_it_to_older_nodes() const;
   void claim(const Office& desired);
@@ -97,6 +99,7 @@ class Standby {
   Instant next_read_;
   Instant closely_until_ = Instant::min();
   std::optional<Epoch> yielded_;
+  std::optional<Epoch> handed_from_;  ///< As in Mandate, for the latest claim.
   std::optional<Mandate> mandate_;
   Lifetime lifetime_;
 };

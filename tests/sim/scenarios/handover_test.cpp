@@ -60,12 +60,37 @@ TEST_P(Scenario, AHandOverRefusesNothingAndIsHardlyFelt) {
     for (const uint32_t places : {1, 2, 2, 1}) {
       const Node& successor = next_standby(trial, places);
       const Epoch before = trial.office().epoch;
-      EXPECT_EQ(hand_over(trial, successor.index).value().to, &successor);
+      const HandoverRequest::Outcome outcome = hand_over(trial, successor.index).value();
+      EXPECT_EQ(outcome.to, &successor);
+      EXPECT_TRUE(outcome.was_handed);
       EXPECT_EQ(trial.office().epoch, before + 1);
       trial.run_for(200ms);
     }
   });
   EXPECT_LT(seconds(longest), seconds(calm + 100ms));
+}
+
+TEST_P(Scenario, ATakeoverIsNotCalledAHandOver) {
+  Trial& trial = begin();
+  const Node& first = trial.leader();
+  const auto tap = trial.cluster.network.tap;
+  bool has_asked = false;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    tap(from, to, messages);
+    const auto is_request = [](const Message& message) { return message.kind == AskHandover::kind; };
+    has_asked |= to == first.id && std::erase_if(messages, is_request) > 0;
+  };
+  HandoverCommand command(trial.cluster.network, trial.config);
+  command.start(std::nullopt);
+  trial.await("the request", [&] { return has_asked; });
+  trial.faults.crash(first, 5s);
+  trial.await("its end", [&] { return command.result().has_value(); }, 15s);
+  trial.cluster.network.tap = tap;
+
+  const HandoverRequest::Outcome outcome = command.result().value().value();
+  EXPECT_EQ(outcome.from, &first);
+  EXPECT_EQ(outcome.to, &trial.leader());
+  EXPECT_FALSE(outcome.was_handed);
 }
 
 TEST_P(Scenario, TheLeadIsNotHandedToANodeThatIsOut) {
