@@ -135,9 +135,10 @@ void PartnerWatch::forget_question() {
   passing_for_.reset();
   unclear_.clear();
   to_restore.clear();
+  sought = {};
 }
 
-bool PartnerWatch::on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page) {
+bool PartnerWatch::on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page, OnSought on_sought) {
   if (!asked_ || !are_places_in(answer.differing, asked_->digests.size()) ||
       !are_places_in(answer.lacking, asked_->blobs.size())) {
     return false;
@@ -165,7 +166,11 @@ bool PartnerWatch::on_compared(const Compared& answer, BlobTest is_last_copy_of_
   }
   const size_t lacked = pairing_.lacking.size();
   for (uint32_t place = 0; place < question.blobs.size(); ++place) {
-    judge(question.blobs[place], std::ranges::binary_search(answer.lacking, place), is_last_copy_of_a_page);
+    const bool lacks = std::ranges::binary_search(answer.lacking, place);
+    judge(question.blobs[place], lacks, is_last_copy_of_a_page);
+    if (sought.erase(question.blobs[place])) {
+      on_sought(question.blobs[place], !lacks);
+    }
   }
   making_progress_ = pairing_.lacking.size() != lacked || to_restore.size() == lacking_per_question;
   if (passing_for_ && !pass_from_ && unclear_.empty()) {
@@ -200,7 +205,7 @@ Instant PartnerWatch::next_round() const {
 bool PartnerWatch::has_urgent_work() const {
   const bool can_restore = !pairing_.lacking.empty() && to_restore.empty() && restoring == 0;
   return !gone_ && incarnation_ &&
-         (passing_for_ || world_.now() >= next_pass_ || (can_restore && making_progress_));
+         (passing_for_ || world_.now() >= next_pass_ || !sought.empty() || (can_restore && making_progress_));
 }
 
 void PartnerWatch::add_pass_work(Compare& question) {
@@ -252,6 +257,8 @@ Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
   question.has_shown_all = verified_ && pairing_.lacking.empty() ? incarnation_ : std::nullopt;
   question.is_settled_without = terms_;
   add_pass_work(question);
+  std::ranges::copy(sought.list({}, highest_blob_id, unclear_per_question - question.blobs.size()),
+                    std::back_inserter(question.blobs));
   if (round_is_due) {
     last_round_ = now;
     add_fresh(question);

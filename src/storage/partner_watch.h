@@ -52,6 +52,8 @@ class PartnerWatch {
   /// Blobs that it has twice said that it lacks. More are asked about once these are gone.
   std::deque<BlobId> to_restore;
   size_t restoring = 0;
+  /// Blobs that it is no partner for, but may have. It is asked about each once, unless it goes first.
+  BlobSet sought;
   DiskLoad load = DiskLoad::some;  ///< As of the last blob that it was sent.
   // Compare::has_shown_all and is_settled_without, from its latest question.
   std::optional<uint64_t> vouches_for;
@@ -60,8 +62,9 @@ class PartnerWatch {
   void note_incarnation(uint64_t incarnation);
   void on_close();
   using BlobTest = absl::FunctionRef<bool(const BlobId&)>;
+  using OnSought = absl::FunctionRef<void(const BlobId&, bool has_it)>;
   /// False if the answer makes no sense.
-  bool on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page);
+  bool on_compared(const Compared& answer, BlobTest is_last_copy_of_a_page, OnSought on_sought);
   /// `self` says who is asking.
   Instant step(const std::function<StoragePeer()>& self);
 

@@ -12,6 +12,14 @@ constexpr size_t safe_pages_per_plan = 128;
 
 }  // namespace
 
+void RackSpread::Round::set(const BlobId& id, bool belongs) {
+  if (belongs) {
+    blobs.insert(id);
+  } else if (blobs.erase(id)) {
+    missed.erase(id);
+  }
+}
+
 std::vector<BlobId> RackSpread::Round::take(size_t count) {
   std::vector<BlobId> ids = blobs.list(next, highest_blob_id, count);
   next = ids.size() < count ? BlobId{} : ids.back();
@@ -27,21 +35,35 @@ std::vector<StorageId> RackSpread::holders_of(const BlobId& id, bool with_lackin
 }
 
 void RackSpread::consider(const BlobId& id) {
-  // A pack that is being moved has lost its partner in the rack, and counts until the new one has it.
-  const bool was_in_one = in_one_rack_.blobs.erase(id);
-  pages_in_two_racks_.blobs.erase(id);
   if (!racks_.matter() || !inventory_.segment_of(id)) {
+    in_one_rack_.set(id, false);
+    pages_in_two_racks_.set(id, false);
     return;
   }
   const std::vector<StorageId> planned = holders_of(id, true);
   const bool has_mate = racks_.count(planned) < planned.size();
   const size_t racks = racks_.count(holders_of(id, false));
-  if (racks == 1 && (has_mate || was_in_one)) {
-    in_one_rack_.blobs.insert(id);
-  } else if (racks == 2 && has_mate) {
-    PLUCK_CHECK(inventory_.is_page(id));
-    pages_in_two_racks_.blobs.insert(id);
+  // A pack that is being moved has lost its partner in the rack, and counts until the new one has it.
+  in_one_rack_.set(id, racks == 1 && (has_mate || in_one_rack_.blobs.contains(id)));
+  PLUCK_CHECK(racks == 1 || !has_mate || inventory_.is_page(id));
+  pages_in_two_racks_.set(id, racks == 2 && has_mate);
+}
+
+void RackSpread::miss(const BlobId& id) {
+  for (Round* round : {&in_one_rack_, &pages_in_two_racks_}) {
+    if (round->blobs.contains(id)) {
+      round->missed.insert(id);
+    }
   }
+}
+
+void RackSpread::on_answer(StorageId node, const BlobId& id, bool has_it) {
+  if (!has_it) {
+    miss(id);
+  } else if (inventory_.segment_of(id)) {
+    inventory_.pair_with(id, node);
+  }
+  answered_.push_back(id);
 }
 
 /// All packs of one pair go to one node, so a node's partners do not grow with the cluster.
@@ -63,11 +85,12 @@ std::optional<StorageId> RackSpread::node_for_packs(StorageId mate, Prospects pr
   return std::nullopt;
 }
 
-std::vector<RackSpread::Move> RackSpread::plan(Prospects prospect_of) {
-  std::vector<BlobId> ids = in_one_rack_.take(blobs_per_plan);
+RackSpread::Plan RackSpread::plan(Prospects prospect_of) {
+  std::vector<BlobId> ids = std::exchange(answered_, {});
+  std::ranges::copy(in_one_rack_.take(blobs_per_plan), std::back_inserter(ids));
   std::ranges::copy(pages_in_two_racks_.take(safe_pages_per_plan), std::back_inserter(ids));
   std::map<StorageId, std::optional<StorageId>> nodes_for_packs;
-  std::vector<Move> moves;
+  Plan plan;
   for (const BlobId& id : ids) {
     consider(id);
     if (!inventory_.segment_of(id)) {
@@ -86,11 +109,16 @@ std::vector<RackSpread::Move> RackSpread::plan(Prospects prospect_of) {
       const auto [known, is_new] = nodes_for_packs.try_emplace(holders.front());
       to = known->second = is_new ? node_for_packs(holders.front(), prospect_of) : known->second;
     }
-    if (to && prospect_of(*to) == Prospect::now) {
-      moves.push_back({id, *to});
+    const Prospect prospect = to ? prospect_of(*to) : Prospect::none;
+    if (!to || prospect == Prospect::silent) {
+      miss(id);
+    } else if (!in_one_rack_.missed.contains(id) && !pages_in_two_racks_.missed.contains(id)) {
+      plan.questions.push_back({id, *to});
+    } else if (prospect == Prospect::now) {
+      plan.copies.push_back({id, *to});
     }
   }
-  return moves;
+  return plan;
 }
 
 }  // namespace pluck

@@ -202,7 +202,7 @@ std::optional<uint64_t> Repair::single_rack_blobs() {
   if (orders_.current().is_retired(inventory_.self())) {
     return 0;  // Its copies count for nothing, so their partners have single ones.
   }
-  const bool is_complete = judge_rack_mates();
+  const bool is_complete = judge_rack_mates() && spread_.has_sought_all();
   return is_complete || spread_.in_one_rack() > 0 ? std::optional(spread_.in_one_rack()) : std::nullopt;
 }
 
@@ -264,7 +264,8 @@ bool Repair::on_message(Peer peer, const Message& message) {
     if constexpr (std::same_as<Body, PutDone>) {
       on_put_done(node, body);
     } else {
-      sensible = partners_.at(node).on_compared(body, std::bind_front(&Repair::is_last_copy_of_a_page, this));
+      sensible = partners_.at(node).on_compared(body, std::bind_front(&Repair::is_last_copy_of_a_page, this),
+                                                std::bind_front(&RackSpread::on_answer, &spread_, node));
     }
   };
   return dispatch<Compared, PutDone>(message, handle) && sensible;
@@ -332,9 +333,16 @@ void Repair::spread_over_racks() {
     if (is_given_up(node)) {
       return none;
     }
+    if (is_out(node)) {
+      return silent;
+    }
     return has_room_for_more(node) ? now : later;
   };
-  for (const auto& [id, to] : spread_.plan(prospect_of)) {
+  const RackSpread::Plan plan = spread_.plan(prospect_of);
+  for (const auto& [id, to] : plan.questions) {
+    partners_.at(to).sought.insert(id);
+  }
+  for (const auto& [id, to] : plan.copies) {
     expect_copy(id, to);
   }
 }

@@ -39,7 +39,7 @@ class Repair {
   /// How many of this node's blobs a partner cannot show, which leaves a pack with one copy. Nothing
   /// while there may be some that have not been noticed.
   std::optional<uint64_t> single_copy_blobs();
-  /// How many have copies in this node's rack only. Nothing while some have yet to be looked at.
+  /// How many have copies in this node's rack only. Nothing while some have yet to be looked for elsewhere.
   std::optional<uint64_t> single_rack_blobs();
   /// The silent partners that single_copy_blobs() fully accounts for, because this node had all that they
   /// expected of it and has lost nothing since.

@@ -128,6 +128,21 @@ class RackedStorage : public SimulatedStorage {
   bool counts_none_within(Duration limit) {
     return within(limit, [&] { return total("single_rack_blobs") == 0; });
   }
+  /// Whether any node misses a rack, or a copy once all have had a second to start.
+  bool counts_any_within(Duration limit) {
+    const Duration started = loop.elapsed() + 1s;
+    return within(limit, [&] {
+      return std::ranges::any_of(config.nodes_of(Role::storage), [&](const Node& node) {
+        return metric(node.index, "single_rack_blobs") > 0 ||
+               (loop.elapsed() > started && metric(node.index, "single_copy_blobs") > 0);
+      });
+    });
+  }
+  void delay_disks(Duration delay) {
+    for (SimDisk& disk : disks) {
+      disk.conditions.delay = delay;
+    }
+  }
   Duration longest_wait() const { return std::ranges::max(blobs, {}, &Blob::took).took; }
 };
 
@@ -237,14 +252,18 @@ TEST(Racks, OldPacksGainOneCopyWhenRacksAreFirstSetAndNoneAtLaterStarts) {
   });
   ASSERT_GT(crowded, 30);
   storage.loop.run_for(1s);
-  EXPECT_EQ(storage.total("single_rack_blobs"), 2 * crowded);
+  EXPECT_EQ(storage.total("single_rack_blobs"), std::nullopt);
   EXPECT_EQ(storage.single_copies(), 0);
+  storage.delay_disks(3s);
+  storage.loop.run_for(2s);
+  EXPECT_EQ(storage.total("single_rack_blobs"), 2 * crowded);
+  storage.delay_disks(1ms);
 
   EXPECT_TRUE(storage.counts_none_within(5s));
   EXPECT_EQ(storage.fewest_racks(), 2);
   EXPECT_EQ(storage.total("restored_blobs_total"), crowded);
   storage.restart_in("aaabbbccc");
-  storage.loop.run_for(10s);
+  EXPECT_FALSE(storage.counts_any_within(10s));
   EXPECT_FALSE(storage.within(130s, [&] { return storage.total("single_rack_blobs") != 0; }));
   EXPECT_EQ(storage.total("stored_blobs"), 600 + crowded);
   EXPECT_EQ(storage.single_copies(), 0);
@@ -255,6 +274,10 @@ TEST(Racks, OldPagesSpreadOverThreeRacks) {
   storage.write(100, page_at(1, 1));
   storage.restart_in("aabbccaaa");
   EXPECT_TRUE(storage.within(10s, [&] { return storage.fewest_racks() == 3; }));
+  storage.loop.run_for(10s);
+  storage.restart_in("aabbccaaa");
+  EXPECT_FALSE(storage.counts_any_within(10s));
+  EXPECT_EQ(storage.total("single_rack_blobs"), 0);
 }
 
 TEST(Racks, ACheckLooksBeyondTheNamedNodesForASecondRack) {
