@@ -295,7 +295,9 @@ class Exporter {
     return take_records(scan);
   }
 
-  Result<> start_writing(const ExportFile& file) {
+  Result<> start_writing(ExportFile file) {
+    file.losses.records =
+        folder_.manifest().losses.records & RangeSet<uint64_t>{{{file.first_trigger, file.last_trigger + 1}}};
     const auto write = [&](const FileTask& task, SharedProgress& progress) {
       return write_draft(task, livetime_, progress).map(&FileDraft::text);
     };
@@ -397,6 +399,10 @@ Result<Exported> export_run(const Source& source, const ExportOptions& options) 
     run.archive->volumes->check_whole_blobs();  // Or a damaged pack would seem to be back.
   }
   PLUCK_TRY(Exporter(source, options, **client, *watch, *folder).run());
+  if (!folder->manifest().losses.empty()) {
+    // A worker may have missed a volume that was archived after this process last saw the log.
+    std::ignore = (*client)->head_for(run);
+  }
   return Exported{folder->manifest(), check_whole(run, folder->manifest().losses)};
 }
 

@@ -97,6 +97,7 @@ Result<ExportFolder> ExportFolder::open(const fs::path& folder, const RunInfo& r
 }
 
 void ExportFolder::add(ExportFile file, bool may_be_of_other_history) {
+  manifest_.losses.records.remove({file.first_trigger, file.last_trigger + 1});
   note(file.losses);
   const bool keeps_old = may_be_of_other_history || !file.losses.empty();
   drafts_.push_back({std::move(file), keeps_old});

@@ -107,8 +107,24 @@ tl::unexpected<Error> miscounted(const FileTask& task, uint64_t stored) {
                  task.file.records, stored);
 }
 
+/// Fails unless records that were lost when the file was counted, or are lost now, explain the difference.
+Result<> check_count(const FileTask& task, uint64_t stored, const Losses& now) {
+  if (task.file.records > stored + count_lost(task.file, now) ||
+      stored > task.file.records + count_lost(task.file, task.file.losses)) {
+    return miscounted(task, stored);
+  }
+  return {};
+}
+
+/// What one reading of a file's range has found.
+struct Told {
+  Losses losses;
+  uint64_t records = 0;
+  bool is_as_listed = false;  ///< Otherwise the file was left unfinished.
+};
+
 /// Tells the tree all that the file holds, and closes it.
-Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, SharedProgress& progress) {
+Result<Told> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, SharedProgress& progress) {
   const Result<std::unique_ptr<Reader>> client = task.source.open();
   PLUCK_TRY(client);
   describe_file(task, lost, tree);
@@ -119,14 +135,14 @@ Result<Losses> tell_file(const FileTask& task, LostData lost, ObjectTree& tree, 
   with_tail.add(*losses);
   const uint64_t unchecked = lost == LostData::left_open ? count_lost(task.file, with_tail) : 0;
   if (task.file.records < layout.records() || task.file.records > layout.records() + unchecked) {
-    return miscounted(task, layout.records());
+    return Told{*losses, layout.records()};
   }
   tree.close(task.file.records);
-  return tree.status().map([&] { return *losses; });
+  return tree.status().map([&] { return Told{*losses, layout.records(), true}; });
 }
 
 /// The same for tables. The live time depends on when the file is written, and so is not compared.
-Result<Losses> tell_tables(const FileTask& task, TableFile file, SharedProgress& progress) {
+Result<Told> tell_tables(const FileTask& task, TableFile file, SharedProgress& progress) {
   const Result<std::unique_ptr<Reader>> client = task.source.open();
   PLUCK_TRY(client);
   TableLayout layout(file, task.run, progress);
@@ -136,7 +152,7 @@ Result<Losses> tell_tables(const FileTask& task, TableFile file, SharedProgress&
   const Result<Losses> losses = tell_records(task, **client, LostData::told_as_missing, file, sink);
   PLUCK_TRY(losses);
   if (task.file.records != layout.records()) {
-    return miscounted(task, layout.records());
+    return Told{*losses, layout.records()};
   }
   PLUCK_TRY(layout.finish(**client, cache_bytes));
   write_lost_table(file, *losses);
@@ -145,7 +161,18 @@ Result<Losses> tell_tables(const FileTask& task, TableFile file, SharedProgress&
     write_livetime_table(file, task.watch->livetime());
     file.attribute("livetime_lacks_pages", task.watch->losses().empty() ? 0 : 1);
   }
-  return file.close().map([&] { return *losses; });
+  return file.close().map([&] { return Told{*losses, layout.records(), true}; });
+}
+
+Result<Told> tell_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
+  const std::filesystem::path draft = draft_of(task.path);
+  std::filesystem::remove(draft);
+  if (task.layout == ExportLayout::tables) {
+    return tell_tables(task, TableFile(draft), progress);
+  }
+  const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(draft);
+  tree->remark("livetime", livetime);
+  return tell_file(task, LostData::told_as_missing, *tree, progress);
 }
 
 /// What the cluster now lacks of the file's range.
@@ -184,10 +211,8 @@ Result<ExportFile> recount(const FileTask& task, uint64_t from) {
   };
   Losses now;
   PLUCK_TRY((*client)->read_records(task.run, query, count, &now));
-  if (task.file.records > in_listed_range + count_lost(task.file, now) ||
-      in_listed_range > task.file.records + count_lost(task.file, task.file.losses)) {
-    return miscounted(task, in_listed_range);
-  }
+  PLUCK_TRY(check_count(task, in_listed_range, now));
+  file.losses = std::move(now);
   return file;
 }
 
@@ -232,22 +257,24 @@ FileDraft FileDraft::parse(const std::string& text) {
 
 Result<FileDraft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress) {
   const std::filesystem::path draft = draft_of(task.path);
-  const Result<Losses> losses = again_after_loss([&] {
-    std::filesystem::remove(draft);
-    if (task.layout == ExportLayout::tables) {
-      return tell_tables(task, TableFile(draft), progress);
-    }
-    const std::unique_ptr<ObjectTree> tree = ObjectTree::writer(draft);
-    tree->remark("livetime", livetime);
-    return tell_file(task, LostData::told_as_missing, *tree, progress);
+  ExportFile file = task.file;
+  const Result<> written = again_after_loss([&]() -> Result<> {
+    progress.records = progress.sample_bytes = 0;
+    const Result<Told> told = tell_draft(task.with(file), livetime, progress);
+    PLUCK_TRY(told);
+    PLUCK_TRY(check_count(task.with(file), told->records, told->losses));
+    file.records = told->records;
+    file.losses = told->losses;
+    return told->is_as_listed ? Result<>()
+                              : loss("records of {} keep going and coming back", task.path.native());
   });
-  PLUCK_TRY(losses);
+  PLUCK_TRY(written);
   std::future<Result<>> synced = std::async(std::launch::async, sync_path, draft);
   Result<std::string> checksum = sha256_of_file(draft);
   PLUCK_TRY(synced.get());
   drop_from_cache(draft);
   return checksum.map([&](const std::string& sha256) {
-    return FileDraft{sha256, *losses, task.file.first_trigger, task.file.records};
+    return FileDraft{sha256, file.losses, file.first_trigger, file.records};
   });
 }
 
@@ -294,7 +321,8 @@ Result<> compare_with_storage(const FileTask& task, SharedProgress& progress, Lo
            return tell_file(task, lost, *ObjectTree::comparer(task.path, lost == LostData::may_be_back),
                             progress);
          })
-      .map([](const Losses&) {});
+      .and_then(
+          [&](const Told& told) { return told.is_as_listed ? Result<>() : miscounted(task, told.records); });
 }
 
 Result<Losses> losses_since_export(const FileTask& task) {

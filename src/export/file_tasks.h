@@ -35,7 +35,8 @@ struct FileDraft {
   static FileDraft parse(const std::string& text);
 };
 
-/// Leaves a synced draft of the file.
+/// Leaves a synced draft with the records that the run has now for the file's range. They may differ from the
+/// listed number by those that are lost now, or that the entry has as lost.
 Result<FileDraft> write_draft(const FileTask& task, const std::string& livetime, SharedProgress& progress);
 
 struct Mending {

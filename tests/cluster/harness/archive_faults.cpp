@@ -1,5 +1,6 @@
 // Preloaded into `pluck archive`. It stops before its rename number $STOP_AT_RENAME, has no locks if
 // $NO_LOCKS is set, and changes a bit in each large write to a file whose path has $SPOIL in it.
+// With $STOP_AT_FORK a program stops before it starts its first worker.
 // In an archiver, the one worker that removes the file $STOP_ONCE stops before it gives a file a name that
 // has $STOP_BEFORE in it, or if that is "volume", before it gives a volume its name.
 #include <dlfcn.h>
@@ -56,6 +57,14 @@ extern "C" int rename(const char* from, const char* to) {
 extern "C" int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
   count_rename(to);
   return real<decltype(renameat2)>("renameat2")(from_folder, from, to_folder, to, flags);
+}
+
+extern "C" pid_t fork() {
+  if (static bool has_forked = false; std::getenv("STOP_AT_FORK") != nullptr && !has_forked) {
+    has_forked = true;
+    std::raise(SIGSTOP);
+  }
+  return real<decltype(fork)>("fork")();
 }
 
 extern "C" int flock(int file, int operation) {
