@@ -241,10 +241,18 @@ std::vector<Node> Placement::nodes(std::span<const NodePlace> places) const {
 
 void Placement::check_names() const {
   std::set<std::string_view> seen;
+  std::map<std::string, std::string_view> racks;
   for (const Group& group : groups_) {
     for (const Machine& machine : group.machines) {
       if (!seen.insert(machine.name).second) {
         group.section->refuse("name", fmt::format("there is already a host \"{}\"", machine.name));
+      }
+      // Two names for one rack would let both copies lie in it.
+      const auto spelling = racks.emplace(absl::AsciiStrToLower(machine.rack), machine.rack).first->second;
+      if (spelling != machine.rack) {
+        group.section->refuse("rack", fmt::format("\"{}\" and \"{}\" differ only in case; write one rack's "
+                                                  "name in one way",
+                                                  spelling, machine.rack));
       }
     }
   }

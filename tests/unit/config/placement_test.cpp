@@ -55,6 +55,7 @@ TEST(Placement, ATableNamesOneRackOrOneForEachHost) {
   EXPECT_EQ(racks("'r{1..3}'"), "r1|r3|");
   EXPECT_EQ(racks("['a', 'a', 'b']"), "a|b|");
   EXPECT_THAT(refusal(with("['a', 'b']")), HasSubstr("has 2 names for 3 hosts"));
+  EXPECT_THAT(refusal(with("['r0', 'r1', 'R0']")), HasSubstr("differ only in case"));
   for (const std::string bad : {"[]", "''", "7", "'row 1'", "'r{1..999999}'"}) {
     EXPECT_THAT(refusal(with(bad)), HasSubstr("host.rack")) << bad;
   }
