@@ -44,3 +44,12 @@ The test for find 6 twice failed to reach its fault: stopping the earlier run to
 - By the design, a boot that is up to 100 ms ahead is believed after 0.2 s. Before, a new sender that leapt ahead needed a second.
 - By the design, a retired node no longer stands in for one of the last two, so saving waits until that one is replaced.
 - The test of limit 281 frees the disk at once, so it shows the remedy and not the wait.
+
+## Two excuses that were too wide
+
+Both came after failed seeds, and a model that had not written them judged them too wide. Narrowed, they still pass all 2,000 seeds.
+
+| Excuse | Was | Is |
+|---|---|---|
+| A node deletes its only copy of a page | Any page, for good, once its disk had changed behind its back | Only a page that it had in two files at that moment |
+| A record is called incomplete while a folder has its pack | Whenever the log did not call the volume archived | Only after a salvage |

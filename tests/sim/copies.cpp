@@ -38,6 +38,18 @@ std::set<BlobId> blobs_in(const std::string& file, const SimDisk::Contents& cont
   return blobs;
 }
 
+void Copies::distrust(StorageId node) {
+  distrusted_.insert(node);
+  std::set<BlobId> seen;
+  for (const auto& [file, contents] : cluster_.disk(node).files) {
+    for (const BlobId& id : file.starts_with("pages") ? blobs_in(file, contents) : std::set<BlobId>()) {
+      if (!seen.insert(id).second) {
+        doubled_.emplace(node, id);
+      }
+    }
+  }
+}
+
 void Copies::on_transmit(NodeId from, NodeId to, const Message& message) {
   dispatch<PutBlob>(message, [&](const PutBlob& put) { note_put(from, to, put, message.payload); });
   dispatch<PutDone>(message, [&](const PutDone& done) { note_done(from, to, done); });

@@ -23,9 +23,10 @@ class Copies {
       : config_(config), cluster_(cluster), findings_(findings) {}
 
   void on_transmit(NodeId from, NodeId to, const Message& message);
-  /// Its disk has changed behind its back, so it may vouch for what is no longer there.
-  void distrust(StorageId node) { distrusted_.insert(node); }
-  bool is_distrusted(StorageId node) const { return distrusted_.contains(node); }
+  /// Its disk is about to change behind its back, so it may vouch for what is no longer there.
+  void distrust(StorageId node);
+  /// Whether the node had the page in two files then, and so may believe that it still has.
+  bool had_doubled(StorageId node, BlobId id) const { return doubled_.contains({node, id}); }
   /// From now on no second rack may be able to take a copy.
   void allow_one_rack() { allows_one_rack_ = true; }
 
@@ -62,6 +63,7 @@ class Copies {
   /// By writer, storage node and request. A writer that has restarted uses the numbers again.
   std::map<std::tuple<NodeId, NodeId, uint64_t>, std::set<BlobId>> requests_;
   std::set<StorageId> distrusted_;
+  std::set<std::pair<StorageId, BlobId>> doubled_;
   bool allows_one_rack_ = false;
 };
 

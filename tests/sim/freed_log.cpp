@@ -67,10 +67,6 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
 }
 
 void FreedLogChecker::check_removal(StorageId node, const std::string& file, std::set<BlobId> blobs) {
-  // The copies that it had synced elsewhere may have been taken from it since.
-  if (copies_.is_distrusted(node)) {
-    return;
-  }
   for (const auto& [other, contents] : cluster_.disk(node).files) {
     if (other != file && other.starts_with("pages")) {
       for (const BlobId& moved : blobs_in(other, contents)) {
@@ -81,6 +77,7 @@ void FreedLogChecker::check_removal(StorageId node, const std::string& file, std
   for (const LoggedPage& page : std::span(ledger_.pages()).subspan(freed_pages(ledger_.state()))) {
     // After a salvage the log may have forgotten that it had freed them.
     findings_.require(!blobs.contains(page.ref.id) || !copies_.has_acknowledged(node, page.ref.id) ||
+                          copies_.had_doubled(node, page.ref.id) ||
                           (ledger_.state().salvaged_at && cluster_.archive->both_have(page.ref.id)),
                       "freed log", "storage-{} deletes its only copy of page {}", node, page.header.number);
   }

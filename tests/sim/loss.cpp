@@ -151,12 +151,13 @@ void Loss::note_what_no_disk_has() {
   }
 }
 
-/// A pack that no disk has is lost (S2), unless the log says that its volume is archived.
+/// A salvage can give up the page that called a volume archived. Its freed packs are then lost (S2).
 bool Loss::was_lost_before_it_was_archived(TriggerId trigger) const {
   const std::vector<LoggedPage>& pages = trial_.ledger.pages();
   const auto noted = std::ranges::find_if(
       pages, [&](const LoggedPage& page) { return page.header.state.damaged.may_have(trigger); });
-  return noted != pages.end() && unarchived_volume_of(noted->header.state, trigger) &&
+  return noted != pages.end() && noted->header.state.salvaged_at &&
+         unarchived_volume_of(noted->header.state, trigger) &&
          std::ranges::any_of(trial_.ledger.find(trigger)->packs,
                              [this](const PackRef& pack) { return only_in_archive_.contains(pack.blob.id); });
 }

@@ -104,6 +104,11 @@ def first_failure(command: list[str | Path], evidence: str) -> str | None:
     return found[1] if found else f"a crash ({done.stderr.strip()[-100:]})"
 
 
+def first_failed_test(program: Path, chosen: str) -> str | None:
+    command: list[str | Path] = [program, "--gtest_fail_fast", f"--gtest_filter={chosen}"]
+    return first_failure(command, r"^\[ +FAILED +\] ([^\s,]+)")
+
+
 def hunt(mutation: Mutation, build: Build, only_seeds: bool) -> str | None:
     """What notices the mutation, if anything does."""
     tests = mutation.unit_test or "test_sim"
@@ -112,8 +117,10 @@ def hunt(mutation: Mutation, build: Build, only_seeds: bool) -> str | None:
         build.mutate(mutation, [tests] if mutation.unit_test else [tests, "simulate"], scratch)
 
         def named(chosen: str) -> str | None:
-            command: list[str | Path] = [scratch / tests, "--gtest_fail_fast", f"--gtest_filter={chosen}"]
-            return first_failure(command, r"^\[ +FAILED +\] ([^\s,]+)")
+            catcher = first_failed_test(scratch / tests, chosen)
+            if catcher and first_failed_test(build.folder / tests, catcher):
+                raise ValueError(f"{catcher} fails without the mutation too")
+            return catcher
 
         if mutation.unit_test:
             return named("*")

@@ -170,5 +170,22 @@ TEST_P(Archiving, ATriggerThatWaitsKeepsItsVolumeThroughATakeover) {
   require_all_archived(trial);
 }
 
+TEST_P(Archiving, AMendedPackStaysInItsVolume) {
+  Trial& trial = begin(with_archive(small_config()));
+  const Attempt& attempt = accepted(trial.submit(decision(AllModules{}, 300ms)));
+  trial.faults.stop_etcd(550ms);
+  trial.run_for(540ms);
+  const StorageId lost{static_cast<uint32_t>(GetParam())};
+  trial.faults.lose_disk(lost, Faults::DiskLoss::wiped, 20s);
+  ASSERT_EQ(answered(attempt).complete, true);
+  size_t mended = 0;
+  for (const PackRef& pack : trial.ledger.find(*attempt.trigger)->packs) {
+    EXPECT_GT(trial.copies.label_of(pack.blob.id).volume, 1);
+    EXPECT_GE(trial.copies.hosts_with(pack.blob), 2);
+    mended += trial.copies.has_acknowledged(lost, pack.blob.id) ? 1 : 0;
+  }
+  EXPECT_GT(mended, 0);
+}
+
 }  // namespace
 }  // namespace pluck::sim
