@@ -8,6 +8,7 @@
 
 #include "core/range.h"
 #include "core/units.h"
+#include "format/version.h"
 
 namespace pluck {
 
@@ -16,6 +17,7 @@ inline constexpr size_t max_type_bytes = 64;
 inline constexpr size_t max_hits = 65536;
 /// How far ahead of the data a decision may be.
 inline constexpr Duration max_lead = 10s;
+inline constexpr Duration max_dump_lead = 300s;
 
 struct ListedModules {
   ModuleList modules;  ///< Order and repeats do not matter.
@@ -48,6 +50,9 @@ struct Decision {
   Duration after{};
   std::string type;
   Selector selector;
+
+  Since<4> version_4;
+  bool dump = false;  ///< See dump.h.
 
   /// Only for a decision that has passed check_decision().
   TimeRange window() const { return {t - before, t + after}; }

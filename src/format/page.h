@@ -24,6 +24,7 @@
 #include "format/configuration.h"
 #include "format/damaged_records.h"
 #include "format/decision.h"
+#include "format/dump.h"
 #include "format/lineage.h"
 #include "format/pack.h"
 #include "format/version.h"
@@ -180,11 +181,25 @@ struct WrongClocksChanged {
   std::vector<WrongClock> clocks;
 };
 
+/// Stands in the page of a dump's Saved entry, which names no packs. That page is the whole record, and may
+/// come long after the run has stopped.
+struct DumpSaved {
+  static constexpr bool stands_alone = true;  ///< As a GapPart does.
+  Accepted accepted;
+  PageNumber accepted_in;
+  uint32_t volume = 0;
+  RunRestated run;
+  DetectorTime run_started_at;
+  std::vector<ManifestRef> manifests;
+  bool has_more_gaps = false;  ///< Than Saved::missing has room for. The manifests list them.
+  DetectorTime written_at;     ///< When all of it had a first copy.
+};
+
 struct RunEvent {
   RunNumber run;
   DetectorTime at;  ///< By the run clock, which ignores steps of the detector time within a run.
   std::variant<RunStarted, PhaseChanged, ExclusionsChanged, DeadTime, GapPart, RunRestated, DeadTimeBegan,
-               AccountingBegan, WrongClocksChanged, Configured, ArchivedRuns>
+               AccountingBegan, WrongClocksChanged, Configured, ArchivedRuns, DumpSaved>
       what;
 };
 
@@ -284,6 +299,26 @@ struct RecordedLag {
   Duration length{};
 };
 
+/// A dump that has no Saved entry yet. A leader needs no other page to give it one.
+struct OpenDump {
+  Accepted accepted;
+  PageNumber accepted_in;
+  uint32_t volume = 0;
+  RunRestated run;
+  DetectorTime run_started_at;
+  ReadoutSetup readout;  ///< When it was accepted, as is the next.
+  RangeSet<LinkId> excluded;
+  DetectorTime accepted_at;
+  std::optional<DetectorTime> written_at;  ///< Since when all of its volume has had a first copy.
+};
+
+struct DumpLog {
+  std::vector<OpenDump> open;  ///< Ascending. They count in neither `unsaved_from` nor `ungated`.
+  uint32_t volumes = 0;        ///< How many all dumps so far have made.
+  /// The latest run that saved a dump before it was cut into volumes. It stays uncut.
+  RunNumber uncut_run;
+};
+
 /// The state of the cluster once a page is applied.
 struct LogState {
   RunNumber run;  ///< The latest run, or 0.
@@ -337,6 +372,7 @@ struct LogState {
   RangeSet<PageNumber> archived_pages;     ///< As in ArchivedLog::pages.
   PageNumber archived_runs_page;           ///< The page with the latest ArchivedRuns, or 0.
   std::vector<RecordedLag> recorded_lags;  ///< Ascending, and usually none. See RecordedTimes.
+  DumpLog dumps;
 };
 
 /// The decisions from this trigger on, up to the next such entry, came this long before their page's time.

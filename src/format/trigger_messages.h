@@ -297,6 +297,8 @@ struct TriggerStatus {
   Since<4> version_4;
   /// From the leader: folders, bookmarks and notes of a history that no operator has given up.
   std::vector<std::string> unexplained;
+  std::vector<DumpProgress> dumps;    ///< One for each of the state's open dumps.
+  std::optional<DumpRoom> dump_room;  ///< Once the leader has heard the storage nodes.
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this

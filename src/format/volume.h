@@ -25,6 +25,11 @@ constexpr RunNumber run_of(VolumeId volume) {
 constexpr uint32_t number_of(VolumeId volume) {
   return static_cast<uint32_t>(volume.value);
 }
+/// Dumps have volumes of their own, with or without an archive. Their numbers go on from run to run.
+inline constexpr uint32_t first_dump_volume = 1U << 31;
+constexpr bool is_dump_volume(uint32_t number) {
+  return number >= first_dump_volume;
+}
 /// In a set, a run's first and last volumes also stand for the unused numbers beside them.
 constexpr Range<VolumeId> volumes_of(RunNumber run) {
   return {volume_id(run, 0), volume_id(run + 1, 0)};
@@ -44,6 +49,7 @@ struct LoggedVolume {
   uint64_t bytes = 0;            ///< Roughly, of one copy of its packs and pages so far.
   bool is_last = false;          ///< Of its run.
   std::optional<VolumeEnd> end;  ///< Once it is closed. It then never changes.
+  uint64_t dumps = 0;            ///< In a volume of dumps: how many of `triggers` are its own.
 
   bool is_cut() const { return triggers.end <= max_trigger_number; }
 };
@@ -73,6 +79,8 @@ struct VolumeLog {
   /// What that allows. It leaves out a volume with lost pages, since nobody knows which packs they name.
   FreedPacks freeable;
   FreedPacks freed;  ///< What was `freeable` in a committed page that is on three nodes. This is the order.
+  /// As `waiting`, for the dumps of runs that are cut. Each begins with the page of its first record.
+  std::vector<LoggedVolume> dumps;
 
   /// The archived volumes that lack something which may yet come back.
   RangeSet<VolumeId> lacking() const { return archived - (freeable.volumes - freeable.lossy); }
