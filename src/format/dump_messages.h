@@ -26,8 +26,8 @@ struct DumpOrder {
   /// False if the share's own writer is given up, or the rings are of another detector by now. What no
   /// manifest has is then `readout_unreachable`. That goes into the report alone, since the host may return.
   bool has_rings = true;
-  Duration manifest_length = 1s;  ///< Of samples. So that the record can name all manifests.
-  uint32_t most_gaps = 0;         ///< For ShareContents::gaps.
+  Duration ends_in{};      ///< Until the last wanted sample is due, by detector time. It may be negative.
+  uint32_t most_gaps = 0;  ///< For ShareContents::gaps.
 };
 
 /// From the leader, ten times a second while a node has orders and else once. It is answered at once with
@@ -37,6 +37,7 @@ struct DumpOrders {
   LogPosition as_of;  ///< Orders of the same era and a lower epoch are a deposed leader's, and get no answer.
   uint64_t serial = 0;
   std::vector<DumpOrder> orders;  ///< Oldest first.
+  std::vector<StorageId> retired;
 };
 
 /// Each wanted sample is in a pack that one of the manifests names, or else is a gap. Every such manifest and

@@ -306,6 +306,7 @@ struct OpenDump {
   uint32_t volume = 0;
   RunRestated run;
   DetectorTime run_started_at;
+  RunId run_id;
   ReadoutSetup readout;  ///< When it was accepted, as is the next.
   RangeSet<LinkId> excluded;
   DetectorTime accepted_at;
@@ -315,8 +316,9 @@ struct OpenDump {
 struct DumpLog {
   std::vector<OpenDump> open;  ///< Ascending. They count in neither `unsaved_from` nor `ungated`.
   uint32_t volumes = 0;        ///< How many all dumps so far have made.
-  /// The latest run that saved a dump before it was cut into volumes. It stays uncut.
-  RunNumber uncut_run;
+  /// The unarchived runs that saved a dump while they were not cut into volumes, and perhaps others between
+  /// them. They stay uncut.
+  RangeSet<RunNumber> uncut_runs;
 };
 
 /// The state of the cluster once a page is applied.

@@ -35,6 +35,10 @@ constexpr Range<VolumeId> volumes_of(RunNumber run) {
   return {volume_id(run, 0), volume_id(run + 1, 0)};
 }
 
+constexpr Range<VolumeId> dump_volumes_of(RunNumber run) {
+  return {volume_id(run, first_dump_volume), volumes_of(run).end};
+}
+
 /// A committed page by which all of a volume's records had been called `saved`.
 struct VolumeEnd {
   BlobRef page;
@@ -82,8 +86,14 @@ struct VolumeLog {
   /// As `waiting`, for the dumps of runs that are cut. Each begins with the page of its first record.
   std::vector<LoggedVolume> dumps;
 
-  /// The archived volumes that lack something which may yet come back.
-  RangeSet<VolumeId> lacking() const { return archived - (freeable.volumes - freeable.lossy); }
+  /// The archived volumes that lack something which may yet come back. The first of a run that was archived
+  /// whole stands for its dumps too.
+  RangeSet<VolumeId> lacking() const {
+    RangeSet<VolumeId> volumes = archived - (freeable.volumes - freeable.lossy);
+    std::erase_if(volumes.ranges,
+                  [](Range<VolumeId> range) { return range == dump_volumes_of(run_of(range.begin)); });
+    return volumes;
+  }
 };
 
 }  // namespace pluck
