@@ -50,6 +50,7 @@ struct VerifiedVolume {
   RangeSet<PageNumber> lost_pages;
   RangeSet<BlobId> lost_packs;  ///< Perhaps wider than the truth. See log/volumes.h.
   ArchivedLog log;
+  uint64_t dumps = 0;  ///< How many of `triggers` have their records in volumes of dumps instead.
 };
 
 struct ArchiveOutcome {

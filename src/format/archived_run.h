@@ -20,6 +20,7 @@ struct ArchivedRun {
   std::optional<uint64_t> incomplete;
   std::string comment;
   std::optional<TimeRange> windows;  ///< Has the windows of all its records.
+  PageNumber as_of;                  ///< Later pages may have records of its dumps.
 
   friend bool operator==(const ArchivedRun&, const ArchivedRun&) = default;
 };
