@@ -82,6 +82,10 @@ struct Part {
   Duration store_time{};  ///< From then until both copies were synced.
   bool was_late = false;  ///< Whether it took far longer than the other parts of its batch.
 
+  Since<4> version_4;
+  /// Links that were asked for over an open connection, and got no reply. They are deferred, or given up.
+  RangeSet<LinkId> unanswered;
+
   /// For a part that a peer has reported, so that no sum of such times overflows.
   void limit_times() {
     for (Duration* time : {&fetch_time, &store_time}) {

@@ -268,6 +268,11 @@ struct ModuleStatus {
   bool stalled = false;  ///< A link that is not excluded delivers nothing.
 };
 
+struct RefusalTally {
+  uint64_t decisions = 0;
+  std::string detail;  ///< Of the latest.
+};
+
 /// What a trigger node knows right now. It is not confirmed by etcd, so it may be out of date.
 struct TriggerStatus {
   static constexpr MessageKind kind = 81;
@@ -297,8 +302,10 @@ struct TriggerStatus {
   Since<4> version_4;
   /// From the leader: folders, bookmarks and notes of a history that no operator has given up.
   std::vector<std::string> unexplained;
-  std::vector<DumpProgress> dumps;    ///< One for each of the state's open dumps.
-  std::optional<DumpRoom> dump_room;  ///< Once the leader has heard the storage nodes.
+  std::vector<DumpProgress> dumps;         ///< One for each of the state's open dumps.
+  std::optional<DumpRoom> dump_room;       ///< Once the leader has heard the storage nodes.
+  std::vector<RefusalTally> refusals;      ///< By RefusalReason, since this leader took over.
+  std::vector<uint32_t> failing_readouts;  ///< They answer the leader, but their samples do not arrive.
 };
 
 /// An operator's word, to every trigger node, that a new etcd cluster's first leader need not wait for this
