@@ -61,6 +61,7 @@ class RunHistory {
   void note(DetectorTime /*at*/, const GapPart& /*part*/) {}
   void note(DetectorTime /*at*/, const Configured& /*configured*/) {}
   void note(DetectorTime /*at*/, const ArchivedRuns& /*runs*/) {}
+  void note(DetectorTime /*at*/, const DumpSaved& /*dump*/) {}
   void note(DetectorTime /*at*/, const WrongClocksChanged& /*change*/) {}
   void note(DetectorTime at, const PhaseChanged& change);
   void note(DetectorTime at, const ExclusionsChanged& change);
