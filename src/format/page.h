@@ -311,6 +311,7 @@ struct OpenDump {
   RangeSet<LinkId> excluded;
   DetectorTime accepted_at;
   std::optional<DetectorTime> written_at;  ///< Since when all of its volume has had a first copy.
+  RangeSet<uint32_t> ordered;              ///< The readout nodes that are known to have had the order.
 };
 
 struct DumpLog {
