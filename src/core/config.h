@@ -168,6 +168,8 @@ struct Config {
   /// A trigger is refused if the backlog ahead of it would take longer than this.
   Duration max_wait = 2s;
   std::vector<TypeShare> shares;
+  /// An alarm stands while a dump of the whole detector that is this long would be refused.
+  Duration expected_dump{};
 
   /// The most bytes that one builder has asked for and not yet received, or 0 to fit it to the network.
   uint64_t credit_bytes = 0;
