@@ -10,11 +10,9 @@ Status: fixed
 
 **Fix.** A recorded time counts against new rings only if earlier rings of the same node can have given it. There are two other sources, and each is now ruled out.
 
-- *Other nodes.* The log's state says by how much each module's last complete record ends before the last of all. After a cold start a node is told only of the times up to its own modules' end.
-- *The rings themselves,* since a builder can fetch from rings that no Keep has reached. They remember the epoch of their first fetch. If that is not the Keep's, they were part of the cluster before, and compare as after any takeover.
+- *Other nodes.* The log's state says by how much each module's last complete record ends before the last of all. A node is told only of the times up to its own modules' end.
+- *The rings themselves,* since a builder could fetch from rings that no Keep had reached. At first they remembered the epoch of their first fetch, and so [missed a step](500-step-before-first-keep.md). Now they give no samples before a Keep.
 
 **What was tried.** An end for each node alone, as first proposed, leaves the second source. An end for every module would add about 1.2 kB to each page of 600 modules, so a module is listed only if one of its nodes has not answered since 0.1 s before the last recorded time.
-
-**What remains.** Rings that have served an earlier leader's fetch, and no Keep, miss a step back that is over by their first Keep. So do all new rings under a running cluster.
 
 **Test.** `RingsThatHadNoKeepBeforeAColdStartRepeatNothing` in `clock_steps_test.cpp`, and a mutation for each source. The checker's excuse is gone.

@@ -47,6 +47,9 @@ std::span<const Ring> LocalRings::rings_of(const Piece& piece) const {
 
 bool LocalRings::copy(const Piece& piece, std::byte* out) const {
   for (const Ring& ring : rings_of(piece)) {
+    if (!ring.is_open()) {
+      return false;
+    }
     for (SampleRange rest : piece.ranges) {
       while (!rest.empty()) {
         const SampleRange part = first_frame_part(rest);

@@ -112,6 +112,9 @@ std::optional<Duration> FetchServer::time_to_wait(const Piece& piece, SampleRang
   SampleIndex end;
   SampleIndex reached = last_end;
   for (ServedLink& link : links_.find(piece.links)) {
+    if (!link.ring.is_open()) {
+      return max_fetch_wait / 10;
+    }
     if (link.answerable() >= last_end) {
       continue;
     }

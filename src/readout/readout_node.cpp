@@ -37,7 +37,7 @@ class ReadoutNode final : public Machine {
         rescuer_(config, claims_, links_),
         reuse_mark_(config, rings.reuse_mark.in(ring_memory).front(),
                     holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
-                    rings.began_at.in(ring_memory).front(), rings.first_epoch.in(ring_memory).front(),
+                    rings.began_at.in(ring_memory).front(), rings.is_open.in(ring_memory).front(),
                     world.now()),
         server_(world, config, links_, rings.pace.in(ring_memory).front()) {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
@@ -72,7 +72,6 @@ class ReadoutNode final : public Machine {
       return false;
     }
     meet_cluster(fetch.last_trigger);
-    reuse_mark_.note_leader(fetch.epoch);
     for (const Piece& piece : fetch.pieces) {
       claim(fetch, piece);
     }
@@ -93,8 +92,7 @@ class ReadoutNode final : public Machine {
     meet_cluster(keep.through);
     rescuer_.note_lead(keep.lead);
     if (!links_.all().empty()) {
-      reuse_mark_.note_recorded(keep, links_.all(), clock(),
-                                world_.now() - links_.all().front().ring.served_since());
+      reuse_mark_.note_recorded(keep.recorded, links_.all(), world_.now(), clock());
     }
     Kept kept{.epoch = keep.epoch, .serial = keep.serial};
     kept.lacks_base = !assembler_.has_base(keep, claims_.keep());

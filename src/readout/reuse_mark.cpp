@@ -22,11 +22,21 @@ bool may_need_a_fall(std::span<const ServedLink> links, SampleIndex mark) {
   });
 }
 
+/// The clock may have been set forward since.
+DetectorTime first_written(std::span<const ServedLink> links, const Geometry& geometry) {
+  DetectorTime first = end_of_time;
+  for (const ServedLink& link : links) {
+    if (link.ring.written() > SampleIndex{0}) {
+      first = std::min(first, geometry.time_of(link.ring.started()));
+    }
+  }
+  return first;
+}
+
 }  // namespace
 
 ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
-                     std::span<SampleRange> repeated, SharedWord& began_at, SharedWord& first_epoch,
-                     Instant now)
+                     std::span<SampleRange> repeated, SharedWord& began_at, SharedWord& is_open, Instant now)
     : geometry_(config.detector),
       delay_(config.link_wait),
       reach_(config.longest_lag() + config.ring_length()),
@@ -34,33 +44,24 @@ ReuseMark::ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses,
       reuses_(reuses),
       repeated_(repeated),
       began_at_(began_at),
-      first_epoch_(first_epoch),
+      is_open_(is_open),
       needed_at_(now) {}
 
-void ReuseMark::note_leader(Epoch epoch) {
-  if (first_epoch_.load(std::memory_order_relaxed) == 0) {
-    first_epoch_ = static_cast<int64_t>(epoch.value);
-  }
-}
-
-/// Once the rings have had a Keep, what is recorded after their beginning may be their own or another node's.
-/// It may be their own, too, if they have served a fetch from before the cold start.
-void ReuseMark::note_recorded(const Keep& keep, std::span<const ServedLink> links, DetectorTime clock,
-                              Duration age) {
-  const Recorded& recorded = keep.recorded;
-  note_leader(keep.epoch);
-  const bool is_all_older =
-      recorded.is_from_before_cold_start && std::cmp_equal(first_epoch_.load(), keep.epoch.value);
+/// Once the rings have had a Keep, what is recorded after their beginning may be their own.
+void ReuseMark::note_recorded(const Recorded& recorded, std::span<const ServedLink> links, Instant now,
+                              DetectorTime clock) {
+  const DetectorTime beginning = clock - (now - links.front().ring.served_since());
   const bool is_first = began_at_.load() == 0;
   const DetectorTime until = is_first ? end_of_time : std::min(detector_time(began_at_.load()), end_of_time);
-  const DetectorTime present = is_first && is_all_older ? clock - age : clock;
+  const DetectorTime present = is_first ? std::min(beginning, first_written(links, geometry_)) : clock;
   if (recorded.times.overlaps({present + greatest_skew, until})) {
     add_repeated(recorded, {present - reach_, until});
     // What is recorded of those times from now on is these rings' own.
     began_at_ = (present - reach_).time_since_epoch().count();
+    opens_at_ = now + time_to_report;
   }
   if (is_first) {
-    began_at_ = (clock - age).time_since_epoch().count();
+    began_at_ = beginning.time_since_epoch().count();
   }
   // Nothing tells a link that lags from one whose clock went back while there were no rings.
   for (const ServedLink& link : links) {
@@ -68,6 +69,9 @@ void ReuseMark::note_recorded(const Keep& keep, std::span<const ServedLink> link
       const DetectorTime first = geometry_.time_of(link.ring.started());
       add_repeated(recorded, {first, std::min(first + lag, detector_time(began_at_.load()))});
     }
+  }
+  if (now >= opens_at_ && is_open_.load() == 0) {
+    is_open_ = 1;
   }
 }
 

@@ -18,13 +18,13 @@ namespace pluck {
 class ReuseMark {
  public:
   ReuseMark(const Config& config, SharedWord& word, SharedWord& reuses, std::span<SampleRange> repeated,
-            SharedWord& began_at, SharedWord& first_epoch, Instant now);
+            SharedWord& began_at, SharedWord& is_open, Instant now);
 
-  void note_leader(Epoch epoch);
-
-  /// Counts as repeated those times that earlier rings gave to complete records, and that the clock or a link
-  /// that began behind it has still to reach. `age` is how long these rings have been served.
-  void note_recorded(const Keep& keep, std::span<const ServedLink> links, DetectorTime clock, Duration age);
+  /// Counts as repeated those times that earlier rings gave to complete records, and that these have used or
+  /// may yet use. No record is made from new rings before this has opened them, so all times that they first
+  /// hear of are those of earlier rings. There must be a link.
+  void note_recorded(const Recorded& recorded, std::span<const ServedLink> links, Instant now,
+                     DetectorTime clock);
   /// Call it after each Keep, before that is answered.
   void update(const Claims& claims, std::span<const ServedLink> links, Instant now, DetectorTime clock);
   /// As in Kept.
@@ -47,9 +47,10 @@ class ReuseMark {
   SharedWord& word_;
   SharedWord& reuses_;
   std::span<SampleRange> repeated_;
-  SharedWord& began_at_;     ///< As in RingLayout.
-  SharedWord& first_epoch_;  ///< The same.
-  Instant needed_at_;        ///< When the mark was last no higher than it had to be.
+  SharedWord& began_at_;  ///< As in RingLayout.
+  SharedWord& is_open_;   ///< The same.
+  Instant opens_at_ = Instant::min();
+  Instant needed_at_;  ///< When the mark was last no higher than it had to be.
   std::optional<Fall> fall_;
 };
 

@@ -47,7 +47,7 @@ RingLayout::RingLayout(const Config& config, uint32_t readout)
   carver.carve(lost_before, 1);
   carver.carve(served_since, 1);
   carver.carve(began_at, 1);
-  carver.carve(first_epoch, 1);
+  carver.carve(is_open, 1);
   carver.carve(written, links.size());
   carver.carve(started, links.size());
   carver.carve(slot_offsets, slot_offsets_kept * links.size());

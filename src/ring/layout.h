@@ -95,7 +95,7 @@ struct RingLayout {
   /// One: the detector time at which they were first served, in nanoseconds, or the earliest that a step back
   /// has brought into their reach. 0 until they have had a Keep.
   Region<SharedWord> began_at;
-  Region<SharedWord> first_epoch;        ///< One: that of their first fetch or Keep, or 0.
+  Region<SharedWord> is_open;            ///< One: 0 until records may be made from them. See ReuseMark.
   Region<SharedWord> written;            ///< By link.
   Region<SharedWord> started;            ///< By link.
   Region<SharedWord> slot_offsets;       ///< By age, the newest first, then link.

@@ -63,7 +63,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
            .resume = [this](Trigger& trigger) { waiting_room_.enter(trigger, {now_, detector_now_}); },
            .give_up = std::bind_front(&RecordStage::give_up, &records_)}),
       records_(context, {shards_, needs_, readouts_}, log_, runs_, unsaved_, budget_,
-               std::move(mandate.ledger.interim), mandate.office.lineage.has_value()),
+               std::move(mandate.ledger.interim)),
       inherited_records_(std::move(mandate.ledger.ungated), records_, sessions_),
       detector_now_(readouts_.detector_now()),
       now_(context.world.now()),

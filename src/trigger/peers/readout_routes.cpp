@@ -26,9 +26,7 @@ Keep ReadoutRoutes::next_keep(uint32_t readout) {
   Keep keep = claims_.next_keep(readout);
   keep.lead = routes_[readout].lead;
   keep.recorded = recorded_;
-  if (keep.recorded.is_from_before_cold_start) {
-    keep.recorded.times.remove({recorded_ends_[readout], end_of_time});
-  }
+  keep.recorded.times.remove({recorded_ends_[readout], end_of_time});
   if (routes_[readout].answered == 0) {
     const auto rival = rivals_.find(readout);
     keep.overrules = rival != rivals_.end() && rival->second.is_overruled ? rival->second.rank : KeepRank{};

@@ -18,7 +18,7 @@ class ReadoutRoutes {
 
   /// As in Keep.
   void note_lead(uint32_t readout, Duration lead) { routes_[readout].lead = lead; }
-  /// `ends` are RecordedTimes::ends_by_node(). They are needed only after a cold start.
+  /// `ends` are RecordedTimes::ends_by_node().
   void note_recorded(const Recorded& recorded, const std::vector<DetectorTime>& ends) {
     recorded_ = recorded;
     recorded_ends_ = ends;

@@ -15,14 +15,14 @@ constexpr size_t most_remembered_sets = 256;
 }  // namespace
 
 RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
-                         TriggerTable& unsaved, Budget& budget, InterimRecords inherited, bool is_cold_start)
+                         TriggerTable& unsaved, Budget& budget, InterimRecords inherited)
     : context_(context),
       sources_(sources),
       log_(log),
       runs_(runs),
       unsaved_(unsaved),
       budget_(budget),
-      recorded_(context.config, log.state(), is_cold_start) {
+      recorded_(context.config, log.state()) {
   if (runs.detector_has_changed()) {
     return;
   }

@@ -36,7 +36,7 @@ class RecordStage {
   };
 
   RecordStage(const TriggerContext& context, Sources sources, LogWriter& log, RunControl& runs,
-              TriggerTable& unsaved, Budget& budget, InterimRecords inherited, bool is_cold_start);
+              TriggerTable& unsaved, Budget& budget, InterimRecords inherited);
 
   /// Null unless an earlier leader has logged an interim record of the trigger. Only these links are fetched.
   SharedLinks awaited_links(TriggerId id) const;

@@ -15,13 +15,13 @@ DetectorTime end_of(const RangeSet<DetectorTime>& times) {
 
 }  // namespace
 
-RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited, bool is_cold_start)
+RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
     : nodes_(config.nodes_of(Role::readout).size()), runs_(link_runs_by_module(config)) {
   for (const TimeRange range : inherited.recorded.ranges) {
     inherited_.add(range & TimeRange{{}, end_of_time});
   }
   inherited_.coarsen(max_recorded_ranges);
-  all_ = {inherited_, is_cold_start};
+  all_.times = inherited_;
   const DetectorTime end = end_of(inherited_);
   ends_.assign(runs_.size(), end);
   for (const auto [module, length] : inherited.recorded_lags) {
@@ -34,7 +34,6 @@ RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited, bo
 void RecordedTimes::add(const Trigger& trigger) {
   all_.times.add({trigger.window.begin - run_up, trigger.window.end});
   all_.times.coarsen(max_recorded_ranges);
-  all_.is_from_before_cold_start = false;
   for (const ModuleId module : trigger.modules) {
     ends_[module.value] = std::max(ends_[module.value], trigger.window.end);
   }

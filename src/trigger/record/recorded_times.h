@@ -11,12 +11,12 @@ namespace pluck {
 /// Rings know which timestamps they have used, but not those of the rings before them. So the log's state has
 /// the times of all complete records, and each Keep passes them on (R2).
 ///
-/// After a cold start, rings that have had no Keep take all that lies beyond their beginning for the work of
-/// earlier rings. They may have been there while other modules' records were saved, so a node is then told
-/// only of the times up to its own modules' last record.
+/// Rings that have had no Keep take all that lies beyond their beginning for the work of earlier rings. They
+/// may have been there while other modules' records were saved, so a node is told only of the times up to its
+/// own modules' last record.
 class RecordedTimes {
  public:
-  RecordedTimes(const Config& config, const LogState& inherited, bool is_cold_start);
+  RecordedTimes(const Config& config, const LogState& inherited);
 
   /// The trigger's record is complete.
   void add(const Trigger& trigger);

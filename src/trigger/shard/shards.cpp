@@ -260,10 +260,8 @@ void Shards::renew_facts(const RecordedTimes& recorded, bool is_review) {
   ShardFacts facts{
       {.run = state.run, .excluded = state.excluded, .lineage = state.lineage, .cut_short = state.cut_short},
       context_.blobs.unheard(),
-      recorded.all()};
-  if (facts.recorded.is_from_before_cold_start) {
-    facts.recorded_ends = facts_ != nullptr ? facts_->recorded_ends : recorded.ends_by_node();
-  }
+      recorded.all(),
+      recorded.ends_by_node()};
   facts_ = std::make_shared<const ShardFacts>(std::move(facts));
 }
 

@@ -81,6 +81,21 @@ TEST_P(Scenario, AStepThatIsOverWhenAColdStartEndsIsKnownToo) {
   expect_second_pass(answered(trial.submit(decision(AllModules{}, first - trial.loop.clock()))), trial);
 }
 
+/// The step is far longer than the host was down. The window is asked for again before the first Keep, or
+/// after.
+TEST_P(Scenario, AStepThatIsOverBeforeNewRingsHaveAKeepIsKnownToo) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Node& readout = trial.node(Role::readout, 0);
+  const DetectorTime first = save_a_window(trial, decision());
+  carry_out(RollRun{RunNumber{2}});  // Or the second record would share the first one's packs.
+  trial.faults.power_off(readout.host, 100ms);
+  trial.faults.withhold(Keep::kind, readout.id, 1500ms);
+  set_back_readout_host(trial, 800ms);
+  trial.run_for(GetParam() % 2 == 0 ? 900ms : 1500ms);
+  const Attempt& second = trial.submit(decision(AllModules{}, first - trial.loop.clock()));
+  expect_second_pass(answered(second), trial);
+}
+
 TEST_P(Scenario, ANewLeaderSavesNoRepeatedTimeBeforeItHasHeardTheNode) {
   Trial& trial = begin(small_config({.readouts = 1}));
   trial.run_for(10s);
@@ -108,8 +123,8 @@ TEST_P(Scenario, NewRingsRepeatNothingWhileTheClocksAreRight) {
   EXPECT_EQ(answered(trial.submit(decision(AllModules{}, meanwhile - trial.loop.clock()))).complete, true);
 }
 
-/// No Keep reaches the new rings before the cold start. Meanwhile records are saved of other modules, or of
-/// theirs too.
+/// No Keep reaches the new rings before the cold start. Meanwhile a record is saved of other modules. One of
+/// theirs waits for the Keep.
 TEST_P(Scenario, RingsThatHadNoKeepBeforeAColdStartRepeatNothing) {
   Trial& trial = begin(small_config({.readouts = 2}));
   const Node& readout = trial.node(Role::readout, 1);

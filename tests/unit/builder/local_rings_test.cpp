@@ -73,6 +73,22 @@ class LocalRingsTest : public testing::Test, private World {
   std::deque<Fetch> asked_;
 };
 
+TEST_F(LocalRingsTest, NewRingsGiveNothingBeforeTheirFirstKeep) {
+  node.layout.is_open.in(node.memory).front() = 0;
+  node.run_until(100);
+  const std::array pieces{on_link(0, 10, 20)};
+  const auto can_copy = [&] {
+    Fetched reply{.pieces = {PieceContents{}}};
+    PieceWriter writer(node.config.detector);
+    return rings->complete(pieces, reply, writer).has_value();
+  };
+  EXPECT_FALSE(can_copy());
+  EXPECT_EQ(node.fetch(pieces.front()), std::nullopt);
+  node.keep({});
+  EXPECT_TRUE(can_copy());
+  EXPECT_EQ(node.fetch(pieces.front()), complete);
+}
+
 TEST_F(LocalRingsTest, GiveTheSamePackWithoutAskingTheNode) {
   node.run_until(300);
   const std::string expected = pack_over_tcp(at(10, 200));

@@ -31,6 +31,7 @@ struct HeapRings {
   explicit HeapRings(Config configuration = small_detector())
       : config(std::move(configuration)), layout(config, 0), memory(layout.size), simulated_(layout) {
     simulated_.is_simulated = true;
+    layout.is_open.in(memory).front() = 1;
   }
 
   Ring ring(uint32_t link) { return {layout, memory, link}; }

@@ -1,0 +1,22 @@
+# A step back goes unseen if it is over before new rings have a Keep
+
+Status: fixed
+
+**Found by** reading what [369](369-marks-after-two-cold-starts.md) had left, and then shown in the simulator.
+
+**How it showed.** A window is saved. Its readout host is off for 0.1 s, comes back with its clock 0.8 s behind, and hears no Keep for 1.5 s. The same window is then saved again as complete, from the second pass.
+The promises allowed that only for a step of about the time that the host was down. In bae1f6b too it happens under a running cluster.
+
+**Cause.** New rings compared the recorded times with their own beginning only after a cold start, and only if nobody had fetched from them. Otherwise they could not tell their own records from those of earlier rings, and compared with the present.
+A builder on their host reads them without a fetch, so they did not always know even that.
+
+**Fix.** Rings give no samples, to a fetch or to a local builder, until they have had a Keep. Every Keep has only the times up to the last record of the node's own modules. So whatever the first Keep names beyond the rings' beginning is from earlier rings,
+with or without a cold start. If it names any, the rings stay shut for another 0.5 s, as before any reuse of timestamps, so that the leader hears first.
+
+**What was tried,** on paper. The rings could note how far they have served, but a later fetch of their own hides an earlier record. The leader could hold back records of a node whose last answer is old, but a reboot has no least length.
+
+**Cost.** A trigger on new rings waits for their first Keep, as its `accepted` did already. `Recorded::is_from_before_cold_start` is no longer used.
+
+**What remains,** by reasoning. A step goes unseen if the rings begin within 0.1 s of the last recorded time. So it does for a window that was fetched from the old rings, and whose record is still not logged at the new rings' first Keep. That takes a stall which outlasts the reboot.
+
+**Test.** `AStepThatIsOverBeforeNewRingsHaveAKeepIsKnownToo` in `clock_steps_test.cpp`, and four mutations.
