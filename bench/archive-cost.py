@@ -6,7 +6,6 @@ Further options go to `pluck bench`.
 
 import argparse
 import json
-import os
 import re
 import subprocess
 import tempfile
@@ -18,13 +17,6 @@ from own_cluster import OwnCluster, print_heading, print_row
 ARCHIVE = '\n[archive]\ndirs = ["a", "b"]\nsame_filesystem = true\nvolume_s = {}\n'
 # An archiver counts the time of its last workers when it next looks at the folders.
 LOOK_S = 6
-
-
-def cpu_seconds(cluster: OwnCluster, role: str) -> float:
-    """With that of the nodes' ended children."""
-    pids = [node["pid"] for node in cluster.objects("nodes") if node["role"] == role]
-    stats = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
-    return sum(int(ticks) for stat in stats for ticks in stat[13:17]) / os.sysconf("SC_CLK_TCK")
 
 
 def configure(cluster: OwnCluster, options: argparse.Namespace, is_on: bool) -> None:
@@ -54,7 +46,7 @@ def measure(cluster: OwnCluster, load: list[str], is_out: bool) -> list[object]:
         ", ".join(f"{wait['p99_ms']:.0f}" for wait in figures["waits"].values() if wait),
         f"{cluster.objects('status')[0]['bytes_fetched'] / 1e6:.0f}",
         f"{(archived or figures['bytes']['stored'] / 2) / 1e6:.0f}",
-        *(f"{cpu_seconds(cluster, role):.2f}" for role in ("archiver", "storage")),
+        *(f"{sum(cluster.cpu_seconds(role)):.2f}" for role in ("archiver", "storage")),
         f"{rest:.1f}",
     ]
 

@@ -2,6 +2,7 @@
 
 import functools
 import json
+import os
 import re
 import subprocess
 import time
@@ -77,6 +78,13 @@ class OwnCluster:
 
     def objects(self, *arguments: object) -> list[Any]:
         return [json.loads(line) for line in self.text(*arguments, "--json").splitlines()]
+
+    def cpu_seconds(self, role: str) -> tuple[float, float]:
+        """Of that role's nodes and their ended children: in the program, and in the kernel."""
+        pids = [node["pid"] for node in self.objects("nodes") if node["role"] == role]
+        stats = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
+        own, kernel = (sum(int(stat[field]) + int(stat[field + 2]) for stat in stats) for field in (13, 14))
+        return own / os.sysconf("SC_CLK_TCK"), kernel / os.sysconf("SC_CLK_TCK")
 
     def seconds(self, *arguments: object) -> float:
         """The wall time of a command, with the start of its process. Its output is thrown away."""

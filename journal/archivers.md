@@ -66,6 +66,10 @@ sample right. 12,819 decisions were refused and 56,079 records had gaps, none of
 | A lookup | 56 to 303 ms, with no trend |
 | All nodes' memory together | 182 MB after the cold start, and 227 to 242 MB from the fifteenth. It rose by 30 MB at once when the machine's load did, and by about 2 MB a filling otherwise. So it is not shown to be flat. |
 
+A run of c0bce061 with no faults then looked at each role: 20 kHz of `pluck pulse` for 17 minutes, which is 20 million records, with quotas of 100 MB and a load of 40 to 100.
+The growth is etcd's, from 61 MB for its three members to 75 in the first seven minutes, and 76 at the end. The trigger nodes rose from 32 to 42 MB as the machine got busy, and fell to 41.
+No other role moved by more than 4 MB, and the cluster's folders stayed between 143 and 168 MB.
+
 ## Wrong guesses
 
 - The first end-to-end trial failed for every volume: the manifest was read back from the volume's real name, which it did not have yet.

@@ -15,6 +15,7 @@ constexpr Duration longest_nap = 1ms;
 /// How often holes and silent senders are looked at while nothing comes.
 constexpr int idle_poll_ms = 5;
 constexpr Duration log_interval = 5s;
+constexpr size_t team_threads = 5;
 
 /// The packets of any program that this host's kernel has failed to put together from IP fragments.
 uint64_t host_fragment_failures() {
@@ -39,36 +40,43 @@ UdpReceiver::UdpReceiver(const Config& config, uint32_t readout, const RingLayou
     : config_(config),
       readout_(readout),
       links_(layout.links.size()),
+      most_threads_(threads_for(config.detector, links_)),
       health_(layout.health.in(memory)),
       port_(std::move(port)),
       intake_(layout, memory, config.links.reorder, std::chrono::steady_clock::now(), holds),
       nap_(std::min(longest_nap, queue_length(config.detector, links_, port_.queue_bytes) / 16)),
       drops_(port_.sockets.size()),
       fragment_failures_(host_fragment_failures()) {
-  const size_t threads = threads_for(config.detector, links_);
-  spdlog::info("receiving {} links on the UDP port {}, with {} threads and {} queues of {} bytes", links_,
-               port_.name, threads, port_.sockets.size(), port_.queue_bytes);
+  spdlog::info("receiving {} links on the UDP port {}, with up to {} threads and {} queues of {} bytes",
+               links_, port_.name, most_threads_, port_.sockets.size(), port_.queue_bytes);
   log_losses();
   follow_fragment_limits();
-  for (size_t thread = 0; thread < threads; ++thread) {
-    threads_.emplace_back([=, this](const std::stop_token& stop) { receive(thread, threads, stop); });
+  for (size_t first = 0; first < most_threads_; first += team_threads) {
+    threads_.emplace_back([first, this](const std::stop_token& stop) {
+      work_as_team({first, std::min(first + team_threads, most_threads_)},
+                   std::bind_front(&UdpReceiver::receive, this), stop);
+    });
   }
 }
 
-void UdpReceiver::receive(size_t thread, size_t threads, const std::stop_token& stop) {
+void UdpReceiver::receive(Range<size_t> threads, const GoOn& go_on) {
   const size_t sockets = port_.sockets.size();
   std::vector<pollfd> polled;
-  for (size_t socket = thread; socket < sockets; socket += threads) {
-    polled.push_back({.fd = port_.sockets[socket].descriptor(), .events = POLLIN});
+  std::vector<size_t> own;
+  for (size_t socket = 0; socket < sockets; ++socket) {
+    if (threads.contains(socket % most_threads_)) {
+      own.push_back(socket);
+      polled.push_back({.fd = port_.sockets[socket].descriptor(), .events = POLLIN});
+    }
   }
   ReceiveBatch batch;
-  while (!stop.stop_requested()) {
+  for (bool has_more = false; go_on(has_more);) {
     // Only an empty queue shows that a packet had not come by `before`, however long this thread was held up.
     const HostTime before = HostTime::now();
     const int readable = ::poll(polled.data(), polled.size(), idle_poll_ms);
-    bool has_more = false;
+    has_more = false;
     for (size_t place = 0; place < polled.size() && readable >= 0; ++place) {
-      const size_t socket = thread + place * threads;
+      const size_t socket = own[place];
       if (polled[place].revents != 0 && receive_batch(socket, batch)) {
         has_more = true;
         continue;

@@ -6,6 +6,7 @@
 #include "link/fragment_limits.h"
 #include "link/link_port.h"
 #include "link/packet_intake.h"
+#include "link/team_work.h"
 
 namespace pluck {
 
@@ -20,7 +21,8 @@ class UdpReceiver {
   void count_losses();
 
  private:
-  void receive(size_t thread, size_t threads, const std::stop_token& stop);
+  /// From the sockets of these threads.
+  void receive(Range<size_t> threads, const GoOn& go_on);
   bool receive_batch(size_t socket, ReceiveBatch& batch);
   void log_losses();
   void follow_fragment_limits();
@@ -28,6 +30,7 @@ class UdpReceiver {
   const Config& config_;
   uint32_t readout_;
   size_t links_;
+  size_t most_threads_;
   std::span<const LinkHealth> health_;
   LinkPort port_;
   PacketIntake intake_;
