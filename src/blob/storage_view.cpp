@@ -33,6 +33,18 @@ constexpr Duration orders_lease = 500ms;
 constexpr Duration stamp_interval = 5s;
 constexpr Duration keeping_review_interval = 500ms;
 
+/// Whether the assured room can wait for the next round. A node lets eight times as much go before it tells.
+bool is_much_the_same(const StorageState& before, const StorageState& now) {
+  const auto terms = [](const StorageState& state) {
+    return std::tuple(state.takes_pages, state.takes_packs, state.confirmed, state.allocated_for,
+                      state.room.kept, state.room.filesystem,
+                      state.folder.reached.value_or(LogPosition{}).era);
+  };
+  const auto are_close = [](uint64_t a, uint64_t b) { return std::max(a, b) - std::min(a, b) <= a / 64; };
+  return terms(before) == terms(now) && before.retired == now.retired &&
+         are_close(before.room.own, now.room.own) && are_close(before.room.shared, now.room.shared);
+}
+
 }  // namespace
 
 std::vector<uint32_t> failure_domains(const Config& config, const StorageOrders& orders) {
@@ -390,7 +402,10 @@ void StorageView::on_any_message(StorageId node) {
 
 void StorageView::on_state(StorageId node, StorageState state) {
   Link& link = links_[node.value];
-  assured_.reset();
+  // The sum is over all nodes, so it cannot be taken anew for each one's every answer.
+  if (!is_usable(node, BlobKind::pack) || !is_much_the_same(link.state, state)) {
+    assured_.reset();
+  }
   history_.hear(state);
   review_domains();
   link.state = std::move(state);

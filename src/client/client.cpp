@@ -319,7 +319,7 @@ Result<> Client::check_is_up() {
   return failure("no node answers; is the cluster up? `pluck up` starts it");
 }
 
-Result<ClusterStatus> Client::poll(StatusDetail detail) {
+Result<ClusterStatus> Client::poll(StatusDetail detail, NodeFilter filter) {
   if (!status_world_) {
     Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config_, std::nullopt);
     PLUCK_TRY(world);
@@ -329,7 +329,7 @@ Result<ClusterStatus> Client::poll(StatusDetail detail) {
         *status_world_, [this](Peer) { return status_poll_.get(); }, [this] { return status_poll_->step(); },
         *this);
   }
-  status_poll_->start(detail);
+  status_poll_->start(detail, std::move(filter));
   status_driver_->run_until([&] { return status_poll_->finished(); });
   ClusterStatus status = status_poll_->result();
   status.refusal = status_world_->refusal();

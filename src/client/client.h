@@ -45,7 +45,7 @@ class Client final : public Reader {
   /// Fails within two seconds if no node at all answers. It does not wait for a leader.
   Result<> check_is_up();
   Result<ClusterStatus> status() { return poll(StatusDetail::brief); }
-  Result<ClusterStatus> poll(StatusDetail detail);
+  Result<ClusterStatus> poll(StatusDetail detail, NodeFilter filter = nullptr);
 
   Result<std::vector<RunSummary>> runs() override;
   Result<RunNumber> latest_run() override;

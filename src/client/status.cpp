@@ -46,7 +46,8 @@ bool is_absent(const ClusterStatus& status, const Node& node) {
 
 StatusPoll::StatusPoll(World& world, const Config& config) : world_(world), config_(config) {}
 
-void StatusPoll::start(StatusDetail detail) {
+void StatusPoll::start(StatusDetail detail, NodeFilter filter) {
+  filter_ = std::move(filter);
   detail_ = detail;
   stages_.reset();
   network_.assign(config_.nodes.size(), std::nullopt);
@@ -59,7 +60,7 @@ void StatusPoll::start(StatusDetail detail) {
   finished_ = false;
   awaited_ = 0;
   for (const Node& node : config_.nodes) {
-    if (node.role != Role::link) {
+    if (is_asked(node)) {
       ++awaited_;
       world_.dial(node.id);
       on_open(peer_of(node));
@@ -68,7 +69,7 @@ void StatusPoll::start(StatusDetail detail) {
 }
 
 void StatusPoll::on_open(Peer peer) {
-  if (finished_ || !world_.is_open(peer)) {
+  if (finished_ || !world_.is_open(peer) || !is_asked(config_.node(dialled_node(peer)))) {
     return;
   }
   // The answers come in order, and that to AskReport ends the wait for a node.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -47,6 +48,9 @@ std::optional<double> find_metric(const Report& report, std::string_view name);
 /// Whether a storage node is silent, or without its disk.
 bool is_absent(const ClusterStatus& status, const Node& node);
 
+/// Says which nodes to ask. The others then seem silent. Null stands for all.
+using NodeFilter = std::function<bool(const Node&)>;
+
 /// Asks every node how it is. It needs no leader, and does not wait long for silent nodes. It dials the same
 /// peers as Session and BlobStore, so it needs a World of its own.
 class StatusPoll final : public Machine {
@@ -54,7 +58,7 @@ class StatusPoll final : public Machine {
   StatusPoll(World& world, const Config& config);
 
   /// Starts a round. The round before it must have finished.
-  void start(StatusDetail detail = StatusDetail::brief);
+  void start(StatusDetail detail = StatusDetail::brief, NodeFilter filter = nullptr);
   bool finished() const { return finished_; }
   ClusterStatus result() const;
 
@@ -63,6 +67,7 @@ class StatusPoll final : public Machine {
   Instant step() override;
 
  private:
+  bool is_asked(const Node& node) const { return node.role != Role::link && (!filter_ || filter_(node)); }
   bool has_answered(const Node& node) const;
   void find_best_trigger(ClusterStatus& status) const;
   void find_retired(ClusterStatus& status) const;
@@ -74,6 +79,7 @@ class StatusPoll final : public Machine {
   std::vector<std::vector<LinkReport>> links_;  ///< By readout node.
   std::optional<uint32_t> retired_etcd_;
   StatusDetail detail_ = StatusDetail::brief;
+  NodeFilter filter_;
   std::optional<StageTimes> stages_;
   std::vector<std::optional<NetworkCounts>> network_;
   size_t awaited_ = 0;

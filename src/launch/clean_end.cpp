@@ -43,7 +43,9 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
   PLUCK_TRY(client);
   const Instant deadline = std::chrono::steady_clock::now() + std::min(limit, longest_wait);
   for (;; std::this_thread::sleep_for(poll_interval)) {
-    const Result<ClusterStatus> status = (*client)->status();
+    const Result<ClusterStatus> status = (*client)->poll(StatusDetail::brief, [](const Node& node) {
+      return node.role == Role::trigger || node.role == Role::storage;
+    });
     PLUCK_TRY(status);
     if (!status->leader) {
       return {};

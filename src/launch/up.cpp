@@ -158,8 +158,14 @@ Result<> await_nodes(const Host& host, Instant started_at, Duration limit,
   PLUCK_TRY(client);
   std::map<NodeId, Instant> failing_since;
   Instant end_known_at = std::chrono::steady_clock::now();
-  for (; !cancelled(); std::this_thread::sleep_for(30ms)) {
-    const Result<ClusterStatus> status = (*client)->status();
+  // Every host may be doing this at once.
+  const auto matters = [&](const Node& node) {
+    return node.host == host.name() || node.role == Role::trigger || node.role == Role::etcd;
+  };
+  const Duration pause =
+      std::max<Duration>(30ms, 2ms * (config.nodes.size() / std::max<size_t>(host.nodes().size(), 1)));
+  for (; !cancelled(); std::this_thread::sleep_for(pause)) {
+    const Result<ClusterStatus> status = (*client)->poll(StatusDetail::brief, matters);
     PLUCK_TRY(status);
     std::vector<const Node*> unready = host.nodes();
     std::erase_if(unready, [&](const Node* node) { return is_ready(host, *node, *status); });

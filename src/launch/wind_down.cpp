@@ -36,7 +36,9 @@ bool has_unsaved(const LogState& state) {
 }
 
 bool leader_has_unsaved(const Config& config) {
-  const Result<ClusterStatus> status = Client::connect(config).and_then(&Client::status);
+  const Result<ClusterStatus> status = Client::connect(config).and_then([](const auto& client) {
+    return client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::trigger; });
+  });
   return status && status->leader && log_state(*status) != nullptr && has_unsaved(*log_state(*status));
 }
 

@@ -53,6 +53,22 @@ PartnerWatch::PartnerWatch(World& world, Peer peer, Pairing& pairing)
 
 void PartnerWatch::wake() {
   awake_until_ = world_.now() + linger;
+  get_up();
+}
+
+void PartnerWatch::take_turn() {
+  turn_ends_ = world_.now() + linger;
+  awaits_turn_ = has_answered_in_turn_ = false;
+  get_up();
+}
+
+void PartnerWatch::end_turn() {
+  if (has_vouched_ && has_answered_in_turn_) {
+    turn_ends_ = {};
+  }
+}
+
+void PartnerWatch::get_up() {
   if (!std::exchange(awake_, true)) {
     owes_since_ = owes_since_.value_or(world_.now());
     world_.dial_once(peer_);
@@ -62,14 +78,14 @@ void PartnerWatch::wake() {
 void PartnerWatch::tend(size_t partners) {
   idle_round_interval_ = std::clamp(idle_round_per_partner * static_cast<int64_t>(partners),
                                     shortest_idle_round, longest_idle_round);
-  if (!pairing_.blobs.empty() || (!has_vouched_ && silence() == Duration::zero())) {
+  if (!pairing_.blobs.empty()) {
     wake();
   }
   if (!awake_) {
     if (world_.is_open(peer_)) {
       world_.close(peer_);
     }
-  } else if (world_.now() < awake_until_) {
+  } else if (world_.now() < std::max(awake_until_, turn_ends_)) {
     world_.dial_once(peer_);
   } else {
     // A partner that was silent stays so until it is heard again.
@@ -118,7 +134,7 @@ void PartnerWatch::note_incarnation(uint64_t incarnation) {
     pairing_.fresh.clear();
   }
   if (!has_vouched_) {
-    wake();
+    await_turn();
   }
 }
 
@@ -153,6 +169,7 @@ bool PartnerWatch::on_compared(const Compared& answer, BlobTest is_last_copy_of_
     next_pass_ = {};
   }
   gone_ = false;
+  has_answered_in_turn_ = asked_at_ + linger >= turn_ends_;
   owes_since_.reset();
   takes_blobs_ = answer.takes_blobs;
   takes_last_copies_ = answer.takes_last_copies;

@@ -43,6 +43,15 @@ class PartnerWatch {
   bool is_awake() const { return awake_; }
   /// Keeps the watch awake for a few seconds.
   void wake();
+  /// Asks for a turn, as the watch itself does when either node has a new incarnation.
+  void await_turn() { awaits_turn_ = true; }
+  bool awaits_turn() const { return awaits_turn_ || (!has_vouched_ && silence() == Duration::zero()); }
+  /// Wakes it too, but lets end_turn() cut that short.
+  void take_turn();
+  bool has_turn() const { return world_.now() < turn_ends_; }
+  /// Has it fall asleep at the next tend(), if it is awake only for its turn and both know all that they
+  /// must.
+  void end_turn();
   /// Dials, hangs up, wakes or falls asleep, as is due. Call it several times a second, with the number of
   /// nodes that this one shares blobs with.
   void tend(size_t partners);
@@ -69,6 +78,7 @@ class PartnerWatch {
   Instant step(const std::function<StoragePeer()>& self);
 
  private:
+  void get_up();
   Instant next_round() const;
   bool has_urgent_work() const;
   void forget_question();
@@ -82,7 +92,10 @@ class PartnerWatch {
   Pairing& pairing_;
 
   bool awake_ = false;
+  bool awaits_turn_ = false;
+  bool has_answered_in_turn_ = false;
   Instant awake_until_{};
+  Instant turn_ends_{};
   bool has_vouched_ = false;  ///< Whether it has answered a question with Compare::has_shown_all.
   std::optional<std::vector<StorageId>> terms_;
 

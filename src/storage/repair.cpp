@@ -12,6 +12,8 @@ constexpr Duration replace_after = 30s;
 constexpr Duration settling_time = 2s;
 constexpr Duration leader_memory = replace_after / 2;
 constexpr Duration move_interval = 100ms;
+/// How many of the nodes that this one shares no blob with are greeted at once.
+constexpr size_t most_strangers = 32;
 constexpr size_t blobs_per_move = 1024;
 /// A transfer that has had no answer for this long has failed.
 constexpr Duration longest_transfer = 30s;
@@ -46,6 +48,7 @@ Repair::Repair(World& world, const Config& config, Inventory& inventory, Locator
       orders_(orders),
       started_(world.now()),
       first_incarnation_(world.random()),
+      last_turn_(inventory.self()),
       duties_(log_duties(config)),
       racks_(config),
       spread_(racks_, duties_, inventory),
@@ -133,7 +136,28 @@ bool Repair::is_settled() {
 
 void Repair::wake_all() {
   for (auto& [node, partner] : partners_) {
-    partner.wake();
+    partner.await_turn();
+  }
+}
+
+/// Each node goes round from its own number, so none is greeted by all at once.
+void Repair::deal_turns() {
+  size_t strangers = 0;
+  bool is_any_waiting = false;
+  for (const auto& [node, partner] : partners_) {
+    strangers += partner.has_turn() && inventory_.pairing(node).blobs.empty() ? 1 : 0;
+    is_any_waiting = is_any_waiting || (!partner.is_awake() && partner.awaits_turn());
+  }
+  auto next = partners_.upper_bound(last_turn_);
+  for (size_t left = partners_.size(); left > 0; --left, ++next) {
+    next = next == partners_.end() ? partners_.begin() : next;
+    auto& [node, partner] = *next;
+    if (partner.is_awake() && is_any_waiting) {
+      partner.end_turn();
+    } else if (partner.awaits_turn() && (partner.is_awake() || strangers++ < most_strangers)) {
+      last_turn_ = node;
+      partner.take_turn();
+    }
   }
 }
 
@@ -144,9 +168,12 @@ void Repair::tend_partners() {
   const size_t sharing = std::ranges::count_if(
       partners_, [this](const auto& entry) { return !inventory_.pairing(entry.first).blobs.empty(); });
   const std::optional<std::vector<StorageId>> terms = is_settled() ? domains_without_ : std::nullopt;
-  awake_.clear();
   for (auto& [node, partner] : partners_) {
     partner.vouch_under(terms);
+  }
+  deal_turns();
+  awake_.clear();
+  for (auto& [node, partner] : partners_) {
     partner.tend(sharing);
     if (partner.is_awake()) {
       awake_.push_back(&partner);

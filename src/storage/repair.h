@@ -28,8 +28,9 @@ namespace pluck {
 ///
 /// A partner in the node's own rack does count, but is the last choice, and RackSpread finds a better one.
 ///
-/// A node talks to all others when it starts or loses something, and after that only to those that it shares
-/// blobs with. New partners are taken from among those, so their number does not grow with the cluster.
+/// A node talks to all others when it starts or loses something, a few at a time, and after that only to
+/// those that it shares blobs with. New partners are taken from among those, so their number does not grow
+/// with the cluster.
 class Repair {
  public:
   /// For a node whose folder has been confirmed.
@@ -90,6 +91,7 @@ class Repair {
   bool judge_rack_mates();
   void part_from_unfit_neighbours(const BlobId& id);
   void wake_all();
+  void deal_turns();
   void tend_partners();
   void find_new_partners();
   bool has_room_for_more(StorageId node) const;
@@ -124,6 +126,7 @@ class Repair {
   uint64_t first_incarnation_;
   std::map<StorageId, PartnerWatch> partners_;
   std::vector<PartnerWatch*> awake_;  ///< As of the last tend_partners().
+  StorageId last_turn_;
   uint64_t announced_losses_ = 0;
   std::vector<uint32_t> domains_;
   std::optional<std::vector<StorageId>> domains_without_;  ///< The retired nodes that `domains_` allows for.

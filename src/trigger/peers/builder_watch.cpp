@@ -1,11 +1,17 @@
 #include "trigger/peers/builder_watch.h"
 
+#include <map>
+
 namespace pluck {
 namespace {
 
 constexpr Duration ask_interval = 100ms;
 constexpr size_t turns_per_round = 20;
 constexpr Duration patience = 500ms;
+/// A builder tries this many nodes in doubt, or more if each would otherwise be tried by fewer builders.
+constexpr uint64_t least_trials = 16;
+/// In place of how long a builder has missed a node that it was spared.
+constexpr Duration untried = Duration::max();
 
 std::optional<Duration> find_unreached(std::span<const Unreached> unreached, uint32_t readout) {
   const auto found =
@@ -24,13 +30,31 @@ std::vector<RangeSet<uint32_t>> readouts_by_module(const Config& config) {
   return modules;
 }
 
+std::vector<RangeSet<uint32_t>> neighbours_by_builder(const Config& config,
+                                                      std::span<const RangeSet<uint32_t>> modules) {
+  std::map<std::string_view, RangeSet<uint32_t>> by_host;
+  for (const RangeSet<uint32_t>& readouts : modules) {
+    for (const Range<uint32_t> range : readouts.ranges) {
+      for (const Node& readout : config.nodes_of(Role::readout).subspan(range.begin, range.size())) {
+        by_host[readout.host].add(readouts);
+      }
+    }
+  }
+  std::vector<RangeSet<uint32_t>> neighbours;
+  for (const Node& builder : config.nodes_of(Role::builder)) {
+    neighbours.push_back(by_host[builder.host]);
+  }
+  return neighbours;
+}
+
 }  // namespace
 
 BuilderWatch::BuilderWatch(World& world, const Config& config)
     : world_(world),
       nodes_(config.nodes_of(Role::builder)),
       readouts_by_module_(readouts_by_module(config)),
-      builders_(nodes_.size()) {
+      builders_(nodes_.size()),
+      neighbours_(neighbours_by_builder(config, readouts_by_module_)) {
   for (const Node& node : nodes_) {
     world_.dial(node.id);
   }
@@ -84,7 +108,7 @@ std::optional<uint32_t> BuilderWatch::next_that_reaches(uint32_t readout, uint32
 }
 
 Duration BuilderWatch::unreached_for(uint32_t readout) const {
-  std::optional<Duration> shortest;
+  Duration shortest = untried;
   for (const Builder& builder : builders_) {
     if (!builder.answers) {
       continue;
@@ -93,9 +117,9 @@ Duration BuilderWatch::unreached_for(uint32_t readout) const {
     if (!lasted || world_.now() - builder.answers_since < time_to_reconnect) {
       return 0ns;
     }
-    shortest = std::min(*lasted, shortest.value_or(*lasted));
+    shortest = std::min(*lasted, shortest);
   }
-  return shortest.value_or(0ns);
+  return shortest == untried ? 0ns : shortest;
 }
 
 std::vector<uint32_t> BuilderWatch::sources_in_doubt(const Job& job) const {
@@ -126,14 +150,49 @@ size_t BuilderWatch::count_unreached(uint32_t builder, std::span<const uint32_t>
 
 void BuilderWatch::on_state(uint32_t builder, BuilderState state) {
   const Instant since = builders_[builder].answers ? builders_[builder].answers_since : world_.now();
+  RangeSet<uint32_t> missed;
+  for (const Unreached& some : state.unreached) {
+    missed.add(some.readouts);
+  }
+  const RangeSet<uint32_t> spared = builders_[builder].spared - missed;
+  for (const Range<uint32_t> range : spared.ranges) {
+    state.unreached.push_back({range, untried});
+  }
   builders_[builder] = {.answers = true,
                         .can_store = state.can_store,
                         .answers_since = since,
+                        .missed = std::move(missed),
                         .unreached = std::move(state.unreached)};
 }
 
+/// A stretch of them, since a job needs neighbouring nodes. By Fibonacci hashing, the stretches cover all
+/// evenly, and a node's builders lie far apart.
+RangeSet<uint32_t> BuilderWatch::share_of_doubts(uint32_t builder) const {
+  uint64_t count = 0;
+  for (const Range<uint32_t> range : in_doubt_.ranges) {
+    count += range.size();
+  }
+  const uint64_t length = std::max(least_trials, (least_trials * count + nodes_.size() - 1) / nodes_.size());
+  if (length >= count) {
+    return in_doubt_;
+  }
+  const uint32_t hash = builder * 0x9E3779B9U;
+  uint64_t place = count - (hash * count >> 32);
+  RangeSet<uint32_t> share;
+  for (const Range<uint32_t> range : in_doubt_.ranges) {
+    for (uint32_t readout = range.begin; readout < range.end; ++readout) {
+      if (place++ % count < length) {
+        share.add({readout, readout + 1});
+      }
+    }
+  }
+  return share;
+}
+
 void BuilderWatch::on_open(uint32_t builder) {
-  world_.send(peer_of(nodes_[builder]), AskBuilder{in_doubt_});
+  const AskBuilder question{share_of_doubts(builder)};
+  builders_[builder].spared = in_doubt_ - question.in_doubt - neighbours_[builder];
+  world_.send(peer_of(nodes_[builder]), question);
   builders_[builder].silence.expect_answer(world_.now());
 }
 
@@ -144,8 +203,8 @@ Instant BuilderWatch::step() {
   }
   in_doubt_ = std::exchange(asked_about_, {});
   for (const Builder& builder : builders_) {
-    for (const Unreached& some : builder.answers ? builder.unreached : std::span<const Unreached>()) {
-      in_doubt_.add(some.readouts);
+    if (builder.answers) {
+      in_doubt_.add(builder.missed);
     }
   }
   const bool is_all_well = in_doubt_.empty() && std::ranges::all_of(nodes_, [this](const Node& node) {

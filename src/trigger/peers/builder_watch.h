@@ -14,6 +14,10 @@ inline constexpr Duration time_to_reconnect = 3s;
 
 /// Knows which builders answer, which of those can take a job, and which readout nodes they reach. Many
 /// builders are asked in turn, so that the packets of a trigger node do not grow with their number.
+///
+/// A builder connects only to the readout nodes that it uses. So when one misses a node, the others are asked
+/// to try it. When very many are missed, as at a start, each builder tries only a share of them, and is taken
+/// not to reach the rest. Every node is still tried by its neighbours and by about 16 others.
 class BuilderWatch {
  public:
   BuilderWatch(World& world, const Config& config);
@@ -62,14 +66,18 @@ class BuilderWatch {
     bool is_due = false;
     Silence silence;
     Instant answers_since;
-    std::vector<Unreached> unreached;
+    RangeSet<uint32_t> spared;  ///< The nodes in doubt that its latest question left out, but for neighbours.
+    RangeSet<uint32_t> missed;  ///< Those that it has tried in vain.
+    std::vector<Unreached> unreached;  ///< Those, and the ones that it was spared.
   };
+
+  RangeSet<uint32_t> share_of_doubts(uint32_t builder) const;
 
   World& world_;
   std::span<const Node> nodes_;
   std::vector<RangeSet<uint32_t>> readouts_by_module_;
   std::vector<Builder> builders_;
-  /// A builder connects only to the readout nodes that it uses. So all are asked to try those that one lacks.
+  std::vector<RangeSet<uint32_t>> neighbours_;  ///< By builder: the readout nodes that it always dials.
   RangeSet<uint32_t> in_doubt_;
   RangeSet<uint32_t> asked_about_;
   RangeSet<uint32_t> reserve_;

@@ -73,7 +73,8 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
     route.asked = keep.serial;
     return true;
   }
-  const bool wants_detour = now - route.unanswered_since >= patience || (route.needs_detour && !route.direct);
+  const bool wants_detour =
+      now - route.unanswered_since >= patience || (route.detoured_since != never && !route.direct);
   return wants_detour && (!route.detour || now - route.detour->asked_at >= patience) &&
          send_via_builder(readout);
 }
@@ -119,15 +120,17 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
     world_.close(peer_of(nodes_[readout]));
   }
   const bool needs_detour = came_via_builder && !world_.is_open(peer_of(nodes_[readout]));
-  if (std::exchange(route.needs_detour, needs_detour) != needs_detour) {
+  route.detoured_since = needs_detour ? std::min(route.detoured_since, world_.now()) : never;
+  const bool is_broken = route.detoured_since <= world_.now() - time_to_reconnect;
+  if (std::exchange(route.is_path_broken, is_broken) != is_broken) {
     spdlog::warn("{} is reached {}", nodes_[readout].name,
-                 needs_detour ? "only through a builder" : "directly again");
+                 is_broken ? "only through a builder" : "directly again");
   }
   return answer;
 }
 
 bool ReadoutRoutes::is_reached_by_detour(uint32_t readout) const {
-  return routes_[readout].needs_detour && routes_[readout].unanswered_since > world_.now() - 4 * patience;
+  return routes_[readout].is_path_broken && routes_[readout].unanswered_since > world_.now() - 4 * patience;
 }
 
 }  // namespace pluck

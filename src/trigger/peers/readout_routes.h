@@ -49,9 +49,10 @@ class ReadoutRoutes {
     std::optional<Question> direct;  ///< Each is there until it is answered.
     std::optional<Question> detour;
     Instant unanswered_since = never;
-    uint32_t builder = 0;  ///< That of the last detour.
-    bool needs_detour = false;
-    uint64_t asked = 0;  ///< This and the next are the highest serials.
+    uint32_t builder = 0;            ///< That of the last detour.
+    Instant detoured_since = never;  ///< Since then all answers have come through a builder.
+    bool is_path_broken = false;     ///< That has lasted longer than a new connection takes.
+    uint64_t asked = 0;              ///< This and the next are the highest serials.
     uint64_t answered = 0;
     Duration lead{};
   };

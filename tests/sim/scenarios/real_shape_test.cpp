@@ -150,5 +150,32 @@ TEST_P(RealShape, TrafficIsSmallAndADeadHostCostsOnlyItsOwnLinks) {
   expect_a_dead_host_to_cost_only_its_links(trial, 42);
 }
 
+/// A storage node restarts, and a third of the hosts go and return.
+TEST_P(RealShape, NoBuilderOrStorageNodeConnectsToAllHosts) {
+  Config config = real_shape_config();
+  config.detector.channels = 1;
+  config.detector.sample_period = 4ms;
+  Trial& trial = begin(config);
+  std::map<Role, size_t> most;
+  const auto watch_for = [&](Duration length) {
+    for (; length > 0s; length -= 100ms) {
+      trial.run_for(100ms);
+      for (const Role role : {Role::builder, Role::storage}) {
+        const SimWorld& world = trial.cluster.world(trial.node(role, 149));
+        const std::span<const Node> others = config.nodes_of(role == Role::builder ? Role::readout : role);
+        const auto is_dialled = [&](const Node& other) { return world.is_open(peer_of(other)); };
+        most[role] = std::max<size_t>(most[role], std::ranges::count_if(others, is_dialled));
+      }
+    }
+  };
+  trial.faults.crash(trial.node(Role::storage, 149), 100ms);
+  for (uint32_t host = 0; host < 50; ++host) {
+    trial.faults.power_off(trial.node(Role::readout, host).host, 2s);
+  }
+  watch_for(4s);
+  EXPECT_THAT(most[Role::builder], testing::AllOf(testing::Gt(20), testing::Lt(50)));
+  EXPECT_THAT(most[Role::storage], testing::AllOf(testing::Gt(20), testing::Lt(50)));
+}
+
 }  // namespace
 }  // namespace pluck::sim

@@ -44,5 +44,18 @@ TEST_F(ManyPartners, AreEachMissedWithinSevenSeconds) {
   EXPECT_EQ(storage.total("single_copy_blobs"), blobs);
 }
 
+TEST(ManyStrangers, AreAllGreetedSoonThoughHalfAreSilent) {
+  SimulatedStorage storage(Config{.nodes = sim_nodes({{Role::storage, 120}})});
+  EXPECT_TRUE(storage.within(5s, [&] { return storage.single_copies() == 0; }));
+  for (uint32_t node = 1; node <= 60; ++node) {
+    storage.world(node).pause();
+  }
+  storage.restart(0);
+  const RangeSet<StorageId> others{{{StorageId{61}, StorageId{120}}}};
+  EXPECT_TRUE(storage.within(10s, [&] {
+    return storage.metric(0, "single_copy_blobs") == 0 && storage.report(0).covered == others;
+  }));
+}
+
 }  // namespace
 }  // namespace pluck
