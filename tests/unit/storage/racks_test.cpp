@@ -269,6 +269,18 @@ TEST(Racks, OldPacksGainOneCopyWhenRacksAreFirstSetAndNoneAtLaterStarts) {
   EXPECT_EQ(storage.single_copies(), 0);
 }
 
+TEST(Racks, APackThatWasMovedDoesNotGoBackToItsOldPartner) {
+  RackedStorage storage("aab");
+  storage.world(2).crash();
+  EXPECT_EQ(storage.write(20), 20);
+  storage.start(2);
+  EXPECT_TRUE(storage.counts_none_within(10s));
+  storage.restart(0);
+  for (int times = 0; times < 10; ++times) {
+    EXPECT_FALSE(storage.within(500ms, [&] { return storage.metric(1, "single_rack_blobs") != 0; }));
+  }
+}
+
 TEST(Racks, OldPagesSpreadOverThreeRacks) {
   RackedStorage storage("abcdef", "ghi");
   storage.write(100, page_at(1, 1));
