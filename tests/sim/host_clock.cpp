@@ -128,9 +128,13 @@ RangeSet<Duration> HostClock::confused(const Config& config, const RangeSet<Dura
 }
 
 Range<Duration> HostClock::offsets_at(Duration moment) const {
-  const auto period =
-      std::ranges::find_if(periods_, [&](const Period& each) { return each.moments.contains(moment); });
-  return {period->last_offset, period->first_offset};
+  Range<Duration> offsets{never, -never};
+  for (const Period& period : periods_) {
+    if (period.moments.begin <= moment && moment <= period.moments.end) {
+      offsets = {std::min(offsets.begin, period.last_offset), std::max(offsets.end, period.first_offset)};
+    }
+  }
+  return offsets;
 }
 
 bool HostClock::stepped_at(Range<Duration> stamps) const {

@@ -30,7 +30,7 @@ class HostClock {
   /// and written before. None is lost after those.
   RangeSet<Duration> confused(const Config& config, const RangeSet<Duration>& troubles, Duration claimed_by,
                               Duration saved_at) const;
-  /// The least and the most that it was ahead in the period of this moment.
+  /// The least and the most that it was ahead in the period of this moment. That of a step has two.
   Range<Duration> offsets_at(Duration moment) const;
   /// Whether a step began at one of those stamps, ended at one, or passed over one.
   bool stepped_at(Range<Duration> stamps) const;
