@@ -19,3 +19,5 @@ It stayed off the main line for a while, because two trials of the simulator fai
 - `ARetryThatIsSought…` failed on 2 seeds of 100, and on none of 100 without the change. That looked like a cause, and was chance: on a later commit seed 72 failed with it, and seed 62 without.
   See [bug 510](bugs/510-a-scenario-waits-for-luck.md).
 - Seed 111 had gaps with no excuse. A link started in the instant in which its slow clock was set right, and had read the slow one. So its simulated fault came 0.18 s sooner than the checker thought.
+
+The new dice then found a fault in the product. With all three trigger nodes stuttering alike, the leader handed over, since it "cannot run for 128% of the time". A shard that woke just after the sequencer had its halt counted with the next one.

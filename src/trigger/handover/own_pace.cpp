@@ -14,7 +14,8 @@ Instant OwnPace::step(Instant now) {
   ThreadMeter::Loss worst;
   for (Thread& thread : threads_) {
     const ThreadMeter::Loss loss = thread.meter->take();
-    thread.lost += loss.total;
+    // A thread that wakes just after this one tells of a halt that belongs to the span before.
+    thread.lost = std::min(thread.lost + loss.total, now - span_began_);
     work_ += loss.work;
     worst = {std::max(worst.total, loss.total), std::max(worst.longest_halt, loss.longest_halt)};
   }

@@ -63,6 +63,21 @@ TEST_F(OwnPaceTest, OneHaltIsNotManyHoweverLongItIs) {
   EXPECT_LT(pace.halts().at(now), HoldUps::many);
 }
 
+TEST_F(OwnPaceTest, AHaltThatAThreadTellsLateDoesNotCountWithTheNext) {
+  ThreadMeter other([] { return 0s; });
+  pace.watch(other);
+  for (const bool is_late : {true, false, true, false}) {
+    other.on_sleep(now, now + 200ms);
+    now += 500ms;
+    if (is_late) {
+      pace.step(now);
+    }
+    other.on_wake(now);
+    pace.step(now);
+    EXPECT_LE(pace.loss(), 0.61);
+  }
+}
+
 TEST_F(OwnPaceTest, AnAuditionIsGivenOnce) {
   pace.begin_audition(7, now);
   EXPECT_EQ(pace.step(now), now);
