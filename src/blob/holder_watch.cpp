@@ -23,8 +23,8 @@ void HolderWatch::doubt(StorageId node) {
 }
 
 bool HolderWatch::may_have_missed_doubts() const {
-  return std::ranges::any_of(view_.all(), [this](StorageId node) {
-    return holders_[node.value].mishaps && view_.is_overlooked(node);
+  return std::ranges::any_of(view_.all(), [this, missed = view_.missed()](StorageId node) {
+    return view_.is_overlooked(node, missed) && holders_[node.value].mishaps;
   });
 }
 

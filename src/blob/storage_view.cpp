@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration round_interval = 100ms;
 constexpr Duration longest_round = 2 * round_interval;
-/// More of a node's silence than this must not go uncounted.
-constexpr Duration longest_missed = 500ms;
 /// Heartbeats are spread over the rounds, so that their rate does not grow with the number of nodes.
 constexpr size_t heartbeats_per_round = 4;
 /// Just under the second after which TCP would send a keepalive instead.
@@ -108,10 +106,6 @@ Duration StorageView::listened() const {
 Duration StorageView::silence(StorageId node) const {
   const std::optional<Duration>& since = links_[node.value].silent_since;
   return since && (!is_on_demand(node) || is_needed(node)) ? listened() - *since : Duration::zero();
-}
-
-bool StorageView::is_overlooked(StorageId node) const {
-  return missed() - links_[node.value].missed_when_alive >= longest_missed;
 }
 
 bool StorageView::takes(StorageId node, BlobKind kind) const {
@@ -440,7 +434,8 @@ void StorageView::ask(StorageId node) {
 bool StorageView::is_heartbeat_due(StorageId node) const {
   const size_t rounds = std::clamp<size_t>((in_use_.size() + heartbeats_per_round - 1) / heartbeats_per_round,
                                            1, most_rounds_per_heartbeat);
-  return closely_ && (is_control(node) || is_overlooked(node) || (rounds_ + node.value) % rounds == 0);
+  return closely_ &&
+         (is_control(node) || is_overlooked(node, missed()) || (rounds_ + node.value) % rounds == 0);
 }
 
 void StorageView::tend(StorageId node) {

@@ -54,9 +54,12 @@ class StorageView {
   /// A clock that stands still while this client is frozen or does other things, and so could hear no answer.
   Duration listened() const;
   Duration silence(StorageId node) const;
-  /// Whether that clock has stood still for long since the node last showed life, so that silence() says
-  /// little.
-  bool is_overlooked(StorageId node) const;
+  /// For how long that clock has stood still, in all.
+  Duration missed() const { return world_.now() - began_at_ - listened(); }
+  /// Whether much of that time came since the node last showed life, so that silence() says little.
+  bool is_overlooked(StorageId node, Duration missed) const {
+    return missed >= longest_missed && missed - links_[node.value].missed_when_alive >= longest_missed;
+  }
   bool is_retired(StorageId node) const { return orders().is_retired(node); }
   /// Whether its folder is of another history than the one that this client follows.
   bool is_stranger(StorageId node) const { return !history_.admits(links_[node.value].state.folder); }
@@ -122,6 +125,9 @@ class StorageView {
   Instant step();
 
  private:
+  /// More of a node's silence than this must not go uncounted.
+  static constexpr Duration longest_missed = 500ms;
+
   struct Link {
     bool open = false;
     Duration needed_until{};  ///< By listened(). A node that is not always dialled is then hung up on.
@@ -159,9 +165,10 @@ class StorageView {
   void review_room();
   bool is_well(StorageId node) const;
   void review_partners();
-  /// For how long listened() has stood still, in all.
-  Duration missed() const { return world_.now() - began_at_ - listened(); }
-  bool is_needed(StorageId node) const { return listened() < links_[node.value].needed_until; }
+  bool is_needed(StorageId node) const {
+    const Duration until = links_[node.value].needed_until;
+    return listened_ < until && listened() < until;  // Most need no look at the clock.
+  }
   /// Its silence counts only from when it is first needed.
   void extend_need(StorageId node);
   /// Dials a node that is needed, and hangs up on one that is not.
