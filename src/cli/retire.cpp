@@ -6,6 +6,7 @@
 #include "cli/command_line.h"
 #include "client/lockout.h"
 #include "launch/retirement.h"
+#include "logbook/logbook_calls.h"
 
 namespace pluck {
 namespace {
@@ -50,6 +51,13 @@ Result<> confirm(const Node& node) {
   return answer == node.name ? Result<>() : failure("nothing was changed");
 }
 
+/// The leader does that for a storage node.
+void enter_if_etcd(const Config& config, const Node& node, std::string_view command) {
+  if (node.role == Role::etcd) {
+    enter_command(config, fmt::format("{0}: {1} was {0}d", command, node.name));
+  }
+}
+
 Result<> retire(const Config& config, const Node& node, bool confirmed) {
   fmt::print(stderr, "{}\n",
              fmt::format(fmt::runtime(node.role == Role::storage ? storage_risk : etcd_risk), node.name));
@@ -58,6 +66,7 @@ Result<> retire(const Config& config, const Node& node, bool confirmed) {
   }
   PLUCK_TRY(check_admitted(config));
   PLUCK_TRY(retire_node(config, node));
+  enter_if_etcd(config, node, "retire");
   fmt::print("{0} is retired. `pluck reinstate {0}` brings in its replacement.\n", node.name);
   if (node.role == Role::storage) {
     fmt::print("Every record has two copies again once `pluck status` shows no single copies.\n");
@@ -67,6 +76,7 @@ Result<> retire(const Config& config, const Node& node, bool confirmed) {
 
 Result<> reinstate(const Config& config, const Node& node) {
   PLUCK_TRY(reinstate_node(config, node));
+  enter_if_etcd(config, node, "reinstate");
   fmt::print("{} is in service again, and a cold start waits for it. `pluck up` starts it.\n", node.name);
   return {};
 }

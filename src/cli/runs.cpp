@@ -45,7 +45,6 @@ void print_row(const std::array<std::string, 8>& cells) {
 }
 
 void print_readable(const RunSummary& run, bool with_origin) {
-  constexpr size_t to_the_second = std::string_view("2027-01-05 12:30:00").size();
   const auto count = [](std::optional<uint64_t> number) { return number ? fmt::to_string(*number) : "?"; };
   std::vector<std::string> remarks;
   if (with_origin) {
@@ -60,8 +59,7 @@ void print_readable(const RunSummary& run, bool with_origin) {
   if (!run.comment.empty()) {
     remarks.push_back(fmt::format("{:?}", run.comment));
   }
-  print_row({fmt::to_string(run.run.value),
-             run.started_at ? in_utc(*run.started_at).substr(0, to_the_second) + "Z" : "?",
+  print_row({fmt::to_string(run.run.value), run.started_at ? second_in_utc(*run.started_at) : "?",
              run.started_at && run.stopped_at
                  ? fmt::format("{:.3f}", seconds(*run.stopped_at - *run.started_at))
              : run.lacks.empty() ? "-"

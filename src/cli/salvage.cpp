@@ -10,6 +10,7 @@
 #include "client/client.h"
 #include "core/wording.h"
 #include "launch/errand.h"
+#include "logbook/logbook_calls.h"
 
 namespace pluck {
 namespace {
@@ -199,6 +200,7 @@ Result<> salvage_under_leader(const Config& config, const SalvageState& state, b
     return failure("nothing was changed; give --yes to give them up");
   }
   PLUCK_TRY(carry_out(config, {}, state));
+  enter_command(config, "salvage: commits that the running log lacks were given up");
   fmt::print("\nThey are given up.\n");
   return {};
 }
@@ -231,6 +233,7 @@ Result<> salvage(const Config& config, SalvageChoice choice, bool confirmed) {
     return failure("nothing was changed; give --yes to go on from there");
   }
   PLUCK_TRY(carry_out(config, choice, *state));
+  enter_command(config, "salvage: the cluster went on from what was left of the log");
   fmt::print("\nThe cluster goes on.{}\n",
              state->plan->last && !state->plan->next_run ? "" : " `pluck run start` starts the next run.");
   return {};

@@ -27,6 +27,10 @@ std::string in_utc(DetectorTime time) {
   return fmt::format("{:%F %T}.{:09}Z", fmt::gmtime(since / 1s), (since % 1s).count());
 }
 
+std::string second_in_utc(DetectorTime time) {
+  return fmt::format("{:%F %T}Z", fmt::gmtime(time.time_since_epoch() / 1s));
+}
+
 void print_bulk(std::string_view text) {
   static std::array<char, 256U << 10> buffer;
   [[maybe_unused]] static const int once = std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());

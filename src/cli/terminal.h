@@ -19,6 +19,8 @@ struct RunOptions {
 
 /// Such as "2027-01-05 12:30:00.250000000Z".
 std::string in_utc(DetectorTime time);
+/// The same without the fraction.
+std::string second_in_utc(DetectorTime time);
 
 /// Writes to standard output in large blocks. Like fmt::print, it throws if that fails.
 void print_bulk(std::string_view text);

@@ -1,6 +1,7 @@
 // pluck trust
 #include "cli/command_line.h"
 #include "client/link_trust.h"
+#include "logbook/logbook_calls.h"
 
 namespace pluck {
 namespace {
@@ -15,6 +16,8 @@ Result<> trust(const Config& config, const std::vector<uint32_t>& links) {
     const Result<std::optional<Duration>> lead = trust_link(config, LinkId{link});
     PLUCK_TRY(lead);
     if (*lead) {
+      enter_command(config, fmt::format("trust: the time of link {} was believed, {} its host's clock", link,
+                                        offset_in_words(**lead)));
       fmt::print("The time of link {} is believed from now on. It is {} its host's clock.\n", link,
                  offset_in_words(**lead));
     } else {

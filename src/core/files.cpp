@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <fstream>
 
@@ -41,6 +42,22 @@ Result<> with_file(const fs::path& path, std::string_view verb, absl::FunctionRe
   }
   errno = cause;
   return result;
+}
+
+Result<std::string> read_if_there(const fs::path& path, size_t most) {
+  std::string text;
+  const Result<> done = with_file(path, "read", [&](int file) {
+    std::array<char, 4096> block{};
+    ssize_t length = 0;
+    while (text.size() < most && (length = read(file, block.data(), block.size())) > 0) {
+      text.append(block.data(), length);
+    }
+    return length >= 0;
+  });
+  if (!done && errno != ENOENT) {
+    return tl::unexpected(done.error());
+  }
+  return text;
 }
 
 Result<> sync_path(const fs::path& path) {

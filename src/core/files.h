@@ -16,6 +16,9 @@ namespace pluck {
 Result<> with_file(const std::filesystem::path& path, std::string_view verb,
                    absl::FunctionRef<bool(int)> use);
 
+/// It reads no more once it has `most` bytes. A file that does not exist counts as empty.
+Result<std::string> read_if_there(const std::filesystem::path& path, size_t most);
+
 /// Puts a file, or a folder's list of names, on its disk.
 Result<> sync_path(const std::filesystem::path& path);
 /// Syncs a folder and those above it, any of which may be new.

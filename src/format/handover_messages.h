@@ -22,6 +22,7 @@ struct Probe {
   uint64_t audition = 0;     ///< Unless it is zero, the sender leads and asks for one with this id.
   /// The network may keep the sender from naming anybody, so the receiver is to end this epoch by itself.
   std::optional<Epoch> yields;
+  std::string reason;  ///< For the offer, in plain words.
 };
 
 /// What a standby got of its machine when it tried (trigger/handover/own_pace.h).

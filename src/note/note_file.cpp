@@ -6,7 +6,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
@@ -58,19 +57,9 @@ std::optional<HostNote> parse_note(ByteView bytes) {
 }
 
 Result<std::optional<HostNote>> read_note(const std::filesystem::path& path) {
-  std::string text;
-  const Result<> done = with_file(path, "read", [&](int file) {
-    std::array<char, 4096> block{};
-    ssize_t length = 0;
-    while (text.size() <= max_body_bytes && (length = read(file, block.data(), block.size())) > 0) {
-      text.append(block.data(), length);
-    }
-    return length >= 0;
+  return read_if_there(path, max_body_bytes).map([](const std::string& text) {
+    return parse_note(std::as_bytes(std::span(text)));
   });
-  if (!done && errno != ENOENT) {
-    return tl::unexpected(done.error());
-  }
-  return parse_note(std::as_bytes(std::span(text)));
 }
 
 Noted consult_note(const std::filesystem::path& path, const std::optional<HostNote>& offer) {

@@ -34,6 +34,13 @@ void append_base64(Text& text, ByteView bytes) {
   text.resize(start + written);
 }
 
+std::string length_in_words(Duration length) {
+  if (length < 2min) {
+    return fmt::format("{:.{}f} s", seconds(length), length < 10s ? 1 : 0);
+  }
+  return length < 2h ? fmt::format("{} min", length / 1min) : fmt::format("{:.1f} h", seconds(length) / 3600);
+}
+
 std::string printable(std::string_view value) {
   return !value.empty() && is_plain_word(value) ? std::string(value) : fmt::format("{:?}", value);
 }

@@ -11,6 +11,7 @@
 
 #include "core/bytes.h"
 #include "core/range.h"
+#include "core/units.h"
 
 namespace pluck {
 
@@ -42,6 +43,9 @@ void append_base64(Text& text, ByteView bytes);
 
 /// A user's text as it is safe to show on a terminal: quoted and escaped, unless it is one plain word.
 std::string printable(std::string_view value);
+
+/// Such as "0.8 s", "45 s", "12 min" or "3.5 h".
+std::string length_in_words(Duration length);
 
 /// Such as "2-3" and "9", with inclusive ends.
 template <class T>

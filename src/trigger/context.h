@@ -3,6 +3,7 @@
 #include "blob/blob_store.h"
 #include "net/register.h"
 #include "net/world.h"
+#include "trigger/chronicle.h"
 #include "trigger/peers/builder_watch.h"
 
 namespace pluck {
@@ -36,6 +37,13 @@ struct TriggerContext {
   PageArchive& archive;
   /// The standby to which a leader is to hand over, once there is one.
   const std::optional<uint32_t>& successor = no_successor;
+  const Chronicle* chronicle = nullptr;
+
+  void tell(Occurrence occurrence) const {
+    if (chronicle != nullptr) {
+      (*chronicle)(std::move(occurrence));
+    }
+  }
 
   /// Whether this node reaches enough of the others to save records.
   bool is_fit_to_lead() const { return blobs.can_store(BlobKind::page) && builders.any_answers(); }

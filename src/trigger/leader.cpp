@@ -459,6 +459,7 @@ TriggerStatus Leader::status() const {
   if (const std::optional<Range<Instant>>& outage = dead_time_.outage()) {
     status.outage = {outage->begin - now_, outage->end - now_};
   }
+  status.refusals = judge_.refusals();
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
   status.backlog_bytes = shards_.backlog_bytes();

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "etcd/etcd_register.h"
+#include "logbook/logbook_keeper.h"
 #include "net/socket_world.h"
 #include "note/note_file.h"
 #include "recall/folder_pages.h"
@@ -28,9 +29,15 @@ Result<> run_trigger(const Config& config, const Node& node) {
   PLUCK_TRY(etcd);
   const auto wake = [&world] { (*world)->post([] {}); };
   const uint32_t threads = shard_threads(config, std::thread::hardware_concurrency());
-  run_with_note(
-      **world, config, node,
-      *make_trigger_node(**world, **etcd, config, node, threads, processor_time, open_archived_pages(wake)));
+  LogbookKeeper keeper(**world, config, node);
+  const Chronicle chronicle = [&](Occurrence told) {
+    LogbookEntry entry = new_entry(std::move(told.kind), std::move(told.text), (*world)->clock());
+    entry.id = told.id.value_or(entry.id);
+    keeper.book().merge(std::move(entry));
+  };
+  const std::unique_ptr<Machine> machine = make_trigger_node(
+      **world, **etcd, config, node, threads, processor_time, open_archived_pages(wake), &chronicle);
+  run_with_note(**world, config, node, keeper.beside(*machine));
   return {};
 }
 

@@ -166,6 +166,8 @@ Result<> RunControl::carry_out_once(const Command& command) {
   if (command.repeated && command.id) {
     const CommandHistory& history = log_.state().commands;
     if (std::ranges::count(history.latest, *command.id) > 0) {
+      // The last leader may have failed before it could tell of it.
+      untold_.emplace_back(log_.after_commit(), describe_command(command));
       return {};
     }
     if (is_noted && !history.remembers_all_after(command.comes_after)) {
@@ -178,6 +180,7 @@ Result<> RunControl::carry_out_once(const Command& command) {
   PLUCK_TRY(std::visit([&](const auto& action) { return carry_out(action, may_be_done); }, command.action));
   if (is_noted) {
     CommandHistory& history = log_.change_state().commands;
+    untold_.emplace_back(log_.after_commit(), describe_command(command));
     ++history.count;
     history.latest.push_back(command.id.value_or(CommandId{}));
     if (history.latest.size() > remembered_commands) {
@@ -214,6 +217,9 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
   }
   finish_runs();
   prefix_.step();
+  for (; !untold_.empty() && log_.has_reached(untold_.front().first); untold_.pop_front()) {
+    context_.tell(std::move(untold_.front().second));
+  }
   std::erase_if(releases_, std::bind_front(&RunControl::decide, this));
   std::erase_if(rolls_, [&](const Roll& roll) {
     const bool done = dead_time_.is_final(roll.ended) || context_.world.now() >= roll.answer_by;

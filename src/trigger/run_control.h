@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -117,6 +118,7 @@ class RunControl {
   LogPrefix prefix_;
   std::map<RunNumber, uint64_t> unsaved_;
   std::vector<Reply> replies_;
+  std::deque<std::pair<LogWriter::Mark, Occurrence>> untold_;  ///< Commands that await their commit.
   std::vector<Stop> stops_;
   std::vector<Roll> rolls_;
   std::vector<Release> releases_;

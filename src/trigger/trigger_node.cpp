@@ -17,7 +17,8 @@ namespace {
 class TriggerNode : public Machine {
  public:
   TriggerNode(World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
-              StepMeter::ProcessorTime processor_time, std::unique_ptr<PageArchive> archive)
+              StepMeter::ProcessorTime processor_time, std::unique_ptr<PageArchive> archive,
+              const Chronicle* chronicle)
       : reception_(world, config, *this, std::bind_front(&TriggerNode::on_decisions, this)),
         blobs_(BlobStore::create(world, config)),
         archive_(std::move(archive)),
@@ -31,8 +32,8 @@ class TriggerNode : public Machine {
         slowness_(world, colleagues_, pace_),
         succession_(world, colleagues_, slowness_),
         candidacy_(world),
-        context_{reception_, etcd, *blobs_,   builders_,          seats_, notes_, late_witnesses_,
-                 config,     self, *archive_, succession_.named()},
+        context_{reception_, etcd, *blobs_,   builders_,           seats_,   notes_, late_witnesses_,
+                 config,     self, *archive_, succession_.named(), chronicle},
         readouts_(config.nodes_of(Role::readout)),
         step_meter_(std::move(processor_time), world.now()),
         standby_(std::make_unique<Standby>(context_)) {
@@ -175,6 +176,9 @@ class TriggerNode : public Machine {
       epoch_ = mandate->office.epoch;
       handed_from_ = mandate->handed_from;
       took_office_at_ = context_.world.now();
+      context_.tell(
+          describe_accession(context_.config, context_.self, mandate->found,
+                             mandate->handed_from ? std::optional(candidacy_.reason()) : std::nullopt));
       // The earlier leader may have heard them, and hands down packs on them.
       for (const StorageId node : blobs_->unheard()) {
         blobs_->doubt_if_unheard(node);
@@ -287,7 +291,9 @@ class TriggerNode : public Machine {
     const TriggerStatus now = status();
     Report report{.ready = now.leading || (standby_ && standby_->is_ready()),
                   .clock = context_.world.clock()};
-    report.metrics = {{"leading", now.leading ? 1.0 : 0.0}, {"epoch", static_cast<double>(now.epoch.value)}};
+    report.metrics = {{"leading", now.leading ? 1.0 : 0.0},
+                      {"epoch", static_cast<double>(now.epoch.value)},
+                      {"age_seconds", seconds(context_.world.now() - started_at_)}};
     // An unknown end has an alarm of its own.
     if (!report.ready && !now.unknown_end) {
       report.alarms.push_back(now.activity);
@@ -332,6 +338,7 @@ class TriggerNode : public Machine {
   Epoch epoch_;                       ///< In which it has last taken office.
   std::optional<Epoch> handed_from_;  ///< As in the Mandate for that.
   Instant took_office_at_;
+  Instant started_at_ = context_.world.now();
   StepMeter step_meter_;
   /// Exactly one of these two exists.
   std::unique_ptr<Standby> standby_;
@@ -343,9 +350,9 @@ class TriggerNode : public Machine {
 std::unique_ptr<Machine> make_trigger_node(World& world, Register& etcd, const Config& config,
                                            const Node& self, uint32_t shard_threads,
                                            StepMeter::ProcessorTime processor_time,
-                                           std::unique_ptr<PageArchive> archive) {
+                                           std::unique_ptr<PageArchive> archive, const Chronicle* chronicle) {
   return std::make_unique<TriggerNode>(world, etcd, config, self, shard_threads, std::move(processor_time),
-                                       std::move(archive));
+                                       std::move(archive), chronicle);
 }
 
 }  // namespace pluck

@@ -5,15 +5,17 @@
 #include "log/whole_log.h"
 #include "net/register.h"
 #include "net/world.h"
+#include "trigger/chronicle.h"
 #include "trigger/standby/step_meter.h"
 
 namespace pluck {
 
-/// A trigger node, which is in turn a Standby and a Leader. It keeps nothing on disk. By default its steps
+/// A trigger node, which is in turn a Standby and a Leader. It needs nothing on disk. By default its steps
 /// take no time, as in the simulator. With no `shard_threads` its one shard is inline.
 std::unique_ptr<Machine> make_trigger_node(
     World& world, Register& etcd, const Config& config, const Node& self, uint32_t shard_threads,
     StepMeter::ProcessorTime processor_time = [] { return Duration{}; },
-    std::unique_ptr<PageArchive> archive = std::make_unique<PageArchive>());
+    std::unique_ptr<PageArchive> archive = std::make_unique<PageArchive>(),
+    const Chronicle* chronicle = nullptr);
 
 }  // namespace pluck

@@ -1,6 +1,6 @@
 find_package(GTest REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(test_golden ${sources})
-target_link_libraries(test_golden PRIVATE pluck_archive pluck_output pluck_sim pluck_verify GTest::gmock)
+target_link_libraries(test_golden PRIVATE pluck_archive pluck_logbook pluck_output pluck_sim pluck_verify GTest::gmock)
 target_compile_definitions(test_golden PRIVATE PLUCK_GOLDEN_FILES="${CMAKE_CURRENT_SOURCE_DIR}/files")
 add_test(NAME golden COMMAND test_golden)

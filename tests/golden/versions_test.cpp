@@ -17,6 +17,7 @@
 #include "format/handover_messages.h"
 #include "format/link_report.h"
 #include "format/link_trouble.h"
+#include "format/logbook_messages.h"
 #include "format/note.h"
 #include "format/page.h"
 #include "format/readout_messages.h"
@@ -120,8 +121,9 @@ std::set<std::string> schemas(FormatVersion version) {
       Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound,
       AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit,
       Excess, Resubmit, Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus,
-      GoOnWithout, TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, Detour, AskStages, StageTimes,
-      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports>(version);
+      GoOnWithout, TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries,
+      Detour, AskStages, StageTimes, AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders,
+      DumpReports>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

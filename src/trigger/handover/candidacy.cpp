@@ -20,6 +20,7 @@ Fitness Candidacy::on_probe(const Probe& probe, Standby* standby, absl::Function
   if (probe.offers_lead) {
     const Instant now = world_.now();
     offered_ = {is_offered() ? offered_.begin : now, now + offer_lapse};
+    reason_ = probe.reason;
     standby->follow_closely(probe.yields ? now + offer_lifetime : offered_.end, probe.yields);
     const bool is_connected = connect() || now >= offered_.begin + time_to_connect;
     fitness.is_prepared = is_connected && standby->has_log_as_of(offered_.begin);

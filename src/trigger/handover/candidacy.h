@@ -22,6 +22,8 @@ class Candidacy {
   /// `standby` is null while the node is in office. `connect` dials, and says whether all is connected.
   Fitness on_probe(const Probe& probe, Standby* standby, absl::FunctionRef<bool()> connect);
   bool is_offered() const { return world_.now() < offered_.end; }
+  /// Of the latest offer.
+  const std::string& reason() const { return reason_; }
 
   void hold(Peer client, const Hello& hello) { held_.emplace(client, Held{hello, world_.now()}); }
   void on_close(Peer client) { held_.erase(client); }
@@ -36,6 +38,7 @@ class Candidacy {
 
   const World& world_;
   Range<Instant> offered_{Instant::min(), Instant::min()};
+  std::string reason_;
   std::map<Peer, Held> held_;
 };
 

@@ -9,7 +9,7 @@ HandoverState Succession::request(std::optional<uint32_t> successor) {
   const auto is_wanted = [=](const Colleague& one) { return !successor || one.node->index == successor; };
   if (const Colleague* const best = colleagues_.best(is_wanted); best != nullptr && !offer_) {
     spdlog::info("offering the lead to {} on an operator's word", best->node->name);
-    offer_ = {best, world_.now()};
+    offer_ = {best, world_.now(), std::nullopt, "an operator ran `pluck handover`"};
   }
   if (offer_) {
     return {named_ ? "the leader cannot commit"
@@ -28,7 +28,8 @@ Probe Succession::probe_for(const Node& colleague) const {
   const bool is_chosen = offer_ && offer_->to->node->id == colleague.id;
   return {.offers_lead = is_chosen,
           .audition = leads_since_ != never ? slowness_.audition() : 0,
-          .yields = is_chosen ? offer_->yields : std::nullopt};
+          .yields = is_chosen ? offer_->yields : std::nullopt,
+          .reason = is_chosen ? offer_->reason : ""};
 }
 
 void Succession::step(std::optional<Epoch> epoch) {
@@ -44,7 +45,8 @@ void Succession::step(std::optional<Epoch> epoch) {
   }
   if (const auto verdict = leads && !offer_ ? slowness_.judge() : std::nullopt) {
     spdlog::warn("offering the lead to {}: {}", verdict->quicker->node->name, verdict->cause);
-    offer_ = {verdict->quicker, now, verdict->blames_network ? epoch : std::nullopt};
+    offer_ = {verdict->quicker, now, verdict->blames_network ? epoch : std::nullopt,
+              fmt::format("it found itself slow ({})", verdict->cause)};
     found_slow_at_ = now;
   }
   const bool is_taken = offer_ && offer_->to->asked_at >= offer_->since && offer_->to->fitness.is_prepared;

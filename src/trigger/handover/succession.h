@@ -44,6 +44,7 @@ class Succession {
     const Colleague* to = nullptr;
     Instant since;
     std::optional<Epoch> yields;  ///< As in Probe.
+    std::string reason;
   };
 
   const World& world_;

@@ -287,6 +287,9 @@ void Judge::send_refusal(Peer peer, std::span<const uint64_t> tags, const Refusa
   if (log_.state().phase != RunPhase::stopped) {
     log_.count_refusals(decisions);
   }
+  RefusalTally& tally = tallies_[static_cast<size_t>(refusal.reason)];
+  tally.decisions += decisions;
+  tally.detail = refusal.detail;
   // A conflict rests on another decision's acceptance, which must not be undone after the client has heard.
   const bool rests_on_log = refusal.reason == RefusalReason::conflict;
   sessions_.refuse(peer, tags, refusal, rests_on_log ? log_.after_commit() : log_.after_confirmation());

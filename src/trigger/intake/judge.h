@@ -44,6 +44,7 @@ class Judge {
   /// Judges one turn's worth, from `first` on. Returns where to go on.
   size_t on_batch(Peer peer, std::span<Candidate> candidates, size_t first, Inbox::Backlog backlog);
   void on_excess(Peer peer, const Excess& excess);
+  const std::vector<RefusalTally>& refusals() const { return tallies_; }
 
  private:
   /// Decisions of the batch in hand that have the same refusal.
@@ -91,6 +92,8 @@ class Judge {
   WholeLog whole_log_;
   OldDecisions old_decisions_;
   Refused refused_;
+  std::vector<RefusalTally> tallies_ =
+      std::vector<RefusalTally>(static_cast<size_t>(last_of(RefusalReason{})) + 1);
   std::map<Peer, uint64_t> awaiting_room_;  ///< With the size of the record.
   bool is_late_ = false;                    ///< Whether the batch in hand is.
   size_t too_many_ = 0;  ///< How many of its decisions were refused for lack of the leader's time.

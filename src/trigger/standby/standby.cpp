@@ -235,6 +235,7 @@ void Standby::claim(const Office& desired) {
             spdlog::info("taking over in epoch {}", desired.epoch);
             mandate_ = {desired, follower_.take_ledger()};
             mandate_->handed_from = handed_from_;
+            mandate_->found = office_.value_or(Office{});
             context_.notes.stop_seeking();
             context_.late_witnesses.take_office(desired.bequest.value_or(Bequest{}).plan);
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);

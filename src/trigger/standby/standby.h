@@ -28,6 +28,7 @@ class Standby {
     RunClock::Handover run_clock;
     bool proposes = false;             ///< Whether the node's own configuration is to replace the log's.
     std::optional<Epoch> handed_from;  ///< The epoch whose leader chose this node, if one did.
+    Office found;                      ///< As it stood before.
   };
 
   explicit Standby(const TriggerContext& context, bool was_deposed = false, Forbearance forbearance = {});

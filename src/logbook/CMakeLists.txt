@@ -1,0 +1,1 @@
+pluck_library(logbook pluck_net)

@@ -1,0 +1,84 @@
+#include "logbook/logbook_calls.h"
+
+#include <spdlog/spdlog.h>
+
+#include "logbook/logbook_file.h"
+#include "logbook/logbook_keeper.h"
+#include "logbook/logbook_trade.h"
+#include "net/socket_world.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration quiet_limit = 1s;
+
+class Visit final : public Machine {
+ public:
+  Visit(SocketWorld& world, LogbookTrade& trade) : world_(world), trade_(trade) {}
+
+  void on_close(Peer peer) override { trade_.on_close(peer); }
+  bool on_message(Peer peer, const Message& message) override { return trade_.on_message(peer, message); }
+
+  Instant step() override {
+    const Instant deadline = trade_.progressed_at() + quiet_limit;
+    if (trade_.unheard().empty() || world_.now() >= deadline) {
+      world_.stop();
+    }
+    return std::min(deadline, trade_.step());
+  }
+
+ private:
+  SocketWorld& world_;
+  LogbookTrade& trade_;
+};
+
+struct Visited {
+  std::vector<NodeId> silent;
+  std::optional<Error> failure;  ///< If all are.
+};
+
+Visited visit_keepers(const Config& config, Logbook& book, LogbookTrade::Way way) {
+  const std::vector<const Node*> keepers = logbook_keepers(config);
+  const Result<std::unique_ptr<SocketWorld>> world = SocketWorld::create(config, std::nullopt);
+  Visited visited;
+  if (!world) {
+    std::ranges::transform(keepers, std::back_inserter(visited.silent), &Node::id);
+    visited.failure = world.error();
+    return visited;
+  }
+  LogbookTrade trade(**world, book, keepers, way);
+  Visit visit(**world, trade);
+  (*world)->run(visit);
+  visited.silent = trade.unheard();
+  if (visited.silent.size() == keepers.size()) {
+    visited.failure = (*world)->refusal().value_or(Error{.message = "no monitor or trigger node answers"});
+  }
+  return visited;
+}
+
+}  // namespace
+
+Result<GatheredLogbook> gather_logbook(const Config& config) {
+  Logbook book;
+  Visited visited = visit_keepers(config, book, LogbookTrade::Way::take);
+  for (const NodeId node : visited.silent) {
+    read_logbook(logbook_path(config, config.node(node)), book).map_error([](const Error& error) {
+      spdlog::warn("{}", error.message);
+    });
+  }
+  if (visited.failure && book.size() == 0) {
+    return failure("this host has no copy of the history, and {}", visited.failure->message);
+  }
+  return GatheredLogbook{book.entries(), std::move(visited.silent)};
+}
+
+void enter_command(const Config& config, std::string text) {
+  Logbook book;
+  book.merge(new_entry("command", std::move(text), detector_now(config.links.clock_offset)));
+  if (const std::optional<Error> error =
+          visit_keepers(config, book, LogbookTrade::Way::give_and_take).failure) {
+    spdlog::warn("this command is missing from the history: {}", error->message);
+  }
+}
+
+}  // namespace pluck
