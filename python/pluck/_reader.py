@@ -22,9 +22,9 @@ class Reader:
         """Every run, ascending."""
         return self._target.runs()
 
-    def livetime(self, run: int) -> dict[str, Any]:
+    def livetime(self, run: int, *, intervals: bool = False) -> dict[str, Any]:
         """As `pluck livetime --json`. It raises if the log has lost a page that may have had dead time."""
-        return dict(json.loads(self._target.livetime(run)))
+        return dict(json.loads(self._target.livetime(run, intervals)))
 
     def records(self, run: int | None, query: Query = Query(), *, follow: bool = False) -> Iterator[Record]:
         """The run's saved records, ascending, or with None those of every run.

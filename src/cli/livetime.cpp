@@ -37,6 +37,14 @@ void print_table(const TypeLivetime& livetime, Duration run_length) {
   }
 }
 
+void print_intervals(std::span<const DeadInterval> intervals) {
+  fmt::print("\n{:<30}  {:>13}  {:<10}  {}\n", "dead from", "for s", "cause", "modules");
+  for (const auto& [during, cause, modules] : intervals) {
+    fmt::print("{}  {:>13.6f}  {:<10}  {}\n", in_utc(during.begin), seconds(during.size()), cause,
+               list_ranges(modules));
+  }
+}
+
 void print_readable(const Livetime& livetime) {
   fmt::print("Run {} {} {:.6f} s{}.\n", livetime.run, livetime.open ? "has lasted" : "lasted",
              seconds(livetime.span.size()), livetime.open ? " so far" : "");
@@ -51,21 +59,24 @@ void print_readable(const Livetime& livetime) {
     const std::string others = livetime.types.size() == 1 ? "All types" : "Types without a share";
     fmt::print("\n{}\n", type.type.empty() ? others : "Type " + printable(type.type));
     print_table(type, livetime.span.size());
+    if (type.intervals) {
+      print_intervals(*type.intervals);
+    }
   }
   for (const auto& [link, length] : livetime.excluded_links) {
     fmt::print("Link {} was excluded for {:.6f} s.\n", link, seconds(length));
   }
 }
 
-Result<> livetime(const Source& source, const RunOptions& options) {
+Result<> livetime(const Source& source, const RunOptions& options, LivetimeDetail detail) {
   const Result<std::unique_ptr<Reader>> client = source.open();
   PLUCK_TRY(client);
   const Result<RunWatch> watch = RunWatch::open(**client, options.run);
   PLUCK_TRY(watch);
   if (options.json) {
-    fmt::print("{}\n", livetime_json(watch->livetime()));
+    fmt::print("{}\n", livetime_json(watch->livetime(detail)));
   } else {
-    print_readable(watch->livetime());
+    print_readable(watch->livetime(detail));
   }
   if (const Result<> whole = check_whole(watch->run(), watch->losses()); !whole) {
     return loss("{}. These figures lack the dead time and pauses that may have been logged there",
@@ -76,8 +87,13 @@ Result<> livetime(const Source& source, const RunOptions& options) {
 
 void describe(CommandLine& line) {
   auto options = std::make_shared<RunOptions>();
+  auto intervals = std::make_shared<bool>();
   add_run_reading(line, "livetime", "Show a run's live and dead time by module, type and cause", options,
-                  [options](const Source& source) { return livetime(source, *options); });
+                  [=](const Source& source) {
+                    return livetime(source, *options,
+                                    *intervals ? LivetimeDetail::intervals : LivetimeDetail::totals);
+                  })
+      .add_flag("--intervals", *intervals, "Also list each dead interval, with its time, cause and modules");
 }
 
 const Registration registration(describe);

@@ -22,7 +22,9 @@ class RunWatch {
   const RunInfo& run() const { return run_; }
   bool has_stopped() const { return history_.has_stopped(); }
   /// An open run is counted until the head was asked for.
-  Livetime livetime() const { return history_.livetime(as_of_); }
+  Livetime livetime(LivetimeDetail detail = LivetimeDetail::totals) const {
+    return history_.livetime(as_of_, detail);
+  }
   /// What livetime() has had to do without.
   const Losses& losses() const { return losses_; }
   /// Whether a salvage ended the run where the log that was left did.

@@ -16,6 +16,17 @@ void add_account(Json& object, const TimeAccount& account) {
   object["large_backlog"] = account.large_backlog.count();
 }
 
+Json interval_json(const DeadInterval& interval) {
+  Json modules = Json::array();
+  for (const Range<ModuleId> range : interval.modules.ranges) {
+    modules.push_back({range.begin.value, range.end.value});
+  }
+  return {{"begin", nanoseconds(interval.during.begin)},
+          {"end", nanoseconds(interval.during.end)},
+          {"cause", interval.cause},
+          {"modules", std::move(modules)}};
+}
+
 Json type_json(const TypeLivetime& livetime) {
   Json object{{"type", livetime.type.empty() ? Json() : Json(livetime.type)}};
   add_account(object, livetime.detector);
@@ -24,6 +35,10 @@ Json type_json(const TypeLivetime& livetime) {
     Json module{{"module", modules.size()}};
     add_account(module, account);
     modules.push_back(std::move(module));
+  }
+  if (livetime.intervals) {
+    std::ranges::transform(*livetime.intervals, std::back_inserter(object["intervals"] = Json::array()),
+                           interval_json);
   }
   return object;
 }

@@ -43,13 +43,13 @@ SharedTarget load_target(const std::string& file, double patience) {
   return std::make_shared<Target>(or_raise(load_config(file)), from_seconds(patience));
 }
 
-std::string livetime_of(const ReadTarget& target, const py::handle& run) {
+std::string livetime_of(const ReadTarget& target, const py::handle& run, bool intervals) {
   const RunNumber number = run_from(run);
   return unlocked([&] {
     const std::unique_ptr<Reader> reader = interruptible_reader(target);
     const RunWatch watch = or_raise(RunWatch::open(*reader, number));
     or_raise(check_whole(watch.run(), watch.losses()));
-    return livetime_json(watch.livetime());
+    return livetime_json(watch.livetime(intervals ? LivetimeDetail::intervals : LivetimeDetail::totals));
   });
 }
 

@@ -78,7 +78,7 @@ void RunHistory::end_spell(const Inhibit& inhibit, DetectorTime at) {
   }
 }
 
-Livetime RunHistory::livetime(DetectorTime now) const {
+Livetime RunHistory::livetime(DetectorTime now, LivetimeDetail detail) const {
   Livetime result{
       .run = run_, .span = {started_at_, ended_at_.value_or(std::max(now, latest_))}, .open = !stopped_};
   result.unmeasured_outages = unmeasured_outages_;
@@ -91,8 +91,15 @@ Livetime RunHistory::livetime(DetectorTime now) const {
   }
   for (const std::string& type : types) {
     TypeLivetime& of_type = result.types.emplace_back(type, account(result.span, std::nullopt, type));
+    Intervals intervals;
+    if (detail == LivetimeDetail::intervals) {
+      of_type.intervals.emplace();
+    }
     for (ModuleId module; module.value < detector_.modules; ++module) {
-      of_type.modules.push_back(account(result.span, module, type));
+      of_type.modules.push_back(account(result.span, module, type, of_type.intervals ? &intervals : nullptr));
+    }
+    for (auto& [stretch, modules] : intervals) {
+      of_type.intervals->push_back({stretch.first, stretch.second, std::move(modules)});
     }
   }
   for (const auto& [link, during] : excluded_) {
@@ -101,25 +108,28 @@ Livetime RunHistory::livetime(DetectorTime now) const {
   return result;
 }
 
-TimeAccount RunHistory::account(TimeRange span, std::optional<ModuleId> module,
-                                const std::string& type) const {
+TimeAccount RunHistory::account(TimeRange span, std::optional<ModuleId> module, const std::string& type,
+                                Intervals* intervals) const {
   TimeSet live{{span}};
-  const auto shrink_to = [&](TimeSet left) {
+  const auto shrink_to = [&](TimeSet left, std::string_view cause) {
+    for (const TimeRange during : (intervals != nullptr ? live - left : TimeSet{}).ranges) {
+      (*intervals)[{during, cause}].add({module.value(), *module + 1});
+    }
     const Duration lost = length_of(live) - length_of(left);
     live = std::move(left);
     return lost;
   };
   TimeAccount account;
   for (const DeadCause cause : causes_by_precedence) {
-    account.dead[cause] = shrink_to(without(live, cause, module, type));
+    account.dead[cause] = shrink_to(without(live, cause, module, type), name_of(cause));
   }
   const LinkRange links = module ? detector_.links_of(*module) : LinkRange{{}, LinkId{detector_.links()}};
-  account.excluded = shrink_to(live - excluded_throughout(links, live));
+  account.excluded = shrink_to(live - excluded_throughout(links, live), "excluded");
   for (const DeadCause cause : failures_to_deliver) {
-    account.dead[cause] = shrink_to(without(live, cause, module, type));
+    account.dead[cause] = shrink_to(without(live, cause, module, type), name_of(cause));
   }
   account.live = length_of(live);
-  account.large_backlog = shrink_to(without(live, DeadCause::large_backlog, module, type));
+  account.large_backlog = account.live - length_of(without(live, DeadCause::large_backlog, module, type));
   return account;
 }
 

@@ -25,10 +25,20 @@ struct TimeAccount {
   friend bool operator==(const TimeAccount&, const TimeAccount&) = default;
 };
 
+/// A stretch that counts for one cause in these modules' accounts.
+struct DeadInterval {
+  TimeRange during;
+  std::string_view cause;  ///< The name of a DeadCause, or "excluded".
+  RangeSet<ModuleId> modules;
+};
+
+enum class LivetimeDetail : uint8_t { totals, intervals };
+
 struct TypeLivetime {
   std::string type;      ///< Empty: the types that have no share of their own.
   TimeAccount detector;  ///< Counts only what held for the whole detector.
   std::vector<TimeAccount> modules;
+  std::optional<std::vector<DeadInterval>> intervals;  ///< By their beginnings, if they were asked for.
 };
 
 struct Livetime {
@@ -53,9 +63,11 @@ class RunHistory {
   /// Whether the run has ended, and every trigger that it accepted is saved.
   bool has_stopped() const { return stopped_; }
   /// An open run is counted until `now`, by its own clock.
-  Livetime livetime(DetectorTime now) const;
+  Livetime livetime(DetectorTime now, LivetimeDetail detail = LivetimeDetail::totals) const;
 
  private:
+  using Intervals = std::map<std::pair<TimeRange, std::string_view>, RangeSet<ModuleId>>;
+
   void note(DetectorTime /*at*/, const RunStarted& /*start*/) {}
   void note(DetectorTime /*at*/, const RunRestated& /*start*/) {}
   void note(DetectorTime /*at*/, const GapPart& /*part*/) {}
@@ -74,7 +86,9 @@ class RunHistory {
   TimeSet without(TimeSet live, DeadCause cause, std::optional<ModuleId> module,
                   const std::string& type) const;
   TimeSet excluded_throughout(LinkRange links, TimeSet during) const;
-  TimeAccount account(TimeRange span, std::optional<ModuleId> module, const std::string& type) const;
+  /// Adds the module to `intervals`, unless that is null.
+  TimeAccount account(TimeRange span, std::optional<ModuleId> module, const std::string& type,
+                      Intervals* intervals = nullptr) const;
 
   RunNumber run_;
   Geometry detector_;

@@ -153,6 +153,9 @@ def test_searches_span_runs_and_comments_stay_with_them(configured, pluck):  # n
         assert [run.comment for run in reader.runs()] == comments
         assert len(cluster.pluck("runs", *source).stdout.splitlines()) == 4
         assert [reader.livetime(2)] == cluster.objects("livetime", "--run", 2, *source)
+        assert [reader.livetime(2, intervals=True)] == cluster.objects(
+            "livetime", "--run", 2, "--intervals", *source
+        )
         for time in (t, printed, elsewhere, moment):
             assert names(cluster.objects("list", "--at", time, *source)) == found
             assert [(r.run, r.key) for r in reader.records(None, pluck.Query(at=time))] == found

@@ -31,7 +31,13 @@ def alone(cluster, folder, *command, **how):
 
 def answers(cluster, *source):
     """What the commands say of run 1."""
-    commands = (["list"], ["get", "--from", 0], ["replay"], ["livetime"], ["list", "--key", "hit"])
+    commands = (
+        ["list"],
+        ["get", "--from", 0],
+        ["replay"],
+        ["livetime", "--intervals"],
+        ["list", "--key", "hit"],
+    )
     return [cluster.objects(*command, "--run", 1, *source) for command in commands]
 
 

@@ -24,7 +24,7 @@ struct LivetimeTest : testing::Test {
     links.add({LinkId{first}, LinkId{end}});
     history.add({run, detector_time(at), ExclusionsChanged{links}});
   }
-  Livetime livetime() const { return history.livetime(detector_time(1000)); }
+  Livetime livetime() const { return history.livetime(detector_time(1000), LivetimeDetail::intervals); }
   void add(int64_t at, const auto& what) { history.add({run, detector_time(at), what}); }
 };
 
@@ -135,6 +135,13 @@ TEST_F(LivetimeTest, OverlappingStretchesAgreeWithCountingEachNanosecond) {
       for (int64_t time = 100; time < 900; ++time) {
         const std::optional<DeadCause> cause = cause_at(time, module, type.type, stretches);
         ++(cause ? counted.dead[*cause] : counted.live);
+        std::string listed;
+        for (const DeadInterval& interval : type.intervals.value()) {
+          listed += interval.during.contains(detector_time(time)) && interval.modules.contains(module)
+                        ? interval.cause
+                        : "";
+        }
+        EXPECT_EQ(listed, cause ? name_of(*cause) : "");
       }
       EXPECT_EQ(type.modules.at(module.value), counted);
     }
