@@ -4,13 +4,13 @@ groups:
   - name: pluck
     rules:
       - alert: PluckCritical
-        expr: pluck_alarm{severity="critical"} == 1
+        expr: pluck_cause{severity="critical"} == 1
         for: 20s
         annotations:
           summary: "Pluck is losing triggers or samples, or is about to: {{ $labels.kind }}"
           action: "Run `pluck status`, and see {{ $labels.kind }} in the shift guide."
       - alert: PluckWarning
-        expr: pluck_alarm{severity="warning"} == 1
+        expr: pluck_cause{severity="warning"} == 1
         for: 1m
         annotations:
           summary: "Pluck needs attention: {{ $labels.kind }}"

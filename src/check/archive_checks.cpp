@@ -47,9 +47,10 @@ Findings check_archive(const Config& config, const Host* host) {
   if (!lag) {
     return findings;
   }
-  for (const Alarm& alarm : find_alarms(*status, config)) {
-    if (alarm.kind->name.starts_with(topic)) {
-      findings.push_back({topic, Verdict::fault, alarm.text});
+  const std::vector<Alarm> alarms = find_alarms(*status, config);
+  for (const Alarm* alarm : with_related(alarms)) {
+    if (const std::string_view kind = alarm->kind->name; kind.starts_with(topic)) {
+      findings.push_back({topic, kind == "archive_filling" ? Verdict::note : Verdict::fault, alarm->text});
     }
   }
   const std::optional<double> left = seconds_until_full(*status, config);

@@ -13,6 +13,8 @@
 #include "log/archive_places.h"
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
+#include "monitor/overview.h"
+#include "monitor/recording.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -66,6 +68,8 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
                                     {"bytes_fetched", &RunCounts::bytes_fetched}}) {
     json[name] = state != nullptr ? Json(state->counts.*count) : Json();
   }
+  json["recording"] = name_of(find_recording(status, config).state);
+  json["recent_refusals"] = refusals_json(status, config);
   json["archived"] = state != nullptr ? Json(archived_records(*state)) : Json();
   const std::optional<ArchiveLag> lag = archive_lag(status, config);
   json["archive"] = lag ? lag->json() : Json();
@@ -91,10 +95,12 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   json["retired"] = names_of(status.retired, config);
   json["file_differs"] = edits ? Json(*edits) : Json();
   json["alarms"] = Json::array();
+  const std::vector<Alarm> alarms = find_alarms(status, config);
+  std::ranges::transform(alarms, std::back_inserter(json["alarms"]), &Alarm::text);
+  json["alarm_details"] = alarms_json(alarms);
   std::set<std::string_view> kinds;
-  for (const Alarm& alarm : find_alarms(status, config)) {
-    json["alarms"].push_back(alarm.text);
-    kinds.insert(alarm.kind->name);
+  for (const Alarm* alarm : with_related(alarms)) {
+    kinds.insert(alarm->kind->name);
   }
   json["alarm_kinds"] = kinds;
   fmt::print("{}\n", json_text(json));
@@ -143,21 +149,25 @@ void print_slowest(const SlowestHosts& slowest) {
   }
 }
 
-/// The advice follows the last alarm of each kind.
+/// Neighbours with the same advice share it.
 void print_alarms(std::span<const Alarm> alarms) {
   print_row("Alarms", alarms.empty() ? "none" : fmt::to_string(alarms.size()));
   for (size_t i = 0; i < alarms.size(); ++i) {
-    const AlarmKind* const kind = alarms[i].kind;
-    print_row(fmt::format("  {}", name_of(kind->severity)),
-              fmt::format("{} [{}]", alarms[i].text, kind->name));
-    if (i + 1 == alarms.size() || alarms[i + 1].kind != kind) {
-      print_row("", kind->advice);
+    const Alarm& alarm = alarms[i];
+    print_row(fmt::format("  {}", name_of(alarm.severity)),
+              fmt::format("{} [{}]", alarm.text, alarm.kind->name));
+    for (const Alarm& related : alarm.related) {
+      print_row("", fmt::format("  also: {} [{}]", related.text, related.kind->name));
+    }
+    if (i + 1 == alarms.size() || alarms[i + 1].advice != alarm.advice) {
+      print_row("", alarm.advice);
     }
   }
 }
 
 void print_readable(const ClusterStatus& status, const Config& config, const Edits& edits) {
   print_run(log_state(status));
+  print_row("Data taking", find_recording(status, config).text);
   if (status.leader) {
     const TriggerStatus& leader = *status.trigger;
     print_row("Leader", fmt::format("{}, epoch {}", config.node(*status.leader).name, leader.epoch));

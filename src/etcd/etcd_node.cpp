@@ -205,7 +205,9 @@ class EtcdNode final : public Machine {
   }
 
   Report report() const {
-    Report report{.ready = serves() && world_.now() >= settled_at_, .clock = world_.clock()};
+    Report report{.ready = serves() && world_.now() >= settled_at_,
+                  .clock = world_.clock(),
+                  .metrics = {{"age_seconds", seconds(world_.now() - node_started_at_)}}};
     if (state_.health == MemberHealth::silent) {
       report.alarms.emplace_back("its etcd member does not answer");
     } else if (!serves()) {
@@ -222,6 +224,7 @@ class EtcdNode final : public Machine {
   }
 
   World& world_;
+  Instant node_started_at_ = world_.now();
   LocalMember& member_;
   Membership& membership_;
   std::span<const Node> nodes_;

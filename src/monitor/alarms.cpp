@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include <array>
+#include <cmath>
 #include <map>
 #include <ranges>
 #include <set>
@@ -12,6 +12,8 @@
 #include "core/wording.h"
 #include "format/link_trouble.h"
 #include "monitor/archive_lag.h"
+#include "monitor/recording.h"
+#include "monitor/silent_nodes.h"
 #include "monitor/trends.h"
 #include "output/text.h"
 
@@ -20,57 +22,43 @@ namespace {
 
 constexpr size_t max_named = 8;
 constexpr size_t max_alarms_of_kind = 12;
+/// More nodes than this that say the same share an alarm.
+constexpr size_t max_alarms_alike = 3;
 constexpr double most_dead_ratio = 0.01;
+constexpr double least_refusals = 10;
 /// The edge of the bucket of waits that lies just above the promised 250 ms.
 constexpr Duration longest_wait = 262144us;
 constexpr Duration least_time_until_full = 30min;
+constexpr Duration least_time_until_archive_full = 1h;
 constexpr uint64_t most_waiting_volumes = 3;
 constexpr Duration longest_slow_spell = 10s;
-constexpr Duration longest_lull = 60s;
 constexpr Duration clock_tolerance = 500ms;
 
-using enum Severity;
-constexpr std::array kinds = std::to_array<AlarmKind>({
-    {"log_end_unknown", critical,
-     "Put the right storage folders back, or see what `pluck salvage` would give up."},
-    {"other_history", critical, "Empty nothing. See what `pluck salvage` would give up, and call an expert."},
-    {"data_lost", critical, "Bring back any lost storage disk. `pluck verify` names the records."},
-    {"no_leader", critical, "Wait 10 s for a takeover. Then check the trigger, etcd and storage nodes."},
-    {"cannot_save", critical, "Restart or replace a storage node that it names. Accepted triggers are kept."},
-    {"busy", critical, "Lower the trigger rate, or clear the alarms of storage nodes and builders."},
-    {"rack_silent", critical, "Check the rack's power and its switch. Stop no other node until it is back."},
-    {"readout_silent", critical, "Restart the readout node before its buffer runs out."},
-    {"readout_cut_off", critical, "Repair the path from the builders, or `pluck exclude` the node's links."},
-    {"readout_trouble", critical,
-     "Do what it says. Otherwise check the link and its process, or lower the rate on its module."},
-    {"storage_trouble", critical,
-     "Do what it says, or check the disk. Others take the copies, unless cannot_save shows."},
-    {"nothing_recorded", warning, "Look at the trigger source, and at the answers that it gets."},
-    {"records_incomplete", warning, "Open an incomplete record to see what is missing and why."},
-    {"node_silent", warning, "Restart the node. Others do its work, unless a critical alarm says not."},
-    {"node_not_ready", warning, "Give it a minute, then read its log."},
-    {"node_trouble", warning, "Give the node what it says that it lacks."},
-    {"single_copies", warning, "Stop no storage node that answers until this clears."},
-    {"single_rack", warning, "Bring back the other racks' storage nodes, or make room on them."},
-    {"modules_busy", warning, "Lower the rate or shorten the windows on these modules."},
-    {"buffer_margin", warning, "Find what holds up saving, and do not restart these readout hosts."},
-    {"slow_records", warning, "Look for a hot module, a silent node or a slow disk."},
-    {"slow_host", warning, "Look at the host's processors, disk and network, and at what else runs there."},
-    {"archive_trouble", warning,
-     "Mend the folder or host that it names. Nothing is freed until it is archived."},
-    {"archive_behind", warning, "Clear the archive's other alarms, or find what slows its folders."},
-    {"disk_filling", warning, "Archive a run, or find what holds up the archive."},
-    {"clock_skew", warning, "Fix time synchronisation on these hosts."},
-    {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
-    {"links_excluded", warning, "Include the links again once they are repaired."},
-});
+using enum Symptom;
+
+std::string advice_on(const RecentRefusals::Part& refused) {
+  switch (refused.reason) {
+    case RefusalReason::busy:
+      return fmt::format("{} The leader's reason: {}.", alarm_kind("busy").advice, refused.detail);
+    case RefusalReason::too_late:
+      return "Their samples have left the buffer. Have the trigger source's delay and its clock checked.";
+    default:
+      return fmt::format("Tell whoever runs the trigger source. The last was told: {:?}.", refused.detail);
+  }
+}
 
 class AlarmFinder {
  public:
   AlarmFinder(const ClusterStatus& status, const Config& config) : status_(status), config_(config) {}
 
   std::vector<Alarm> find() && {
+    if (std::ranges::none_of(status_.reports, &std::optional<Report>::has_value) && !status_.refusal) {
+      raise("no_leader", "no node answers, so the cluster is down or this host is cut off")
+          .advises("Check this host's network. `pluck up --detach` on each host starts the cluster.");
+      return std::move(alarms_);
+    }
     check_leader();
+    check_intake();
     check_witnesses();
     check_nodes();
     check_reports();
@@ -83,22 +71,28 @@ class AlarmFinder {
     check_clocks();
     check_archive();
     check_trends();
-    std::ranges::stable_sort(alarms_, {}, &Alarm::kind);
-    return std::move(alarms_);
+    if (is_starting(status_, config_)) {
+      std::erase_if(alarms_, [](const Alarm& alarm) { return alarm.has(silence) || alarm.has(waiting); });
+    }
+    return one_for_each_cause(std::move(alarms_));
   }
 
  private:
-  void raise(std::string_view kind, std::string text) {
-    const auto* found = std::ranges::find(kinds, kind, &AlarmKind::name);
-    PLUCK_CHECK(found != kinds.end());
-    alarms_.push_back({found, std::move(text)});
+  /// The result is good until the next call.
+  Alarm& raise(std::string_view kind, std::string text) {
+    return alarms_.emplace_back(Alarm{&alarm_kind(kind), std::move(text)});
   }
 
-  /// One alarm for all of `items`, which take the place of the {} in `sentence`.
+  /// One alarm for all of `items`, which take the place of the {} in `sentence`, and none without any.
   template <class Items>
-  void raise_for(const Items& items, std::string_view kind, fmt::format_string<std::string> sentence) {
-    if (!items.empty()) {
-      raise(kind, fmt::format(sentence, some_of(items, max_named)));
+  Alarm& raise_for(const Items& items, std::string_view kind, fmt::format_string<std::string> sentence) {
+    return items.empty() ? unraised_.emplace(Alarm{&alarm_kind(kind)})
+                         : raise(kind, fmt::format(sentence, some_of(items, max_named)));
+  }
+
+  void advise_return_of(SilentNodes::Roles roles, Alarm& alarm) const {
+    if (const SilentNodes::Nodes nodes = silent_.of(roles); !nodes.empty()) {
+      alarm.advises(silent_.advice_for(nodes));
     }
   }
 
@@ -125,35 +119,62 @@ class AlarmFinder {
     return modules;
   }
 
-  std::optional<double> trend(std::string_view name) const {
-    const std::span<const Node> monitors = config_.nodes_of(Role::monitor);
-    if (monitors.empty() || !status_.reports.at(monitors.front().id.value)) {
-      return std::nullopt;
-    }
-    return find_metric(*status_.reports[monitors.front().id.value], name);
-  }
+  std::optional<double> trend(std::string_view name) const { return find_trend(status_, config_, name); }
 
+  /// A leader that is only unheard has the alarm of a silent node. If it is dead, a standby takes over.
   void check_leader() {
     if (!status_.leader && status_.trigger && status_.trigger->unknown_end) {
       raise(
           "log_end_unknown",
           fmt::format("the newest records may be lost, and no trigger is accepted until `pluck salvage`: the "
                       "end of the log is unknown ({})",
-                      status_.trigger->unknown_end->cause));
-    } else if (is_leader_unheard(status_, config_)) {
-      return;  // It has the alarm of a silent node. If it is dead, a standby takes over.
-    } else if (!status_.leader) {
-      raise("no_leader", fmt::format("no trigger node leads, so no trigger is accepted ({})",
-                                     status_.trigger ? status_.trigger->activity : "none answers"));
-    } else if (const std::optional<DeadCause> cause = status_.trigger->busy) {
-      raise("busy", fmt::format("triggers are refused on all modules: {}",
-                                cause == DeadCause::storage ? "storage is full" : "the backlog is too long"));
-    } else if (const double dead = trend(dead_ratio_metric).value_or(0); dead > most_dead_ratio) {
-      raise("busy", fmt::format("no trigger could be accepted for {:.0f}% of the last {:g} s", 100 * dead,
-                                seconds(recent_span)));
-    } else {
-      check_lull();
+                      status_.trigger->unknown_end->cause))
+          .explains({waiting});
+    } else if (!status_.leader && !is_leader_unheard(status_, config_)) {
+      Alarm& alarm =
+          raise("no_leader", fmt::format("no trigger node leads, so no trigger is accepted ({})",
+                                         status_.trigger ? status_.trigger->activity : "none answers"));
+      advise_return_of({Role::trigger, Role::etcd, Role::storage}, alarm);
+      alarm.is({waiting}).explains({leaders_absent, waiting, takeover, delay});
     }
+    if (const double outage = trend(outage_metric).value_or(0);
+        outage > most_dead_ratio * seconds(recent_span)) {
+      raise("leader_changed", fmt::format("no trigger was accepted for {} while the leader changed",
+                                          length_in_words(from_seconds(outage))))
+          .is({takeover})
+          .explains({delay, overload, refusals, lull});
+    }
+  }
+
+  void check_intake() {
+    if (!status_.leader) {
+      return;
+    }
+    if (status_.trigger->busy == DeadCause::storage) {
+      raise("busy", "triggers are refused on all modules: storage is full")
+          .advises(std::string("The disks have no room for these records. ").append(way_to_room()))
+          .is({no_room, waiting})
+          .explains({delay, refusals, lull});
+    } else if (const double part = trend(busy_ratio_metric).value_or(0);
+               status_.trigger->busy || part > most_dead_ratio) {
+      // That it was busy may have had either cause.
+      Alarm& alarm =
+          status_.trigger->busy
+              ? raise("busy", "triggers are refused on all modules: the backlog is too long")
+              : raise("busy", fmt::format("no trigger could be accepted for {:.0f}% of the last {:g} s",
+                                          100 * part, seconds(recent_span)))
+                    .is({no_room});
+      alarm.is({overload}).explains({delay, refusals, lull});
+    }
+    const RecentRefusals refused = RecentRefusals(status_, config_).while_running();
+    if (refused.matter() && refused.count() >= least_refusals) {
+      const RecentRefusals::Part& most = refused.parts.front();
+      Alarm& alarm = raise("triggers_refused", refused.in_words()).advises(advice_on(most)).explains({lull});
+      if (most.reason == RefusalReason::busy) {
+        alarm.is({refusals, no_room});
+      }
+    }
+    check_lull(refused);
   }
 
   void check_witnesses() {
@@ -164,82 +185,140 @@ class AlarmFinder {
     }
   }
 
-  void check_lull() {
+  void check_lull(const RecentRefusals& refused) {
     const LogState* const state = log_state(status_);
-    const double lull = trend(unaccepted_metric).value_or(0);
-    const bool has_refused = trend(refused_metric) > 0;
-    if (state != nullptr && state->phase == RunPhase::running &&
-        lull >= seconds(has_refused ? recent_span : longest_lull)) {
-      raise("nothing_recorded",
-            fmt::format("the run is open, but no trigger has been accepted for {:.0f} s: {}", lull,
-                        has_refused ? "all decisions are refused" : "no valid decision has come"));
+    const std::optional<double> length = trend(unaccepted_metric);
+    const bool has_refused = !refused.parts.empty();
+    if (state == nullptr || state->phase != RunPhase::running || !length ||
+        length < (has_refused ? seconds(recent_span) : trend(usual_lull_metric).value_or(INFINITY))) {
+      return;
     }
-  }
-
-  /// Those in which no node answers, unless none does anywhere: then the cluster is down, or this host cut
-  /// off.
-  std::vector<std::string_view> silent_racks() const {
-    std::set<std::string_view> silent;
-    std::set<std::string_view> heard;
-    for (const Node& node : config_.nodes) {
-      if (status_.reports.at(node.id.value)) {
-        heard.insert(node.rack);
-      } else if (!node.rack.empty() && !status_.is_retired(node.id)) {
-        silent.insert(node.rack);
-      }
+    Alarm& alarm =
+        raise("nothing_recorded",
+              fmt::format("the run is open, but no trigger has been accepted for {:.0f} s: {}", *length,
+                          has_refused ? "all decisions are refused" : "no valid decision has come"))
+            .is({lull});
+    if (has_refused) {
+      alarm.advises(advice_on(refused.parts.front()));
     }
-    std::erase_if(silent, [&](std::string_view rack) { return heard.empty() || heard.contains(rack); });
-    return {silent.begin(), silent.end()};
   }
 
   void check_nodes() {
-    const std::vector<std::string_view> racks = silent_racks();
-    raise_for(racks, "rack_silent",
-              "no answer from any node in rack {}, so records that need its links wait or have gaps");
-    const auto is_in_silent_rack = [&](const Node& node) {
-      return std::ranges::binary_search(racks, node.rack);
-    };
-    using Answer = std::optional<Report>;
+    raise_for(silent_.racks(), "rack_silent",
+              "no answer from any node in rack {}, so records that need its links wait or have gaps")
+        .is({silence})
+        .explains({takeover, delay, overload, refusals, gaps, lacking_copies, unarchived});
+    if (const SilentNodes::Nodes& nodes = silent_.readouts(); !nodes.empty()) {
+      raise("readout_silent",
+            fmt::format("no answer from {}, so records that need those links wait or have gaps",
+                        some_names(nodes)))
+          .advises(silent_.advice_for(nodes))
+          .is({silence})
+          .explains({readout_host, delay, overload, refusals, gaps});
+    }
+    if (!silent_.others().empty()) {
+      raise_silent_nodes();
+    }
     const bool awaits_salvage = status_.trigger && status_.trigger->unknown_end;
-    raise_for(nodes_where([&](const Node& node, const Answer& answer) {
-                return !answer && node.role == Role::readout && !is_in_silent_rack(node);
-              }),
-              "readout_silent", "no answer from {}, so records that need those links wait or have gaps");
-    raise_for(nodes_where([&](const Node& node, const Answer& answer) {
-                return !answer && node.role != Role::readout && !is_in_silent_rack(node);
-              }),
-              "node_silent", "no answer from {}: dead, frozen or cut off");
-    raise_for(nodes_where([&](const Node& /*node*/, const Answer& answer) {
+    raise_for(nodes_where([&](const Node& /*node*/, const std::optional<Report>& answer) {
                 return answer && !answer->ready && answer->alarms.empty() && !awaits_salvage;
               }),
-              "node_not_ready", "running, but not at work yet: {}");
+              "node_not_ready", "running, but not at work yet: {}")
+        .is({waiting});
     if (status_.refusal) {
-      raise("node_trouble", status_.refusal->message);
+      raise("node_trouble", status_.refusal->message)
+          .advises(
+              "`pluck check` lists all such nodes. Give them the same, and run `pluck down --keep-run` and "
+              "`pluck up --detach` on their hosts.")
+          .explains({silence});
     }
   }
 
-  /// What nodes say of themselves.
+  void raise_silent_nodes() {
+    Alarm& alarm = raise("node_silent", fmt::format("no answer from {}: dead, frozen or cut off",
+                                                    some_names(silent_.others())));
+    alarm.advises(silent_.advice_for(silent_.others())).is({silence});
+    if (silent_.would_all_return_with({Role::trigger, Role::etcd, Role::storage})) {
+      alarm.is({leaders_absent});
+    }
+    if (silent_.would_all_return_with({Role::storage})) {
+      alarm.is({storage_absent});
+    }
+    if (silent_.would_all_return_with({Role::readout})) {
+      alarm.is({readout_host});
+    }
+    if (silent_.is_any_other({Role::trigger, Role::etcd})) {
+      alarm.explains({takeover});
+    }
+    if (silent_.is_any_other({Role::builder, Role::storage})) {
+      alarm.explains({takeover, delay, overload, refusals});
+    }
+    if (silent_.is_any_other({Role::storage})) {
+      alarm.explains({lacking_copies});
+    }
+    if (silent_.is_any_other({Role::storage, Role::archiver})) {
+      alarm.explains({unarchived});
+    }
+  }
+
+  struct Complaint {
+    const Node* node = nullptr;
+    std::string_view text;
+  };
+
+  /// What the nodes of a role say of themselves, grouped by their words without the numbers.
+  std::map<std::string, std::vector<Complaint>> complaints_of(Role role) const {
+    std::map<std::string, std::vector<Complaint>> alike;
+    for (const Node& node : config_.nodes_of(role)) {
+      const std::optional<Report>& report = status_.reports.at(node.id.value);
+      for (const std::string& text :
+           report && !status_.is_retired(node.id) ? report->alarms : std::span<const std::string>()) {
+        std::string words = Gist(text).words;
+        std::erase_if(words, [](unsigned char letter) { return std::isalpha(letter) == 0; });
+        alike[words].push_back({&node, text});
+      }
+    }
+    return alike;
+  }
+
+  void raise_complaint(const Node& node, std::string text) {
+    const bool is_ready = status_.reports.at(node.id.value)->ready;
+    if (node.role == Role::readout) {
+      raise("readout_trouble", std::move(text)).explains({gaps, delay});
+    } else if (node.role == Role::storage) {
+      raise("storage_trouble", std::move(text)).explains({no_room, delay});
+    } else if (node.role == Role::archiver) {
+      raise("archive_trouble", std::move(text)).explains({unarchived});
+    } else if (node.role == Role::builder) {
+      raise("node_trouble", std::move(text)).is({no_room, waiting});
+    } else if (Alarm& alarm = raise("node_trouble", std::move(text)); !is_ready) {
+      alarm.is({waiting});
+    }
+  }
+
   void check_reports() {
-    for (const auto& [role, kind] : {std::pair(Role::readout, "readout_trouble"),
-                                     {Role::storage, "storage_trouble"},
-                                     {Role::trigger, "node_trouble"},
-                                     {Role::etcd, "node_trouble"},
-                                     {Role::builder, "node_trouble"},
-                                     {Role::archiver, "archive_trouble"}}) {
-      size_t count = 0;
-      for (const Node& node : config_.nodes_of(role)) {
-        const std::optional<Report>& report = status_.reports.at(node.id.value);
-        if (!report || status_.is_retired(node.id)) {
-          continue;
+    for (const Role role :
+         {Role::readout, Role::storage, Role::trigger, Role::etcd, Role::builder, Role::archiver}) {
+      std::vector<std::pair<const Node*, std::string>> lines;
+      for (const auto& [words, alike] : complaints_of(role)) {
+        const size_t own_lines = alike.size() > max_alarms_alike ? 1 : alike.size();
+        for (const auto& [node, text] : std::span(alike).first(own_lines)) {
+          lines.emplace_back(node, fmt::format("{}: {}", node->name, text));
         }
-        for (const std::string& text : report->alarms) {
-          if (++count <= max_alarms_of_kind) {
-            raise(kind, fmt::format("{}: {}", node.name, text));
-          }
+        SilentNodes::Nodes others;
+        std::ranges::transform(std::span(alike).subspan(own_lines), std::back_inserter(others),
+                               &Complaint::node);
+        if (!others.empty()) {
+          lines.back().second += "; likewise " + some_names(others);
         }
       }
-      if (count > max_alarms_of_kind) {
-        raise(kind, fmt::format("and {} more from {} nodes", count - max_alarms_of_kind, name_of(role)));
+      if (const size_t count = lines.size(); count > max_alarms_of_kind) {
+        lines.resize(max_alarms_of_kind + 1);
+        lines.back().second =
+            fmt::format("and {} more from {} nodes", count - max_alarms_of_kind, name_of(role));
+      }
+      for (auto& [node, text] : lines) {
+        raise_complaint(*node, std::move(text));
       }
     }
   }
@@ -252,21 +331,27 @@ class AlarmFinder {
               }),
               "readout_cut_off",
               "no builder reaches {}, though the leader does, so triggers on those links wait and keep their "
-              "samples");
+              "samples")
+        .is({silence})
+        .explains({delay, overload, refusals, unreached});
     const auto silent = std::ranges::count_if(config_.nodes_of(Role::readout), [this](const Node& node) {
       return !status_.reports.at(node.id.value);
     });
     raise_for(nodes_where([&](const Node& /*node*/, const std::optional<Report>& report) {
                 return report && find_metric(*report, "unreached_readouts") > static_cast<double>(silent);
               }),
-              "node_trouble", "some readout nodes that are running cannot be reached from {}");
+              "node_trouble", "some readout nodes that are running cannot be reached from {}")
+        .is({silence, unreached});
   }
 
   void check_modules() {
     raise_for(modules_where([](const ModuleStatus& module) { return module.busy; }), "modules_busy",
-              "triggers are refused on module {}");
+              "triggers are refused on module {}")
+        .is({delay})
+        .explains({delay, refusals, lull});
     raise_for(modules_where([](const ModuleStatus& module) { return module.margin < 0ns; }), "buffer_margin",
-              "unsaved triggers need samples older than the buffer on module {}");
+              "unsaved triggers need samples older than the buffer on module {}")
+        .is({delay});
   }
 
   void check_paces() {
@@ -277,14 +362,20 @@ class AlarmFinder {
             "slow_host",
             fmt::format("host {} has been slow for {} s: it takes {} ms to fetch and store, and others {} ms",
                         pace.host, pace.slow_for / 1s, pace.part_time / 1ms,
-                        status_.trigger->slowest.typical_part_time / 1ms));
+                        status_.trigger->slowest.typical_part_time / 1ms))
+            .explains({delay, overload, refusals});
       }
     }
   }
 
   void check_copies() {
     if (const Result<> can_save = check_can_save(config_, status_, status_.retired); !can_save) {
-      raise("cannot_save", "nothing can be saved: " + can_save.error().message);
+      Alarm& alarm = raise("cannot_save", "nothing can be saved: " + can_save.error().message);
+      advise_return_of({Role::storage}, alarm);
+      alarm.is({waiting}).explains({storage_absent, no_room, delay, overload, refusals});
+      if (silent_.of({Role::storage}).empty()) {
+        alarm.is({no_room});
+      }
     }
     for (const Node& monitor : config_.nodes_of(Role::monitor)) {
       for (const std::string& text : status_.reports.at(monitor.id.value).value_or(Report{}).alarms) {
@@ -294,12 +385,14 @@ class AlarmFinder {
     if (status_.single_copy_blobs.value_or(0) > 0) {
       raise("single_copies",
             fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)",
-                        *status_.single_copy_blobs));
+                        *status_.single_copy_blobs))
+          .is({lacking_copies});
     }
     if (const std::optional<uint64_t> count = count_single_rack_blobs(config_, status_); count > 0) {
-      raise("single_rack",
-            fmt::format("some saved data lies in one rack only, and would be lost with it ({} copies)",
-                        *count));
+      raise(
+          "single_rack",
+          fmt::format("some saved data lies in one rack only, and would be lost with it ({} copies)", *count))
+          .is({lacking_copies});
     }
   }
 
@@ -318,7 +411,8 @@ class AlarmFinder {
     const LogState* const state = log_state(status_);
     if (state != nullptr) {
       raise_for(range_names(state->excluded), "links_excluded",
-                "an operator has excluded link {} from new records");
+                "an operator has excluded link {} from new records")
+          .explains({gaps});
     }
   }
 
@@ -343,10 +437,10 @@ class AlarmFinder {
         hosts.insert(next->second->host);
       }
       std::ranges::sort(names);
-      raise(
-          "clock_skew",
-          fmt::format("the clock of {} on host {} is {} this host's", some_of(names, max_named),
-                      some_of(std::vector(hosts.begin(), hosts.end()), max_named), offset_in_words(offset)));
+      raise("clock_skew",
+            fmt::format("the clock of {} on host {} is {} this host's", some_of(names, max_named),
+                        some_of(std::vector(hosts.begin(), hosts.end()), max_named), offset_in_words(offset)))
+          .explains({gaps});
     }
   }
 
@@ -356,11 +450,24 @@ class AlarmFinder {
     }
     if (lag_->volumes > most_waiting_volumes) {
       raise("archive_behind",
-            fmt::format("the archive is {} volumes behind: {}", lag_->volumes, lag_->in_words()));
+            fmt::format("the archive is {} volumes behind: {}", lag_->volumes, lag_->in_words()))
+          .is({unarchived})
+          .explains({unarchived});
     }
     if (lag_->awaits_third_node) {
       raise("archive_behind",
-            "archived volumes are not freed until a third storage node has the log's word on them");
+            "archived volumes are not freed until a third storage node has the log's word on them")
+          .is({unarchived})
+          .explains({unarchived});
+    }
+    const double inflow = trend(inflow_metric).value_or(0);
+    if (const double spare = lag_->room.value_or(INFINITY) - static_cast<double>(lag_->bytes);
+        spare < inflow * seconds(least_time_until_archive_full)) {
+      raise("archive_filling",
+            fmt::format(
+                "a folder of the archive has room for {:.3g} GB, and at this rate is full within {:.0f} min",
+                *lag_->room / 1e9, spare > 0 ? std::ceil(spare / inflow / 60) : 1))
+          .is({unarchived});
     }
     RangeSet<RunNumber> runs;
     for (const Range<VolumeId> volumes : log_state(status_)->volumes.lacking().ranges) {
@@ -369,6 +476,12 @@ class AlarmFinder {
     raise_for(range_names(runs), "archive_trouble",
               "run {} is archived without some lost data; bring its disk back, or see `pluck archive "
               "--accept-losses`");
+  }
+
+  std::string_view way_to_room() const {
+    return config_.archive.is_on()
+               ? "Room comes back as the archive catches up. `pluck check` says what holds it up."
+               : alarm_kind("disk_filling").advice;
   }
 
   /// Then the disks grow only from one volume to the next.
@@ -380,34 +493,32 @@ class AlarmFinder {
     const double span = seconds(recent_span);
     if (const double count = trend(incomplete_metric).value_or(0); count > 0) {
       raise("records_incomplete",
-            fmt::format("records saved with gaps in the last {:g} s: {:.0f}", span, count));
+            fmt::format("records saved with gaps in the last {:g} s: {:.0f}", span, count))
+          .is({gaps});
     }
     if (trend(wait_p99_metric).value_or(0) > seconds(longest_wait)) {
       raise("slow_records",
-            fmt::format("over 1% of the records of the last {:g} s waited longer than 250 ms", span));
+            fmt::format("over 1% of the records of the last {:g} s waited longer than 250 ms", span))
+          .is({delay});
     }
     if (const std::optional<double> left = trend(until_full_metric);
         left && *left > 0 && *left < seconds(least_time_until_full) && !does_archive_keep_up()) {
       raise("disk_filling",
-            fmt::format("at this rate a storage disk is full within {:.0f} min", std::ceil(*left / 60)));
+            fmt::format("at this rate a storage disk is full within {:.0f} min", std::ceil(*left / 60)))
+          .advises(std::string(way_to_room()))
+          .is({unarchived, no_room});
     }
   }
 
   const ClusterStatus& status_;
   const Config& config_;
   std::optional<ArchiveLag> lag_ = archive_lag(status_, config_);
+  SilentNodes silent_{status_, config_};
   std::vector<Alarm> alarms_;
+  std::optional<Alarm> unraised_;
 };
 
 }  // namespace
-
-std::string_view name_of(Severity severity) {
-  return severity == Severity::critical ? "critical" : "warning";
-}
-
-std::span<const AlarmKind> alarm_kinds() {
-  return kinds;
-}
 
 std::vector<Alarm> find_alarms(const ClusterStatus& status, const Config& config) {
   return AlarmFinder(status, config).find();

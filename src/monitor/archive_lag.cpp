@@ -51,12 +51,7 @@ std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config&
 }
 
 std::optional<double> seconds_until_full(const ClusterStatus& status, const Config& config) {
-  for (const Node& monitor : config.nodes_of(Role::monitor)) {
-    if (const std::optional<Report>& report = status.reports.at(monitor.id.value)) {
-      return find_metric(*report, until_full_metric);
-    }
-  }
-  return std::nullopt;
+  return find_trend(status, config, until_full_metric);
 }
 
 }  // namespace pluck

@@ -1,5 +1,7 @@
 #include "monitor/client_calls.h"
 
+#include "client/run_list.h"
+#include "core/wording.h"
 #include "monitor/picture.h"
 #include "monitor/record_search.h"
 #include "output/json.h"
@@ -12,11 +14,13 @@ using Json = nlohmann::json;
 
 /// It outlasts a takeover.
 constexpr Duration command_lifetime = 5s;
+constexpr size_t max_named_runs = 3;
+constexpr uint32_t max_listed_runs = 50;
 constexpr size_t max_listed_gaps = 200;
 constexpr uint64_t picture_cache_bytes = 64U << 20;
 
-RunNumber run_in(Parameters& parameters) {
-  return RunNumber{static_cast<uint32_t>(parameters.required("run", 1, max_run_number))};
+RunNumber run_in(Parameters& parameters, const std::string& name = "run") {
+  return RunNumber{static_cast<uint32_t>(parameters.required(name, 1, max_run_number))};
 }
 
 std::string time_json(DetectorTime time) {
@@ -50,7 +54,22 @@ Json record_json(const Record& record) {
 Json search_json(const SearchResult& result) {
   Json records = Json::array();
   std::ranges::transform(result.records, std::back_inserter(records), record_json);
-  return {{"records", std::move(records)}, {"before", result.before}, {"lost", result.losses.in_words()}};
+  return {{"records", std::move(records)},
+          {"before", result.before ? Json(number_of(*result.before)) : Json()},
+          {"before_run", result.before ? Json(run_of(*result.before).value) : Json()},
+          {"lost", some_of(result.lacks, max_named_runs)}};
+}
+
+Json summary_json(const RunSummary& run) {
+  return {{"run", run.run.value},
+          {"phase", run.phase ? Json(name_of(*run.phase)) : Json()},
+          {"started_at", run.started_at ? Json(time_json(*run.started_at)) : Json()},
+          {"stopped_at", run.stopped_at ? Json(time_json(*run.stopped_at)) : Json()},
+          {"saved", run.saved},
+          {"incomplete", run.incomplete},
+          {"samples", name_of(run.samples)},
+          {"comment", run.comment},
+          {"lacks", run.lacks}};
 }
 
 /// Neighbouring links that lack the same samples for the same reason share an entry.
@@ -128,14 +147,16 @@ Result<Json> draw(Client& client, RunNumber number, uint64_t trigger, const View
 }  // namespace
 
 Result<ClientJob> prepare_search(Parameters& parameters) {
-  Search search{.run = run_in(parameters),
-                .query = {.type = parameters.text("type"), .key = parameters.text("key")},
+  Search search{.query = {.type = parameters.text("type"), .key = parameters.text("key")},
                 .only_incomplete = parameters.text("incomplete").has_value()};
   if (const std::optional<int64_t> trigger = parameters.integer("trigger", 1, max_trigger_number)) {
     search.numbers = {static_cast<uint64_t>(*trigger), static_cast<uint64_t>(*trigger) + 1};
   }
-  if (const std::optional<int64_t> before = parameters.integer("before", 1)) {
-    search.numbers.end = std::min<uint64_t>(search.numbers.end, *before);
+  if (parameters.text("run")) {
+    search.run = run_in(parameters);
+  }
+  if (const std::optional<int64_t> before = parameters.integer("before", 1, max_trigger_number)) {
+    search.before = trigger_id(search.run ? *search.run : run_in(parameters, "before_run"), *before);
   }
   if (const auto module = parameters.integer("module", 0, std::numeric_limits<uint32_t>::max())) {
     search.query.modules = {ModuleId{static_cast<uint32_t>(*module)}};
@@ -152,6 +173,19 @@ Result<ClientJob> prepare_search(Parameters& parameters) {
     search.query.time = {from.value_or(DetectorTime{}), last + 1ns};
   }
   return [search](Client& client) { return find_newest(client, search).map(search_json); };
+}
+
+Result<ClientJob> prepare_run_list(Parameters& parameters) {
+  const RunNumber end = run_in(parameters, "last") + 1;
+  PLUCK_TRY(parameters.check());
+  const RunNumber first{end.value - std::min(end.value - 1, max_listed_runs)};
+  return [=](Client& client) {
+    return list_runs(client, {first, end}).map([&](const std::vector<RunSummary>& runs) {
+      Json newest_first = Json::array();
+      std::transform(runs.rbegin(), runs.rend(), std::back_inserter(newest_first), summary_json);
+      return Json{{"runs", std::move(newest_first)}, {"first", first.value}};
+    });
+  };
 }
 
 Result<ClientJob> prepare_picture(Parameters& parameters) {

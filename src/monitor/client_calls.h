@@ -14,6 +14,7 @@ namespace pluck {
 using ClientJob = std::function<Result<nlohmann::json>(Client&)>;
 
 Result<ClientJob> prepare_search(Parameters& parameters);
+Result<ClientJob> prepare_run_list(Parameters& parameters);
 Result<ClientJob> prepare_picture(Parameters& parameters);
 /// The monitor's own clock, which the overview tells the page.
 int64_t steady_ms();

@@ -43,10 +43,15 @@ class Families {
 };
 
 void add_alarms(Families& out, const std::vector<Alarm>& alarms) {
+  const std::vector<const Alarm*> all = with_related(alarms);
   for (const AlarmKind& kind : alarm_kinds()) {
     out.add("alarm", "1 while an alarm of this kind is raised.",
-            std::ranges::count(alarms, &kind, &Alarm::kind) > 0,
+            std::ranges::count(all, &kind, &Alarm::kind) > 0,
             {{"kind", std::string(kind.name)}, {"severity", std::string(name_of(kind.severity))}});
+    if (const auto cause = std::ranges::find(alarms, &kind, &Alarm::kind); cause != alarms.end()) {
+      out.add("cause", "1 for each kind of alarm that follows from no other.", 1,
+              {{"kind", std::string(kind.name)}, {"severity", std::string(name_of(cause->severity))}});
+    }
   }
 }
 
@@ -132,6 +137,11 @@ void add_leader(Families& out, const TriggerStatus& leader) {
   out.add("dead_seconds_total", "Time in which all modules were busy, under this leader.",
           seconds(leader.dead_time));
   add_waits(out, leader.waits);
+  for (size_t reason = 0; reason < std::min(leader.refusals.size(), refusal_reasons); ++reason) {
+    out.add("refusals_total", "Decisions refused for this reason, under this leader.",
+            leader.refusals[reason].decisions,
+            {{"reason", std::string(name_of(static_cast<RefusalReason>(reason)))}});
+  }
   for (size_t number = 0; number < leader.modules.size(); ++number) {
     const ModuleStatus& module = leader.modules[number];
     const Labels labels{{"module", fmt::to_string(number)}};

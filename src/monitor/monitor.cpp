@@ -1,56 +1,106 @@
 #include "monitor/monitor.h"
 
+#include "monitor/alarms.h"
+#include "monitor/recording.h"
+
 namespace pluck {
 namespace {
 
 constexpr Duration shortest_interval = 1s;
 /// Holds a large cluster to 1,500 questions a second. Link nodes are counted, though they are not asked.
 constexpr Duration interval_per_node = 333us;
+/// So that the start is known to be over as soon as it is.
+constexpr Duration interval_at_start = 50ms;
+/// A poll in which the monitor itself stood still for this long says nothing of the others.
+constexpr Duration longest_halt = 2s;
+
+Duration interval_for(const Config& config, Duration shortest) {
+  return std::max<Duration>(shortest, interval_per_node * config.nodes.size());
+}
+
+std::vector<const Node*> other_keepers(const Config& config) {
+  std::vector<const Node*> nodes = logbook_keepers(config);
+  std::erase_if(nodes, [](const Node* node) { return node->role == Role::monitor; });
+  return nodes;
+}
 
 }  // namespace
 
-Monitor::Monitor(SocketWorld& world, const Config& config)
+Monitor::Monitor(SocketWorld& world, const Config& config, LogbookKeeper& keeper)
     : world_(world),
-      interval_(std::max<Duration>(shortest_interval, interval_per_node * config.nodes.size())),
+      config_(config),
+      started_at_(world.now()),
+      interval_(interval_for(config, shortest_interval)),
       poll_(world, config),
       next_poll_(world.now()),
       trends_(config),
-      losses_(config) {}
+      losses_(config),
+      book_(keeper.book()),
+      recorder_(book_, keeper.last_ran(), interval_ + longest_halt),
+      trade_(world, book_, other_keepers(config), LogbookTrade::Way::give_and_take) {}
 
 void Monitor::on_open(Peer peer) {
-  if (peer < first_accepted_peer) {
+  if (peer < first_accepted_peer && !trade_.owns(peer)) {
     poll_.on_open(peer);
+  }
+}
+
+void Monitor::on_close(Peer peer) {
+  if (trade_.owns(peer)) {
+    trade_.on_close(peer);
   }
 }
 
 bool Monitor::on_message(Peer peer, const Message& message) {
   if (peer < first_accepted_peer) {
-    return poll_.on_message(peer, message);
+    return trade_.owns(peer) ? trade_.on_message(peer, message) : poll_.on_message(peer, message);
   }
-  return dispatch<AskReport>(message, [&](AskReport /*ask*/) {
-    world_.send(peer, Report{.ready = true,
-                             .clock = world_.clock(),
-                             .metrics = trends_.metrics(),
-                             .alarms = losses_.alarms()});
-  });
+  return dispatch<AskReport>(message, [&](AskReport /*ask*/) { world_.send(peer, report()); });
+}
+
+Report Monitor::report() const {
+  Report report{
+      .ready = true, .clock = world_.clock(), .metrics = trends_.metrics(), .alarms = losses_.alarms()};
+  report.metrics.push_back({std::string(age_metric), seconds(world_.now() - started_at_)});
+  report.metrics.push_back({std::string(starting_metric), is_cluster_starting_ ? 1.0 : 0.0});
+  return report;
 }
 
 Instant Monitor::step() {
+  const bool was_halted = is_polling_ && world_.now() - stepped_at_ > longest_halt;
+  stepped_at_ = world_.now();
   if (!is_polling_ && world_.now() >= next_poll_) {
     is_polling_ = true;
-    next_poll_ = world_.now() + interval_;
+    polled_at_ = world_.now();
+    is_poll_sound_ = true;
     poll_.start(StatusDetail::counts);
   }
+  is_poll_sound_ = is_poll_sound_ && !was_halted;
   const Instant deadline = poll_.step();
   if (is_polling_ && poll_.finished()) {
     is_polling_ = false;
-    status_ = poll_.result();
-    status_->refusal = world_.refusal();
-    // The leader answers at the start of a poll, however long others keep it waiting.
-    trends_.add(next_poll_ - interval_, *status_);
-    losses_.add(*status_);
+    if (is_poll_sound_) {
+      finish_poll();
+    }
   }
-  return is_polling_ ? deadline : next_poll_;
+  return std::min(is_polling_ ? deadline : next_poll_, trade_.step());
+}
+
+void Monitor::finish_poll() {
+  status_ = poll_.result();
+  status_->refusal = world_.refusal();
+  std::optional<Report>& own = status_->reports.at(config_.nodes_of(Role::monitor).front().id.value);
+  own = report();
+  is_cluster_starting_ = is_cluster_starting_ && is_starting(*status_, config_);
+  next_poll_ = polled_at_ + (is_cluster_starting_ ? interval_for(config_, interval_at_start) : interval_);
+  if (!is_cluster_starting_) {
+    // The leader answers at the start of a poll, however long others keep it waiting.
+    trends_.add(polled_at_, *status_);
+  }
+  losses_.add(*status_);
+  own = report();  // Now with this poll in it.
+  own->clock = status_->during.begin;
+  recorder_.add(status_->during.begin, {polled_at_, world_.now()}, find_alarms(*status_, config_));
 }
 
 }  // namespace pluck

@@ -3,6 +3,9 @@
 #include <optional>
 
 #include "client/status.h"
+#include "logbook/logbook_keeper.h"
+#include "logbook/logbook_trade.h"
+#include "monitor/alarm_recorder.h"
 #include "monitor/loss_watch.h"
 #include "monitor/trends.h"
 #include "net/socket_world.h"
@@ -13,25 +16,39 @@ namespace pluck {
 /// nodes do the same work however many people are watching.
 class Monitor final : public Machine {
  public:
-  Monitor(SocketWorld& world, const Config& config);
+  Monitor(SocketWorld& world, const Config& config, LogbookKeeper& keeper);
 
   /// Nothing until the first poll has ended.
   const std::optional<ClusterStatus>& status() const { return status_; }
   const Trends& trends() const { return trends_; }
+  const Logbook& logbook() const { return book_; }
 
   void on_open(Peer peer) override;
+  void on_close(Peer peer) override;
   bool on_message(Peer peer, const Message& message) override;
   Instant step() override;
 
  private:
+  Report report() const;
+  void finish_poll();
+
   SocketWorld& world_;
+  const Config& config_;
+  Instant started_at_;
+  bool is_cluster_starting_ = true;
   Duration interval_;
   StatusPoll poll_;
   bool is_polling_ = false;
+  bool is_poll_sound_ = false;
+  Instant polled_at_;
   Instant next_poll_;
+  Instant stepped_at_;
   std::optional<ClusterStatus> status_;
   Trends trends_;
   LossWatch losses_;
+  Logbook& book_;
+  AlarmRecorder recorder_;
+  LogbookTrade trade_;
 };
 
 }  // namespace pluck

@@ -5,6 +5,7 @@
 #include "log/reserve.h"
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
+#include "monitor/recording.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -66,19 +67,23 @@ Json history_json(const std::deque<HistoryPoint>& history) {
   return points;
 }
 
+uint64_t excluded_links(const ClusterStatus& status, LinkRange links) {
+  const LogState* const state = log_state(status);
+  return state != nullptr ? length_of(state->excluded & RangeSet<LinkId>{{links}}) : 0;
+}
+
 std::string_view module_state(const ClusterStatus& status, ModuleId id, const Geometry& detector) {
   const ModuleStatus& module = status.trigger->modules[id.value];
-  const LogState* const state = log_state(status);
+  if (excluded_links(status, detector.links_of(id)) == detector.links_per_module) {
+    return "excluded";
+  }
   if (!module.reachable) {
     return "unreachable";
   }
   if (module.busy || status.trigger->busy) {
     return "busy";
   }
-  if (module.stalled) {
-    return "stalled";
-  }
-  return state != nullptr && state->excluded.overlaps(detector.links_of(id)) ? "excluded" : "live";
+  return module.stalled ? "stalled" : "live";
 }
 
 Json modules_json(const ClusterStatus& status, const Activity& recent, const Geometry& detector) {
@@ -89,6 +94,7 @@ Json modules_json(const ClusterStatus& status, const Activity& recent, const Geo
       return rounded(recent.rate(id.value < counts.size() ? counts[id.value] : 0));
     };
     modules.push_back({{"state", module_state(status, id, detector)},
+                       {"excluded_links", excluded_links(status, detector.links_of(id))},
                        {"triggers_hz", rate(recent.module_triggers)},
                        {"bytes_per_s", rate(recent.module_bytes)},
                        {"margin_s", rounded(seconds(module.margin))},
@@ -141,23 +147,40 @@ Json disks_json(const ClusterStatus& status, const Trends& trends, const Config&
   return disks;
 }
 
-Json alarms_json(const std::vector<Alarm>& alarms) {
+}  // namespace
+
+Json alarms_json(std::span<const Alarm> alarms) {
   Json list = Json::array();
   for (const Alarm& alarm : alarms) {
+    Json related = Json::array();
+    for (const Alarm& other : alarm.related) {
+      related.push_back({{"kind", other.kind->name}, {"text", other.text}});
+    }
     list.push_back({{"kind", alarm.kind->name},
-                    {"severity", name_of(alarm.kind->severity)},
+                    {"severity", name_of(alarm.severity)},
                     {"text", alarm.text},
-                    {"advice", alarm.kind->advice}});
+                    {"advice", alarm.advice},
+                    {"related", std::move(related)}});
   }
   return list;
 }
 
-}  // namespace
+Json refusals_json(const ClusterStatus& status, const Config& config) {
+  Json list = Json::array();
+  for (const auto& [reason, count, detail] : RecentRefusals(status, config).parts) {
+    list.push_back({{"reason", name_of(reason)}, {"count", std::llround(count)}, {"detail", detail}});
+  }
+  return list;
+}
 
 Json overview_json(const ClusterStatus& status, const Trends& trends, const Config& config) {
   const Activity recent = trends.recent();
   const std::optional<ArchiveLag> lag = archive_lag(status, config);
-  return {{"buffer_s", seconds(config.buffer)},
+  const Recording recording = find_recording(status, config);
+  return {{"recording", {{"state", name_of(recording.state)}, {"text", recording.text}}},
+          {"refusals", refusals_json(status, config)},
+          {"buffer_s", seconds(config.buffer)},
+          {"links_per_module", config.detector.links_per_module},
           {"run", run_json(log_state(status))},
           {"leader", leader_json(status, config)},
           {"is_leader_unheard", is_leader_unheard(status, config)},

@@ -2,6 +2,9 @@
 
 #include <deque>
 #include <numeric>
+#include <ranges>
+
+#include "client/run_search.h"
 
 namespace pluck {
 namespace {
@@ -38,8 +41,7 @@ Result<uint64_t> count_triggers(Client& client, const RunInfo& run) {
 
 /// Appends the newest matches among `numbers` for as long as there is room.
 Result<> search_block(Client& client, const RunInfo& run, const Search& search, Range<uint64_t> numbers,
-                      SearchResult& result) {
-  std::vector<Record>& found = result.records;
+                      std::vector<Record>& found, Losses& losses) {
   RecordQuery query = search.query;
   query.numbers = {{numbers}};
   query.with_packs = false;
@@ -53,29 +55,84 @@ Result<> search_block(Client& client, const RunInfo& run, const Search& search, 
         }
         return Result<>();
       },
-      &result.losses));
+      &losses));
   std::ranges::move(newest, std::back_inserter(found));
   return {};
+}
+
+bool is_done(const SearchResult& result, Instant deadline) {
+  return result.records.size() == max_results || std::chrono::steady_clock::now() >= deadline;
+}
+
+/// It reads one block at least, so that a search always gets further.
+Result<> search_run(Client& client, RunNumber number, const Search& search, Instant deadline,
+                    SearchResult& result) {
+  result.before = trigger_id(number, 1);
+  const Result<RunInfo> run = client.find_run(number);
+  PLUCK_TRY(run);
+  const Result<uint64_t> count = count_triggers(client, *run);
+  PLUCK_TRY(count);
+  Range<uint64_t> left = search.numbers & Range<uint64_t>{1, *count + 1};
+  if (search.before && run_of(*search.before) == number) {
+    left.end = std::min(left.end, number_of(*search.before));
+  }
+  Losses losses;
+  for (uint64_t block = first_block; !left.empty(); block = std::min(4 * block, largest_block)) {
+    const uint64_t size = std::min(block, left.size());
+    PLUCK_TRY(search_block(client, *run, search, {left.end - size, left.end}, result.records, losses));
+    left.end = result.records.size() < max_results ? left.end - size : result.records.back().number();
+    if (!left.empty() && is_done(result, deadline)) {
+      result.before = trigger_id(number, left.end);
+      break;
+    }
+  }
+  if (const std::string lost = losses.in_words(); !lost.empty()) {
+    result.lacks.push_back(fmt::format("run {} has lost {}", number, lost));
+  }
+  return {};
+}
+
+/// Ascending.
+Result<std::vector<RunNumber>> runs_for(Client& client, const Search& search) {
+  if (search.run) {
+    return std::vector{*search.run};
+  }
+  if (search.query.time) {
+    return runs_to_search(client, {.time = search.query.time});
+  }
+  return client.head().map([](const Head& head) {
+    std::vector<RunNumber> runs;
+    for (RunNumber run{1}; run <= head.state.run; ++run) {
+      if (!head.state.skipped.contains(run)) {
+        runs.push_back(run);
+      }
+    }
+    return runs;
+  });
 }
 
 }  // namespace
 
 Result<SearchResult> find_newest(Client& client, const Search& search) {
-  const Result<RunInfo> run = client.find_run(search.run);
-  PLUCK_TRY(run);
-  const Result<uint64_t> count = count_triggers(client, *run);
-  PLUCK_TRY(count);
-  Range<uint64_t> left = search.numbers & Range<uint64_t>{1, *count + 1};
+  Result<std::vector<RunNumber>> runs = runs_for(client, search);
+  PLUCK_TRY(runs);
+  std::erase_if(*runs, [&](RunNumber run) { return search.before && trigger_id(run, 1) >= *search.before; });
   const Instant deadline = std::chrono::steady_clock::now() + time_limit;
   SearchResult result;
-  for (uint64_t block = first_block;
-       !left.empty() && result.records.size() < max_results && std::chrono::steady_clock::now() < deadline;
-       block = std::min(4 * block, largest_block)) {
-    const uint64_t size = std::min(block, left.size());
-    PLUCK_TRY(search_block(client, *run, search, {left.end - size, left.end}, result));
-    left.end = result.records.size() < max_results ? left.end - size : result.records.back().number();
+  for (const RunNumber run : *runs | std::views::reverse) {
+    const Result<> searched = search_run(client, run, search, deadline, result);
+    if (search.run) {
+      PLUCK_TRY(searched);
+    } else if (!searched) {
+      result.lacks.push_back(fmt::format("run {} was not searched: {}", run, searched.error().message));
+    }
+    if (is_done(result, deadline)) {
+      break;
+    }
   }
-  result.before = left.empty() ? std::nullopt : std::optional(left.end);
+  if (!runs->empty() && result.before == trigger_id(runs->front(), 1)) {
+    result.before.reset();
+  }
   return result;
 }
 

@@ -20,10 +20,11 @@ Result<> run_monitor(const Config& config, const Node& node) {
   const Result<std::string> token = load_web_token(config);
   PLUCK_TRY(token);
 
-  Monitor monitor(**world, config);
+  LogbookKeeper keeper(**world, config, node);
+  Monitor monitor(**world, config, keeper);
   Site site(config, monitor, *token);
   HttpServer server(io, std::move(*acceptor), std::bind_front(&Site::answer, &site));
-  run_with_note(**world, config, node, monitor);
+  run_with_note(**world, config, node, keeper.beside(monitor));
   return {};
 }
 

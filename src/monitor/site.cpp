@@ -1,6 +1,7 @@
 #include "monitor/site.h"
 
 #include <boost/asio/co_spawn.hpp>
+#include <ranges>
 
 #include "monitor/access.h"
 #include "monitor/assets.h"
@@ -68,6 +69,12 @@ Async<HttpResponse> Site::answer(HttpRequest request) {
   if (route == "GET /metrics" || route == "GET /api/overview") {
     co_return show_status(route == "GET /metrics");
   }
+  if (route == "GET /api/history") {
+    co_return show_history(*parameters);
+  }
+  if (route == "GET /api/runs") {
+    co_return co_await call(reading_, if_readable(prepare_run_list(*parameters)));
+  }
   if (route == "GET /api/records") {
     co_return co_await call(reading_, if_readable(prepare_search(*parameters)));
   }
@@ -90,7 +97,27 @@ HttpResponse Site::show_status(bool as_metrics) const {
   }
   Json overview = overview_json(*status, monitor_.trends(), config_);
   overview["steady_ms"] = steady_ms();
+  overview["logbook_changes"] = monitor_.logbook().changes();
   return json_response(overview);
+}
+
+HttpResponse Site::show_history(Parameters& parameters) const {
+  const auto most = static_cast<size_t>(parameters.required("most", 1, max_logbook_entries));
+  if (const Result<>& checked = parameters.check(); !checked) {
+    return refusal(checked.error());
+  }
+  const std::vector<LogbookEntry> all = monitor_.logbook().entries();
+  Json newest_first = Json::array();
+  for (const LogbookEntry& entry : all | std::views::reverse | std::views::take(most)) {
+    newest_first.push_back(
+        {{"kind", entry.kind},
+         {"severity", entry.severity},
+         {"text", entry.text},
+         {"raised", fmt::to_string(nanoseconds(entry.raised))},
+         {"length_s", entry.cleared ? Json(seconds(*entry.cleared - entry.raised)) : Json()},
+         {"times", entry.times}});
+  }
+  return json_response({{"entries", std::move(newest_first)}, {"all", all.size()}});
 }
 
 Result<ClientJob> Site::if_readable(Result<ClientJob> job) const {

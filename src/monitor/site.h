@@ -27,6 +27,7 @@ class Site {
   };
 
   HttpResponse show_status(bool as_metrics) const;
+  HttpResponse show_history(Parameters& parameters) const;
   /// Reads take turns, so each that waited for a leader would hold up all that follow.
   Result<ClientJob> if_readable(Result<ClientJob> job) const;
   Async<HttpResponse> call(Worker& worker, Result<ClientJob> job);

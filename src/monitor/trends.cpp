@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration disk_span = 60s;
 constexpr Duration least_disk_span = 5s;
+constexpr Range<Duration> usual_lulls{5s, 60s};
+/// So many triggers are all but sure to bring one, if they come at random.
+constexpr double overdue_triggers = 20;
+constexpr size_t polls_for_rate = 7;
 constexpr std::array run_counts{&RunCounts::accepted, &RunCounts::saved, &RunCounts::incomplete,
                                 &RunCounts::refused, &RunCounts::bytes_fetched};
 
@@ -33,7 +37,14 @@ void add_tallies(Activity& step, TriggerStatus before, const TriggerStatus& afte
     step.module_triggers.push_back(rise(before.modules[i].triggers, after.modules[i].triggers));
     step.module_bytes.push_back(rise(before.modules[i].bytes, after.modules[i].bytes));
   }
-  step.dead = std::min(step.length, rise(before.dead_time, after.dead_time));
+  before.refusals.resize(after.refusals.size());
+  for (size_t i = 0; i < std::min(after.refusals.size(), refusal_reasons); ++i) {
+    step.refusals.push_back(rise(before.refusals[i].decisions, after.refusals[i].decisions));
+  }
+  if (!step.refusals.empty()) {
+    step.counts.refused = std::reduce(step.refusals.begin(), step.refusals.end());
+  }
+  step.dead = step.busy = std::min(step.length, rise(before.dead_time, after.dead_time));
   // The run's own count leaves out the runs before it, whose last triggers may still be saved.
   step.counts.incomplete = std::max(step.counts.incomplete, rise(before.incomplete, after.incomplete));
 }
@@ -46,6 +57,19 @@ bool is_silent(const ClusterStatus& status, const Config& config) {
 }
 
 }  // namespace
+
+std::string refused_metric_for(RefusalReason reason) {
+  return fmt::format("recent_refused_as_{}", name_of(reason));
+}
+
+std::optional<double> find_trend(const ClusterStatus& status, const Config& config, std::string_view name) {
+  for (const Node& monitor : config.nodes_of(Role::monitor)) {
+    if (const std::optional<Report>& report = status.reports.at(monitor.id.value)) {
+      return find_metric(*report, name);
+    }
+  }
+  return std::nullopt;
+}
 
 double wait_limit_seconds(size_t bucket) {
   return std::ldexp(1, static_cast<int>(bucket)) / 1e6;
@@ -63,6 +87,9 @@ void Activity::add(const Activity& later) {
   length += later.length;
   unheard += later.unheard;
   dead += later.dead;
+  busy += later.busy;
+  outage += later.outage;
+  add_each(refusals, later.refusals);
   for (const auto count : run_counts) {
     counts.*count += later.counts.*count;
   }
@@ -93,15 +120,21 @@ std::optional<double> Activity::wait_quantile(double part) const {
 
 void Trends::add(Instant now, const ClusterStatus& status) {
   read_disks(now, status);
+  read_inflow(now, status);
   const std::optional<Instant> before = std::exchange(last_at_, now);
   if (!is_silent(status, config_)) {
     judge_silent_polls(status);
   }
   const bool is_new_leader = status.leader && last_leader_ && last_leader_->epoch != status.trigger->epoch;
+  const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
   Activity step = take_step(now - before.value_or(now), status);
   silent_polls_ = is_silent(status, config_) ? silent_polls_ + 1 : 0;
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
   nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
+  nothing_saved_for_ = is_running && step.counts.saved == 0 ? nothing_saved_for_ + step.length : 0ns;
+  if (is_new_leader && was_running && status.trigger->outage) {
+    step.outage = status.trigger->outage->size();
+  }
   if (before) {
     history_.push_back({now, {step.length, step.counts, step.dead, step.unheard, step.waits}});
   }
@@ -234,6 +267,44 @@ void Trends::read_disks(Instant now, const ClusterStatus& status) {
   }
 }
 
+void Trends::read_inflow(Instant now, const ClusterStatus& status) {
+  double total = all_written_.empty() ? 0 : all_written_.back().second;
+  for (const Node& node : config_.nodes_of(Role::storage)) {
+    const std::optional<Report>& report = status.reports.at(node.id.value);
+    const std::optional<double> written = report ? find_metric(*report, "written_bytes_total") : std::nullopt;
+    const std::optional<double> before = std::exchange(written_[node.index], written);
+    total += before && written ? rise(*before, *written) : 0;
+  }
+  std::erase_if(all_written_, [now](const auto& old) { return old.first < now - disk_span; });
+  all_written_.emplace_back(now, total);
+}
+
+/// A source that was steady is missed after a few seconds. One that is slow, or that has paused twice in the
+/// last minutes as a pulsed beam does, gets longer.
+Duration Trends::longest_usual_lull() const {
+  std::vector<double> rates;  // Before the present lull.
+  std::vector<Duration> lulls{0ns, 0ns};
+  Duration lull{};
+  for (const HistoryPoint& point : history_ | std::views::reverse) {
+    const uint64_t accepted = point.activity.counts.accepted;
+    if (rates.empty() && accepted == 0) {
+      continue;
+    }
+    rates.push_back(point.activity.rate(accepted));
+    if (accepted > 0) {
+      lulls.push_back(std::exchange(lull, 0ns));
+    } else if (point.activity.counts.refused == 0) {
+      lull += point.activity.length - point.activity.dead - point.activity.unheard;
+    }
+  }
+  rates.resize(polls_for_rate);
+  std::ranges::sort(rates);
+  std::ranges::sort(lulls, std::greater());
+  const double least_rate = overdue_triggers / seconds(usual_lulls.end);
+  const Duration by_rate = from_seconds(overdue_triggers / std::max(rates[polls_for_rate / 2], least_rate));
+  return std::clamp(std::max(by_rate, 2 * lulls[1]), usual_lulls.begin, usual_lulls.end);
+}
+
 /// In bytes a second.
 double Trends::growth(const Node& storage) const {
   const std::deque<DiskReading>& readings = disks_[storage.index];
@@ -268,9 +339,27 @@ std::vector<Metric> Trends::metrics() const {
   std::vector<Metric> metrics{
       {std::string(incomplete_metric), static_cast<double>(activity.counts.incomplete)},
       {std::string(refused_metric), static_cast<double>(activity.counts.refused)},
-      {std::string(unaccepted_metric), seconds(nothing_accepted_for_)}};
+      {std::string(unaccepted_metric), seconds(nothing_accepted_for_)},
+      {std::string(usual_lull_metric), seconds(longest_usual_lull())},
+      {std::string(unsaved_metric), seconds(nothing_saved_for_)},
+      {std::string(accepted_metric), static_cast<double>(activity.counts.accepted)},
+      {std::string(saved_rate_metric), activity.rate(activity.counts.saved)},
+      {std::string(outage_metric), seconds(activity.outage)}};
+  for (size_t reason = 0; reason < activity.refusals.size(); ++reason) {
+    metrics.push_back({refused_metric_for(static_cast<RefusalReason>(reason)),
+                       static_cast<double>(activity.refusals[reason])});
+  }
+  if (const Duration span =
+          all_written_.empty() ? 0ns : all_written_.back().first - all_written_.front().first;
+      span >= least_disk_span) {
+    // Everything is written twice.
+    metrics.push_back({std::string(inflow_metric),
+                       (all_written_.back().second - all_written_.front().second) / 2 / seconds(span)});
+  }
   if (const std::optional<double> dead = activity.dead_ratio()) {
     metrics.push_back({std::string(dead_ratio_metric), *dead});
+    metrics.push_back({std::string(busy_ratio_metric),
+                       seconds(activity.busy) / seconds(activity.length - activity.unheard)});
   }
   if (const std::optional<double> wait = activity.wait_quantile(0.99)) {
     metrics.push_back({std::string(wait_p99_metric), *wait});

@@ -22,7 +22,22 @@ inline constexpr std::string_view incomplete_metric = "recent_incomplete_records
 inline constexpr std::string_view wait_p99_metric = "recent_wait_p99_seconds";
 inline constexpr std::string_view refused_metric = "recent_refused_decisions";
 inline constexpr std::string_view unaccepted_metric = "nothing_accepted_seconds";
+inline constexpr std::string_view usual_lull_metric = "longest_usual_lull_seconds";
+inline constexpr std::string_view unsaved_metric = "nothing_saved_seconds";
+inline constexpr std::string_view busy_ratio_metric = "recent_busy_ratio";
+inline constexpr std::string_view outage_metric = "recent_takeover_seconds";
+inline constexpr std::string_view accepted_metric = "recent_accepted_triggers";
+inline constexpr std::string_view saved_rate_metric = "recent_saved_hertz";
+inline constexpr std::string_view inflow_metric = "saved_bytes_per_second";
+inline constexpr std::string_view starting_metric = "cluster_starting";
 inline constexpr std::string_view until_full_metric = "until_full_seconds";
+std::string refused_metric_for(RefusalReason reason);
+inline constexpr size_t refusal_reasons = static_cast<size_t>(last_of(RefusalReason{})) + 1;
+/// Since the node's start. Trigger, etcd and readout nodes report it too.
+inline constexpr std::string_view age_metric = "age_seconds";
+
+/// Nothing if the monitor node has not answered, or has no such figure.
+std::optional<double> find_trend(const ClusterStatus& status, const Config& config, std::string_view name);
 
 /// The waits counted in this place of TriggerStatus::waits were shorter than this.
 double wait_limit_seconds(size_t bucket);
@@ -40,6 +55,9 @@ struct Activity {
   std::vector<uint64_t> waits;
   std::vector<uint64_t> module_triggers;
   std::vector<uint64_t> module_bytes;
+  std::vector<uint64_t> refusals;  ///< By reason, also outside runs.
+  Duration busy{};                 ///< The part of `dead` in which there was a leader.
+  Duration outage{};  ///< For which nobody had led a running run, as the leaders that took over say.
 
   void add(const Activity& later);
   /// Per second.
@@ -81,6 +99,8 @@ class Trends {
   RunCounts take_counts(const LogState& state, bool is_leaders);
   void take_tallies(Activity& step, const TriggerStatus& leader);
   void read_disks(Instant now, const ClusterStatus& status);
+  void read_inflow(Instant now, const ClusterStatus& status);
+  Duration longest_usual_lull() const;
   double growth(const Node& storage) const;
 
   const Config& config_;
@@ -90,6 +110,10 @@ class Trends {
   std::optional<Epoch> unheard_epoch_;  ///< If the last poll did not hear the leader.
   int64_t silent_polls_ = 0;            ///< The latest ones, which too few trigger nodes have answered.
   Duration nothing_accepted_for_{};     ///< In a running run.
+  Duration nothing_saved_for_{};        ///< Likewise.
+  std::vector<std::optional<double>> written_{config_.nodes_of(Role::storage).size()};
+  /// The bytes that all storage nodes have written, at each poll of the last minute.
+  std::deque<std::pair<Instant, double>> all_written_;
   std::deque<HistoryPoint> history_;
   std::deque<Activity> recent_;
   std::vector<std::deque<DiskReading>> disks_{config_.nodes_of(Role::storage).size()};

@@ -242,6 +242,7 @@ class ReadoutNode final : public Machine {
       }
     }
     report.metrics = counters();
+    report.metrics.push_back({"age_seconds", seconds(world_.now() - born_at_)});
     report.metrics.push_back({"stalled_links", static_cast<double>(stalled.size())});
     report.metrics.push_back({"wrong_clock_links", static_cast<double>(wrong_clocks)});
     report.metrics.push_back({"has_claims", claims_.oldest() ? 1.0 : 0.0});
@@ -292,6 +293,7 @@ class ReadoutNode final : public Machine {
   }
 
   World& world_;
+  Instant born_at_ = world_.now();
   const Config& config_;
   std::function<bool()> is_warm_;
   int64_t hold_slots_;

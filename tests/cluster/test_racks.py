@@ -72,7 +72,7 @@ def test_every_record_reads_without_the_leaders_rack(running, fault):
     def has_one_alarm():
         status = cluster.status()
         silent = {kind for kind in status["alarm_kinds"] if kind.endswith("_silent")}
-        return silent == {"rack_silent"} and sum(f"rack {rack}" in text for text in status["alarms"]) == 1
+        return silent == {"rack_silent"} and [f"rack {rack}" in text for text in status["alarms"]] == [True]
 
     eventually(has_one_alarm, "one alarm for the rack")
 

@@ -25,8 +25,23 @@ def test_the_advice_for_a_frozen_storage_node_does_not_conflict(cluster):
     cluster.pause("storage-0")
 
     def advice_of_both_alarms():
-        advice = {alarm["kind"]: alarm["advice"] for alarm in site.get("overview")["alarms"]}
-        return {"node_silent", "single_copies"} <= advice.keys() and " ".join(advice.values())
+        alarms = site.get("overview")["alarms"]
+        kinds = {one["kind"] for alarm in alarms for one in [alarm, *alarm["related"]]}
+        return len(alarms) == 1 and {"node_silent", "single_copies"} <= kinds and alarms[0]["advice"]
 
-    advice = eventually(advice_of_both_alarms, "both alarms")
+    advice = eventually(advice_of_both_alarms, "one alarm for both")
     assert "Restart the node" in advice and "Stop no storage node that answers" in advice
+
+
+def test_a_frozen_leader_has_one_alarm_which_blames_no_rate(cluster):
+    Site(cluster)
+    leader = cluster.leader()
+
+    def status_after_takeover():
+        status = cluster.status()
+        return status["leader"] and "leader_changed" in status["alarm_kinds"] and status
+
+    with cluster.load(rate_hz=100, reader=False):
+        cluster.pause(leader)
+        (alarm,) = eventually(status_after_takeover, "the takeover")["alarm_details"]
+    assert alarm["kind"] == "node_silent" and leader in alarm["advice"] and "rate" not in alarm["advice"]

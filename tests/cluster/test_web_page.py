@@ -101,3 +101,80 @@ def test_a_record_is_drawn_with_its_gaps_and_can_be_zoomed(running, browser):
     eventually(browser.find("#whole").is_displayed, "a zoom")
     ActionChains(browser).move_to_element(browser.find("#record-title")).perform()
     browser.wait_for("#record-cursor", "of 10,000 samples")
+
+
+def is_in_view(browser, selector):
+    script = """
+        const found = document.querySelector(arguments[0]), box = found.getBoundingClientRect();
+        return scrollY > 0 && found.contains(document.elementFromPoint(box.left + 9, box.top + 9));
+    """
+    return browser.execute_script(script, selector)
+
+
+def test_the_page_reassures_only_while_records_are_saved(cluster, browser):
+    def warns_that(words):
+        browser.wait_for("#recording", words)
+        assert "No alarms" not in browser.find("body").text and not browser.texts("#top .recording")
+
+    browser.get(Site(cluster).url)
+    with cluster.load(rate_hz=50, reader=False):
+        browser.wait_for("#recording.recording", "No alarms")
+        eventually(lambda: cluster.status()["saved"] > 250, "a steady source")
+    warns_that("Nothing recorded")
+    browser.wait_for("#alarms", "trigger source", cluster.allow(10))
+
+    cluster.submit(decision("timely"), *(decision(str(n), now() - 100_000 * MS) for n in range(2000)))
+    browser.wait_for("#alarms .critical", "2000 too_late")
+    browser.wait_for("#figures .refused", "2,000 too_late")
+    warns_that("were refused")
+    cluster.pluck("run", "pause")
+    warns_that("run 1 is paused")
+    cluster.stop_run()
+    warns_that("run 1 is stopped")
+    browser.wait_for("#history", "run 1 was paused")
+    browser.wait_for("#history", "no valid decision has come")
+
+
+def test_stop_says_what_it_waits_for_and_alarms_stay_in_view(cluster, browser):
+    browser.set_window_size(1400, 800)
+    browser.get(Site(cluster).url)
+    resume = cluster.pause(*cluster.names("builder"))
+    cluster.client().feed(decision("waits"))
+    eventually(lambda: cluster.status()["accepted"] == 1, "the trigger")
+    browser.press("#stop")
+    browser.switch_to.alert.accept()
+    browser.wait_for("#control-progress", "not saved yet: 1")
+    browser.wait_for("#alarms", "builder-0")
+    browser.execute_script("scrollTo(0, document.body.scrollHeight)")
+    assert is_in_view(browser, "#alarms li")
+    resume()
+    eventually(lambda: browser.texts("#control-progress") == [""], "the stop")
+    cluster.pause("monitor-0")
+    browser.wait_for("#connection", "out of date")
+    assert is_in_view(browser, "#connection") and not browser.find("#recording").is_displayed()
+
+
+def test_searches_span_the_runs_and_take_what_the_page_shows(cluster, browser):
+    early = now()
+    cluster.submit(decision("first", early, modules=[0]))
+    cluster.runs.append(int(cluster.pluck("run", "roll", "--comment", "<b id=made>cosmics</b>").stdout))
+    cluster.submit(decision("late", early, modules=[1]), decision("other", modules=[1]))
+    cluster.pluck("exclude", "--link", 0, "--module", 2)
+    browser.get(Site(cluster).url)
+    browser.wait_for("#search-state", "3 found in all runs")
+    shown = browser.texts("#results .time")[-1]
+    browser.search(**{"from": shown, "to": shown})
+    browser.wait_for("#search-state", "2 found in all runs")
+    assert browser.texts("#results td:first-child") == ["2 / 1", "1 / 1"]
+
+    browser.wait_for("#runs", "<b id=made>cosmics</b>")
+    browser.find("#runs tr:last-child td").click()
+    browser.wait_for("#search-state", "1 found in run 1")
+    browser.execute_script("scrollTo(0, 0)")
+    browser.find("#modules button:nth-child(2)").click()
+    browser.wait_for("#search-state", "2 found in all runs")
+    assert browser.texts("#results td:nth-child(3)") == ["other", "late"]
+    browser.wait_for("#modules .excluded", "2")
+    assert browser.texts("#modules .excluded") == ["2"] and browser.texts("#modules .partly-excluded") == [
+        "0"
+    ]

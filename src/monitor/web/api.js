@@ -58,6 +58,22 @@ export function findRecords(filters, signal) {
 }
 
 /**
+ * @param {number} most
+ * @returns {Promise<{entries: HistoryEntry[], all: number}>} The newest first.
+ */
+export function getHistory(most) {
+  return call('history', {most});
+}
+
+/**
+ * @param {number} last
+ * @returns {Promise<{runs: RunSummary[], first: number}>} From that run back to `first`.
+ */
+export function getRuns(last) {
+  return call('runs', {last});
+}
+
+/**
  * @param {SavedRecord} record
  * @param {View|null} view
  * @param {{rows: number, columns: number}} size

@@ -1,6 +1,7 @@
 // The state of the run, and the buttons that change it.
 import {controlRun, messageOf} from './api.js';
 import {find, part, setText} from './dom.js';
+import {count} from './format.js';
 
 /** The phases in which each button works. */
 const actions = {
@@ -14,13 +15,26 @@ const resultShownMs = 15000;
 
 /** @type {Run|null} */
 let shownRun = null;
-let isWaiting = false;
+/** The command that awaits its answer. */
+let underWay = '';
 let resultTimer = 0;
 
 function enableButtons() {
   for (const [action, phases] of Object.entries(actions)) {
-    find(action, HTMLButtonElement).disabled = isWaiting || !shownRun || !phases.includes(shownRun.phase);
+    find(action, HTMLButtonElement).disabled =
+        underWay !== '' || !shownRun || !phases.includes(shownRun.phase);
   }
+}
+
+function showProgress() {
+  let text = underWay && `Asking the leader to ${underWay} the run…`;
+  if (shownRun && shownRun.phase === 'stopping') {
+    const unsaved = shownRun.accepted - shownRun.saved;
+    const awaited = unsaved > 0 ? `Accepted triggers that are not saved yet: ${count(unsaved)}.` :
+                                  'It waits for the links to report up to its end.';
+    text = `Stopping run ${shownRun.number}… ${awaited}`;
+  }
+  setText('control-progress', text);
 }
 
 /** @param {string} text */
@@ -36,15 +50,16 @@ async function press(action) {
   if (!run || (action === 'stop' && !confirm(`Stop run ${run.number}? It cannot be resumed.`))) {
     return;
   }
-  isWaiting = true;
+  underWay = action;
   enableButtons();
+  showProgress();
   showResult('');
   try {
     await controlRun(action, action === 'start' ? run.next : run.number);
   } catch (error) {
     showResult(`Could not ${action} the run: ${messageOf(error)}`);
   }
-  isWaiting = false;
+  underWay = '';
 }
 
 /** @param {Overview} overview */
@@ -60,6 +75,7 @@ export function showRun({run, leader, is_leader_unheard: isLeaderUnheard}) {
           isLeaderUnheard ? 'its leader is not heard' :
                             'no leader');
   enableButtons();
+  showProgress();
 }
 
 for (const action of Object.keys(actions)) {

@@ -60,6 +60,19 @@ export function element(tag, className, ...children) {
 }
 
 /**
+ * A row of a table that can be picked, with the mouse or the keyboard.
+ * @param {Element[]} cells
+ * @param {() => void} onPick
+ */
+export function pickableRow(cells, onPick) {
+  const row = element('tr', '', ...cells);
+  row.tabIndex = 0;
+  row.addEventListener('click', onPick);
+  row.addEventListener('keydown', (event) => event.key === 'Enter' && onPick());
+  return row;
+}
+
+/**
  * @param {string} tag
  * @param {Record<string, string|number>} attributes
  * @param {string} text

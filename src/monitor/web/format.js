@@ -62,6 +62,11 @@ export function utc(time) {
   return `${second}.${time.padStart(9, '0').slice(-9)}Z`;
 }
 
+/** @param {DetectorTime} time */
+export function utcSecond(time) {
+  return `${utc(time).slice(0, 19)}Z`;
+}
+
 /**
  * @param {DetectorTime} from
  * @param {DetectorTime} to Within days of `from`, so that the difference fits a number.

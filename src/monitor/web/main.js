@@ -4,13 +4,18 @@ import {showCharts} from './charts.js';
 import {rampGradient} from './colours.js';
 import {showRun} from './controls.js';
 import {find, part, setText} from './dom.js';
+import {followHistory} from './history.js';
 import {showModules} from './modules.js';
 import {showDisks, showNodes} from './nodes.js';
+import {followRuns} from './runs.js';
 import {followRun} from './search.js';
 import {showAlarms, showFigures} from './summary.js';
 
 const refreshMs = 1000;
-const views = [showRun, showAlarms, showFigures, showCharts, showModules, showNodes, showDisks, followRun];
+const views = [
+  showRun, showAlarms, showFigures, showCharts, showModules, showNodes, showDisks, followRun, followRuns,
+  followHistory
+];
 
 /** @param {boolean} signedIn */
 function showSignedIn(signedIn) {
@@ -56,5 +61,8 @@ part('sign-in').addEventListener('submit', async (event) => {
 });
 window.addEventListener('hashchange', takeTokenFromAddress);
 document.documentElement.style.setProperty('--ramp', rampGradient);
+new ResizeObserver(() => {
+  document.documentElement.style.scrollPaddingTop = `${part('top').offsetHeight}px`;
+}).observe(part('top'));
 takeTokenFromAddress();
 refresh();

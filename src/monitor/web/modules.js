@@ -2,7 +2,7 @@
 import {css, rampColour} from './colours.js';
 import {element, find, part, setText} from './dom.js';
 import {bytes, duration, percent, rate, roundUp} from './format.js';
-import {searchModule} from './search.js';
+import {searchOnly} from './search.js';
 
 /**
  * @typedef {object} Measure
@@ -19,6 +19,7 @@ const measures = {
   hold: {of: (module) => module.hold_used, text: percent, scale: () => [0, 1]},
 };
 
+const mostLargeCells = 250;
 const map = part('modules');
 const choice = find('module-measure', HTMLSelectElement);
 /** @type {HTMLElement[]} */
@@ -29,7 +30,7 @@ let pointedAt = -1;
 
 function describe() {
   const module = shown && shown.modules[pointedAt];
-  if (!module) {
+  if (!shown || !module) {
     const isKnown = shown && shown.modules.length > 0;
     setText(
         'module-detail',
@@ -39,6 +40,8 @@ function describe() {
   }
   const facts = [
     module.state,
+    ...(module.excluded_links > 0 ? [`${module.excluded_links} of ${shown.links_per_module} links excluded`] :
+                                    []),
     rate(module.triggers_hz),
     measures.bytes.text(module.bytes_per_s),
     `buffer margin ${duration(module.margin_s)}`,
@@ -56,7 +59,7 @@ function point(number) {
 function addCell() {
   const number = cells.length;
   const cell = element('button', '', String(number));
-  cell.addEventListener('click', () => searchModule(number));
+  cell.addEventListener('click', () => searchOnly('module', number));
   cell.addEventListener('pointerenter', () => point(number));
   cell.addEventListener('focus', () => point(number));
   cells.push(cell);
@@ -73,12 +76,15 @@ export function showModules(overview) {
   while (cells.length < modules.length) {
     addCell();
   }
+  map.classList.toggle('many', cells.length > mostLargeCells);
   cells.forEach((cell, number) => {
     const module = modules[number];
     const isLive = module && module.state === 'live';
     // The square root keeps one hot module from hiding the differences between the others.
     const level = isLive ? Math.sqrt(Math.max(0, (measure.of(module) - low) / (high - low))) : 0;
     cell.className = module ? module.state : '';
+    cell.classList.toggle(
+        'partly-excluded', Boolean(module) && module.excluded_links > 0 && module.state !== 'excluded');
     cell.style.background = isLive ? css(rampColour(0.08 + 0.92 * level)) : '';
     cell.style.color = level > 0.5 ? 'var(--page)' : '';
   });

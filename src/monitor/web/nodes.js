@@ -45,6 +45,10 @@ function describeCopies(single) {
 
 /** @param {Overview} overview */
 export function showDisks({disks, single_copy_blobs: single}) {
-  setChildren(part('disks'), disks.map(diskRow));
+  /** @param {Disk} disk */
+  const room = ({stored_bytes: stored, free_bytes: free}) =>
+      stored === null || free === null ? -1 : Math.round(100 * free / (stored + free || 1));
+  // Few are in view, so those that need a look come first.
+  setChildren(part('disks'), [...disks].sort((a, b) => room(a) - room(b)).map(diskRow));
   setText('copies', describeCopies(single));
 }

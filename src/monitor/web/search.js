@@ -1,7 +1,7 @@
 // Finding records. An answer that a later search has overtaken is dropped.
 import {findRecords, messageOf} from './api.js';
 import {showNoRecord, showRecord} from './display.js';
-import {element, find, part, setText} from './dom.js';
+import {element, find, part, pickableRow, setText} from './dom.js';
 import {count, runsOf, utc} from './format.js';
 
 const leastFollowPauseMs = 2000;
@@ -10,8 +10,6 @@ const followPauseFactor = 10;
 const form = find('search', HTMLFormElement);
 const follow = find('follow', HTMLInputElement);
 
-/** @type {number|null} Null while it is not known. */
-let latestRun = null;
 let searches = 0;
 /** A browser has few connections to one server, and the overview needs one of them. */
 let underWay = new AbortController();
@@ -23,7 +21,7 @@ let older = {};
 /** Keys and types are taken as they are, spaces included. */
 function filtersOfForm() {
   /** @type {Record<string, string|number>} */
-  const filters = latestRun === null ? {} : {run: latestRun};
+  const filters = {};
   new FormData(form).forEach((value, name) => {
     const text = name === 'key' || name === 'type' ? String(value) : String(value).trim();
     if (text !== '') {
@@ -46,26 +44,28 @@ function choose(row, record) {
 
 /** @param {SavedRecord} record */
 function rowOf(record) {
-  const {trigger, t, key, type, modules, complete} = record;
-  const texts = [String(trigger), utc(t).slice(11, 26), key, type, runsOf(modules), complete ? '' : 'gaps'];
-  const row = element('tr', '', ...texts.map((text) => element('td', '', text)));
-  row.tabIndex = 0;
-  row.addEventListener('click', () => {
+  const {run, trigger, t, key, type, modules, complete} = record;
+  const cells = [
+    element('td', '', `${run} / ${trigger}`), element('td', 'time', utc(t)),
+    ...[key, type, runsOf(modules)].map((text) => element('td', '', text)),
+    element('td', 'warning', complete ? '' : 'gaps')
+  ];
+  const row = pickableRow(cells, () => {
     follow.checked = false;
     choose(row, record);
   });
-  row.addEventListener('keydown', (event) => event.key === 'Enter' && row.click());
   return row;
 }
 
 /**
  * @param {SearchResult} result
- * @param {string|number} run
+ * @param {string|number|undefined} run
  */
-function summarise({records, before, lost}, run) {
+function summarise({records, before, before_run: lastRun, lost}, run) {
   const found = records.length === 0 ? 'No record found' : `${records.length} found`;
-  const reach = before === null ? '' : `, back to trigger ${count(before)}`;
-  return `${found} in run ${run}${reach}.${lost && ` Lost from storage: ${lost}.`}`;
+  const whole = run ? ` in run ${run}` : ' in all runs';
+  const reach = before === null ? whole : `, back to trigger ${count(before)} of run ${lastRun}`;
+  return `${found}${reach}.${lost && ` But ${lost}.`}`;
 }
 
 /** @param {Record<string, string|number>} filters */
@@ -76,15 +76,13 @@ async function search(filters) {
   underWay.abort();
   underWay = new AbortController();
   /** @type {SearchResult} */
-  let result = {records: [], before: null, lost: ''};
-  let summary = filters.run === 0 ? 'No run has been started.' : 'The latest run is not known.';
-  if (filters.run) {
-    try {
-      result = await findRecords(filters, underWay.signal);
-      summary = summarise(result, filters.run);
-    } catch (error) {
-      summary = `The search failed: ${messageOf(error)}`;
-    }
+  let result = {records: [], before: null, before_run: null, lost: ''};
+  let summary;
+  try {
+    result = await findRecords(filters, underWay.signal);
+    summary = summarise(result, filters.run);
+  } catch (error) {
+    summary = `The search failed: ${messageOf(error)}`;
   }
   if (serial !== searches) {
     return;
@@ -93,7 +91,7 @@ async function search(filters) {
   part('results').replaceChildren(...rows);
   setText('search-state', summary);
   part('older').hidden = result.before === null;
-  older = {...filters, before: result.before || 1};
+  older = {...filters, before: result.before || 1, before_run: result.before_run || 1};
   if (rows.length > 0) {
     await choose(rows[0], result.records[0]);
   } else {
@@ -110,10 +108,15 @@ function searchByHand(filters) {
   search(filters);
 }
 
-/** @param {number} module */
-export function searchModule(module) {
-  find('search-module', HTMLInputElement).value = String(module);
-  form.scrollIntoView({behavior: 'smooth'});
+/**
+ * Starts afresh, with this filter alone.
+ * @param {'module'|'run'} name
+ * @param {number} value
+ */
+export function searchOnly(name, value) {
+  form.reset();
+  find(`search-${name}`, HTMLInputElement).value = String(value);
+  part('records-card').scrollIntoView();
   searchByHand(filtersOfForm());
 }
 
@@ -122,9 +125,8 @@ export function searchModule(module) {
  * @param {Overview} overview
  */
 export function followRun({run}) {
-  latestRun = run ? run.number : latestRun;
   const isDue = follow.checked && !document.hidden && performance.now() > followAt;
-  if (run && run.saved > 0 && !isSearching && (searches === 0 || isDue)) {
+  if (run && (run.saved > 0 || run.number > 1) && !isSearching && (searches === 0 || isDue)) {
     search(filtersOfForm());
   }
 }

@@ -1,29 +1,62 @@
 // What is seen first: the alarms and the headline figures.
-import {element, part, setChildren} from './dom.js';
+import {element, part, setChildren, setText} from './dom.js';
 import {bytes, count, duration, percent, rate} from './format.js';
 
 const unknown = '–';
 
-/** @param {Overview} overview */
-export function showAlarms({alarms}) {
-  const items = alarms.map(
-      ({kind, severity, text, advice}) => element(
-          'li', severity, element('strong', '', severity), element('span', '', text),
-          element('span', 'quiet', advice), element('code', '', kind)));
-  setChildren(part('alarms'), items.length > 0 ? items : [element('li', 'ready', 'No alarms')]);
-  document.title = alarms.length > 0 ? `(${alarms.length}) Pluck` : 'Pluck';
+/**
+ * What is between backticks is a command.
+ * @param {string} className
+ * @param {string} text
+ */
+function line(className, text) {
+  return element(
+      'p', className, ...text.split('`').map((piece, i) => i % 2 === 1 ? element('code', '', piece) : piece));
+}
+
+/** @param {Alarm[]} alike They have the same kind and advice. */
+function alarmBox(alike) {
+  const [{kind, severity, advice}] = alike;
+  const related = alike.flatMap((alarm) => alarm.related.map(({text}) => text));
+  const lines = [...alike.map(({text}) => line('', text)), line('advice', advice)];
+  if (related.length > 0) {
+    lines.push(line('quiet', `Also: ${related.join(' · ')}`));
+  }
+  return element(
+      'li', severity, element('strong', '', severity), element('div', '', ...lines),
+      element('code', '', kind));
+}
+
+/**
+ * The only green is for a cluster that records, and has no alarm.
+ * @param {Overview} overview
+ */
+export function showAlarms({alarms, recording}) {
+  /** @type {Map<string, Alarm[]>} */
+  const boxes = new Map();
+  for (const alarm of alarms) {
+    const key = alarm.kind + alarm.advice;
+    boxes.set(key, [...boxes.get(key) || [], alarm]);
+  }
+  setChildren(part('alarms'), [...boxes.values()].map(alarmBox));
+  const isRecording = recording.state === 'recording';
+  const remark = boxes.size > 0 ? ', with alarms' : '. No alarms.';
+  setText('recording', recording.text + (isRecording ? remark : ''));
+  part('recording').className = isRecording && boxes.size > 0 ? 'warning' : recording.state;
+  document.title = `${boxes.size > 0 ? `(${boxes.size}) ` : ''}${
+      isRecording ? '' : `${recording.text.split(':')[0]} · `}Pluck`;
 }
 
 /**
  * @param {string} name
  * @param {string} value
- * @param {string} detail
+ * @param {string} detail Each of its lines gets one on the page.
  * @param {string} tone
  */
 function figure(name, value, detail, tone = '') {
   return element(
       'div', `card ${tone}`, element('dt', '', name), element('dd', 'value', value),
-      element('dd', 'quiet', detail));
+      ...detail.split('\n').map((text) => element('dd', 'quiet', text)));
 }
 
 /** @param {number|null} limit */
@@ -67,15 +100,18 @@ function archiveFigures(archive) {
 }
 
 /** @param {Overview} overview */
-export function showFigures({run, leader, recent, history, disks, archive}) {
+export function showFigures({run, leader, recent, history, disks, archive, refusals}) {
   const now = history[history.length - 1] || recent;
   /** @param {'accepted'|'saved'|'refused'} name */
   const total = (name) => run ? `${count(run[name])} in this run` : '';
   const gaps = run && run.incomplete > 0 ? `, ${count(run.incomplete)} with gaps` : '';
+  const reasons = refusals.map((one) => `${count(one.count)} ${one.reason} in 10 s`);
   setChildren(part('figures'), [
     figure('Accepted', rate(now.accepted_hz), total('accepted'), 'accepted'),
     figure('Saved', rate(now.saved_hz), total('saved') + gaps, 'saved'),
-    figure('Refused', rate(now.refused_hz), total('refused'), now.refused_hz > 0 ? 'refused' : ''),
+    figure(
+        'Refused', rate(now.refused_hz), [...reasons, total('refused')].join('\n'),
+        reasons.length > 0 ? 'refused' : ''),
     waitFigure(recent),
     deadTimeFigure(recent, leader),
     figure(

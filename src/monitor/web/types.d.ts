@@ -33,6 +33,7 @@ interface Run {
 
 interface ModuleStatus {
   state: 'live'|'busy'|'stalled'|'unreachable'|'excluded';
+  excluded_links: number;
   triggers_hz: number;
   bytes_per_s: number;
   margin_s: number;
@@ -46,13 +47,48 @@ interface Disk {
   until_full_s: number|null;
 }
 
+interface Alarm {
+  kind: string;
+  severity: string;
+  text: string;
+  advice: string;
+  related: Array<{kind: string, text: string}>;
+}
+
+interface HistoryEntry {
+  kind: string;
+  /** Empty unless it is an alarm. */
+  severity: string;
+  text: string;
+  raised: DetectorTime;
+  /** Null while it lasts. */
+  length_s: number|null;
+  times: number;
+}
+
+interface RunSummary {
+  run: number;
+  phase: Run['phase']|null;
+  started_at: DetectorTime|null;
+  stopped_at: DetectorTime|null;
+  saved: number|null;
+  incomplete: number|null;
+  samples: string;
+  comment: string;
+  lacks: string;
+}
+
 interface Overview {
+  recording: {state: string, text: string};
+  refusals: Array<{reason: string, count: number, detail: string}>;
+  logbook_changes: number;
+  links_per_module: number;
   steady_ms: number;
   buffer_s: number;
   run: Run|null;
   leader: {name: string, backlog_bytes: number, dead_s: number}|null;
   is_leader_unheard: boolean;
-  alarms: Array<{kind: string, severity: string, text: string, advice: string}>;
+  alarms: Alarm[];
   recent: Recent;
   history: Array<Rates&{age_s: number}>;
   modules: ModuleStatus[];
@@ -77,7 +113,8 @@ interface SavedRecord {
 interface SearchResult {
   records: SavedRecord[];
   before: number|null;
-  /** What no storage node has any more, in words, or nothing. */
+  before_run: number|null;
+  /** What could not be searched, in words, or nothing. */
   lost: string;
 }
 

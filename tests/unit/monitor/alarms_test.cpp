@@ -1,7 +1,11 @@
 #include "monitor/alarms.h"
 
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
 #include "healthy_cluster.h"
 #include "monitor/metrics.h"
+#include "monitor/recording.h"
 #include "monitor/trends.h"
 
 namespace pluck {
@@ -20,12 +24,33 @@ class Alarms : public HealthyCluster {
     std::vector<std::string> lines;
     for (const Alarm& alarm : find_alarms(status, config)) {
       lines.push_back(fmt::format("{} {}", alarm.kind->name, alarm.text));
+      for (const Alarm& related : alarm.related) {
+        lines.back() += fmt::format(" +{}", related.kind->name);
+      }
+      EXPECT_NE(alarm.advice, "");
     }
     return lines;
   }
 
   void set_trend(std::string_view name, double value) {
-    report_of("monitor-0")->metrics = {{std::string(name), value}};
+    std::vector<Metric>& metrics = report_of("monitor-0")->metrics;
+    metrics.insert(metrics.begin(), {std::string(name), value});
+  }
+
+  void refuse(RefusalReason reason, double count) {
+    leader().refusals.resize(refusal_reasons, {1, "the detail"});
+    set_trend(refused_metric_for(reason), count);
+  }
+
+  std::string advice() const { return find_alarms(status, config).at(0).advice; }
+  std::string_view recording() const { return name_of(find_recording(status, config).state); }
+
+  void add_archiver() {
+    config.archive.dirs = {"/a", "/b"};
+    config.nodes.push_back({.id = NodeId{static_cast<uint32_t>(config.nodes.size())},
+                            .role = Role::archiver,
+                            .name = "archiver-0"});
+    status.reports.emplace_back(Report{.ready = true, .clock = status.during.begin, .metrics = {{"fit", 1}}});
   }
 };
 
@@ -51,11 +76,7 @@ TEST_F(Alarms, ASilentRackHasOneInPlaceOfItsNodes) {
 }
 
 TEST_F(Alarms, DisksFillOnlyOnceTheArchiveFallsBehind) {
-  config.archive.dirs = {"/a", "/b"};
-  config.nodes.push_back({.id = NodeId{static_cast<uint32_t>(config.nodes.size())},
-                          .role = Role::archiver,
-                          .name = "archiver-0"});
-  status.reports.emplace_back(Report{.ready = true, .clock = status.during.begin, .metrics = {{"fit", 1}}});
+  add_archiver();
   set_trend(until_full_metric, 30);
   std::vector<LoggedVolume>& waiting = leader().state.value().volumes.waiting;
   const LoggedVolume cut{
@@ -63,8 +84,100 @@ TEST_F(Alarms, DisksFillOnlyOnceTheArchiveFallsBehind) {
   waiting.assign(2, cut);
   EXPECT_THAT(alarms(), IsEmpty());
   waiting.assign(4, cut);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("archive_behind", "2.0 MB of the last 9 s wait +disk_filling")));
+}
+
+TEST_F(Alarms, AFolderOfTheArchiveWarnsAnHourBeforeItIsFull) {
+  add_archiver();
+  report_of("archiver-0")->metrics.push_back({"free_bytes", 3e9});
+  set_trend(inflow_metric, 0.5e6);
+  EXPECT_THAT(alarms(), IsEmpty());
+  set_trend(inflow_metric, 1e6);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("archive_filling", "within 50 min")));
+}
+
+TEST_F(Alarms, AFrozenLeaderHasOneWhichSaysHowToRestartIt) {
+  report_of("trigger-1").reset();
+  set_trend(outage_metric, 1.2);
+  set_trend(dead_ratio_metric, 0.12);
+  set_trend(wait_p99_metric, 2);
+  refuse(RefusalReason::busy, 100);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("node_silent", "+triggers_refused +leader_changed +slow_records")));
+  EXPECT_THAT(advice(), AllOf(HasSubstr("`kill -9`"), HasSubstr("trigger-1"), Not(HasSubstr("rate"))));
+  EXPECT_EQ(find_alarms(status, config)[0].severity, Severity::critical);
+}
+
+TEST_F(Alarms, ADeadStandbyDoesNotExplainAnOverload) {
+  report_of("trigger-1").reset();
+  leader().busy = DeadCause::backlog;
+  EXPECT_THAT(alarms(), ElementsAre(alarm("busy", "backlog"), alarm("node_silent", "trigger-1")));
+}
+
+TEST_F(Alarms, ADeadHostHasOneWhichNamesIt) {
+  for (const std::string_view name : {"readout-7", "builder-1", "storage-2"}) {
+    config.nodes[config.find_node(name).value().value].host = "daq7";
+    report_of(name).reset();
+  }
+  status.single_copy_blobs = 9;
+  set_trend(incomplete_metric, 5);
   EXPECT_THAT(alarms(),
-              ElementsAre(alarm("archive_behind", "2.0 MB of the last 9 s"), alarm("disk_filling", "1 min")));
+              ElementsAre(alarm("readout_silent", "+records_incomplete +node_silent +single_copies")));
+  EXPECT_THAT(advice(),
+              AllOf(HasSubstr("host daq7 answers: check its power"), HasSubstr("Stop no storage node")));
+}
+
+TEST_F(Alarms, AStartIsExcusedUntilItIsOverOrARunSuffers) {
+  report_of("etcd-0") = {
+      .clock = status.during.begin, .metrics = {{std::string(age_metric), 2}}, .alarms = {"retire etcd-1"}};
+  report_of("etcd-1").reset();
+  report_of("readout-1").reset();
+  status.leader.reset();
+  EXPECT_THAT(alarms(),
+              ElementsAre(alarm("no_leader", "+node_silent +node_trouble"), StartsWith("readout_silent")));
+  state().phase = RunPhase::stopped;
+  EXPECT_THAT(alarms(), IsEmpty());
+  EXPECT_EQ(recording(), "starting");
+  report_of("storage-0")->alarms = {"its folder is refused"};
+  EXPECT_THAT(alarms(), ElementsAre(StartsWith("storage_trouble")));
+  set_trend(starting_metric, 0);
+  EXPECT_EQ(alarms().size(), 3);
+  set_trend(starting_metric, 1);
+  set_trend(age_metric, seconds(start_allowance));
+  EXPECT_EQ(alarms().size(), 3);
+}
+
+TEST_F(Alarms, RefusalsAreToldByReasonAndThoseOfAPauseAreNoFault) {
+  EXPECT_EQ(recording(), "unknown");
+  set_trend(unsaved_metric, 0);
+  set_trend(saved_rate_metric, 1);
+  set_trend(accepted_metric, 10);
+  refuse(RefusalReason::paused, 5000);
+  EXPECT_EQ(recording(), "recording");
+  EXPECT_THAT(alarms(), IsEmpty());
+  refuse(RefusalReason::too_late, 90);
+  refuse(RefusalReason::invalid, 900);
+  EXPECT_EQ(recording(), "partly");
+  EXPECT_THAT(alarms(),
+              ElementsAre(AllOf(alarm("triggers_refused", "99%"), HasSubstr("900 invalid, 90 too_late"))));
+  EXPECT_THAT(advice(), HasSubstr("the detail"));
+  set_trend(unsaved_metric, 3);
+  EXPECT_EQ(recording(), "nothing");
+}
+
+RC_GTEST_PROP(Causes, NoAlarmIsLostOrMadeMilder, (const std::vector<std::array<uint8_t, 3>>& draws)) {
+  std::vector<Alarm> all;
+  for (const auto [kind, is, explains] : draws) {
+    all.push_back({&alarm_kinds()[kind % alarm_kinds().size()], fmt::to_string(all.size())});
+    all.back().is({static_cast<Symptom>(is % 12)}).explains({static_cast<Symptom>(explains % 12)});
+  }
+  const std::vector<Alarm> causes = one_for_each_cause(all);
+  std::set<std::string> texts;
+  for (const Alarm& cause : causes) {
+    for (const Alarm* one : with_related({&cause, 1})) {
+      RC_ASSERT(texts.insert(one->text).second && cause.severity <= one->kind->severity);
+    }
+  }
+  RC_ASSERT(texts.size() == all.size() && !texts.contains(""));
 }
 
 TEST_F(Alarms, CriticalOnesComeFirst) {
@@ -74,10 +187,9 @@ TEST_F(Alarms, CriticalOnesComeFirst) {
   status.single_copy_blobs = 7;
   status.leader.reset();
   leader().activity = "waiting for etcd";
-  EXPECT_THAT(alarms(), ElementsAre(alarm("no_leader", "waiting for etcd"),
+  EXPECT_THAT(alarms(), ElementsAre(alarm("no_leader", "waiting for etcd) +node_not_ready"),
                                     alarm("storage_trouble", "storage-2: the disk is full"),
-                                    alarm("node_silent", "builder-1"), alarm("node_not_ready", "etcd-0"),
-                                    alarm("single_copies", "7")));
+                                    alarm("node_silent", "builder-1"), alarm("single_copies", "7")));
 }
 
 TEST_F(Alarms, AHostThatStaysSlowIsNamed) {
@@ -88,12 +200,16 @@ TEST_F(Alarms, AHostThatStaysSlowIsNamed) {
 TEST_F(Alarms, ANodeOfAnotherVersionIsNotOnlySilent) {
   report_of("builder-1").reset();
   status.refusal = Error{.message = "cannot talk to builder-1: it speaks version 1"};
-  EXPECT_THAT(alarms(), ElementsAre(alarm("node_silent", "builder-1"), alarm("node_trouble", "version 1")));
+  EXPECT_THAT(alarms(), ElementsAre(alarm("node_trouble", "version 1 +node_silent")));
 }
 
 TEST_F(Alarms, AWholeDetectorInTroubleMakesAFewLines) {
   for (const Node& node : config.nodes_of(Role::readout)) {
-    status.reports[node.id.value]->alarms = {"no data"};
+    status.reports[node.id.value]->alarms = {fmt::format("no data from link {}", node.index)};
+  }
+  EXPECT_THAT(alarms(), ElementsAre(alarm("readout_trouble", "readout-8 and 1491 more")));
+  for (const Node& node : config.nodes_of(Role::readout)) {
+    status.reports[node.id.value]->alarms = {std::string(1 + node.index, 'x')};
   }
   EXPECT_EQ(alarms().size(), 13);
   EXPECT_THAT(alarms().back(), HasSubstr("1488 more"));
@@ -122,8 +238,12 @@ TEST_F(Alarms, TheLeaderTellsOfModulesAndLinks) {
   leader().modules[4].busy = true;
   leader().modules[9].margin = -1ms;
   state().excluded.add({LinkId{30}, LinkId{40}});
-  EXPECT_THAT(alarms(), ElementsAre(alarm("busy", "storage is full"), alarm("modules_busy", "module 4"),
-                                    alarm("buffer_margin", "module 9"), alarm("links_excluded", "30-39")));
+  EXPECT_THAT(alarms(), ElementsAre(alarm("busy", "storage is full +modules_busy +buffer_margin"),
+                                    alarm("links_excluded", "30-39")));
+  leader().busy.reset();
+  EXPECT_THAT(alarms().front(), alarm("modules_busy", "module 4 +buffer_margin"));
+  leader().modules[4].busy = false;
+  EXPECT_THAT(alarms().front(), alarm("buffer_margin", "module 9"));
 }
 
 TEST_F(Alarms, ASlowAnswerIsNotAWrongClock) {
@@ -134,10 +254,12 @@ TEST_F(Alarms, ASlowAnswerIsNotAWrongClock) {
 }
 
 TEST_F(Alarms, ALullIsAWarningSoonerIfAllIsRefused) {
+  set_trend(usual_lull_metric, 60);
   set_trend(unaccepted_metric, 30);
   EXPECT_THAT(alarms(), IsEmpty());
-  report_of("monitor-0")->metrics.push_back({std::string(refused_metric), 1});
+  refuse(RefusalReason::too_late, 1);
   EXPECT_THAT(alarms(), ElementsAre(alarm("nothing_recorded", "all decisions are refused")));
+  refuse(RefusalReason::too_late, 0);
   set_trend(unaccepted_metric, 60);
   EXPECT_THAT(alarms(), ElementsAre(alarm("nothing_recorded", "no valid decision")));
   state().phase = RunPhase::paused;
@@ -146,7 +268,7 @@ TEST_F(Alarms, ALullIsAWarningSoonerIfAllIsRefused) {
 
 TEST_F(Alarms, TrendsRaiseThemOnlyBeyondTheirLimits) {
   for (const auto& [metric, harmless, harmful, kind] :
-       {std::tuple(dead_ratio_metric, 0.005, 0.2, "busy"),
+       {std::tuple(busy_ratio_metric, 0.005, 0.2, "busy"),
         {incomplete_metric, 0, 1, "records_incomplete"},
         {wait_p99_metric, wait_limit_seconds(18), wait_limit_seconds(19), "slow_records"},
         {until_full_metric, 3600, 600, "disk_filling"}}) {
@@ -154,6 +276,7 @@ TEST_F(Alarms, TrendsRaiseThemOnlyBeyondTheirLimits) {
     EXPECT_THAT(alarms(), IsEmpty());
     set_trend(metric, harmful);
     EXPECT_THAT(alarms(), ElementsAre(StartsWith(kind)));
+    set_trend(metric, harmless);
   }
 }
 

@@ -129,6 +129,22 @@ TEST_F(TrendsTest, SlowWaitsAreForgottenAndTheHistoryIsBounded) {
   EXPECT_EQ(trends.history().size(), max_history_points);
 }
 
+TEST_F(TrendsTest, ASteadySourceIsMissedSoonerThanASlowOrPulsedOne) {
+  const auto patience_after = [&](uint64_t rate, int on, int off) {
+    for (int second = 0; second < 300; ++second) {
+      state().counts.accepted += second % (on + off) < on ? rate : 0;
+      poll();
+    }
+    poll();
+    return find_metric({.metrics = trends.metrics()}, usual_lull_metric);
+  };
+  EXPECT_EQ(patience_after(0, 1, 0), 60);
+  EXPECT_EQ(patience_after(1000, 1, 299), 60);
+  EXPECT_EQ(patience_after(200, 1, 0), 5);
+  EXPECT_EQ(patience_after(1, 1, 0), 20);
+  EXPECT_EQ(patience_after(200, 5, 15), 30);
+}
+
 TEST_F(TrendsTest, NodesThatShareADiskFillItTogether) {
   for (Node& node : config.nodes) {
     node.host = "one";
