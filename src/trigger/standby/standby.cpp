@@ -223,7 +223,8 @@ void Standby::claim(const Office& desired) {
   calling_ = true;
   claiming_ = true;
   // A claim whose answer was lost is made again, from this node's own office.
-  if (another_leads() || !office_ || office_->epoch == Epoch{0}) {
+  if (!found_ || another_leads() || !office_ || office_->epoch == Epoch{0}) {
+    found_ = office_.value_or(Office{});
     handed_from_ = office_ && is_chosen_by(*office_) ? std::optional(office_->epoch) : std::nullopt;
   }
   context_.etcd.swap(
@@ -235,7 +236,7 @@ void Standby::claim(const Office& desired) {
             spdlog::info("taking over in epoch {}", desired.epoch);
             mandate_ = {desired, follower_.take_ledger()};
             mandate_->handed_from = handed_from_;
-            mandate_->found = office_.value_or(Office{});
+            mandate_->found = found_.value();
             context_.notes.stop_seeking();
             context_.late_witnesses.take_office(desired.bequest.value_or(Bequest{}).plan);
             mandate_->run_clock = run_clock_after(mandate_->ledger.header);

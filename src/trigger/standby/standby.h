@@ -100,6 +100,7 @@ class Standby {
   Instant next_read_;
   Instant closely_until_ = Instant::min();
   std::optional<Epoch> yielded_;
+  std::optional<Office> found_;
   std::optional<Epoch> handed_from_;  ///< As in Mandate, for the latest claim.
   std::optional<Mandate> mandate_;
   Lifetime lifetime_;
