@@ -28,6 +28,8 @@ A first draft let any silent node explain any delay. Then a standby that had bee
 
 "Lower the trigger rate" came from adding time without a leader to time in which the leader was busy. They are now counted apart.
 
+Looking at real faults showed what the design had missed: effects outlast their cause. When two frozen builders woke, `busy` stood alone for 11 s and advised a lower rate, and a rack's return made eight entries. So the monitor remembers for 15 s what was explained, and those symptoms come under one alarm, `recovering`.
+
 ## A start
 
 A plain grace period would hide a fault in the first seconds of a run. A start is therefore over as soon as any of these holds: the monitor has seen every node at work, a run is open, or a node is 30 s old. The monitor polls every 50 ms until then. Only silence and waiting are excused; a refused folder is not.

@@ -5,6 +5,7 @@
 #include "cli/terminal.h"
 #include "logbook/logbook_calls.h"
 #include "output/json.h"
+#include "output/text.h"
 #include "records/query_text.h"
 
 namespace pluck {

@@ -209,6 +209,7 @@ class EtcdNode final : public Machine {
                   .clock = world_.clock(),
                   .metrics = {{"age_seconds", seconds(world_.now() - node_started_at_)}}};
     if (state_.health == MemberHealth::silent) {
+      report.metrics.push_back({"member_silent", 1});
       report.alarms.emplace_back("its etcd member does not answer");
     } else if (!serves()) {
       for (const uint32_t index : peers_.missing(state_)) {

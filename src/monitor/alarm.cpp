@@ -12,23 +12,31 @@ std::string_view name_of(Severity severity) {
   return severity == Severity::critical ? "critical" : "warning";
 }
 
+Symptoms set_of(std::initializer_list<Symptom> some) {
+  Symptoms set;
+  for (const Symptom symptom : some) {
+    set.set(static_cast<size_t>(symptom));
+  }
+  return set;
+}
+
 Alarm& Alarm::advises(std::string action) {
   advice = std::move(action);
   return *this;
 }
 
 Alarm& Alarm::is(std::initializer_list<Symptom> some) {
-  symptoms.insert(symptoms.end(), some);
+  symptoms |= set_of(some);
   return *this;
 }
 
 Alarm& Alarm::explains(std::initializer_list<Symptom> some) {
-  explained.insert(explained.end(), some);
+  explained |= set_of(some);
   return *this;
 }
 
 bool Alarm::has(Symptom symptom) const {
-  return std::ranges::count(symptoms, symptom) > 0;
+  return (symptoms & set_of({symptom})).any();
 }
 
 std::vector<Alarm> one_for_each_cause(std::vector<Alarm> alarms) {
@@ -37,8 +45,7 @@ std::vector<Alarm> one_for_each_cause(std::vector<Alarm> alarms) {
   std::iota(causes.begin(), causes.end(), 0);
   for (size_t effect = 0; effect < alarms.size(); ++effect) {
     for (size_t other = 0; other < alarms.size() && causes[effect] == effect; ++other) {
-      const auto is_shown = [&](Symptom symptom) { return alarms[effect].has(symptom); };
-      if (const size_t cause = causes[other]; std::ranges::any_of(alarms[other].explained, is_shown)) {
+      if (const size_t cause = causes[other]; (alarms[other].explained & alarms[effect].symptoms).any()) {
         std::ranges::replace(causes, effect, cause);
       }
     }

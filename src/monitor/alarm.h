@@ -1,6 +1,7 @@
 // What an alarm is, and how several that have one cause become one.
 #pragma once
 
+#include <bitset>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,6 +29,7 @@ enum class Symptom : uint8_t {
   leaders_absent,  ///< Those that a leader needs do not.
   storage_absent,  ///< Storage nodes do not.
   readout_host,    ///< A readout host's other nodes do not.
+  unformed,        ///< There is no leader, or there are no two storage nodes.
   waiting,         ///< A node waits for others.
   unreached,       ///< Builders do not reach a readout node.
   takeover,        ///< Nobody led for a moment.
@@ -41,14 +43,17 @@ enum class Symptom : uint8_t {
   unarchived,      ///< Data waits for the archive.
 };
 
+using Symptoms = std::bitset<32>;
+Symptoms set_of(std::initializer_list<Symptom> some);
+
 struct Alarm {
   const AlarmKind* kind = nullptr;
   std::string text;
   std::string advice{kind->advice};
   Severity severity = kind->severity;  ///< The gravest of its own kind and the related ones.
   std::vector<Alarm> related;          ///< They have the same cause, and none related to them.
-  std::vector<Symptom> symptoms;
-  std::vector<Symptom> explained;
+  Symptoms symptoms;
+  Symptoms explained;
 
   Alarm& advises(std::string action);
   Alarm& is(std::initializer_list<Symptom> some);

@@ -61,6 +61,7 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"clock_skew", warning, "Fix time synchronisation on these hosts. `timedatectl` shows its state."},
     {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
     {"links_excluded", warning, "Once they are repaired, run `pluck include --link L`."},
+    {"recovering", warning, "Nothing. What has not passed in 15 s becomes an alarm by itself."},
 });
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "client/spare_storage.h"
 #include "core/wording.h"
 #include "format/link_trouble.h"
+#include "monitor/aftermath.h"
 #include "monitor/archive_lag.h"
 #include "monitor/recording.h"
 #include "monitor/silent_nodes.h"
@@ -32,6 +33,7 @@ constexpr Duration least_time_until_full = 30min;
 constexpr Duration least_time_until_archive_full = 1h;
 constexpr uint64_t most_waiting_volumes = 3;
 constexpr Duration longest_slow_spell = 10s;
+constexpr Duration longest_settling = 5s;
 constexpr Duration clock_tolerance = 500ms;
 
 using enum Symptom;
@@ -72,9 +74,16 @@ class AlarmFinder {
     check_archive();
     check_trends();
     if (is_starting(status_, config_)) {
-      std::erase_if(alarms_, [](const Alarm& alarm) { return alarm.has(silence) || alarm.has(waiting); });
+      std::erase_if(alarms_, [](const Alarm& alarm) {
+        return (alarm.symptoms & set_of({silence, unformed, waiting, unreached})).any();
+      });
     }
-    return one_for_each_cause(std::move(alarms_));
+    allow_for_aftermath();
+    std::vector<Alarm> causes = one_for_each_cause(std::move(alarms_));
+    std::erase_if(causes, [](const Alarm& alarm) {
+      return alarm.kind->name == recovering_kind && alarm.related.empty();
+    });
+    return causes;
   }
 
  private:
@@ -90,8 +99,24 @@ class AlarmFinder {
                          : raise(kind, fmt::format(sentence, some_of(items, max_named)));
   }
 
-  void advise_return_of(SilentNodes::Roles roles, Alarm& alarm) const {
-    if (const SilentNodes::Nodes nodes = silent_.of(roles); !nodes.empty()) {
+  bool has_silent_member(const Node& node) const {
+    const std::optional<Report>& report = status_.reports.at(node.id.value);
+    return report && find_metric(*report, "member_silent") == 1;
+  }
+
+  /// Its kind is the last, so any fault that still stands explains a symptom first.
+  void allow_for_aftermath() {
+    Symptoms passing(static_cast<uint64_t>(trend(aftermath_metric).value_or(0)));
+    if ((passing & set_of({silence})).any() && status_.not_answering.empty()) {
+      passing |= set_of({waiting, unreached});
+    }
+    raise(recovering_kind, "a fault has just ended, and its effects are passing").explained =
+        passing &
+        set_of({waiting, unreached, takeover, no_room, delay, overload, refusals, gaps, lacking_copies});
+  }
+
+  void advise_return_of(const SilentNodes::Nodes& nodes, Alarm& alarm) const {
+    if (!nodes.empty()) {
       alarm.advises(silent_.advice_for(nodes));
     }
   }
@@ -129,13 +154,19 @@ class AlarmFinder {
           fmt::format("the newest records may be lost, and no trigger is accepted until `pluck salvage`: the "
                       "end of the log is unknown ({})",
                       status_.trigger->unknown_end->cause))
-          .explains({waiting});
+          .explains({unformed, waiting});
     } else if (!status_.leader && !is_leader_unheard(status_, config_)) {
       Alarm& alarm =
           raise("no_leader", fmt::format("no trigger node leads, so no trigger is accepted ({})",
                                          status_.trigger ? status_.trigger->activity : "none answers"));
-      advise_return_of({Role::trigger, Role::etcd, Role::storage}, alarm);
-      alarm.is({waiting}).explains({leaders_absent, waiting, takeover, delay});
+      SilentNodes::Nodes missed = silent_.of({Role::trigger, Role::etcd, Role::storage});
+      for (const Node& node : config_.nodes_of(Role::etcd)) {
+        if (has_silent_member(node)) {
+          missed.push_back(&node);
+        }
+      }
+      advise_return_of(missed, alarm);
+      alarm.is({unformed}).explains({leaders_absent, unformed, waiting, takeover, delay, overload, refusals});
     }
     if (const double outage = trend(outage_metric).value_or(0);
         outage > most_dead_ratio * seconds(recent_span)) {
@@ -153,7 +184,7 @@ class AlarmFinder {
     if (status_.trigger->busy == DeadCause::storage) {
       raise("busy", "triggers are refused on all modules: storage is full")
           .advises(std::string("The disks have no room for these records. ").append(way_to_room()))
-          .is({no_room, waiting})
+          .is({no_room, unformed})
           .explains({delay, refusals, lull});
     } else if (const double part = trend(busy_ratio_metric).value_or(0);
                status_.trigger->busy || part > most_dead_ratio) {
@@ -291,6 +322,11 @@ class AlarmFinder {
       raise("archive_trouble", std::move(text)).explains({unarchived});
     } else if (node.role == Role::builder) {
       raise("node_trouble", std::move(text)).is({no_room, waiting});
+    } else if (has_silent_member(node)) {
+      raise("node_trouble", std::move(text))
+          .advises(silent_.advice_for({&node}))
+          .is({silence, leaders_absent})
+          .explains({waiting, takeover});
     } else if (Alarm& alarm = raise("node_trouble", std::move(text)); !is_ready) {
       alarm.is({waiting});
     }
@@ -341,7 +377,7 @@ class AlarmFinder {
                 return report && find_metric(*report, "unreached_readouts") > static_cast<double>(silent);
               }),
               "node_trouble", "some readout nodes that are running cannot be reached from {}")
-        .is({silence, unreached});
+        .is({unreached});
   }
 
   void check_modules() {
@@ -371,8 +407,8 @@ class AlarmFinder {
   void check_copies() {
     if (const Result<> can_save = check_can_save(config_, status_, status_.retired); !can_save) {
       Alarm& alarm = raise("cannot_save", "nothing can be saved: " + can_save.error().message);
-      advise_return_of({Role::storage}, alarm);
-      alarm.is({waiting}).explains({storage_absent, no_room, delay, overload, refusals});
+      advise_return_of(silent_.of({Role::storage}), alarm);
+      alarm.is({unformed}).explains({storage_absent, waiting, no_room, delay, overload, refusals});
       if (silent_.of({Role::storage}).empty()) {
         alarm.is({no_room});
       }
@@ -382,7 +418,10 @@ class AlarmFinder {
         raise("data_lost", text);
       }
     }
-    if (status_.single_copy_blobs.value_or(0) > 0) {
+    // After a start the storage nodes need a moment to find each other's copies.
+    const bool is_settling = was_just_started(status_) && status_.not_answering.empty() &&
+                             (!status_.leader || status_.trigger->led_for < longest_settling);
+    if (status_.single_copy_blobs.value_or(0) > 0 && !is_settling && !is_starting(status_, config_)) {
       raise("single_copies",
             fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)",
                         *status_.single_copy_blobs))

@@ -63,6 +63,8 @@ Report Monitor::report() const {
       .ready = true, .clock = world_.clock(), .metrics = trends_.metrics(), .alarms = losses_.alarms()};
   report.metrics.push_back({std::string(age_metric), seconds(world_.now() - started_at_)});
   report.metrics.push_back({std::string(starting_metric), is_cluster_starting_ ? 1.0 : 0.0});
+  report.metrics.push_back(
+      {std::string(aftermath_metric), static_cast<double>(aftermath_.symptoms().to_ulong())});
   return report;
 }
 
@@ -100,7 +102,9 @@ void Monitor::finish_poll() {
   losses_.add(*status_);
   own = report();  // Now with this poll in it.
   own->clock = status_->during.begin;
-  recorder_.add(status_->during.begin, {polled_at_, world_.now()}, find_alarms(*status_, config_));
+  const std::vector<Alarm> alarms = find_alarms(*status_, config_);
+  aftermath_.add(world_.now(), alarms);
+  recorder_.add(status_->during.begin, {polled_at_, world_.now()}, alarms);
 }
 
 }  // namespace pluck

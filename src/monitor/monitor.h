@@ -5,6 +5,7 @@
 #include "client/status.h"
 #include "logbook/logbook_keeper.h"
 #include "logbook/logbook_trade.h"
+#include "monitor/aftermath.h"
 #include "monitor/alarm_recorder.h"
 #include "monitor/loss_watch.h"
 #include "monitor/trends.h"
@@ -46,6 +47,7 @@ class Monitor final : public Machine {
   std::optional<ClusterStatus> status_;
   Trends trends_;
   LossWatch losses_;
+  Aftermath aftermath_;
   Logbook& book_;
   AlarmRecorder recorder_;
   LogbookTrade trade_;

@@ -42,20 +42,27 @@ Recording of_running_run(const ClusterStatus& status, const Config& config) {
   if (refusals.matter()) {
     return {partly, "Recording only a part: " + refusals.in_words()};
   }
+  if (const double count = find_trend(status, config, incomplete_metric).value_or(0); count > 0) {
+    return {partly, fmt::format("Recording with gaps: {:.0f} of the records of the last {:g} s lack samples",
+                                count, seconds(recent_span))};
+  }
   return {recording, "Recording"};
 }
 
 }  // namespace
 
-bool is_starting(const ClusterStatus& status, const Config& config) {
+bool was_just_started(const ClusterStatus& status) {
   std::optional<double> oldest;
   for (const std::optional<Report>& report : status.reports) {
     oldest = report ? std::max(oldest, find_metric(*report, age_metric)) : oldest;
   }
+  return oldest && *oldest < seconds(start_allowance);
+}
+
+bool is_starting(const ClusterStatus& status, const Config& config) {
   const LogState* const state = log_state(status);
   const bool is_at_work = status.leader && status.not_answering.empty() && status.not_ready.empty();
-  return oldest && *oldest < seconds(start_allowance) && !is_at_work &&
-         (state == nullptr || state->phase == RunPhase::stopped) &&
+  return was_just_started(status) && !is_at_work && (state == nullptr || state->phase == RunPhase::stopped) &&
          !(status.trigger && status.trigger->unknown_end) && find_trend(status, config, starting_metric) != 0;
 }
 

@@ -272,7 +272,7 @@ void Trends::read_inflow(Instant now, const ClusterStatus& status) {
   for (const Node& node : config_.nodes_of(Role::storage)) {
     const std::optional<Report>& report = status.reports.at(node.id.value);
     const std::optional<double> written = report ? find_metric(*report, "written_bytes_total") : std::nullopt;
-    const std::optional<double> before = std::exchange(written_[node.index], written);
+    const std::optional<double> before = std::exchange(written_[node.id], written);
     total += before && written ? rise(*before, *written) : 0;
   }
   std::erase_if(all_written_, [now](const auto& old) { return old.first < now - disk_span; });

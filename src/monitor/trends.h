@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -111,7 +112,7 @@ class Trends {
   int64_t silent_polls_ = 0;            ///< The latest ones, which too few trigger nodes have answered.
   Duration nothing_accepted_for_{};     ///< In a running run.
   Duration nothing_saved_for_{};        ///< Likewise.
-  std::vector<std::optional<double>> written_{config_.nodes_of(Role::storage).size()};
+  std::map<NodeId, std::optional<double>> written_;  ///< By each storage node, at the last poll.
   /// The bytes that all storage nodes have written, at each poll of the last minute.
   std::deque<std::pair<Instant, double>> all_written_;
   std::deque<HistoryPoint> history_;

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "healthy_cluster.h"
+#include "monitor/aftermath.h"
 #include "monitor/metrics.h"
 #include "monitor/recording.h"
 #include "monitor/trends.h"
@@ -97,6 +98,7 @@ TEST_F(Alarms, AFolderOfTheArchiveWarnsAnHourBeforeItIsFull) {
 }
 
 TEST_F(Alarms, AFrozenLeaderHasOneWhichSaysHowToRestartIt) {
+  config.nodes[config.find_node("etcd-1").value().value].host = "trigger-1";
   report_of("trigger-1").reset();
   set_trend(outage_metric, 1.2);
   set_trend(dead_ratio_metric, 0.12);
@@ -105,6 +107,29 @@ TEST_F(Alarms, AFrozenLeaderHasOneWhichSaysHowToRestartIt) {
   EXPECT_THAT(alarms(), ElementsAre(alarm("node_silent", "+triggers_refused +leader_changed +slow_records")));
   EXPECT_THAT(advice(), AllOf(HasSubstr("`kill -9`"), HasSubstr("trigger-1"), Not(HasSubstr("rate"))));
   EXPECT_EQ(find_alarms(status, config)[0].severity, Severity::critical);
+}
+
+TEST_F(Alarms, TheBacklogThatAFaultLeavesIsBlamedOnTheRateOnlyIfItLasts) {
+  Aftermath aftermath;
+  Instant now;
+  const auto poll_for = [&](Duration length) {
+    for (const Instant end = now + length; now < end; now += 1s) {
+      aftermath.add(now, find_alarms(status, config));
+      set_trend(aftermath_metric, static_cast<double>(aftermath.symptoms().to_ulong()));
+    }
+  };
+  const std::optional<Report> report = std::exchange(report_of("builder-0"), std::nullopt);
+  leader().busy = DeadCause::backlog;
+  leader().modules[4].busy = true;
+  poll_for(5s);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("node_silent", "+busy")));
+  report_of("builder-0") = report;
+  EXPECT_THAT(alarms(), ElementsAre(alarm("recovering", "+busy")));
+  poll_for(Aftermath::length + 1s);
+  EXPECT_THAT(alarms(), ElementsAre(StartsWith("busy")));
+  leader().busy.reset();
+  poll_for(Aftermath::length + 3s);
+  EXPECT_THAT(alarms(), ElementsAre(StartsWith("modules_busy")));
 }
 
 TEST_F(Alarms, ADeadStandbyDoesNotExplainAnOverload) {
