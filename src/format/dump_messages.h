@@ -38,6 +38,8 @@ struct DumpOrders {
   uint64_t serial = 0;
   std::vector<DumpOrder> orders;  ///< Oldest first.
   std::vector<StorageId> retired;
+  /// As in LogState. The other retired nodes are waited for, since a gap in a record is never taken back.
+  std::vector<StorageId> drained;
 };
 
 /// Each wanted sample is in a pack that one of the manifests names, or else is a gap. Every such manifest and

@@ -93,6 +93,11 @@ Result<> check_unclaimed(const Config& config, uint32_t readout, SavedThrough sa
     if (is_needed(**keep, saved)) {
       return failure("readout-{} keeps samples of accepted triggers that are not known to be saved", readout);
     }
+    const Result<Epoch> dump = read_dump_epoch(path);
+    PLUCK_TRY(dump);
+    if (*dump != Epoch{} && *dump >= saved.epoch) {
+      return failure("readout-{} has samples of a dump that are not written yet", readout);
+    }
   }
   return {};
 }

@@ -1,1 +1,1 @@
-pluck_library(readout pluck_note pluck_ring pluck_net)
+pluck_library(readout pluck_note pluck_dump pluck_net)

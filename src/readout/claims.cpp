@@ -9,7 +9,9 @@ Claims::Claims(const HoldLayout& layout, Memory memory)
       keep_copies_{layout.keeps[0].in(memory), layout.keeps[1].in(memory)},
       keep_offsets_{layout.keeps[0].offset, layout.keeps[1].offset},
       queue_(layout.fetch_claims.in(memory)),
-      modules_(layout.modules) {
+      modules_(layout.modules),
+      hold_samples_(layout.slots * frame_samples),
+      dump_frames_(modules_.size()) {
   for (size_t place = 0; place < modules_.size(); ++place) {
     frames_.emplace_back(layout, memory, place);
   }
@@ -59,8 +61,43 @@ void Claims::prepare_frames(const Keep& keep) {
     }
   }
   for (size_t place = 0; place < modules_.size(); ++place) {
-    frames_[place].prepare(union_of(std::move(ranges[place])));
+    SampleSet frames = union_of(std::move(ranges[place]));
+    dump_frames_[place] = frames_for_dumps(modules_[place], frames);
+    frames.add(dump_frames_[place]);
+    frames_[place].prepare(frames);
   }
+}
+
+SampleSet Claims::frames_for_dumps(ModuleId module, const SampleSet& kept) const {
+  const auto found = dumps_.find(module);
+  if (found == dumps_.end()) {
+    return {};
+  }
+  SampleSet frames;
+  for (const SampleRange range : found->second.ranges) {
+    frames.add(whole_frames(range));
+  }
+  int64_t room = std::max<int64_t>(hold_samples_ - length_of(kept), 0);
+  for (const SampleSet extra = frames - kept; const SampleRange range : extra.ranges) {
+    if (range.size() > room) {
+      frames.remove({range.begin + room, frames.ranges.back().end});
+      break;
+    }
+    room -= range.size();
+  }
+  return frames;
+}
+
+bool Claims::claim_for_dumps(std::map<ModuleId, SampleSet> samples) {
+  if (samples == dumps_) {
+    return false;
+  }
+  dumps_ = std::move(samples);
+  // A stored Keep of no epoch would count as damaged. The leader's first one follows at once.
+  if (keep_.epoch != Epoch{}) {
+    replace(keep_);
+  }
+  return true;
 }
 
 Keep Claims::start_over(Epoch epoch) {
@@ -113,6 +150,9 @@ void Claims::summarise() {
     }
   }
   for_each_fetch_claim([this](const FetchClaim& claim) { note(claim.range); });
+  for (const auto& [module, samples] : dumps_) {
+    std::ranges::for_each(samples.ranges, [this](SampleRange range) { note(range); });
+  }
 }
 
 void Claims::note(SampleRange range) {

@@ -5,6 +5,7 @@
 // any instruction leaves the claims from before or from after the change, at worst with some claims doubled.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "format/readout_messages.h"
@@ -31,6 +32,12 @@ class Claims {
   /// counted; a trigger is not accepted on the strength of such a claim, only on that of a Keep.
   void add(const FetchClaim& claim);
 
+  /// Replaces what dumps have yet to write, and says whether that is a change. Of each module they get the
+  /// oldest frames, as many as the Keep leaves room for. The next process must claim them again.
+  bool claim_for_dumps(std::map<ModuleId, SampleSet> samples);
+  /// Those frames, by place among the node's modules.
+  const SampleSet& dump_frames(size_t place) const { return dump_frames_[place]; }
+
   template <class Visit>
   void for_each_fetch_claim(Visit visit) const {
     for (int64_t place = counters_->first_claim, end = counters_->end_claim; place < end; ++place) {
@@ -50,6 +57,7 @@ class Claims {
   bool is_superseded(const FetchClaim& claim) const;
   void append(const FetchClaim& claim);
   void prepare_frames(const Keep& keep);
+  SampleSet frames_for_dumps(ModuleId module, const SampleSet& kept) const;
   void drop_superseded();
   void summarise();
   void note(SampleRange range);
@@ -60,6 +68,9 @@ class Claims {
   std::span<FetchClaim> queue_;
   std::vector<ModuleId> modules_;
   std::vector<ClaimedFrames> frames_;  ///< By place in `modules_`.
+  int64_t hold_samples_;
+  std::map<ModuleId, SampleSet> dumps_;
+  std::vector<SampleSet> dump_frames_;
   Keep keep_;
   std::optional<SampleIndex> oldest_;
   SampleIndex end_;

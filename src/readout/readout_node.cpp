@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "dump/dump_host.h"
 #include "readout/fetch_server.h"
 #include "readout/hold_check.h"
 #include "readout/keep_assembler.h"
 #include "readout/link_losses.h"
 #include "readout/rescuer.h"
 #include "readout/reuse_mark.h"
+#include "readout/served_dumps.h"
 #include "ring/link_clock.h"
 
 namespace pluck {
@@ -22,7 +24,7 @@ constexpr const char* source_advice =
 
 class ReadoutNode final : public Machine {
  public:
-  ReadoutNode(World& world, const Config& config, const RingLayout& rings, Memory ring_memory,
+  ReadoutNode(World& world, const Config& config, uint32_t index, const RingLayout& rings, Memory ring_memory,
               const HoldLayout& holds, Memory hold_memory, std::function<bool()> is_warm)
       : world_(world),
         config_(config),
@@ -39,20 +41,25 @@ class ReadoutNode final : public Machine {
                     holds.counters.in(hold_memory).front().reuses, holds.repeated.in(hold_memory),
                     rings.began_at.in(ring_memory).front(), rings.is_open.in(ring_memory).front(),
                     world.now()),
-        server_(world, config, links_, rings.pace.in(ring_memory).front()) {
+        server_(world, config, links_, rings.pace.in(ring_memory).front()),
+        served_dumps_(world, links_, claims_, rescuer_, reuse_mark_),
+        dumps_(world, config, index, served_dumps_, holds, hold_memory) {
     if (SharedWord& since = rings.served_since.in(ring_memory).front(); since == 0) {
       since = world.now().time_since_epoch().count();
     }
   }
 
   bool on_message(Peer peer, const Message& message) override {
+    if (dumps_.owns(peer)) {
+      return dumps_.on_message(peer, message);
+    }
     bool valid = false;
-    dispatch<Fetch, Keep, AskLinkTroubles, TrustLink, AskReport, AskLinks>(
+    dispatch<Fetch, Keep, DumpOrders, AskLinkTroubles, TrustLink, AskReport, AskLinks>(
         message, [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;
   }
 
-  void on_close(Peer peer) override { server_.forget(peer); }
+  void on_close(Peer peer) override { dumps_.owns(peer) ? dumps_.on_close(peer) : server_.forget(peer); }
 
   Instant step() override {
     const Instant now = world_.now();
@@ -63,7 +70,7 @@ class ReadoutNode final : public Machine {
     if (now >= next_look_) {
       watch_links();
     }
-    return std::min({next_fetch, next_look_, rescuer_.step(now, clock())});
+    return std::min({next_fetch, next_look_, dumps_.step(), rescuer_.step(now, clock())});
   }
 
  private:
@@ -106,6 +113,13 @@ class ReadoutNode final : public Machine {
     kept.repeated = reuse_mark_.repeated().ranges;
     world_.send(peer, kept);
     return true;
+  }
+
+  bool handle(Peer peer, const DumpOrders& orders) {
+    if (!orders.orders.empty()) {
+      meet_cluster(trigger_id(run_of(orders.orders.front().share.volume), 1));
+    }
+    return dumps_.obey(peer, orders);
   }
 
   /// If there were triggers before these rings, it is not the links' fault that earlier samples are missing.
@@ -307,6 +321,8 @@ class ReadoutNode final : public Machine {
   Rescuer rescuer_;
   ReuseMark reuse_mark_;
   FetchServer server_;
+  ServedDumps served_dumps_;
+  DumpHost dumps_;
   Instant next_look_;
 };
 
@@ -322,7 +338,7 @@ Result<std::unique_ptr<Machine>> make_readout_node(World& world, const Config& c
   if (empty_if_damaged(holds, config.detector, hold_memory)) {
     spdlog::warn("the claims and hold areas in shared memory were damaged, and have been emptied");
   }
-  return std::make_unique<ReadoutNode>(world, config, rings, ring_memory, holds, hold_memory,
+  return std::make_unique<ReadoutNode>(world, config, node.index, rings, ring_memory, holds, hold_memory,
                                        std::move(is_warm));
 }
 

@@ -173,6 +173,7 @@ void Rescuer::gather_claims(Instant now, DetectorTime clock) {
     wanted.early = wanted.kept - late_.in_grace(modules_[module].id, now);
     wanted.all = wanted.kept;
     wanted.all.add(union_of(std::move(fetched[module])) - wanted.kept);
+    wanted.all.add(claims_.dump_frames(module));
     if (lead_ > 0ns) {
       wanted.all.add(beyond_ring(clock, length_of(wanted.all)));
     }

@@ -94,6 +94,7 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   constexpr uint64_t keep_bytes_per_range = 8;
   constexpr uint64_t keep_spare_bytes = 4096;
   constexpr uint64_t fetch_claims_per_module = 4096;
+  constexpr uint64_t dump_bytes_per_link = 64;
   const uint64_t keep_bytes = modules.size() * (keep_spare_bytes + slots * keep_bytes_per_range);
 
   Carver carver;
@@ -112,6 +113,10 @@ HoldLayout::HoldLayout(int64_t frames, const RingLayout& rings)
   carver.carve(stamps, all_slots() * rings.links.size());
   carver.carve(holes, rings.is_simulated ? 0 : stamps.count);
   carver.carve(samples, all_slots() * rings.links.size() * frame_bytes);
+  carver.carve(dump_version, 1);
+  for (Region<std::byte>& orders : dump_orders) {
+    carver.carve(orders, 2 * keep_spare_bytes + rings.links.size() * dump_bytes_per_link);
+  }
   size = carver.size();
   identity = identity_of(rings.identity, slots, hold_memory_format);
 }

@@ -20,7 +20,7 @@ namespace pluck {
 /// Raise it with any change to what the rings' block holds. Outside sources must then be built again.
 inline constexpr uint32_t shared_memory_format = 3;
 /// The same for the block of claims and hold areas.
-inline constexpr uint32_t hold_memory_format = 5;
+inline constexpr uint32_t hold_memory_format = 6;
 
 /// Aligned to 8 bytes at least, and all zeros before its first use.
 using Memory = std::span<std::byte>;
@@ -162,6 +162,10 @@ struct HoldLayout {
   Region<SharedWord> stamps;                         ///< By link, then slot.
   Region<std::atomic<FrameBits>> holes;              ///< As `stamps`, unless the links are simulated.
   Region<std::byte> samples;                         ///< By link, then slot.
+  Region<SharedWord> dump_version;                   ///< One. Its lowest bit says which of the next counts.
+  std::array<Region<std::byte>, 2> dump_orders;      ///< See dump/standing_orders.h.
+  /// That of the orders while a dump has samples to write, and else 0. It follows the identity in any layout.
+  static constexpr Region<SharedWord> dump_epoch{sizeof(SharedWord), 1};
 
   uint64_t size = 0;
   Checksum identity{};

@@ -56,8 +56,17 @@ void erase_stored_keep(const std::filesystem::path& file) {
     const int64_t none = 0;
     std::ignore =
         ::pwrite(descriptor, &none, sizeof none, first_region_offset + offsetof(ClaimCounters, keeps));
+    std::ignore = ::pwrite(descriptor, &none, sizeof none, HoldLayout::dump_epoch.offset);
     ::close(descriptor);
   }
+}
+
+Result<Epoch> read_dump_epoch(const std::filesystem::path& file) {
+  Epoch epoch;
+  PLUCK_TRY(with_file(file, "read", [&](int descriptor) {
+    return read_at(descriptor, HoldLayout::dump_epoch.offset, std::as_writable_bytes(std::span(&epoch, 1)));
+  }));
+  return epoch;
 }
 
 bool claims_samples(const Keep& keep) {

@@ -15,6 +15,9 @@ Result<std::optional<Keep>> read_stored_keep(const std::filesystem::path& file, 
 /// Makes the file say that it has no claims, also to processes that have it open. Its node must have ended.
 void erase_stored_keep(const std::filesystem::path& file);
 
+/// As HoldLayout::dump_epoch.
+Result<Epoch> read_dump_epoch(const std::filesystem::path& file);
+
 bool claims_samples(const Keep& keep);
 
 }  // namespace pluck

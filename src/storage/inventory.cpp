@@ -42,7 +42,7 @@ bool Pairing::erase(const BlobId& id) {
     return false;
   }
   fresh.erase(id);
-  lacking.erase(id);
+  note_shown(id);
   if (unjudged) {
     unjudged->erase(id);
   }
@@ -212,7 +212,7 @@ void Inventory::pair_with(const BlobId& id, StorageId partner) {
   Pairing& partners = pairing(partner);
   if (partners.blobs.contains(id)) {
     partners.fresh.erase(id);
-    partners.lacking.erase(id);
+    partners.note_shown(id);
   } else if (is_page(id)) {
     partners.insert(id);
     note_partners(id, partners_of(id).size());

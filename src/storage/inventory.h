@@ -65,10 +65,17 @@ struct Pairing {
   BlobSet blobs;
   /// Those that are so new that the partner may still be writing them, and how often it has been asked.
   absl::btree_map<BlobId, uint8_t> fresh;
-  BlobSet lacking;  ///< Those that it could not show.
+  BlobSet lacking;   ///< Those that it could not show.
+  BlobSet draining;  ///< The same for open dumps (dump_drain.h).
   /// Only if the node is in this one's failure domain: those for which repair has yet to judge whether it is
   /// a fit partner all the same.
   std::optional<BlobSet> unjudged;
+
+  bool lacks(const BlobId& id) const { return lacking.contains(id) || draining.contains(id); }
+  void note_shown(const BlobId& id) {
+    lacking.erase(id);
+    draining.erase(id);
+  }
 
   // These two say whether the set has changed.
   bool insert(const BlobId& id);

@@ -1,5 +1,7 @@
 #include "storage/partner_watch.h"
 
+#include "format/dump_manifest.h"
+
 namespace pluck {
 namespace {
 
@@ -202,12 +204,13 @@ void PartnerWatch::judge(const BlobId& id, bool lacks, BlobTest is_last_copy_of_
     return;
   }
   const auto fresh = pairing_.fresh.find(id);
-  if (lacks && fresh != pairing_.fresh.end() && ++fresh->second < fresh_rounds) {
+  // A dump's writer sends no second copy.
+  if (lacks && fresh != pairing_.fresh.end() && !DumpSeries::of(id) && ++fresh->second < fresh_rounds) {
     return;
   }
   pairing_.fresh.erase(id);
   if (!lacks) {
-    pairing_.lacking.erase(id);
+    pairing_.note_shown(id);
   } else if (!pairing_.lacking.insert(id) && restoring == 0 && to_restore.size() < lacking_per_question &&
              (takes_blobs_ || (takes_last_copies_ && is_last_copy_of_a_page(id)))) {
     to_restore.push_back(id);
@@ -271,7 +274,8 @@ Instant PartnerWatch::step(const std::function<StoragePeer()>& self) {
     return round_is_due ? never : next_round();
   }
   Compare& question = asked_.emplace(Compare{self()});
-  question.has_shown_all = verified_ && pairing_.lacking.empty() ? incarnation_ : std::nullopt;
+  question.has_shown_all =
+      verified_ && pairing_.lacking.empty() && pairing_.draining.empty() ? incarnation_ : std::nullopt;
   question.is_settled_without = terms_;
   add_pass_work(question);
   std::ranges::copy(sought.list({}, highest_blob_id, unclear_per_question - question.blobs.size()),

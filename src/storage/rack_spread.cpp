@@ -28,8 +28,7 @@ std::vector<BlobId> RackSpread::Round::take(size_t count) {
 
 std::vector<StorageId> RackSpread::holders_of(const BlobId& id, bool with_lacking) const {
   std::vector<StorageId> nodes = inventory_.partners_of(id);
-  std::erase_if(
-      nodes, [&](StorageId node) { return !with_lacking && inventory_.pairing(node).lacking.contains(id); });
+  std::erase_if(nodes, [&](StorageId node) { return !with_lacking && inventory_.pairing(node).lacks(id); });
   nodes.push_back(inventory_.self());
   return nodes;
 }

@@ -218,7 +218,8 @@ bool Repair::is_welcome(const BlobId& id, StorageId node) const {
 
 std::optional<uint64_t> Repair::single_copy_blobs() {
   review_domains();
-  const uint64_t count = copies_to_make();
+  const bool is_retired = orders_.current().is_retired(inventory_.self());
+  const uint64_t count = copies_to_make() + (is_retired ? draining_blobs() : 0);
   const bool complete = std::ranges::all_of(
       partners_, [this](const auto& entry) { return is_out(entry.first) || entry.second.is_verified(); });
   return count > 0 || (complete && !has_unjudged_blobs()) ? std::optional(count) : std::nullopt;
@@ -293,6 +294,7 @@ bool Repair::on_message(Peer peer, const Message& message) {
     } else {
       sensible = partners_.at(node).on_compared(body, std::bind_front(&Repair::is_last_copy_of_a_page, this),
                                                 std::bind_front(&RackSpread::on_answer, &spread_, node));
+      drain_.take_over(node);
     }
   };
   return dispatch<Compared, PutDone>(message, handle) && sensible;
@@ -317,10 +319,13 @@ Instant Repair::step(DiskLoad load) {
     next_move_ = world_.now() + move_interval;
     end_overdue_transfers();
     find_new_partners();
+    drain_.review(nodes_.size(), orders_.current().is_retired(inventory_.self()), world_.now());
     tend_partners();
     review_forecast();
   }
   Instant next = std::min(has_unjudged_blobs() ? world_.now() : next_move_, restore());
+  drain_dumps();
+  next = std::min(next, drain_.next_due(world_.now()));
   for (PartnerWatch* partner : awake_) {
     next = std::min(next, partner->step([this] { return self(); }));
   }
@@ -336,6 +341,10 @@ void Repair::find_new_partners() {
       move_some(node, inventory_.pairing(node).blobs);
     } else if (is_given_up(node)) {
       move_some(node, inventory_.pairing(node).lacking);
+      // One that only refuses repair may still have the room that is held for a dump.
+      if (partners_.at(node).failure() > 0s) {
+        move_some(node, inventory_.pairing(node).draining);
+      }
     }
   }
   if (could_make_third_copies()) {
@@ -516,7 +525,7 @@ uint64_t Repair::copies_to_make() {
   uint64_t count = 0;
   for (StorageId node; node.value < nodes_.size(); ++node) {
     const Pairing& pairing = inventory_.pairing(node);
-    count += is_out(node) ? pairing.blobs.size() : pairing.lacking.size();
+    count += is_out(node) ? pairing.blobs.size() - pairing.draining.size() : pairing.lacking.size();
   }
   return count;
 }
@@ -533,17 +542,18 @@ uint64_t Repair::spare_window(const PartnerWatch& partner) const {
   return load == DiskLoad::some ? spare_bytes_beside_packs : 0;
 }
 
+/// What is on its way to a silent partner must not hold up the others.
+bool Repair::has_window_for(const PartnerWatch& partner) const {
+  return partner.restoring == 0 ||
+         (transfer_bytes_ < max_transfer_bytes && transfers_.size() < max_transfers);
+}
+
 Instant Repair::restore() {
   const auto wants = [](const auto& partner) {
     return !partner.to_restore.empty() && (partner.takes_blobs() || partner.takes_last_copies());
   };
-  // What is on its way to a silent partner must not hold up the others.
-  const auto is_open = [this](const auto& partner) {
-    return partner.restoring == 0 ||
-           (transfer_bytes_ < max_transfer_bytes && transfers_.size() < max_transfers);
-  };
   for (PartnerWatch* partner : awake_) {
-    while (!locating_ && wants(*partner) && is_open(*partner)) {
+    while (!locating_ && wants(*partner) && has_window_for(*partner)) {
       if (world_.now() < pace_.ready_at() && transfer_bytes_ >= spare_window(*partner)) {
         return pace_.ready_at();
       }
@@ -558,6 +568,28 @@ Instant Repair::restore() {
   return never;
 }
 
+void Repair::drain_dumps() {
+  for (PartnerWatch* partner : awake_) {
+    const StorageId node{index_of(partner->peer(), nodes_).value()};
+    const Pairing& pairing = inventory_.pairing(node);
+    if (pairing.draining.empty() || is_out(node) || (partner->takes_blobs() && !pairing.lacking.empty())) {
+      continue;
+    }
+    for (std::optional<BlobId> id; !locating_ && has_window_for(*partner) &&
+                                   (id = drain_.next(node, std::max(load_, partner->load), world_.now()));) {
+      locate_and_transfer(node, *id);
+    }
+  }
+}
+
+uint64_t Repair::draining_blobs() {
+  uint64_t count = 0;
+  for (StorageId node; node.value < nodes_.size(); ++node) {
+    count += inventory_.pairing(node).draining.size();
+  }
+  return count;
+}
+
 /// The pace and the limits count bytes, so the next blob waits until this one's size is known.
 void Repair::locate_and_transfer(StorageId node, const BlobId& id) {
   locating_ = true;
@@ -568,6 +600,7 @@ void Repair::locate_and_transfer(StorageId node, const BlobId& id) {
       start_transfer(node, id, (*copy)->size + block_bytes);
     } else {
       --partners_.at(node).restoring;
+      drain_.ended(node, id, false, world_.now());
     }
   });
 }
@@ -620,10 +653,11 @@ void Repair::end_transfer(uint64_t request, StorageOutcome outcome) {
   const Transfer& transfer = ended.mapped();
   transfer_bytes_ -= transfer.bytes;
   --partners_.at(transfer.to).restoring;
+  drain_.ended(transfer.to, transfer.id, outcome == StorageOutcome::yes, world_.now());
   // The leader has yet to tell this node of a release. Only its word deletes the copy here.
   if (outcome == StorageOutcome::yes || outcome == StorageOutcome::released) {
     // The partner may have shown the blob already, on its own connection.
-    inventory_.pairing(transfer.to).lacking.erase(transfer.id);
+    inventory_.pairing(transfer.to).note_shown(transfer.id);
     const bool is_repeated = std::ranges::any_of(transfers_, [&](const auto& other) {
       return other.second.to == transfer.to && other.second.id == transfer.id;
     });

@@ -5,6 +5,7 @@
 
 #include "blob/storage_layout.h"
 #include "storage/copy_reader.h"
+#include "storage/dump_drain.h"
 #include "storage/orders_keeper.h"
 #include "storage/pace.h"
 #include "storage/partner_watch.h"
@@ -55,6 +56,10 @@ class Repair {
 
   /// Copies on these nodes, and on no others, are no second copies, since they would be lost with this one.
   void discount(const std::vector<StorageId>& nodes) { discounted_ = nodes; }
+
+  DumpDrain& drain() { return drain_; }
+  /// How many blobs of open dumps await their second copy. No other count has them.
+  uint64_t draining_blobs();
 
   /// Call it whenever a leader is heard.
   void note_leader() { led_at_ = world_.now(); }
@@ -107,7 +112,9 @@ class Repair {
   void review_forecast();
   /// How many bytes may be under way for a transfer to start ahead of the pace.
   uint64_t spare_window(const PartnerWatch& partner) const;
+  bool has_window_for(const PartnerWatch& partner) const;
   Instant restore();
+  void drain_dumps();
   void locate_and_transfer(StorageId node, const BlobId& id);
   void start_transfer(StorageId node, const BlobId& id, uint64_t bytes);
   void on_put_done(StorageId node, const PutDone& done);
@@ -135,6 +142,7 @@ class Repair {
   std::vector<LogDuty> duties_;
   StorageRacks racks_;
   RackSpread spread_;
+  DumpDrain drain_{inventory_};
   std::vector<StorageId> discounted_;
   Instant next_move_{};
   BlobId next_for_third_;                       ///< Where find_third_nodes() goes on.

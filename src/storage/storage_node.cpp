@@ -16,6 +16,7 @@
 #include "storage/segment_writer.h"
 #include "storage/shared_disk.h"
 #include "storage/space_watch.h"
+#include "storage/speed_probe.h"
 
 namespace pluck {
 namespace {
@@ -58,7 +59,8 @@ class StorageNode final : public Machine {
         inspector_(world, disk, inventory_, orders_),
         sweeper_(world, inventory_, orders_, reader_, writer_, [this] { inspector_.list_soon(); }),
         read_health_(world, disk, inventory_),
-        space_(world, disk, inventory_, writer_, config) {}
+        space_(world, disk, inventory_, writer_, config),
+        probe_(world, disk) {}
 
   void on_close(Peer peer) override {
     listeners_.erase(peer);
@@ -93,8 +95,8 @@ class StorageNode final : public Machine {
         answer(peer, body);
       }
     };
-    return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, FindPage, AskReport>(
-               message, handle) &&
+    return dispatch<PutBlob, GetBlob, AskStorage, Compare, CheckBlob, AskSurvey, FindPage, AskReport,
+                    AskShare, GetWholeBlob, AskDiskSpeed>(message, handle) &&
            sensible;
   }
 
@@ -279,6 +281,7 @@ class StorageNode final : public Machine {
     };
     if (!put.restores && put.label.kind == BlobKind::pack) {
       gets_packs_until_ = world_.now() + pack_memory;
+      note_open(DumpSeries::of(put.id));
     }
     if (put.restores && inventory_.freed().has(put.label)) {
       world_.send(peer, PutDone{put.request, StorageOutcome::released, load()});
@@ -303,7 +306,17 @@ class StorageNode final : public Machine {
     }
   }
 
-  bool lacks_room_to_restore(const PutBlob& put, uint64_t size) const {
+  void note_open(std::optional<DumpSeries> series) {
+    if (series && repair_) {
+      repair_->drain().note_open(*series, world_.now());
+    }
+  }
+
+  bool lacks_room_to_restore(const PutBlob& put, uint64_t size) {
+    // The leader keeps other repair off the room for a dump's second copy.
+    if (put.restores && repair_ && repair_->drain().is_open(put.id)) {
+      return size >= space_.room().own;
+    }
     return put.restores && !(put.label.kind == BlobKind::pack ? space_.has_room_to_restore(size)
                                                               : space_.has_room_for_last_copy(size));
   }
@@ -350,6 +363,37 @@ class StorageNode final : public Machine {
       const StorageOutcome otherwise = is_sure ? StorageOutcome::no : StorageOutcome::later;
       world_.send(peer, BlobFound{check.request, good ? StorageOutcome::yes : otherwise});
     });
+  }
+
+  void answer(Peer peer, const AskShare& ask) {
+    note_open(ask.series);
+    ShareHeld held{.request = ask.request};
+    if (is_ready() && !orders_.refusal()) {
+      held.blobs =
+          blobs_of_share(inventory_, config_.nodes_of(Role::storage).size(), ask.series, ask.readout);
+      held.is_sure = knows_what_it_lacks();
+      held.counts = repairs() && !sharing_.stands_back;
+    }
+    world_.send(peer, held);
+  }
+
+  void answer(Peer peer, const GetWholeBlob& get) {
+    if (!can_read_for(peer)) {
+      world_.send(peer, BlobFound{get.request, StorageOutcome::later});
+      return;
+    }
+    reader_.read_checked(get.id, [this, peer, get](const auto& copy) {
+      if (copy && *copy) {
+        world_.send(peer, BlobFound{get.request, StorageOutcome::yes}, {&(*copy)->blob, 1});
+      } else {
+        world_.send(peer, BlobFound{get.request, StorageOutcome::later});
+      }
+    });
+  }
+
+  void answer(Peer peer, const AskDiskSpeed& ask) {
+    const bool may_write = orders_.is_confirmed() && takes(BlobKind::pack, 0);
+    world_.send(peer, DiskSpeed{ask.request, probe_.speed(ask.needed, may_write ? space_.room().own : 0)});
   }
 
   /// Names a page only once it has been read back. If that fails, the repeated question gets the next one.
@@ -464,6 +508,7 @@ class StorageNode final : public Machine {
     if (read_health_.reads_nothing()) {
       add("disk_out", 1);
     }
+    add("draining_blobs", repair_ ? repair_->draining_blobs() : 0);
     add("covered_partners", repairs() ? repair_->covered_partners() : 0);
     add("repairing", !orders_.refusal() && (!repair_ || repair_->has_work()) ? 1 : 0);
     add("writable", takes(BlobKind::page, 0) && !orders_.refusal() ? 1 : 0);
@@ -541,6 +586,7 @@ class StorageNode final : public Machine {
   PageSweeper sweeper_;
   ReadHealth read_health_;
   SpaceWatch space_;
+  SpeedProbe probe_;
   SharedDisk sharing_;
   Instant gets_packs_until_{};
   Instant next_sharing_review_{};

@@ -15,7 +15,7 @@ target_link_options(fuzz PRIVATE -fsanitize=fuzzer)
 # Each target with its number of runs, which take about as long for each.
 foreach(pass IN ITEMS frames:50000 handshake:50000 packets:20000 cluster:300 etcd:1000 page:50000 pack:50000
                       samples:50000 rice:3000 segment:5000 rings:10000 decision:500000 config:100000
-                      manifest:20000 blob_file:1500 history:50000 note:100000 query:200000)
+                      manifest:20000 blob_file:1500 history:50000 note:100000 query:200000 dump:100000)
   string(REPLACE : ";" pass ${pass})
   list(GET pass 0 target)
   list(GET pass 1 runs)

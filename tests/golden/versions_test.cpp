@@ -22,6 +22,7 @@
 #include "format/page.h"
 #include "format/readout_messages.h"
 #include "format/salvage.h"
+#include "format/share_messages.h"
 #include "format/storage_messages.h"
 #include "format/stored_part_messages.h"
 #include "format/trigger_messages.h"
@@ -119,11 +120,11 @@ std::set<std::string> schemas(FormatVersion version) {
       AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd, Probe, Fitness, AskHandover,
       HandoverState, AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report,
       Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound,
-      AskSurvey, Surveyed, FindPage, PageFound, Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit,
-      Excess, Resubmit, Answers, Command, CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus,
-      GoOnWithout, TakeBack, Salvage, AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries,
-      Detour, AskStages, StageTimes, AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders,
-      DumpReports>(version);
+      AskSurvey, Surveyed, FindPage, PageFound, AskShare, ShareHeld, GetWholeBlob, AskDiskSpeed, DiskSpeed,
+      Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,
+      CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack, Salvage,
+      AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour, AskStages, StageTimes,
+      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

@@ -1,0 +1,1 @@
+pluck_library(dump pluck_blob pluck_ring)

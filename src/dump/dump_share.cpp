@@ -1,0 +1,260 @@
+#include "dump/dump_share.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+namespace {
+
+constexpr Duration review_interval = 25ms;
+constexpr Duration quick_census = 100ms;
+constexpr Duration slow_census = 400ms;
+/// Copies that have not advanced for this long may be on other nodes, or lost.
+constexpr Duration standstill = 1s;
+constexpr Duration trouble_after = 10s;
+/// How long a search waits for the nodes that hold a manifest only after a fault, once no ring is waiting.
+constexpr Duration search_patience = 10s;
+
+uint64_t count_of(const RangeSet<BlobId>& blobs) {
+  uint64_t count = 0;
+  for (const Range<BlobId> names : blobs.ranges) {
+    count += names.end.serial - names.begin.serial;
+  }
+  return count;
+}
+
+void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const DumpShare::Terms& terms) {
+  for (const Gap& gap : gaps) {
+    if (const auto wanted = terms.wanted.sets().find(gap.link); wanted != terms.wanted.sets().end()) {
+      const SampleSet parts = SampleSet{{gap.range}} & wanted->second;
+      for (const SampleRange part : parts.ranges) {
+        contents.gaps.push_back({gap.link, part, gap.reason});
+      }
+    }
+  }
+  merge_gaps(contents.gaps);
+  if (contents.gaps.size() > terms.most_gaps) {
+    contents.gaps.resize(terms.most_gaps);
+    contents.has_more_gaps = true;
+  }
+}
+
+}  // namespace
+
+DumpShare::DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced)
+    : tools_(tools),
+      name_(name),
+      synced_(synced),
+      began_(tools.world.now()),
+      census_(tools.world, tools.stores, DumpSeries::of(name.volume, name.run_id), name.readout),
+      copied_at_(began_) {}
+
+void DumpShare::order(Terms terms, Instant ends_at) {
+  ends_at_ = ends_at;
+  if (terms != terms_) {
+    terms_ = std::move(terms);
+    follow_writer();
+  }
+  if (writer_) {
+    writer_->want(terms_.has_rings ? terms_.wanted : SamplesByLink{}, ends_at_);
+  }
+}
+
+/// For a new head, or new terms.
+void DumpShare::follow_writer() {
+  const ManifestChain none;
+  const ManifestChain& chain = writer_ ? writer_->chain() : none;
+  unwritten_ = terms_.has_rings ? terms_.wanted - chain.covered() : SamplesByLink{};
+  followed_head_.reset();
+  if (chain.head()) {
+    followed_head_ = chain.head()->blob.id;
+    synced_ = DumpSeries::count_of(*followed_head_) + 1;
+  }
+  has_changed_ = true;
+  copied_at_ = tools_.world.now();
+  contents_.reset();
+  walk_.reset();
+}
+
+Instant DumpShare::step() {
+  const Instant now = tools_.world.now();
+  if (now >= next_review_) {
+    next_review_ = now + review_interval;
+    review();
+  }
+  Instant next = next_review_;
+  if (writer_) {
+    next = std::min(next, writer_->step());
+    if (const std::optional<Head>& head = writer_->chain().head(); head && head->blob.id != followed_head_) {
+      follow_writer();
+    }
+  }
+  return std::min(next, census_.step(writer_ && !writer_->is_idle() ? slow_census : quick_census));
+}
+
+void DumpShare::review() {
+  if (!writer_) {
+    search();
+    return;
+  }
+  for (const StorageId node : writer_->holders()) {
+    census_.include(node);
+  }
+  if (writer_->is_idle()) {
+    watch_copies();
+    if (!contents_ && !walk_) {
+      list_contents();
+    }
+    walk();
+  }
+}
+
+void DumpShare::read(const BlobId& id, const std::function<void(Head)>& done) {
+  if (!std::exchange(is_reading_, true)) {
+    census_.read_manifest(id, [this, done](std::optional<std::pair<BlobRef, DumpManifest>> got) {
+      is_reading_ = false;
+      if (got) {
+        done({got->first, std::move(got->second)});
+      }
+    });
+  }
+}
+
+void DumpShare::search() {
+  const uint32_t count = found_ ? DumpSeries::count_of(found_->blob.id) + 1 : 0;
+  if (const std::optional<BlobId> newest = census_.newest_manifest();
+      newest && DumpSeries::count_of(*newest) >= count) {
+    read(*newest, [this](Head head) { found_ = std::move(head); });
+  } else if (has_searched_enough()) {
+    ManifestChain chain;
+    if (found_) {
+      chain.go_on_from(*std::exchange(found_, std::nullopt));
+    }
+    start_writer(std::move(chain), std::max(count, synced_.value_or(0)));
+  } else {
+    census_.widen();
+  }
+}
+
+/// To go on from a manifest that is not the newest would list synced samples as gaps. To wait too long would
+/// lose those that are arriving.
+bool DumpShare::has_searched_enough() const {
+  const uint32_t count = found_ ? DumpSeries::count_of(found_->blob.id) + 1 : 0;
+  if (census_.are_all_accounted_for() || (synced_ && count >= *synced_) ||
+      (found_ && (terms_.wanted - SamplesByLink(found_->manifest.covered)).empty())) {
+    return true;
+  }
+  if (!terms_.has_rings || !census_.is_accounted_for(tools_.stores.place().first)) {
+    return false;
+  }
+  const Instant now = tools_.world.now();
+  if (now < ends_at_ + tools_.config.buffer) {
+    return now - began_ > tools_.config.buffer / 4;
+  }
+  return census_.is_accounted_for(tools_.stores.place().second) && now - began_ > search_patience;
+}
+
+void DumpShare::start_writer(ManifestChain chain, uint32_t count) {
+  writer_.emplace(tools_, name_, std::move(chain), count);
+  follow_writer();
+  order(terms_, ends_at_);
+}
+
+void DumpShare::watch_copies() {
+  const RangeSet<BlobId>& blobs = writer_->chain().blobs();
+  const uint64_t copied = count_of(blobs & census_.with_two_copies());
+  if (std::exchange(copied_blobs_, copied) != copied || copied == count_of(blobs)) {
+    copied_at_ = tools_.world.now();
+  } else if (tools_.world.now() - copied_at_ > standstill) {
+    census_.widen();
+    const RangeSet<BlobId> lost = census_.lost(blobs, writer_->head_synced_at());
+    const auto is_lost = [&](const BlobRef& blob) { return lost.contains(blob.id); };
+    if (!lost.empty() && (!walk_ || std::ranges::any_of(walk_->left, is_lost))) {
+      mend(lost);
+    }
+  }
+}
+
+void DumpShare::mend(const RangeSet<BlobId>& lost) {
+  spdlog::error("{} blobs of a dump of run {} were lost before they had a second copy", count_of(lost),
+                run_of(name_.volume));
+  const auto chain = std::make_shared<ManifestChain>();
+  walk_ = {.visit = [chain, lost](const BlobRef& blob,
+                                  const DumpManifest& manifest) { chain->salvage(blob, manifest, lost); },
+           .on_end = [this, chain] { start_writer(std::move(*chain), writer_->next_count()); }};
+  for (const EarlierManifest& earlier : writer_->chain().head().value().manifest.earlier) {
+    if (!lost.contains(earlier.blob.id)) {
+      walk_->left.push_back(earlier.blob);
+    }
+  }
+}
+
+void DumpShare::list_contents() {
+  const auto contents = std::make_shared<ShareContents>();
+  const auto on_end = [this, contents] {
+    // No manifest lists these, so they may not be left out.
+    const SamplesByLink unreached = terms_.wanted - writer_->chain().covered();
+    for (const auto& [link, set] : unreached.sets()) {
+      for (const SampleRange range : set.ranges) {
+        contents->gaps.push_back({link, range, GapReason::readout_unreachable});
+      }
+    }
+    merge_gaps(contents->gaps);
+    contents_ = std::move(*contents);
+  };
+  walk_ = {.visit = [this, contents](const BlobRef& /*blob*/,
+                                     const DumpManifest& each) { add_gaps(*contents, each.gaps, terms_); },
+           .on_end = on_end};
+  if (const std::optional<Head>& head = writer_->chain().head()) {
+    contents->manifests = {head->manifest.as_head(head->blob)};
+    for (const EarlierManifest& earlier : head->manifest.earlier) {
+      if (earlier.has_gaps) {
+        walk_->left.push_back(earlier.blob);
+      }
+    }
+  }
+}
+
+/// The head comes last, from memory.
+void DumpShare::walk() {
+  if (walk_ && walk_->left.empty()) {
+    const Walk ended = *std::exchange(walk_, std::nullopt);
+    if (const std::optional<Head>& head = writer_->chain().head()) {
+      ended.visit(head->blob, head->manifest);
+    }
+    ended.on_end();
+  } else if (walk_) {
+    read(walk_->left.front().id, [this](const Head& got) {
+      if (walk_ && !walk_->left.empty() && walk_->left.front().id == got.blob.id) {
+        walk_->visit(walk_->left.front(), got.manifest);
+        walk_->left.pop_front();
+        walk();
+      }
+    });
+  }
+}
+
+ShareReport DumpShare::report() const {
+  ShareReport report{.share = name_, .is_written = unwritten_.empty()};
+  const Instant now = tools_.world.now();
+  if (!writer_) {
+    report.trouble =
+        now - began_ > standstill ? "a storage node that may have some of it does not answer" : "";
+    return report;
+  }
+  const RangeSet<BlobId>& blobs = writer_->chain().blobs();
+  const uint64_t single = count_of(blobs - census_.with_two_copies());
+  report.written_bytes =
+      (terms_.wanted.samples() - unwritten_.samples()) * tools_.config.detector.sample_bytes();
+  report.copied_bytes = single == 0 ? report.written_bytes
+                                    : report.written_bytes / count_of(blobs) * (count_of(blobs) - single);
+  if (!writer_->is_idle()) {
+    report.trouble = tools_.stores.is_stuck() ? "no storage node takes it" : "";
+  } else if (single == 0) {
+    report.contents = contents_;
+  } else if (now - copied_at_ > trouble_after) {
+    report.trouble = "its second copy makes no progress, so a storage node is down or full";
+  }
+  return report;
+}
+
+}  // namespace pluck

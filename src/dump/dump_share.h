@@ -1,0 +1,79 @@
+#pragma once
+
+#include "dump/share_census.h"
+#include "dump/share_writer.h"
+
+namespace pluck {
+
+/// One readout node's share of a volume of dumps, from its order until it has two copies.
+///
+/// It finds the newest manifest that any writer left, and has a ShareWriter add what that lacks. Then it
+/// watches the storage nodes make the second copies. If blobs are lost meanwhile, it builds a chain without
+/// them and starts a writer on that. So the lost samples are taken from the rings again, or listed as gaps.
+class DumpShare {
+ public:
+  /// `synced` is how many manifests this node has stored of it, if that is known.
+  DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced);
+
+  struct Terms {
+    SamplesByLink wanted;
+    bool has_rings = true;
+    uint32_t most_gaps = 0;
+
+    friend bool operator==(const Terms&, const Terms&) = default;
+  };
+  void order(Terms terms, Instant ends_at);
+  Instant step();
+
+  /// The samples that the rings must still give.
+  const SamplesByLink& unwritten() const { return unwritten_; }
+  /// As for the constructor.
+  std::optional<uint32_t> synced() const { return synced_; }
+  Instant ends_at() const { return ends_at_; }
+  /// Whether one of the first two has changed since the last call.
+  bool take_change() { return std::exchange(has_changed_, false); }
+  /// All but `is_secured`.
+  ShareReport report() const;
+
+ private:
+  using Head = ManifestChain::Head;
+  /// A reading of some manifests, one after another.
+  struct Walk {
+    std::deque<BlobRef> left;
+    std::function<void(const BlobRef&, const DumpManifest&)> visit;
+    std::function<void()> on_end;
+  };
+
+  void review();
+  void search();
+  bool has_searched_enough() const;
+  void start_writer(ManifestChain chain, uint32_t count);
+  void follow_writer();
+  void watch_copies();
+  void mend(const RangeSet<BlobId>& lost);
+  void list_contents();
+  void walk();
+  void read(const BlobId& id, const std::function<void(Head)>& done);
+
+  DumpTools tools_;
+  ShareName name_;
+  std::optional<uint32_t> synced_;
+  Terms terms_;
+  Instant began_;
+  Instant ends_at_;
+  SamplesByLink unwritten_;
+  bool has_changed_ = true;
+
+  ShareCensus census_;
+  std::optional<Head> found_;
+  std::optional<ShareWriter> writer_;  ///< Once the search is over.
+  std::optional<BlobId> followed_head_;
+  std::optional<Walk> walk_;
+  bool is_reading_ = false;
+  Instant next_review_{};
+  uint64_t copied_blobs_ = 0;
+  Instant copied_at_;                      ///< When that last changed.
+  std::optional<ShareContents> contents_;  ///< Of the head, under the present terms.
+};
+
+}  // namespace pluck

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "ring/ring.h"
+
+namespace pluck {
+
+/// What the writer of dumps needs of its readout node, which stays the one judge of what is missing. The
+/// links must be the node's own.
+class DumpSource {
+ public:
+  virtual ~DumpSource() = default;
+
+  virtual Ring ring_of(LinkId link) = 0;
+  /// Samples before this one can be read now, with their values or with a reason.
+  virtual SampleIndex answerable(LinkId link) = 0;
+  /// Copies the samples that are there to `out`, and appends the others to `gaps`. Returns the end of the
+  /// copy.
+  virtual std::byte* read(LinkId link, SampleRange range, std::byte* out, std::vector<Gap>& gaps) = 0;
+  /// As in Kept.
+  virtual SampleSet repeated() const = 0;
+  /// Has these kept in place of those before, in whatever room the leader's claims leave in the hold areas.
+  virtual void claim(std::map<ModuleId, SampleSet> samples) = 0;
+};
+
+}  // namespace pluck

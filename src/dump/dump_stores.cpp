@@ -1,0 +1,97 @@
+#include "dump/dump_stores.h"
+
+#include "blob/storage_view.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration question_patience = 1s;
+constexpr Duration shunning = 250ms;
+constexpr Duration stuck_after = 2s;
+
+}  // namespace
+
+DumpStores::DumpStores(World& world, const Config& config, uint32_t readout)
+    : world_(world),
+      config_(config),
+      readout_(readout),
+      domains_(failure_domains(config, orders_)),
+      questions_(world, config, 0, question_patience),
+      writes_(world, config, 1, std::clamp<Duration>(config.buffer / 4, 500ms, 2s)) {}
+
+void DumpStores::set_retired(const std::vector<StorageId>& retired) {
+  if (retired != orders_.retired) {
+    orders_.retired = retired;
+    domains_ = failure_domains(config_, orders_);
+    places_.clear();
+  }
+}
+
+const std::vector<DumpPlace>& DumpStores::places() {
+  if (places_.empty()) {
+    places_ = dump_places(config_, orders_.retired);
+  }
+  return places_;
+}
+
+void DumpStores::put(Blob blob, std::weak_ptr<void> owner, std::function<void(const BlobRef&)> done) {
+  PLUCK_CHECK(total_size(blob.parts) <= max_blob_bytes);
+  waiting_.push_back({std::move(blob), std::move(owner), std::move(done)});
+}
+
+bool DumpStores::is_stuck() const {
+  return failing_since_ != never && world_.now() - failing_since_ > stuck_after;
+}
+
+std::optional<StorageId> DumpStores::choose() {
+  const auto is_fit = [this](StorageId node) {
+    const auto failure = failures_.find(node);
+    return !is_retired(node) &&
+           (failure == failures_.end() ||
+            (!failure->second.is_on_trial && world_.now() >= failure->second.shunned_until));
+  };
+  if (is_fit(place().first)) {
+    return place().first;
+  }
+  for (uint32_t step = 0; step < size(); ++step) {
+    if (const StorageId node{(place().second.value + step) % size()}; is_fit(node)) {
+      return node;
+    }
+  }
+  return std::nullopt;
+}
+
+void DumpStores::send(StorageId node, Put put) {
+  if (const auto failure = failures_.find(node); failure != failures_.end()) {
+    failure->second.is_on_trial = true;
+  }
+  const Blob blob = put.blob;
+  const StorageId partner = domain_of(node) == domain_of(place().second) ? place().first : place().second;
+  const BlobRef ref{blob.id, total_size(blob.parts), blob.checksum, node, partner};
+  const auto on_answer = [this, ref, put = std::move(put)](const std::optional<PutDone>& answer,
+                                                           const Bytes& /*payload*/) {
+    if (answer && answer->stored == StorageOutcome::yes) {
+      failures_.erase(ref.first_copy);
+      failing_since_ = never;
+      if (!put.owner.expired()) {
+        put.done(ref);
+      }
+    } else {
+      failures_[ref.first_copy] = {world_.now() + shunning};
+      failing_since_ = std::min(failing_since_, world_.now());
+      waiting_.push_front(put);
+    }
+  };
+  writes_.call<PutDone>(node, PutBlob{0, blob.id, blob.checksum, blob.label, partner}, blob.parts, on_answer);
+}
+
+Instant DumpStores::step() {
+  std::erase_if(waiting_, [](const Put& put) { return put.owner.expired(); });
+  for (std::optional<StorageId> node; !waiting_.empty() && (node = choose()); waiting_.pop_front()) {
+    send(*node, std::move(waiting_.front()));
+  }
+  // Whatever still waits has failed on some line, which is reviewed often enough.
+  return std::min(questions_.step(), writes_.step());
+}
+
+}  // namespace pluck

@@ -1,0 +1,142 @@
+#include "dump/share_census.h"
+
+#include <ranges>
+
+namespace pluck {
+namespace {
+
+/// As long as the leader bears with a silent storage node before it doubts its copies.
+constexpr Duration answer_life = 1s;
+/// A round over all nodes takes a connection to each, so they are rarer in a large cluster.
+constexpr Duration wide_interval_per_node = 10ms;
+
+}  // namespace
+
+ShareCensus::ShareCensus(World& world, DumpStores& stores, DumpSeries series, uint32_t readout)
+    : world_(world), stores_(stores), series_(series), readout_(readout) {}
+
+Instant ShareCensus::step(Duration interval) {
+  const Instant now = world_.now();
+  if (asked_at_ != Instant{} && now < asked_at_ + interval) {
+    return asked_at_ + interval;
+  }
+  asked_at_ = now;
+  if (readout_ < stores_.places().size()) {
+    include(stores_.places()[readout_].first);
+    include(stores_.places()[readout_].second);
+  }
+  const bool asks_all = now >= next_wide_round_ && std::exchange(is_wide_, false);
+  if (asks_all) {
+    next_wide_round_ = now + wide_interval_per_node * stores_.size();
+  }
+  for (StorageId node; node.value < stores_.size(); ++node) {
+    if (asks_all || (nodes_.contains(node) && nodes_[node].is_regular)) {
+      ask(node, nodes_[node]);
+    }
+  }
+  return now + interval;
+}
+
+void ShareCensus::ask(StorageId node, Witness& witness) {
+  if (std::exchange(witness.is_asked, true)) {
+    return;
+  }
+  const auto on_answer = [&witness, at = world_.now()](const std::optional<ShareHeld>& held, const Bytes&) {
+    witness.is_asked = false;
+    witness.is_regular = witness.is_regular || (held && !held->blobs.empty());
+    witness.before = std::exchange(witness.last, held ? std::optional(Answer{at, *held}) : std::nullopt);
+  };
+  stores_.questions().call<ShareHeld>(node, AskShare{0, series_, readout_}, {}, lifetime_.guard(on_answer));
+}
+
+RangeSet<BlobId> ShareCensus::with_two_copies() const {
+  std::map<uint32_t, RangeSet<BlobId>> by_domain;
+  for (const auto& [node, witness] : nodes_) {
+    if (witness.last && witness.last->held.counts && !stores_.is_retired(node) &&
+        world_.now() < witness.last->asked_at + answer_life) {
+      by_domain[stores_.domain_of(node)].add(witness.last->held.blobs);
+    }
+  }
+  RangeSet<BlobId> once;
+  RangeSet<BlobId> twice;
+  for (const auto& [domain, blobs] : by_domain) {
+    twice.add(once & blobs);
+    once.add(blobs);
+  }
+  return twice;
+}
+
+RangeSet<BlobId> ShareCensus::lost(const RangeSet<BlobId>& blobs, Instant since) const {
+  if (!are_all_accounted_for()) {
+    return {};
+  }
+  RangeSet<BlobId> unseen = blobs;
+  for (const auto& [node, witness] : nodes_) {
+    for (const std::optional<Answer>* answer : {&witness.last, &witness.before}) {
+      if (!stores_.is_gone(node) && !(*answer && (*answer)->held.is_sure && (*answer)->asked_at > since)) {
+        return {};
+      }
+      if (*answer) {
+        unseen = unseen - (*answer)->held.blobs;
+      }
+    }
+  }
+  return unseen;
+}
+
+std::optional<BlobId> ShareCensus::newest_manifest() const {
+  std::optional<BlobId> newest;
+  for (const auto& [node, witness] : nodes_) {
+    if (!witness.last) {
+      continue;
+    }
+    for (const Range<BlobId> names : witness.last->held.blobs.ranges) {
+      const BlobId last{names.end.writer, names.end.serial - 1};
+      if (series_.manifests_of(readout_).contains(last) &&
+          (!newest || DumpSeries::count_of(last) > DumpSeries::count_of(*newest))) {
+        newest = last;
+      }
+    }
+  }
+  return newest;
+}
+
+bool ShareCensus::is_accounted_for(StorageId node) const {
+  const auto found = nodes_.find(node);
+  return stores_.is_gone(node) ||
+         (found != nodes_.end() && found->second.last && found->second.last->held.is_sure);
+}
+
+bool ShareCensus::are_all_accounted_for() const {
+  return std::ranges::all_of(std::views::iota(0U, stores_.size()),
+                             [this](uint32_t node) { return is_accounted_for(StorageId{node}); });
+}
+
+void ShareCensus::read_manifest(const BlobId& id, const ManifestCallback& done) {
+  std::vector<StorageId> holders;
+  for (const auto& [node, witness] : nodes_) {
+    if (witness.last && witness.last->held.blobs.contains(id)) {
+      holders.push_back(node);
+    }
+  }
+  if (holders.empty()) {
+    done(std::nullopt);
+    return;
+  }
+  const StorageId node = holders[reads_++ % holders.size()];
+  const bool awaits_copy = holders.size() == 1 && readout_ < stores_.places().size();
+  const DumpPlace place =
+      awaits_copy ? stores_.places()[readout_] : DumpPlace{holders.front(), holders.back()};
+  const StorageId other = node == place.second ? place.first : place.second;
+  const auto on_answer = [=](const std::optional<BlobFound>& answer, const Bytes& bytes) {
+    Result<DumpManifest> manifest = parse_dump_manifest(bytes.view());
+    if (answer && answer->found == StorageOutcome::yes && manifest) {
+      done({{BlobRef{id, bytes.size(), checksum(bytes.view()), node, other}, std::move(*manifest)}});
+    } else {
+      done(std::nullopt);
+    }
+  };
+  stores_.questions().call<BlobFound>(node, GetWholeBlob{0, id}, {}, lifetime_.guard(on_answer));
+}
+
+}  // namespace pluck

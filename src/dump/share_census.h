@@ -1,0 +1,61 @@
+#pragma once
+
+#include "core/lifetime.h"
+#include "dump/dump_stores.h"
+
+namespace pluck {
+
+/// Which storage nodes have which of one share's blobs, by their own recent word.
+///
+/// It asks the nodes of the share's DumpPlace, those that are named to it, and those that have shown any
+/// blob. The others are asked only when widen() says so.
+class ShareCensus {
+ public:
+  ShareCensus(World& world, DumpStores& stores, DumpSeries series, uint32_t readout);
+
+  void include(StorageId node) { nodes_[node].is_regular = true; }
+  /// Has a round soon ask every node.
+  void widen() { is_wide_ = true; }
+  Instant step(Duration interval);
+
+  /// Those on two nodes that count and are apart, and that have said so within the last moment.
+  RangeSet<BlobId> with_two_copies() const;
+  /// Those of `blobs`, which were all synced before `since`, that every node that is not gone has twice been
+  /// sure to lack (S2).
+  RangeSet<BlobId> lost(const RangeSet<BlobId>& blobs, Instant since) const;
+  std::optional<BlobId> newest_manifest() const;
+  /// Whether the node's last answer was sure, or it is gone.
+  bool is_accounted_for(StorageId node) const;
+  bool are_all_accounted_for() const;
+
+  using ManifestCallback = std::function<void(std::optional<std::pair<BlobRef, DumpManifest>>)>;
+  /// Tries one of the nodes that have shown it. It fails inside the call if there is none.
+  void read_manifest(const BlobId& id, const ManifestCallback& done);
+
+ private:
+  struct Answer {
+    Instant asked_at;
+    ShareHeld held;
+  };
+  struct Witness {
+    bool is_regular = false;
+    bool is_asked = false;
+    std::optional<Answer> last;  ///< Nothing after a question that failed.
+    std::optional<Answer> before;
+  };
+
+  void ask(StorageId node, Witness& witness);
+
+  World& world_;
+  DumpStores& stores_;
+  DumpSeries series_;
+  uint32_t readout_;
+  std::map<StorageId, Witness> nodes_;
+  bool is_wide_ = false;
+  Instant asked_at_{};
+  Instant next_wide_round_{};
+  uint64_t reads_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace pluck

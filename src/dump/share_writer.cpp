@@ -1,0 +1,161 @@
+#include "dump/share_writer.h"
+
+namespace pluck {
+namespace {
+
+constexpr Duration longest_slice = 250ms;
+constexpr Duration look_interval = 5ms;
+constexpr Duration manifest_interval = 1s;
+/// For samples that are about to leave the ring, and would be copied to the hold area for their claim's sake.
+constexpr Duration urgent_manifest_interval = 100ms;
+/// At ten links of 200 MB/s, they last for a sync of 0.1 s.
+constexpr size_t most_in_hand = 48;
+
+}  // namespace
+
+ShareWriter::ShareWriter(DumpTools tools, const ShareName& name, ManifestChain chain, uint32_t count)
+    : tools_(tools),
+      readout_(name.readout),
+      series_(DumpSeries::of(name.volume, name.run_id)),
+      label_{.run = run_of(name.volume), .run_id = name.run_id, .volume = number_of(name.volume)},
+      chain_(std::move(chain)),
+      drawn_(tools.world.random()),
+      manifests_(count),
+      slice_samples_(std::clamp<int64_t>(
+          std::min(longest_slice, tools.config.buffer / 4) / tools.config.detector.sample_period, 1,
+          most_pack_samples(tools.config.detector))),
+      head_synced_at_(tools.world.now()) {}
+
+void ShareWriter::want(const SamplesByLink& wanted, Instant ends_at) {
+  ends_at_ = ends_at;
+  if (wanted == wanted_) {
+    return;
+  }
+  wanted_ = wanted;
+  to_do_ = wanted - chain_.taken() - SamplesByLink(in_hand_);
+  end_ = {};
+  for (const auto& [link, set] : wanted.sets()) {
+    end_ = std::max(end_, set.ranges.back().end);
+  }
+  next_look_ = {};
+}
+
+bool ShareWriter::is_idle() const {
+  return to_do_.empty() && in_hand_.empty() && !is_storing_manifest_ && !chain_.needs_manifest();
+}
+
+/// A link whose clock has leapt ahead passes times that it may return to, so a gap is final only once its
+/// time has come. A link that is behind is waited for as long as a trigger would wait.
+bool ShareWriter::is_ready(LinkId link, SampleRange slice) const {
+  const Config& config = tools_.config;
+  const Duration since_due =
+      tools_.world.now() - ends_at_ + (end_ - slice.end) * config.detector.sample_period;
+  const Ring ring = tools_.source.ring_of(link);
+  if (!ring.is_open()) {
+    return false;
+  }
+  if (tools_.source.answerable(link) < slice.end) {
+    return since_due > config.longest_lag() + config.link_wait;
+  }
+  return since_due >= 0s || ring.has(slice.end - 1);
+}
+
+std::optional<LinkStretch> ShareWriter::oldest_ready() const {
+  const int64_t most_samples = most_pack_samples(tools_.config.detector);
+  std::optional<LinkStretch> oldest;
+  int64_t samples = 0;
+  for (const auto& [link, set] : to_do_.sets()) {
+    SampleRange slice = set.ranges.front();
+    slice.end = std::min(slice.end, SampleIndex{(slice.begin.value / slice_samples_ + 1) * slice_samples_});
+    if ((oldest && slice > oldest->range) || !is_ready(link, slice)) {
+      continue;
+    }
+    if (!oldest || slice < oldest->range) {
+      oldest = {{}, slice};
+      samples = 0;
+    }
+    if ((samples += slice.size()) <= most_samples) {
+      oldest->links.add({link, link + 1});
+    }
+  }
+  return oldest;
+}
+
+Instant ShareWriter::step() {
+  const Instant now = tools_.world.now();
+  while (now >= next_look_ && in_hand_.size() < most_in_hand && tools_.packer.has_room() &&
+         !chain_.is_full()) {
+    if (const std::optional<LinkStretch> stretch = oldest_ready()) {
+      begin(*stretch);
+    } else {
+      next_look_ = now + std::max(look_interval, slice_samples_ * tools_.config.detector.sample_period / 8);
+    }
+  }
+  if (is_manifest_due()) {
+    store_manifest();
+  }
+  // Whatever else holds it up ends with an event.
+  const bool awaits_manifest = chain_.needs_manifest() && !is_storing_manifest_;
+  return std::min(to_do_.empty() || now >= next_look_ ? never : next_look_,
+                  awaits_manifest ? manifest_due_ : never);
+}
+
+void ShareWriter::begin(const LinkStretch& stretch) {
+  to_do_.remove(stretch);
+  in_hand_.push_back(stretch);
+  tools_.packer.pack(stretch, [this, stretch, alive = std::weak_ptr(alive_)](PackedStretch packed) {
+    if (!alive.expired()) {
+      store(stretch, std::move(packed));
+    }
+  });
+}
+
+void ShareWriter::store(const LinkStretch& stretch, PackedStretch packed) {
+  if (packed.parts.empty()) {
+    finish(stretch, std::nullopt, packed.gaps);
+    return;
+  }
+  if (packs_ == DumpSeries::max_count / 2) {
+    drawn_ = tools_.world.random();
+    packs_ = 0;
+  }
+  DumpStores::Blob blob{series_.pack(readout_, drawn_, packs_++), label_, std::exchange(packed.parts, {}),
+                        packed.pack.blob.checksum};
+  tools_.stores.put(std::move(blob), alive_, [this, stretch, packed = std::move(packed)](const BlobRef& ref) {
+    holders_.insert(ref.first_copy);
+    finish(stretch, DumpPack{stretch, {ref, packed.pack.index_size, packed.pack.index_checksum}},
+           packed.gaps);
+  });
+}
+
+void ShareWriter::finish(const LinkStretch& stretch, std::optional<DumpPack> pack,
+                         std::span<const Gap> gaps) {
+  std::erase(in_hand_, stretch);
+  chain_.add(std::move(pack), gaps);
+  const Config& config = tools_.config;
+  const Duration age = tools_.world.clock() - config.detector.time_of(stretch.range.begin);
+  const Duration wait = std::clamp(config.buffer / 2 - age, urgent_manifest_interval, manifest_interval);
+  manifest_due_ = std::min(manifest_due_, tools_.world.now() + wait);
+}
+
+bool ShareWriter::is_manifest_due() const {
+  return !is_storing_manifest_ && chain_.needs_manifest() &&
+         (tools_.world.now() >= manifest_due_ || chain_.is_full() || (to_do_.empty() && in_hand_.empty()));
+}
+
+void ShareWriter::store_manifest() {
+  is_storing_manifest_ = true;
+  DumpManifest manifest = chain_.draft();
+  manifest_due_ = chain_.needs_manifest() ? Instant{} : never;
+  const Bytes bytes = encode(manifest);
+  tools_.stores.put(
+      {series_.manifest(readout_, drawn_, manifests_++), label_, {bytes}, checksum(bytes.view())}, alive_,
+      [this, manifest = std::move(manifest)](const BlobRef& ref) {
+        holders_.insert(ref.first_copy);
+        chain_.go_on_from({ref, manifest});
+        head_synced_at_ = tools_.world.now();
+        is_storing_manifest_ = false;
+      });
+}
+
+}  // namespace pluck

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <set>
+
+#include "dump/dump_stores.h"
+#include "dump/manifest_chain.h"
+#include "dump/stretch_packer.h"
+#include "format/dump_messages.h"
+
+namespace pluck {
+
+/// What all shares on one readout node use.
+struct DumpTools {
+  World& world;
+  const Config& config;
+  DumpSource& source;
+  DumpStores& stores;
+  StretchPacker& packer;
+};
+
+/// Brings a share to its first copy. It follows the rings from their old end, makes packs of what the chain
+/// lacks, and stores a manifest each second. A sample counts as written once such a manifest is synced.
+class ShareWriter {
+ public:
+  /// The next manifest gets `count`, which must be higher than that of any that was found.
+  ShareWriter(DumpTools tools, const ShareName& name, ManifestChain chain, uint32_t count);
+
+  /// `ends_at` is when the last of the samples is due.
+  void want(const SamplesByLink& wanted, Instant ends_at);
+  Instant step();
+
+  const ManifestChain& chain() const { return chain_; }
+  uint32_t next_count() const { return manifests_; }
+  /// Whether the head has all that is wanted and all that was stored.
+  bool is_idle() const;
+  Instant head_synced_at() const { return head_synced_at_; }
+  /// The nodes that have taken a blob.
+  const std::set<StorageId>& holders() const { return holders_; }
+
+ private:
+  bool is_ready(LinkId link, SampleRange slice) const;
+  std::optional<LinkStretch> oldest_ready() const;
+  void begin(const LinkStretch& stretch);
+  void store(const LinkStretch& stretch, PackedStretch packed);
+  void finish(const LinkStretch& stretch, std::optional<DumpPack> pack, std::span<const Gap> gaps);
+  bool is_manifest_due() const;
+  void store_manifest();
+
+  DumpTools tools_;
+  uint32_t readout_;
+  DumpSeries series_;
+  BlobLabel label_;
+  ManifestChain chain_;
+  uint64_t drawn_;
+  uint32_t manifests_;
+  uint32_t packs_ = 0;
+  int64_t slice_samples_;
+
+  SamplesByLink wanted_;
+  SampleIndex end_;
+  Instant ends_at_;
+  SamplesByLink to_do_;
+  std::vector<LinkStretch> in_hand_;  ///< Being packed or stored.
+  std::set<StorageId> holders_;
+  Instant next_look_{};
+  Instant manifest_due_{};
+  Instant head_synced_at_;
+  bool is_storing_manifest_ = false;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace pluck

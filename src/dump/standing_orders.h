@@ -1,0 +1,31 @@
+// A readout node's orders for dumps, in the memory that outlives its process.
+//
+// Like the Keep they have two copies, and take effect by the store of one word.
+#pragma once
+
+#include "format/dump_manifest.h"
+#include "format/dump_messages.h"
+#include "ring/layout.h"
+
+namespace pluck {
+
+struct StandingShare {
+  ShareName name;
+  std::optional<uint32_t> synced;      ///< As in DumpShare.
+  std::vector<LinkStretch> unwritten;  ///< If there are none, the share waits for the leader's next word.
+  DetectorTime ends_at;                ///< By the host's clock.
+};
+
+struct StandingOrders {
+  LogPosition as_of;
+  uint64_t serial = 0;
+  std::vector<StorageId> retired;
+  std::vector<StandingShare> shares;  ///< With the last few that have been left out, since they may return.
+};
+
+/// Empty if there are none, or they are damaged.
+StandingOrders load_standing_orders(const HoldLayout& layout, Memory memory);
+/// False if they do not fit. The earlier ones then stay.
+bool store_standing_orders(const StandingOrders& orders, const HoldLayout& layout, Memory memory);
+
+}  // namespace pluck

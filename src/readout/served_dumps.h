@@ -1,0 +1,42 @@
+#pragma once
+
+#include "dump/dump_source.h"
+#include "net/world.h"
+#include "readout/rescuer.h"
+#include "readout/reuse_mark.h"
+
+namespace pluck {
+
+/// Gives the writer of dumps this node's links and claims.
+class ServedDumps final : public DumpSource {
+ public:
+  ServedDumps(const World& world, ServedLinks& links, Claims& claims, Rescuer& rescuer, const ReuseMark& mark)
+      : world_(world), links_(links), claims_(claims), rescuer_(rescuer), mark_(mark) {}
+
+  Ring ring_of(LinkId link) override { return find(link).ring; }
+  SampleIndex answerable(LinkId link) override { return find(link).answerable(); }
+  std::byte* read(LinkId link, SampleRange range, std::byte* out, std::vector<Gap>& gaps) override {
+    return find(link).read(range, out, gaps);
+  }
+  SampleSet repeated() const override { return mark_.repeated(); }
+  void claim(std::map<ModuleId, SampleSet> samples) override {
+    if (claims_.claim_for_dumps(std::move(samples))) {
+      rescuer_.review(claims_.keep(), world_.now(), links_.clock(world_.clock()));
+    }
+  }
+
+ private:
+  ServedLink& find(LinkId link) {
+    const std::span<ServedLink> found = links_.find({link, link + 1});
+    PLUCK_CHECK(!found.empty());
+    return found.front();
+  }
+
+  const World& world_;
+  ServedLinks& links_;
+  Claims& claims_;
+  Rescuer& rescuer_;
+  const ReuseMark& mark_;
+};
+
+}  // namespace pluck

@@ -1,0 +1,289 @@
+#include <gmock/gmock.h>
+
+#include "blob/dump_places.h"
+#include "dump_rig.h"
+
+namespace pluck {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::IsEmpty;
+
+uint32_t second_of(const DumpRig& rig) {
+  return dump_places(rig.config, {}).front().second.value;
+}
+
+void expect_complete(DumpRig& rig) {
+  ASSERT_TRUE(rig.gets_two_copies());
+  EXPECT_THAT(rig.check(), IsEmpty());
+}
+
+/// So that only the first copy can be made.
+void set_others_read_only(DumpRig& rig, bool is_so) {
+  for (uint32_t node = 1; node < rig.size(); ++node) {
+    rig.disks[node].conditions.read_only = is_so;
+  }
+}
+
+TEST(Dump, GoesOnWithoutALeaderForManyTimesTheRing) {
+  DumpRig rig;
+  rig.order(-4s, 30s);
+  ASSERT_TRUE(rig.loop.run_until([&] { return rig.share && rig.share->is_secured; }));
+  rig.is_led = false;
+  rig.loop.run_for(50s);
+  rig.is_led = true;
+  expect_complete(rig);
+  EXPECT_EQ(rig.share->copied_bytes, 34'000 * 4 * 6);
+}
+
+TEST(Dump, OutlivesItsProcessForTheRingAndTheHoldWithoutALeader) {
+  DumpRig rig;
+  rig.order(-1s, 20s);
+  rig.loop.run_for(3s);
+  rig.is_led = false;
+  rig.readout().crash();
+  rig.loop.run_for(4800ms);
+  rig.start_readout();
+  rig.loop.run_for(30s);
+  rig.is_led = true;
+  expect_complete(rig);
+}
+
+TEST(Dump, ListsWhatWasOverwrittenWhileItsProcessWasOut) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 20s);
+  rig.loop.run_for(3s);
+  rig.readout().crash();
+  rig.loop.run_for(10s);
+  rig.start_readout();
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  EXPECT_EQ(gaps.size(), 4);
+  for (const Gap& gap : gaps) {
+    EXPECT_EQ(gap.reason, GapReason::overwritten);
+    EXPECT_GT(gap.range.begin, window.begin + 3500);
+    EXPECT_LT(gap.range.end, window.begin + 9000);
+  }
+}
+
+TEST(Dump, LeavesTheHoldAreaToTheLeadersClaims) {
+  DumpRig rig;
+  for (SimDisk& disk : rig.disks) {
+    disk.conditions.hung = true;
+  }
+  rig.order(-3s, 30s);
+  rig.loop.run_for(8s);
+  rig.kept = {whole_frames({rig.sample_in(0s), rig.sample_in(1900ms)})};
+  rig.loop.run_for(10s);
+  rig.fetch({{LinkId{0}, LinkId{2}}, rig.kept});
+  ASSERT_TRUE(rig.loop.run_until([&] { return rig.fetched.has_value(); }));
+  EXPECT_THAT(rig.fetched->pieces.at(0).value().gaps, IsEmpty());
+  EXPECT_EQ(rig.share->trouble, "no storage node takes it");
+}
+
+TEST(Dump, WritesElsewhereWhileItsStorageNodeIsOut) {
+  for (const bool is_frozen : {false, true}) {
+    DumpRig rig;
+    rig.order(-3s, 20s);
+    rig.loop.run_for(2s);
+    is_frozen ? rig.world(0).pause() : rig.world(0).crash();
+    ASSERT_TRUE(rig.gets_written());
+    is_frozen ? rig.world(0).resume() : rig.start(0);
+    expect_complete(rig);
+  }
+}
+
+TEST(Dump, ListsALinksGapsAndTheEndThatItNeverReaches) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 10s);
+  for (const std::set<uint32_t>& silent : {std::set{1U}, {}, {2U}}) {
+    rig.loop.run_for(2005ms);
+    rig.silent = silent;
+  }
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  EXPECT_EQ(gaps.front().link, LinkId{1});
+  EXPECT_EQ(gaps.front().range.begin, window.begin + 2000);
+  EXPECT_EQ(gaps.back(), (Gap{LinkId{2}, {window.begin + 6010, window.end}, GapReason::not_arrived}));
+
+  rig.most_gaps = 1;
+  rig.loop.run_for(1s);
+  EXPECT_EQ(rig.share->contents.value().gaps.size(), 1);
+  EXPECT_TRUE(rig.share->contents->has_more_gaps);
+}
+
+TEST(Dump, StoresOverlappingWindowsOnce) {
+  const auto bytes_written = [](bool has_overlap) {
+    DumpRig rig;
+    rig.order(0s, 20s, {LinkId{0}, LinkId{has_overlap ? 2U : 4U}});
+    rig.loop.run_for(3s);
+    if (has_overlap) {
+      rig.order(-3s, 17s);
+    }
+    expect_complete(rig);
+    return rig.total("written_bytes_total").value();
+  };
+  EXPECT_NEAR(bytes_written(true) / bytes_written(false), 1, 0.03);
+}
+
+TEST(Dump, KeepsWhatWasSyncedThroughAPowerCut) {
+  DumpRig rig;
+  set_others_read_only(rig, true);
+  const SampleRange window = rig.order(0s, 30s);
+  rig.loop.run_for(10s);
+  rig.cut_power();
+  rig.loop.run_for(5s);
+  rig.disks[0].conditions.reads_hang = true;
+  rig.restore_power();
+  rig.loop.run_for(8s);
+  rig.disks[0].conditions.reads_hang = false;
+  set_others_read_only(rig, false);
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  ASSERT_FALSE(gaps.empty());
+  for (const Gap& gap : gaps) {
+    EXPECT_EQ(gap.reason, GapReason::overwritten);
+    EXPECT_GE(gap.range.begin, window.begin + 8500);
+    EXPECT_LE(gap.range.end, window.begin + 21'000);
+  }
+}
+
+TEST(Dump, HasNoContentsAndRaisesNoAlarmWhileItHasOneCopy) {
+  DumpRig rig;
+  set_others_read_only(rig, true);
+  rig.order(0s, 5s);
+  ASSERT_TRUE(rig.gets_written());
+  EXPECT_FALSE(rig.gets_two_copies(15s));
+  EXPECT_EQ(rig.share->copied_bytes, 0);
+  EXPECT_THAT(rig.share->trouble, testing::HasSubstr("second copy"));
+  EXPECT_EQ(rig.metric(0, "single_copy_blobs"), 0);
+  EXPECT_EQ(rig.metric(0, "draining_blobs"), rig.metric(0, "stored_blobs"));
+
+  rig.cut_power();
+  rig.restore_power();
+  set_others_read_only(rig, false);
+  expect_complete(rig);
+  EXPECT_EQ(rig.total("draining_blobs"), 0);
+}
+
+TEST(Dump, ACopyThatIsLostOnceItIsSavedIsASingleCopyLikeAnyOther) {
+  DumpRig rig;
+  rig.order(0s, 5s);
+  expect_complete(rig);
+  rig.wanted = {};
+  rig.loop.run_for(10s);
+  rig.restart(second_of(rig), [](SimDisk& disk) {
+    std::erase_if(disk.files, [](const auto& file) { return file.first.starts_with("run"); });
+    disk.conditions.capacity = 0;
+  });
+  const std::optional<double> blobs = rig.metric(0, "stored_blobs");
+  EXPECT_TRUE(rig.within(10s, [&] { return rig.metric(0, "single_copy_blobs") == blobs; }));
+}
+
+TEST(Dump, WaitsForASilentDiskAndListsGapsOnceItIsLost) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 10s);
+  rig.loop.run_for(5s);
+  set_others_read_only(rig, true);
+  ASSERT_TRUE(rig.gets_written());
+  rig.world(0).crash();
+  set_others_read_only(rig, false);
+  EXPECT_FALSE(rig.gets_two_copies(20s));
+
+  rig.retire(0);
+  EXPECT_FALSE(rig.gets_two_copies(20s));
+
+  rig.disks[0].wipe();
+  rig.drained = {StorageId{0}};
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  EXPECT_EQ(gaps.size(), 4);
+  for (const Gap& gap : gaps) {
+    EXPECT_GT(gap.range.begin, window.begin + 3000);
+    EXPECT_EQ(gap.range.end, window.end);
+  }
+}
+
+TEST(Dump, AnotherNodeFinishesTheShareOfADeadOne) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 10s);
+  rig.loop.run_for(5s);
+  rig.readout().crash();
+  rig.loop.run_for(10s);
+  rig.is_given_up = true;
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  EXPECT_THAT(gaps, Each(Field(&Gap::reason, GapReason::readout_unreachable)));
+  EXPECT_GT(gaps.at(0).range.begin, window.begin + 3500);
+}
+
+TEST(Dump, TheSecondCopyGoesToAnotherNodeIfItsOwnStaysAway) {
+  DumpRig rig;
+  rig.world(second_of(rig)).crash();
+  rig.order(0s, 5s);
+  expect_complete(rig);
+}
+
+TEST(Dump, IsCompleteThroughShortFaultsOfAnyProcess) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    DumpRig rig(seed, dump_config(3 + seed % 3));
+    SimRandom& random = rig.loop.random();
+    rig.order(-random.between(0s, 3s), 15s);
+    for (int fault = 0; fault < 6; ++fault) {
+      rig.loop.run_for(random.between(500ms, 3s));
+      const uint32_t node = random.below(rig.size() + 2);
+      SimWorld& victim = node < rig.size() ? rig.world(node) : rig.readout();
+      random.chance(0.5) ? victim.pause() : victim.crash();
+      rig.loop.run_for(random.spread(1ms, 2s));
+      if (victim.alive()) {
+        victim.resume();
+      } else {
+        node < rig.size() ? rig.start(node) : rig.start_readout();
+      }
+    }
+    expect_complete(rig);
+  }
+}
+
+TEST(Dump, IsTrueWhateverIsLost) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    DumpRig rig(seed, dump_config(4));
+    SimRandom& random = rig.loop.random();
+    rig.disks[second_of(rig)].conditions.delay = random.spread(1ms, 300ms);
+    rig.order(-2s, 10s);
+    rig.loop.run_for(random.between(0s, 13s));
+    rig.cut_power();
+    std::erase_if(rig.disks[0].files,
+                  [&](const auto& file) { return file.first.starts_with("run") && random.chance(0.5); });
+    rig.loop.run_for(random.spread(10ms, 10s));
+    rig.is_given_up = random.chance(0.3);
+    rig.drained = {StorageId{0}};
+    rig.is_given_up ? rig.retire(0) : rig.restore_power();
+    ASSERT_TRUE(rig.gets_two_copies());
+    rig.check();
+  }
+}
+
+TEST(DumpPlaces, SpreadTheSecondCopiesEvenlyOverOtherRacks) {
+  Config config{.nodes = sim_nodes({{Role::link, 31}, {Role::readout, 31}, {Role::storage, 30}})};
+  for (Node& node : config.nodes) {
+    node.host = std::to_string(node.index);
+    node.rack = std::to_string(node.index / 10);
+  }
+  const std::vector<DumpPlace> places = dump_places(config, {StorageId{4}});
+  std::map<uint32_t, int> shares;
+  for (uint32_t readout = 0; readout < places.size(); ++readout) {
+    const auto [first, second] = places[readout];
+    EXPECT_EQ(first.value == readout, readout != 4 && readout != 30);
+    EXPECT_NE(first.value / 10, second.value / 10);
+    EXPECT_LE(++shares[first.value], 3);
+    EXPECT_LE(++shares[second.value], 3);
+  }
+  EXPECT_FALSE(shares.contains(4));
+}
+
+}  // namespace
+}  // namespace pluck
