@@ -45,6 +45,7 @@ class Decision(NamedTuple):
     after: int
     modules: Selector
     type: str = ""
+    dump: bool = False  # The window may be far longer than `hold_s`, and end up to 300 s ahead.
 
 
 class Outcome(NamedTuple):

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, Literal
 
 from . import _native
-from ._errors import PluckError
+from ._errors import BadInput, PluckError
 from ._program import objects_from
 from ._records import Query, Record, Time, Waveforms
 from ._state import Run
@@ -29,7 +29,7 @@ class Reader:
     def records(self, run: int | None, query: Query = Query(), *, follow: bool = False) -> Iterator[Record]:
         """The run's saved records, ascending, or with None those of every run.
 
-        With `follow`, also those to come, until the run stops.
+        With `follow`, also those to come, until the run stops. A dump then comes when it is saved.
         """
         return self._read(run, _native.RecordQuery(query, None, None), False, follow)
 
@@ -49,12 +49,26 @@ class Reader:
         """
         return self._read(run, _native.RecordQuery(query, links, between), True, follow)
 
+    def stretches(
+        self,
+        record: Record,
+        length: int,
+        *,
+        links: Iterable[int] | None = None,
+    ) -> Iterator[Waveforms]:
+        """One record's samples, `length` nanoseconds at a time. So a dump of any size can be gone through."""
+        if length <= 0:
+            raise BadInput("length must be above 0")
+        query, chosen = Query(triggers=[record.trigger]), None if links is None else tuple(links)
+        for begin in range(record.begin, record.end, length):
+            yield from self.waveforms(record.run, query, links=chosen, between=(begin, begin + length))
+
     def follow_records(
         self, start: int | Literal["now"], query: Query = Query(), *, forever: bool = False
     ) -> Iterator[Record]:
         """Each record in the order of saving, across rolls, from the beginning of a run or from now on.
 
-        It ends once no run is open. With `forever` it waits for the next one.
+        It ends once no run is open and their dumps are saved. With `forever` it waits for the next run.
         """
         return self._follow(start, _native.RecordQuery(query, None, None), False, forever)
 

@@ -40,6 +40,7 @@ class Query:
     type: str | None = None
     key: str | None = None
     incomplete: bool = False  # It was saved with gaps.
+    dump: bool | None = None  # It is a dump, or it is none.
 
     def __post_init__(self) -> None:
         """An iterator would be empty at the second use. One that is too long is refused at the first."""
@@ -71,6 +72,7 @@ class Record(NamedTuple):
     modules: tuple[int, ...]
     missing: tuple[Gap, ...]
     selector: Selector  # How its decision chose the modules.
+    dump: bool = False
 
     @property
     def complete(self) -> bool:
@@ -79,7 +81,8 @@ class Record(NamedTuple):
     @property
     def decision(self) -> Decision:
         """As it was submitted, with tuples for its lists."""
-        return Decision(self.key, self.t, self.t - self.begin, self.end - self.t, self.selector, self.type)
+        before, after = self.t - self.begin, self.end - self.t
+        return Decision(self.key, self.t, before, after, self.selector, self.type, self.dump)
 
     @property
     def hits(self) -> Collection[Hit]:

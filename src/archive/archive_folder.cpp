@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 /// Enough for a hundred thousand files.
 constexpr uint64_t max_text_bytes = 1U << 30;
+/// Their folders count from 1.
+constexpr uint32_t before_dump_volumes = first_dump_volume - 1;
 
 /// What `parse` makes of a file's text.
 template <class Parse>
@@ -53,8 +55,10 @@ fs::path run_path(const fs::path& archive, RunNumber run) {
 }
 
 fs::path volume_path(const fs::path& archive, const VolumeName& name) {
+  const bool has_dumps = is_dump_volume(name.number);
   return run_path(archive, name.run) /
-         fmt::format("volume-{:06}-{:016x}-{:016x}{}", name.number, name.cluster, name.era,
+         fmt::format("{}-{:06}-{:016x}-{:016x}{}", has_dumps ? "dump" : "volume",
+                     name.number - (has_dumps ? before_dump_volumes : 0), name.cluster, name.era,
                      name.supplement == 0 ? "" : fmt::format("-supplement-{}", name.supplement));
 }
 
@@ -65,6 +69,7 @@ std::optional<VolumeName> parse_volume_name(RunNumber run, std::string_view name
                            absl::SimpleHexAtoi(parts[2], &parsed.cluster.value) &&
                            absl::SimpleHexAtoi(parts[3], &parsed.era.value) &&
                            (parts.size() == 4 || absl::SimpleAtoi(parts.back(), &parsed.supplement));
+  parsed.number += parts[0] == "dump" ? before_dump_volumes : 0;
   return has_numbers && volume_path({}, parsed).filename() == name ? std::optional(parsed) : std::nullopt;
 }
 

@@ -150,6 +150,9 @@ Result<> read_manifest(const Json& json, VolumeManifest& manifest) {
   if (const Json& text = json.at("configuration"); !text.is_null()) {
     manifest.configuration = text.get<std::string>();
   }
+  for (const Json& dump : json.value("dumps", Json::array())) {
+    manifest.dumps.add({number_from(dump), number_from(dump) + 1});
+  }
   std::set<std::string> names;
   for (const Json& file : json.at("files")) {
     if (!names.insert(manifest.files.emplace_back(file_from(file)).name).second) {
@@ -200,6 +203,11 @@ std::string volume_manifest_text(const VolumeManifest& manifest) {
              {"configuration", manifest.configuration}});
   if (!run.comment.empty()) {
     json["run_comment"] = run.comment;
+  }
+  for (const Range<uint64_t> dumps : manifest.dumps.ranges) {
+    for (uint64_t dump = dumps.begin; dump < dumps.end; ++dump) {
+      json["dumps"].push_back(dump);
+    }
   }
   return sealed_text(json);
 }

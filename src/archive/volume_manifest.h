@@ -42,6 +42,9 @@ struct VolumeManifest {
   TimeRange windows;  ///< From the earliest of its records' windows to the latest.
   Losses losses;      ///< What the cluster had lost when the volume was written.
   std::vector<VolumeFile> files;
+  /// The dumps among `triggers`. A volume of dumps has only their records, and any other volume all but
+  /// those.
+  RangeSet<uint64_t> dumps;
 
   bool has_samples() const { return !run.released; }
   bool is_last() const { return !run.open; }

@@ -69,10 +69,10 @@ class RunArchiver {
  private:
   /// Whether the archivers have more of it to do.
   bool is_under_way() const {
+    const auto is_its = [this](const LoggedVolume& volume) { return run_of(volume.id) == run_.number; };
     return is_archived_in_part(state_, run_.number) &&
-           std::ranges::any_of(state_.volumes.waiting, [this](const LoggedVolume& volume) {
-             return run_of(volume.id) == run_.number;
-           });
+           (std::ranges::any_of(state_.volumes.waiting, is_its) ||
+            std::ranges::any_of(state_.volumes.dumps, is_its) || !open_dumps_of(state_, run_.number).empty());
   }
 
   Result<> plan() {
@@ -95,9 +95,17 @@ class RunArchiver {
       PLUCK_TRY(plan_volume(client_, watch_.value()).map([&](VolumePlan whole) {
         plans->emplace(1, std::move(whole));
       }));
+      Result<std::vector<VolumePlan>> dumps = plan_dump_volumes(client_, run_);
+      PLUCK_TRY(dumps);
+      for (VolumePlan& plan : *dumps) {
+        const uint32_t number = plan.manifest.name.number;
+        plans->emplace(number, std::move(plan));
+      }
     }
-    const auto& [highest, last] = *plans->rbegin();
-    absent_ = {{{1, uint64_t{highest} + (last.manifest.is_last() || is_under_way() ? 1 : 2)}}};
+    const auto last = std::make_reverse_iterator(plans->lower_bound(first_dump_volume));
+    const bool has_any = last != plans->rend();
+    const bool has_end = is_under_way() || (has_any && last->second.manifest.is_last());
+    absent_.add({1, uint64_t{has_any ? last->first : 0} + (has_end ? 1 : 2)});
     for (const LoggedVolume& waiting : state_.volumes.waiting) {
       if (run_of(waiting.id) == run_.number) {
         absent_.remove({number_of(waiting.id), uint64_t{number_of(waiting.id)} + 1});
@@ -126,7 +134,18 @@ class RunArchiver {
       add_to(report_, volume.report());
       lost_packs_ += volume.lost_packs().size();
     }
+    (watch_ ? report_.losses.records : report_.absent_dumps)
+        .add(is_under_way() ? RangeSet<uint64_t>() : dumps_in_no_volume());
     return all;
+  }
+
+  RangeSet<uint64_t> dumps_in_no_volume() const {
+    RangeSet<uint64_t> accepted;
+    RangeSet<uint64_t> held;
+    for (const VolumeArchiver& volume : volumes_) {
+      (is_dump_volume(volume.planned().name.number) ? held : accepted).add(volume.planned().dumps);
+    }
+    return accepted - held;
   }
 
   Result<ArchivedLog> news_for_log() {
@@ -181,6 +200,11 @@ class RunArchiver {
       return failure("neither folder has volume {}; put it back in one, and repeat this",
                      list_ranges(needed));
     }
+    if (has_moved && !report_.absent_dumps.empty()) {
+      return failure(
+          "neither folder has the dump with the trigger {}; put its volume back in one, and repeat this",
+          list_ranges(report_.absent_dumps));
+    }
     if (state_.archived.contains(run_.number) && has_losses() && !options_.accept_losses) {
       return loss(
           "these folders lack {}. If a supplement has that, put it beside the volume; if it was given up, "
@@ -209,6 +233,9 @@ Result<> check_can_archive(const Head& head, const RunInfo& run) {
   }
   if (run.open && !is_archived_in_part(head.state, run.number)) {
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
+  }
+  if (!run.open_dumps.empty() && !is_archived_in_part(head.state, run.number)) {
+    return failure("{}", not_saved_yet(run.open_dumps));
   }
   if (head.state.version < archiving_version) {
     return failure(

@@ -142,12 +142,40 @@ class TaskDoer {
     PLUCK_TRY(archiver.complete());
     PLUCK_TRY(archiver.check_two_copies());
     PLUCK_TRY(note_verified(archiver, *run));
-    if (is_verified || !archiver.planned().is_last()) {
+    if (job.kind == ArchiveJob::Kind::whole_run) {
+      PLUCK_TRY(archive_dumps(archiver.planned().dumps, head->state, *run, hosts));
+    }
+    const bool changes_totals =
+        is_dump_volume(number_of(job.volume.id)) ? !run->open : archiver.planned().is_last();
+    if (is_verified || !changes_totals) {
       return {};
     }
     return sum_up(*client_, run->number).map([this](ArchivedRun ended) {
       result_.verified.log.ended = std::move(ended);
     });
+  }
+
+  /// Those of a run that was never cut are freed with it, and the log could spare nothing that they lack.
+  Result<> archive_dumps(RangeSet<uint64_t> lacking, const LogState& state, const RunInfo& run,
+                         const OtherHosts& hosts) {
+    Result<std::vector<VolumePlan>> plans = plan_dump_volumes(*client_, run);
+    PLUCK_TRY(plans);
+    for (VolumePlan& plan : *plans) {
+      VolumeArchiver archiver(config_, options_, *client_, state, run, std::move(plan), &hosts);
+      PLUCK_TRY(archiver.complete());
+      PLUCK_TRY(archiver.check_two_copies());
+      lacking = lacking - archiver.planned().dumps;
+      if (!archiver.lost_packs().empty()) {
+        lacking.add(archiver.planned().dumps);
+      }
+    }
+    if (!lacking.empty() && !state.released.contains(run.number)) {
+      return failure(
+          "the cluster has lost some of the dump with the trigger {}. Bring the disk back; if none will "
+          "come, give `pluck archive --run {} --accept-losses`",
+          lacking.ranges.front().begin, run.number);
+    }
+    return {};
   }
 
   Result<TaskResult> ask(const TaskNews& question) const {
@@ -176,6 +204,7 @@ class TaskDoer {
   Result<> note_verified(const VolumeArchiver& archiver, const RunInfo& run) {
     const VolumeManifest& volume = archiver.planned();
     const ArchiveReport& report = archiver.report();
+    const bool is_of_dumps = is_dump_volume(volume.name.number);
     result_.verified = {
         .folders = marks_,
         .end = {volume.run.head, {volume.name.cluster, volume.name.era, volume.run.head_place}},
@@ -184,10 +213,16 @@ class TaskDoer {
         .triggers = volume.triggers,
         .records = report.records,
         .has_samples = report.has_samples,
-        .lacks_records = !report.losses.records.empty(),
+        .lacks_records = !report.losses.records.empty() || (is_of_dumps && !report.losses.pages.empty()),
         .lost_pages = report.losses.pages,
-        .log = {archiver.verified_pages()}};
+        .log = {archiver.verified_pages()},
+        .dumps = is_of_dumps ? 0 : length_of(volume.dumps)};
     for (const BlobRef& pack : archiver.lost_packs()) {
+      if (DumpSeries::is_manifest(pack.id)) {  // Nobody knows what it names.
+        const DumpSeries series = DumpSeries::of(pack.id).value();
+        result_.verified.lost_packs.add(series.manifests());
+        result_.verified.lost_packs.add(series.packs());
+      }
       add_lost(result_.verified.lost_packs, pack.id);
     }
     return {};

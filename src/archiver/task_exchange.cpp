@@ -122,8 +122,14 @@ void TaskExchange::pass_on_news() {
 
 void TaskExchange::start_served() {
   size_t shares = 0;
+  size_t of_dumps = 0;
   for (Served& served : served_) {
-    const bool may_run = !std::holds_alternative<WriteShare>(served.task.what) || ++shares <= shares_at_once;
+    const auto* share = std::get_if<WriteShare>(&served.task.what);
+    // A dump may take hours, so it leaves a place to later volumes.
+    if (share != nullptr && is_dump_volume(share->attempt.name.number) && ++of_dumps >= shares_at_once) {
+      continue;
+    }
+    const bool may_run = share == nullptr || ++shares <= shares_at_once;
     if (may_run && !served.running) {
       served.running = work_.start(served.task);
     }

@@ -14,29 +14,48 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// So that the memory for a dump's millions has a bound.
+constexpr size_t packs_dealt_at_once = 1U << 18;
+
+/// So that a folder that is full costs the storage nodes no reads.
+Result<> check_room_for(const Folders& folders, uint64_t bytes) {
+  for (const fs::path& folder : folders) {
+    if (const uint64_t room = room_in(folder).value_or(bytes); room < bytes) {
+      return failure("{} is full: it has room for {} bytes, and the packs take {}", folder.native(), room,
+                     bytes);
+    }
+  }
+  return {};
+}
+
+/// Has other hosts write these packs. With those that are known to follow, they have so many bytes.
+using Deal = std::function<Result<>(std::vector<BlobRef> packs, uint64_t bytes_left)>;
+
 /// Writes what the folders lack into a volume that has no manifest yet.
 class VolumeFiller final : public BlobTaker {
  public:
-  VolumeFiller(const VolumePair& volume, HeldBlobs& held, const ArchiveOptions& options,
-               WriteShare* for_others)
+  VolumeFiller(const VolumePair& volume, HeldBlobs& held, const ArchiveOptions& options, Deal deal)
       : volume_(volume),
         held_(held),
         options_(options),
-        for_others_(for_others),
+        deal_(std::move(deal)),
         pages_(volume.folders(), VolumeFileKind::pages, options.file_bytes),
         packs_(volume.folders(), VolumeFileKind::packs, options.file_bytes) {}
 
   bool has(const BlobId& id) const override { return held_[0].contains(id) && held_[1].contains(id); }
 
-  bool passes_on(const BlobRef& pack) override {
-    if (for_others_ != nullptr) {
-      for_others_->packs.push_back(pack);
+  void expect(uint64_t bytes) override { expected_bytes_ = bytes; }
+
+  Result<bool> passes_on(const BlobRef& pack) override {
+    if (!deal_) {
+      return false;
     }
-    return for_others_ != nullptr;
+    undealt_.push_back(pack);
+    return (undealt_.size() < packs_dealt_at_once ? Result<>() : deal_packs()).map([] { return true; });
   }
 
   Result<> take(const BlobRef& blob, PageNumber page, ByteView bytes) override {
-    if (progress_.bytes == 0 && for_others_ == nullptr) {
+    if (progress_.bytes == 0 && !deal_) {
       PLUCK_TRY(volume_.make_folders());
     }
     progress_.doing = "Writing";
@@ -57,33 +76,29 @@ class VolumeFiller final : public BlobTaker {
       PLUCK_TRY(written);
       files.insert(files.end(), written->begin(), written->end());
     }
-    return {};
+    return undealt_.empty() ? Result<>() : deal_packs();
   }
 
  private:
+  Result<> deal_packs() {
+    const uint64_t before = dealt_bytes_;
+    for (const BlobRef& pack : undealt_) {
+      dealt_bytes_ += pack.size;
+    }
+    return deal_(std::exchange(undealt_, {}), std::max(dealt_bytes_, expected_bytes_) - before);
+  }
+
   const VolumePair& volume_;
   HeldBlobs& held_;
   const ArchiveOptions& options_;
-  WriteShare* for_others_;
+  Deal deal_;  ///< Null if it writes the packs itself.
+  std::vector<BlobRef> undealt_;
+  uint64_t dealt_bytes_ = 0;
+  uint64_t expected_bytes_ = 0;
   VolumeWriter pages_;
   VolumeWriter packs_;
   ArchiveProgress progress_{"Reading the log"};
 };
-
-/// So that a folder that is full costs the storage nodes no reads.
-Result<> check_room_for(const Folders& folders, std::span<const BlobRef> packs) {
-  uint64_t bytes = 0;
-  for (const BlobRef& pack : packs) {
-    bytes += pack.size;
-  }
-  for (const fs::path& folder : folders) {
-    if (const uint64_t room = room_in(folder).value_or(bytes); room < bytes) {
-      return failure("{} is full: it has room for {} bytes, and the packs take {}", folder.native(), room,
-                     bytes);
-    }
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -100,7 +115,9 @@ VolumeArchiver::VolumeArchiver(const Config& config, const ArchiveOptions& optio
               .has_samples = !is_released(state, run_.number),
               .was_freed = state.released.contains(run_.number) || state.volumes.freeable.has_all_of(id())},
       is_only_archived_(report_.has_samples && report_.was_freed) {
-  run_.first_page = std::max(run_.first_page, plan_.manifest.pages.begin);
+  if (!is_of_dumps()) {
+    run_.first_page = std::max(run_.first_page, plan_.manifest.pages.begin);
+  }
 }
 
 Result<> VolumeArchiver::complete() {
@@ -231,14 +248,17 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
   VolumeManifest manifest = plan_.manifest;
   manifest.name.supplement = whole_;
   manifest.run.released = !report_.has_samples;
-  WriteShare for_others{attempt != nullptr ? *attempt : VolumeAttempt{}};
-  VolumeFiller filler(volume, held_, options_, attempt != nullptr ? &for_others : nullptr);
+  lost_packs_.clear();
+  const Deal deal = [&](std::vector<BlobRef> packs, uint64_t bytes_left) -> Result<> {
+    PLUCK_TRY(whole_ == 0 ? check_room_for(options_.folders, bytes_left) : Result<>());
+    return have_written(volume, {*attempt, std::move(packs)}, files);
+  };
+  VolumeFiller filler(volume, held_, options_, attempt != nullptr ? deal : nullptr);
   const Result<WalkedVolume> walked =
       walk_volume(client_, run_, {id(), manifest.pages, plan_.triggers, report_.has_samples}, filler);
   PLUCK_TRY(walked);
   PLUCK_TRY(filler.finish(files));
-  lost_packs_ = walked->lost_packs;
-  PLUCK_TRY(have_written(volume, for_others, files));
+  std::ranges::copy(walked->lost_packs, std::back_inserter(lost_packs_));
   if (is_only_archived_ && whole_ == 0 && !lost_packs_.empty()) {
     return archived_elsewhere(state_, run_.number);
   }
@@ -259,10 +279,6 @@ Result<bool> VolumeArchiver::fill(VolumePair& volume, std::vector<VolumeFile> fi
 
 Result<> VolumeArchiver::have_written(VolumePair& volume, const WriteShare& share,
                                       std::vector<VolumeFile>& files) {
-  if (share.packs.empty()) {
-    return {};
-  }
-  PLUCK_TRY(whole_ == 0 ? check_room_for(options_.folders, share.packs) : Result<>());
   const Result<TaskResult> written = hosts_->ask(share);
   PLUCK_TRY(written);
   uint64_t packs = written->lost.size();
@@ -275,7 +291,7 @@ Result<> VolumeArchiver::have_written(VolumePair& volume, const WriteShare& shar
   std::ranges::for_each(written->mended, options_.on_note);
   std::ranges::copy(written->files, std::back_inserter(files));
   volume.rely_on(written->files);
-  lost_packs_ = written->lost;
+  std::ranges::copy(written->lost, std::back_inserter(lost_packs_));
   return {};
 }
 
@@ -310,13 +326,17 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
   report_.records = manifest.records = length_of(walked.saved);
   manifest.incomplete = walked.incomplete;
   manifest.windows = walked.windows;
+  plan_.manifest.dumps.add(walked.dumps);
+  manifest.dumps = plan_.manifest.dumps;
   manifest.triggers = {plan_.triggers.begin,
                        std::max({plan_.triggers.begin, manifest.triggers.end,
                                  walked.accepted.empty() ? 0 : walked.accepted.ranges.back().end})};
   manifest.losses.pages = walked.lost_pages;
-  verified_pages_.add(
-      RangeSet<PageNumber>{{{manifest.pages.begin, walked.next_run_from.value_or(manifest.pages.end)}}} -
-      walked.lost_pages);
+  if (!is_of_dumps()) {  // Readers of the log do not look there.
+    verified_pages_.add(
+        RangeSet<PageNumber>{{{manifest.pages.begin, walked.next_run_from.value_or(manifest.pages.end)}}} -
+        walked.lost_pages);
+  }
   if (plan_.watch != nullptr) {
     return plan_.watch->lost_tail(manifest.triggers.end).map([&](const Losses& tail) {
       manifest.losses.add(tail);
@@ -331,9 +351,10 @@ Result<> VolumeArchiver::note(const WalkedVolume& walked, VolumeManifest& manife
 Result<> VolumeArchiver::index(const Folders& folders, const WalkedVolume& walked, VolumeManifest& manifest) {
   options_.on_progress({"Indexing", report_.records});
   const RunWatch* const watch = plan_.watch;
-  const IndexContents contents{plan_.triggers, watch != nullptr ? watch->livetime() : walked.livetime,
-                               watch != nullptr ? !watch->losses().empty() : !walked.lost_pages.empty(),
-                               !lost_packs_.empty()};
+  const IndexContents contents{
+      is_of_dumps() ? manifest.dumps : RangeSet<uint64_t>{{plan_.triggers}} - manifest.dumps,
+      watch != nullptr ? watch->livetime() : walked.livetime,
+      watch != nullptr ? !watch->losses().empty() : !walked.lost_pages.empty(), !lost_packs_.empty()};
   if (manifest.is_last()) {
     manifest.stopped_at = contents.livetime.span.end;
   }

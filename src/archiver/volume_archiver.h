@@ -45,6 +45,7 @@ struct ArchiveReport {
   std::optional<RunNumber> log_waits_for;  ///< The first earlier run that is not archived.
   bool is_under_way = false;               ///< Whether the archivers have more of it to do.
   RangeSet<uint64_t> absent;               ///< The numbers of archived volumes that neither folder has.
+  RangeSet<uint64_t> absent_dumps;         ///< Likewise, by their triggers.
 };
 
 /// How an archiver has other hosts take part.
@@ -87,6 +88,7 @@ class VolumeArchiver {
   Result<> report_as_it_is();
   Result<> note(const WalkedVolume& walked, VolumeManifest& manifest);
   Result<> index(const Folders& folders, const WalkedVolume& walked, VolumeManifest& manifest);
+  bool is_of_dumps() const { return is_dump_volume(plan_.manifest.name.number); }
   VolumeId id() const { return volume_id(run_.number, plan_.manifest.name.number); }
 
   const Config& config_;

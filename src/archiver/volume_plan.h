@@ -19,6 +19,8 @@ struct VolumePlan {
 Result<VolumePlan> plan_volume(Client& client, const RunWatch& watch);
 /// One that the log has closed.
 Result<VolumePlan> plan_volume(Client& client, const RunInfo& run, const LoggedVolume& volume);
+/// Those of the dumps of a run that was never cut.
+Result<std::vector<VolumePlan>> plan_dump_volumes(Client& client, const RunInfo& run);
 
 /// The volumes of this history's run of which either folder has a sound manifest, by number. With `only`, it
 /// looks for no other.

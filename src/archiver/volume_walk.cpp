@@ -1,6 +1,7 @@
 #include "archiver/volume_walk.h"
 
 #include "archiver/blob_fetch.h"
+#include "records/dump_blobs.h"
 #include "storage/blob_set.h"
 
 namespace pluck {
@@ -25,15 +26,21 @@ class VolumeWalk {
   Result<bool> advance() {
     const Result<bool> fetched = fetch_.advance([this]() -> Result<> {
       for (std::optional<Page> page; fetch_.has_room() && (page = scan_.next());) {
-        PLUCK_TRY(page->body().map([&](PageBody body) { note(*page, std::move(body)); }));
+        PLUCK_TRY(page->body().and_then([&](PageBody body) { return note(*page, std::move(body)); }));
       }
-      return {};
+      for (std::optional<BlobRef> blob; fetch_.has_room() && (blob = dump_blobs_.next());) {
+        taker_.expect(dump_blobs_.stored_bytes());
+        PLUCK_TRY(note_pack(*blob));
+        taker_.on_progress(records_);
+      }
+      const std::optional<Error>& error = dump_blobs_.error();
+      return error ? failure("cannot read a dump's manifest: {}", error->message) : Result<>();
     });
     PLUCK_TRY(fetched);
     if (const std::optional<Error> error = scan_.error()) {
       return tl::unexpected(*error);
     }
-    return scan_.finished() && *fetched;
+    return scan_.finished() && dump_blobs_.idle() && *fetched;
   }
 
   WalkedVolume walked() && {
@@ -52,8 +59,40 @@ class VolumeWalk {
     return run_of(trigger) == run_.number && extent_.triggers.contains(number_of(trigger));
   }
 
-  void note(const Page& page, PageBody body) {
-    std::erase_if(body.saved, [this](const Saved& saved) { return !is_own(saved.trigger); });
+  bool is_of_dumps() const { return is_dump_volume(number_of(extent_.id)); }
+
+  /// Leaves the body with the entries that count for this volume.
+  void sort_out_dumps(PageBody& body) {
+    if (is_of_dumps()) {
+      body.accepted.clear();
+    }
+    for (const RunEvent& event : body.events) {
+      if (const auto* dump = std::get_if<DumpSaved>(&event.what);
+          dump != nullptr && volume_id(run_of(dump->accepted.trigger), dump->volume) == extent_.id) {
+        body.accepted.push_back(dump->accepted);
+        dump_blobs_.add(extent_.with_packs ? dump->manifests : std::span<const ManifestRef>());
+      }
+    }
+    for (const Accepted& accepted : body.accepted) {
+      if (accepted.decision.dump && is_own(accepted.trigger)) {
+        walked_.dumps.add({number_of(accepted.trigger), number_of(accepted.trigger) + 1});
+      }
+    }
+    std::erase_if(body.saved, [this](const Saved& saved) {
+      return !is_own(saved.trigger) || walked_.dumps.contains(number_of(saved.trigger)) != is_of_dumps();
+    });
+  }
+
+  Result<> note_pack(const BlobRef& pack) {
+    return (is_new(pack) ? taker_.passes_on(pack) : true).map([&](bool is_seen_to) {
+      if (!is_seen_to) {
+        fetch_.add(packs_, pack, {});
+      }
+    });
+  }
+
+  Result<> note(const Page& page, PageBody body) {
+    sort_out_dumps(body);
     count(body);
     if (page.header.state.run > run_.number && !walked_.next_run_from) {
       walked_.next_run_from = std::min(page.header.number, page.header.state.run_page);
@@ -63,11 +102,10 @@ class VolumeWalk {
       fetch_.add(pages_, page.ref, page.header.number);
     }
     for (const uint32_t place : extent_.with_packs ? body.packs_of(run_.number) : std::vector<uint32_t>()) {
-      if (const BlobRef& pack = body.packs[place].blob; is_new(pack) && !taker_.passes_on(pack)) {
-        fetch_.add(packs_, pack, {});
-      }
+      PLUCK_TRY(note_pack(body.packs[place].blob));
     }
     taker_.on_progress(records_);
+    return {};
   }
 
   void count(const PageBody& body) {
@@ -98,7 +136,7 @@ class VolumeWalk {
       }
     }
     for (RunEvent& event : body.events) {
-      if (event.run == run_.number && !std::holds_alternative<GapPart>(event.what)) {
+      if (event.run == run_.number && !is_of_dumps() && !std::holds_alternative<GapPart>(event.what)) {
         events_.push_back(std::move(event));
       }
     }
@@ -117,6 +155,7 @@ class VolumeWalk {
   std::optional<DetectorTime> cut_at_;
   std::vector<RunEvent> events_;
   BlobSet seen_;
+  DumpBlobs dump_blobs_{pages_};
   PatientScan scan_;
   BlobFetch fetch_;
 };

@@ -14,7 +14,9 @@ class BlobTaker {
 
   virtual bool has(const BlobId& id) const = 0;
   /// Whether it sees to this pack in another way, so that the walk need not fetch it.
-  virtual bool passes_on(const BlobRef& pack) = 0;
+  virtual Result<bool> passes_on(const BlobRef& pack) = 0;
+  /// The volume's packs are known to have at least this many bytes in all.
+  virtual void expect(uint64_t bytes) = 0;
   /// The bytes have the blob's checksum. The page is 0 for a pack. From then on it has() the blob.
   virtual Result<> take(const BlobRef& blob, PageNumber page, ByteView bytes) = 0;
   /// Called for each page.
@@ -25,6 +27,7 @@ class BlobTaker {
 struct WalkedVolume {
   RangeSet<uint64_t> accepted;
   RangeSet<uint64_t> saved;
+  RangeSet<uint64_t> dumps;  ///< As in VolumeManifest.
   uint64_t incomplete = 0;
   TimeRange windows;
   RangeSet<PageNumber> lost_pages;
@@ -41,7 +44,7 @@ struct VolumeExtent {
 };
 
 /// Reads the pages, and gives the taker those that it lacks, and likewise the packs of the triggers' records,
-/// in the order of the log.
+/// in the order of the log. A dump's manifests count as packs.
 Result<WalkedVolume> walk_volume(Client& client, const RunInfo& run, const VolumeExtent& extent,
                                  BlobTaker& taker);
 

@@ -11,6 +11,8 @@
 
 namespace pluck {
 
+struct Page;
+
 /// Where readers get log pages and packs: the storage nodes, an archive's folders, or both.
 ///
 /// Callbacks come later, never from inside the call that asked, and may make further calls.
@@ -44,6 +46,14 @@ class BlobSource {
   using FindCallback = std::function<void(Result<std::optional<LabelledBlob>>)>;
   /// Finds a log page whose name was only in a lost one.
   virtual void find_page(const PageSearch& search, FindCallback done) = 0;
+
+  /// Gives the pages that an archive's volumes of dumps have of the records of these triggers. A page may
+  /// come twice, and `done` at once.
+  virtual void find_dump_pages(const RangeSet<uint64_t>& /*numbers*/,
+                               const std::function<void(const Page&)>& /*take*/,
+                               const std::function<void(const Result<>&)>& done) {
+    done({});
+  }
 
   struct Copies {
     std::vector<StorageId> good;

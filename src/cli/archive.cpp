@@ -22,11 +22,14 @@ void print_json(const ArchiveReport& report) {
   for (const Range<uint64_t> numbers : report.absent.ranges) {
     summary["absent_volumes"].push_back({numbers.begin, numbers.end - 1});
   }
+  for (const Range<uint64_t> numbers : report.absent_dumps.ranges) {
+    summary["absent_dumps"].push_back({numbers.begin, numbers.end - 1});
+  }
   fmt::print("{}\n", json_text(summary));
 }
 
 std::string_view part_of(const ArchiveReport& report) {
-  if (report.is_under_way || !report.absent.empty()) {
+  if (report.is_under_way || !report.absent.empty() || !report.absent_dumps.empty()) {
     return "a part of ";
   }
   return report.losses.empty() ? "" : "all that is left of ";
@@ -41,6 +44,10 @@ void print_text(const ArchiveReport& report) {
   }
   if (!report.absent.empty()) {
     fmt::print("Neither has volume {}, which was archived.\n", list_ranges(report.absent));
+  }
+  if (!report.absent_dumps.empty()) {
+    fmt::print("Neither has the dump with the trigger {}, which was archived.\n",
+               list_ranges(report.absent_dumps));
   }
   if (report.is_under_way) {
     fmt::print("The rest is left to the archivers.\n");

@@ -26,7 +26,7 @@ struct ExplainOptions {
 };
 
 std::string_view name_of(TriggerTrace::Blob::Holds holds) {
-  constexpr std::array names{"decision", "record", "samples"};
+  constexpr std::array names{"decision", "record", "samples", "manifest"};
   return names.at(static_cast<size_t>(holds));
 }
 
@@ -61,6 +61,9 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   json["accepted_at"] = nanoseconds(trace.arrived_at);
   json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->committed_at())) : Json();
   json["lost"] = trace.record.lost;
+  if (trace.open_dump) {
+    json["progress"] = trace.open_dump->json();
+  }
   json["released"] = run.released;
   json["archived"] =
       run.archive && (run.archive->is_whole || (!trace.blobs.empty() && !trace.blobs.back().folders.empty()));
@@ -98,8 +101,8 @@ void print_decision(const TriggerTrace& trace, const Explanation& explanation) {
                                                  : "accepted, and not saved yet"));
   print_row("Key",
             printable(decision.key) + (decision.type.empty() ? "" : ", of type " + printable(decision.type)));
-  print_row("Window", fmt::format("from {} before to {} after {}", in_words(decision.before),
-                                  in_words(decision.after), in_utc(decision.t)));
+  print_row("Window", fmt::format("{}from {} before to {} after {}", decision.dump ? "a dump, " : "",
+                                  in_words(decision.before), in_words(decision.after), in_utc(decision.t)));
   RangeSet<ModuleId> modules;
   for (const ModuleId module : record.accepted.modules) {
     modules.add({module, module + 1});
@@ -127,7 +130,8 @@ void print_timings(const TriggerTrace& trace, const Explanation& explanation) {
                        since < 0ns ? "before" : "after", entry.page, entry.epoch);
   };
   print_row("Accepted", describe(trace.accepted, trace.arrived_at));
-  print_row("Saved", trace.saved ? describe(*trace.saved, trace.saved->committed_at())
+  print_row("Saved", trace.saved       ? describe(*trace.saved, trace.saved->committed_at())
+                     : trace.open_dump ? "not yet: " + trace.open_dump->in_words()
                      : trace.record.lost
                          ? "unknown, since a log page that may have held the record is lost"
                          : "not yet. Unless its window lies ahead, `pluck status` shows what it waits for.");
@@ -188,15 +192,29 @@ Result<> note_losses(Client& client, const RunInfo& run, Record& record, Losses&
   if (!record.saved || !check_not_released(run)) {
     return {};
   }
-  HeaderSink sink([&](Record&& found) { record.missing = std::move(found.missing); });
+  HeaderSink sink([&](Record&& found) { record.missing = std::move(found.missing); }, quick_survey_bytes);
   return client.read_samples(run, {.numbers = own}, sink, &losses);
+}
+
+Result<> note_progress(Client& client, const Config& config, TriggerTrace& trace) {
+  const Result<ClusterStatus> status = client.status();
+  PLUCK_TRY(status);
+  for (DumpReport& dump :
+       report_dumps(status->trigger.value_or(TriggerStatus{}), detector_now(config.links.clock_offset))) {
+    if (dump.accepted.trigger == trace.record.accepted.trigger) {
+      trace.open_dump = std::move(dump);
+    }
+  }
+  return {};
 }
 
 Result<> explain_one(Client& client, const Config& config, const RunInfo& run, Record record, bool json,
                      Losses& losses) {
   PLUCK_TRY(note_losses(client, run, record, losses));
-  const Result<TriggerTrace> trace = trace_trigger(client, run, std::move(record));
+  Result<TriggerTrace> trace = trace_trigger(client, run, std::move(record));
   PLUCK_TRY(trace);
+  PLUCK_TRY(run.open_dumps.contains(trace->record.number()) ? note_progress(client, config, *trace)
+                                                            : Result<>());
   const Explanation explanation = explain_trigger(*trace, run.settings, config);
   if (json) {
     print_json(*trace, explanation, run);

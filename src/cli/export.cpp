@@ -42,7 +42,10 @@ void print_summary(const Manifest& manifest, const std::filesystem::path& folder
   }
   fmt::print("{} holds {} of run {}: {:.1f} MB in {}.\n", folder.native(), counted(records, "record"),
              manifest.run, megabytes(bytes), counted(manifest.files.size(), "file"));
-  if (!manifest.finished) {
+  if (!manifest.awaited_dumps.empty()) {
+    fmt::print("The export is not finished: {}. Repeat the command later, or give --follow.\n",
+               not_saved_yet(manifest.awaited_dumps));
+  } else if (!manifest.finished) {
     fmt::print("The run is still open. Repeat the command to add later records, or give --follow.\n");
   }
 }

@@ -2,15 +2,20 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 
-#include "cli/terminal.h"
+#include "cli/read_options.h"
+#include "records/query_text.h"
 
 namespace pluck {
 namespace {
 
 constexpr Duration long_wait = 60s;
 constexpr Duration long_silence = 5s;
+constexpr uint64_t most_module = UINT16_MAX;
+
+std::atomic<bool> is_interrupted = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 
 /// Shows progress on a terminal, and anywhere explains what would otherwise look like a hang.
 class PlayWatcher {
@@ -51,7 +56,42 @@ class PlayWatcher {
   bool said_long_wait_ = false;
 };
 
+Selector parse_modules(const std::string& text) {
+  if (text == "all") {
+    return AllModules{};
+  }
+  ListedModules listed;
+  const RangeSet<uint64_t> numbers = option_value("--modules", parse_number_list(text, most_module));
+  for (const Range<uint64_t> range : numbers.ranges) {
+    for (uint64_t module = range.begin; module < range.end; ++module) {
+      listed.modules.emplace_back(module);
+    }
+  }
+  return listed;
+}
+
 }  // namespace
+
+void add_selector(CLI::App& command, Selector& selector) {
+  CLI::Option* modules = command.add_option_function<std::string>(
+      "--modules", [&](const std::string& text) { selector = parse_modules(text); },
+      "Read these modules, such as 3-5,9 (default: all)");
+  CLI::Option* random = add_integer<uint32_t>(command, "--random", "Read this many modules, drawn at random",
+                                              [&](uint32_t count) { selector = RandomModules{count}; });
+  add_integer<uint32_t>(command, "--sequential", "Read this many modules, in turn",
+                        [&](uint32_t count) { selector = SequentialModules{count}; })
+      ->type_name("K")
+      ->excludes(random->type_name("K")->excludes(modules), modules->type_name("MODULES"));
+}
+
+std::function<bool()> watch_for_interrupt() {
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal*/) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  sigaction(SIGINT, &action, nullptr);
+  sigaction(SIGTERM, &action, nullptr);
+  return [] { return is_interrupted.load(); };
+}
 
 Result<> watch_playing(PlayOptions options,
                        const std::function<Result<EventCounts>(const PlayOptions&)>& play) {

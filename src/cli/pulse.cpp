@@ -1,42 +1,25 @@
 // pluck pulse
 #include <absl/time/time.h>
 
-#include <atomic>
-#include <csignal>
 #include <random>
 
 #include "cli/playing.h"
-#include "cli/read_options.h"
 #include "log/hole.h"
 #include "log/selection.h"
-#include "records/query_text.h"
 
 namespace pluck {
 namespace {
 
-constexpr uint64_t most_module = UINT16_MAX;
 constexpr double most_seconds = 1e9;
-
-std::atomic<bool> is_interrupted = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
-
-/// A second signal ends the process at once.
-void stop_at_signals() {
-  struct sigaction action{};
-  action.sa_handler = [](int /*signal*/) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  sigaction(SIGINT, &action, nullptr);
-  sigaction(SIGTERM, &action, nullptr);
-}
 
 Result<> pulse(const Config& config, Pulses pulses) {
   std::random_device device;
   pulses.seed = std::uniform_int_distribution<uint64_t>()(device);
   pulses.model.key = fmt::format("pulse-{:08x}-", device());
   pulses.model.t = detector_now(config.links.clock_offset);
-  pulses.is_stopped = [] { return is_interrupted.load(); };
   PLUCK_TRY(check_decision(pulses.model));
   PLUCK_TRY(check_selector(pulses.model.selector, settings_of(config)));
-  stop_at_signals();
+  pulses.is_stopped = watch_for_interrupt();
   return watch_playing({.is_interrupted = pulses.is_stopped},
                        [&](const PlayOptions& options) { return play_pulses(config, options, pulses); });
 }
@@ -52,32 +35,6 @@ void add_length(CLI::App& command, const std::string& name, Duration& length, co
     length = absl::ToChronoNanoseconds(given);
   };
   command.add_option_function<std::string>(name, parse, purpose)->type_name("LENGTH");
-}
-
-Selector parse_modules(const std::string& text) {
-  if (text == "all") {
-    return AllModules{};
-  }
-  ListedModules listed;
-  const RangeSet<uint64_t> numbers = option_value("--modules", parse_number_list(text, most_module));
-  for (const Range<uint64_t> range : numbers.ranges) {
-    for (uint64_t module = range.begin; module < range.end; ++module) {
-      listed.modules.emplace_back(module);
-    }
-  }
-  return listed;
-}
-
-void add_selector(CLI::App& command, Selector& selector) {
-  CLI::Option* modules = command.add_option_function<std::string>(
-      "--modules", [&](const std::string& text) { selector = parse_modules(text); },
-      "Read these modules, such as 3-5,9 (default: all)");
-  CLI::Option* random = add_integer<uint32_t>(command, "--random", "Read this many modules, drawn at random",
-                                              [&](uint32_t count) { selector = RandomModules{count}; });
-  add_integer<uint32_t>(command, "--sequential", "Read this many modules, in turn",
-                        [&](uint32_t count) { selector = SequentialModules{count}; })
-      ->type_name("K")
-      ->excludes(random->type_name("K")->excludes(modules), modules->type_name("MODULES"));
 }
 
 void describe(CommandLine& line) {

@@ -17,7 +17,7 @@ class ReadOptions : public RunOptions {
   /// Whether records are chosen by anything but their numbers.
   bool has_filter() const {
     return query_.time || !query_.modules.empty() || query_.type || query_.key || query_.incomplete ||
-           !query_.excerpt.is_all();
+           query_.dump.has_value() || !query_.excerpt.is_all();
   }
   bool has_trigger_file() const { return trigger_file_.has_value(); }
   bool spans_runs() const { return all_runs_ || (has_moment_ && !names_run); }

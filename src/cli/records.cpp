@@ -13,11 +13,11 @@ constexpr size_t max_named_ranges = 8;
 
 std::string describe_record(const Record& record) {
   const Decision& decision = record.accepted.decision;
-  return fmt::format("{:>8}  {}  {:>12.3f} us  {:<10}  {}{}  modules {}\n", record.number(),
+  return fmt::format("{:>8}  {}  {:>12.3f} us  {:<10}  {}{}  {}modules {}\n", record.number(),
                      in_utc(decision.t), seconds(record.window().size()) * 1e6,
                      record.complete() ? "complete" : "incomplete", printable(decision.key),
                      decision.type.empty() ? "" : " (" + printable(decision.type) + ")",
-                     fmt::join(record.accepted.modules, ","));
+                     record.is_dump() ? "dump of " : "", fmt::join(record.accepted.modules, ","));
 }
 
 std::string describe_decision(const Record& record) {
@@ -128,12 +128,15 @@ class RecordPrinter final : public RecordJsonWriter {
   bool is_in_line_ = false;
 };
 
-Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64_t>& found, RunNumber run) {
+Result<> check_all_found(const RangeSet<uint64_t>& wanted, const RangeSet<uint64_t>& found,
+                         const RunInfo& run) {
   const RangeSet<uint64_t> missing = wanted - found;
   if (missing.empty()) {
     return {};
   }
-  return failure("run {} has no record {}", run, some_of(range_names(missing), max_named_ranges));
+  const RangeSet<uint64_t> dumps = missing & run.open_dumps;
+  return failure("run {} has no record {}{}", run.number, some_of(range_names(missing), max_named_ranges),
+                 dumps.empty() ? "" : "; " + not_saved_yet(dumps));
 }
 
 Result<> check_all_exist(Reader& client, const RunInfo& run, const RangeSet<uint64_t>& numbers) {
@@ -145,7 +148,7 @@ Result<> check_all_exist(Reader& client, const RunInfo& run, const RangeSet<uint
     found.add({record.number(), record.number() + 1});
     return Result<>();
   }));
-  return check_all_found(numbers, found, run.number);
+  return check_all_found(numbers, found, run);
 }
 
 /// Returns the numbers of those that it has printed.
@@ -153,7 +156,7 @@ Result<RangeSet<uint64_t>> print_records(Reader& client, const RunInfo& run, con
                                          const GetOptions& options) {
   PLUCK_TRY(check_not_released(run));
   RecordPrinter printer(run.settings.detector, options);
-  HeaderSink readable([&](const Record& record) { printer.print_readable(record); });
+  HeaderSink readable([&](const Record& record) { printer.print_readable(record); }, quick_survey_bytes);
   SampleSink& sink = options.json ? static_cast<SampleSink&>(printer) : readable;
   Losses losses;
   PLUCK_TRY(again_after_loss([&] {
@@ -186,7 +189,7 @@ Result<> get(const Source& source, const GetOptions& options) {
       return {};
     }
     if (!options.has_filter()) {
-      return check_all_found(wanted, *printed, run.number);
+      return check_all_found(wanted, *printed, run);
     }
     if (printed->empty()) {
       return failure("no record of run {} matches", run.number);

@@ -46,6 +46,11 @@ Result<> RecordFollower::skip_to_now() {
   if (!head->state.draining.empty()) {
     left_ = std::min(left_, head->state.draining.ranges.front().begin - 1);
   }
+  for (const OpenDump& dump : head->state.dumps.open) {
+    if (const RunNumber run = run_of(dump.accepted.trigger); run <= left_ && !is_archive_) {
+      await_dumps(run, open_dumps_of(head->state, run));
+    }
+  }
   return follow(left_ + 1).map([](RunWatch* /*run*/) {});
 }
 
@@ -65,6 +70,7 @@ Result<> RecordFollower::list_runs() {
 }
 
 Result<bool> RecordFollower::follow_next_run() {
+  PLUCK_TRY(look_for_dumps());
   if (!is_archive_ && listed_runs_.upper_bound(left_) == listed_runs_.end()) {
     // Before the first run there is no latest one.
     const Result<RunNumber> latest = left_ == RunNumber{} ? RunNumber{max_run_number} : reader_.latest_run();
@@ -95,11 +101,52 @@ Result<std::vector<Record>> RecordFollower::next() {
       PLUCK_TRY(read_order());
     } else if (const Result<bool> goes_on = follow_next_run(); !goes_on.value_or(false)) {
       PLUCK_TRY(goes_on);
-      if (!options_.forever) {
+      order_dumps_through(PageNumber{UINT64_MAX});
+      if (!options_.forever && order_.empty() && awaited_dumps_.empty()) {
         return whole_.map([] { return std::vector<Record>(); });
       }
       rest();
     }
+  }
+}
+
+void RecordFollower::await_dumps(RunNumber run, const RangeSet<uint64_t>& numbers) {
+  if (const RangeSet<uint64_t> wanted = numbers & query_.from(1).numbers; !wanted.empty()) {
+    awaited_dumps_[run] = wanted;
+  }
+}
+
+Result<> RecordFollower::look_for_dumps() {
+  for (const auto& [number, awaited] : std::exchange(awaited_dumps_, {})) {
+    const Result<Head> head = is_archive_ ? Head{} : reader_.head_for({.number = number});
+    PLUCK_TRY(head);
+    for (const OpenDump& dump : head->state.dumps.open) {
+      const uint64_t trigger = number_of(dump.accepted.trigger);
+      if (run_of(dump.accepted.trigger) == number && awaited.contains(trigger) &&
+          query_.matches(dump.accepted, dump.run.start.settings.detector)) {
+        awaited_dumps_[number].add({trigger, trigger + 1});
+      }
+    }
+    const RecordQuery settled{.numbers = awaited - open_dumps_of(head->state, number)};
+    if (settled.numbers.empty()) {
+      continue;
+    }
+    const Result<RunInfo> run = reader_.find_run(number);
+    PLUCK_TRY(run);
+    Losses losses;
+    const auto note = [this](const Record& record) {
+      late_dumps_.emplace(record.dump ? record.dump->saved_in : PageNumber{}, record.accepted.trigger);
+      return Result<>();
+    };
+    PLUCK_TRY(reader_.read_records(*run, settled, note, &losses));
+    note_losses(*run, losses);
+  }
+  return {};
+}
+
+void RecordFollower::order_dumps_through(PageNumber page) {
+  for (; !late_dumps_.empty() && late_dumps_.begin()->first <= page; late_dumps_.erase(late_dumps_.begin())) {
+    order_.push_back(late_dumps_.begin()->second);
   }
 }
 
@@ -119,6 +166,8 @@ Result<> RecordFollower::read_order() {
   for (auto& [number, each] : followed_) {
     PLUCK_TRY(each.refresh());
   }
+  PLUCK_TRY(look_for_dumps());
+  open_at_end_ = run.open_dumps;
   PatientScan scan(
       reader_.blobs_of(run), run.head, std::max(next_page_, run.first_page),
       [&](const PageContents& pages) { return !pages.saved.empty() || pages.events.contains(run.number); },
@@ -138,6 +187,7 @@ Result<> RecordFollower::read_order() {
 }
 
 Result<> RecordFollower::note_order(const Page& page) {
+  order_dumps_through(page.header.number);
   const auto before = std::ssize(order_);
   const auto note = [&](const Saved& saved) {
     const RunNumber run = run_of(saved.trigger);
@@ -152,6 +202,9 @@ Result<> RecordFollower::note_order(const Page& page) {
   std::sort(order_.begin() + before, order_.end());
   next_page_ = page.header.number + 1;
   oldest_has_ended_ = has_stopped(page.header.state, left_ + 1);
+  if (oldest_has_ended_) {
+    open_at_end_ = open_dumps_of(page.header.state, left_ + 1);
+  }
   return {};
 }
 
@@ -171,9 +224,10 @@ void RecordFollower::note_losses(const RunInfo& run, const Losses& losses) {
 
 Result<std::vector<Record>> RecordFollower::look_up_some() {
   const RunNumber run = run_of(order_.front());
-  const Result<RunWatch*> followed = follow(run);
-  PLUCK_TRY(followed);
-  run_ = (*followed)->run();
+  Result<RunInfo> found = run <= left_ ? reader_.find_run(run)
+                                       : follow(run).map([](const RunWatch* watch) { return watch->run(); });
+  PLUCK_TRY(found);
+  run_ = std::move(*found);
   std::vector<std::pair<uint64_t, size_t>> places;  // Of each trigger number in the order.
   for (size_t place = 0; place < std::min(order_.size(), most_at_once_) && run_of(order_[place]) == run;
        ++place) {
@@ -213,6 +267,7 @@ Result<> RecordFollower::leave_oldest_run() {
   const Result<Losses> tail = watch.lost_tail(watch.least_triggers() + 1, query_.numbers);
   PLUCK_TRY(tail);
   note_losses(watch.run(), *tail);
+  await_dumps(watch.run().number, open_at_end_);
   followed_.erase(followed_.begin());
   ++left_;
   oldest_has_ended_ = is_at_head_ = false;

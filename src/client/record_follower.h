@@ -27,7 +27,8 @@ class RecordFollower {
   static Result<RecordFollower> open(Reader& reader, RecordQuery query = {}, FollowOptions options = {});
 
   /// Waits for the next records, which are of one run. It is empty once no run is open and all have been
-  /// given. If some were lost, it warns as it passes them, and ends with an error of the kind `lost`.
+  /// given, which includes waiting for the runs' dumps to be saved. If some were lost, it warns as it passes
+  /// them, and ends with an error of the kind `lost`.
   Result<std::vector<Record>> next();
   /// Of the records that next() gave last.
   const RunInfo& run() const { return run_; }
@@ -43,6 +44,10 @@ class RecordFollower {
   Result<> list_runs();
   /// False if there is none yet.
   Result<bool> follow_next_run();
+  /// Moves those that have been saved from awaited_dumps_ to late_dumps_.
+  Result<> look_for_dumps();
+  void await_dumps(RunNumber run, const RangeSet<uint64_t>& numbers);
+  void order_dumps_through(PageNumber page);
   Result<> read_order();
   Result<> note_order(const Page& page);
   void note_hole(const Hole& hole);
@@ -59,7 +64,11 @@ class RecordFollower {
   std::map<RunNumber, RunWatch> followed_;
   bool oldest_has_ended_ = false;  ///< Before `next_page_`.
   PageNumber next_page_;
-  std::deque<TriggerId> order_;  ///< Saved before `next_page_`, and not looked up yet.
+  std::deque<TriggerId> order_;     ///< Saved before `next_page_`, and not looked up yet.
+  RangeSet<uint64_t> open_at_end_;  ///< The oldest run's unsaved dumps, if it has ended.
+  /// Of runs that are done with. Their records may be in pages that no followed run has.
+  std::map<RunNumber, RangeSet<uint64_t>> awaited_dumps_;
+  std::set<std::pair<PageNumber, TriggerId>> late_dumps_;
   bool is_at_head_ = false;
   Instant ask_at_;
   size_t most_at_once_ = 1024;  ///< It follows the size of the records, which may have a megabyte of hits.

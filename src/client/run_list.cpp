@@ -40,6 +40,8 @@ class RunLister {
     /// The page that starts the next run, or else the one after the head. The run ends there at the latest.
     std::optional<PageNumber> next_start;
     bool has_end = false;  ///< Whether no earlier page can change `stopped_at`.
+    /// The page of each dump that was saved after the next run had started, and whether it has gaps.
+    std::vector<std::pair<PageNumber, bool>> late_dumps;
   };
 
   using Visit = std::function<void(const Page&, const PageBody&)>;
@@ -119,9 +121,11 @@ class RunLister {
     }
     for (const Saved& saved : body.saved) {
       Run* run = run_of(saved.trigger) < state.run ? find(run_of(saved.trigger)) : nullptr;
-      if (run != nullptr && run->summary.saved && run->summary.incomplete) {
-        ++*run->summary.saved;
-        *run->summary.incomplete += saved.missing.empty() ? 0 : 1;
+      if (run != nullptr && find_dump_entry(body.events, page.header.number, saved.trigger)) {
+        run->late_dumps.emplace_back(page.header.number, !saved.missing.empty());
+      }
+      if (run != nullptr) {
+        count_one(run->summary, !saved.missing.empty());
       }
     }
   }
@@ -182,10 +186,29 @@ class RunLister {
       RunSummary& summary = run->summary;
       summary.started_at = kept.started_at;
       summary.stopped_at = kept.stopped_at;
-      summary.saved = kept.saved;
-      summary.incomplete = kept.incomplete;
+      // A dump may have been saved since, and the pages that are left know of it.
+      if (summary.saved <= kept.saved) {
+        recall_counts(kept, *run);
+      }
       summary.comment = kept.comment;
       summary.windows = kept.windows;
+    }
+  }
+
+  static void recall_counts(const ArchivedRun& kept, Run& run) {
+    run.summary.saved = kept.saved;
+    run.summary.incomplete = kept.incomplete;
+    for (const auto& [page, has_gaps] : run.late_dumps) {
+      if (page > kept.as_of) {
+        count_one(run.summary, has_gaps);
+      }
+    }
+  }
+
+  static void count_one(RunSummary& summary, bool has_gaps) {
+    if (summary.saved && summary.incomplete) {
+      ++*summary.saved;
+      *summary.incomplete += has_gaps ? 1 : 0;
     }
   }
 
@@ -243,11 +266,10 @@ Result<TimeRange> windows_of(Client& client, RunNumber run) {
   return windows.empty() ? TimeRange{} : TimeRange{windows.ranges.front().begin, windows.ranges.back().end};
 }
 
-}  // namespace
-
-Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs) {
+Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs, PageNumber& as_of) {
   for (Result<Head> head = client.readable_head();;) {
     PLUCK_TRY(head);
+    as_of = head->place.page;
     Result<std::vector<RunSummary>> summaries = RunLister(client, *head, runs).list();
     if (head->state.archives.empty() && summaries &&
         std::ranges::all_of(*summaries, &std::string::empty, &RunSummary::lacks)) {
@@ -262,17 +284,30 @@ Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs)
   }
 }
 
+}  // namespace
+
+Result<std::vector<RunSummary>> list_runs(Client& client, Range<RunNumber> runs) {
+  PageNumber as_of;
+  return list_runs(client, runs, as_of);
+}
+
 Result<ArchivedRun> sum_up(Client& client, RunNumber run) {
-  const Result<std::vector<RunSummary>> summaries = list_runs(client, {run, run + 1});
+  PageNumber as_of;
+  const Result<std::vector<RunSummary>> summaries = list_runs(client, {run, run + 1}, as_of);
   PLUCK_TRY(summaries);
   if (summaries->empty()) {
     return failure("there is no run {}", run);
   }
   const RunSummary& summary = summaries->front();
   return windows_of(client, run).map([&](TimeRange windows) {
-    return ArchivedRun{run,           summary.started_at, summary.stopped_at,
-                       summary.saved, summary.incomplete, summary.comment,
-                       windows};
+    return ArchivedRun{run,
+                       summary.started_at,
+                       summary.stopped_at,
+                       summary.saved,
+                       summary.incomplete,
+                       summary.comment,
+                       windows,
+                       as_of};
   });
 }
 

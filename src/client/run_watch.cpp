@@ -35,6 +35,7 @@ Result<> RunWatch::refresh() {
   run_.lineage = head->state.lineage;
   run_.head_place = head->place;
   run_.released = run_.released || (!run_.stands_alone() && is_released(head->state, run_.number));
+  run_.open_dumps = run_.stands_alone() ? RangeSet<uint64_t>() : open_dumps_of(head->state, run_.number);
   as_of_ = head->run_clock;
   PLUCK_TRY(read_events());
   // A head without a place calls every run stopped, whether or not it was.
@@ -61,7 +62,7 @@ Result<> RunWatch::check_can_follow() const {
   if (!has_stopped() && run_.stands_alone()) {
     return failure("run {} cannot be followed further: {}", run_.number, run_.archive->lacks());
   }
-  if (has_stopped() || is_placed(run_.head_place)) {
+  if ((has_stopped() && run_.open_dumps.empty()) || is_placed(run_.head_place)) {
     return {};
   }
   return failure(

@@ -122,7 +122,7 @@ bool Session::send_waiting(Peer leader) {
     const auto next = requests_.lower_bound(first_unsent_tag_);
     const uint64_t limit = next != requests_.end() ? next->second.decisions_before : submitter_.added();
     if (submitter_.has_unsent(limit)) {
-      Message batch = submitter_.take_batch(limit);
+      Message batch = submitter_.take_batch(limit, world_.version_of(leader));
       world_.transmit(leader, batch.kind, std::move(batch.body), {});
       next_batch_ = world_.now() + (submitter_.is_throttled() ? throttled_batch_interval : batch_interval);
     } else if (next != requests_.end()) {

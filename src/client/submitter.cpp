@@ -16,6 +16,7 @@ constexpr size_t max_decision_bytes = max_body_bytes / 2;
 /// It is set in the tag of an Excess, and in no ticket.
 constexpr uint64_t excess_bit = uint64_t{1} << 63;
 constexpr uint64_t no_ticket = UINT64_MAX;
+constexpr FormatVersion first_version_with_dumps = 4;
 
 constexpr uint64_t serial_of(uint64_t ticket) {
   return ticket / max_open_decisions;
@@ -76,31 +77,37 @@ bool Submitter::has_unsent(uint64_t limit) const {
   return !due_in_full_.empty() || starts_below(unsent_, limit);
 }
 
-Message Submitter::take_batch(uint64_t limit) {
+Message Submitter::take_batch(uint64_t limit, FormatVersion version) {
   if (due_in_full_.empty() && submitted_ < credit_.decisions) {
-    return {Submit::kind, take_submit(unsent_, limit, credit_.decisions - submitted_)};
+    return {Submit::kind, take_submit(unsent_, limit, credit_.decisions - submitted_, version)};
   }
   if (due_in_full_.empty()) {
     if (const Excess excess = take_excess(limit); !excess.traces.empty()) {
       return {Excess::kind, encode(excess)};
     }
   }
-  return {Submit::kind, take_submit(due_in_full_, added_, max_submit_decisions)};
+  return {Submit::kind, take_submit(due_in_full_, added_, max_submit_decisions, version)};
 }
 
 /// Writes the fields of Submit one by one, so that no decision is copied.
-Bytes Submitter::take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most) {
+Bytes Submitter::take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most,
+                             FormatVersion version) {
   absl::InlinedVector<const Slot*, 64> batch;
   most = std::min<uint64_t>(most, max_submit_decisions);
   size_t bytes = 0;
   for (; starts_below(tickets, limit) && batch.size() < most && bytes < batch_bytes; tickets.pop_front()) {
-    if (const Slot* slot = find(tickets.front())) {
+    const Slot* slot = find(tickets.front());
+    if (slot != nullptr && slot->decision.dump && version < first_version_with_dumps) {
+      invalid_.push_back({RefusalReason::invalid,
+                          "dump: the leader is of an earlier release, which has no dumps",
+                          {slot->ticket}});
+    } else if (slot != nullptr) {
       batch.push_back(slot);
       bytes += footprint(slot->decision);
     }
   }
   submitted_ += batch.size();
-  Encoder encoder;
+  Encoder encoder(version);
   encoder.put(batch.size());
   for (const Slot* slot : batch) {
     encoder.put(slot->ticket);
@@ -111,7 +118,8 @@ Bytes Submitter::take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint
 
 /// The leader cannot tell from a trace that a decision is invalid, and `busy` would invite a retry.
 bool Submitter::must_go_in_full(const Decision& decision) const {
-  return std::ranges::count(credit_.exempt_types, decision.type) > 0 || decision.after > max_lead ||
+  return decision.dump || std::ranges::count(credit_.exempt_types, decision.type) > 0 ||
+         decision.after > max_lead ||
          (credit_.settings && !check_selector(decision.selector, *credit_.settings));
 }
 

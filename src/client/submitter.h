@@ -49,8 +49,8 @@ class Submitter {
 
   /// Whether a decision with a serial number below `limit` waits to be sent.
   bool has_unsent(uint64_t limit) const;
-  /// A Submit or an Excess with the first of them.
-  Message take_batch(uint64_t limit);
+  /// A Submit or an Excess with the first of them, for a leader that speaks this version.
+  Message take_batch(uint64_t limit, FormatVersion version);
   /// Makes every open decision unsent again, for a new session.
   void rewind();
 
@@ -73,7 +73,7 @@ class Submitter {
     bool accepted = false;
   };
 
-  Bytes take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most);
+  Bytes take_submit(std::deque<uint64_t>& tickets, uint64_t limit, uint64_t most, FormatVersion version);
   bool must_go_in_full(const Decision& decision) const;
   Excess take_excess(uint64_t limit);
   void forget_session();

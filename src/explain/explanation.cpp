@@ -142,6 +142,12 @@ class Explainer {
   }
 
   Conclusion why_slow() const {
+    if (const auto& dump = trace_.record.dump) {
+      return {"dump",
+              fmt::format("a dump is copied with what capacity is spare. All of it had a first copy {} "
+                          "before it was saved.",
+                          in_words(TimeRange{dump->written_at, trace_.saved->committed_at()}.size()))};
+    }
     if (const RangeSet<LinkId> links = links_missing_for(GapReason::readout_unreachable); !links.empty()) {
       return {"slow_readout", fmt::format("it waited in vain for {}.", readouts_of(links))};
     }
@@ -187,6 +193,11 @@ class Explainer {
       case GapReason::not_arrived:
         return {"stalled_link", "The link had stalled, and the record stopped waiting for it."};
       case GapReason::readout_unreachable:
+        if (trace_.record.is_dump()) {
+          return {"slow_readout",
+                  fmt::format("Either {} was out of reach, or the disk with the only copy was lost.",
+                              readouts_of(loss.links))};
+        }
         return {"slow_readout",
                 fmt::format("No answer came from {} while its buffer could still have had them.",
                             readouts_of(loss.links))};
@@ -204,9 +215,12 @@ class Explainer {
                   "The decision came too late for them: they were {} old or more, and the buffer holds {}.",
                   in_words(age), in_words(readout_.buffer))};
     }
-    return {"slow_readout", fmt::format("The decision came in time, but {} was frozen or down when the ring "
-                                        "overwrote them, or has lost its rings since.",
-                                        readouts_of(loss.links))};
+    return {"slow_readout",
+            fmt::format("The decision came in time, but {} was frozen or down when the ring "
+                        "overwrote them, or {}.",
+                        readouts_of(loss.links),
+                        trace_.record.is_dump() ? "its disk was too slow, or was lost with the only copy"
+                                                : "has lost its rings since")};
   }
 
   const TriggerTrace& trace_;

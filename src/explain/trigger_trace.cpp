@@ -37,6 +37,20 @@ Result<> find_entries(Client& client, const RunInfo& run, TriggerTrace& trace) {
                            [](const Hole& /*hole*/) {});
 }
 
+Result<> find_archived_dump(Client& client, const RunInfo& run, TriggerTrace& trace) {
+  const auto note = [&](const Page& page) {
+    if (const Result<PageBody> body = page.body(); body && !trace.saved) {
+      note_entries(trace, page, *body);
+    }
+  };
+  std::optional<Result<>> outcome;
+  const uint64_t number = trace.record.number();
+  client.blobs_of(run).find_dump_pages({{{number, number + 1}}}, note,
+                                       [&](const Result<>& result) { outcome = result; });
+  client.work_until([&] { return outcome.has_value(); });
+  return outcome.value();
+}
+
 /// A page cannot know when it will be committed, so a later one tells.
 Result<> find_slow_commits(Client& client, const RunInfo& run, TriggerTrace& trace) {
   const auto find = [&](TriggerTrace::Entry& entry) {
@@ -122,6 +136,9 @@ void find_copies(Client& client, const RunInfo& run, std::span<TriggerTrace::Blo
 Result<TriggerTrace> trace_trigger(Client& client, const RunInfo& run, Record record) {
   TriggerTrace trace{std::move(record)};
   PLUCK_TRY(find_entries(client, run, trace));
+  if (trace.record.dump && !trace.saved) {
+    PLUCK_TRY(find_archived_dump(client, run, trace));
+  }
   PLUCK_TRY(find_slow_commits(client, run, trace));
   if (!trace.record.missing.empty()) {
     PLUCK_TRY(find_wrong_clocks(client, run, trace));
@@ -129,6 +146,10 @@ Result<TriggerTrace> trace_trigger(Client& client, const RunInfo& run, Record re
   if (!run.released) {
     for (const PackRef& pack : trace.record.packs) {
       trace.blobs.push_back({TriggerTrace::Blob::Holds::samples, pack.blob});
+    }
+    for (const ManifestRef& head :
+         trace.record.dump ? trace.record.dump->manifests : std::span<const ManifestRef>()) {
+      trace.blobs.push_back({TriggerTrace::Blob::Holds::manifest, head.blob});
     }
   }
   find_copies(client, run, trace.blobs);

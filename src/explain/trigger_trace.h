@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "output/dump_report.h"
 
 namespace pluck {
 
@@ -19,7 +20,7 @@ struct TriggerTrace {
     DetectorTime committed_at() const { return written_at + commit_took; }
   };
   struct Blob {
-    enum class Holds : uint8_t { decision, record, samples };
+    enum class Holds : uint8_t { decision, record, samples, manifest };
     Holds holds = Holds::samples;
     BlobRef ref;
     std::vector<StorageId> copies;   ///< Those who have just read a good one from their disks. Two at most.
@@ -35,6 +36,7 @@ struct TriggerTrace {
   std::optional<Entry> saved;
   std::vector<WrongClock> wrong_clocks;  ///< Those of its time, if it has gaps.
   std::vector<Blob> blobs;               ///< Without the packs, if the run is released.
+  std::optional<DumpReport> open_dump;   ///< If it is a dump that is not saved yet.
 };
 
 /// `record` was read with `run`.

@@ -24,8 +24,9 @@ constexpr int commit_share = 10;
 constexpr size_t records_at_once = 4096;
 constexpr int most_mending_rounds = 3;
 
-RecordQuery from_trigger(uint64_t first, const RecordQuery& selection) {
-  RecordQuery query = selection.from(first);
+RecordQuery rest_of(const Manifest& manifest, const RecordQuery& selection) {
+  RecordQuery query = selection.from(manifest.next_trigger());
+  query.numbers.add(manifest.awaited_dumps);
   query.unsaved = RecordQuery::Unsaved::stop;
   query.with_packs = false;
   return query;
@@ -51,7 +52,7 @@ bool contradicts(const std::string& livetime, const std::string& earlier) {
 
 /// The first trigger that a listed file may hold: its own, unless records just before it are listed as lost.
 uint64_t earliest_trigger(const Manifest& manifest, const ExportFile& file) {
-  const uint64_t gap = file.index == 0 ? 1 : manifest.files[file.index - 1].last_trigger + 1;
+  const uint64_t gap = manifest.next_trigger(file.first_trigger);
   const bool follows_loss = gap < file.first_trigger &&
                             manifest.losses.records.overlaps(RangeSet<uint64_t>{{{gap, file.first_trigger}}});
   return follows_loss ? gap : file.first_trigger;
@@ -98,7 +99,8 @@ class Exporter {
       std::ignore = folder_.commit(livetime_, is_finished_);
       return failure("{}\nThe same command resumes the export.", written.error().message);
     }
-    return folder_.commit(livetime_, is_finished_ || watch_.has_stopped());
+    return folder_.commit(livetime_,
+                          is_finished_ || (watch_.has_stopped() && folder_.manifest().awaited_dumps.empty()));
   }
 
  private:
@@ -227,16 +229,18 @@ class Exporter {
     PLUCK_TRY(find_unwanted().map(
         [&](const RangeSet<uint64_t>& unwanted) { folder_.review_losses(keeps_livetime_, unwanted); }));
     RecordScan scan(client_.blobs_of(watch_.run()), watch_.run(),
-                    from_trigger(folder_.manifest().next_trigger(), options_.selection));
+                    rest_of(folder_.manifest(), options_.selection));
     PLUCK_TRY(take_records(scan));
-    while (options_.follow && !watch_.has_stopped() && watch_.check_can_follow()) {
+    const auto has_all = [&] { return watch_.has_stopped() && scan.awaited_dumps().empty(); };
+    while (options_.follow && !has_all() && watch_.check_can_follow()) {
       PLUCK_TRY(follow(scan));
     }
     // A run with no selected record still gets a file, for its configuration and live time.
-    if (cutter_.open_file().records > 0 || (cutter_.open_file().index == 0 && watch_.has_stopped())) {
+    if (cutter_.open_file().records > 0 || (cutter_.open_file().index == 0 && has_all())) {
       PLUCK_TRY(start_writing(cutter_.cut()));
     }
     PLUCK_TRY(work_until([&] { return workers_.idle(); }));
+    folder_.await_only(scan.awaited_dumps());
     PLUCK_TRY(note_lost_tail());
     return options_.follow ? watch_.check_can_follow() : Result<>();
   }
@@ -253,6 +257,7 @@ class Exporter {
       PLUCK_TRY(work_until([&] { return (full = fill_file(scan)) || scan.finished(); }));
       // Before the file that follows them is listed, since a resumed export does not look there again.
       folder_.note(scan.take_losses());
+      folder_.await(scan.awaited_dumps());
       if (full) {
         PLUCK_TRY(start_writing(*full));
       }
@@ -268,7 +273,7 @@ class Exporter {
       if (!record) {
         return std::nullopt;
       }
-      std::optional<ExportFile> full = cutter_.add(*record);
+      std::optional<ExportFile> full = cutter_.add(*record, scan.awaited_dumps());
       if (cutter_.open_file().records == 1) {
         cut_at_ = Clock::now() + options_.follow_delay;
       }

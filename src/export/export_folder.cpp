@@ -127,6 +127,7 @@ Result<> ExportFolder::commit(std::string livetime, bool finished) {
     PLUCK_TRY(state);
     seen_[file.index] = *state;
     file.bytes = state->bytes;
+    manifest_.awaited_dumps.remove({file.first_trigger, file.last_trigger + 1});
     (file.index == files.size() ? files.emplace_back() : files[file.index]) = file;
   }
   PLUCK_TRY(sync_path(folder_));

@@ -34,6 +34,9 @@ class ExportFolder {
   void note(const Losses& losses) { manifest_.losses.add(losses); }
   /// That head has every record of the files so far, and of those to come.
   void note(const LogPosition& read_at) { manifest_.read_at = read_at; }
+  /// Each stays among the manifest's until its file is listed, or await_only() leaves it out.
+  void await(const RangeSet<uint64_t>& dumps) { manifest_.awaited_dumps.add(dumps); }
+  void await_only(RangeSet<uint64_t> dumps) { manifest_.awaited_dumps = std::move(dumps); }
   bool has_drafts() const { return !drafts_.empty(); }
   /// Names the drafts that were added, and lists them.
   Result<> commit(std::string livetime, bool finished);

@@ -17,15 +17,16 @@ struct FileLimits {
 };
 
 /// Decides which records share a file, before any is written. A record is never split, so one that exceeds a
-/// limit by itself has a file of its own.
+/// limit by itself has a file of its own. So has a dump.
 class FileCutter {
  public:
   FileCutter(const Geometry& detector, FileLimits limits, uint64_t first_index,
              ExportLayout layout = ExportLayout::groups)
       : detector_(detector), limits_(limits), layout_(layout), open_{.index = first_index} {}
 
-  /// Records come in ascending order. Returns the file that this one did not fit into.
-  std::optional<ExportFile> add(const Record& record);
+  /// Records but for dumps come in ascending order, and no file spans one of the awaited dumps. Returns the
+  /// file that this one did not fit into.
+  std::optional<ExportFile> add(const Record& record, const RangeSet<uint64_t>& awaited_dumps = {});
   /// Ends the open file, even if it has no record.
   ExportFile cut();
 
@@ -40,6 +41,7 @@ class FileCutter {
   ExportLayout layout_;
   std::map<ModuleId, SampleSet> held_;  ///< In tables: what further records of the open file may share.
   ExportFile open_;
+  bool has_dump_ = false;
   FileLimits used_{0, 0};
 };
 

@@ -81,6 +81,11 @@ Json to_json(const Manifest& manifest) {
   if (manifest.layout == ExportLayout::tables) {
     object["layout"] = "tables";
   }
+  for (const Range<uint64_t> dumps : manifest.awaited_dumps.ranges) {
+    for (uint64_t dump = dumps.begin; dump < dumps.end; ++dump) {
+      object["awaited_dumps"].push_back(dump);
+    }
+  }
   put_losses(object, manifest.losses);
   put_identity(object, manifest);
   return object;
@@ -107,6 +112,9 @@ Result<Manifest> from_json(Json object) {
       .losses = get_losses(object),
       .layout = object.value("layout", "") == "tables" ? ExportLayout::tables : ExportLayout::groups};
   get_identity(object, manifest);
+  for (const uint64_t dump : object.value("awaited_dumps", std::vector<uint64_t>())) {
+    manifest.awaited_dumps.add({dump, dump + 1});
+  }
   for (const Json& file : object.at("files")) {
     manifest.files.push_back({manifest.files.size(), file.at("first_trigger"), file.at("last_trigger"),
                               file.at("records"), file.at("bytes"), file.at("sha256"), get_losses(file)});
@@ -115,6 +123,15 @@ Result<Manifest> from_json(Json object) {
 }
 
 }  // namespace
+
+uint64_t Manifest::next_trigger(uint64_t before) const {
+  const RangeSet<uint64_t> awaited = awaited_dumps - RangeSet<uint64_t>{{{before, UINT64_MAX}}};
+  uint64_t next = awaited.empty() ? 1 : awaited.ranges.back().end;
+  for (const ExportFile& file : files) {
+    next = file.last_trigger < before ? std::max(next, file.last_trigger + 1) : next;
+  }
+  return next;
+}
 
 std::string id_text(uint64_t id) {
   return fmt::format("{:016x}", id);
@@ -159,6 +176,9 @@ std::string selection_json(const RecordQuery& query) {
   }
   if (query.key) {
     object["key"] = *query.key;
+  }
+  if (query.dump) {
+    object["dump"] = *query.dump;
   }
   if (query.incomplete) {
     object["incomplete"] = true;

@@ -42,12 +42,15 @@ struct Manifest {
   /// A head that has every record of the files. A backup that was made in the run has its identity too.
   std::optional<LogPosition> read_at;
   ExportLayout layout = ExportLayout::groups;
+  /// Dumps that were passed over since they were not saved yet. Their files come out of turn.
+  RangeSet<uint64_t> awaited_dumps;
 
   bool is_of(const RunInfo& info) const {
     const bool both_have_ids = run_id != RunId{} && info.id != RunId{};
     return run == info.number && (both_have_ids ? run_id == info.id : started_at == info.started_at);
   }
-  uint64_t next_trigger() const { return files.empty() ? 1 : files.back().last_trigger + 1; }
+  /// The number after all the files and awaited dumps that lie before this one.
+  uint64_t next_trigger(uint64_t before = UINT64_MAX) const;
 };
 
 std::string id_text(uint64_t id);

@@ -180,6 +180,9 @@ Result<Checked> check_copies(const Config& config, const ReleaseOptions& options
   if (run.open) {
     return failure("it is still open; `pluck run stop` or `pluck run roll` ends it");
   }
+  if (!run.open_dumps.empty()) {
+    return failure("{}", not_saved_yet(run.open_dumps));
+  }
   if (!options.dry_run && !is_placed(run.head_place)) {
     return failure(
         "the end of the log is unknown; bring the disks back or run `pluck salvage`, and repeat this");

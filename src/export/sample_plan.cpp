@@ -20,7 +20,8 @@ void SamplePlan::add(const Record& record) {
   }
   Member& member = members_.emplace_back(Member{.trigger = record.accepted.trigger,
                                                 .samples = detector_.samples_in(record.stretch()),
-                                                .missing = record.missing});
+                                                .missing = record.missing,
+                                                .dump = record.dump});
   for (const PackRef& pack : record.packs) {
     const auto [entry, is_new] = pack_numbers_.try_emplace(pack.blob.id, packs_.size());
     if (is_new) {
@@ -44,6 +45,11 @@ void SamplePlan::join() {
 
 void SamplePlan::join(Use& use, std::vector<OpenStrip>& open) {
   const Member& member = members_[use.member];
+  if (member.dump) {
+    use.strip = strips_.size();
+    strips_.push_back({use.module, member.samples, {use.member}});
+    return;
+  }
   std::erase_if(open, [&](const OpenStrip& each) {
     return strips_[each.number].module != use.module ||
            strips_[each.number].samples.end <= member.samples.begin;
@@ -112,7 +118,8 @@ Record SamplePlan::strip(size_t number) const {
   Record record{.accepted = {.trigger = members_[strip.members.front()].trigger, .modules = {strip.module}},
                 .saved = true,
                 .missing = missing_in(strip),
-                .excerpt = {excerpt_.links}};
+                .excerpt = {excerpt_.links},
+                .dump = members_[strip.members.front()].dump};
   record.accepted.decision.t = detector_.time_of(strip.samples.begin);
   record.accepted.decision.after = detector_.sample_period * strip.samples.size();
   PackNumbers packs;

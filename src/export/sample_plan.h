@@ -13,6 +13,7 @@ namespace pluck {
 ///
 /// Records are joined only if they also name a pack in common, as those do that share stored samples. The
 /// number of a sample alone does not say that it is the same one, if the clocks were set back in the run.
+/// A dump joins none.
 class SamplePlan {
  public:
   /// Where a record has consecutive links of one module. Link `links.begin + i` begins at `row + i * stride`.
@@ -42,6 +43,7 @@ class SamplePlan {
     SampleRange samples;
     PackNumbers packs;
     std::vector<Gap> missing;
+    std::shared_ptr<const DumpEntry> dump;
   };
   /// One module of a member.
   struct Use {

@@ -32,6 +32,8 @@ class DifferenceWriter final : public SampleSink {
 
   uint64_t rows() const { return rows_; }
 
+  /// The strips list what was lost when the tables were made.
+  uint64_t largest_survey() const override { return 0; }
   void begin_fragment(const Record& strip, LinkId /*link*/) override {
     rest_ = detector_.samples_in(strip.window());
   }

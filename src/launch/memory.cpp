@@ -3,10 +3,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
-#include <limits>
 
-#include "core/cgroups.h"
+#include "core/free_memory.h"
 #include "etcd/run.h"
 #include "ring/ring_files.h"
 
@@ -15,57 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t unlimited = std::numeric_limits<uint64_t>::max();
 constexpr uint64_t megabyte = 1'000'000;
-
-/// The names of a cgroup's files, which differ between the two versions.
-struct CgroupFiles {
-  const char* limit;
-  const char* usage;
-  std::string_view stat_prefix;
-};
-constexpr std::array cgroup_versions{CgroupFiles{"memory.limit_in_bytes", "memory.usage_in_bytes", "total_"},
-                                     CgroupFiles{"memory.max", "memory.current", ""}};
-
-std::optional<uint64_t> read_number(const fs::path& file) {
-  uint64_t number = 0;
-  return std::ifstream(file) >> number ? std::optional(number) : std::nullopt;
-}
-
-/// From a file of lines that begin "name number".
-std::optional<uint64_t> read_field(const fs::path& file, std::string_view wanted) {
-  std::ifstream stream(file);
-  std::string name;
-  for (uint64_t number = 0; stream >> name >> number; stream.ignore(256, '\n')) {
-    if (name == wanted) {
-      return number;
-    }
-  }
-  return std::nullopt;
-}
-
-uint64_t left_in_cgroup(const fs::path& group, const CgroupFiles& files) {
-  const std::optional<uint64_t> limit = read_number(group / files.limit);
-  if (!limit) {
-    return unlimited;
-  }
-  uint64_t used = read_number(group / files.usage).value_or(0);
-  for (const char* cache : {"active_file", "inactive_file"}) {
-    used -=
-        std::min(used, read_field(group / "memory.stat", std::string(files.stat_prefix) + cache).value_or(0));
-  }
-  return *limit - std::min(*limit, used);
-}
-
-uint64_t left_in_cgroups(const fs::path& root) {
-  uint64_t left = unlimited;
-  for (const fs::path& group : enclosing_cgroups("memory", root)) {
-    for (const CgroupFiles& files : cgroup_versions) {
-      left = std::min(left, left_in_cgroup(group, files));
-    }
-  }
-  return left;
-}
 
 /// A file that cannot be read counts as nothing. The link processes say what is wrong with it.
 uint64_t waveform_bytes(const Config& config) {
@@ -98,11 +46,6 @@ std::string gigabytes(uint64_t bytes) {
 }
 
 }  // namespace
-
-uint64_t available_memory(const fs::path& root) {
-  const std::optional<uint64_t> kibibytes = read_field(root / "proc/meminfo", "MemAvailable:");
-  return std::min(kibibytes ? *kibibytes * 1024 : unlimited, left_in_cgroups(root));
-}
 
 uint64_t bytes_held_in(const fs::path& folder) {
   uint64_t bytes = 0;

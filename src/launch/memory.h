@@ -7,10 +7,6 @@
 
 namespace pluck {
 
-/// What this process and its children can still take: the least of what the machine and each enclosing cgroup
-/// have left, counting caches that can be dropped as free. `root` is where /proc and /sys are found.
-uint64_t available_memory(const std::filesystem::path& root = "/");
-
 /// What the files under a folder really take, which for sparse ones is less than their size.
 uint64_t bytes_held_in(const std::filesystem::path& folder);
 

@@ -116,7 +116,7 @@ Json picture_json(const Record& record, const Picture& picture, const Geometry& 
 
 Result<Record> find_record(Client& client, const RunInfo& run, uint64_t number) {
   Result<Record> found = failure("run {} has no saved record {}", run.number, number);
-  HeaderSink sink([&](Record&& record) { found = std::move(record); });
+  HeaderSink sink([&](Record&& record) { found = std::move(record); }, max_picture_bytes);
   Losses losses;
   PLUCK_TRY(client.read_samples(run, {.numbers = {{{number, number + 1}}}}, sink, &losses));
   if (!found) {

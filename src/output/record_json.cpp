@@ -54,6 +54,9 @@ void append_header(Text& text, const Record& record, bool with_decision) {
   append_identity(text, record.accepted.decision);
   append_selection(text, record.window(), record.accepted.modules);
   append(text, record.complete() ? R"(,"complete":true)" : R"(,"complete":false)");
+  if (record.is_dump()) {
+    append(text, R"(,"dump":true)");
+  }
   if (with_decision) {
     append(text, R"(,"decision":)");
     append_decision(text, record.accepted.decision);
@@ -72,7 +75,7 @@ void append_decision(Text& text, const Decision& decision) {
   append_identity(text, decision);
   append_all(text, R"("before":)", decision.before.count(), R"(,"after":)", decision.after.count(), ",");
   std::visit(SelectorWriter{text}, decision.selector);
-  append(text, "}");
+  append(text, decision.dump ? R"(,"dump":true})" : "}");
 }
 
 void append_record_line(Text& text, const Record& record, bool with_decision) {

@@ -6,12 +6,20 @@
 namespace pluck {
 namespace {
 
-constexpr JsonFields<10> line_fields{
-    "", {"key", "t", "before", "after", "modules", "random", "sequential", "activity", "send", "type"}, 4};
+constexpr JsonFields<11> line_fields{
+    "",
+    {"key", "t", "before", "after", "modules", "random", "sequential", "activity", "send", "type", "dump"},
+    4};
 constexpr JsonFields<1> random_fields{"random.", {"count"}, 1};
 constexpr JsonFields<1> sequential_fields{"sequential.", {"count"}, 1};
 constexpr JsonFields<2> activity_fields{"activity.", {"hits", "neighbours"}, 1};
 constexpr JsonFields<3> hit_fields{"activity.hits.", {"link", "t", "charge"}, 3};
+
+/// A dump is written while its window lasts, so it goes when that begins, or as soon after as it may.
+DetectorTime usual_send_time(const Decision& decision) {
+  const TimeRange window = decision.window();
+  return decision.dump ? std::clamp(window.end - max_dump_lead, window.begin, decision.t) : window.end;
+}
 
 /// Reads the fields of one line into it.
 class LineReader {
@@ -28,7 +36,7 @@ class LineReader {
       return bad_input("there is no selector: give one of modules, random, sequential and activity");
     }
     PLUCK_TRY(check_decision(line_.decision));
-    const DetectorTime send = send_.value_or(line_.decision.window().end);
+    const DetectorTime send = send_.value_or(usual_send_time(line_.decision));
     if (send > now + max_send_delay) {
       const char* const cause = send_ ? "send" : (line_.decision.t > now + max_send_delay ? "t" : "after");
       return bad_input(
@@ -53,6 +61,10 @@ class LineReader {
       PLUCK_TRY(read_value(value, name, length));
       (name == "before" ? decision.before : decision.after) = Duration{length};
       return {};
+    }
+    if (name == "dump") {
+      return value.get(decision.dump) == simdjson::SUCCESS ? Result<>()
+                                                           : bad_input("dump: must be true or false");
     }
     return name == "type" ? read_value(value, name, decision.type) : read_selector(name, value);
   }

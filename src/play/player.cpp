@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <filesystem>
+#include <set>
 
 #include "client/submit_client.h"
 #include "play/line_source.h"
@@ -49,7 +50,7 @@ class Player {
       }
       show_progress();
     }
-    while (!client_->drain(next_look()) && goes_on()) {
+    while (!client_->drain(next_look()) && !has_heard_enough() && goes_on()) {
       show_progress();
     }
     client_.reset();
@@ -58,6 +59,11 @@ class Player {
   }
 
  private:
+  bool has_heard_enough() const {
+    const EventCounts counts = printer_.counts();
+    return options_.ends_when_accepted && counts.accepted == sent_;
+  }
+
   bool goes_on() {
     if (!lockout_) {
       lockout_ = client_->lockout();
@@ -202,15 +208,40 @@ class InputWatch {
   struct stat at_start_{};
 };
 
+class OneLine final : public LineSource {
+ public:
+  explicit OneLine(Decision decision)
+      : line_({.number = 1, .send = {}, .decision = std::move(decision), .has_key = true}) {}
+
+  void start(DetectorTime /*origin*/) override {}
+  std::optional<DetectorTime> next_due() override {
+    return line_ ? std::optional(line_->send) : std::nullopt;
+  }
+  DecisionLine take() override { return std::exchange(line_, std::nullopt).value(); }
+  Result<> wait(Duration /*limit*/) override { return {}; }
+  bool finished() override { return !line_; }
+
+ private:
+  std::optional<DecisionLine> line_;
+};
+
 /// The client connects while `open` prepares the source.
 Result<EventCounts> play_lines(const Config& config, const PlayOptions& options,
                                const std::function<Result<LineSource*>()>& open) {
   EventPrinter printer(STDOUT_FILENO);
   const Duration clock_offset = config.links.clock_offset;
   EventBatch answers(clock_offset);
+  std::set<uint64_t> ended;  // The lines whose `accepted` was final.
+  const auto on_event = [&](const DecisionEvent& event) {
+    if (!ended.contains(event.tag)) {
+      answers.add(event);
+    }
+    if (options.ends_when_accepted && event.kind == DecisionEvent::Kind::accepted) {
+      ended.insert(event.tag);
+    }
+  };
   Result<std::unique_ptr<SubmitClient>> client =
-      SubmitClient::start(config, {.on_event = [&](const DecisionEvent& event) { answers.add(event); }},
-                          [&] { printer.print(answers); });
+      SubmitClient::start(config, {.on_event = on_event}, [&] { printer.print(answers); });
   PLUCK_TRY(client);
   const Result<LineSource*> source = open();
   PLUCK_TRY(source);
@@ -246,6 +277,11 @@ Result<EventCounts> play_pulses(const Config& config, const PlayOptions& options
   const std::unique_ptr<LineSource> source =
       open_pulse_source(pulses, [&] { return detector_now(config.links.clock_offset); });
   return play_lines(config, options, [&] { return source.get(); });
+}
+
+Result<EventCounts> play_one(const Config& config, const PlayOptions& options, Decision decision) {
+  OneLine source(std::move(decision));
+  return play_lines(config, options, [&] { return &source; });
 }
 
 Result<EventCounts> play(const Config& config, const PlayOptions& options) {

@@ -26,6 +26,8 @@ struct PlayOptions {
   std::optional<Duration> timeout;
   /// Once this holds, the timeout has a few seconds left at most.
   std::function<bool()> is_interrupted = [] { return false; };
+  /// Whether `accepted` counts as a line's final event.
+  bool ends_when_accepted = false;
   /// Called a few times a second.
   std::function<void(const PlayProgress&)> on_progress;
 };
@@ -35,5 +37,7 @@ struct PlayOptions {
 Result<EventCounts> play(const Config& config, const PlayOptions& options);
 /// The same with pulses in place of a file.
 Result<EventCounts> play_pulses(const Config& config, const PlayOptions& options, const Pulses& pulses);
+/// The same with one decision in detector time, which is sent at once.
+Result<EventCounts> play_one(const Config& config, const PlayOptions& options, Decision decision);
 
 }  // namespace pluck

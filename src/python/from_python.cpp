@@ -38,6 +38,13 @@ Integer integer_from(const py::handle& value, const char* field) {
   return static_cast<Integer>(number);
 }
 
+bool bool_from(const py::handle& value, const char* field) {
+  if (!is_bool(value)) {
+    wrong_type(field, "a bool", value);
+  }
+  return PyObject_IsTrue(value.ptr()) == 1;
+}
+
 DetectorTime time_from(const py::handle& value, const char* field) {
   return detector_time(integer_from<int64_t>(value, field));
 }
@@ -99,7 +106,8 @@ class DecisionReader {
             .before = Duration{integer_from<int64_t>(fields[2], "before")},
             .after = Duration{integer_from<int64_t>(fields[3], "after")},
             .type = text_from(fields[5], "type"),
-            .selector = selector_from(fields[4])};
+            .selector = selector_from(fields[4]),
+            .dump = bool_from(fields[6], "dump")};
   }
 
  private:
@@ -239,6 +247,7 @@ RecordQuery query_from(const py::handle& query, const py::handle& links, const p
   });
   if_set("type", [&](py::handle value) { result.type = text_from(value, "type"); });
   if_set("key", [&](py::handle value) { result.key = text_from(value, "key"); });
+  if_set("dump", [&](py::handle value) { result.dump = bool_from(value, "dump"); });
   add_excerpt(result, links, between);
   return result;
 }

@@ -25,6 +25,9 @@ std::pair<std::vector<std::string>, std::string> as_options(const RecordQuery& q
   if (query.key) {
     add("key", *query.key);
   }
+  if (query.dump) {
+    options.emplace_back(*query.dump ? "--dumps" : "--no-dumps");
+  }
   if (query.incomplete) {
     options.emplace_back("--incomplete");
   }

@@ -1,5 +1,10 @@
 #include "python/record_stream.h"
 
+#include <spdlog/spdlog.h>
+
+#include "core/free_memory.h"
+#include "core/wording.h"
+
 namespace pluck {
 namespace {
 
@@ -14,13 +19,35 @@ RecordQuery for_stream(RecordQuery query, RecordStream::Options options) {
   return query;
 }
 
+/// Its array would be allocated all the same, and the kernel would kill the process once it is half filled.
+Result<> check_fits_memory(const Record& dump, const Geometry& detector) {
+  const uint64_t bytes = dump.sample_bytes(detector);
+  if (const uint64_t limit = bytes > batch_bytes ? available_memory() / 2 : bytes; bytes > limit) {
+    return bad_input(
+        "record {} of run {} is a dump, and {:.0f} MB of it are more than the {:.0f} MB that are half of the "
+        "free memory. "
+        "Read a part with links= and between=, go through it with stretches(), or leave it out with "
+        "Query(dump=False)",
+        dump.number(), run_of(dump.accepted.trigger), megabytes(bytes), megabytes(limit));
+  }
+  return {};
+}
+
 class BatchOfRecords {
  public:
-  BatchOfRecords(const Geometry& detector, bool with_samples)
-      : detector_(detector), with_samples_(with_samples) {}
+  /// `fits` gets the error for the first dump that is left out.
+  BatchOfRecords(const Geometry& detector, bool with_samples, Result<>& fits)
+      : detector_(detector), with_samples_(with_samples), fits_(fits) {}
 
   bool has_room() const { return records_.size() < batch_records && bytes_ < batch_bytes; }
   void add(Record record) {
+    if (const Result<> fits =
+            with_samples_ && record.is_dump() ? check_fits_memory(record, detector_) : Result<>();
+        !fits) {
+      spdlog::warn("{}", fits.error().message);
+      fits_ = fits_ ? fits : fits_;
+      return;
+    }
     bytes_ += footprint(record) + (with_samples_ ? record.sample_bytes(detector_) : 0);
     records_.push_back(std::move(record));
   }
@@ -29,6 +56,7 @@ class BatchOfRecords {
  private:
   Geometry detector_;
   bool with_samples_;
+  Result<>& fits_;
   std::vector<Record> records_;
   uint64_t bytes_ = 0;
 };
@@ -52,7 +80,7 @@ RecordStream::RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, Re
 
 std::vector<StreamedRecord> RecordStream::next_batch() {
   std::vector<Record> batch = gather();
-  while (batch.empty() && watch_ && !watch_->has_stopped()) {
+  while (batch.empty() && watch_ && (!watch_->has_stopped() || !scan_.awaited_dumps().empty())) {
     await_later_head();
     batch = gather();
   }
@@ -60,6 +88,7 @@ std::vector<StreamedRecord> RecordStream::next_batch() {
     losses_.add(scan_.take_losses());
     note_lost_tail();
     or_raise(check_whole(run_, losses_));
+    or_raise(Result<>(fits_));
   }
   const ReadSamples read = [this](std::span<const Record> records, SampleSink& sink) {
     return samples_.read(run_, records, sink, losses_);
@@ -78,7 +107,7 @@ void RecordStream::note_lost_tail() {
 }
 
 std::vector<Record> RecordStream::gather() {
-  BatchOfRecords batch(detector(), options_.with_samples);
+  BatchOfRecords batch(detector(), options_.with_samples, fits_);
   client_->work_until([&] {
     for (std::optional<Record> record; batch.has_room() && (record = scan_.next());) {
       batch.add(std::move(*record));
@@ -109,15 +138,23 @@ FollowStream::FollowStream(std::shared_ptr<ReadTarget> target, RecordQuery query
           or_raise(RecordFollower::open(*client_, for_stream(std::move(query), {with_samples}), options))) {}
 
 std::vector<StreamedRecord> FollowStream::next_batch() {
-  if (waiting_.empty()) {
-    std::ranges::move(or_raise(follower_.next()), std::back_inserter(waiting_));
-  }
-  BatchOfRecords batch(detector(), with_samples_);
-  for (; batch.has_room() && !waiting_.empty(); waiting_.pop_front()) {
-    batch.add(std::move(waiting_.front()));
+  std::vector<Record> records;
+  while (records.empty()) {
+    if (waiting_.empty()) {
+      std::ranges::move(or_raise(follower_.next()), std::back_inserter(waiting_));
+    }
+    if (waiting_.empty()) {
+      or_raise(Result<>(fits_));
+      break;
+    }
+    BatchOfRecords batch(detector(), with_samples_, fits_);
+    for (; batch.has_room() && !waiting_.empty(); waiting_.pop_front()) {
+      batch.add(std::move(waiting_.front()));
+    }
+    records = batch.take();
   }
   const ReadSamples read = std::bind_front(&RecordFollower::read_samples, &follower_);
-  return as_streamed(batch.take(), detector(), with_samples_ ? read : nullptr);
+  return as_streamed(std::move(records), detector(), with_samples_ ? read : nullptr);
 }
 
 }  // namespace pluck

@@ -35,6 +35,7 @@ class RecordStream {
   RecordScan scan_;
   BatchSamples samples_{*client_};
   Losses losses_;
+  Result<> fits_;  ///< Of the first dump that was left out for its size.
 };
 
 /// The same for a RecordFollower.
@@ -53,6 +54,7 @@ class FollowStream {
   std::unique_ptr<Reader> client_;
   RecordFollower follower_;
   std::deque<Record> waiting_;
+  Result<> fits_;
 };
 
 }  // namespace pluck

@@ -86,7 +86,7 @@ class RecordMaker {
     return record_(run_of(record.accepted.trigger).value, record.number(), to_python(decision.key),
                    to_python(decision.type), nanoseconds(decision.t), nanoseconds(record.window().begin),
                    nanoseconds(record.window().end), modules, missing,
-                   make_selector(record.accepted, modules));
+                   make_selector(record.accepted, modules), record.is_dump());
   }
 
   Geometry detector_;

@@ -86,6 +86,14 @@ void RunBlobs::resume(size_t count) {
   }
 }
 
+bool RunBlobs::is_likely_archived(const BlobRef& ref) const {
+  if (!archive_ || archive_->is_whole) {
+    return archive_ != nullptr;
+  }
+  const std::optional<DumpSeries> dump = DumpSeries::of(ref.id);
+  return dump ? !place().stored_dumps.contains(*dump) : place().pages.contains(near_);
+}
+
 void RunBlobs::get(const BlobRef& ref, Read read, GetCallback done) {
   const auto search = std::make_shared<Search>(Search{
       ref,
@@ -93,7 +101,7 @@ void RunBlobs::get(const BlobRef& ref, Read read, GetCallback done) {
       {},
       near_,
       [done = std::move(done)](const BlobRef& /*same*/, Result<Bytes> bytes) { done(std::move(bytes)); }});
-  if (are_likely_archived()) {
+  if (is_likely_archived(ref)) {
     begin_with_folders(search);
   } else {
     begin_with_nodes(search);
@@ -223,6 +231,36 @@ void RunBlobs::find_page(const PageSearch& search, FindCallback done) {
                    });
 }
 
+void RunBlobs::find_dump_pages(const RangeSet<uint64_t>& numbers,
+                               const std::function<void(const Page&)>& take,
+                               const std::function<void(const Result<>&)>& done) {
+  if (!archive_) {
+    done({});
+    return;
+  }
+  struct Outcome {
+    Result<> result;
+    bool has_any = false;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  const auto ask = [volumes = archive_->volumes, numbers](Shelves& shelves) {
+    return shelves.of(volumes).dump_pages(numbers);
+  };
+  const auto take_all = [outcome, take](const std::filesystem::path& /*folder*/,
+                                        const Result<std::vector<Page>>& pages) {
+    if (pages) {
+      std::ranges::for_each(*pages, take);
+      outcome->has_any = outcome->has_any || !pages->empty();
+    } else {
+      outcome->result = tl::unexpected(pages.error());
+    }
+    return pages && !pages->empty();
+  };
+  folders_.ask<std::vector<Page>>(
+      place().folders, place().patience,
+      {ask, take_all, [outcome, done] { done(outcome->has_any ? Result<>() : outcome->result); }, true});
+}
+
 void find_newest_page(FolderThreads& threads, std::span<const std::filesystem::path> folders,
                       Duration patience, std::function<Result<std::optional<Page>>(Shelves&)> find,
                       BlobSource::FindCallback done) {
@@ -271,7 +309,7 @@ void RunBlobs::check_copies(const BlobRef& ref, Duration patience, std::function
       });
     });
   };
-  if (!are_likely_archived()) {
+  if (!is_likely_archived(ref)) {
     nodes_->check_copies(ref, patience, unless_freed_since);
     return;
   }
@@ -286,7 +324,7 @@ void RunBlobs::check_copies(const BlobRef& ref, Duration patience, std::function
 }
 
 void RunBlobs::check_archived(const BlobRef& ref, const std::function<void(bool)>& done) {
-  if (!are_likely_archived()) {
+  if (!is_likely_archived(ref)) {
     done(false);
     return;
   }

@@ -34,6 +34,8 @@ class RunBlobs final : public BlobSource {
   void get(const BlobRef& ref, Read read, GetCallback done) override;
   void get_page(const BlobRef& ref, PageNumber number, PageCallback done) override;
   void find_page(const PageSearch& search, FindCallback done) override;
+  void find_dump_pages(const RangeSet<uint64_t>& numbers, const std::function<void(const Page&)>& take,
+                       const std::function<void(const Result<>&)>& done) override;
   void check_copies(const BlobRef& ref, Duration patience, std::function<void(Copies)> done) override;
   bool are_apart(std::span<const StorageId> nodes) const override {
     return nodes_ != nullptr && nodes_->are_apart(nodes);
@@ -56,10 +58,8 @@ class RunBlobs final : public BlobSource {
   bool is_freed(PageNumber page) const {
     return archive_ && page != PageNumber{} && page < place().first_page;
   }
-  /// Of the blobs that the latest pages name.
-  bool are_likely_archived() const {
-    return archive_ && (archive_->is_whole || place().pages.contains(near_));
-  }
+  /// Of a dump's blob, or one that the latest pages name.
+  bool is_likely_archived(const BlobRef& ref) const;
   VolumeShelf::Sought whole(const BlobRef& ref) const {
     return {ref, {0, ref.size}, near_, archive_->is_whole};
   }

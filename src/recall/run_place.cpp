@@ -9,9 +9,30 @@
 namespace pluck {
 namespace {
 
+/// A run's dumps that are open, or wait for the archivers.
+struct StoredDumps {
+  std::set<DumpSeries> series;
+  RangeSet<uint64_t> triggers;  ///< It may have others too.
+
+  StoredDumps(const LogState& state, RunNumber run) : triggers(open_dumps_of(state, run)) {
+    for (const OpenDump& dump : state.dumps.open) {
+      if (run_of(dump.accepted.trigger) == run) {
+        series.insert(DumpSeries::of(volume_id(run, dump.volume), dump.run_id));
+      }
+    }
+    for (const LoggedVolume& volume : state.volumes.dumps) {
+      if (run_of(volume.id) == run) {
+        series.insert(DumpSeries::of(volume.id, state.lineage.id_of(run)));
+        triggers.add(volume.triggers);
+      }
+    }
+  }
+};
+
 DueVolumes due_volumes(const LogState& state, RunNumber run) {
   const auto is_its = [run](const LoggedVolume& volume) { return run_of(volume.id) == run; };
-  if (has_stopped(state, run) && std::ranges::none_of(state.volumes.waiting, is_its)) {
+  if (has_stopped(state, run) && std::ranges::none_of(state.volumes.waiting, is_its) &&
+      StoredDumps(state, run).series.empty()) {
     return std::nullopt;
   }
   const VolumeId zero = volume_id(run, 0);
@@ -76,9 +97,11 @@ std::shared_ptr<InArchive> locate_archived(const Head& head, RunNumber run, Dura
   const std::shared_ptr<RunPlace> place = place_in_history(state, run);
   place->patience = patience;
   place->as_of.place = head.place;
-  place->take_stock = [folders = place->folders, run, patience, lineage = state.lineage, due] {
+  const StoredDumps stored(state, run);
+  place->stored_dumps = stored.series;
+  place->take_stock = [folders = place->folders, run, patience, lineage = state.lineage, due, stored] {
     const std::vector<FolderSearch> searches = search_folders(folders, run, patience, [] {});
-    return take_stock(own_candidate(candidates_among(searches), lineage), searches, due);
+    return take_stock(own_candidate(candidates_among(searches), lineage), searches, due, stored.triggers);
   };
   auto archive = std::make_shared<InArchive>(in_archive(place));
   archive->is_whole = !due;

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
+#include "format/dump_manifest.h"
 #include "format/trigger_messages.h"
 #include "recall/run_volumes.h"
 
@@ -21,6 +23,7 @@ struct RunPlace {
   LogPosition as_of;           ///< The head of the cluster's log that has told the next two.
   RangeSet<PageNumber> pages;  ///< Those of any run that are archived.
   PageNumber first_page;
+  std::set<DumpSeries> stored_dumps;  ///< The run's volumes of dumps that were not archived then.
 
   /// A reader lists a lost pack's samples as missing before it begins a record, by whether it can read the
   /// pack's index. So once there is damage, each pack is checked whole before any part of it is returned.

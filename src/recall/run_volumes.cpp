@@ -47,6 +47,26 @@ void name_problems(const RunCandidate& candidate, const fs::path& folder, RangeS
   }
 }
 
+/// As for other volumes, two copies anywhere will do.
+void name_absent_dumps(const RunCandidate& candidate, const fs::path& folder,
+                       const RangeSet<uint64_t>& not_due, std::vector<std::string>& problems) {
+  RangeSet<uint64_t> named;
+  RangeSet<uint64_t> excused = not_due;
+  for (const FoundVolume& volume : candidate.volumes) {
+    if (volume.manifest && !is_dump_volume(volume.name.number)) {
+      named.add(volume.manifest->dumps);
+    } else if (volume.manifest && (volume.folder == folder || copies_of(volume.name, candidate) >= 2)) {
+      excused.add(volume.manifest->dumps);
+    }
+  }
+  for (const RangeSet<uint64_t> absent = named - excused; const Range<uint64_t> range : absent.ranges) {
+    for (uint64_t trigger = range.begin; trigger < range.end; ++trigger) {
+      problems.push_back(
+          fmt::format("trigger {} is a dump, whose volume is not in {}", trigger, folder.native()));
+    }
+  }
+}
+
 }  // namespace
 
 /// Version 1 gave a cluster no identity, so its volumes count only if there are no others.
@@ -120,7 +140,10 @@ RangeSet<uint64_t> RunVolumes::released_records() const {
   RangeSet<uint64_t> with_samples;
   for (const FoundVolume& volume : volumes_) {
     if (volume.manifest) {
-      (volume.manifest->has_samples() ? with_samples : without_samples).add(volume.manifest->triggers);
+      const RangeSet<uint64_t>& dumps = volume.manifest->dumps;
+      (volume.manifest->has_samples() ? with_samples : without_samples)
+          .add(is_dump_volume(volume.name.number) ? dumps
+                                                  : RangeSet<uint64_t>{{volume.manifest->triggers}} - dumps);
     }
   }
   return without_samples - with_samples;
@@ -137,14 +160,16 @@ std::string RunVolumes::why_data_is_absent() const {
   return some_of(reasons, max_named_problems);
 }
 
-RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> searches, const DueVolumes& due) {
+RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> searches, const DueVolumes& due,
+                      const RangeSet<uint64_t>& stored_dumps) {
   const VolumeManifest* newest = candidate.newest_manifest();
   const bool has_end = due || newest == nullptr || newest->is_last();
-  const uint64_t last = candidate.newest.number;
+  const uint64_t last = is_dump_volume(candidate.newest.number) ? 0 : candidate.newest.number;
   RangeSet<uint64_t> expected{{{1, last + 1}}};
   if (due) {
     // A run's last volume also stands for the numbers after it.
-    expected = due->contains(UINT32_MAX) ? expected & *due : *due;
+    expected = *due & (due->contains(first_dump_volume - 1) ? expected
+                                                            : RangeSet<uint64_t>{{{0, first_dump_volume}}});
     std::erase_if(candidate.volumes,
                   [&](const FoundVolume& each) { return !due->contains(each.name.number); });
   }
@@ -164,7 +189,10 @@ RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> sear
       continue;
     }
     name_problems(candidate, search.folder, expected, problems);
-    if (!has_end) {
+    name_absent_dumps(candidate, search.folder, stored_dumps, problems);
+    if (!has_end && last == 0) {
+      problems.push_back(fmt::format("{} has only dumps of the run", search.folder.native()));
+    } else if (!has_end) {
       problems.push_back(fmt::format("the run goes on in volume {}, and {} has no whole volume after {}",
                                      last + 1, search.folder.native(), last));
     }

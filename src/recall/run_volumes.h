@@ -49,9 +49,9 @@ class RunVolumes {
 /// The numbers of a run's volumes that are archived, or nothing if all are.
 using DueVolumes = std::optional<RangeSet<uint64_t>>;
 
-/// What these folders have of the candidate, and what they lack.
+/// What these folders have of the candidate, and what they lack. The dumps among `stored_dumps` are not due.
 RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> searches,
-                      const DueVolumes& due = {});
+                      const DueVolumes& due = {}, const RangeSet<uint64_t>& stored_dumps = {});
 
 /// The run as that history of its cluster has archived it.
 RunCandidate own_candidate(std::vector<RunCandidate> candidates, const Lineage& lineage);

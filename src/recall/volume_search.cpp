@@ -35,7 +35,7 @@ struct Branch {
     if (name.cluster == newest.cluster && name.era == newest.era) {
       return true;
     }
-    if (!started_at || name.number >= newest.number) {
+    if (!started_at || (name.number >= newest.number && !is_dump_volume(name.number))) {
       return false;
     }
     return volume.manifest ? volume.manifest->run.started_at == started_at &&
@@ -58,11 +58,13 @@ Lineage lineage_of(const FoundVolume& newest, std::span<const FoundVolume> volum
       .value_or(Lineage{});
 }
 
+auto rank(const FoundVolume& volume) {
+  return std::tuple(!volume.is_unfinished, volume.manifest.has_value(), !is_dump_volume(volume.name.number),
+                    volume.name.supplement == 0, volume.name.number);
+}
+
 /// Each with its newest volume.
 std::vector<std::pair<Branch, const FoundVolume*>> branches_of(std::span<const FoundVolume> volumes) {
-  const auto rank = [](const FoundVolume& volume) {
-    return std::tuple(volume.manifest.has_value(), volume.name.supplement == 0, volume.name.number);
-  };
   std::map<std::pair<ClusterId, EraId>, const FoundVolume*> newest;
   for (const FoundVolume& volume : volumes) {
     if (!volume.is_unfinished) {
@@ -91,16 +93,16 @@ FolderSearch search_folder(const fs::path& folder, RunNumber run, SearchDepth de
   }
   const auto load = [&](const std::vector<VolumeName>& names) {
     std::vector<FoundVolume> volumes;
-    std::set<std::pair<ClusterId, EraId>> told;
+    std::set<std::tuple<ClusterId, EraId, bool>> told;
     for (const VolumeName& name : names | std::views::reverse) {
-      if (told.contains({name.cluster, name.era})) {
+      if (told.contains({name.cluster, name.era, is_dump_volume(name.number)})) {
         continue;
       }
       const fs::path path = volume_path(folder, name);
       FoundVolume& volume = volumes.emplace_back(folder, path, name, load_volume_manifest(folder, name));
       volume.is_unfinished = !volume.manifest && lacks_manifest(path);
       if (depth == SearchDepth::newest && volume.manifest && name.supplement == 0) {
-        told.emplace(name.cluster, name.era);
+        told.emplace(name.cluster, name.era, is_dump_volume(name.number));
       }
     }
     std::ranges::reverse(volumes);
@@ -179,9 +181,14 @@ std::vector<RunCandidate> candidates_among(std::span<const FolderSearch> searche
       return other.newest != volume->name && other.has(*volume);
     };
     if (std::ranges::none_of(branches | std::views::keys, goes_on_from_it)) {
-      RunCandidate& candidate = candidates.emplace_back(
-          RunCandidate{.newest = branch.newest, .has = std::bind_front(&Branch::has, branch)});
+      RunCandidate& candidate =
+          candidates.emplace_back(RunCandidate{.newest = branch.newest,
+                                               .has = std::bind_front(&Branch::has, branch),
+                                               .last_era = branch.newest.era});
       std::ranges::copy_if(volumes, std::back_inserter(candidate.volumes), candidate.has);
+      if (is_dump_volume(branch.newest.number)) {
+        candidate.newest = std::ranges::max_element(candidate.volumes, {}, rank)->name;
+      }
     }
   }
   return candidates;

@@ -44,12 +44,13 @@ Result<std::vector<FoundVolume>> find_loose_volumes(const std::filesystem::path&
 struct RunCandidate {
   std::vector<FoundVolume> volumes;  ///< Ascending by number.
   VolumeName newest;                 ///< Of those with a manifest, and with a sound one if there is any.
+  ///< It is one of dumps only if there is no other kind.
   std::function<bool(const FoundVolume&)> has;  ///< Also tells of those that the search has left out.
+  EraId last_era;  ///< A dump may have been saved in a later one than the newest volume's.
 
   /// Null if no manifest can be read.
   const VolumeManifest* newest_manifest() const;
-  /// Its cluster and its last era, as the name of its newest volume has them.
-  std::string origin() const { return fmt::format("{:016x}-{:016x}", newest.cluster, newest.era); }
+  std::string origin() const { return fmt::format("{:016x}-{:016x}", newest.cluster, last_era); }
 };
 
 /// A volume that was closed before two histories parted belongs to both. One without a manifest makes no

@@ -37,7 +37,7 @@ void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
   if (!std::exchange(trouble_, std::nullopt) && place == place_) {
     return;
   }
-  std::vector<Volume> earlier = std::exchange(volumes_, {});
+  std::vector<Volume> earlier = std::exchange(all_, {});
   if (place_ && place_->as_of.era != place->as_of.era) {
     earlier.clear();
   }
@@ -52,14 +52,16 @@ void VolumeShelf::turn_to(const std::shared_ptr<const RunPlace>& place) {
   }
   std::ranges::stable_sort(names, {}, &VolumeName::number);
   for (const VolumeName& name : names) {
-    if (volumes_.empty() || volumes_.back().number() != name.number) {
-      volumes_.emplace_back();
+    if (all_.empty() || all_.back().number() != name.number) {
+      all_.emplace_back();
     }
-    volumes_.back().names.push_back(name);
+    all_.back().names.push_back(name);
   }
+  volumes_ = {all_.begin(), std::ranges::lower_bound(all_, first_dump_volume, {}, &Volume::number)};
+  dumps_ = std::span(all_).subspan(volumes_.size());
   for (Volume& known : earlier) {
-    const auto same = std::ranges::lower_bound(volumes_, known.number(), {}, &Volume::number);
-    if (known.outline && same != volumes_.end() && same->names == known.names) {
+    const auto same = std::ranges::lower_bound(all_, known.number(), {}, &Volume::number);
+    if (known.outline && same != all_.end() && same->names == known.names) {
       *same = std::move(known);
     }
   }
@@ -85,6 +87,7 @@ VolumeShelf::Outline VolumeShelf::outline_of(std::span<const FoundVolume> found)
   for (const FoundVolume& volume : found) {
     outline.is_ambiguous = outline.is_ambiguous || volume.name.era != first.name.era;
     outline.pages.begin = std::min(outline.pages.begin, volume.manifest->pages.begin);
+    outline.dumps.add(volume.manifest->dumps);
     for (const VolumeFile& file : volume.manifest->files) {
       for (const BlobSpan& span : file.spans) {
         Range<uint64_t>& all = outline.serials.try_emplace(span.writer, span.first, span.first).first->second;
@@ -125,16 +128,20 @@ std::optional<size_t> VolumeShelf::volume_with(PageNumber page) {
 }
 
 bool VolumeShelf::any_holder(const Sought& sought, absl::FunctionRef<bool(FolderReader&)> is_enough) {
+  const BlobId& id = sought.ref.id;
+  const auto has_it = [&](Volume& volume) {
+    const std::optional<Outline>& known = outline(volume);
+    return known && known->serials.contains(id.writer) && known->serials.at(id.writer).contains(id.serial) &&
+           is_enough(open(volume));
+  };
+  if (DumpSeries::of(id) || volumes_.empty()) {
+    return std::ranges::any_of(dumps_, has_it);
+  }
   const size_t nearest = sought.near == PageNumber{} ? volumes_.size() : volume_with(sought.near).value_or(0);
   const auto does = [&](size_t place, size_t distance) {
-    if (place >= volumes_.size() ||
-        (!volumes_[place].was_read && distance > near_volumes && !sought.is_thorough)) {
-      return false;
-    }
-    const std::optional<Outline>& known = outline(volumes_[place]);
-    const BlobId& id = sought.ref.id;
-    return known && known->serials.contains(id.writer) && known->serials.at(id.writer).contains(id.serial) &&
-           is_enough(open(volumes_[place]));
+    return place < volumes_.size() &&
+           (volumes_[place].was_read || distance <= near_volumes || sought.is_thorough) &&
+           has_it(volumes_[place]);
   };
   for (size_t distance = 0; distance <= volumes_.size(); ++distance) {
     if ((distance <= nearest && does(nearest - distance, distance)) ||
@@ -185,6 +192,24 @@ Result<std::optional<Page>> VolumeShelf::newest_page(Range<PageNumber> pages) {
     }
   }
   return trouble_ ? tl::unexpected(*trouble_) : Result<std::optional<Page>>(std::move(newest));
+}
+
+Result<std::vector<Page>> VolumeShelf::dump_pages(const RangeSet<uint64_t>& numbers) {
+  std::vector<Page> pages;
+  for (Volume& volume : dumps_) {
+    const std::optional<Outline>& known = outline(volume);
+    for (auto left = known && known->dumps.overlaps(numbers) ? known->pages : Range<PageNumber>();
+         !left.empty();) {
+      Result<std::optional<Page>> found = open(volume).newest_page(left);
+      PLUCK_TRY(found);
+      std::optional<Page>& page = *found;
+      left.end = page ? page->header.number : left.begin;
+      if (page && page->header.contents.saved.contains(trigger_id(place_->run, 0))) {
+        pages.push_back(std::move(*page));
+      }
+    }
+  }
+  return pages.empty() && trouble_ ? tl::unexpected(*trouble_) : Result<std::vector<Page>>(std::move(pages));
 }
 
 std::optional<PageNumber> VolumeShelf::first_page() {

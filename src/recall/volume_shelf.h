@@ -29,6 +29,8 @@ class VolumeShelf {
   /// `files` must outlive it.
   VolumeShelf(std::filesystem::path folder, OpenArchiveFiles& files)
       : folder_(std::move(folder)), files_(files) {}
+  VolumeShelf(const VolumeShelf&) = delete;
+  VolumeShelf& operator=(const VolumeShelf&) = delete;
 
   /// Lists the folder, unless this is the place of the last call, and there has been no trouble since.
   void turn_to(const std::shared_ptr<const RunPlace>& place);
@@ -39,6 +41,8 @@ class VolumeShelf {
   Result<Page> read_page(const BlobRef& ref, PageNumber number);
   bool lists(const Sought& sought);
   Result<std::optional<Page>> newest_page(Range<PageNumber> pages);
+  /// As in BlobSource.
+  Result<std::vector<Page>> dump_pages(const RangeSet<uint64_t>& numbers);
 
   /// Of the first volume that is here.
   std::optional<PageNumber> first_page();
@@ -53,6 +57,7 @@ class VolumeShelf {
     bool is_last = false;
     bool is_ambiguous = false;  ///< Several clusters of version 1 have left a volume of this number.
     absl::flat_hash_map<uint64_t, Range<uint64_t>> serials;  ///< By writer.
+    RangeSet<uint64_t> dumps;
   };
   /// All that have one number, supplements too.
   struct Volume {
@@ -82,7 +87,9 @@ class VolumeShelf {
   std::filesystem::path folder_;
   OpenArchiveFiles& files_;
   std::shared_ptr<const RunPlace> place_;
-  std::vector<Volume> volumes_;  ///< Ascending.
+  std::vector<Volume> all_;  ///< Ascending. The next two are its parts.
+  std::span<Volume> volumes_;
+  std::span<Volume> dumps_;  ///< Their pages are in no order with the others'.
   /// Why a listing or a manifest could not be read, if that may pass. Nothing is then called lost.
   std::optional<Error> trouble_;
   std::list<OpenVolume> open_;  ///< The latest first.

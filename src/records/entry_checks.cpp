@@ -24,8 +24,8 @@ bool is_possible(const Accepted& accepted, const Geometry& detector) {
                              [&](ModuleId module) { return module.value < detector.modules; });
 }
 
-bool is_possible(const Saved& saved, const Accepted& accepted, const Geometry& detector) {
-  return std::ranges::all_of(saved.missing, [&](const Gap& gap) {
+bool is_possible(std::span<const Gap> missing, const Accepted& accepted, const Geometry& detector) {
+  return std::ranges::all_of(missing, [&](const Gap& gap) {
     return !gap.range.empty() && (gap.range & detector.samples_in(accepted.decision.window())) == gap.range;
   });
 }

@@ -10,6 +10,6 @@ namespace pluck {
 bool is_possible(const RunSettings& settings);
 bool is_possible(const Accepted& accepted, const Geometry& detector);
 /// Only for an `accepted` that is possible.
-bool is_possible(const Saved& saved, const Accepted& accepted, const Geometry& detector);
+bool is_possible(std::span<const Gap> missing, const Accepted& accepted, const Geometry& detector);
 
 }  // namespace pluck

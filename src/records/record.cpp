@@ -9,6 +9,22 @@ constexpr uint64_t slice_bytes_per_module = 16U << 20;
 
 }  // namespace
 
+RangeSet<uint64_t> open_dumps_of(const LogState& state, RunNumber run) {
+  RangeSet<uint64_t> numbers;
+  for (const OpenDump& dump : state.dumps.open) {
+    if (const TriggerId trigger = dump.accepted.trigger; run_of(trigger) == run) {
+      numbers.add({number_of(trigger), number_of(trigger) + 1});
+    }
+  }
+  return numbers;
+}
+
+std::string not_saved_yet(const RangeSet<uint64_t>& dumps) {
+  const uint64_t others = length_of(dumps) - 1;
+  return fmt::format("dump {} {} not saved yet, and `pluck status` shows the progress",
+                     dumps.ranges.front().begin, others == 0 ? "is" : fmt::format("and {} more are", others));
+}
+
 Result<> check_not_released(const RunInfo& run) {
   if (run.released) {
     return failure("run {} has been released, so its samples are only in its exports{}", run.number,
@@ -107,6 +123,7 @@ std::vector<Record> slices_of(Record record, const Geometry& detector) {
   std::vector<Record> slices;
   for (TimeRange rest = record.stretch(); rest.size() > length; record.excerpt.between = rest) {
     Record& slice = slices.emplace_back(Record{record.accepted, record.saved, record.packs});
+    slice.dump = record.dump;
     slice.excerpt = {record.excerpt.links, {rest.begin, rest.begin + length}};
     rest.begin += length;
     record.accepted.decision.selector = AllModules{};  // Hits would be copied with each slice.
@@ -137,6 +154,7 @@ bool RecordQuery::matches(const Accepted& accepted, const Geometry& detector) co
   return (numbers.empty() || numbers.contains(number_of(accepted.trigger))) &&
          (!time || (window.end > time->begin && window.begin < time->end)) &&
          (!type || *type == decision.type) && (!key || *key == decision.key) &&
+         dump.value_or(decision.dump) == decision.dump &&
          (modules.empty() || std::ranges::any_of(modules, is_selected)) && window.overlaps(excerpt.between) &&
          (excerpt.links.empty() || std::ranges::any_of(accepted.modules, has_link));
 }
@@ -169,7 +187,8 @@ size_t footprint(const Decision& decision) {
 size_t footprint(const Record& record) {
   return sizeof record + footprint(record.accepted.decision) +
          record.accepted.modules.size() * sizeof(ModuleId) + record.packs.size() * sizeof(PackRef) +
-         record.missing.size() * sizeof(Gap) + record.excerpt.links.ranges.size() * sizeof(LinkRange);
+         record.missing.size() * sizeof(Gap) + record.excerpt.links.ranges.size() * sizeof(LinkRange) +
+         (record.dump ? record.dump->manifests.size() * sizeof(ManifestRef) : 0);
 }
 
 }  // namespace pluck

@@ -54,7 +54,7 @@ struct RunInfo {
   DetectorTime started_at;
   PageNumber first_page;
   BlobRef head;
-  bool open = false;      ///< Whether it may still gain records.
+  bool open = false;      ///< Whether it may still gain records, other than dumps.
   bool released = false;  ///< Whether its samples have been deleted, and are in no archive.
   /// Whether the log has lost the run's start. The settings are then the configured ones, and `started_at` is
   /// the time of the first page that survives.
@@ -66,6 +66,8 @@ struct RunInfo {
   std::shared_ptr<const InArchive> archive;  ///< Null unless some of it is archived.
   std::string comment;
   std::shared_ptr<const LatestArchive> latest_archive;  ///< Of the Client that found it, if one did.
+  /// The numbers of its dumps that are not saved yet. They may gain their records after it has stopped.
+  RangeSet<uint64_t> open_dumps;
 
   bool stands_alone() const { return archive && archive->stands_alone; }
   LogPosition position() const { return lineage.position(head_place); }
@@ -75,6 +77,10 @@ struct RunInfo {
 inline bool is_released(const LogState& state, RunNumber run) {
   return state.released.contains(run) && !state.archived.contains(run);
 }
+
+RangeSet<uint64_t> open_dumps_of(const LogState& state, RunNumber run);
+/// Says so of these dumps, and where to look.
+std::string not_saved_yet(const RangeSet<uint64_t>& dumps);
 
 /// Also fails if the samples are in an archive of which nothing can be read.
 Result<> check_not_released(const RunInfo& run);
@@ -101,6 +107,10 @@ struct Excerpt {
   LinkRuns links_of(ModuleId module, const Geometry& detector) const;
 };
 
+struct DumpEntry : DumpSaved {
+  PageNumber saved_in;
+};
+
 /// A trigger's Accepted and Saved entries, joined.
 struct Record {
   Accepted accepted;
@@ -114,7 +124,9 @@ struct Record {
   std::vector<ListPrefix> lists;
   std::shared_ptr<const PageBody> lists_in;
   Excerpt excerpt;  ///< The query's. All the other members are those of the whole record.
+  std::shared_ptr<const DumpEntry> dump;  ///< Of a saved dump. Its manifests stand in place of `packs`.
 
+  bool is_dump() const { return accepted.decision.dump; }
   uint64_t number() const { return number_of(accepted.trigger); }
   TimeRange window() const { return accepted.decision.window(); }
   bool complete() const { return missing.empty(); }
@@ -145,6 +157,7 @@ struct RecordQuery {
     skip,
     include,  ///< Return it, with `saved` false.
     stop      ///< End before it, so that a later head can continue from there.
+    ///< A dump is passed over instead, and comes out of turn once a later head has its record.
   };
 
   RangeSet<uint64_t> numbers;     ///< Trigger numbers, or empty for all.
@@ -158,6 +171,7 @@ struct RecordQuery {
   Unsaved unsaved = Unsaved::skip;
   /// Whether the records name their packs, which only their samples need. On many hosts each has dozens.
   bool with_packs = true;
+  std::optional<bool> dump;  ///< It is a dump, or it is none.
 
   /// Fails if the excerpt names a link that the run's detector does not have.
   Result<> check_fits(const RunInfo& run) const;

@@ -43,45 +43,6 @@ size_t footprint_of_lists(const PageBody& body) {
 
 }  // namespace
 
-PatientScan::PatientScan(BlobSource& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
-                         OnHole on_hole)
-    : blobs_(blobs), head_(head), from_(from), wanted_(std::move(wanted)), on_hole_(std::move(on_hole)) {
-  start();
-}
-
-void PatientScan::start() {
-  const auto wanted = [from = from_, also = wanted_](const PageContents& contents) {
-    return contents.pages.end > from && also(contents);
-  };
-  scan_ = std::make_unique<LogScan>(blobs_, head_, wanted, [this](const Hole& hole) {
-    from_ = hole.contents.pages.end;
-    on_hole_(hole);
-  });
-}
-
-std::optional<Page> PatientScan::next() {
-  if (scan_->error() && ++failures_ < read_attempts) {
-    start();
-  }
-  std::optional<Page> page = scan_->next();
-  if (page) {
-    from_ = page->header.number + 1;
-    failures_ = 0;
-  }
-  return page;
-}
-
-bool PatientScan::finished() const {
-  return scan_->error() ? failures_ >= read_attempts : scan_->finished();
-}
-
-std::optional<Error> PatientScan::error() const {
-  if (!finished() || !scan_->error()) {
-    return std::nullopt;
-  }
-  return Error{scan_->error()->kind, "cannot read the run log: " + scan_->error()->message};
-}
-
 RunLookup::RunLookup(BlobSource& blobs, const Head& head, RunNumber run, std::optional<RunSettings> stand_in)
     : blobs_(blobs),
       stand_in_(std::move(stand_in)),
@@ -91,7 +52,9 @@ RunLookup::RunLookup(BlobSource& blobs, const Head& head, RunNumber run, std::op
            .open = !has_stopped(head.state, run),
            .released = is_released(head.state, run),
            .lineage = head.state.lineage,
-           .head_place = head.place} {
+           .head_place = head.place,
+           .open_dumps = open_dumps_of(head.state, run)},
+      head_state_(head.state) {
   if (run > RunNumber{0} && run <= latest_) {
     const PageNumber from = run == latest_ ? head.state.run_page : PageNumber{};
     // A run that has pages on the storage nodes repeats its start there, so it needs no archive.
@@ -127,6 +90,13 @@ std::optional<Result<RunInfo>> RunLookup::poll() {
     scan_from(*from);
     return std::nullopt;
   }
+  if (!(dumps_ ? *dumps_ : dumps_.emplace(blobs_, run_, head_state_)).poll()) {
+    return std::nullopt;
+  }
+  if (const std::optional<RunEvent>& start = dumps_->run_start()) {
+    run_.id = run_.lineage.id_of(run_.number);
+    return with_start(*start);
+  }
   if (scan_->error() || !first_hole_ || !stand_in_ || std::exchange(run_.start_is_lost, true)) {
     return tl::unexpected(
         scan_->error().value_or(failure("the log has no start of run {}", run_.number).value()));
@@ -150,18 +120,22 @@ std::optional<Result<RunInfo>> RunLookup::find_start(const Page& page) {
   for (const RunEvent& event : body->events) {
     const std::optional<RunEvent> restatement = as_restatement(event, page.header.number);
     if (restatement && event.run == run_.number) {
-      const auto& [start, first_page] = std::get<RunRestated>(restatement->what);
-      if (!is_possible(start.settings)) {
-        return failure("log page {} gives run {} impossible settings", page.header.number, run_.number);
-      }
-      run_.settings = start.settings;
-      run_.comment = start.comment;
-      run_.started_at = event.at;
-      run_.first_page = first_page;
-      return run_;
+      return with_start(*restatement);
     }
   }
   return std::nullopt;
+}
+
+Result<RunInfo> RunLookup::with_start(const RunEvent& restatement) {
+  const auto& [start, first_page] = std::get<RunRestated>(restatement.what);
+  if (!is_possible(start.settings)) {
+    return failure("the log gives run {} impossible settings", run_.number);
+  }
+  run_.settings = start.settings;
+  run_.comment = start.comment;
+  run_.started_at = restatement.at;
+  run_.first_page = first_page;
+  return run_;
 }
 
 RecordScan::RecordScan(BlobSource& blobs, const RunInfo& run, RecordQuery query)
@@ -182,7 +156,7 @@ void RecordScan::leave_out(const Losses& tail) {
   const RangeSet<TriggerId> absent =
       tail.records.empty() ? RangeSet<TriggerId>{} : triggers_of(run_.number, tail.records) & triggers_;
   if (!absent.empty()) {
-    note_lost(absent, tail.has_open_end());
+    unseen_.push_back({{}, absent, tail.has_open_end()});
     triggers_ = triggers_ - absent;
   }
 }
@@ -199,7 +173,13 @@ void RecordScan::note_lost(const RangeSet<TriggerId>& lost, bool has_open_end) {
 
 void RecordScan::continue_to(const BlobRef& head) {
   head_ = head;
-  looked_up_through_ = {};
+  looked_up_through_ = searched_through_ = {};
+  run_.head = head;
+  dumps_.reset();
+  for (; !awaited_.empty(); awaited_.pop_back()) {
+    held_bytes_ += footprint(awaited_.back());
+    held_.push_front(std::move(awaited_.back()));
+  }
   straggler_scan_.reset();
   accepted_scan_.emplace(
       blobs_, head_, next_page_,
@@ -216,8 +196,72 @@ void RecordScan::on_hole(const Hole& hole) {
   if (lost.empty()) {
     return;
   }
-  losses_.pages.add(hole.contents.pages);
-  note_lost(lost, hole.contents.accepted.contains(trigger_id(run_.number, max_trigger_number)));
+  head_state_ = accepted_scan_->head_state();
+  unseen_.push_back({hole.contents.pages, std::move(lost),
+                     hole.contents.accepted.contains(trigger_id(run_.number, max_trigger_number))});
+}
+
+bool RecordScan::needs_dump_search() const {
+  return !unseen_.empty() || (is_first_settled() && held_.front().is_dump() && is_lost(held_.front()) &&
+                              held_.front().accepted.trigger > searched_through_);
+}
+
+bool RecordScan::search_dumps() {
+  if (!(dumps_ ? *dumps_ : dumps_.emplace(blobs_, run_, head_state_, query_.from(1).numbers)).poll()) {
+    return false;
+  }
+  error_ = dumps_->error();
+  for (const auto& [trigger, found] : dumps_->found()) {
+    Record* const held = find_held(trigger);
+    if (held != nullptr && !held->saved && found.saved) {
+      give_record(*held, found.missing, found.dump);
+    }
+    for (Unseen& unseen : unseen_) {
+      if (held == nullptr && unseen.triggers.contains(trigger)) {
+        recovered_.emplace(trigger, found);
+      }
+      unseen.triggers.remove({trigger, trigger + 1});
+    }
+  }
+  for (const Unseen& unseen : std::exchange(unseen_, {})) {
+    if (!unseen.triggers.empty()) {
+      losses_.pages.add(unseen.pages);
+      note_lost(unseen.triggers, unseen.has_open_end);
+    }
+  }
+  searched_through_ = held_.empty() ? searched_through_ : held_.back().accepted.trigger;
+  return true;
+}
+
+bool RecordScan::is_turn_of_recovered() const {
+  return !recovered_.empty() && (held_.empty() ? accepted_scan_->finished()
+                                               : recovered_.begin()->first <= held_.front().accepted.trigger);
+}
+
+/// The catalog may have taken a hole for wider than it is, so that the dump has been seen after all.
+void RecordScan::hold_first_recovered() {
+  Record found = std::move(recovered_.extract(recovered_.begin()).mapped());
+  if (find_held(found.accepted.trigger) != nullptr || !is_wanted(found.accepted)) {
+    return;
+  }
+  held_.push_front(
+      {.accepted = std::move(found.accepted), .accepted_in = found.accepted_in, .excerpt = query_.excerpt});
+  held_bytes_ += footprint(held_.front());
+  if (found.saved) {
+    give_record(held_.front(), std::move(found.missing), found.dump);
+  }
+}
+
+RangeSet<uint64_t> RecordScan::awaited_dumps() const {
+  RangeSet<uint64_t> numbers;
+  for (const Record& dump : awaited_) {
+    numbers.add({dump.number(), dump.number() + 1});
+  }
+  return numbers;
+}
+
+bool RecordScan::is_first_settled() const {
+  return !held_.empty() && (held_.front().saved || held_.front().accepted.trigger <= looked_up_through_);
 }
 
 /// Only for a record that has been looked up. A volume is closed only once all its triggers are saved.
@@ -228,7 +272,13 @@ bool RecordScan::is_lost(const Record& record) const {
 
 std::optional<Record> RecordScan::next() {
   while (!finished()) {
-    if (!held_.empty() && (held_.front().saved || held_.front().accepted.trigger <= looked_up_through_)) {
+    if (needs_dump_search()) {
+      if (!search_dumps()) {
+        break;
+      }
+    } else if (is_turn_of_recovered()) {
+      hold_first_recovered();
+    } else if (is_first_settled()) {
       held_.front().lost = is_lost(held_.front());
       held_bytes_ -= footprint(held_.front());
       std::optional<Record> record = std::move(held_.front());
@@ -242,6 +292,8 @@ std::optional<Record> RecordScan::next() {
       }
       if (record->lost) {
         losses_.records.add({record->number(), record->number() + 1});
+      } else if (query_.unsaved == RecordQuery::Unsaved::stop) {
+        awaited_.push_back(std::move(*record));
       }
     } else if (!read_more()) {
       break;
@@ -269,10 +321,13 @@ bool RecordScan::finished() const {
   if (error_) {
     return true;
   }
+  if (!unseen_.empty() || is_turn_of_recovered()) {
+    return false;
+  }
   if (held_.empty()) {
     return accepted_scan_->finished();
   }
-  return query_.unsaved == RecordQuery::Unsaved::stop && !held_.front().saved &&
+  return query_.unsaved == RecordQuery::Unsaved::stop && !held_.front().saved && !held_.front().is_dump() &&
          held_.front().accepted.trigger <= looked_up_through_ && !is_lost(held_.front());
 }
 
@@ -316,7 +371,7 @@ bool RecordScan::read_page(PatientScan& scan, bool take_accepted) {
     hold(body->accepted, page->header.number);
   }
   gaps_.complete(page->header, *body);
-  join(*body);
+  join(*body, page->header.number);
   return true;
 }
 
@@ -335,17 +390,20 @@ void RecordScan::look_up_stragglers() {
 
 void RecordScan::hold(std::span<Accepted> entries, PageNumber page) {
   for (Accepted& accepted : entries) {
-    if (!triggers_.contains(accepted.trigger)) {
-      continue;
-    }
-    if (!is_possible(accepted, run_.settings.detector)) {
-      error_ = failure("the log gives trigger {} an impossible window or module", number_of(accepted.trigger))
-                   .value();
-    } else if (query_.matches(accepted, run_.settings.detector)) {
+    if (triggers_.contains(accepted.trigger) && is_wanted(accepted)) {
       held_.push_back({.accepted = std::move(accepted), .accepted_in = page, .excerpt = query_.excerpt});
       held_bytes_ += footprint(held_.back());
     }
   }
+}
+
+bool RecordScan::is_wanted(const Accepted& accepted) {
+  if (!is_possible(accepted, run_.settings.detector)) {
+    error_ = failure("the log gives trigger {} an impossible window or module", number_of(accepted.trigger))
+                 .value();
+    return false;
+  }
+  return query_.matches(accepted, run_.settings.detector);
 }
 
 Record* RecordScan::find_held(TriggerId trigger) {
@@ -362,20 +420,28 @@ Record* RecordScan::find_held(TriggerId trigger) {
   return found != held_.end() && trigger_of(*found) == trigger ? &*found : nullptr;
 }
 
-void RecordScan::join(PageBody& body) {
+void RecordScan::give_record(Record& record, std::vector<Gap> missing,
+                             std::shared_ptr<const DumpEntry> dump) {
+  if (!is_possible(missing, record.accepted, run_.settings.detector)) {
+    error_ = failure("the log gives record {} a gap outside its window", record.number()).value();
+  }
+  held_bytes_ -= footprint(record);
+  record.saved = true;
+  record.missing = std::move(missing);
+  record.dump = std::move(dump);
+  held_bytes_ += footprint(record);
+}
+
+void RecordScan::join(PageBody& body, PageNumber page) {
   const auto lists = body.pack_lists.empty() || !query_.with_packs
                          ? nullptr
                          : std::make_shared<const PageBody>(
                                PageBody{.packs = body.packs, .pack_lists = std::move(body.pack_lists)});
   for (Saved& saved : body.saved) {
     Record* const record = find_held(saved.trigger);
-    if (record == nullptr || std::exchange(record->saved, true)) {
+    if (record == nullptr || record->saved) {
       continue;
     }
-    if (!is_possible(saved, record->accepted, run_.settings.detector)) {
-      error_ = failure("the log gives record {} a gap outside its window", record->number()).value();
-    }
-    held_bytes_ -= footprint(*record);
     if (query_.with_packs) {
       for (const uint32_t pack : saved.packs) {
         record->packs.push_back(body.packs[pack]);
@@ -383,8 +449,9 @@ void RecordScan::join(PageBody& body) {
       record->lists_in = saved.lists.empty() ? nullptr : lists;
       record->lists.assign(saved.lists.begin(), saved.lists.end());
     }
-    record->missing = std::move(saved.missing);
-    held_bytes_ += footprint(*record);
+    held_bytes_ += record->packs.size() * sizeof(PackRef);
+    give_record(*record, std::move(saved.missing),
+                record->is_dump() ? find_dump_entry(body.events, page, saved.trigger) : nullptr);
   }
   // The lists count once, for as long as a held record shares them.
   if (lists.use_count() > 1) {

@@ -6,34 +6,11 @@
 
 #include "format/trigger_messages.h"
 #include "log/gap_collector.h"
-#include "log/log_scan.h"
+#include "records/dump_search.h"
 #include "records/losses.h"
 #include "records/record.h"
 
 namespace pluck {
-
-/// A LogScan that starts again from where it was when a read fails, up to read_attempts times.
-class PatientScan {
- public:
-  PatientScan(BlobSource& blobs, const BlobRef& head, PageNumber from, LogScan::Wanted wanted,
-              OnHole on_hole);
-
-  std::optional<Page> next();
-  bool finished() const;
-  std::optional<Error> error() const;
-  const LogState& head_state() const { return scan_->head_state(); }
-
- private:
-  void start();
-
-  BlobSource& blobs_;
-  BlobRef head_;
-  PageNumber from_;
-  LogScan::Wanted wanted_;
-  OnHole on_hole_;
-  int failures_ = 0;
-  std::unique_ptr<LogScan> scan_;
-};
 
 class RunLookup {
  public:
@@ -49,6 +26,7 @@ class RunLookup {
   void scan_from(PageNumber page);
   /// Nothing if the page does not have the run's start.
   std::optional<Result<RunInfo>> find_start(const Page& page);
+  Result<RunInfo> with_start(const RunEvent& restatement);
 
   BlobSource& blobs_;
   std::optional<RunSettings> stand_in_;
@@ -57,6 +35,8 @@ class RunLookup {
   std::optional<PageNumber> freed_start_;  ///< Where to look next, if the scan has left out freed pages.
   RunInfo run_;
   std::optional<PatientScan> scan_;
+  LogState head_state_;
+  std::optional<DumpSearch> dumps_;  ///< They repeat the start too.
 };
 
 /// The records of a run that match a query, ascending.
@@ -82,10 +62,27 @@ class RecordScan {
   /// They include all before the last record that was returned.
   Losses take_losses() { return std::exchange(losses_, {}); }
 
+  /// The numbers of the unsaved dumps that it has passed over, with RecordQuery::Unsaved::stop.
+  RangeSet<uint64_t> awaited_dumps() const;
   /// Goes on with a later head, to follow an open run. Meant for RecordQuery::Unsaved::stop.
   void continue_to(const BlobRef& head);
 
  private:
+  /// Triggers whose Accepted entries are out of reach. All but the dumps among them are lost.
+  struct Unseen {
+    Range<PageNumber> pages;
+    RangeSet<TriggerId> triggers;
+    bool has_open_end = false;
+  };
+
+  bool is_first_settled() const;
+  bool needs_dump_search() const;
+  /// False if it has to wait.
+  bool search_dumps();
+  bool is_turn_of_recovered() const;
+  void hold_first_recovered();
+  bool is_wanted(const Accepted& accepted);
+  void give_record(Record& record, std::vector<Gap> missing, std::shared_ptr<const DumpEntry> dump);
   bool read_more();
   bool read_page(PatientScan& scan, bool take_accepted);
   void on_hole(const Hole& hole);
@@ -95,7 +92,7 @@ class RecordScan {
   bool is_lost(const Record& record) const;
   void hold(std::span<Accepted> entries, PageNumber page);
   Record* find_held(TriggerId trigger);
-  void join(PageBody& body);
+  void join(PageBody& body, PageNumber page);
   void write_out_lists(Record& record);
 
   BlobSource& blobs_;
@@ -114,6 +111,11 @@ class RecordScan {
   TriggerId unseen_from_;  ///< The pages that were read accept none from this one on.
   Losses losses_;
   GapCollector gaps_;
+  std::vector<Unseen> unseen_;
+  std::optional<DumpSearch> dumps_;        ///< Only once the log by itself has left a doubt under this head.
+  TriggerId searched_through_;             ///< A held dump up to this one has got what that has found.
+  std::map<TriggerId, Record> recovered_;  ///< Dumps among the unseen, until it is their turn to be held.
+  std::vector<Record> awaited_;
   std::deque<Record> held_;
   size_t held_bytes_ = 0;
   std::optional<Error> error_;

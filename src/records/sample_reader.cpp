@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/deque.hpp>
 
+#include "records/dump_reader.h"
 #include "records/lost_packs.h"
 #include "records/record_queue.h"
 #include "records/spooling_reader.h"
@@ -10,6 +11,7 @@
 namespace pluck {
 namespace {
 
+constexpr uint64_t cache_bytes_per_manifest_byte = 2;
 constexpr size_t max_steps_ahead = 1U << 15;
 /// So that the network is served now and then, even while all that is wanted is in the cache.
 constexpr size_t max_steps_at_once = 1U << 14;
@@ -258,9 +260,10 @@ class PipelinedReader final : public SampleReader {
 std::unique_ptr<SampleReader> SampleReader::create(BlobSource& blobs, const Geometry& detector,
                                                    uint64_t cache_bytes) {
   const auto cache = std::make_shared<PackCache>(blobs, detector, cache_bytes);
-  return with_lost_packs_as_gaps(
+  std::unique_ptr<SampleReader> of_packs = with_lost_packs_as_gaps(
       with_spooling(std::make_unique<PipelinedReader>(cache, detector), detector, cache_bytes), cache,
       detector);
+  return with_dumps(std::move(of_packs), blobs, detector, cache_bytes / cache_bytes_per_manifest_byte);
 }
 
 std::vector<Record> SampleSink::prepare(Record record) {

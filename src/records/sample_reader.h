@@ -15,6 +15,9 @@ inline bool has_lost_samples(const Record& record) {
   return std::ranges::count(record.missing, GapReason::lost, &Gap::reason) > 0;
 }
 
+/// For SampleSink::largest_survey(): about a thousand indexes.
+inline constexpr uint64_t quick_survey_bytes = uint64_t{4} << 30;
+
 /// Receives records with their samples: for each record, a fragment for each of its links(), in order.
 class SampleSink {
  public:
@@ -23,6 +26,9 @@ class SampleSink {
   /// Gets each record some time before its samples, with those of lost packs listed as missing. Returns what
   /// is to be delivered in its place, such as its slices_of().
   virtual std::vector<Record> prepare(Record record);
+  /// A dump of which more bytes than this are asked for comes to prepare() with only the gaps that the log
+  /// lists, since finding others means reading the index of each of those packs.
+  virtual uint64_t largest_survey() const { return UINT64_MAX; }
 
   virtual void begin_record(const Record& /*record*/) {}
   virtual void begin_fragment(const Record& /*record*/, LinkId /*link*/) {}
@@ -41,8 +47,10 @@ class SampleSink {
 /// Takes records with their lost samples listed, and has no samples read.
 class HeaderSink final : public SampleSink {
  public:
-  explicit HeaderSink(std::function<void(Record&&)> visit) : visit_(std::move(visit)) {}
+  explicit HeaderSink(std::function<void(Record&&)> visit, uint64_t largest_survey = UINT64_MAX)
+      : visit_(std::move(visit)), largest_survey_(largest_survey) {}
 
+  uint64_t largest_survey() const override { return largest_survey_; }
   std::vector<Record> prepare(Record record) override {
     visit_(std::move(record));
     return {};
@@ -52,6 +60,7 @@ class HeaderSink final : public SampleSink {
 
  private:
   std::function<void(Record&&)> visit_;
+  uint64_t largest_survey_;
 };
 
 /// The one place that cuts records' samples out of packs.

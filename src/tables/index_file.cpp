@@ -10,7 +10,7 @@ Result<Losses> write_index(Reader& reader, const RunInfo& run, const IndexConten
   TableFile file(path);
   RecordTables tables(file, run);
   Losses losses;
-  const RecordQuery query{.numbers = {{triggers}}, .with_packs = find_lost_samples && !run.released};
+  const RecordQuery query{.numbers = triggers, .with_packs = find_lost_samples && !run.released};
   HeaderSink sink([&](const Record& record) { tables.add(record); });
   const auto add = [&](const Record& record) {
     tables.add(record);

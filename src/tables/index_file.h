@@ -8,7 +8,7 @@
 namespace pluck {
 
 struct IndexContents {
-  Range<uint64_t> triggers;
+  RangeSet<uint64_t> triggers;
   Livetime livetime;
   bool livetime_lacks_pages = false;
   /// Has the index of each pack read, unless the run is released. Give it if any pack may be lost, or such a

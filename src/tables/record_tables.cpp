@@ -66,6 +66,7 @@ void RecordTables::add_decision(const Accepted& accepted) {
   decisions_.count->add(count_in(decision.selector));
   decisions_.neighbours->add(active != nullptr ? active->neighbours : 0U);
   decisions_.cursor->add(accepted.cursor);
+  decisions_.dump->add(static_cast<uint8_t>(decision.dump));
   decisions_.key_length->add(static_cast<uint8_t>(decision.key.size()));
   decisions_.type_length->add(static_cast<uint8_t>(decision.type.size()));
   for (const Hit& hit : active != nullptr ? std::span(active->hits) : std::span<const Hit>()) {

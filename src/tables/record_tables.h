@@ -50,6 +50,7 @@ class RecordTables {
     Column* count = &file.numbers<uint32_t>("decisions/count");
     Column* neighbours = &file.numbers<uint32_t>("decisions/neighbours");
     Column* cursor = &file.numbers<uint32_t>("decisions/cursor");
+    Column* dump = &file.numbers<uint8_t>("decisions/dump");
     /// A text that ends in NULs cannot be told from its padding without these.
     Column* key_length = &file.numbers<uint8_t>("decisions/key_length");
     Column* type_length = &file.numbers<uint8_t>("decisions/type_length");

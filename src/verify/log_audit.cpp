@@ -30,15 +30,23 @@ std::string describe_too_few(BlobSource::Copies found) {
 }  // namespace
 
 LogAudit::LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report,
-                   RangeSet<uint64_t> released)
+                   RangeSet<uint64_t> released, std::span<const Record> dumps)
     : blobs_(blobs),
       run_(run),
       part_(part),
       report_(report),
       released_(std::move(released)),
+      dumps_(dumps),
+      dump_blobs_(blobs),
       scan_(
           blobs, run.head, run.first_page, [this](const PageContents& pages) { return is_wanted(pages); },
-          std::bind_front(&LogAudit::note_hole, this)) {}
+          std::bind_front(&LogAudit::note_hole, this)) {
+  for (const Record& dump : dumps) {
+    if (!run.released && !released_.contains(dump.number())) {
+      dump_blobs_.add(dump.dump->manifests);
+    }
+  }
+}
 
 bool LogAudit::is_wanted(const PageContents& pages) const {
   const TriggerRange triggers{trigger_id(run_.number, 0), trigger_id(run_.number + 1, 0)};
@@ -49,13 +57,16 @@ bool LogAudit::poll() {
   for (std::optional<Page> page; unchecked_.size() < max_checks && (page = scan_.next());) {
     check_page(*page);
   }
+  for (std::optional<BlobRef> blob; unchecked_.size() < max_checks && (blob = dump_blobs_.next());) {
+    note_blob({*blob, {}, true});
+  }
   for (; checking_ < max_checks && !unchecked_.empty(); unchecked_.pop_front()) {
     check_unless_archived(unchecked_.front());
   }
-  if (!scan_.finished() || checking_ > 0) {
+  if (!scan_.finished() || !dump_blobs_.idle() || checking_ > 0) {
     return false;
   }
-  if (const std::optional<Error> error = scan_.error()) {
+  if (const std::optional<Error> error = scan_.error() ? scan_.error() : dump_blobs_.error()) {
     report_.faults.add(error->message);
   } else {
     check_totals();
@@ -92,7 +103,7 @@ void LogAudit::check_page(const Page& page) {
   }
   for (const Saved& saved : body->saved) {
     if (run_of(saved.trigger) == run_.number) {
-      check_saved(saved);
+      check_saved(number_of(saved.trigger), saved.missing.empty());
     }
   }
   std::erase_if(body->saved,
@@ -113,8 +124,7 @@ void LogAudit::check_accepted(const Accepted& accepted) {
   last_accepted_ = std::max(last_accepted_, number);
 }
 
-void LogAudit::check_saved(const Saved& saved) {
-  const uint64_t number = number_of(saved.trigger);
+void LogAudit::check_saved(uint64_t number, bool is_complete) {
   if (lost_decisions_.contains(number)) {
     return;
   }
@@ -126,12 +136,12 @@ void LogAudit::check_saved(const Saved& saved) {
     saved_.add({number, number + 1});
     ++report_.records;
     report_.records_checked += part_.has_trigger(number) ? 1 : 0;
-    report_.incomplete += saved.missing.empty() ? 0 : 1;
+    report_.incomplete += is_complete ? 0 : 1;
   }
 }
 
 void LogAudit::note_blob(const Blob& blob) {
-  if (part_.has_page(blob.page.value)) {
+  if (part_.has_page(blob.page == PageNumber{} ? blob.ref.id.serial : blob.page.value)) {
     ++(blob.is_pack ? report_.packs : report_.pages);
     unchecked_.push_back(blob);
   }
@@ -162,13 +172,20 @@ void LogAudit::check_copies(const Blob& blob) {
         --checking_;
         report_.single_rack_blobs += copies.share_a_rack ? 1 : 0;
         if (copies.folders.empty() && !blobs_.are_apart(copies.good)) {
-          report_.faults.add(fmt::format("{}log page {} has {}", blob.is_pack ? "a pack of " : "", blob.page,
-                                         describe_too_few(copies)));
+          report_.faults.add(
+              fmt::format("{}{} has {}", blob.is_pack ? "a pack of " : "",
+                          blob.page == PageNumber{} ? "a dump" : fmt::format("log page {}", blob.page),
+                          describe_too_few(copies)));
         }
       }));
 }
 
 void LogAudit::check_totals() {
+  for (const Record& dump : dumps_) {
+    if (!saved_.contains(dump.number()) && dump.number() <= last_accepted_) {
+      check_saved(dump.number(), dump.complete());
+    }
+  }
   // What holes have cost is named by those who read the records.
   if (!report_.losses.pages.empty()) {
     return;
@@ -184,7 +201,7 @@ void LogAudit::check_totals() {
   }
   RangeSet<uint64_t> accepted;
   accepted.add({1, last_accepted_ + 1});
-  const RangeSet<uint64_t> unsaved = accepted - saved_;
+  const RangeSet<uint64_t> unsaved = accepted - saved_ - run_.open_dumps;
   for (const Range<uint64_t> range : unsaved.ranges) {
     report_.faults.add(range.size() == 1
                            ? fmt::format("trigger {} has no record", range.begin)

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "core/lifetime.h"
+#include "records/dump_blobs.h"
 #include "records/record_scan.h"
 #include "verify/verify.h"
 
@@ -16,9 +17,9 @@ namespace pluck {
 class LogAudit {
  public:
   /// Fills in the counts of the log and of blobs, and adds to the faults. The `released` records need no
-  /// packs.
+  /// packs. `dumps` are the saved ones, whose pages may be beyond the run's, and must outlive it.
   LogAudit(BlobSource& blobs, const RunInfo& run, VerifyPart part, VerifyReport& report,
-           RangeSet<uint64_t> released = {});
+           RangeSet<uint64_t> released = {}, std::span<const Record> dumps = {});
 
   /// Call it after each event, until it returns true.
   bool poll();
@@ -26,7 +27,7 @@ class LogAudit {
  private:
   struct Blob {
     BlobRef ref;
-    PageNumber page;
+    PageNumber page;  ///< 0 for those of a dump.
     bool is_pack = false;
   };
 
@@ -34,7 +35,7 @@ class LogAudit {
   void note_hole(const Hole& hole);
   void check_page(const Page& page);
   void check_accepted(const Accepted& accepted);
-  void check_saved(const Saved& saved);
+  void check_saved(uint64_t number, bool is_complete);
   void note_blob(const Blob& blob);
   bool is_new_pack(const BlobId& id);
   void check_unless_archived(const Blob& blob);
@@ -46,6 +47,8 @@ class LogAudit {
   VerifyPart part_;
   VerifyReport& report_;
   RangeSet<uint64_t> released_;
+  std::span<const Record> dumps_;
+  DumpBlobs dump_blobs_;
   uint64_t last_accepted_ = 0;
   RangeSet<uint64_t> saved_;
   RangeSet<uint64_t> lost_decisions_;

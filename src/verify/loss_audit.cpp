@@ -47,6 +47,7 @@ void LossAudit::catch_up(const LogState& state) {
   state_ = state;
   findings_.excuse(state);
   std::erase_if(unchecked_, [&](const auto& pack) { return is_meant_to_be_gone(state, pack.second); });
+  std::erase_if(dumps_, [&](const auto& dump) { return is_meant_to_be_gone(state, dump.first); });
 }
 
 bool LossAudit::is_wanted(const PageContents& pages) const {
@@ -68,13 +69,30 @@ bool LossAudit::poll(uint64_t allowance) {
     if (!unchecked_.empty()) {
       check(unchecked_.front().first, unchecked_.front().second);
       unchecked_.pop_front();
+    } else if (!dumps_.empty()) {
+      if (!check_more_of_dump()) {
+        break;
+      }
     } else if (const std::optional<Page> page = scan_.next()) {
       take(*page);
     } else {
       break;
     }
   }
-  return scan_.finished() && unchecked_.empty() && checking_ == 0;
+  return scan_.finished() && unchecked_.empty() && dumps_.empty() && checking_ == 0;
+}
+
+bool LossAudit::check_more_of_dump() {
+  auto& [volume, blobs] = *dumps_.begin();
+  if (const std::optional<BlobRef> blob = blobs.next()) {
+    check(*blob, volume);
+  } else if (blobs.idle()) {
+    is_conclusive_ = is_conclusive_ && !blobs.error();
+    dumps_.erase(dumps_.begin());
+  } else {
+    return false;
+  }
+  return true;
 }
 
 void LossAudit::note_hole(const Hole& hole) {
@@ -102,6 +120,12 @@ void LossAudit::take(const Page& page) {
   }
   if (seen_.size() >= remembered_packs) {
     seen_earlier_ = std::exchange(seen_, {});
+  }
+  for (const RunEvent& event : body->events) {
+    const auto* dump = std::get_if<DumpSaved>(&event.what);
+    if (dump != nullptr && !is_meant_to_be_gone(state_, volume_id(event.run, dump->volume))) {
+      dumps_.try_emplace(volume_id(event.run, dump->volume), blobs_).first->second.add(dump->manifests);
+    }
   }
   std::map<VolumeId, std::vector<Saved>> by_volume;
   for (Saved& saved : body->saved) {

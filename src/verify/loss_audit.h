@@ -6,6 +6,7 @@
 #include <map>
 
 #include "core/lifetime.h"
+#include "records/dump_blobs.h"
 #include "records/record_scan.h"
 
 namespace pluck {
@@ -49,6 +50,8 @@ class LossAudit {
   RangeSet<RunNumber> unreleased_runs_in(const PageContents& pages) const;
   bool is_wanted(const PageContents& pages) const;
   void note_hole(const Hole& hole);
+  /// False if it has to wait.
+  bool check_more_of_dump();
   void take(const Page& page);
   void check(const BlobRef& pack, VolumeId volume);
 
@@ -59,6 +62,7 @@ class LossAudit {
   absl::flat_hash_set<BlobId> seen_;
   absl::flat_hash_set<BlobId> seen_earlier_;
   std::deque<std::pair<BlobRef, VolumeId>> unchecked_;
+  std::map<VolumeId, DumpBlobs> dumps_;
   size_t checking_ = 0;
   uint64_t cost_ = 0;
   Findings findings_;

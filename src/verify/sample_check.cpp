@@ -14,7 +14,7 @@ std::vector<Record> SampleCheck::prepare(Record record) {
         fmt::format("record {} has a malformed window or list of missing ranges", record.number()));
     return {};
   }
-  report_.fragments += record.accepted.modules.size() * detector.links_per_module;
+  report_.fragments += record.stretch().begin == record.window().begin ? record.fragments(detector) : 0;
   return slices_of(std::move(record), detector);
 }
 

@@ -6,8 +6,10 @@
 #include <future>
 #include <mutex>
 
+#include "client/run_dumps.h"
 #include "core/cores.h"
 #include "core/waveform.h"
+#include "verify/dump_parts.h"
 #include "verify/log_audit.h"
 #include "verify/sample_check.h"
 #include "verify/volume_audit.h"
@@ -79,7 +81,7 @@ Result<bool> check_share(Reader& client, const RunInfo& run, Shares& shares, Sam
     for (std::optional<Record> record; reader.has_room() && (record = scan.next()); found_any = true) {
       if (record->saved) {
         ++records;
-        if (!shares.released.contains(record->number())) {
+        if (!shares.released.contains(record->number()) && !record->dump) {
           reader.add(std::move(*record));
         }
       } else if (record->lost) {
@@ -92,6 +94,14 @@ Result<bool> check_share(Reader& client, const RunInfo& run, Shares& shares, Sam
   const Losses lost = scan.take_losses();
   losses.add(lost);
   return scan.status().map([&] { return (found_any || !lost.records.empty()) && !lost.has_open_end(); });
+}
+
+Result<> check_dumps(Reader& client, DumpParts& dumps, SampleReader& reader, SampleCheck& check) {
+  while (std::optional<Record> part = dumps.take()) {
+    reader.add(std::move(*part));
+    PLUCK_TRY(client.deliver_all(reader, check, [] { return true; }));
+  }
+  return {};
 }
 
 /// What the run's links replayed, which is empty for noise. Nothing if its samples cannot be computed again.
@@ -115,7 +125,7 @@ Result<std::optional<Bytes>> waveform_of(const Config* config, const RunInfo& ru
 }
 
 VerifyReport check_samples(const Source& source, const RunInfo& run, const std::optional<Bytes>& waveform,
-                           Shares& shares, uint64_t cache_bytes) {
+                           Shares& shares, DumpParts& dumps, uint64_t cache_bytes) {
   VerifyReport report;
   const Result<> result = source.open().and_then([&](const std::unique_ptr<Reader>& client) -> Result<> {
     const auto reader = SampleReader::create(client->blobs_of(run), run.settings.detector, cache_bytes);
@@ -126,8 +136,9 @@ VerifyReport check_samples(const Source& source, const RunInfo& run, const std::
     while (more.value_or(false)) {
       more = check_share(*client, run, shares, *reader, check, report.losses);
     }
+    Result<> checked = more.and_then([&](bool) { return check_dumps(*client, dumps, *reader, check); });
     report.losses.add(reader->losses());
-    return more.map([](bool) {});
+    return checked;
   });
   if (!result) {
     report.faults.add(result.error().message);
@@ -171,10 +182,16 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
   if (info->stands_alone()) {
     shares.released = info->archive->volumes->take_stock().released_records();
   }
+  const Result<std::vector<Record>> dumps = find_saved_dumps(client, *info);
+  PLUCK_TRY(dumps);
+  std::vector<Record> stored_dumps = *dumps;
+  std::erase_if(stored_dumps, [&](const Record& dump) { return shares.released.contains(dump.number()); });
+  DumpParts dump_parts(stored_dumps, info->settings.detector, options.part);
   std::vector<std::future<VerifyReport>> parts(has_samples ? threads : 0);
   for (std::future<VerifyReport>& part : parts) {
-    part = std::async(std::launch::async,
-                      [&] { return check_samples(source, *info, *waveform, shares, cache_bytes); });
+    part = std::async(std::launch::async, [&] {
+      return check_samples(source, *info, *waveform, shares, dump_parts, cache_bytes);
+    });
   }
 
   Instant show_at = std::chrono::steady_clock::now() + progress_every;
@@ -192,7 +209,7 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
       return audit_volumes(info->archive->volumes->take_stock(), options.part);
     }));
   }
-  LogAudit audit(client.blobs_of(*info), *info, options.part, report, shares.released);
+  LogAudit audit(client.blobs_of(*info), *info, options.part, report, shares.released, *dumps);
   client.work_until([&] {
     show_progress();
     return audit.poll();

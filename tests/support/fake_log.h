@@ -72,6 +72,16 @@ class FakeBlobs : public BlobStore {
     });
   }
 
+  void find_dump_pages(const RangeSet<uint64_t>&, const std::function<void(const Page&)>& take,
+                       const std::function<void(const Result<>&)>& done) override {
+    waiting_.emplace_back([=, this] {
+      for (const BlobRef& page : in_dump_volumes) {
+        take(parse_page(page, blobs.at(page.id)).value());
+      }
+      done({});
+    });
+  }
+
   bool owns(Peer) const override { return false; }
   void put(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>) override {}
   void put_page(const BlobLabel&, std::vector<Bytes>, std::function<void(BlobRef)>,
@@ -87,6 +97,7 @@ class FakeBlobs : public BlobStore {
   std::map<BlobId, Bytes> blobs;
   std::vector<LabelledBlob> pages;  ///< Ascending.
   std::set<BlobId> lost;            ///< Any other blob that cannot be read is only unreachable.
+  std::vector<BlobRef> in_dump_volumes;
   std::optional<BlobId> single_copy;
   int failures = 0;  ///< This many reads fail first.
   uint64_t reads = 0;
@@ -129,8 +140,11 @@ class FakeLog {
     }
     ++header_.number;
     header_.contents = summarise(header_.number, body);
-    header_.state = {
-        .run = run, .phase = RunPhase::running, .run_page = PageNumber{1}, .first_page = first_page};
+    header_.state = {.run = run,
+                     .phase = RunPhase::running,
+                     .run_page = PageNumber{1},
+                     .first_page = first_page,
+                     .dumps = dumps};
     head = blobs.add(Bytes::join(std::array{encode(header_), encode(body)}));
     blobs.pages.push_back({head, {.kind = BlobKind::page, .epoch = header_.epoch, .page = header_.number}});
   }
@@ -192,7 +206,8 @@ class FakeLog {
   RunSettings settings{.detector = detector, .selection = {.weights = {1, 1, 1, 1}}, .simulation_seed = 1};
   FakeBlobs blobs;
   BlobRef head;
-  PageNumber first_page;  ///< For the pages to come.
+  PageNumber first_page;  ///< For the pages to come, as is the next.
+  DumpLog dumps;
 
  private:
   PageHeader header_;

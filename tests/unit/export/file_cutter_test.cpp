@@ -36,6 +36,19 @@ TEST(FileCutter, ARecordBeyondTheLimitHasAFileOfItsOwn) {
                           is_file(9, 6, 6), is_file(10, 7, 7)));
 }
 
+TEST(FileCutter, ADumpHasAFileOfItsOwnAndNoOtherSpansItsNumber) {
+  FileCutter cutter(detector, {}, 0);
+  std::vector<ExportFile> files;
+  for (const uint64_t number : {1, 2, 4, 5, 3, 6, 7}) {
+    const Record record{{trigger_id(RunNumber{1}, number), {.after = 1ns, .dump = number == 3}}};
+    if (const std::optional<ExportFile> full = cutter.add(record, {{{3, 4}}})) {
+      files.push_back(*full);
+    }
+  }
+  files.push_back(cutter.cut());
+  EXPECT_THAT(files, ElementsAre(is_file(0, 1, 2), is_file(1, 4, 5), is_file(2, 3, 3), is_file(3, 6, 7)));
+}
+
 TEST(FileCutter, TablesCountSharedSamplesOnceInEachFile) {
   EXPECT_THAT(cut({.bytes = 1'000'000, .is_elastic = false}, {200us, 200us, 200us, 300us, 200us, 200us},
                   ExportLayout::tables),

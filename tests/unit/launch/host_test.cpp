@@ -5,6 +5,7 @@
 
 #include "config/load.h"
 #include "config/profiles.h"
+#include "core/free_memory.h"
 #include "launch/memory.h"
 #include "support/temporary_folder.h"
 

@@ -34,6 +34,19 @@ TEST(DecisionLine, CountsTimesFromTheOrigin) {
   EXPECT_EQ(parse(R"({"key":"","t":0,"before":1,"after":1,"modules":"all","send":77})")->send, origin + 77ns);
 }
 
+TEST(DecisionLine, ADumpIsDueWhenItsWindowBeginsOrAsSoonAsItMayBeSent) {
+  const DecisionLine line =
+      parse(R"({"key":"","t":50,"before":20,"after":9,"modules":"all","dump":true})").value();
+  EXPECT_TRUE(line.decision.dump);
+  EXPECT_EQ(line.send, origin + 30ns);
+  EXPECT_EQ(parse(R"({"key":"","t":50,"before":20,"after":299999999995,"modules":"all","dump":true})")->send,
+            origin + 45ns);
+  EXPECT_EQ(parse(R"({"key":"","t":50,"before":20,"after":9,"modules":"all","dump":false})")->send,
+            origin + 59ns);
+  EXPECT_EQ(problem(R"({"key":"","t":5,"before":2,"after":9,"modules":"all","dump":1})"),
+            "dump: must be true or false");
+}
+
 TEST(DecisionLine, IgnoresMarksAndSpaceAroundIt) {
   EXPECT_EQ(
       problem(

@@ -1,0 +1,52 @@
+#include "records/dump_blobs.h"
+
+namespace pluck {
+namespace {
+
+constexpr size_t manifests_ahead = 32;
+
+}  // namespace
+
+void DumpBlobs::add(std::span<const ManifestRef> heads) {
+  for (const ManifestRef& head : heads) {
+    if (heads_.insert(head.blob.id).second) {
+      unread_.emplace(std::nullopt, head.blob);
+    }
+  }
+}
+
+std::optional<BlobRef> DumpBlobs::next() {
+  while (named_.empty()) {
+    for (; !unread_.empty() && reading_.size() < manifests_ahead; unread_.erase(unread_.begin())) {
+      reading_.push_back({manifests_.open(unread_.begin()->second), !unread_.begin()->first});
+    }
+    if (reading_.empty() || !reading_.front().entry->outcome) {
+      return std::nullopt;
+    }
+    take(reading_.front());
+    reading_.pop_front();
+  }
+  const BlobRef blob = named_.front();
+  named_.pop_front();
+  return blob;
+}
+
+void DumpBlobs::take(const Reading& read) {
+  named_.push_back(read.entry->blob);
+  const Result<DumpManifest>& manifest = read.entry->outcome.value();
+  if (!manifest) {
+    error_ = error_ || is_lost(manifest) ? error_ : manifest.error();
+    return;
+  }
+  for (const DumpPack& listed : manifest->packs) {
+    named_.push_back(listed.pack.blob);
+  }
+  if (read.is_head) {
+    stored_bytes_ += manifest->stored_bytes;
+    for (const EarlierManifest& earlier : manifest->earlier) {
+      unread_.emplace(earlier.range.begin, earlier.blob);
+    }
+  }
+}
+
+}  // namespace pluck

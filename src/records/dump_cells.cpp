@@ -1,0 +1,120 @@
+#include "records/dump_cells.h"
+
+namespace pluck {
+namespace {
+
+/// It takes a module of one of slices_of(), and fits the smallest cache of a SampleReader.
+constexpr uint64_t max_cell_bytes = 24U << 20;
+constexpr size_t cells_ahead = 64;
+
+}  // namespace
+
+bool DumpCells::Pending::has_all() {
+  while (arrived < manifests.size() && manifests[arrived]->outcome) {
+    ++arrived;
+  }
+  return arrived == manifests.size();
+}
+
+std::optional<DumpCells::Cell> DumpCells::next() {
+  while (pending_.size() < cells_ahead && (cutting_ || !dumps_.empty())) {
+    cut_next();
+  }
+  for (; opened_ < pending_.size() && pending_[opened_].has_all(); ++opened_) {
+    open_earlier(pending_[opened_]);
+  }
+  if (opened_ == 0 || !pending_.front().has_all()) {
+    return std::nullopt;
+  }
+  name_packs(pending_.front());
+  std::optional<Cell> cell = std::move(pending_.front().cell);
+  pending_.pop_front();
+  --opened_;
+  return cell;
+}
+
+void DumpCells::cut_next() {
+  Pending& next = pending_.emplace_back();
+  next.cell.is_first = !cutting_;
+  if (!cutting_) {
+    cutting_ = std::make_shared<const Record>(std::move(dumps_.front()));
+    dumps_.pop_front();
+    uncut_links_ = cutting_->links(detector_);
+    std::ranges::reverse(uncut_links_);
+    uncut_from_ = detector_.sample_from(cutting_->stretch().begin);
+  }
+  const SampleRange all = detector_.samples_in(cutting_->stretch());
+  next.samples = all;
+  if (!uncut_links_.empty()) {
+    LinkRange& links = uncut_links_.back();
+    next.links = links;
+    if (detector_.module_bytes(all) > max_cell_bytes) {
+      const auto most = static_cast<int64_t>(max_cell_bytes / detector_.sample_bytes());
+      next.links.end = links.begin + 1;
+      next.samples = all & SampleRange{uncut_from_, uncut_from_ + most};
+    }
+    const bool ends_links = next.samples.end == all.end;
+    uncut_from_ = ends_links ? all.begin : next.samples.end;
+    links.begin = ends_links ? next.links.end : links.begin;
+    if (links.empty()) {
+      uncut_links_.pop_back();
+    }
+  }
+  for (const ManifestRef& head : cutting_->dump->manifests) {
+    if (head.samples.overlaps(next.samples) && head.links.overlaps(next.links)) {
+      next.manifests.push_back(manifests_.open(head.blob));
+    }
+  }
+  next.cell.record = record_of(next.links, next.samples);
+  next.cell.is_last = uncut_links_.empty();
+  next.cell.whole = next.cell.is_last ? std::exchange(cutting_, nullptr) : cutting_;
+}
+
+Record DumpCells::record_of(LinkRange links, SampleRange samples) const {
+  Record record{.accepted = {.trigger = cutting_->accepted.trigger}, .saved = true};
+  record.accepted.decision.t = detector_.time_of(samples.begin);
+  record.accepted.decision.after = detector_.sample_period * samples.size();
+  record.excerpt.links.add(links);
+  if (!links.empty()) {
+    record.accepted.modules = {detector_.module_of(links.begin)};
+  }
+  for (LinkId link = links.begin; link < links.end; ++link) {
+    std::ranges::copy(gaps_within(samples, cutting_->missing_on(link)), std::back_inserter(record.missing));
+  }
+  return record;
+}
+
+void DumpCells::open_earlier(Pending& pending) {
+  for (const ManifestCache::Held& head : std::vector(pending.manifests)) {
+    const Result<DumpManifest>& manifest = head->outcome.value();
+    for (const EarlierManifest& earlier : manifest ? manifest->earlier : std::span<const EarlierManifest>()) {
+      if (earlier.range.overlaps(pending.samples)) {
+        pending.manifests.push_back(manifests_.open(earlier.blob));
+      }
+    }
+  }
+}
+
+void DumpCells::name_packs(Pending& pending) {
+  Record& record = pending.cell.record;
+  for (const ManifestCache::Held& entry : pending.manifests) {
+    const Result<DumpManifest>& manifest = entry->outcome.value();
+    if (!manifest) {
+      // It stands in for its packs, which are then as lost, or as far out of reach, as it is.
+      record.packs.push_back({entry->blob, entry->blob.size, entry->blob.checksum});
+      continue;
+    }
+    for (const DumpPack& listed : manifest->packs) {
+      if (listed.stretch.range.overlaps(pending.samples) && listed.stretch.links.overlaps(pending.links)) {
+        record.packs.push_back(listed.pack);
+      }
+    }
+    if (pending.cell.whole->dump->has_more_gaps) {
+      std::ranges::copy_if(gaps_within(pending.samples, manifest->gaps), std::back_inserter(record.missing),
+                           [&](const Gap& gap) { return pending.links.contains(gap.link); });
+    }
+  }
+  merge_gaps(record.missing);
+}
+
+}  // namespace pluck
