@@ -11,6 +11,14 @@ struct NodeRoom {
   uint64_t bytes = 0;
 };
 
+/// One storage node's room for packs, with its part of a filesystem that it shares.
+struct PackRoom {
+  uint32_t domain = 0;
+  bool answers = false;  ///< Or is retired. Otherwise the rest is not known.
+  uint64_t free = 0;
+  uint64_t capacity = 0;
+};
+
 /// How many bytes of packs are sure to get two copies in different failure domains, wherever the writers
 /// choose to put them.
 ///

@@ -116,6 +116,7 @@ class RemoteBlobStore final : public BlobStore {
   }
 
   void keep_room(uint64_t bytes, uint64_t promised) override { view_.keep_room(bytes, promised); }
+  std::vector<PackRoom> rooms() const override { return view_.pack_rooms(); }
   uint64_t log_room() const override {
     uint64_t least = UINT64_MAX;
     for (const StorageId node : view_.all()) {

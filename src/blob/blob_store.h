@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "blob/assured_room.h"
 #include "blob/blob_source.h"
 #include "net/world.h"
 
@@ -128,6 +129,8 @@ class BlobStore : public Machine, public BlobSource {
   virtual bool can_store(BlobKind kind) const = 0;
   /// How many more bytes of packs fit, twice, on the nodes that answer. Room for the log is set aside.
   virtual uint64_t free_bytes() const = 0;
+  /// By node.
+  virtual std::vector<PackRoom> rooms() const { return {}; }
   /// The room of the fullest control node that has any, for pages.
   virtual uint64_t log_room() const { return UINT64_MAX; }
   /// Has the nodes allocate room for so many bytes, for as long as they are given orders.

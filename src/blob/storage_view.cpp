@@ -236,6 +236,24 @@ std::vector<NodeRoom> StorageView::rooms_of(std::span<const StorageId> nodes) co
   return rooms;
 }
 
+std::vector<PackRoom> StorageView::pack_rooms() const {
+  std::vector<PackRoom> rooms;
+  for (const StorageId node : all_) {
+    const uint64_t capacity = is_retired(node) ? 0 : links_[node.value].state.capacity;
+    rooms.push_back({domains_[node.value], is_retired(node) || is_usable(node, BlobKind::page), 0, capacity});
+  }
+  const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);
+  std::map<FilesystemName, uint64_t> users;
+  std::ranges::for_each(nodes, [&](StorageId node) { ++users[filesystem_of(node)]; });
+  for (auto node = nodes.begin(); const NodeRoom free : rooms_of(nodes)) {
+    PackRoom& room = rooms[node->value];
+    room.free = free.bytes;
+    room.capacity /= room.capacity == config_.storage_quota_bytes ? 1 : users[filesystem_of(*node)];
+    ++node;
+  }
+  return rooms;
+}
+
 const StorageView::Assured& StorageView::assured() const {
   if (!assured_) {
     const std::vector<StorageId> nodes = nodes_for_packs(unusable_silence);

@@ -94,6 +94,7 @@ class StorageView {
   uint64_t free_bytes_heard_within(Duration patience) const {
     return assured_room(rooms_of(nodes_for_packs(patience)));
   }
+  std::vector<PackRoom> pack_rooms() const;
   /// As BlobStore::keep_room. Call it many times a second.
   void keep_room(uint64_t bytes, uint64_t promised);
 

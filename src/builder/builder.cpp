@@ -82,7 +82,7 @@ class Builder : public Machine {
     if (batches_.owns(peer)) {
       return batches_.on_message(peer, message);
     }
-    return dispatch<Job, MakePart, KeepVia, AskBuilder, AskStoredParts, AskReport>(
+    return dispatch<Job, MakePart, KeepVia, DumpOrdersVia, AskBuilder, AskStoredParts, AskReport>(
         message, [&](auto body) { handle(peer, std::move(body)); });
   }
 
@@ -123,7 +123,9 @@ class Builder : public Machine {
     }
   }
 
-  void handle(Peer leader, KeepVia via) {
+  template <class Via>
+    requires std::same_as<Via, KeepVia> || std::same_as<Via, DumpOrdersVia>
+  void handle(Peer leader, Via via) {
     if (via.readout < readouts_.size()) {
       relay_.pass_on(leader, std::move(via));
     } else {

@@ -25,6 +25,13 @@ void KeepRelay::pass_on(Peer leader, KeepVia via) {
   }
 }
 
+void KeepRelay::pass_on(Peer leader, const DumpOrdersVia& via) {
+  if (readouts_.use(via.readout) == Dialler::State::open) {
+    errands_[via.readout].orders_from = leader;
+    world_.send(readouts_.peer(via.readout), via.orders);
+  }
+}
+
 void KeepRelay::on_open(uint32_t readout) {
   if (const auto errand = errands_.find(readout); errand != errands_.end()) {
     if (const std::optional<Keep> keep = std::exchange(errand->second.unsent, std::nullopt)) {
@@ -39,8 +46,12 @@ bool KeepRelay::on_message(uint32_t readout, const Message& message) {
     return false;
   }
   errand->second.silence.heard();
-  return dispatch<Kept>(
-      message, [&](Kept kept) { world_.send(errand->second.leader, KeptVia{readout, std::move(kept)}); });
+  const auto pass_back = [&](DumpReports reports) {
+    world_.send(errand->second.orders_from, DumpReportsVia{readout, std::move(reports)});
+  };
+  return dispatch<DumpReports>(message, pass_back) || dispatch<Kept>(message, [&](Kept kept) {
+           world_.send(errand->second.leader, KeptVia{readout, std::move(kept)});
+         });
 }
 
 Instant KeepRelay::step() {

@@ -1,6 +1,9 @@
 // pluck run start, roll, pause, resume and stop
+#include <spdlog/spdlog.h>
+
 #include "cli/command_line.h"
 #include "client/client.h"
+#include "log/dumps.h"
 
 namespace pluck {
 namespace {
@@ -22,6 +25,19 @@ CommandLine::Action calling(Result<> (Client::*method)()) {
   return [method](const Config& config) { return Client::connect(config).and_then(method); };
 }
 
+Result<> stop(const std::unique_ptr<Client>& client) {
+  const Result<Head> before = client->head();
+  PLUCK_TRY(before);
+  if (has_unwritten_dump(before->state, before->state.run)) {
+    spdlog::warn("waiting for the first copy of a dump");
+  }
+  PLUCK_TRY(client->stop_run());
+  if (const std::optional<std::string> draining = describe_draining(client->head().value_or(*before).state)) {
+    spdlog::warn(*draining);
+  }
+  return {};
+}
+
 void describe(CommandLine& line) {
   CLI::App& run = line.add_group("run", "Start, roll, pause, resume or stop a run");
   add_starting(line, run, "start", "Start a run and print its number", &Client::start_run);
@@ -30,7 +46,7 @@ void describe(CommandLine& line) {
   line.add(run, "pause", "Refuse new triggers until the run is resumed", calling(&Client::pause_run));
   line.add(run, "resume", "Take triggers again", calling(&Client::resume_run));
   line.add(run, "stop", "Stop the run, and wait until every accepted trigger is saved",
-           calling(&Client::stop_run));
+           [](const Config& config) { return Client::connect(config).and_then(stop); });
 }
 
 const Registration registration(describe);

@@ -167,12 +167,14 @@ void describe_up(CommandLine& line) {
 void describe_down(CommandLine& line) {
   auto keep_run = std::make_shared<bool>();
   auto force = std::make_shared<bool>();
+  auto has_timeout = std::make_shared<bool>();
   auto timeout_s = std::make_shared<double>(seconds(DownOptions{}.limit));
   CLI::App& down = line.add("down", "Stop an open run and this host's nodes, and free the rings",
                             [=, &line](const Config& config) {
                               return Host::find(config, line.host()).and_then([&](const Host& host) {
                                 return bring_down(host, {.stop_run = !*keep_run,
                                                          .limit = from_seconds(*timeout_s),
+                                                         .outlasts_dumps = !*has_timeout,
                                                          .force = *force,
                                                          .config_file = line.config_file()});
                               });
@@ -180,6 +182,7 @@ void describe_down(CommandLine& line) {
   down.add_flag("--keep-run", *keep_run, "Leave the run open, as when one host of many goes down");
   down.add_flag("--force", *force, "Go on when the time has run out, and lose those triggers' samples");
   down.add_option("--timeout", *timeout_s, "Seconds to wait for the accepted triggers to be saved")
+      ->each([has_timeout](const std::string& /*value*/) { *has_timeout = true; })
       ->check(within(0, 1e6))
       ->capture_default_str();
 }

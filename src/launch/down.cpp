@@ -107,6 +107,9 @@ class Shutdown {
       spdlog::warn("if a run is open it stays open, since no leader has confirmed its end: {}",
                    wind_down_.silence()->message);
     }
+    if (const std::optional<std::string> draining = wind_down_.draining()) {
+      spdlog::warn(*draining);
+    }
     // A node that was just being started has escaped the freeze.
     if (const Result<> unclaimed = check_claims(); !unclaimed && !options_.force) {
       return failure("the nodes have ended, but {}. The rings stay, and `pluck up` gets those samples saved.",
@@ -129,11 +132,14 @@ class Shutdown {
     const Duration limit = !options_.force && has_dead_claimant()
                                ? std::min(options_.limit, dead_readout_limit)
                                : options_.limit;
-    for (const Instant deadline = now() + limit;;) {
+    for (Instant deadline = now() + limit;;) {
       const Result<bool> is_led = wind_down_.await(deadline);
       Result<> ended = is_led.and_then([&](bool led) { return end_readouts(led); });
       if (ended) {
         return {};
+      }
+      if (options_.outlasts_dumps && !options_.force) {
+        deadline = std::max(deadline, wind_down_.dumps_end() + limit);
       }
       if (now() >= deadline) {
         const std::optional<Error>& silence = wind_down_.silence();

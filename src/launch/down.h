@@ -8,7 +8,8 @@ struct DownOptions {
   bool stop_run = true;
   /// How long to wait for the accepted triggers to be saved. A window may end 10 s ahead.
   Duration limit = 30s;
-  bool force = false;  ///< Whether to go on when `limit` has run out, and lose their samples.
+  bool outlasts_dumps = true;  ///< Whether `limit` counts from the end of a dump's window.
+  bool force = false;          ///< Whether to go on when `limit` has run out, and lose their samples.
   /// Processes that were started from this file are ended too, whatever cluster.dir was then.
   std::filesystem::path config_file;
 };

@@ -1,9 +1,12 @@
 #include "launch/wind_down.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <thread>
 
 #include "client/client.h"
+#include "log/dumps.h"
 
 namespace pluck {
 namespace {
@@ -31,8 +34,10 @@ std::vector<ModuleId> modules_of(const Host& host) {
 }
 
 bool has_unsaved(const LogState& state) {
-  return (state.phase != RunPhase::stopped && state.counts.accepted > state.counts.saved) ||
-         !state.draining.empty();
+  const uint64_t dumps = std::ranges::count(
+      state.dumps.open, state.run, [](const OpenDump& dump) { return run_of(dump.accepted.trigger); });
+  return (state.phase != RunPhase::stopped && state.counts.accepted > state.counts.saved + dumps) ||
+         !state.draining.empty() || has_unwritten_dump(state, state.run);
 }
 
 bool leader_has_unsaved(const Config& config) {
@@ -40,6 +45,16 @@ bool leader_has_unsaved(const Config& config) {
     return client->poll(StatusDetail::brief, [](const Node& node) { return node.role == Role::trigger; });
   });
   return status && status->leader && log_state(*status) != nullptr && has_unsaved(*log_state(*status));
+}
+
+/// Until the windows of its dumps have ended.
+Duration rest_of_dumps(const Head& head) {
+  Duration rest{};
+  for (const OpenDump& dump : head.state.dumps.open) {
+    const DetectorTime now = head.run_clock - head.state.run_clock_lead;
+    rest = std::max(rest, dump.written_at ? 0ns : dump.accepted.decision.window().end - now);
+  }
+  return std::min(rest, max_dump_lead);
 }
 
 SavedThrough all_accepted_by(const Head& head) {
@@ -77,6 +92,8 @@ class WindDown::Request final : public Machine {
   }
 
   SavedThrough saved() const { return saved_; }
+  Instant dumps_end() const { return dumps_end_; }
+  const std::optional<std::string>& draining() const { return draining_; }
 
   void on_close(Peer peer) override { session_.on_close(peer); }
   bool on_message(Peer peer, const Message& message) override { return session_.on_message(peer, message); }
@@ -96,6 +113,10 @@ class WindDown::Request final : public Machine {
  private:
   void ask() {
     session_.ask_head([this](const Head& head) {
+      if (const Duration rest = rest_of_dumps(head); rest > 0ns) {
+        dumps_end_ = world_->now() + rest;
+        spdlog::warn("a dump needs the rings for another {:.0f} s", seconds(rest));
+      }
       if (!stop_run_) {
         depart(head);
         return;
@@ -116,6 +137,7 @@ class WindDown::Request final : public Machine {
       saved_ = all_accepted_by(before);
       session_.ask_head([this](const Head& after) {
         saved_ = has_unsaved(after.state) ? saved_ : all_accepted_by(after);
+        draining_ = describe_draining(after.state);
         is_asking_ = false;
       });
     });
@@ -127,6 +149,8 @@ class WindDown::Request final : public Machine {
   bool stop_run_;
   bool is_asking_ = false;
   SavedThrough saved_;
+  Instant dumps_end_{};
+  std::optional<std::string> draining_;
   Instant deadline_;
   Instant led_at_;
 };
@@ -136,6 +160,14 @@ WindDown::~WindDown() = default;
 
 SavedThrough WindDown::saved() const {
   return request_ ? request_->saved() : SavedThrough{};
+}
+
+Instant WindDown::dumps_end() const {
+  return request_ ? request_->dumps_end() : Instant{};
+}
+
+std::optional<std::string> WindDown::draining() const {
+  return request_ ? request_->draining() : std::nullopt;
 }
 
 Result<bool> WindDown::await(Instant deadline) {

@@ -24,6 +24,10 @@ class WindDown {
   /// Why the last await() got no answer, if it got none.
   const std::optional<Error>& silence() const { return silence_; }
   SavedThrough saved() const;
+  /// When the windows end of the dumps that it has heard of.
+  Instant dumps_end() const;
+  /// As describe_draining() puts it.
+  std::optional<std::string> draining() const;
 
  private:
   class Request;

@@ -62,6 +62,10 @@ PageContents summarise(PageNumber number, const PageBody& body, PageContents con
       contents.saved.add({part->trigger, part->trigger + 1});
       continue;
     }
+    if (std::holds_alternative<DumpSaved>(event.what)) {
+      contents.saved.add({trigger_id(event.run, 0), trigger_id(event.run, 1)});
+      continue;
+    }
     const bool is_restated = std::holds_alternative<RunRestated>(event.what);
     if (!is_restated) {
       contents.events.add({event.run, event.run + 1});

@@ -20,16 +20,17 @@ using OnHole = std::function<void(const Hole&)>;
 /// What a run would log if it started now. It stands in for settings that are lost.
 RunSettings settings_of(const Config& config);
 
+/// Whether the links deliver the same under both.
+bool have_the_same_samples(const RunSettings& one, const RunSettings& other);
+
 /// The event as a RunRestated, if it is one or a RunStarted.
 std::optional<RunEvent> as_restatement(const RunEvent& event, PageNumber page);
 
-/// Whether a run takes no more triggers and saves no more records.
+/// Whether a run takes no more triggers and saves no more records, but for those of its open dumps.
 bool has_stopped(const LogState& state, RunNumber run);
 
 /// Whether no page after the one with this state will save a trigger, which the given page accepted. If the
 /// log then has no record of it, the record was in a hole, or a leader gave it up since it may have been.
-inline bool is_settled(const LogState& state, TriggerId trigger, PageNumber accepted_in) {
-  return accepted_in < state.unsaved_from || has_stopped(state, run_of(trigger));
-}
+bool is_settled(const LogState& state, TriggerId trigger, PageNumber accepted_in);
 
 }  // namespace pluck

@@ -18,7 +18,9 @@ PageContents contents_after(const PageHeader& page, PageContents contents) {
   contents.accepted.remove(
       {{}, takes_triggers ? trigger_id(state.run, state.counts.accepted + 1) : trigger_id(state.run + 1, 0)});
   if (state.draining.empty()) {
-    const RunNumber first_open = takes_triggers ? state.run : state.run + 1;
+    const std::vector<OpenDump>& dumps = state.dumps.open;
+    const RunNumber next = takes_triggers ? state.run : state.run + 1;
+    const RunNumber first_open = dumps.empty() ? next : run_of(dumps.front().accepted.trigger);
     contents.saved.remove({{}, trigger_id(first_open, 0)});
     contents.events.remove({{}, state.run});
   }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "log/archive_places.h"
+#include "log/dumps.h"
 #include "log/hole.h"
 
 namespace pluck {
@@ -29,8 +30,20 @@ void widen(RangeSet<BlobId>& lost, Range<BlobId> packs) {
 }
 
 bool has_waiting_volumes(const LogState& state, RunNumber run) {
-  return std::ranges::any_of(state.volumes.waiting,
-                             [run](const LoggedVolume& volume) { return run_of(volume.id) == run; });
+  const auto is_its = [run](const LoggedVolume& volume) { return run_of(volume.id) == run; };
+  return std::ranges::any_of(state.volumes.waiting, is_its) ||
+         std::ranges::any_of(state.volumes.dumps, is_its);
+}
+
+RangeSet<VolumeId> unarchived_dumps(const LogState& state) {
+  RangeSet<VolumeId> volumes;
+  for (const OpenDump& dump : state.dumps.open) {
+    volumes.add(only(volume_of(dump)));
+  }
+  for (const LoggedVolume& volume : state.volumes.dumps) {
+    volumes.add(only(volume.id));
+  }
+  return volumes;
 }
 
 bool are_the_same(std::span<const ArchiveFolder> some, std::span<const ArchiveFolder> others) {
@@ -56,9 +69,11 @@ Result<> compare(const Lineage& lineage, const LoggedVolume& logged, const Verif
     return failure("it lacks some of the pages from {} to {}", logged.first_page,
                    logged.end->position.place.page);
   }
-  const uint64_t expected = logged.triggers.size();
-  if ((expected > 0 && verified.triggers != logged.triggers) || verified.records > expected ||
-      (verified.records < expected && !verified.lacks_records)) {
+  const bool is_of_dumps = is_dump_volume(number_of(logged.id));
+  const uint64_t expected = is_of_dumps ? logged.dumps : logged.triggers.size();
+  const uint64_t found = verified.records + (is_of_dumps ? 0 : verified.dumps);
+  if ((expected > 0 && verified.triggers != logged.triggers) || found > expected ||
+      (found < expected && !verified.lacks_records)) {
     return failure("it has {} records from trigger {} on, and the log has {} from trigger {} on",
                    verified.records, verified.triggers.begin, expected, logged.triggers.begin);
   }
@@ -85,6 +100,12 @@ Result<> check(const LogState& state, VolumeId id, const VerifiedVolume& verifie
   return failure("the log has no such volume");
 }
 
+void unlist(VolumeLog& volumes, Range<VolumeId> ids) {
+  const auto is_meant = [ids](const LoggedVolume& volume) { return ids.contains(volume.id); };
+  std::erase_if(volumes.waiting, is_meant);
+  std::erase_if(volumes.dumps, is_meant);
+}
+
 void take_off_the_list(LogState& state, VolumeId id, uint64_t records) {
   VolumeLog& volumes = state.volumes;
   const RunNumber run = run_of(id);
@@ -92,11 +113,18 @@ void take_off_the_list(LogState& state, VolumeId id, uint64_t records) {
   // No record names a pack with one of the numbers beside it. A deposed leader may have had some stored.
   const Range<VolumeId> with_unused{number_of(id) == 1 ? volumes_of(run).begin : id,
                                     logged == nullptr || logged->is_last ? volumes_of(run).end : id + 1};
-  volumes.archived.add(with_unused);
-  volumes.freeable.volumes.add(with_unused);
+  const RangeSet<VolumeId> others =
+      RangeSet<VolumeId>{{with_unused}} - unarchived_dumps(state) - volumes.archived;
+  volumes.archived.add(others);
+  volumes.archived.add(only(id));
+  volumes.freeable.volumes.add(others);
   volumes.freeable.volumes.remove(only(id));
+  if (logged == nullptr && state.dumps.uncut_runs.contains(run)) {
+    volumes.freeable.volumes.remove(dump_volumes_of(run));
+    state.dumps.uncut_runs.remove({run, run + 1});
+  }
   volumes.records += run == state.run ? records : 0;
-  std::erase_if(volumes.waiting, [id](const LoggedVolume& volume) { return volume.id == id; });
+  unlist(volumes, only(id));
   note_volume_in(state, run, volumes.folders);
 }
 
@@ -109,12 +137,12 @@ void spare_nothing_of(FreedPacks& packs, Range<VolumeId> volumes) {
 }
 
 /// A report may be older than the last one, so it never takes back what that allowed.
-void allow_freeing(FreedPacks& packs, VolumeId id, const RangeSet<BlobId>& lost) {
+void allow_freeing(FreedPacks& packs, Range<VolumeId> ids, const RangeSet<BlobId>& lost) {
   if (lost.empty()) {
-    spare_nothing_of(packs, only(id));
-  } else if (!packs.volumes.contains(id)) {
-    packs.volumes.add(only(id));
-    packs.lossy.add(only(id));
+    spare_nothing_of(packs, ids);
+  } else if (!packs.volumes.contains(ids.begin)) {
+    packs.volumes.add(ids);
+    packs.lossy.add(ids);
     for (const Range<BlobId> range : lost.ranges) {
       widen(packs.lost, range);
     }
@@ -127,9 +155,15 @@ void add_lost(RangeSet<BlobId>& lost, const BlobId& pack) {
   widen(lost, {pack, {pack.writer, pack.serial + 1}});
 }
 
+bool is_cut(const LogState& state, RunNumber run) {
+  return has_waiting_volumes(state, run) || state.volumes.archived.overlaps(volumes_of(run));
+}
+
 const LoggedVolume* find_volume(const LogState& state, VolumeId id) {
-  const auto found = std::ranges::find(state.volumes.waiting, id, &LoggedVolume::id);
-  return found == state.volumes.waiting.end() ? nullptr : &*found;
+  const std::vector<LoggedVolume>& listed =
+      is_dump_volume(number_of(id)) ? state.volumes.dumps : state.volumes.waiting;
+  const auto found = std::ranges::find(listed, id, &LoggedVolume::id);
+  return found == listed.end() ? nullptr : &*found;
 }
 
 std::optional<VolumeId> unarchived_volume_of(const LogState& state, TriggerId trigger) {
@@ -146,19 +180,6 @@ bool is_in_closed_volume(const LogState& state, TriggerId trigger) {
   const std::optional<VolumeId> id = unarchived_volume_of(state, trigger);
   const LoggedVolume* volume = id ? find_volume(state, *id) : nullptr;
   return !id || (volume != nullptr && volume->end);
-}
-
-RangeSet<uint64_t> unarchived_triggers(const LogState& state, RunNumber run) {
-  if (!has_waiting_volumes(state, run) && !state.volumes.archived.overlaps(volumes_of(run))) {
-    return {{{1, beyond_all_triggers}}};
-  }
-  RangeSet<uint64_t> numbers;
-  for (const LoggedVolume& volume : state.volumes.waiting) {
-    if (run_of(volume.id) == run) {
-      numbers.add(volume.triggers);
-    }
-  }
-  return numbers;
 }
 
 RangeSet<RunNumber> whole_runs_in(const RangeSet<VolumeId>& volumes) {
@@ -179,12 +200,26 @@ RangeSet<RunNumber> uncut_runs(const LogState& state) {
   for (const LoggedVolume& volume : state.volumes.waiting) {
     runs.remove({run_of(volume.id), run_of(volume.id) + 1});
   }
+  for (const Range<VolumeId> dumps : unarchived_dumps(state).ranges) {
+    runs.remove({run_of(dumps.begin), run_of(dumps.begin) + 1});
+  }
   return runs - state.skipped - state.draining - whole_runs_in(state.volumes.archived);
 }
 
 std::optional<PageNumber> first_unarchived_page(const LogState& state) {
   const std::vector<LoggedVolume>& waiting = state.volumes.waiting;
-  return waiting.empty() ? std::nullopt : std::optional(waiting.front().first_page);
+  std::optional<PageNumber> first =
+      waiting.empty() ? std::nullopt : std::optional(waiting.front().first_page);
+  const auto need = [&](PageNumber page) { first = std::min(page, first.value_or(page)); };
+  for (const LoggedVolume& volume : state.volumes.dumps) {
+    need(volume.first_page);
+  }
+  for (const OpenDump& dump : state.dumps.open) {
+    if (!dump.written_at) {
+      need(dump.accepted_in);
+    }
+  }
+  return first;
 }
 
 const LoggedVolume* open_volume(const LogState& state) {
@@ -236,7 +271,12 @@ Result<> note_verified(LogState& state, VolumeId id, const VerifiedVolume& verif
   if (state.released.contains(run_of(id))) {
     spare_nothing_of(state.volumes.freeable, only(id));
   } else if (verified.lost_pages.empty()) {
-    allow_freeing(state.volumes.freeable, id, verified.lost_packs);
+    allow_freeing(state.volumes.freeable, only(id), verified.lost_packs);
+    // No dump has the first number, so that is left over only if the run was archived whole, with its dumps.
+    if (const Range<VolumeId> dumps = dump_volumes_of(run_of(id));
+        state.volumes.archived.contains(dumps.begin) && !state.volumes.freeable.has_all_of(dumps.begin)) {
+      allow_freeing(state.volumes.freeable, dumps, verified.lost_packs);
+    }
   }
   return {};
 }
@@ -262,7 +302,8 @@ Result<> check_can_archive_whole(const LogState& state, RunNumber run, bool arch
 void note_released(LogState& state, RunNumber run, bool is_archived) {
   VolumeLog& volumes = state.volumes;
   if (is_archived) {
-    std::erase_if(volumes.waiting, [run](const LoggedVolume& volume) { return run_of(volume.id) == run; });
+    unlist(volumes, volumes_of(run));
+    state.dumps.uncut_runs.remove({run, run + 1});
     volumes.archived.add(volumes_of(run));
   }
   for (const Range<VolumeId> range : (volumes.archived & RangeSet<VolumeId>{{volumes_of(run)}}).ranges) {

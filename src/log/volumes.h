@@ -13,20 +13,21 @@ inline constexpr size_t max_lost_ranges = 64;
 /// The set may gain other packs too, first those between the nearest two of one writer.
 void add_lost(RangeSet<BlobId>& lost, const BlobId& pack);
 
+/// Whether the run is archived volume by volume.
+bool is_cut(const LogState& state, RunNumber run);
 /// Null unless it is waiting.
 const LoggedVolume* find_volume(const LogState& state, VolumeId id);
 /// Nothing once the trigger's volume is archived, and its packs may be gone.
 std::optional<VolumeId> unarchived_volume_of(const LogState& state, TriggerId trigger);
 /// Whether the trigger's volume can gain no record.
 bool is_in_closed_volume(const LogState& state, TriggerId trigger);
-/// The numbers of the run's triggers whose volumes are not archived. It may include unused numbers.
-RangeSet<uint64_t> unarchived_triggers(const LogState& state, RunNumber run);
 /// The runs of which the set has every volume.
 RangeSet<RunNumber> whole_runs_in(const RangeSet<VolumeId>& volumes);
 bool is_wholly_archived(const LogState& state, RunNumber run);
 /// The stopped runs that were never cut, and are not archived.
 RangeSet<RunNumber> uncut_runs(const LogState& state);
-/// The lowest page that a waiting volume has.
+/// The lowest page that a waiting volume has. One that accepts a dump counts until that is written, since a
+/// new leader doubts all times of a freed page's windows.
 std::optional<PageNumber> first_unarchived_page(const LogState& state);
 
 /// Null if no volume takes triggers.

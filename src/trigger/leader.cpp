@@ -56,7 +56,8 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                   [this](const Candidate& candidate) {
                     return waiting_room_.has_room_for(candidate.window.end, candidate.modules,
                                                       {now_, detector_now_});
-                  }}),
+                  },
+              .check_dump = std::bind_front(&DumpStage::check, &dumps_)}),
       inheritance_(
           unsaved_, mandate.ledger.settings.detector, runs_.detector_has_changed(), budget_,
           {.track = std::bind_front(&Leader::track, this),
@@ -146,7 +147,9 @@ void Leader::on_command(Peer peer, const Command& command) {
 void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
   Trigger* trigger = unsaved_.find(known.trigger);
   if (trigger == nullptr) {
-    inherited_records_.tell_saved(waiter, known.trigger, known.incomplete == 0);
+    if (!dumps_.answer_retry(waiter, known.trigger)) {
+      inherited_records_.tell_saved(waiter, known.trigger, known.incomplete == 0);
+    }
     return;
   }
   auto& waiters = trigger->waiters;
@@ -160,6 +163,10 @@ void Leader::answer_retry(Waiter waiter, const KeyIndex::Entry& known) {
 }
 
 void Leader::accept(Waiter waiter, Candidate& candidate) {
+  if (candidate.is_dump) {
+    dumps_.accept(waiter, candidate);
+    return;
+  }
   log_.change_state().last_record_bytes = admission_.bytes_of(candidate);
   const TriggerId id = trigger_id(log_.state().run, log_.state().counts.accepted + 1);
   keys_.add(candidate.id, id, candidate.fingerprint);
@@ -301,6 +308,9 @@ Instant Leader::step() {
   runs_.step(oldest_not_called_saved());
   if (can_judge()) {
     due = std::min(due, volumes_.step(oldest_not_called_saved()));
+  }
+  if (run_clock_.is_set()) {
+    due = std::min(due, dumps_.step(now_));
   }
   departures_.step();
   due = std::min(due, drains_.step());
@@ -462,6 +472,7 @@ TriggerStatus Leader::status() const {
   status.refusals = judge_.refusals();
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
+  dumps_.describe(status);
   status.backlog_bytes = shards_.backlog_bytes();
   const std::vector<Needs::Extent> extents = needs_.extents();
   for (ModuleId id; id.value < config.detector.modules; ++id) {

@@ -10,6 +10,7 @@
 #include "trigger/commit/log_writer.h"
 #include "trigger/configuration_log.h"
 #include "trigger/drain_watch.h"
+#include "trigger/dumps/dump_stage.h"
 #include "trigger/inheritance.h"
 #include "trigger/intake/inbox.h"
 #include "trigger/intake/judge.h"
@@ -57,6 +58,7 @@ class Leader {
   const Shards& shards() const { return shards_; }
   Inbox& inbox() { return inbox_; }
   DrainWatch& drains() { return drains_; }
+  DumpStage& dumps() { return dumps_; }
   ArchiveDesk& archivers() { return volumes_.desk(); }
   Instant step();
 
@@ -119,6 +121,9 @@ class Leader {
   Inheritance inheritance_;
   RecordStage records_;
   InheritedRecords inherited_records_;
+  DumpStage dumps_{context_,
+                   {log_, keys_, sessions_, runs_, readouts_, admission_.disks(),
+                    std::bind_front(&RecordStage::note_recorded, &records_)}};
   WrongClockLog wrong_clock_log_{log_};
 
   bool serving_ = false;

@@ -28,7 +28,10 @@ LogPrefix::LogPrefix(const TriggerContext& context, LogWriter& log, const Ledger
 void LogPrefix::note_archived(const ArchivedLog& archived) {
   log_.change_state().archived_pages.add(archived.pages);
   std::vector<ArchivedRun>& runs = archived_.runs;
-  if (!archived.ended || std::ranges::count(runs, *archived.ended) > 0) {
+  const auto is_as_new = [&](const ArchivedRun& kept) {
+    return kept == *archived.ended || (kept.run == archived.ended->run && kept.as_of > archived.ended->as_of);
+  };
+  if (!archived.ended || std::ranges::any_of(runs, is_as_new)) {
     return;
   }
   const ArchivedRun& ended = *archived.ended;

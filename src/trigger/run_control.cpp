@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "log/archive_places.h"
+#include "log/dumps.h"
 #include "log/hole.h"
 #include "log/reserve.h"
 #include "log/run_comment.h"
@@ -118,10 +119,7 @@ void RunControl::restate() {
 }
 
 bool RunControl::detector_has_changed() const {
-  const auto data_of = [](const RunSettings& run) {
-    return std::tie(run.detector, run.simulation_seed, run.tracks_hz, run.simulated, run.waveform);
-  };
-  return data_of(*open_settings_) != data_of(*next_settings_);
+  return !have_the_same_samples(*open_settings_, *next_settings_);
 }
 
 void RunControl::on_command(Peer peer, const Command& command) {
@@ -232,7 +230,7 @@ void RunControl::step(std::optional<TriggerId> oldest_unsaved) {
     // Only after the commit, so that every client has been sent its last `saved` before this answer. A run
     // that was rolled over may outlast its successors.
     const LogState& committed = log_.committed_state();
-    const bool done = has_stopped(committed, stop.run) &&
+    const bool done = has_stopped(committed, stop.run) && !has_unwritten_dump(committed, stop.run) &&
                       !committed.draining.overlaps(Range<RunNumber>{{}, stop.run}) &&
                       (!oldest_unsaved || run_of(*oldest_unsaved) > stop.run);
     if (done) {
@@ -430,6 +428,9 @@ Result<> RunControl::carry_out(ReleaseRun release, bool /*repeated*/) {
   }
   if (!has_stopped(log_.state(), release.run)) {
     return failure("run {} is still open", release.run);
+  }
+  if (has_open_dump(log_.state(), release.run) || has_open_dump(log_.committed_state(), release.run)) {
+    return failure("run {} has a dump that is not saved yet; see `pluck status`", release.run);
   }
   if (!release.archive.empty()) {
     PLUCK_TRY(check_can_archive_whole(log_.state(), release.run, context_.config.archive.is_on()));

@@ -29,6 +29,9 @@ class RunControl {
     return is_open() ? open_settings_ : next_settings_;
   }
 
+  /// Of the latest run's start. A run that takes triggers has one.
+  const std::optional<RunEvent>& restatement() const { return restatement_; }
+
   /// Whether the links' data is no longer what the latest run was started with.
   bool detector_has_changed() const;
 

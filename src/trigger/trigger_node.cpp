@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/wording.h"
+#include "format/dump_relay.h"
 #include "trigger/handover/candidacy.h"
 #include "trigger/handover/succession.h"
 #include "trigger/intake/reception.h"
@@ -54,13 +55,15 @@ class TriggerNode : public Machine {
       builders_.on_open(*builder);
     } else if (index_of(peer, readouts_)) {
       seats_.on_open(peer);
+    } else if (const auto writer = WriterLines::writer_of(peer, context_.config); writer && leader_) {
+      leader_->dumps().on_open(*writer);
     } else if (peer < first_accepted_peer && context_.config.node(dialled_node(peer)).role == Role::trigger) {
       on_relay_line(peer);
     }
   }
 
   void on_close(Peer peer) override {
-    if (NoteWatch::owns(peer)) {
+    if (NoteWatch::owns(peer) || WriterLines::writer_of(peer, context_.config)) {
       return;
     }
     if (colleagues_.owns(peer)) {
@@ -101,7 +104,7 @@ class TriggerNode : public Machine {
       return dispatch<Report>(message, take) || blobs_->on_message(peer, message);
     }
     if (const auto builder = index_of(peer, builders_.nodes())) {
-      return dispatch<BuilderState, StoredPartList>(
+      return dispatch<BuilderState, StoredPartList, DumpReportsVia>(
                  message, [&](auto body) { from_builder(*builder, std::move(body)); }) ||
              seats_.on_message(peer, message);
     }
@@ -110,6 +113,10 @@ class TriggerNode : public Machine {
     }
     if (colleagues_.owns(peer)) {
       return colleagues_.on_message(peer, message);
+    }
+    if (const auto writer = WriterLines::writer_of(peer, context_.config)) {
+      return dispatch<DumpReports>(message,
+                                   [&](DumpReports reports) { from_writer(*writer, std::move(reports)); });
     }
     if (const auto archiver = index_of(peer, archivers_)) {
       return dispatch<ArchiverState>(message, [&](ArchiverState state) {
@@ -220,6 +227,16 @@ class TriggerNode : public Machine {
   void from_builder(uint32_t builder, StoredPartList list) {
     if (is_serving()) {
       leader_->on_stored_parts(builder, std::move(list));
+    }
+  }
+
+  void from_builder(uint32_t /*builder*/, DumpReportsVia via) {
+    from_writer(via.readout, std::move(via.reports));
+  }
+
+  void from_writer(uint32_t readout, DumpReports reports) {
+    if (is_serving()) {
+      leader_->dumps().on_reports(readout, std::move(reports));
     }
   }
 

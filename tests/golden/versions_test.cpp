@@ -12,7 +12,7 @@
 #include "format/archive_messages.h"
 #include "format/builder_messages.h"
 #include "format/configuration.h"
-#include "format/dump_messages.h"
+#include "format/dump_relay.h"
 #include "format/etcd_messages.h"
 #include "format/handover_messages.h"
 #include "format/link_report.h"
@@ -124,7 +124,8 @@ std::set<std::string> schemas(FormatVersion version) {
       Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,
       CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack, Salvage,
       AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour, AskStages, StageTimes,
-      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports>(version);
+      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia,
+      DumpReportsVia>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

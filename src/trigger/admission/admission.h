@@ -56,6 +56,7 @@ class Admission {
   bool has_own_room(uint32_t share) const;
 
   /// As in DiskRoom.
+  DiskRoom& disks() { return disks_; }
   void inherit(uint64_t last_taken_bytes) { disks_.inherit(last_taken_bytes); }
   /// A trigger counts from add() until its record is committed.
   void add(const Trigger& trigger);

@@ -122,9 +122,15 @@ bool DiskRoom::refuses_all_that_come() const {
 /// While storage is silent its disks are no fuller than before, and the stall is what makes triggers busy.
 void DiskRoom::note_room() {
   if (context_.blobs.can_store(BlobKind::page)) {
-    free_bytes_ = context_.blobs.free_bytes();
+    all_free_bytes_ = context_.blobs.free_bytes();
     allocated_bytes_ = context_.blobs.allocated_bytes();
   }
+  set_aside(for_dumps_);
+}
+
+void DiskRoom::set_aside(uint64_t bytes) {
+  for_dumps_ = bytes;
+  free_bytes_ = all_free_bytes_ - std::min(all_free_bytes_, bytes);
 }
 
 void DiskRoom::review_claim() {

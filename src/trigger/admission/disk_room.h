@@ -33,6 +33,11 @@ class DiskRoom {
   /// Call it every few milliseconds.
   void review(bool run_is_open);
 
+  /// From now on triggers leave this much to the open dumps.
+  void set_aside(uint64_t bytes);
+  /// What the unsaved triggers leave to dumps, open or new.
+  uint64_t unpromised_bytes() const { return all_free_bytes_ - std::min(all_free_bytes_, copies * need()); }
+
   /// Whether a record of this size fits. If not, that counts as dead time until it would.
   bool admit(uint64_t bytes);
   /// Whether a record of this size fits, but has to wait until its room is allocated. It then asks for that.
@@ -78,7 +83,9 @@ class DiskRoom {
   RoomClaim claim_;
   Overhead overhead_;
   std::map<Cohort, int64_t> samples_;  ///< Of the unsaved triggers, over all modules and without sharing.
-  uint64_t free_bytes_ = 0;
+  uint64_t all_free_bytes_ = 0;
+  uint64_t for_dumps_ = 0;
+  uint64_t free_bytes_ = 0;  ///< The rest.
   uint64_t allocated_bytes_ = 0;
   uint64_t need_bound_ =
       0;  ///< At least what need() last was, and what the triggers since then may have added.

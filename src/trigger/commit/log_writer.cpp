@@ -217,6 +217,14 @@ PageNumber LogWriter::append(TriggerId trigger, RecordPacks packs, std::vector<G
   return draft_page_;
 }
 
+PageNumber LogWriter::append(DumpSaved dump, std::vector<Gap> missing) {
+  const TriggerId trigger = dump.accepted.trigger;
+  PageDraft& draft = draft_with_room(encode(dump).size() + gap_bytes * missing.size());
+  draft.add_event({run_of(trigger), hooks_.detector_now(), std::move(dump)});
+  add_saved(trigger, {}, std::move(missing));
+  return draft_page_;
+}
+
 void LogWriter::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing) {
   PLUCK_CHECK(missing.size() <= max_entry_gaps);
   if (run_of(trigger) == state_.run) {
@@ -511,12 +519,12 @@ void LogWriter::on_swap(const Office& desired, const Register::Reply& reply) {
 /// None unless the page has waited long by now. Only pages with triggers count, so the page that tells of one
 /// leads to no further page.
 RangeSet<RunNumber> LogWriter::runs_slowed_by(const Sealed& page) const {
-  const RangeSet<TriggerId>& saved = page.contents.saved;
+  const std::vector<TriggerId>& saved = page.commit.saved;
   if (context_.world.now() - page.written_at < notable_wait || (page.arrivals.empty() && saved.empty())) {
     return {};
   }
   const TriggerId last = page.commit.last_accepted;
-  const TriggerId first = std::min(saved.empty() ? last : saved.ranges.front().begin,
+  const TriggerId first = std::min(saved.empty() ? last : std::ranges::min(saved),
                                    page.arrivals.empty() ? last : page.arrivals.front().first);
   return {{{run_of(first), run_of(last) + 1}}};
 }

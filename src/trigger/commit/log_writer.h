@@ -95,6 +95,8 @@ class LogWriter {
   PageNumber append(TriggerId trigger, const Candidate& candidate);
   PageNumber append(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing);
   PageNumber append(RunEvent event);
+  /// Commit::saved leaves it out. The gaps must be merged.
+  PageNumber append(DumpSaved dump, std::vector<Gap> missing);
   /// For a record with very many gaps. Each moves max_entry_gaps of the gaps into a GapPart of this number.
   void append_gap_part(TriggerId trigger, uint32_t number, std::vector<Gap>& gaps);
   void append_with_last_part(TriggerId trigger, uint32_t number, RecordPacks packs, std::vector<Gap> missing);

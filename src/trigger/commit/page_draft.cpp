@@ -96,6 +96,11 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
     accepted_.put(saved_triggers_.front());
     accepted_.put_encoded(saved_.view().subspan(encode(saved_triggers_.front()).size()));
   }
+  for (const RunEvent& event : body_.events) {
+    if (const auto* dump = std::get_if<DumpSaved>(&event.what)) {
+      std::erase(saved_triggers_, dump->accepted.trigger);
+    }
+  }
   Finished finished{summarise(number, body_, std::move(contents_)), events.bytes(), accepted_.bytes(),
                     std::move(saved_triggers_), std::move(interim_)};
   const size_t saved_bytes = saved_.size();

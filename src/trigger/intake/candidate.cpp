@@ -21,6 +21,7 @@ void examine(const Decision& decision, const RunSettings& settings, const Config
   }
   candidate.id = DecisionId::of(decision);
   candidate.fingerprint = fingerprint_of(decision);
+  candidate.is_dump = decision.dump;
   candidate.window = decision.window();
   candidate.samples = config.detector.samples_in(candidate.window);
   candidate.share = share_of(decision.type, config);

@@ -22,7 +22,8 @@ struct Candidate {
   uint64_t tag = 0;
   Validity validity = Validity::valid;
   bool is_modest = false;  ///< Whether its session is. The Judge sets it.
-  uint32_t share = 0;      ///< As in Trigger.
+  bool is_dump = false;
+  uint32_t share = 0;  ///< As in Trigger.
   DecisionId id;
   uint64_t fingerprint = 0;
   TimeRange window;

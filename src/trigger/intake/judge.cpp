@@ -181,7 +181,8 @@ bool Judge::judge(Waiter waiter, Candidate& candidate, Turn turn) {
     return on_no_room(waiter, candidate, *refusal, turn);
   } else if (refusal) {
     refuse(waiter, *refusal);
-  } else if (turn != Turn::searched && admission_.awaits_room(admission_.bytes_of(candidate))) {
+  } else if (turn != Turn::searched && !candidate.is_dump &&
+             admission_.awaits_room(admission_.bytes_of(candidate))) {
     return turn != Turn::first &&
            on_no_room(waiter, candidate, {RefusalReason::busy, "backlog is full"}, turn);
   } else {
@@ -212,11 +213,12 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   }
   // A window needs one clock, of those that it could be meant for, by which it is neither too early nor too
   // late. If it falls between two of them, detector time says which it is.
-  const DetectorTime earliest = candidate.window.end - max_lead - lead_tolerance;
+  const Duration lead = candidate.is_dump ? max_dump_lead : max_lead;
+  const DetectorTime earliest = candidate.window.end - lead - lead_tolerance;
   const DetectorTime clock = modules_.slowest_at(earliest, candidate.modules, now_);
   if (clock < earliest || (now_ < earliest && candidate.window.end <= clock - config_.buffer)) {
     return Refusal{RefusalReason::invalid,
-                   fmt::format("t, after: the window ends more than {:g} s from now", seconds(max_lead))};
+                   fmt::format("t, after: the window ends more than {:g} s from now", seconds(lead))};
   }
   if (conflicts) {
     return Refusal{RefusalReason::conflict,
@@ -224,6 +226,9 @@ std::optional<Refusal> Judge::reason_to_refuse(const Candidate& candidate, bool 
   }
   if (std::optional<Refusal> refusal = refusal_by_phase()) {
     return refusal;
+  }
+  if (candidate.is_dump) {
+    return hooks_.check_dump(candidate, clock);
   }
   std::optional<Refusal> refusal = admission_.check(candidate, clock);
   const bool lacks_time = is_late_ || (!candidate.is_modest && !hooks_.can_plan(candidate));

@@ -27,6 +27,8 @@ class Judge {
     std::function<void(Waiter, const KeyIndex::Entry&)> on_retry;
     /// Whether the leader will have time to plan it when its window ends.
     std::function<bool(const Candidate&)> can_plan;
+    /// In place of Admission::check().
+    std::function<std::optional<Refusal>(const Candidate&, DetectorTime)> check_dump;
   };
 
   Judge(const TriggerContext& context, KeyIndex& keys, LogWriter& log, Sessions& sessions, Throttle& throttle,

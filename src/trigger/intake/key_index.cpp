@@ -52,7 +52,8 @@ struct SelectorHash {
 uint64_t fingerprint_of(const Decision& decision) {
   const auto kind = static_cast<int64_t>(decision.selector.index());
   const uint64_t type = hash_of(decision.type.data(), decision.type.size(), 0);
-  const uint64_t window = hash_of({decision.before.count(), decision.after.count(), kind}, type);
+  const uint64_t window =
+      hash_of({decision.before.count(), decision.after.count(), decision.dump ? ~kind : kind}, type);
   return std::visit(SelectorHash{window}, decision.selector);
 }
 

@@ -29,7 +29,7 @@ class Throttle {
     bool count(const Candidate& candidate) {
       ++submitted_;
       ++judged_[candidate.share];
-      asked_ += weight_of(candidate.samples, candidate.modules);
+      asked_ += candidate.is_dump ? 0 : weight_of(candidate.samples, candidate.modules);
       return is_modest();
     }
 

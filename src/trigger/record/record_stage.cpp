@@ -204,8 +204,7 @@ void RecordStage::log(Draft&& draft) {
   }
   trigger.complete = draft.missing.empty();
   if (trigger.complete && !trigger.samples.empty()) {
-    recorded_.add(trigger);
-    log_.change_state().recorded = recorded_.all().times;
+    note_recorded(trigger);
   }
   if (draft.missing.size() > max_entry_gaps) {
     long_.push_back(std::move(draft));
@@ -245,6 +244,11 @@ bool RecordStage::append_page_of_gaps() {
   await_commit(std::move(draft));
   long_.pop_front();
   return !long_.empty();
+}
+
+void RecordStage::note_recorded(const Trigger& trigger) {
+  recorded_.add(trigger);
+  log_.change_state().recorded = recorded_.all().times;
 }
 
 void RecordStage::on_commit(const LogWriter::Commit& commit) {

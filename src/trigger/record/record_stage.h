@@ -49,6 +49,8 @@ class RecordStage {
 
   /// The piece is of all its shards.
   void on_piece(Trigger& trigger, RecordPiece&& piece);
+  /// Its record is complete, and is being appended.
+  void note_recorded(const Trigger& trigger);
   void on_commit(const LogWriter::Commit& commit);
 
   // The parts of a step, in their order. Each goes on while the budget lasts.

@@ -79,7 +79,7 @@ void Follower::scan(Stage stage, LogScan::Wanted wanted) {
   const auto unless_freed = [this, wanted = std::move(wanted)](const PageContents& contents) {
     const bool is_freed = contents.pages.end <= target_.header.state.first_page;
     if (is_freed && stage_ == Stage::finding_start && wanted(contents)) {
-      freed_windows_.add(contents.windows);
+      skipped_times_.add(contents.windows);
     }
     return !is_freed && wanted(contents);
   };
@@ -92,7 +92,9 @@ Result<> Follower::take(const Page& page) {
     case Stage::reading_head:
       return on_head(page);
     case Stage::finding_start:
-      on_start(std::min(first_page_, page.header.number));
+      if (!passes_over(page)) {
+        on_start(std::min(first_page_, page.header.number));
+      }
       return {};
     case Stage::applying:
       return apply(page);
@@ -117,12 +119,30 @@ Result<> Follower::on_head(const Page& page) {
     return {};
   }
   first_page_ = page.header.number;
-  freed_windows_ = {};
+  skipped_times_ = {};
   const PageNumber needed = std::min(page.header.state.unsaved_from, page.header.number);
   scan(Stage::finding_start, [horizon = horizon(), needed](const PageContents& contents) {
     return contents.pages.end > needed || contents.windows.overlaps(TimeRange{horizon, DetectorTime::max()});
   });
   return {};
+}
+
+/// A dump's window may reach the horizon from a page that is minutes old. Doubting its time is enough.
+bool Follower::passes_over(const Page& page) {
+  const PageHeader& head = target_.header;
+  if (page.header.state.dumps.open.empty() ||
+      page.header.number >= std::min(head.state.unsaved_from, head.number)) {
+    return false;
+  }
+  bool is_needed = false;
+  const auto look_at = [&](const Accepted& accepted) {
+    if (const Decision& decision = accepted.decision; decision.dump) {
+      skipped_times_.add({decision.t, decision.t + 1ns});
+    } else {
+      is_needed = is_needed || decision.t >= horizon();
+    }
+  };
+  return page.for_each_entry(look_at, [](const Saved& /*saved*/) {}) && !is_needed;
 }
 
 void Follower::read_on() {
@@ -147,7 +167,7 @@ void Follower::start_afresh_from(PageNumber first) {
   ledger_ = {};
   ledger_.has_holes = has_holes;
   ledger_.keys.doubt({{{DetectorTime::min(), horizon()}}});
-  ledger_.keys.doubt(freed_windows_);
+  ledger_.keys.doubt(skipped_times_);
   first_page_ = first;
   const LogState& state = target_.header.state;
   RangeSet<PageNumber> earlier = target_.header.ungated;
@@ -172,6 +192,12 @@ Result<> Follower::apply(const Page& page) {
     return failure("log page {} does not follow the page that was read before it", page.header.number);
   }
   for (Accepted& accepted : body->accepted) {
+    // The log's state has it while it is open, and afterwards its trace leads to a search.
+    if (accepted.decision.dump) {
+      ledger_.keys.add(DecisionId::of(accepted.decision), accepted.trigger, 0);
+      ledger_.keys.give_up(DecisionId::of(accepted.decision));
+      continue;
+    }
     Trigger& trigger = ledger_.unsaved.add(accepted.trigger);
     trigger.decision = DecisionId::of(accepted.decision);
     trigger.page = page.header.number;

@@ -68,6 +68,7 @@ class Follower {
   void scan(Stage stage, LogScan::Wanted wanted);
   Result<> take(const Page& page);
   Result<> on_head(const Page& page);
+  bool passes_over(const Page& page);
   void read_on();
   void on_start(PageNumber first);
   void start_afresh_from(PageNumber first);
@@ -88,7 +89,8 @@ class Follower {
   Stage stage_ = Stage::reading_head;
   /// In a fresh ledger, earlier pages are read only for the run's settings.
   PageNumber first_page_;
-  RangeSet<DetectorTime> freed_windows_;  ///< Of the freed pages that a fresh ledger would have read.
+  RangeSet<DetectorTime>
+      skipped_times_;  ///< Of the pages that a fresh ledger passes over, or that are freed.
   bool follows_hole_ = false;
   SharedLinks last_awaited_;
   std::unique_ptr<LogScan> scan_;

@@ -103,9 +103,11 @@ void ArchiveDesk::list_tasks(std::optional<TriggerId> oldest_unsaved) {
       }
     }
   };
-  for (const LoggedVolume& volume : committed.volumes.waiting) {
-    if (volume.end) {
-      list(Kind::volume, volume);
+  for (const auto* volumes : {&committed.volumes.waiting, &committed.volumes.dumps}) {
+    for (const LoggedVolume& volume : *volumes) {
+      if (volume.end) {
+        list(Kind::volume, volume);
+      }
     }
   }
   RangeSet<RunNumber> runs = uncut_runs(committed);
@@ -182,7 +184,7 @@ void ArchiveDesk::assign(Task& task, std::optional<uint32_t> archiver) {
   }
 }
 
-/// Volumes go first, and the other kinds leave each archiver room for one, since an old run may take hours.
+/// Volumes go first. Dumps and the other kinds leave each archiver room for one, since they may take hours.
 void ArchiveDesk::deal() {
   const auto is_heard = [](const Archiver& archiver) { return archiver.heard_at.has_value(); };
   if (world_.now() < began_at_.value() + roll_call && !std::ranges::all_of(archivers_, is_heard)) {
@@ -199,7 +201,8 @@ void ArchiveDesk::deal() {
         continue;
       }
       std::optional<uint32_t> best;
-      size_t fewest = kind == Kind::volume ? max_jobs_of_an_archiver : max_jobs_of_an_archiver - 1;
+      const bool is_quick = kind == Kind::volume && !is_dump_volume(number_of(id));
+      size_t fewest = is_quick ? max_jobs_of_an_archiver : max_jobs_of_an_archiver - 1;
       for (uint32_t turn = 0; turn < archivers_.size() && fewest > 0; ++turn) {
         const uint32_t archiver = (next_turn_ + turn) % archivers_.size();
         if (archivers_[archiver].jobs < fewest && is_fit(archiver)) {
@@ -208,7 +211,7 @@ void ArchiveDesk::deal() {
         }
       }
       if (!best) {
-        return;
+        continue;
       }
       next_turn_ = *best + 1;
       task.job.attempt = log_.epoch().value * attempts_of_an_epoch + ++attempts_;

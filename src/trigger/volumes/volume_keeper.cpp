@@ -1,5 +1,6 @@
 #include "trigger/volumes/volume_keeper.h"
 
+#include "log/dumps.h"
 #include "log/hole.h"
 #include "log/volumes.h"
 #include "trigger/volumes/cut_rule.h"
@@ -61,7 +62,8 @@ void VolumeKeeper::cut_if_due() {
   const LogState& state = log_.state();
   const LoggedVolume* open = open_volume(state);
   if (open == nullptr) {
-    if (is_open(state.phase) && state.volumes.waiting.size() < max_logged_volumes) {
+    if (is_open(state.phase) && state.volumes.waiting.size() < max_logged_volumes &&
+        !state.dumps.uncut_runs.contains(state.run)) {
       open_first_volume(log_.change_state(), clock_.now());
       page_bytes_at_cut_ = log_.sealed_bytes();
     }
@@ -93,11 +95,20 @@ void VolumeKeeper::close_saved(std::optional<TriggerId> oldest_unsaved) {
         (oldest_unsaved && *oldest_unsaved < trigger_id(run, volume.triggers.end))) {
       continue;
     }
-    if (const LoggedVolume* latest = find_volume(log_.state(), volume.id);
-        latest != nullptr && !latest->end) {
-      std::ranges::find(log_.change_state().volumes.waiting, volume.id, &LoggedVolume::id)->end = {
-          log_.head().value(), committed.lineage.position(log_.committed_place())};
+    close(volume.id);
+  }
+  for (const LoggedVolume& volume : committed.volumes.dumps) {
+    if (!volume.end && !has_open_dump(committed, volume.id)) {
+      close(volume.id);
     }
+  }
+}
+
+void VolumeKeeper::close(VolumeId id) {
+  if (const LoggedVolume* latest = find_volume(log_.state(), id); latest != nullptr && !latest->end) {
+    VolumeLog& volumes = log_.change_state().volumes;
+    std::ranges::find(is_dump_volume(number_of(id)) ? volumes.dumps : volumes.waiting, id, &LoggedVolume::id)
+        ->end = {log_.head().value(), log_.committed_state().lineage.position(log_.committed_place())};
   }
 }
 

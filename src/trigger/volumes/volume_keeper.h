@@ -39,6 +39,7 @@ class VolumeKeeper {
   void cut_if_due();
   uint64_t room_for(const LoggedVolume& open) const;
   void close_saved(std::optional<TriggerId> oldest_unsaved);
+  void close(VolumeId id);
   void free_if_safe();
 
   TriggerContext context_;

@@ -1,0 +1,132 @@
+#include "trigger/dumps/dump_admission.h"
+
+namespace pluck {
+namespace {
+
+/// Beyond the buffer. Nearly all of such a window would be a gap.
+constexpr Duration longest_window = 1h;
+constexpr Duration look_interval = 500ms;
+
+double link_rate(const Geometry& detector) {
+  return static_cast<double>(detector.sample_bytes()) / seconds(detector.sample_period);
+}
+
+}  // namespace
+
+/// While storage is silent its disks are no fuller than before.
+void DumpAdmission::look_at_disks() {
+  if (rooms_.empty() || context_.blobs.can_store(BlobKind::page)) {
+    rooms_ = context_.blobs.rooms();
+  }
+  if (places_.empty() || placed_without_ != log_.committed_state().retired) {
+    placed_without_ = log_.committed_state().retired;
+    places_ = dump_places(context_.config, placed_without_);
+  }
+  next_look_ = context_.world.now() + look_interval;
+}
+
+void DumpAdmission::review() {
+  if (context_.world.now() >= next_look_) {
+    look_at_disks();
+  }
+  disks_.set_aside(
+      book_.volumes().empty() ? 0 : DumpCapacity{.config = context_.config, .owed = owed()}.owed_bytes());
+}
+
+/// A node that is given up will most likely write no more.
+std::vector<WriterLoad> DumpAdmission::owed() const {
+  std::vector<WriterLoad> loads(log_.state().readout.nodes);
+  for (const auto& [id, volume] : book_.volumes()) {
+    for (const ShareBook::Share& share : volume.shares) {
+      const uint64_t bytes = share.is_given_up ? share.report.written_bytes : share.plan.bytes;
+      WriterLoad& load = loads[share.plan.order.share.readout % loads.size()];
+      load.unwritten += bytes - share.report.written_bytes;
+      load.uncopied += bytes - share.report.copied_bytes;
+    }
+  }
+  return loads;
+}
+
+DumpCapacity DumpAdmission::capacity() const {
+  DumpCapacity capacity{.config = context_.config,
+                        .places = places_,
+                        .owed = owed(),
+                        .rooms = rooms_,
+                        .assured_bytes = disks_.unpromised_bytes()};
+  for (uint32_t writer = 0; writer < capacity.owed.size(); ++writer) {
+    capacity.speeds.push_back(book_.lines().speed(writer));
+  }
+  return capacity;
+}
+
+/// What has left the rings takes no room.
+DumpDemand DumpAdmission::demand_of(OpenDump dump, DetectorTime now, bool may_share) const {
+  const std::optional<uint32_t> shared = may_share ? volume_to_join(log_.state(), dump) : std::nullopt;
+  Decision& decision = dump.accepted.decision;
+  const TimeRange window =
+      decision.window() & TimeRange{now - context_.config.ring_length(), DetectorTime::max()};
+  std::tie(decision.t, decision.before, decision.after) = std::tuple(window.begin, 0ns, window.size());
+  dump.volume = shared.value_or(0);
+  const VolumeId volume = volume_of(dump);
+
+  DumpDemand demand{std::vector<WriterLoad>(dump.readout.nodes), {window.begin - now, window.end - now}};
+  std::vector<OpenDump> dumps = log_.state().dumps.open;
+  std::vector<uint64_t> had(demand.loads.size());
+  for (const PlannedShare& share : plan_shares(dumps, volume)) {
+    had[share.order.share.readout] = share.bytes;
+  }
+  dumps.push_back(std::move(dump));
+  for (const PlannedShare& share : plan_shares(dumps, volume)) {
+    if (const uint32_t readout = share.order.share.readout; !readouts_.is_given_up(readout)) {
+      WriterLoad& load = demand.loads[readout];
+      load.uncopied = load.unwritten = share.bytes - had[readout];
+      for (const Piece& piece : share.order.wanted) {
+        load.rate += piece.links.size() * link_rate(context_.config.detector);
+      }
+    }
+  }
+  return demand;
+}
+
+std::optional<Refusal> DumpAdmission::check(OpenDump dump, DetectorTime now) {
+  const Config& config = context_.config;
+  const LogState& state = log_.state();
+  const TimeRange window = dump.accepted.decision.window();
+  if (window.size() > config.buffer + longest_window) {
+    return Refusal{RefusalReason::too_large, fmt::format("a dump's window has at most {:g} s",
+                                                         seconds(config.buffer + longest_window))};
+  }
+  if (window.end <= now - config.buffer) {
+    return Refusal{RefusalReason::too_late, "the whole window is older than the buffer"};
+  }
+  look_at_disks();
+  const DumpCapacity present = capacity();
+  std::optional<std::string> lack = present.lack_for(demand_of(dump, now, true));
+  if (auto for_good =
+          lack ? present.at_best().lack_for(demand_of(std::move(dump), now, false)) : std::nullopt) {
+    return Refusal{RefusalReason::too_large, std::move(*for_good)};
+  }
+  if (state.dumps.open.size() >= max_open_dumps) {
+    lack = fmt::format("{} dumps are open already", max_open_dumps);
+  } else if (state.volumes.dumps.size() >= max_waiting_dump_volumes) {
+    lack = fmt::format("{} dumps await the archive", state.volumes.dumps.size());
+  }
+  return lack ? std::optional(Refusal{RefusalReason::busy, std::move(*lack)}) : std::nullopt;
+}
+
+std::optional<DumpRoom> DumpAdmission::room() const {
+  if (std::ranges::none_of(rooms_, &PackRoom::answers)) {
+    return std::nullopt;
+  }
+  const Config& config = context_.config;
+  const LogState& state = log_.state();
+  std::vector<double> rates(state.readout.nodes);
+  for (LinkId link; link.value < config.detector.links(); ++link) {
+    const uint32_t readout = deal(link, config.detector, config.layout, rates.size());
+    rates[readout] +=
+        state.excluded.contains(link) || readouts_.is_given_up(readout) ? 0 : link_rate(config.detector);
+  }
+  return capacity().room(rates);
+}
+
+}  // namespace pluck

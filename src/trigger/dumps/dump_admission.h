@@ -1,0 +1,43 @@
+#pragma once
+
+#include "trigger/admission/disk_room.h"
+#include "trigger/dumps/dump_capacity.h"
+#include "trigger/dumps/share_book.h"
+#include "trigger/intake/sessions.h"
+
+namespace pluck {
+
+/// Takes a dump if the disks have the room for both copies and its writers the speed, whatever backlog the
+/// ordinary triggers have. From then on those leave that room free (S4).
+///
+/// A node that is given up or does not answer refuses nothing: the others' samples are worth having.
+class DumpAdmission {
+ public:
+  DumpAdmission(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts,
+                const ShareBook& book, DiskRoom& disks)
+      : context_(context), log_(log), readouts_(readouts), book_(book), disks_(disks) {}
+
+  /// `now` is by the clock that the window is meant for.
+  std::optional<Refusal> check(OpenDump dump, DetectorTime now);
+  /// Call it after each new dump, and many times a second.
+  void review();
+  std::optional<DumpRoom> room() const;
+
+ private:
+  void look_at_disks();
+  std::vector<WriterLoad> owed() const;
+  DumpCapacity capacity() const;
+  DumpDemand demand_of(OpenDump dump, DetectorTime now, bool may_share) const;
+
+  TriggerContext context_;
+  const LogWriter& log_;
+  const ReadoutWatch& readouts_;
+  const ShareBook& book_;
+  DiskRoom& disks_;
+  std::vector<PackRoom> rooms_;  ///< As when storage last answered.
+  std::vector<DumpPlace> places_;
+  std::vector<StorageId> placed_without_;  ///< The retired nodes.
+  Instant next_look_{};
+};
+
+}  // namespace pluck

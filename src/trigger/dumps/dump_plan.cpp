@@ -1,0 +1,113 @@
+#include "trigger/dumps/dump_plan.h"
+
+#include <map>
+
+namespace pluck {
+namespace {
+
+RangeSet<LinkId> links_of(const OpenDump& dump) {
+  RangeSet<LinkId> links;
+  for (const ModuleId module : dump.accepted.modules) {
+    links.add(detector_of(dump).links_of(module));
+  }
+  return links;
+}
+
+void for_each_link(const RangeSet<LinkId>& links, absl::FunctionRef<void(LinkId)> visit) {
+  for (const LinkRange range : links.ranges) {
+    for (LinkId link = range.begin; link < range.end; ++link) {
+      visit(link);
+    }
+  }
+}
+
+void add_link(std::vector<Piece>& pieces, LinkId link, const SampleSet& samples, const Geometry& detector) {
+  if (pieces.empty() || pieces.back().links.end != link || pieces.back().ranges != samples.ranges ||
+      detector.module_of(pieces.back().links.begin) != detector.module_of(link)) {
+    pieces.push_back({{link, link}, samples.ranges});
+  }
+  ++pieces.back().links.end;
+}
+
+}  // namespace
+
+std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId volume) {
+  std::vector<SampleSet> wanted;
+  const OpenDump* any = nullptr;
+  for (const OpenDump& dump : dumps) {
+    if (volume_of(dump) == volume) {
+      any = &dump;
+      wanted.resize(detector_of(dump).links());
+      const SampleRange samples = samples_of(dump);
+      for_each_link(links_of(dump) - dump.excluded, [&](LinkId link) { wanted[link.value].add(samples); });
+    }
+  }
+  if (any == nullptr) {
+    return {};
+  }
+  const Geometry& detector = detector_of(*any);
+  std::vector<PlannedShare> shares(any->readout.nodes);
+  for (LinkId link; link.value < wanted.size(); ++link) {
+    if (const SampleSet& samples = wanted[link.value]; !samples.empty()) {
+      const uint32_t readout = deal(link, detector, any->readout.layout, any->readout.nodes);
+      PlannedShare& share = shares[readout];
+      share.order.share = {volume, any->run_id, readout};
+      add_link(share.order.wanted, link, samples, detector);
+      share.bytes += length_of(samples) * detector.sample_bytes();
+    }
+  }
+  std::erase_if(shares, [](const PlannedShare& share) { return share.order.wanted.empty(); });
+  for (PlannedShare& share : shares) {
+    share.order.most_gaps = max_entry_gaps / shares.size();
+  }
+  return shares;
+}
+
+ShareReport report_of_nothing(const PlannedShare& share) {
+  ShareContents contents;
+  for (const Piece& piece : share.order.wanted) {
+    for (const SampleRange range : piece.ranges) {
+      for_each_link({{piece.links}}, [&](LinkId link) {
+        contents.gaps.push_back({link, range, GapReason::readout_unreachable});
+      });
+    }
+  }
+  return {.written_bytes = share.bytes, .copied_bytes = share.bytes, .contents = std::move(contents)};
+}
+
+DumpEntries record_of(const OpenDump& dump, std::span<const ShareContents* const> shares) {
+  DumpEntries record{{.accepted = dump.accepted,
+                      .accepted_in = dump.accepted_in,
+                      .volume = dump.volume,
+                      .run = dump.run,
+                      .run_started_at = dump.run_started_at,
+                      .written_at = dump.written_at.value()}};
+  const SampleRange samples = samples_of(dump);
+  const RangeSet<LinkId> written = links_of(dump) - dump.excluded;
+  for_each_link(links_of(dump) & dump.excluded,
+                [&](LinkId link) { record.missing.push_back({link, samples, GapReason::excluded}); });
+  for (const ShareContents* share : shares) {
+    const size_t before = record.saved.manifests.size();
+    std::ranges::copy_if(
+        share->manifests, std::back_inserter(record.saved.manifests),
+        [&](const ManifestRef& ref) { return ref.samples.overlaps(samples) && ref.links.overlaps(written); });
+    record.saved.has_more_gaps |= share->has_more_gaps && record.saved.manifests.size() > before;
+    for (const Gap& gap : share->gaps) {
+      if (written.contains(gap.link) && gap.range.overlaps(samples)) {
+        record.missing.push_back({gap.link, gap.range & samples, gap.reason});
+      }
+    }
+  }
+  // The manifests may not have those of a whole link or host.
+  if (record.missing.size() > max_entry_gaps) {
+    std::ranges::partition(record.missing, [](const Gap& gap) {
+      return gap.reason == GapReason::excluded || gap.reason == GapReason::readout_unreachable;
+    });
+    record.missing.resize(max_entry_gaps);
+    record.saved.has_more_gaps = true;
+  }
+  merge_gaps(record.missing);
+  return record;
+}
+
+}  // namespace pluck

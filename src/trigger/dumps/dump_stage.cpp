@@ -1,0 +1,159 @@
+#include "trigger/dumps/dump_stage.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pluck {
+
+DumpStage::DumpStage(const TriggerContext& context, Parts parts)
+    : parts_(std::move(parts)),
+      log_(parts_.log),
+      book_(context, log_, parts_.readouts),
+      admission_(context, log_, parts_.readouts, book_, parts_.disks) {
+  for (const OpenDump& dump : log_.state().dumps.open) {
+    track(dump);
+  }
+  admission_.review();
+}
+
+DumpStage::Unanswered& DumpStage::track(const OpenDump& dump) {
+  const DecisionId id = DecisionId::of(dump.accepted.decision);
+  parts_.keys.add(id, dump.accepted.trigger, fingerprint_of(dump.accepted.decision));
+  return unanswered_[dump.accepted.trigger] = {id, volume_of(dump), dump.accepted_in};
+}
+
+OpenDump DumpStage::as_next(const Candidate& candidate) const {
+  const LogState& state = log_.state();
+  const RunEvent& start = parts_.runs.restatement().value();
+  return {.accepted = {trigger_id(state.run, state.counts.accepted + 1),
+                       decode<Decision>(candidate.encoded).value(), state.cursor, candidate.modules},
+          .run = std::get<RunRestated>(start.what),
+          .run_started_at = start.at,
+          .run_id = state.lineage.id_of(state.run),
+          .readout = state.readout,
+          .excluded = state.excluded,
+          .accepted_at = parts_.readouts.detector_now()};
+}
+
+std::optional<Refusal> DumpStage::check(const Candidate& candidate, DetectorTime now) {
+  if (candidate.encoded.size() > max_dump_decision_bytes) {
+    return Refusal{
+        RefusalReason::too_large,
+        fmt::format("a dump's decision has at most {} KiB, with its hits", max_dump_decision_bytes >> 10)};
+  }
+  return admission_.check(as_next(candidate), now);
+}
+
+/// The orders do not wait for the commit, since the oldest samples are about to go.
+void DumpStage::accept(Waiter waiter, const Candidate& candidate) {
+  OpenDump next = as_next(candidate);
+  const TriggerId trigger = next.accepted.trigger;
+  next.accepted_in = log_.append(trigger, candidate);
+  open_dump(log_.change_state(), std::move(next));
+  const OpenDump& dump = log_.state().dumps.open.back();
+  spdlog::info("trigger {} of run {} is a dump of {:g} s on {} modules", number_of(trigger), run_of(trigger),
+               seconds(candidate.window.size()), candidate.modules.size());
+  track(dump).waiters.push_back(waiter);
+  book_.plan(volume_of(dump));
+  admission_.review();
+  due_ = {};
+}
+
+bool DumpStage::answer_retry(Waiter waiter, TriggerId trigger) {
+  const auto found = unanswered_.find(trigger);
+  if (found == unanswered_.end()) {
+    return false;
+  }
+  std::vector<Waiter>& waiters = found->second.waiters;
+  if (waiters.size() == waiters.capacity()) {
+    std::erase_if(waiters, [this](Waiter earlier) { return !parts_.sessions.is_open(earlier.session); });
+  }
+  waiters.push_back(waiter);
+  if (found->second.is_announced) {
+    parts_.sessions.tell_accepted(waiter, trigger);
+  }
+  return true;
+}
+
+void DumpStage::on_open(uint32_t writer) {
+  book_.lines().on_open(writer);
+  due_ = {};
+}
+
+Instant DumpStage::review() {
+  due_ = book_.step();
+  note_progress();
+  // Another page would undo a clean end.
+  if (log_.state().ending == LogEnding::none && log_.can_commit()) {
+    log_a_record();
+  }
+  for (auto next = unanswered_.begin(); next != unanswered_.end();) {
+    next = answer(next->first, next->second) ? unanswered_.erase(next) : std::next(next);
+  }
+  admission_.review();
+  return due_;
+}
+
+void DumpStage::note_progress() {
+  const std::vector<OpenDump>& open = log_.state().dumps.open;
+  for (size_t place = 0; place < open.size(); ++place) {
+    const ShareBook::Volume& volume = book_.volumes().at(volume_of(open[place]));
+    if (const RangeSet<uint32_t> ordered = volume.ordered(); !(ordered - open[place].ordered).empty()) {
+      log_.change_state().dumps.open[place].ordered.add(ordered);
+      unanswered_.at(open[place].accepted.trigger).accepted_in = log_.draft_page();
+    }
+    if (!open[place].written_at && volume.is_written()) {
+      log_.change_state().dumps.open[place].written_at = parts_.readouts.detector_now();
+    }
+  }
+}
+
+/// One at a time, since it may have very many gaps. Those of a volume go in the order of their numbers.
+void DumpStage::log_a_record() {
+  for (const OpenDump& dump : log_.state().dumps.open) {
+    const auto contents = dump.written_at ? book_.volumes().at(volume_of(dump)).contents() : std::nullopt;
+    if (!contents) {
+      continue;
+    }
+    const TriggerId trigger = dump.accepted.trigger;
+    auto [saved, missing] = record_of(dump, *contents);
+    Unanswered& answers = unanswered_.at(trigger);
+    answers.is_complete = missing.empty();
+    if (answers.is_complete && !samples_of(dump).empty()) {
+      parts_.on_recorded({.window = dump.accepted.decision.window(), .modules = dump.accepted.modules});
+    }
+    answers.saved_in = log_.append(std::move(saved), std::move(missing));
+    close_dump(log_.change_state(), trigger, *answers.saved_in);
+    return;
+  }
+}
+
+bool DumpStage::answer(TriggerId trigger, Unanswered& dump) {
+  if (dump.saved_in && log_.has_reached({.page = *dump.saved_in})) {
+    spdlog::info("the dump that is trigger {} of run {} is saved", number_of(trigger), run_of(trigger));
+    for (const Waiter waiter : dump.waiters) {
+      parts_.sessions.tell_saved(waiter, trigger, dump.is_complete);
+    }
+    parts_.keys.mark_saved(dump.decision, dump.is_complete);
+    if (!has_open_dump(log_.committed_state(), dump.volume)) {
+      book_.plan(dump.volume);
+    }
+    return true;
+  }
+  if (!dump.saved_in && !dump.is_announced && log_.has_reached({.page = dump.accepted_in}) &&
+      book_.volumes().at(dump.volume).is_secured()) {
+    dump.is_announced = true;
+    for (const Waiter waiter : dump.waiters) {
+      parts_.sessions.tell_accepted(waiter, trigger);
+    }
+  }
+  return false;
+}
+
+void DumpStage::describe(TriggerStatus& status) const {
+  for (const OpenDump& dump : log_.committed_state().dumps.open) {
+    status.dumps.push_back(book_.progress_of(dump));
+  }
+  status.dump_room = admission_.room();
+}
+
+}  // namespace pluck

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "trigger/dumps/dump_admission.h"
+#include "trigger/run_control.h"
+
+namespace pluck {
+
+/// A dump's path through the leader, beside that of ordinary triggers:
+///
+///     admitted -> ordered -> `accepted` -> written -> copied -> record -> `saved`
+///
+/// Its number, its Accepted entry and its key are those of any trigger (T3). All else that a leader needs is
+/// in LogState::dumps or with the writers. So a dump holds up no volume and no page, and a new leader just
+/// gives the same orders again.
+///
+/// The record is logged only once all has two copies, in the page that takes the dump off the list (T2, B2).
+class DumpStage {
+ public:
+  struct Parts {
+    LogWriter& log;
+    KeyIndex& keys;
+    Sessions& sessions;
+    const RunControl& runs;
+    const ReadoutWatch& readouts;
+    DiskRoom& disks;
+    /// For a complete record (R2).
+    std::function<void(const Trigger&)> on_recorded;
+  };
+
+  DumpStage(const TriggerContext& context, Parts parts);
+
+  /// For a valid decision in a running run. `now` is by the clock that its window is meant for.
+  std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
+  void accept(Waiter waiter, const Candidate& candidate);
+  /// False unless it is a dump that has not been called `saved`.
+  bool answer_retry(Waiter waiter, TriggerId trigger);
+
+  void on_open(uint32_t writer);
+  void on_reports(uint32_t writer, DumpReports reports) { book_.on_reports(writer, std::move(reports)); }
+  Instant step(Instant now) { return now < due_ ? due_ : review(); }
+
+  void describe(TriggerStatus& status) const;
+
+ private:
+  struct Unanswered {
+    DecisionId decision;
+    VolumeId volume;
+    PageNumber accepted_in;  ///< Or the later page that says which hosts have its order.
+    std::optional<PageNumber> saved_in;
+    bool is_complete = false;
+    bool is_announced = false;
+    std::vector<Waiter> waiters;
+  };
+
+  OpenDump as_next(const Candidate& candidate) const;
+  Unanswered& track(const OpenDump& dump);
+  Instant review();
+  void note_progress();
+  void log_a_record();
+  /// True once it is saved.
+  bool answer(TriggerId trigger, Unanswered& dump);
+
+  Parts parts_;
+  LogWriter& log_;
+  ShareBook book_;
+  DumpAdmission admission_;
+  std::map<TriggerId, Unanswered> unanswered_;
+  Instant due_{};
+};
+
+}  // namespace pluck

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+
+#include "trigger/commit/log_writer.h"
+#include "trigger/dumps/dump_plan.h"
+#include "trigger/dumps/writer_lines.h"
+#include "trigger/peers/readout_watch.h"
+
+namespace pluck {
+
+/// The shares of the open dumps: who has the order for each, and what that node has last said of it.
+///
+/// A share is its own readout node's. If that is given up (R4) and the window is over, another node stands
+/// in, which sees to what was stored and lists the rest as gaps. The share goes back if its own node answers
+/// before the record is logged. A report counts only if it answers the order as it stands.
+///
+/// A stand-in waits for the dead host's disk (S2). So there is none if the host never took the order.
+class ShareBook {
+ public:
+  struct Share {
+    PlannedShare plan;
+    std::optional<uint32_t> holder;
+    uint64_t ordered_in = 0;  ///< A serial.
+    bool is_given_up = false;
+    bool is_abandoned = false;  ///< It is given up, and the window is over.
+    ShareReport report;
+  };
+  struct Volume {
+    std::vector<Share> shares;  ///< By ascending readout node.
+    DetectorTime end;
+    Instant ends_by;  ///< Whatever the clocks do (T5).
+    bool has_rings = true;
+
+    bool is_secured() const;
+    /// The readout nodes that say that they have their orders.
+    RangeSet<uint32_t> ordered() const;
+    bool is_written() const;
+    /// Nothing until all shares have two copies.
+    std::optional<std::vector<const ShareContents*>> contents() const;
+  };
+
+  ShareBook(const TriggerContext& context, const LogWriter& log, const ReadoutWatch& readouts);
+
+  /// Call it whenever the log's state has gained or lost dumps of this volume.
+  void plan(VolumeId id);
+  void on_reports(uint32_t writer, DumpReports reports);
+  /// Finds a holder for each share, and sends what is due.
+  Instant step();
+
+  const std::map<VolumeId, Volume>& volumes() const { return volumes_; }
+  WriterLines& lines() { return lines_; }
+  const WriterLines& lines() const { return lines_; }
+  DumpProgress progress_of(const OpenDump& dump) const;
+
+ private:
+  void choose_holder(const Volume& volume, Share& share);
+  std::optional<uint32_t> find_stand_in(const Share& share) const;
+  void assign(Share& share, std::optional<uint32_t> holder);
+  DumpOrders orders_for(uint32_t writer) const;
+
+  TriggerContext context_;
+  const LogWriter& log_;
+  const ReadoutWatch& readouts_;
+  WriterLines lines_;
+  std::map<VolumeId, Volume> volumes_;
+  std::vector<std::map<ShareName, Share*>> held_;  ///< By holder.
+};
+
+}  // namespace pluck
