@@ -75,7 +75,7 @@ void AnswerChecker::check_command(const Action& action, const Result<>& result) 
 
 void AnswerChecker::check_stop(RunNumber run) {
   for (const auto& [trigger, logged] : ledger_.triggers()) {
-    if (!logged.saved_at && run_of(trigger) <= run) {
+    if (!logged.saved_at && !logged.written_at && run_of(trigger) <= run) {
       findings_.require(allows_holes_, "never dropped", "run {} is said to have stopped, and {} is not saved",
                         run, name_of(trigger));
       dropped_.emplace(trigger, ledger_.pages().back().header.number);
@@ -114,7 +114,7 @@ bool AnswerChecker::is_justified(const Attempt& attempt) const {
   const LoggedTrigger* logged = ledger_.find(decision);
   switch (*attempt.refusal) {
     case RefusalReason::invalid:
-      return window.end > sent + max_lead - clock_error_;
+      return window.end > sent + (decision.dump ? max_dump_lead : max_lead) - clock_error_;
     case RefusalReason::conflict:
       return logged != nullptr && !are_same(logged->accepted.decision, decision);
     case RefusalReason::no_run:
@@ -122,6 +122,9 @@ bool AnswerChecker::is_justified(const Attempt& attempt) const {
     case RefusalReason::paused:
       return phase_was(RunPhase::paused);
     case RefusalReason::too_large:
+      if (decision.dump) {
+        return config_.storage_quota_bytes > 0 || allows_small_disks_;
+      }
       return window.size() >
              longest_window(config_, decision.type) - 2 * frame_samples * config_.detector.sample_period;
     case RefusalReason::too_late:

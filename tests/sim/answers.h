@@ -20,6 +20,7 @@ class AnswerChecker {
   /// Call it when nothing is under way: whatever is in the log, somebody sent and was not refused.
   void check_log_against(const std::vector<const Attempt*>& attempts);
   /// A host's clock has been this far off, which moves the line between in time, too late and too early.
+  void allow_small_disks() { allows_small_disks_ = true; }
   void allow_clock_error(Duration error) { clock_error_ = std::max(clock_error_, abs(error)); }
   /// Pages may be lost, so a decision may end in `unknown`, and a run may stop without some records. The
   /// caller must then find a cause for each of dropped() and said_damaged().
@@ -43,6 +44,7 @@ class AnswerChecker {
   Findings& findings_;
   Duration clock_error_{};
   bool allows_holes_ = false;
+  bool allows_small_disks_ = false;
   std::map<TriggerId, PageNumber> dropped_;
   std::map<TriggerId, Duration> said_damaged_;
   size_t open_commands_ = 0;

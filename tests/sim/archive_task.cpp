@@ -2,8 +2,10 @@
 
 #include <ranges>
 
+#include "log/dumps.h"
 #include "log/log_scan.h"
 #include "log/volumes.h"
+#include "sim/manifest_trail.h"
 
 namespace pluck::sim {
 namespace {
@@ -20,7 +22,15 @@ class FillTask final : public FolderTask {
   void answer(const TaskResult& result) override { answer_ = result; }
 
  private:
-  enum class Stage : uint8_t { planning, reading_pages, writing_packs, seeing, first_folder, second_folder };
+  enum class Stage : uint8_t {
+    planning,
+    reading_pages,
+    reading_manifests,
+    writing_packs,
+    seeing,
+    first_folder,
+    second_folder
+  };
 
   void ask_head() {
     head_.reset();
@@ -39,6 +49,8 @@ class FillTask final : public FolderTask {
         return plan();
       case Stage::reading_pages:
         return read_pages();
+      case Stage::reading_manifests:
+        return read_manifests();
       case Stage::writing_packs:
         return answer_ ? std::optional(take_packs()) : std::nullopt;
       case Stage::seeing:
@@ -97,7 +109,7 @@ class FillTask final : public FolderTask {
       const LogState& state = page->header.state;
       const std::optional<VolumeEnd>& end = job_.volume.end;
       if (end ? page->header.number < end->position.place.page
-              : state.run < run_ || !has_stopped(state, run_)) {
+              : state.run < run_ || !has_stopped(state, run_) || has_open_dump(state, run_)) {
         return TaskProgress{};
       }
     } else if (!scan_->finished()) {
@@ -107,6 +119,27 @@ class FillTask final : public FolderTask {
     if (job_.kind != Kind::supplement && shop().folders.both[0].volumes.contains(name())) {
       stage_ = Stage::second_folder;
       return TaskProgress{};
+    }
+    stage_ = Stage::reading_manifests;
+    return read_manifests();
+  }
+
+  std::optional<TaskNews> read_manifests() {
+    if (is_reading_) {
+      return std::nullopt;
+    }
+    if (const std::optional<BlobRef> next = trail_.next()) {
+      is_reading_ = true;
+      shop().blobs.get(*next, lifetime_.guard([this](Result<Bytes> bytes) {
+        is_reading_ = false;
+        if (bytes || bytes.error().kind == Error::Kind::lost) {
+          trail_.take(bytes ? &*bytes : nullptr);
+        }
+      }));
+      return std::nullopt;
+    }
+    for (const PackRef& pack : trail_.packs()) {
+      packs_[pack.blob.id] = pack.blob;
     }
     stage_ = Stage::writing_packs;
     WriteShare all{{name(), job_.attempt}};
@@ -137,8 +170,23 @@ class FillTask final : public FolderTask {
       return run_of(id) == run_ && manifest_.triggers.contains(number_of(id));
     };
     const PageBody body = page.body().value();
+    const bool is_of_dumps = is_dump_volume(number_of(job_.volume.id));
+    const bool is_whole_run = manifest_.triggers.end == max_trigger_number;
+    for (const Accepted& accepted : body.accepted) {
+      manifest_.dumps += accepted.decision.dump && is_own(accepted.trigger) && !is_of_dumps ? 1 : 0;
+    }
+    std::set<TriggerId> dumps;
+    for (const RunEvent& event : body.events) {
+      if (const auto* dump = std::get_if<DumpSaved>(&event.what)) {
+        dumps.insert(dump->accepted.trigger);
+        if (is_whole_run ? event.run == run_ : volume_id(event.run, dump->volume) == job_.volume.id) {
+          ++manifest_.records;
+          trail_.add(manifest_.has_samples ? *dump : DumpSaved{});
+        }
+      }
+    }
     for (const Saved& saved : body.saved) {
-      if (!is_own(saved.trigger)) {
+      if (!is_own(saved.trigger) || is_of_dumps || dumps.contains(saved.trigger)) {
         continue;
       }
       ++manifest_.records;
@@ -174,6 +222,9 @@ class FillTask final : public FolderTask {
     manifest_.lacks_records = manifest_.records < manifest_.triggers.size();
     manifest_.log.pages = RangeSet<PageNumber>{{manifest_.pages}} - manifest_.lost_pages;
     manifest_.log.pages.remove({next_run_from_.value_or(manifest_.pages.end), manifest_.pages.end});
+    if (is_dump_volume(number_of(job_.volume.id))) {
+      manifest_.log.pages = {};
+    }
     if (job_.volume.is_last || job_.kind == Kind::whole_run) {
       manifest_.log.ended = {.run = run_};
     }
@@ -206,6 +257,8 @@ class FillTask final : public FolderTask {
   std::optional<PageNumber> next_run_from_;
   std::vector<ArchiveFolders::Blob> blobs_;
   std::map<BlobId, BlobRef> packs_;
+  ManifestTrail trail_;
+  bool is_reading_ = false;
   std::optional<TaskResult> answer_;
   Lifetime lifetime_;
 };

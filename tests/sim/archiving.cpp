@@ -55,7 +55,8 @@ void require_all_archived(Trial& trial) {
     if (is_open(state.phase) && trial.answers.open_commands() == 0) {
       trial.command(SetPhase{state.run, RunPhase::stopped});
     }
-    return state.phase == RunPhase::stopped && state.volumes.waiting.empty() && uncut_runs(state).empty() &&
+    return state.phase == RunPhase::stopped && state.volumes.waiting.empty() && state.dumps.open.empty() &&
+           state.volumes.dumps.empty() && uncut_runs(state).empty() &&
            state.volumes.freed == state.volumes.freeable && trial.answers.open_commands() == 0;
   };
   const auto is_empty = [&] {

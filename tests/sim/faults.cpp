@@ -24,6 +24,8 @@ void Faults::heal() {
 void Faults::excuse(NodeId place, Duration length) {
   if (const auto readout = index_of(peer_of(place), config_.nodes_of(Role::readout))) {
     witnesses_.gaps.note_unreachable(*readout, length);
+  } else if (index_of(peer_of(place), config_.nodes_of(Role::storage))) {
+    witnesses_.gaps.note_storage_trouble(length);
   }
 }
 
@@ -134,6 +136,7 @@ void Faults::reset_a_connection(NodeId place) {
 
 void Faults::lose_packets(double loss, Duration length) {
   loop_.trace("FAULT: {} of packets are lost for {:.3f} s", loss, seconds(length));
+  witnesses_.gaps.note_storage_trouble(length);
   cluster_.network.conditions.loss = loss;
   end_after(length, [this] { cluster_.network.conditions.loss = 0; });
 }
@@ -226,6 +229,8 @@ void Faults::trouble_disk(StorageId node, DiskTrouble trouble, Duration length) 
                              "hangs",   "hangs in reads", "is not mounted", "has little room"};
   loop_.trace("FAULT: the disk of storage-{} {} for {:.3f} s", node, words.at(static_cast<size_t>(trouble)),
               seconds(length));
+  witnesses_.gaps.note_storage_trouble(length);
+  witnesses_.answers.allow_small_disks();
   SimDisk& disk = cluster_.disk(node);
   SimDiskConditions& conditions = disk.conditions;
   switch (trouble) {
@@ -272,6 +277,7 @@ bool Faults::lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> do
   constexpr std::array words{"wiped", "rolled back", "damaged"};
   loop_.trace("FAULT: the disk of storage-{} is {}", node, words.at(static_cast<size_t>(loss)));
   lost_disk_ = node;
+  witnesses_.gaps.note_disk_lost();
   if (downtime) {
     crash(config_.nodes_of(Role::storage)[node.value], *downtime);
   }
@@ -294,6 +300,7 @@ void Faults::misplace_folder(StorageId node, const SimDisk::Files& folder, Durat
   has_misplaced_folder_ = true;
   const auto restart_on = [this, node](const SimDisk::Files& files) {
     lost_disk_ = node;
+    witnesses_.gaps.note_disk_lost();
     crash(config_.nodes_of(Role::storage)[node.value], 1ms);
     cluster_.disk(node).roll_back(files);
   };

@@ -48,6 +48,10 @@ void GapChecker::note_memory_lost(uint32_t readout, Duration length) {
   readouts_[readout].memory_losses.push_back(from_now(length));
 }
 
+void GapChecker::note_storage_trouble(Duration length) {
+  storage_troubles_.add(from_now(length + time_to_reconnect));
+}
+
 void GapChecker::note_clock(uint32_t readout, Duration offset) {
   readouts_[readout].clock.set(loop_.elapsed(), offset - readouts_[readout].skew);
 }
@@ -73,6 +77,10 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   const Range<Duration> life{trigger.submitted_at, saved_at + 1ns};
   if (gap.reason == GapReason::excluded) {
     return ledger_.was_ever(life, [&](const LoggedPage& page) { return page.excluded.contains(gap.link); });
+  }
+  const bool is_dump = trigger.accepted.decision.dump;
+  if (is_dump && disk_losses_.overlaps(Range<Duration>{taken.begin, saved_at})) {
+    return true;
   }
   if (gap.reason == GapReason::readout_unreachable) {
     return std::ranges::any_of(readout.unreachable.ranges, [&](Range<Duration> outage) {
@@ -101,10 +109,27 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
         has_lost_interim(trigger, gap.link) ? saved_at : claimed_again_by(readout, claimed_by, saved_at);
     explained.add({taken.begin, kept_from + lead_that_costs(readout, taken.begin, trigger) - config_.buffer});
   }
+  if (gap.reason == GapReason::overwritten && is_dump) {
+    explained.add(unwritable(readout, life));
+  }
   if (gap.reason == GapReason::not_arrived) {
     explained.add(readout.clock.given_up(config_, life));
   }
   return (RangeSet<Duration>{{taken}} - explained).empty();
+}
+
+/// The times of the samples that were in the ring or the hold area of a dump's writer while it was out, and
+/// had left the buffer when it was back.
+RangeSet<Duration> GapChecker::unwritable(const Readout& readout, Range<Duration> life) const {
+  RangeSet<Duration> outages = storage_troubles_;
+  outages.add(readout.unreachable);
+  RangeSet<Duration> times;
+  for (const Range<Duration> outage : outages.ranges) {
+    if (outage.begin < life.end) {
+      times.add({outage.begin - config_.ring_length(), outage.end - config_.buffer});
+    }
+  }
+  return times;
 }
 
 /// Claims go with a host's memory, also those on samples that are yet to be taken. Only a leader renews them.

@@ -2,7 +2,8 @@
 //
 // Faults tell it of the few causes that count, which all concern links and readout nodes. Nothing that
 // happens to trigger nodes, builders, storage or etcd excuses a gap in samples that were in the buffer when a
-// client heard that their trigger was accepted.
+// client heard that their trigger was accepted. Only a dump also depends on storage, while it has no second
+// copy.
 #pragma once
 
 #include "sim/host_clock.h"
@@ -25,6 +26,9 @@ class GapChecker {
   /// Before its links start.
   void note_skew(uint32_t readout, Duration offset) { readouts_[readout].skew = offset; }
 
+  /// Packs may not get to a disk.
+  void note_storage_trouble(Duration length);
+  void note_disk_lost() { disk_losses_.add(from_now(1ns)); }
   /// Every copy of it.
   void note_page_lost(PageNumber page) { lost_pages_.emplace(page, loop_.elapsed()); }
 
@@ -43,6 +47,7 @@ class GapChecker {
   };
 
   Range<Duration> from_now(Duration length) const { return {loop_.elapsed(), loop_.elapsed() + length}; }
+  RangeSet<Duration> unwritable(const Readout& readout, Range<Duration> life) const;
   bool has_lost_interim(const LoggedTrigger& trigger, LinkId link) const;
   Duration claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const;
   Duration reached_by(Range<Duration> loss, Duration latest) const;
@@ -57,6 +62,8 @@ class GapChecker {
   const Ledger& ledger_;
   Findings& findings_;
   std::vector<Readout> readouts_;
+  RangeSet<Duration> storage_troubles_;
+  RangeSet<Duration> disk_losses_;
   std::map<PageNumber, Duration> lost_pages_;  ///< With the time of each loss.
 };
 

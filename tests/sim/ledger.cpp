@@ -1,8 +1,10 @@
 #include "sim/ledger.h"
 
+#include "log/dumps.h"
 #include "log/hole.h"
 #include "log/reserve.h"
 #include "log/selection.h"
+#include "sim/manifest_trail.h"
 
 namespace pluck::sim {
 
@@ -59,10 +61,13 @@ void Ledger::drop_tail(size_t kept) {
   }
 }
 
+/// Open dumps go on.
 void Ledger::give_up_unsaved() {
-  std::erase_if(triggers_, [](const auto& entry) { return !entry.second.saved_at; });
+  std::erase_if(triggers_, [this](const auto& entry) {
+    return !entry.second.saved_at && find_dump(state(), entry.first) == nullptr;
+  });
   std::erase_if(by_name_, [this](const auto& entry) { return !triggers_.contains(entry.second); });
-  unsaved_ = 0;
+  unsaved_ = state().dumps.open.size();
 }
 
 void Ledger::apply(const Page& page) {
@@ -123,7 +128,13 @@ void Ledger::apply(const Page& page) {
   for (const Saved& saved : body.saved) {
     apply(saved, body);
   }
+  for (const RunEvent& event : body.events) {
+    if (const auto* dump = std::get_if<DumpSaved>(&event.what)) {
+      apply(*dump);
+    }
+  }
   check_state(header.state);
+  check_dumps(header.state);
   for (const Interim& interim : body.interim) {
     for (const Saved& record : interim.records) {
       if (const auto found = triggers_.find(record.trigger); found != triggers_.end()) {
@@ -150,6 +161,9 @@ void Ledger::apply(const Accepted& accepted) {
   }
   triggers_[accepted.trigger] = {accepted, submitted_[{decision.key, decision.t}], loop_.elapsed()};
   ++unsaved_;
+  if (decision.dump) {
+    dumps_.insert(accepted.trigger);
+  }
 }
 
 void Ledger::apply(const Saved& saved, const PageBody& body) {
@@ -171,6 +185,42 @@ void Ledger::apply(const Saved& saved, const PageBody& body) {
   if (run_of(saved.trigger) == run_) {
     ++counts_.saved;
     counts_.incomplete += saved.missing.empty() ? 0 : 1;
+  }
+}
+
+void Ledger::apply(const DumpSaved& dump) {
+  const std::string name = name_of(dump.accepted.trigger);
+  const auto found = triggers_.find(dump.accepted.trigger);
+  if (!findings_.require(found != triggers_.end() && found->second.saved_in == pages_.back().header.number &&
+                             encode(found->second.accepted).text() == encode(dump.accepted).text(),
+                         "one record", "the record of {} is not that of its decision, or not in one page",
+                         name)) {
+    return;
+  }
+  ManifestTrail trail;
+  for (trail.add(dump); trail.next();) {
+    trail.take(copies_.find(*trail.next()));
+  }
+  findings_.require(trail.is_whole(), "exact", "{} names a manifest that cannot be read", name);
+  found->second.packs = trail.packs();
+  for (const PackRef& pack : trail.packs()) {
+    // A writer also counts a copy that was synced after it had hung up.
+    if (copies_.find(pack.blob) == nullptr || copies_.hosts_with(pack.blob) < 2) {
+      copies_.require_two(pack.blob, "dump's blob");
+    }
+  }
+}
+
+void Ledger::check_dumps(const LogState& state) {
+  for (const TriggerId id : dumps_) {
+    const OpenDump* open = find_dump(state, id);
+    const auto found = triggers_.find(id);
+    const bool is_unsaved = found != triggers_.end() && !found->second.saved_at;
+    if (findings_.require(is_unsaved == (open != nullptr), "one record", "the log's state is wrong about {}",
+                          name_of(id)) &&
+        open != nullptr && open->written_at && !found->second.written_at) {
+      found->second.written_at = loop_.elapsed();
+    }
   }
 }
 

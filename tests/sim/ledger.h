@@ -21,6 +21,7 @@ struct LoggedTrigger {
   Duration submitted_at{};  ///< By the first attempt.
   Duration accepted_at{};
   std::optional<Duration> announced_at;  ///< When a client first heard of it.
+  std::optional<Duration> written_at;    ///< When the log first said that a dump has a first copy.
   std::optional<Duration> saved_at;
   std::optional<PageNumber> saved_in;
   std::vector<Gap> missing;
@@ -75,6 +76,8 @@ class Ledger {
   void apply(const Page& page);
   void apply(const Accepted& accepted);
   void apply(const Saved& saved, const PageBody& body);
+  void apply(const DumpSaved& dump);
+  void check_dumps(const LogState& state);
   void check_is_in_time(const RunEvent& event);
   void check_state(const LogState& state);
 
@@ -87,6 +90,7 @@ class Ledger {
   std::map<Name, Duration> submitted_;
   std::map<Name, TriggerId> by_name_;
   size_t unsaved_ = 0;
+  std::set<TriggerId> dumps_;
   GapCollector gaps_;
   bool allows_salvage_ = false;
   bool has_salvaged_ = false;

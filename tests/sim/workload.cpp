@@ -25,6 +25,7 @@ Workload::Workload(Trial& trial, Traffic traffic)
   repeat(traffic.every, &Workload::send);
   repeat(traffic.command_every, &Workload::command);
   repeat(traffic.read_every, &Workload::read);
+  repeat(traffic.dump_every, &Workload::dump);
 }
 
 void Workload::repeat(Duration mean, void (Workload::*work)()) {
@@ -55,6 +56,21 @@ void Workload::send() {
     sent_.push_back(decision);
     trial_.submit(std::move(decision), random_.below(trial_.senders.size()));
   }
+}
+
+void Workload::dump() {
+  Decision decision{.key = fmt::format("d{}", dumps_.size()),
+                    .t = trial_.loop.clock() + random_.one_of<Duration>({0s, 0s, -1s, 2s}),
+                    .before = random_.between(0ns, config_.ring_length()),
+                    .after = random_.spread(50ms, 2 * (config_.buffer + config_.hold)),
+                    .selector = random_.chance(0.5) ? AllModules{} : random_selector(),
+                    .dump = true};
+  if (!dumps_.empty() && random_.chance(0.3)) {
+    decision = random_.pick(dumps_);
+    decision.dump = random_.chance(0.8);
+  }
+  dumps_.push_back(decision);
+  trial_.submit(std::move(decision), random_.below(trial_.senders.size()));
 }
 
 Decision Workload::fresh_decision() {

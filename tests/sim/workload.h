@@ -21,6 +21,7 @@ struct Traffic {
   double invalid = 0;
   Duration command_every{};  ///< Run control, exclusions and releases. Zero for none.
   Duration read_every = 2s;
+  Duration dump_every{};  ///< Zero for none.
 };
 
 Traffic random_traffic(SimRandom& random, const Geometry& detector);
@@ -33,6 +34,7 @@ class Workload {
  private:
   void repeat(Duration mean, void (Workload::*work)());
   void send();
+  void dump();
   void command();
   void read();
   Decision fresh_decision();
@@ -45,6 +47,7 @@ class Workload {
   SimRandom& random_;
   Traffic traffic_;
   std::vector<Decision> sent_;
+  std::vector<Decision> dumps_;
   Lifetime lifetime_;
 };
 

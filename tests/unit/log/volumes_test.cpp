@@ -5,6 +5,7 @@
 #include <random>
 
 #include "log/archive_places.h"
+#include "log/dumps.h"
 
 namespace pluck {
 namespace {
@@ -53,6 +54,24 @@ class Volumes : public testing::Test {
 
   LogState state;
 };
+
+TEST_F(Volumes, AWholeRunKeepsTheLostPacksOfItsDumpsUntilTheyAreArchived) {
+  VerifiedVolume verified = fill(true);
+  state.volumes.waiting.clear();
+  open_dump(state, {.accepted = {trigger_id(run, 3)}});
+  const uint32_t volume = state.dumps.open.front().volume;
+  EXPECT_FALSE(note(1, verified));
+  close_dump(state, trigger_id(run, 3), PageNumber{20});
+
+  constexpr BlobId lost{5, 5};
+  add_lost(verified.lost_packs, lost);
+  EXPECT_TRUE(note(1, verified));
+  EXPECT_TRUE(is_freed(volume) && !is_freed(volume, lost) && !state.released.contains(run));
+  EXPECT_EQ(length_of(state.volumes.lacking()), 1);
+  verified.lost_packs = {};
+  EXPECT_TRUE(note(1, verified));
+  EXPECT_TRUE(is_freed(volume, lost) && state.released.contains(run) && state.dumps.uncut_runs.empty());
+}
 
 TEST_F(Volumes, AReportThatDiffersFromTheLogFreesNothing) {
   const VerifiedVolume good = fill();

@@ -1,0 +1,59 @@
+"""A dump outlasts its leader, its run and its cluster. The simulator has the other faults."""
+
+from checker.detector import MS, SECOND
+from harness.client import decision
+from harness.histories import SMALL_DETECTOR
+from harness.waiting import now, sleep_until
+
+
+def dump(key, after_s):
+    return decision(key, before=100 * MS, after=after_s * SECOND, modules="all", dump=True)
+
+
+def accepted(cluster, line):
+    client = cluster.client([line])
+    client.wait_for("accepted", every=0.01)
+    return client
+
+
+def test_a_dump_outlasts_a_takeover_a_restart_and_a_stall_of_all_trigger_nodes(running):
+    cluster = running(detector=SMALL_DETECTOR)
+    line = dump("supernova", 8)
+    client = accepted(cluster, line)
+    cluster.kill(cluster.leader())()
+    cluster.wait_until_healthy()
+    assert cluster.results(decision("beside it")) == ["saved"]
+    readout = cluster.pids("readout-0")
+    resume = cluster.pause(*cluster.names("trigger"))
+    cluster.fail("kill", "readout-0", pids=readout)()
+    sleep_until(line["t"] + line["after"])
+    resume()
+    (outcome,) = client.finish()
+    assert outcome.result == "saved" and outcome.last["complete"]
+    assert cluster.submit(line)[0].trigger == outcome.trigger
+    assert cluster.results({**line, "after": SECOND}) == ["conflict"]
+    cluster.pluck("verify")
+
+
+def test_down_waits_for_the_first_copy_and_the_dump_is_saved_after_up(running):
+    cluster = running(detector=SMALL_DETECTOR)
+    line = dump("supernova", 3)
+    client = accepted(cluster, line)
+    cluster.pluck("run", "roll")
+    cluster.down()
+    assert now() > line["t"] + line["after"]
+    client.process.kill()
+    cluster.up()
+    (outcome,) = cluster.submit(line)
+    assert outcome.trigger == (1, 1) and outcome.last["complete"]
+    cluster.pluck("verify", "--run", 1)
+
+
+def test_a_dead_readout_node_gives_gaps_and_no_refusal(running):
+    cluster = running(detector=SMALL_DETECTOR)
+    cluster.kill("readout-1")
+    (outcome,) = cluster.submit(dump("supernova", 1))
+    assert outcome.result == "saved" and not outcome.last["complete"]
+    (record,) = cluster.objects("list")
+    gaps = {(gap["link"], gap["reason"]) for gap in record["missing"]}
+    assert gaps == {(link, "readout_unreachable") for link in cluster.layout.links_of_readout(1)}

@@ -1,0 +1,272 @@
+// Dumps under each fault that they must survive. The random seeds mix those.
+#include "log/dumps.h"
+
+#include "format/dump_messages.h"
+#include "log/reserve.h"
+#include "log/volumes.h"
+#include "sim/archiving.h"
+#include "sim/handover_command.h"
+#include "sim/lost_disks.h"
+#include "sim/scenarios/scenario.h"
+#include "sim/tight_room.h"
+
+namespace pluck::sim {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Not;
+
+/// Twice the buffer and the hold.
+constexpr Duration very_long = 8s;
+
+class Dumps : public Scenario {
+ protected:
+  Decision dump(Duration after = very_long, Selector selector = AllModules{}) {
+    Decision made = decision(std::move(selector), 0s, 1500ms);
+    made.after = after;
+    made.dump = true;
+    return made;
+  }
+  /// No storage node can give another a copy.
+  static void hold_up_the_drain(Trial& trial) {
+    for (const Node& from : trial.config.nodes_of(Role::storage)) {
+      for (const Node& to : trial.config.nodes_of(Role::storage)) {
+        if (from.id != to.id) {
+          trial.faults.cut(from.id, to.id, 1h);
+        }
+      }
+    }
+  }
+  const Attempt& draining(Trial& trial, Decision decision) {
+    hold_up_the_drain(trial);
+    const Attempt& attempt = accepted(trial.submit(std::move(decision)));
+    trial.await("the first copy",
+                [&] { return trial.ledger.find(*attempt.trigger)->written_at.has_value(); });
+    trial.run_for(1s);
+    EXPECT_TRUE(attempt.is_open());
+    return attempt;
+  }
+  static void cut_all_power(Trial& trial) {
+    std::set<std::string> hosts;
+    std::ranges::transform(trial.config.nodes, std::inserter(hosts, hosts.end()), &Node::host);
+    for (const std::string& host : hosts) {
+      trial.faults.power_off(host, 1s);
+    }
+    trial.faults.replace_etcd(1s);
+  }
+  std::vector<Gap> gaps_once_healed(Trial& trial, const Attempt& attempt) {
+    trial.faults.heal();
+    return gaps_of(answered(attempt, 90s));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Dumps, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(Dumps, OutlastATakeoverAHandoverAndAStallOfAllTriggerNodes) {
+  Trial& trial = begin();
+  const Workload workload(trial, {});
+  const Attempt& attempt = accepted(trial.submit(dump(2 * very_long)));
+  trial.faults.crash(trial.leader(), 1s);
+  trial.run_for(4s);
+  HandoverCommand handover(trial.cluster.network, trial.config);
+  handover.start(std::nullopt);
+  trial.run_for(1s);
+  const Attempt& retry = accepted(trial.submit(attempt.decision, 1));
+  knock_out_all(Role::trigger, very_long);
+  trial.run_for(1s);
+  trial.faults.crash(trial.node(Role::readout, 0), 300ms);
+  EXPECT_THAT(gaps_of(answered(attempt, 60s)), IsEmpty());
+  EXPECT_EQ(answered(retry).trigger, attempt.trigger);
+  lose_trigger_nodes_and_etcd();
+  EXPECT_EQ(answered(trial.submit(attempt.decision)).trigger, attempt.trigger);
+}
+
+TEST_P(Dumps, ARetryAtOnceAfterATakeoverFindsTheSavedOne) {
+  Trial& trial = begin();
+  const Attempt& attempt = answered(trial.submit(dump(1ms)));
+  trial.faults.crash(trial.leader(), 5s);
+  EXPECT_EQ(answered(trial.submit(attempt.decision)).trigger, attempt.trigger);
+  Decision ordinary = attempt.decision;
+  ordinary.dump = false;
+  EXPECT_EQ(answered(trial.submit(ordinary)).refusal, RefusalReason::conflict);
+}
+
+TEST_P(Dumps, AreAcceptedOnlyOnceEveryHostHasTheOrder) {
+  Trial& trial = begin();
+  trial.faults.pause(trial.node(Role::readout, 1).id, 600ms);
+  const Attempt& attempt = trial.submit(dump(1s));
+  trial.run_for(500ms);
+  EXPECT_FALSE(attempt.trigger);
+  EXPECT_THAT(gaps_of(accepted(attempt)), IsEmpty());
+}
+
+TEST_P(Dumps, ReachAHostThroughABuilder) {
+  Trial& trial = begin();
+  for (const Node& node : trial.config.nodes_of(Role::trigger)) {
+    trial.faults.cut(node.id, trial.node(Role::readout, 0).id, 1h);
+  }
+  EXPECT_THAT(gaps_of(answered(accepted(trial.submit(dump())), 60s)), IsEmpty());
+}
+
+TEST_P(Dumps, ListADeadHostAndAnExcludedLink) {
+  Trial& trial = begin(folded_config());
+  carry_out(SetExcluded{{LinkId{1}, LinkId{2}}, true});
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 1h);
+  trial.run_for(2 * trial.config.buffer);
+  const Attempt& attempt = answered(accepted(trial.submit(dump())), 60s);
+  const SampleRange all = trial.config.detector.samples_in(attempt.decision.window());
+  EXPECT_THAT(gaps_of(attempt), testing::ElementsAre(Gap{LinkId{0}, all, GapReason::readout_unreachable},
+                                                     Gap{LinkId{1}, all, GapReason::excluded},
+                                                     Gap{LinkId{6}, all, GapReason::readout_unreachable}));
+}
+
+TEST_P(Dumps, KeepWhatAWriterHadStoredBeforeItDied) {
+  Trial& trial = begin();
+  const Attempt& attempt = accepted(trial.submit(dump()));
+  trial.run_for(5s);
+  trial.faults.crash(trial.node(Role::readout, 0), 1h);
+  const std::vector<Gap> gaps = gaps_of(answered(attempt, 60s));
+  EXPECT_EQ(gaps.size(), trial.config.links_of_readout(0).size());
+  for (const Gap& gap : gaps) {
+    EXPECT_GT(trial.config.detector.time_of(gap.range.begin), attempt.decision.t + 2s);
+  }
+}
+
+TEST_P(Dumps, ThatOverlapAreStoredOnce) {
+  Trial& trial = begin();
+  const Attempt& first = accepted(trial.submit(dump()));
+  trial.run_for(1s);
+  const Attempt& second = trial.submit(dump());
+  EXPECT_THAT(gaps_of(answered(first, 60s)), IsEmpty());
+  EXPECT_THAT(gaps_of(second), IsEmpty());
+  uint64_t bytes = 0;
+  for (const BlobRef& blob : trial.needed_blobs()) {
+    bytes += trial.copies.label_of(blob.id).kind == BlobKind::pack ? blob.size : 0;
+  }
+  const Geometry& detector = trial.config.detector;
+  EXPECT_LT(bytes,
+            1.25 * detector.modules * detector.module_bytes(detector.samples_in(first.decision.window())));
+  EXPECT_EQ(trial.ledger.state().dumps.volumes, 1);
+}
+
+TEST_P(Dumps, ThatJoinAsTheLastReportTravelsAreWrittenToo) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Attempt& first = accepted(trial.submit(dump(500ms)));
+  trial.faults.delay(trial.node(Role::readout, 0).id, 150ms, 1h);
+  bool is_reported = false;
+  const auto tap = trial.cluster.network.tap;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    dispatch<DumpReports>(messages.front(), [&](const DumpReports& reports) {
+      is_reported = is_reported || (!reports.shares.empty() && reports.shares.front().contents);
+    });
+    tap(from, to, messages);
+  };
+  trial.await("the last report", [&] { return is_reported; });
+  trial.cluster.network.tap = tap;
+  Decision second = dump(1s);
+  second.before = second.t - first.decision.t;
+  EXPECT_THAT(gaps_of(answered(trial.submit(second), 60s)), IsEmpty());
+  EXPECT_EQ(trial.ledger.state().dumps.volumes, 1);
+}
+
+TEST_P(Dumps, HoldUpAStopOnlyForTheFirstCopyAndThatSurvivesAPowerCut) {
+  Trial& trial = begin();
+  hold_up_the_drain(trial);
+  const Attempt& attempt = accepted(trial.submit(dump()));
+  carry_out(RollRun{RunNumber{2}});
+  EXPECT_LT(trial.loop.clock(), attempt.decision.window().end);
+  carry_out(SetPhase{RunNumber{2}, RunPhase::stopped});
+  EXPECT_GE(trial.loop.clock(), attempt.decision.window().end);
+  cut_all_power(trial);
+  carry_out(ReleaseRun{RunNumber{1}, trial.ledger.state().lineage.position({})});
+  EXPECT_TRUE(attempt.is_open() && trial.ledger.state().released.empty());
+  EXPECT_THAT(gaps_once_healed(trial, attempt), IsEmpty());
+}
+
+TEST_P(Dumps, KeepAHostFromGoingDownUntilTheyAreWritten) {
+  Trial& trial = begin();
+  const Attempt& attempt = accepted(trial.submit(dump(very_long, module(0))));
+  carry_out(Depart{{ModuleId{3}}});
+  EXPECT_LT(trial.loop.clock(), attempt.decision.window().end);
+  carry_out(Depart{{ModuleId{0}}});
+  EXPECT_GE(trial.loop.clock(), attempt.decision.window().end);
+  trial.console.restart();
+}
+
+TEST_P(Dumps, ListWhatWasOnlyOnALostDisk) {
+  Trial& trial = begin(folded_config());
+  const Attempt& attempt = draining(trial, dump());
+  trial.faults.lose_disk(StorageId{2}, Faults::DiskLoss::wiped, 1s);
+  const std::vector<Gap> gaps = gaps_once_healed(trial, attempt);
+  EXPECT_THAT(gaps, Not(IsEmpty()));
+  EXPECT_THAT(gaps, Each(Field(&Gap::link, testing::AnyOfArray(trial.config.links_of_readout(2)))));
+}
+
+TEST_P(Dumps, GoOnAfterASalvage) {
+  Trial& trial = begin();
+  Loss loss(trial);
+  loss.allow_lost_disks();
+  const Decision asked = draining(trial, dump()).decision;
+  trial.run_for(3s);
+  cut_power_and_rot(trial, 2);
+  trial.faults.heal();
+  Salvager salvager(trial);
+  ASSERT_TRUE(salvager.await_verdict());
+  salvager.salvage();
+  EXPECT_THAT(gaps_once_healed(trial, trial.submit(asked)), IsEmpty());
+  carry_out(StartRun{next_run(trial.ledger.state())});
+}
+
+TEST_P(Dumps, PinNeitherLaterVolumesNorTheLog) {
+  Trial& trial = begin(with_archive(small_config(), 1s));
+  const Attempt& attempt = draining(trial, dump());
+  const TriggerId later = *answered(trial.submit(decision())).trigger;
+  carry_out(RollRun{RunNumber{2}});
+  const PageNumber page = trial.ledger.state().run_page;
+  {
+    const Workload workload(trial, {.every = 200ms, .read_every = 0s});
+    trial.await("the log to be freed", [&] { return trial.ledger.state().first_page > page + 8; }, 60s);
+  }
+  EXPECT_FALSE(unarchived_volume_of(trial.ledger.state(), later));
+  EXPECT_TRUE(attempt.is_open() && trial.ledger.state().released.empty());
+  lose_trigger_nodes_and_etcd();
+  EXPECT_THAT(gaps_once_healed(trial, attempt), IsEmpty());
+  require_all_archived(trial);
+  EXPECT_TRUE(trial.ledger.state().archived.contains(RunNumber{1}));
+}
+
+/// A second of the whole detector has 2.4 MB.
+TEST_P(Dumps, AreTakenOnlyWithRoomWhichTriggersThenLeaveThem) {
+  Trial& trial = begin(tight_config(2));
+  EXPECT_EQ(answered(trial.submit(dump(max_dump_lead + 1s))).refusal, RefusalReason::invalid);
+  EXPECT_EQ(answered(trial.submit(dump(10s))).refusal, RefusalReason::too_large);
+  const auto ahead = [&](Duration by) {
+    Decision made = dump(2s);
+    made.t += by;
+    return made;
+  };
+  const Attempt& first = accepted(trial.submit(ahead(15s)));
+  EXPECT_EQ(answered(trial.submit(ahead(30s))).refusal, RefusalReason::busy);
+  const Attempt& sharing = accepted(trial.submit(ahead(15s)));
+  while (!answered(trial.submit(decision(AllModules{}, 0s, 200ms))).refusal && trial.findings.all().empty()) {
+    trial.run_for(200ms);
+  }
+  EXPECT_THAT(gaps_of(answered(first, 60s)), IsEmpty());
+  EXPECT_THAT(gaps_of(sharing), IsEmpty());
+  require_all_to_fit(trial);
+}
+
+TEST_P(Dumps, AreTakenWhileOrdinaryTriggersAreBusy) {
+  Trial& trial = begin();
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    trial.faults.crash(builder, 1h);
+  }
+  trial.submit(decision());
+  trial.run_for(3 * trial.config.max_wait);
+  EXPECT_EQ(answered(trial.submit(decision())).refusal, RefusalReason::busy);
+  EXPECT_THAT(gaps_of(answered(trial.submit(dump()), 60s)), IsEmpty());
+}
+
+}  // namespace
+}  // namespace pluck::sim
