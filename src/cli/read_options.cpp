@@ -126,7 +126,8 @@ void ReadOptions::add_filters_to(CLI::App& command) {
       ->excludes(from, to);
   command.add_flag("--all-runs", all_runs_, "Search every run")->excludes("--run");
   command.add_flag("--incomplete", query_.incomplete, "Only records that were saved with gaps");
-  command.add_flag("--dumps,!--no-dumps", query_.dump, "Only dumps, or all but dumps");
+  CLI::Option* dumps = command.add_flag_callback("--dumps", [&] { query_.dump = true; }, "Only dumps");
+  command.add_flag_callback("--no-dumps", [&] { query_.dump = false; }, "All but dumps")->excludes(dumps);
   add_integer<uint32_t>(command, "--module", "Only records with this module, or one of these if repeated",
                         [&](uint32_t module) { query_.modules.emplace_back(module); })
       ->type_name("M")

@@ -152,6 +152,8 @@ void read_selection(Section& section, Config& config) {
 
 void read_admission(Section& section, Config& config) {
   config.max_wait = section.duration("max_wait_s", {10ms, 1h}, config.max_wait);
+  config.expected_dump =
+      section.duration("dump_s", {0s, 300s}, config.links.are_simulated() ? Duration{} : Duration{100s});
   Section& shares = section.section("shares");
   double total = 0;
   for (const std::string& type : shares.keys()) {

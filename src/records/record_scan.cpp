@@ -202,8 +202,13 @@ void RecordScan::on_hole(const Hole& hole) {
 }
 
 bool RecordScan::needs_dump_search() const {
-  return !unseen_.empty() || (is_first_settled() && held_.front().is_dump() && is_lost(held_.front()) &&
-                              held_.front().accepted.trigger > searched_through_);
+  if (!unseen_.empty() || !is_first_settled()) {
+    return !unseen_.empty();
+  }
+  // If the head has been freed, the state is that of the run's last page, in which a saved dump may be open.
+  const Record& first = held_.front();
+  return first.is_dump() && !first.saved && first.accepted.trigger > searched_through_ &&
+         (is_lost(first) || !run_.open_dumps.contains(first.number()));
 }
 
 bool RecordScan::search_dumps() {
@@ -293,6 +298,7 @@ std::optional<Record> RecordScan::next() {
       if (record->lost) {
         losses_.records.add({record->number(), record->number() + 1});
       } else if (query_.unsaved == RecordQuery::Unsaved::stop) {
+        run_.open_dumps.add({record->number(), record->number() + 1});
         awaited_.push_back(std::move(*record));
       }
     } else if (!read_more()) {

@@ -24,7 +24,11 @@ from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa
 from test_python import pluck  # noqa: F401
 
 # The buffer outlasts a test, so a dump waits for a paused readout node, and loses nothing.
-PATIENT = {**SMALL, "readouts": 2, "detector": Detector(modules=4, links_per_module=2, sample_period_ns=100_000, buffer_s=120)}
+PATIENT = {
+    **SMALL,
+    "readouts": 2,
+    "detector": Detector(modules=4, links_per_module=2, sample_period_ns=100_000, buffer_s=120),
+}
 
 
 def hold_up_a_dump(cluster):
@@ -51,18 +55,25 @@ def test_every_interface_reads_any_part_of_a_dump(running, pluck):  # noqa: F811
     *_, saved = cluster.objects(*asking)
     assert (saved["event"], saved["trigger"], saved["complete"]) == ("saved", 1, True)
     assert cluster.objects(*asking)[-1]["trigger"] == 1
-    assert cluster.objects("dump", "--before", 0, "--after", 1, "--at", SECOND, expect=1)[-1]["reason"] == "too_late"
+    assert (
+        cluster.objects("dump", "--before", 0, "--after", 1, "--at", SECOND, expect=1)[-1]["reason"]
+        == "too_late"
+    )
     assert cluster.objects("dump", "--before", 0, "--after", 310, expect=2)[-1]["reason"] == "invalid"
     daq = pluck.Cluster(cluster.config)
     second = pluck.Decision("second", daq.now(), 100 * MS, 100 * MS, (1,), dump=True)
-    assert [each.state for each in daq.submit([second, second._replace(key="small", dump=False)])] == ["saved"] * 2
+    assert [each.state for each in daq.submit([second, second._replace(key="small", dump=False)])] == [
+        "saved"
+    ] * 2
     cluster.stop_run()
 
     (whole,) = cluster.objects("get", 1)
     check_record(whole, cluster.detector)
     assert (whole["begin"], whole["end"], whole["dump"]) == (at - 250 * MS, at + 2500 * MS, True)
     listed = cluster.objects("list", "--decisions", "--dumps")
-    assert [outcome.trigger for outcome in cluster.submit(*(each["decision"] for each in listed))] == [(1, n) for n in triggers(listed)]
+    assert [outcome.trigger for outcome in cluster.submit(*(each["decision"] for each in listed))] == [
+        (1, n) for n in triggers(listed)
+    ]
     assert [record["key"] for record in cluster.objects("list", "--no-dumps")] == ["small"]
     first, other = daq.records(1, pluck.Query(dump=True))
     assert other.decision == second
@@ -70,7 +81,9 @@ def test_every_interface_reads_any_part_of_a_dump(running, pluck):  # noqa: F811
     between, links = (at + 700 * MS, at + 1900 * MS), [1, 4, 5]
     options = 1, "--links", "1,4-5", "--between", *between
     part = excerpt(whole, links, cluster.detector.samples_in(*between), 2 * cluster.detector.channels)
-    values = np.array([np.frombuffer(base64.b64decode(each["spans"][0]["samples"]), "<u2") for each in whole["fragments"]])
+    values = np.array(
+        [np.frombuffer(base64.b64decode(each["spans"][0]["samples"]), "<u2") for each in whole["fragments"]]
+    )
     values = values.reshape(len(values), -1, cluster.detector.channels)
     picture = Site(cluster).get("picture", run=1, trigger=1, first_sample=20_000, end_sample=20_010)
     assert base64.b64decode(picture["peaks"]) == values[:, 20_000:20_010].transpose(0, 2, 1).tobytes()
@@ -79,13 +92,18 @@ def test_every_interface_reads_any_part_of_a_dump(running, pluck):  # noqa: F811
     for name, source in (("cluster", ()), ("folder", ("--archive", pair[0])), ("freed", ())):
         assert cluster.objects("get", *options, *source) == [part]
         for layout, read in (("groups", exported), ("tables", exported_tables)):
-            cluster.pluck("export", folder := cluster.root / f"{name}-{layout}", *options, *source, "--layout", layout)
+            cluster.pluck(
+                "export", folder := cluster.root / f"{name}-{layout}", *options, *source, "--layout", layout
+            )
             assert read(folder) == comparable([part])
         reader = pluck.Archive(pair[0]) if source else daq
         parts = [each.raw for each in reader.stretches(first, 700 * MS, links=links)]
         assert len(parts) == 4 and np.array_equal(np.concatenate(parts, axis=1), values[links])
         (verdict,) = cluster.objects("verify", *source)
-        assert verdict["records"] == len(cluster.objects("replay", *source)) == 3 and verdict["sample_bytes"] > values.nbytes
+        assert (
+            verdict["records"] == len(cluster.objects("replay", *source)) == 3
+            and verdict["sample_bytes"] > values.nbytes
+        )
         archive(cluster, pair)
         eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
 
@@ -101,7 +119,12 @@ def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(runn
     assert [next(streams[1]).key for _ in range(3)] == ["before", "after", "next"]
 
     (shown,) = cluster.status()["dumps"]
-    assert (shown["run"], shown["trigger"], shown["phase"], shown["awaited"]) == (1, 2, "writing", ["readout-1"])
+    assert (shown["run"], shown["trigger"], shown["phase"], shown["awaited"]) == (
+        1,
+        2,
+        "writing",
+        ["readout-1"],
+    )
     assert "dump 2 of run 1: writing" in cluster.pluck("status").stdout
     assert "not yet: writing" in cluster.pluck("explain", "--run", 1, 2).stdout
     assert triggers(cluster.objects("list", "--run", 1)) == [1, 3] and cluster.verifies(1)
@@ -109,18 +132,26 @@ def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(runn
     assert triggers(exported(resumed)) == [1, 3] and export_manifest(resumed)["awaited_dumps"] == [2]
     shutil.copytree(resumed, early)
     release = "release", "--run", 1, "--same-filesystem", resumed
-    for refused in (cluster.pluck(*release, early, expect=1), archive(cluster, folders(cluster), expect=1), cluster.pluck("get", "--run", 1, 2, expect=1)):
+    for refused in (
+        cluster.pluck(*release, early, expect=1),
+        archive(cluster, folders(cluster), expect=1),
+        cluster.pluck("get", "--run", 1, 2, expect=1),
+    ):
         assert "dump 2 is not saved yet" in refused.stderr
 
     resume()
     assert follower.wait(PATIENCE_S) == 0
     assert cluster.results(decision("last")) == ["saved"]
     cluster.stop_run()
-    rest = [[(record.run, record.trigger) for record in stream] for stream in (*streams, daq.follow_records(1))]
+    rest = [
+        [(record.run, record.trigger) for record in stream] for stream in (*streams, daq.follow_records(1))
+    ]
     assert rest == [[(1, 2)], [(1, 2), (2, 2)], [(1, 2), (2, 2)], [(1, 1), (1, 3), (2, 1), (1, 2), (2, 2)]]
     assert [run["saved"] for run in cluster.objects("runs")] == [3, 2] and not cluster.status()["dumps"]
     records = cluster.objects("get", "--run", 1, "1-3")
-    assert (1, 2) in [(each["run"], each["trigger"]) for each in cluster.objects("list", "--at", records[1]["end"] - 1)]
+    assert (1, 2) in [
+        (each["run"], each["trigger"]) for each in cluster.objects("list", "--at", records[1]["end"] - 1)
+    ]
     assert "is not finished" in cluster.pluck(*release, followed, expect=1).stderr
     assert cluster.objects("export", "--run", 1, resumed)[0]["finished"]
     assert exported(resumed) == exported_tables(followed) == comparable(records[n] for n in (0, 2, 1))
@@ -159,7 +190,9 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     assert "packs-" in cluster.pluck("verify", "--run", 1, "--archive", pair[0], expect=1).stderr
     assert json.loads(archive(cluster, pair, "--json").stdout)["mended"] == 1
 
-    assert cluster.objects("get", "--archive", shutil.copytree(volume, cluster.root / "shipped"), 2) == [record]
+    assert cluster.objects("get", "--archive", shutil.copytree(volume, cluster.root / "shipped"), 2) == [
+        record
+    ]
     for ordinary in cluster.root.glob("[ab]/run-000001/volume-*"):
         shutil.rmtree(ordinary)
     assert cluster.objects("get", "--run", 1, 2) == [record]
