@@ -38,6 +38,20 @@ std::set<BlobId> blobs_in(const std::string& file, const SimDisk::Contents& cont
   return blobs;
 }
 
+void Copies::note_taken_from(StorageId node) {
+  std::set<BlobId> left;
+  for (const auto& [file, contents] : cluster_.disk(node).files) {
+    left.merge(blobs_in(file, contents));
+  }
+  for (auto& [id, blob] : blobs_) {
+    if (!left.contains(id)) {
+      blob.keepers.erase(node);
+    } else if (blob.holders.contains(node)) {
+      blob.keepers.insert(node);
+    }
+  }
+}
+
 void Copies::distrust(StorageId node) {
   distrusted_.insert(node);
   std::set<BlobId> seen;
@@ -78,6 +92,7 @@ void Copies::note_done(NodeId from, NodeId to, const PutDone& done) {
     Blob& blob = blobs_.at(id);
     if (distrusted_.contains(node) || is_synced_on(cluster_.disk(node), blob.bytes)) {
       blob.holders.insert(node);
+      blob.keepers.insert(node);
       is_true = true;
     }
   }

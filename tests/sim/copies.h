@@ -34,7 +34,10 @@ class Copies {
   const Bytes* find(const BlobRef& ref) const;
   /// Whether the node only ever answered that it could not store the blob. Some of it may be in a file.
   bool has_refused(StorageId node, BlobId id) const;
-  bool has_acknowledged(StorageId node, BlobId id) const { return blobs_.at(id).holders.contains(node); }
+  /// Its disk has just been wiped or rolled back.
+  void note_taken_from(StorageId node);
+  /// A copy that was taken from it since does not count.
+  bool has_acknowledged(StorageId node, BlobId id) const { return blobs_.at(id).keepers.contains(node); }
   size_t nodes_that_synced(const BlobRef& ref) const { return blobs_.at(ref.id).holders.size(); }
   const BlobLabel& label_of(BlobId id) const { return blobs_.at(id).label; }
   /// On how many hosts the blob is synced now, acknowledged or not.
@@ -49,6 +52,7 @@ class Copies {
     Bytes bytes;
     BlobLabel label;
     std::set<StorageId> holders;
+    std::set<StorageId> keepers;
     std::set<StorageId> refusers;
   };
 

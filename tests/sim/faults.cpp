@@ -288,6 +288,7 @@ bool Faults::lose_disk(StorageId node, DiskLoss loss, std::optional<Duration> do
     cluster_.disk(node).damage();
   } else {
     cluster_.disk(node).roll_back(loss == DiskLoss::wiped ? SimDisk::Files{} : snapshots_[node]);
+    witnesses_.copies.note_taken_from(node);
   }
   return true;
 }
