@@ -52,3 +52,8 @@ The same window made a fresh standby read the log from that page on. It now pass
 
 Room is counted uncompressed, on the two disks that each share goes to, and in the cluster's assured room, which ordinary triggers then leave free. They are not kept off single disks, so a writer whose own disk they fill goes to another.
 A writer is fast enough if what it has not written fits half the hold area when the window's end leaves the buffer. `too_large` is the same test on empty disks.
+
+## What the simulator found
+
+In the first 400 random trials with dumps, one lost samples (seed 1034). An order told a writer when the whole volume ends, and the writer took that for the end of its own share. Where a longer dump on other hosts
+had joined, it waited before a gap while the ring went by. Eight more failed because the checker counted only acknowledged copies, and a writer rightly counts one that was synced after it had hung up.

@@ -53,6 +53,7 @@ std::vector<PlannedShare> plan_shares(std::span<const OpenDump> dumps, VolumeId 
       PlannedShare& share = shares[readout];
       share.order.share = {volume, any->run_id, readout};
       add_link(share.order.wanted, link, samples, detector);
+      share.end = std::max(share.end, detector.time_of(samples.ranges.back().end));
       share.bytes += length_of(samples) * detector.sample_bytes();
     }
   }

@@ -12,6 +12,7 @@ namespace pluck {
 struct PlannedShare {
   DumpOrder order;
   uint64_t bytes = 0;
+  DetectorTime end;  ///< Of its own samples.
 };
 
 /// For the union of those dumps that are in the volume, by ascending readout node.

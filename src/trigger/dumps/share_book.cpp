@@ -64,7 +64,6 @@ void ShareBook::plan(VolumeId id) {
   volume.ends_by = context_.world.now() + max_dump_lead;
   for (const OpenDump& dump : state.dumps.open) {
     if (volume_of(dump) == id) {
-      volume.end = std::max(volume.end, dump.accepted.decision.window().end);
       volume.has_rings = have_the_same_samples(dump.run.start.settings, settings_of(context_.config)) &&
                          dump.readout.layout == state.readout.layout &&
                          dump.readout.nodes == state.readout.nodes;
@@ -81,7 +80,7 @@ void ShareBook::plan(VolumeId id) {
 
 void ShareBook::choose_holder(const Volume& volume, Share& share) {
   const uint32_t own = share.plan.order.share.readout;
-  const bool is_over = readouts_.detector_now() >= volume.end || context_.world.now() >= volume.ends_by;
+  const bool is_over = readouts_.detector_now() >= share.plan.end || context_.world.now() >= volume.ends_by;
   share.is_given_up = !volume.has_rings || readouts_.is_given_up(own);
   share.is_abandoned = !volume.has_rings || (share.is_given_up && is_over);
   const auto was_ordered = [&](const OpenDump& dump) {
@@ -159,7 +158,7 @@ DumpOrders ShareBook::orders_for(uint32_t writer) const {
   const auto add = [&](const Volume& volume, const Share& share, bool has_rings) {
     DumpOrder& order = orders.orders.emplace_back(share.plan.order);
     order.has_rings = has_rings;
-    order.ends_in = std::min(volume.end - readouts_.detector_now(), volume.ends_by - context_.world.now());
+    order.ends_in = std::min(share.plan.end - readouts_.detector_now(), volume.ends_by - context_.world.now());
   };
   const auto readout_of = [](const Share& share) { return share.plan.order.share.readout; };
   for (const auto& [id, volume] : volumes_) {

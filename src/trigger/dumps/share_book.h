@@ -28,7 +28,6 @@ class ShareBook {
   };
   struct Volume {
     std::vector<Share> shares;  ///< By ascending readout node.
-    DetectorTime end;
     Instant ends_by;  ///< Whatever the clocks do (T5).
     bool has_rings = true;
 

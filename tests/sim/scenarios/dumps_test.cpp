@@ -150,6 +150,16 @@ TEST_P(Dumps, ThatOverlapAreStoredOnce) {
   EXPECT_EQ(trial.ledger.state().dumps.volumes, 1);
 }
 
+TEST_P(Dumps, ThatEndLaterOnOtherHostsDelayNoWriter) {
+  Trial& trial = begin();
+  accepted(trial.submit(dump(very_long, module(0))));
+  Decision shorter = dump(1s);
+  shorter.before = 2 * trial.config.buffer;
+  for (const Gap& gap : gaps_of(answered(trial.submit(shorter), 60s))) {
+    EXPECT_LT(trial.config.detector.time_of(gap.range.end), shorter.t - trial.config.buffer);
+  }
+}
+
 TEST_P(Dumps, ThatJoinAsTheLastReportTravelsAreWrittenToo) {
   Trial& trial = begin(small_config({.readouts = 1}));
   const Attempt& first = accepted(trial.submit(dump(500ms)));
