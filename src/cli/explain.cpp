@@ -196,11 +196,10 @@ Result<> note_losses(Client& client, const RunInfo& run, Record& record, Losses&
   return client.read_samples(run, {.numbers = own}, sink, &losses);
 }
 
-Result<> note_progress(Client& client, const Config& config, TriggerTrace& trace) {
+Result<> note_progress(Client& client, TriggerTrace& trace) {
   const Result<ClusterStatus> status = client.status();
   PLUCK_TRY(status);
-  for (DumpReport& dump :
-       report_dumps(status->trigger.value_or(TriggerStatus{}), detector_now(config.links.clock_offset))) {
+  for (DumpReport& dump : report_dumps(status->trigger, status->during.end)) {
     if (dump.accepted.trigger == trace.record.accepted.trigger) {
       trace.open_dump = std::move(dump);
     }
@@ -213,8 +212,7 @@ Result<> explain_one(Client& client, const Config& config, const RunInfo& run, R
   PLUCK_TRY(note_losses(client, run, record, losses));
   Result<TriggerTrace> trace = trace_trigger(client, run, std::move(record));
   PLUCK_TRY(trace);
-  PLUCK_TRY(run.open_dumps.contains(trace->record.number()) ? note_progress(client, config, *trace)
-                                                            : Result<>());
+  PLUCK_TRY(run.open_dumps.contains(trace->record.number()) ? note_progress(client, *trace) : Result<>());
   const Explanation explanation = explain_trigger(*trace, run.settings, config);
   if (json) {
     print_json(*trace, explanation, run);

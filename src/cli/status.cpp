@@ -15,6 +15,7 @@
 #include "monitor/archive_lag.h"
 #include "monitor/overview.h"
 #include "monitor/recording.h"
+#include "output/dump_report.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -75,6 +76,8 @@ void print_json(const ClusterStatus& status, const Config& config, const Edits& 
   json["archive"] = lag ? lag->json() : Json();
   json["until_full_s"] = seconds_until_full(status, config);
   json["single_copy_blobs"] = status.single_copy_blobs;
+  json["dumps"] = dumps_json(status.trigger, status.during.end);
+  json["dump_room"] = dump_room_json(status.trigger);
   json["single_rack_blobs"] = count_single_rack_blobs(config, status);
   json["repair_left_s"] = time_left(status, config, "repair_left_seconds");
   json["scrub_left_s"] = time_left(status, config, "scrub_left_seconds");
@@ -184,6 +187,12 @@ void print_readable(const ClusterStatus& status, const Config& config, const Edi
   }
   if (const std::optional<double> left = seconds_until_full(status, config)) {
     print_row("Disks", fmt::format("the first is full in {}, unless something is freed", roughly(*left)));
+  }
+  for (const DumpReport& dump : report_dumps(status.trigger, status.during.end)) {
+    print_row("Unsaved", fmt::format("{}: {}", dump.name(), dump.in_words()));
+  }
+  if (status.trigger && status.trigger->dump_room) {
+    print_row("Next dump", in_words(*status.trigger->dump_room));
   }
   print_row("Single copies",
             status.single_copy_blobs ? fmt::to_string(*status.single_copy_blobs) : "not known");

@@ -35,6 +35,10 @@ std::optional<ArchiveLag> archive_lag(const ClusterStatus& status, const Config&
     lag.bytes += volume.bytes;
     lag.age = std::max<Duration>(lag.age, status.during.end + state->run_clock_lead - volume.opened_at);
   }
+  // A dump takes as long as it takes, and holds up no other volume.
+  for (const LoggedVolume& volume : state->volumes.dumps) {
+    lag.bytes += volume.bytes;
+  }
   for (const Node& node : config.nodes_of(Role::archiver)) {
     const Report report = status.reports.at(node.id.value).value_or(Report{});
     lag.fit += find_metric(report, "fit") == 1 ? 1 : 0;

@@ -71,17 +71,38 @@ Json DumpReport::json() const {
           {"text", in_words()}};
 }
 
-std::vector<DumpReport> report_dumps(const TriggerStatus& status, DetectorTime now) {
+std::vector<DumpReport> report_dumps(const std::optional<TriggerStatus>& status, DetectorTime now) {
   std::vector<DumpReport> reports;
-  for (const OpenDump& dump : status.state ? status.state->dumps.open : std::span<const OpenDump>()) {
-    const auto progress = std::ranges::find(status.dumps, dump.accepted.trigger, &DumpProgress::trigger);
+  for (const OpenDump& dump :
+       status && status->state ? status->state->dumps.open : std::span<const OpenDump>()) {
+    const auto progress = std::ranges::find(status->dumps, dump.accepted.trigger, &DumpProgress::trigger);
     reports.push_back(
         {dump.accepted, dump.written_at ? DumpReport::Phase::draining : DumpReport::Phase::writing,
-         progress != status.dumps.end() ? std::optional(*progress) : std::nullopt,
-         TimeRange{std::max(dump.accepted_at, dump.accepted.decision.window().begin), now}.size(),
-         TimeRange{dump.written_at.value_or(now), now}.size()});
+         progress != status->dumps.end() ? std::optional(*progress) : std::nullopt,
+         TimeRange{std::max(dump.accepted_at, dump.accepted.decision.window().begin), now}.size()});
   }
   return reports;
+}
+
+Json dumps_json(const std::optional<TriggerStatus>& status, DetectorTime now) {
+  Json dumps = Json::array();
+  std::ranges::transform(report_dumps(status, now), std::back_inserter(dumps), &DumpReport::json);
+  return dumps;
+}
+
+std::string in_words(const DumpRoom& room) {
+  return fmt::format(
+      "the disks would take {:g} s of the whole detector{}{}", seconds(room.now),
+      room.limit.empty() ? "" : fmt::format(" ({:g} s if they were empty); for more, ", seconds(room.ever)),
+      room.limit);
+}
+
+Json dump_room_json(const std::optional<TriggerStatus>& status) {
+  if (!status || !status->dump_room) {
+    return {};
+  }
+  const DumpRoom& room = *status->dump_room;
+  return {{"now_s", seconds(room.now)}, {"ever_s", seconds(room.ever)}, {"limit", room.limit}};
 }
 
 }  // namespace pluck

@@ -14,7 +14,6 @@ struct DumpReport {
   Phase phase = Phase::writing;
   std::optional<DumpProgress> progress;  ///< Only a leader knows it.
   Duration one_copy_for{};               ///< Since its first samples were written.
-  Duration draining_for{};               ///< Since its last were.
 
   /// Such as "dump 17 of run 3".
   std::string name() const;
@@ -24,6 +23,11 @@ struct DumpReport {
 };
 
 /// Ascending. `now` is a detector time.
-std::vector<DumpReport> report_dumps(const TriggerStatus& status, DetectorTime now);
+std::vector<DumpReport> report_dumps(const std::optional<TriggerStatus>& status, DetectorTime now);
+nlohmann::ordered_json dumps_json(const std::optional<TriggerStatus>& status, DetectorTime now);
+
+std::string in_words(const DumpRoom& room);
+/// Null if it is not known.
+nlohmann::ordered_json dump_room_json(const std::optional<TriggerStatus>& status);
 
 }  // namespace pluck
