@@ -144,6 +144,10 @@ Instant ShareBook::step() {
   for (auto& [id, volume] : volumes_) {
     for (Share& share : volume.shares) {
       choose_holder(volume, share);
+      // It may have died with the disk that it has vouched for (B2).
+      if (share.holder && lines_.is_silent(*share.holder)) {
+        share.report.contents.reset();
+      }
     }
   }
   return lines_.step([this](uint32_t writer) { return orders_for(writer); });

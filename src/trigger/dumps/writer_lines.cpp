@@ -13,7 +13,8 @@ constexpr Duration busy_interval = 100ms;
 constexpr Duration idle_interval = 10s;
 constexpr Duration unmeasured_interval = 1s;
 constexpr Duration wait_before_detour = 200ms;
-constexpr Duration patience = 2s;
+/// As long as the leader bears with a silent storage node before it doubts its copies.
+constexpr Duration patience = 1s;
 /// A connection can die without a word.
 constexpr Duration redial_silence = 4s;
 
