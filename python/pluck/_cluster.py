@@ -64,7 +64,7 @@ class Cluster(Reader):
         self._target.resume_run()
 
     def stop_run(self) -> None:
-        """Returns once every accepted trigger is saved, and each dump has a first copy. It may be repeated."""
+        """Returns once all triggers are saved, or if dumps, have a first copy. It may be repeated."""
         self._target.stop_run()
 
     def submit(self, decisions: Iterable[Decision], timeout: float | None = None) -> list[Outcome]:

@@ -58,7 +58,7 @@ void print_json(const TriggerTrace& trace, const Explanation& explanation, const
   Json json = Json::parse(header.begin(), header.end());
   json["complete"] = trace.saved ? json["complete"] : Json();
   json["selection"] = explanation.selection;
-  json["accepted_at"] = nanoseconds(trace.arrived_at);
+  json["accepted_at"] = trace.accepted.page == PageNumber{} ? Json() : Json(nanoseconds(trace.arrived_at));
   json["saved_at"] = trace.saved ? Json(nanoseconds(trace.saved->committed_at())) : Json();
   json["lost"] = trace.record.lost;
   if (trace.open_dump) {
@@ -129,7 +129,8 @@ void print_timings(const TriggerTrace& trace, const Explanation& explanation) {
     return fmt::format("{} {} the window's end, in page {} of epoch {}", in_words(std::chrono::abs(since)),
                        since < 0ns ? "before" : "after", entry.page, entry.epoch);
   };
-  print_row("Accepted", describe(trace.accepted, trace.arrived_at));
+  print_row("Accepted", trace.accepted.page == PageNumber{} ? "in a log page that is not at hand"
+                                                            : describe(trace.accepted, trace.arrived_at));
   print_row("Saved", trace.saved       ? describe(*trace.saved, trace.saved->committed_at())
                      : trace.open_dump ? "not yet: " + trace.open_dump->in_words()
                      : trace.record.lost

@@ -135,6 +135,7 @@ void find_copies(Client& client, const RunInfo& run, std::span<TriggerTrace::Blo
 
 Result<TriggerTrace> trace_trigger(Client& client, const RunInfo& run, Record record) {
   TriggerTrace trace{std::move(record)};
+  trace.arrived_at = trace.record.accepted.decision.t;
   PLUCK_TRY(find_entries(client, run, trace));
   if (trace.record.dump && !trace.saved) {
     PLUCK_TRY(find_archived_dump(client, run, trace));

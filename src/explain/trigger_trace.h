@@ -32,7 +32,7 @@ struct TriggerTrace {
   Record record;
   DetectorTime arrived_at;  ///< At the leader, to about 0.1 s.
   ReadoutSetup readout;     ///< Of that time.
-  Entry accepted;
+  Entry accepted;           ///< Its page is 0 for a dump that was found without it.
   std::optional<Entry> saved;
   std::vector<WrongClock> wrong_clocks;  ///< Those of its time, if it has gaps.
   std::vector<Blob> blobs;               ///< Without the packs, if the run is released.

@@ -165,7 +165,8 @@ RunVolumes take_stock(RunCandidate candidate, std::span<const FolderSearch> sear
   const VolumeManifest* newest = candidate.newest_manifest();
   const bool has_end = due || newest == nullptr || newest->is_last();
   const uint64_t last = is_dump_volume(candidate.newest.number) ? 0 : candidate.newest.number;
-  RangeSet<uint64_t> expected{{{1, last + 1}}};
+  RangeSet<uint64_t> expected;
+  expected.add({1, last + 1});
   if (due) {
     // A run's last volume also stands for the numbers after it.
     expected = *due & (due->contains(first_dump_volume - 1) ? expected

@@ -149,7 +149,7 @@ bool VolumeShelf::any_holder(const Sought& sought, absl::FunctionRef<bool(Folder
       return true;
     }
   }
-  return false;
+  return sought.is_thorough && std::ranges::any_of(dumps_, has_it);
 }
 
 Result<Bytes> VolumeShelf::read(const Sought& sought) {

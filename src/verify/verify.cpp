@@ -96,6 +96,13 @@ Result<bool> check_share(Reader& client, const RunInfo& run, Shares& shares, Sam
   return scan.status().map([&] { return (found_any || !lost.records.empty()) && !lost.has_open_end(); });
 }
 
+/// Whether the reader was given volumes of dumps by themselves, so that nothing else of the run is due.
+bool is_only_dumps(const RunInfo& run) {
+  const auto is_of_dumps = [](const FoundVolume& volume) { return is_dump_volume(volume.name.number); };
+  return run.stands_alone() && !run.archive->volumes->loose.empty() &&
+         std::ranges::all_of(run.archive->volumes->loose, is_of_dumps);
+}
+
 Result<> check_dumps(Reader& client, DumpParts& dumps, SampleReader& reader, SampleCheck& check) {
   while (std::optional<Record> part = dumps.take()) {
     reader.add(std::move(*part));
@@ -132,7 +139,7 @@ VerifyReport check_samples(const Source& source, const RunInfo& run, const std::
     RunSettings settings = run.settings;
     settings.simulated = waveform.has_value();
     SampleCheck check(settings, report, waveform.value_or(Bytes{}));
-    Result<bool> more = true;
+    Result<bool> more = !is_only_dumps(run);
     while (more.value_or(false)) {
       more = check_share(*client, run, shares, *reader, check, report.losses);
     }
@@ -202,18 +209,25 @@ Result<VerifyReport> verify_run(const Source& source, RunNumber run, const Verif
     }
   };
   VerifyReport report{.values_checked = waveform->has_value()};
+  const bool only_dumps = is_only_dumps(*info);
   if (info->archive) {
     report.archive = info->archive->place;
-    report.losses = info->archive->tail;
+    report.losses = only_dumps ? Losses() : info->archive->tail;
     parts.push_back(std::async(std::launch::async, [&] {
-      return audit_volumes(info->archive->volumes->take_stock(), options.part);
+      const RunPlace& place = *info->archive->volumes;
+      return audit_volumes(only_dumps ? RunVolumes(place.loose) : place.take_stock(), options.part);
     }));
   }
-  LogAudit audit(client.blobs_of(*info), *info, options.part, report, shares.released, *dumps);
-  client.work_until([&] {
-    show_progress();
-    return audit.poll();
-  });
+  if (only_dumps) {
+    shares.records_read = report.accepted = report.records = report.records_checked = dumps->size();
+    report.incomplete = dumps->size() - std::ranges::count_if(*dumps, &Record::complete);
+  } else {
+    LogAudit audit(client.blobs_of(*info), *info, options.part, report, shares.released, *dumps);
+    client.work_until([&] {
+      show_progress();
+      return audit.poll();
+    });
+  }
   for (std::future<VerifyReport>& part : parts) {
     while (part.wait_for(progress_every) != std::future_status::ready) {
       show_progress();

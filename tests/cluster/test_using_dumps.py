@@ -21,6 +21,7 @@ from harness.waiting import PATIENCE_S, eventually, now, sleep_until
 from harness.web import Site
 from test_analysis import excerpt
 from test_archivers import SHORT_VOLUMES, archiving, wait_until_archived  # noqa: F401
+from test_holes import cold_start_without
 from test_python import pluck  # noqa: F401
 
 # The buffer outlasts a test, so a dump waits for a paused readout node, and loses nothing.
@@ -193,6 +194,27 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     assert cluster.objects("get", "--archive", shutil.copytree(volume, cluster.root / "shipped"), 2) == [
         record
     ]
+    assert cluster.objects("verify", "--archive", cluster.root / "shipped")[0]["records_checked"] == 1
     for ordinary in cluster.root.glob("[ab]/run-000001/volume-*"):
         shutil.rmtree(ordinary)
     assert cluster.objects("get", "--run", 1, 2) == [record]
+
+
+def test_a_lost_pack_costs_only_its_own_samples_and_keeps_the_run_from_being_freed(running):
+    cluster = running(**PATIENT)
+    cluster.pluck("dump", "--before", 0, "--after", 1)
+    cluster.stop_run()
+    name = max(blobs.packs(cluster, 1), key=lambda pack: len(pack.data)).name
+    cold_start_without(cluster, *(pack for pack in blobs.packs(cluster, 1) if pack.name == name))
+    assert not cluster.objects("get", 1, expect=1)
+    (record,) = cluster.objects("get", 1, "--with-damaged", expect=1)
+    assert {gap.reason for gap in gaps(record)} == {"lost"} and all(
+        each["spans"] for each in record["fragments"]
+    )
+    assert cluster.objects("verify", expect=1)[0]["lost"]["samples_of_records"] == [[1, 1]]
+    eventually(lambda: "data_lost" in cluster.status()["alarm_kinds"], "the alarm")
+    pair = folders(cluster)
+    assert "--accept-losses" in archive(cluster, pair, expect=1).stderr
+    assert cluster.objects("runs")[0]["samples"] == "stored"
+    cluster.pluck("export", "--archive", pair[0], "--layout", "tables", out := cluster.root / "out", expect=1)
+    assert exported_tables(out) == comparable([record])

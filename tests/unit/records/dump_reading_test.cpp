@@ -169,8 +169,12 @@ TEST_F(DumpTest, AnyExcerptHasExactlyItsSamplesButForGapsAndLostBlobs) {
     const SampleRange asked = draw_range();
     part.excerpt.between = {detector.time_of(asked.begin), detector.time_of(asked.end)};
     part.excerpt.links.add({LinkId(random() % 4), LinkId(random() % 12)});
-    blobs.lost = {std::next(needed_for.begin(), random() % needed_for.size())->first};
-    const LinkStretch& lost = needed_for.at(*blobs.lost.begin());
+    LinkStretch lost;
+    if (!part.dump->has_more_gaps) {  // A lost manifest would take the reasons of its gaps with it.
+      const auto blob = std::next(needed_for.begin(), random() % needed_for.size());
+      blobs.lost = {blob->first};
+      lost = blob->second;
+    }
 
     StrictSink sink(detector);
     const Record small = record(samples(10, 20), {write_pack({piece(0, {samples(0, 50)})})});
