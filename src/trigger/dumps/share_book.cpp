@@ -162,7 +162,8 @@ DumpOrders ShareBook::orders_for(uint32_t writer) const {
   const auto add = [&](const Volume& volume, const Share& share, bool has_rings) {
     DumpOrder& order = orders.orders.emplace_back(share.plan.order);
     order.has_rings = has_rings;
-    order.ends_in = std::min(share.plan.end - readouts_.detector_now(), volume.ends_by - context_.world.now());
+    order.ends_in =
+        std::min(share.plan.end - readouts_.detector_now(), volume.ends_by - context_.world.now());
   };
   const auto readout_of = [](const Share& share) { return share.plan.order.share.readout; };
   for (const auto& [id, volume] : volumes_) {

@@ -28,7 +28,7 @@ class ShareBook {
   };
   struct Volume {
     std::vector<Share> shares;  ///< By ascending readout node.
-    Instant ends_by;  ///< Whatever the clocks do (T5).
+    Instant ends_by;            ///< Whatever the clocks do (T5).
     bool has_rings = true;
 
     bool is_secured() const;
