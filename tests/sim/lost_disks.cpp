@@ -1,5 +1,6 @@
 #include "sim/lost_disks.h"
 
+#include <regex>
 #include <set>
 
 #include "sim/workload.h"
@@ -90,6 +91,17 @@ void restart_at_random(Trial& trial) {
   }
 }
 
+/// Two folders that have lost their last pages have gone back. If the third has heard of those, a plain
+/// salvage is refused, and the operator takes the later side that it names.
+SalvageChoice choice_after_rot(const SalvagePlan& plan) {
+  const std::string obstacle = plan.obstacle.value_or("");
+  std::smatch later;
+  if (!std::regex_search(obstacle, later, std::regex(R"(storage-(\d+) for the later one)"))) {
+    return {};
+  }
+  return {SalvageChoice::Kind::from, StorageId{static_cast<uint32_t>(std::stoul(later[1]))}};
+}
+
 }  // namespace
 
 void run_two_lost_disks(Trial& trial) {
@@ -110,7 +122,8 @@ void run_two_lost_disks(Trial& trial) {
     }
     trial.run_for(length);
   }
-  if (random.chance(0.25)) {
+  const bool rots = random.chance(0.25);
+  if (rots) {
     cut_power_and_rot(trial, random.one_of<uint64_t>({1, 1, 2, 3}));
   } else {
     wipe_disks(trial, {node_at(0), node_at(1)}, first % 2 == 0 ? Bookmarks::kept : Bookmarks::lost);
@@ -118,7 +131,7 @@ void run_two_lost_disks(Trial& trial) {
   }
   trial.run_for(200ms);
   if (Salvager salvager(trial); salvager.await_verdict()) {
-    salvager.salvage();
+    salvager.salvage(rots ? choice_after_rot(salvager.plan({})) : SalvageChoice{});
   }
   loss.settle();
 }
