@@ -7,7 +7,7 @@
 namespace pluck {
 namespace {
 
-constexpr size_t most_host_sets = 16;
+constexpr size_t most_host_sets = 32;
 /// A builder asks the nodes of a host one after another, so a host with very many has several groups.
 constexpr size_t nodes_per_part = 375;
 

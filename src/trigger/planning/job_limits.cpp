@@ -7,8 +7,6 @@
 namespace pluck {
 namespace {
 
-/// Between hosts each job costs the leader packets, and each of its parts a pack and two syncs.
-constexpr Duration job_interval_between_hosts = 10ms;
 /// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
 constexpr Duration job_interval_per_node = 30us;
 constexpr uint64_t gathered_part_bytes = 3U << 20;

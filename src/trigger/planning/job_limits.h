@@ -11,6 +11,8 @@ namespace pluck {
 /// The samples of one part of a job, which becomes one pack.
 inline constexpr uint64_t job_bytes = 2U << 20;
 inline constexpr Duration shortest_job_interval = 2ms;
+/// Between hosts each job costs the leader packets, and each of its parts a pack and two syncs.
+inline constexpr Duration job_interval_between_hosts = 10ms;
 /// In each class.
 inline constexpr size_t jobs_per_builder = 12;
 

@@ -19,7 +19,7 @@ Lanes::Lanes(const Config& config, const ReadoutGroups& groups, Budget& budget)
     : detector_(config.detector),
       groups_(groups),
       budget_(budget),
-      job_interval_(job_interval(config, groups)),
+      pace_(config, groups),
       gathered_bytes_(most_gathered_bytes(config, groups)),
       blank_coverage_(config) {}
 
@@ -113,8 +113,16 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
                              .created = task.created,
                              .ripe_at = task.created - task.held,
                              .end = task.end});
+  open.task->sealed = now_;
   sealed_[last_number_] = open.task;
   open = {.last_sealed = now_, .last_dependants = task.dependants.size()};
+}
+
+void Lanes::finish(TaskNumber number) {
+  const auto entry = sealed_.extract(number);
+  if (const Task& task = *entry.mapped(); task.job_class == JobClass::normal) {
+    pace_.note_job_time(task.group, now_ - task.sealed);
+  }
 }
 
 void Lanes::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
@@ -129,13 +137,10 @@ void Lanes::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
   }
 }
 
-/// All groups have the same ticks, so a trigger on several waits no longer than a trigger on one, and the
-/// leader wakes once for them all. While the builders have no room an open job grows, so a loaded cluster
-/// works in larger batches.
+/// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
 void Lanes::seal_if_due(Lane& lane, uint32_t group, JobClass job_class, bool has_room) {
   const OpenJob& open = lane.open[group][job_class];
-  const Instant next_tick =
-      open.last_sealed - open.last_sealed.time_since_epoch() % job_interval_ + job_interval_;
+  const Instant next_tick = pace_.due(group, open.last_sealed, open.bytes);
   const Instant seal_at = has_room ? next_tick : open.task->created + longest_open;
   if (now_ >= seal_at) {
     seal(lane, group, job_class);

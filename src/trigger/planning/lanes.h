@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "trigger/planning/coverage.h"
-#include "trigger/planning/job_limits.h"
+#include "trigger/planning/job_pace.h"
 
 namespace pluck {
 
@@ -65,7 +65,7 @@ class Lanes {
 
   /// A task is kept from its sealing until it is finished.
   const std::shared_ptr<Task>& sealed(TaskNumber number) const { return sealed_.at(number); }
-  void finish(TaskNumber number) { sealed_.erase(number); }
+  void finish(TaskNumber number);
 
  private:
   Lane& find_or_open(const Key& key);
@@ -76,7 +76,7 @@ class Lanes {
   Geometry detector_;
   const ReadoutGroups& groups_;
   Budget& budget_;
-  Duration job_interval_;
+  JobPace pace_;
   std::vector<uint64_t> gathered_bytes_;  ///< By group.
   Coverage blank_coverage_;
 

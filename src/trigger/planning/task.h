@@ -53,6 +53,7 @@ struct Task {
   uint32_t group = 0;
   SampleIndex end;  ///< Of its latest range.
   Instant created;
+  Instant sealed;
   decltype(Wish::held) held{};    ///< That of its triggers, more or less.
   SharedLinks only;               ///< That of its triggers.
   RangeSet<LinkId> asked_again;   ///< Unless it is empty, the task is for these links alone.

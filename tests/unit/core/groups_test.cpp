@@ -31,7 +31,7 @@ TEST(ReadoutGroups, StayFewAndNarrowWhateverTheNumberOfHosts) {
   for (const LinkLayout links : {LinkLayout::striped, LinkLayout::by_module}) {
     for (const uint32_t hosts : {7, 15, 149, 150}) {
       const ReadoutGroups groups(layout(links, hosts, hosts, hosts));
-      EXPECT_LE(groups.size(), 16);
+      EXPECT_LE(groups.size(), 32);
       for (ModuleId module; module.value < 150; ++module) {
         EXPECT_THAT(groups[groups.of(module)].modules, testing::Contains(module));
         EXPECT_LE(groups[groups.of(module)].hosts.size(), 40);

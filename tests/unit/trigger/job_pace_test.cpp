@@ -1,0 +1,37 @@
+#include "trigger/planning/job_pace.h"
+
+#include <gtest/gtest.h>
+
+#include "support/sim_config.h"
+
+namespace pluck {
+namespace {
+
+/// The interval of one group, after all jobs of group 0 took that long.
+Duration interval_after(size_t hosts, Duration job_time, uint32_t group = 0, uint64_t bytes = 1000) {
+  Config config{.nodes = sim_nodes({{Role::readout, hosts}, {Role::builder, hosts}})};
+  config.detector.modules = 4;
+  config.detector.links_per_module = 1;
+  const ReadoutGroups groups(config);
+  JobPace pace(config, groups);
+  for (int job = 0; job < 50; ++job) {
+    pace.note_job_time(0, job_time);
+  }
+  return pace.due(group, Instant{1h}, bytes) - Instant{1h};
+}
+
+TEST(JobPace, SmallJobsFollowEachOtherAboutAsFastAsTheyFinish) {
+  EXPECT_EQ(interval_after(2, 1ms), 10ms);
+  EXPECT_EQ(interval_after(2, 19ms), 10ms);
+  EXPECT_EQ(interval_after(2, 35ms), 30ms);
+  EXPECT_EQ(interval_after(2, 10s), JobPace::longest_interval);
+}
+
+TEST(JobPace, OtherGroupsLargeJobsAndOneHostKeepEveryTick) {
+  EXPECT_EQ(interval_after(2, 1s, 1), 10ms);
+  EXPECT_EQ(interval_after(2, 1s, 0, JobPace::small_part_bytes), 10ms);
+  EXPECT_EQ(interval_after(1, 1s), shortest_job_interval);
+}
+
+}  // namespace
+}  // namespace pluck
