@@ -1,4 +1,4 @@
-# Nothing quadratic in the hosts
+#Nothing quadratic in the hosts
 
 ## The problem
 
@@ -7,6 +7,7 @@ When 600 loopback hosts started at once there were 1.3 million sockets and 29 ta
 | Cause | Now |
 |---|---|
 | Every builder dialled every readout node that any builder missed | Each tries a stretch of 16 or more. Every node is still tried by its neighbours and by about 16 others. |
+| A builder went past each storage host that took no packs, and so dialled all of them ten times a second until there was a leader | It keeps trying 24, and the others in turn |
 | Every storage node greeted all others at once | It greets 32 strangers at a time, and hangs up on each as soon as both know all that they must |
 | Each host's `up` polled all nodes | It asks its own, the trigger nodes and etcd |
 | A Keep that once went through a builder raised an alarm | The detour must outlast the time that a connection may take |

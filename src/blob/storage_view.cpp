@@ -19,6 +19,9 @@ constexpr Duration time_to_answer = 300ms;
 /// For the copies that are still on their way to a node that is no longer in use, or for a reader's next
 /// read.
 constexpr Duration linger = 5s;
+/// Of the hosts that are silent or have no leader, a builder keeps trying this many, and about as many more
+/// in turn.
+constexpr size_t most_tried_hosts = 24;
 /// A node is much fuller or emptier than the others if its room and the median one's differ by this factor.
 constexpr uint64_t room_ratio = 4;
 /// A node that is silent for this long is left out of can_store() and free_bytes().
@@ -154,18 +157,18 @@ void StorageView::need(StorageId node) {
     return;
   }
   const bool is_new = !is_needed(node);
-  extend_need(node);
+  extend_need(node, linger);
   if (is_new) {
     follow_need(node);
   }
 }
 
-void StorageView::extend_need(StorageId node) {
+void StorageView::extend_need(StorageId node, Duration length) {
   Link& link = links_[node.value];
   if (!link.open && !is_needed(node)) {
     link.silent_since = listened();
   }
-  link.needed_until = listened() + linger;
+  link.needed_until = std::max(link.needed_until, listened() + length);
 }
 
 void StorageView::follow_need(StorageId node) {
@@ -176,27 +179,48 @@ void StorageView::follow_need(StorageId node) {
   }
 }
 
+/// Once many hosts have failed it, as at a start, a builder tries the others a few at a time, and uses one
+/// only when that has answered well. Otherwise every builder would dial every storage node.
 void StorageView::review_partners() {
   const PartnerOrder& order = partners_.value();
   in_use_.clear();
   std::vector<StorageId> well_in_use;  // A node for each host.
+  std::vector<StorageId> lonely;       // Those of them that have fewer than two in other racks.
   const auto is_rack_wanted = [&](StorageId node) {
-    return racks_.matter() && !is_control(node) && std::ranges::any_of(well_in_use, [&](StorageId other) {
-             const auto is_elsewhere = [&](StorageId each) { return !racks_.share(each, other); };
-             return is_elsewhere(node) && std::ranges::count_if(well_in_use, is_elsewhere) < 2;
-           });
+    return racks_.matter() && !is_control(node) &&
+           std::ranges::any_of(lonely, [&](StorageId other) { return !racks_.share(node, other); });
   };
+  const auto is_proven = [this](StorageId node) {
+    return is_open(node) && !is_awaited(node) && is_well(node);
+  };
+  // A full host is no failure, since the room that the leader has promised may be anywhere.
+  const auto is_in_service = [this](StorageId node) {
+    return links_[node.value].state.confirmed && silence(node) < unusable_silence;
+  };
+  const size_t stretches = order.hosts.size() / most_tried_hosts + 1;
+  size_t failures = 0;
   for (const StorageHost& host : order.hosts) {
     const bool is_wanted = well_in_use.size() < order.wanted || is_rack_wanted(host.front());
+    const bool is_used = is_wanted && (failures < most_tried_hosts || is_control(host.front()) ||
+                                       std::ranges::any_of(host, is_proven));
     for (const StorageId node : host) {
-      if (is_wanted) {
-        extend_need(node);
+      if (is_used) {
+        extend_need(node, linger);
         in_use_.push_back(node);
+      } else if (is_wanted && (host.front().value + listened_ / time_to_answer) % stretches == 0) {
+        extend_need(node, longest_round);
       }
       follow_need(node);
     }
-    if (is_wanted && std::ranges::any_of(host, std::bind_front(&StorageView::is_well, this))) {
+    if (is_used && std::ranges::any_of(host, std::bind_front(&StorageView::is_well, this))) {
       well_in_use.push_back(host.front());
+      lonely = well_in_use;
+      std::erase_if(lonely, [&](StorageId node) {
+        return std::ranges::count_if(well_in_use,
+                                     [&](StorageId each) { return !racks_.share(each, node); }) >= 2;
+      });
+    } else if (is_used && std::ranges::none_of(host, is_in_service)) {
+      ++failures;
     }
   }
 }

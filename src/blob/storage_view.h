@@ -171,7 +171,7 @@ class StorageView {
     return listened_ < until && listened() < until;  // Most need no look at the clock.
   }
   /// Its silence counts only from when it is first needed.
-  void extend_need(StorageId node);
+  void extend_need(StorageId node, Duration length);
   /// Dials a node that is needed, and hangs up on one that is not.
   void follow_need(StorageId node);
   bool is_heartbeat_due(StorageId node) const;

@@ -179,6 +179,23 @@ TEST(Racks, ABuilderLooksPastItsPartnersForAnotherRack) {
   EXPECT_EQ(storage.write(200), 0);
 }
 
+TEST(Racks, ABuilderFindsTheLastHostsWithoutDiallingAllAtOnce) {
+  RackedStorage storage(racks_of(10, 15));
+  const PartnerOrder order = partner_order(storage.config, storage.config.nodes_of(Role::builder)[0]);
+  storage.leader->world.pause();
+  for (const StorageHost& host : std::span(order.hosts).subspan(1, 148)) {
+    storage.restart(host[0].value, [](SimDisk& disk) { disk.conditions.hung = true; });
+  }
+  storage.use_builder();
+  EXPECT_FALSE(storage.within(5s, [&] {
+    return std::ranges::count_if(storage.config.nodes_of(Role::storage), [&](const Node& node) {
+             return storage.client->world.is_open(peer_of(node));
+           }) > 80;
+  }));
+  storage.write(10);
+  EXPECT_LT(storage.longest_wait(), 1600ms);
+}
+
 TEST(Racks, WithNoOtherRackTwoHostsDoAndRepairFollows) {
   using Fault = std::function<void(RackedStorage&, uint32_t)>;
   for (const Fault& fault : std::vector<Fault>{
