@@ -42,8 +42,8 @@ int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
     return 0;
   }
   const bool is_long = range.size() > most_short_samples;
-  if (!is_long && lies_within(range, recent_) &&
-      uncounted_.try_emplace({range.begin.value, range.end.value}, modules.begin(), modules.end()).second) {
+  if (!is_long && lies_within(range, recent_)) {
+    ++uncounted_[{range.begin, range.end, {modules.begin(), modules.end()}}];
     for (const ModuleId id : modules) {
       modules_[id.value].most_size += range.size();
       modules_[id.value].uncounted += range.size();
@@ -69,9 +69,13 @@ void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
   if (range.empty()) {
     return;
   }
-  if (const auto found = uncounted_.find({range.begin.value, range.end.value});
-      found != uncounted_.end() && std::ranges::equal(found->second, modules)) {
-    uncounted_.erase(found);
+  const auto found = lies_within(range, recent_)
+                         ? uncounted_.find(Window{range.begin, range.end, {modules.begin(), modules.end()}})
+                         : uncounted_.end();
+  if (found != uncounted_.end()) {
+    if (--found->second == 0) {
+      uncounted_.erase(found);
+    }
     for (const ModuleId id : modules) {
       modules_[id.value].most_size -= range.size();
       modules_[id.value].uncounted -= range.size();
@@ -106,17 +110,17 @@ void Demand::count_windows(SampleRange spared) const {
   if (uncounted_.empty()) {
     return;
   }
-  std::vector<SampleRange> due;
-  for (const auto& [ends, modules] : uncounted_) {
-    if (const SampleRange range{SampleIndex{ends.first}, SampleIndex{ends.second}};
-        !lies_within(range, spared)) {
-      due.push_back(range);
-    }
-  }
+  std::vector<Window> due;
+  absl::erase_if(uncounted_, [&](const auto& entry) {
+    const auto& [begin, end, modules] = entry.first;
+    const bool is_due = !lies_within({begin, end}, spared);
+    due.insert(due.end(), is_due ? entry.second : 0, entry.first);
+    return is_due;
+  });
   std::ranges::sort(due);
-  for (const SampleRange range : due) {
-    const auto window = uncounted_.extract({range.begin.value, range.end.value});
-    for (const ModuleId id : window.mapped()) {
+  for (const auto& [begin, end, modules] : due) {
+    const SampleRange range{begin, end};
+    for (const ModuleId id : modules) {
       Module& module = modules_[id.value];
       module.uncounted -= range.size();
       module.windows.add(range);

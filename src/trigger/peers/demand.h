@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <span>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "format/decision.h"
@@ -87,7 +87,8 @@ class Demand {
     int64_t add_to_counted(SampleRange range);
   };
 
-  using Ends = std::pair<int64_t, int64_t>;
+  /// At a high rate many triggers have the same frames.
+  using Window = std::tuple<SampleIndex, SampleIndex, ModuleList>;
 
   /// Counts the windows that are not within `spared`.
   void count_windows(SampleRange spared = {}) const;
@@ -95,7 +96,7 @@ class Demand {
   int64_t tighten(Module& module) const;
 
   mutable std::vector<Module> modules_;
-  mutable absl::flat_hash_map<Ends, ModuleList> uncounted_;
+  mutable absl::flat_hash_map<Window, uint32_t> uncounted_;  ///< How many there are of each.
   SampleRange recent_;
   SampleIndex uncounted_end_;  ///< No uncounted window ends later.
   int64_t room_ = 0;
