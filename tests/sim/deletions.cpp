@@ -68,7 +68,8 @@ void DeletionChecker::check_removal(StorageId node, const std::string& file,
                                     const SimDisk::Contents& contents) {
   const std::set<BlobId> blobs = blobs_in(file, contents);
   if (file.starts_with("pages")) {
-    log_.check_removal(node, file, blobs);
+    // A file whose first write has failed is no copy, though the node may once have had the page.
+    log_.check_removal(node, file, contents.synced > 0 ? blobs : std::set<BlobId>());
     return;
   }
   if (blobs.empty()) {

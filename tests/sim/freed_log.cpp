@@ -68,7 +68,7 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
 
 void FreedLogChecker::check_removal(StorageId node, const std::string& file, std::set<BlobId> blobs) {
   for (const auto& [other, contents] : cluster_.disk(node).files) {
-    if (other != file && other.starts_with("pages")) {
+    if (other != file && other.starts_with("pages") && contents.synced > 0) {
       for (const BlobId& moved : blobs_in(other, contents)) {
         blobs.erase(moved);
       }
