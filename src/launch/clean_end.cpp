@@ -42,7 +42,9 @@ Result<> mark_clean_end(const Config& config, Duration limit) {
   const Result<std::unique_ptr<Client>> client = Client::connect(config, leader_limit);
   PLUCK_TRY(client);
   const Instant deadline = std::chrono::steady_clock::now() + std::min(limit, longest_wait);
-  for (;; std::this_thread::sleep_for(poll_interval)) {
+  // Every host may be doing this at once.
+  const Duration pause = std::max<Duration>(poll_interval, 5ms * config.nodes_of(Role::storage).size());
+  for (;; std::this_thread::sleep_for(pause)) {
     const Result<ClusterStatus> status = (*client)->poll(StatusDetail::brief, [](const Node& node) {
       return node.role == Role::trigger || node.role == Role::storage;
     });
