@@ -102,7 +102,6 @@ ModuleList ClaimBook::places_of(const TriggerPart& trigger, const Readout& reado
 }
 
 void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
-  demand_.set_recent({}, 0);
   if (last_awaited_.first != awaited) {
     std::set<uint32_t> nodes;
     for (LinkId link; link.value < config_.detector.links(); ++link) {
@@ -120,6 +119,7 @@ void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
     if (const ModuleList places = places_of(trigger, readout); !places.empty()) {
       if (!readout.narrowed) {
         readout.narrowed.emplace(readout.modules.size());
+        review_cover(readout);
       }
       narrowed_size_ += readout.narrowed->add(frames, places);
     }
@@ -265,7 +265,6 @@ void ClaimBook::on_kept(uint32_t index, const Kept& kept) {
   if (kept.serial < readout.base) {
     return;
   }
-  readout.acknowledged = kept.through;
   const auto answered = std::ranges::find(readout.unanswered, kept.serial, &Unanswered::serial);
   if (answered == readout.unanswered.end()) {
     return;
@@ -283,41 +282,34 @@ void ClaimBook::pass_over(uint32_t readout, bool is_silent) {
   Readout& node = readouts_[readout];
   const bool was_passed_over = std::exchange(node.is_passed_over, is_silent || node.is_overfull);
   if (was_passed_over && !node.is_passed_over) {
-    has_return_ = true;
     node.is_urgent = true;
   }
 }
 
-/// A node's narrowed claims would not be counted against its cover. Half of the hold is left to fetches'
-/// claims.
+/// Half of the hold is left to fetches' claims.
 void ClaimBook::set_recent(SampleRange recent) {
   const bool is_worthwhile = windows_ >= least_covered_windows && recent.size() <= hold_samples_ / 2;
-  demand_.set_recent(is_worthwhile && narrowed_.empty() ? recent : SampleRange{}, hold_samples_ / 2);
+  demand_.set_recent(is_worthwhile ? recent : SampleRange{}, hold_samples_ / 2);
 }
 
 void ClaimBook::review() {
   ranges_left_ = ranges_per_review;
-  secured_ = claimed_;
-  any_passed_over_ = false;
   narrowed_size_ = 0;
   for (const uint32_t index : own_) {
-    const Readout& readout = readouts_[index];
+    Readout& readout = readouts_[index];
     if (readout.narrowed) {
       narrowed_size_ += readout.narrowed->total_size();
     }
-    if (readout.is_passed_over) {
-      any_passed_over_ = true;
-    } else {
-      secured_ = std::min(secured_, readout.acknowledged);
-    }
+    review_cover(readout);
   }
 }
 
-bool ClaimBook::awaits_silent_node(const TriggerPart& trigger) const {
-  const auto lags = [&](uint32_t readout) { return readouts_[readout].acknowledged < trigger.id; };
-  return any_passed_over_ && std::ranges::any_of(trigger.modules, [&](ModuleId module) {
-           return std::ranges::any_of(readouts_of_[module.value], lags);
-         });
+/// A node's narrowed claims would not be counted against its cover.
+void ClaimBook::review_cover(Readout& readout) {
+  const bool forbids = readout.has_own_time || readout.narrowed.has_value();
+  if (std::exchange(readout.forbids_cover, forbids) != forbids) {
+    demand_.forbid_cover(readout.modules, forbids);
+  }
 }
 
 }  // namespace pluck

@@ -61,18 +61,12 @@ class ClaimBook {
   /// Whether the node should get a Keep before its turn.
   bool is_urgent(uint32_t readout) const { return readouts_[readout].is_urgent; }
 
-  /// A node that is passed over, for being silent or overfull, holds up the `accepted` of its own triggers
-  /// only.
+  /// A node that is passed over, for being silent or overfull, is sent little, and only in its turn.
   void pass_over(uint32_t readout, bool is_silent);
-  /// Brings secured() up to date, and allows the next few Keeps more ranges.
+  /// Such a node would take a claim on the recent frames for a late one.
+  void note_own_time(uint32_t readout, bool has_own_time) { readouts_[readout].has_own_time = has_own_time; }
+  /// Allows the next few Keeps more ranges.
   void review();
-  /// Every readout node has acknowledged the claims of the triggers up to this one, but for those that are
-  /// passed over.
-  TriggerId secured() const { return secured_; }
-  /// For a trigger up to secured(): whether it still needs the word of a node that is passed over.
-  bool awaits_silent_node(const TriggerPart& trigger) const;
-  /// Whether a node that was passed over has answered since the last call.
-  bool take_return() { return std::exchange(has_return_, false); }
 
  private:
   using Spans = std::vector<SampleSet>;  ///< For each module of a node.
@@ -88,8 +82,9 @@ class ClaimBook {
     bool is_urgent = false;
     bool is_passed_over = false;
     bool is_overfull = false;
+    bool has_own_time = false;
+    bool forbids_cover = false;  ///< As the Demand has been told.
     std::optional<Demand> narrowed;  ///< By place in `modules`.
-    TriggerId acknowledged;
   };
 
   /// All of a module's claims within some spans. A module's nodes are asked one after another, and are mostly
@@ -106,6 +101,7 @@ class ClaimBook {
   static ModuleId place_of(ModuleId module, const Readout& readout);
   bool is_overfull(const Readout& readout) const;
   static void start_afresh(Readout& readout);
+  void review_cover(Readout& readout);
   void spread_changes(ModuleId module);
   static void note_changes(Readout& readout, size_t place, const SampleSet& changed);
   static Listing list_claims(const Demand& demand, ModuleId module, const SampleSet& spans, size_t room);
@@ -127,9 +123,6 @@ class ClaimBook {
   size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
   TriggerId claimed_;
-  TriggerId secured_;
-  bool any_passed_over_ = false;
-  bool has_return_ = false;
   SampleIndex endangered_;
 };
 

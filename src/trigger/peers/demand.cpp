@@ -42,7 +42,8 @@ int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
     return 0;
   }
   const bool is_long = range.size() > most_short_samples;
-  if (!is_long && lies_within(range, recent_)) {
+  const auto may_be_covered = [this](ModuleId id) { return modules_[id.value].vetoes == 0; };
+  if (!is_long && lies_within(range, recent_) && std::ranges::all_of(modules, may_be_covered)) {
     ++uncounted_[{range.begin, range.end, {modules.begin(), modules.end()}}];
     for (const ModuleId id : modules) {
       modules_[id.value].most_size += range.size();
@@ -102,6 +103,17 @@ void Demand::set_recent(SampleRange recent, int64_t room) {
   if (std::exchange(recent_, recent) != recent) {
     count_windows(recent);
     uncounted_end_ = std::min(uncounted_end_, recent.end);
+  }
+}
+
+void Demand::forbid_cover(std::span<const ModuleId> modules, bool is_forbidden) {
+  for (const ModuleId id : modules) {
+    Module& module = modules_[id.value];
+    module.vetoes += is_forbidden ? 1 : -1;
+    PLUCK_CHECK(module.vetoes >= 0);
+    if (module.uncounted > 0) {
+      count_windows();
+    }
   }
 }
 

@@ -33,6 +33,8 @@ class Demand {
   /// Windows within `recent`, which may be empty, need not be counted. A module is covered only while its
   /// claims then have at most `room` samples.
   void set_recent(SampleRange recent, int64_t room);
+  /// All windows on these modules are counted, until each such call has been taken back by one with false.
+  void forbid_cover(std::span<const ModuleId> modules, bool is_forbidden);
 
   /// The number of samples that are needed.
   int64_t size(ModuleId module) const;
@@ -70,6 +72,7 @@ class Demand {
     int64_t uncounted = 0;  ///< The lengths of its uncounted windows.
     SampleRange cover;
     bool is_exact = true;
+    int32_t vetoes = 0;  ///< From forbid_cover().
     SampleRange counted;       ///< The latest long windows that overlap. `most_size` includes them.
     SampleRange last_changed;  ///< A part of `changed`.
     WindowCount windows;

@@ -32,12 +32,18 @@ void Coverage::add_task(const std::shared_ptr<Task>& task) {
 
 void Coverage::forget_before(Instant created) {
   const bool had_tasks = !tasks_.empty();
-  for (; !tasks_.empty() && tasks_.front()->created < created; ++first_serial_) {
+  for (; !tasks_.empty() && (tasks_.front()->created < created || tasks_.front()->is_forgotten); ++first_serial_) {
     tasks_.pop_front();
   }
   if (had_tasks && tasks_.empty()) {
     // Nothing may come to write over them.
     std::ranges::generate(rows_, [] { return Row{}; });
+  }
+}
+
+void Coverage::forget(const RangeSet<uint32_t>& groups) {
+  for (const std::shared_ptr<Task>& task : tasks_) {
+    task->is_forgotten = task->is_forgotten || groups.contains(task->group);
   }
 }
 
@@ -130,7 +136,7 @@ Coverage::Stretch Coverage::first_stretch(ModuleId module, SampleRange range) {
   }
   const uint32_t age = entry.task - first_serial_;
   return {{range.begin, std::min(range.end, start + entry.end)},
-          age < tasks_.size() ? &tasks_[age] : nullptr};
+          age < tasks_.size() && !tasks_[age]->is_forgotten ? &tasks_[age] : nullptr};
 }
 
 void Coverage::assign(SampleRange range, const Task& task) {

@@ -42,6 +42,7 @@ class Coverage {
   bool empty() const { return tasks_.empty(); }
   /// Forgets the tasks that were created before then.
   void forget_before(Instant created);
+  void forget(const RangeSet<uint32_t>& groups);
 
  private:
   /// Samples count from the start of the slot.

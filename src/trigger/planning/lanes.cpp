@@ -33,6 +33,12 @@ void Lanes::begin_round(Instant now, Instant shared_since, PlanningOutput& outpu
   std::erase_if(lanes_, [](const std::unique_ptr<Lane>& lane) { return is_idle(*lane); });
 }
 
+void Lanes::forget(const RangeSet<uint32_t>& groups) {
+  for (const std::unique_ptr<Lane>& lane : lanes_) {
+    lane->coverage.forget(groups);
+  }
+}
+
 Lanes::Lane& Lanes::find_or_open(const Key& key) {
   const auto found = std::ranges::find(lanes_.rbegin(), lanes_.rend(), key, &Lane::key);
   if (found != lanes_.rend()) {

@@ -54,6 +54,8 @@ class Lanes {
 
   /// Sealed jobs go to `output`. Nothing is shared with the tasks that were created before `shared_since`.
   void begin_round(Instant now, Instant shared_since, PlanningOutput& output);
+  /// Nor with the tasks that these groups have now.
+  void forget(const RangeSet<uint32_t>& groups);
   /// It stays valid for the round.
   Lane& lane_of(const Key& key) { return last_ != nullptr && last_->key == key ? *last_ : find_or_open(key); }
   /// For the jobs that are opened from now on: the size of their parts, if the trigger in hand is large.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -27,8 +28,10 @@ class OpenWindows {
   /// The window that this trigger is to join on the module. It is new and empty if none fits.
   const std::shared_ptr<SharedWindow>& find_or_open(const Plan& trigger, ModuleId module, JobClass job_class,
                                                     Instant now);
-  /// No later trigger joins a window that is open now.
-  void forget_all() { joinable_.clear(); }
+  /// No later trigger joins a window that is open now on such a module.
+  void forget(absl::FunctionRef<bool(ModuleId)> is_meant) {
+    absl::erase_if(joinable_, [&](const auto& entry) { return is_meant(std::get<ModuleId>(entry.first)); });
+  }
 
   Instant next_close() const { return closing_.empty() ? never : closing_.begin()->first; }
   /// Closes the window that is due next. Being open has counted towards its `unfinished`.

@@ -94,9 +94,10 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   output_ = &output;
   output.clear();
   is_room_short_ = input.is_room_short;
-  lanes_.begin_round(now_, input.forget ? never : now_ - sharing_time_, output);
-  if (input.forget) {
-    open_windows_.forget_all();
+  lanes_.begin_round(now_, now_ - sharing_time_, output);
+  if (!input.forget.empty()) {
+    lanes_.forget(input.forget);
+    open_windows_.forget([&](ModuleId module) { return input.forget.contains(groups_.of(module)); });
   }
   for (Progress& progress : input.progress) {
     on_progress(progress);

@@ -108,7 +108,7 @@ struct RecordPiece {
 
 /// The first four are as in PlanningInput.
 struct PlanningTerms {
-  bool forget = false;
+  RangeSet<uint32_t> forget;
   bool is_room_short = false;
   std::optional<bool> waives_shares;
   std::vector<int64_t> refused_samples;
@@ -121,8 +121,8 @@ struct PlanningInput {
   /// By module, or empty: what refused triggers have asked of modules that are over their share.
   std::vector<int64_t> refused_samples;
   std::optional<bool> waives_shares;  ///< For FairShares::waive(), if it is to be called.
-  /// From here on nothing is shared with what was planned before.
-  bool forget = false;
+  /// From here on nothing is shared with what was planned before in these groups.
+  RangeSet<uint32_t> forget;
   bool is_room_short = false;  ///< As in DiskRoom.
   SharedLinks silent;          ///< As in ReadoutWatch.
   std::vector<Progress> progress;

@@ -37,7 +37,7 @@ void PlanningDesk::set_terms(PlanningTerms terms, const LogState& log) {
   log_ = &log;
   left_packs_ = std::move(terms.left_packs);
   is_room_short_ = terms.is_room_short;
-  input_.forget = input_.forget || terms.forget;
+  input_.forget.add(terms.forget);
   if (terms.waives_shares) {
     input_.waives_shares = terms.waives_shares;
   }
@@ -136,7 +136,7 @@ std::function<void()> PlanningDesk::start_round(Instant now) {
   input_.is_room_short = is_room_short_;
   input_.budget = Budget(work_per_round);
   std::swap(input_, work_->input);
-  input_.forget = false;
+  input_.forget = {};
   input_.refused_samples.clear();
   input_bytes_ = 0;
   input_work_ = 0;

@@ -50,6 +50,7 @@ struct Task {
 
   TriggerId last_trigger;
   JobClass job_class = JobClass::normal;
+  bool is_forgotten = false;  ///< By the Coverage.
   uint32_t group = 0;
   SampleIndex end;  ///< Of its latest range.
   Instant created;

@@ -13,6 +13,8 @@ constexpr Duration recent_past = 300ms;
 constexpr Duration recent_step = 100ms;
 constexpr Duration least_buffer_for_recent = 2s;
 constexpr size_t few_triggers = 2048;
+/// Most triggers are saved before their nodes' next turn. This is more than a round brings.
+constexpr size_t most_released = 1U << 18;
 
 /// No sum of these may overflow, and the watches search the lists.
 bool is_sensible(const Kept& kept) {
@@ -43,8 +45,13 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
   for (TriggerPart& part : orders.claims) {
     budget.spend_on_trigger(part.modules.size());
     const int64_t new_samples = claims_.claim(part);
-    unsecured_.push_back(part.id);
-    entries_.try_emplace(unsecured_.back(), std::move(part), new_samples);
+    const TriggerId id = part.id;
+    const uint32_t sets = unsecured_.add(id, part.modules);
+    awaited_sets_ += sets;
+    if (sets == 0) {
+      without_modules_.push_back(id);
+    }
+    entries_.try_emplace(id, std::move(part), new_samples, sets);
   }
   claims_.note_numbered(orders.numbered);
   for (const auto& [id, awaited] : orders.narrows) {
@@ -59,6 +66,7 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
       budget.spend_on_trigger(entry.part.modules.size());
       claims_.release(entry.part);
     }
+    awaited_sets_ -= found->second.unsecured;
     entries_.erase(found);
   }
   lags_.note_behind(orders.behind);
@@ -91,6 +99,7 @@ void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
     readouts_[index].is_out = verdict.is_out;
     readouts_[index].is_cut_off = verdict.is_cut_off;
     claims_.pass_over(index, verdict.is_silent);
+    claims_.note_own_time(index, verdict.lead != 0ns);
     routes_.note_lead(index, verdict.lead);
   }
   routes_.note_recorded(facts.recorded, facts.recorded_ends);
@@ -108,11 +117,9 @@ void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
   free_spare_memory();
 }
 
-/// A node whose clock is ahead, or whose buffer is short, would take a claim on these for a late one.
+/// A node whose buffer is short would take a claim on these for a late one.
 SampleRange Keeper::recent_frames(const ReadoutReview& review) const {
-  const auto has_own_time = [&](uint32_t readout) { return review.nodes[readout].lead != 0ns; };
-  if (config_.buffer < least_buffer_for_recent || !review.knows_time ||
-      std::ranges::any_of(own_, has_own_time)) {
+  if (config_.buffer < least_buffer_for_recent || !review.knows_time) {
     return {};
   }
   const DetectorTime step = review.detector_now - review.detector_now.time_since_epoch() % recent_step;
@@ -136,8 +143,8 @@ void Keeper::send_keeps() {
 }
 
 void Keeper::free_spare_memory() {
-  if (passed_over_.size() > 2 * entries_.size() + few_triggers) {
-    std::erase_if(passed_over_, [this](TriggerId id) { return !entries_.contains(id); });
+  if (unsecured_.size() > 2 * awaited_sets_ + most_released) {
+    unsecured_.erase_if([this](TriggerId id) { return !entries_.contains(id); });
   }
   if (entries_.capacity() > 16 * entries_.size() + few_triggers) {
     entries_.rehash(0);
@@ -154,26 +161,20 @@ void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardRe
     return;
   }
   claims_.on_kept(readout, kept);
+  unsecured_.acknowledge(readout, kept.through);
   readouts_[readout].last = kept;
   ++readouts_[readout].answers;
   report.answers.push_back({readout, std::move(kept), answer->asked_at});
 }
 
 void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {
-  if (claims_.take_return()) {
-    unsecured_.insert(unsecured_.begin(), passed_over_.begin(), passed_over_.end());
-    passed_over_.clear();
-  }
-  for (; !unsecured_.empty() && unsecured_.front() <= claims_.secured() && !budget.is_spent();
-       unsecured_.pop_front()) {
-    budget.spend(1);
-    if (const auto found = entries_.find(unsecured_.front()); found != entries_.end()) {
-      const TriggerPart& part = found->second.part;
-      budget.spend(part.modules.size());
-      if (claims_.awaits_silent_node(part)) {
-        passed_over_.push_back(part.id);
-      } else {
-        secured.push_back(part.id);
+  std::ranges::copy(std::exchange(without_modules_, {}), std::back_inserter(secured));
+  for (std::optional<TriggerId> id; !budget.is_spent() && (id = unsecured_.take());) {
+    budget.spend(Budget::per_trigger);
+    if (const auto found = entries_.find(*id); found != entries_.end()) {
+      --awaited_sets_;
+      if (--found->second.unsecured == 0) {
+        secured.push_back(*id);
       }
     }
   }

@@ -2,9 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-
 #include "trigger/peers/readout_routes.h"
+#include "trigger/peers/unsecured.h"
 #include "trigger/planning/lag_watch.h"
 #include "trigger/shard/shard_mail.h"
 #include "trigger/shard_layout.h"
@@ -18,6 +17,7 @@ class Keeper {
   struct Entry {
     TriggerPart part;
     int64_t new_samples = 0;  ///< From ClaimBook::claim().
+    uint32_t unsecured = 0;   ///< How many of its sets of nodes have yet to acknowledge it.
     bool is_claimed = true;   ///< Until an interim record has all of the part's samples.
   };
 
@@ -56,9 +56,9 @@ class Keeper {
   std::vector<bool> is_due_;
   size_t first_polled_ = 0;  ///< The place in `own_` at which the next review begins to send Keeps.
 
-  // Both ascend, and may have triggers that were released since.
-  std::deque<TriggerId> unsecured_;
-  std::deque<TriggerId> passed_over_;  ///< Earlier ones, which await a silent node.
+  Unsecured unsecured_{config_};  ///< It may have triggers that were released since.
+  size_t awaited_sets_ = 0;       ///< The sum of Entry::unsecured.
+  std::vector<TriggerId> without_modules_;
 };
 
 }  // namespace pluck

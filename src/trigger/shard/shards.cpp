@@ -40,7 +40,7 @@ Shards::Shards(const TriggerContext& context, Parts parts, Hooks hooks)
       is_over_share_(context.config.detector.modules),
       is_overfull_(context.config.detector.modules) {
   for (uint32_t shard = 0; shard < layout_.size(); ++shard) {
-    lines_.push_back({context.seats[shard], SharingWatch(context.config, context.blobs)});
+    lines_.push_back({context.seats[shard], SharingWatch(context.config, context.blobs, groups_, layout_[shard].groups)});
     lines_.back().seat.begin(parts.log.epoch());
   }
 }
@@ -100,7 +100,7 @@ void Shards::plan(Trigger& trigger, const SharedLinks& only, Instant now) {
   PLUCK_CHECK(std::exchange(trigger.unjoined, trigger.shards).empty());
   trigger.shards.for_each([&](uint32_t shard) {
     Line& line = lines_[shard];
-    trigger.packs_since = std::min(trigger.packs_since, line.sharing.on_planned(now));
+    trigger.packs_since = std::min(trigger.packs_since, line.sharing.on_planned(trigger.modules, now));
     line.orders.plans.emplace_back(trigger.id, trigger.cohort, modules,
                                    trigger.share > 0 || trigger.overtakes, held, only);
     line.work += Budget::per_trigger + std::min(modules, layout_[shard].modules.size());
@@ -114,14 +114,9 @@ void Shards::note_behind(const RangeSet<LinkId>& links) {
   }
 }
 
-void Shards::forget(Line& line, bool is_for_doubt) const {
-  line.orders.terms.forget = true;
-  line.sharing.on_forgotten(is_for_doubt, context_.world.now());
-}
-
 void Shards::forget_all(bool is_for_doubt) {
   for (Line& line : lines_) {
-    forget(line, is_for_doubt);
+    line.orders.terms.forget = line.sharing.take_all(is_for_doubt, context_.world.now());
   }
   parts_.left_packs.forget();
 }
@@ -131,8 +126,8 @@ void Shards::forget_doubted() {
     forget_all(true);
   }
   for (Line& line : lines_) {
-    if (line.sharing.shares_doubted()) {
-      forget(line, true);
+    if (line.sharing.has_news()) {
+      line.orders.terms.forget.add(line.sharing.take_doubted(context_.world.now()));
     }
   }
 }

@@ -60,7 +60,7 @@ class Shards {
 
   /// No later trigger shares what has been planned so far.
   void forget_all() { forget_all(false); }
-  /// The same, in the shards that may have some of it on a storage node that is in doubt.
+  /// The same, in the groups that may have some of it on a storage node that is in doubt.
   void forget_doubted();
   /// Keeps a module over its share while its triggers are refused for that.
   void note_refused(const ModuleList& modules, SampleRange samples);
@@ -112,7 +112,6 @@ class Shards {
   };
 
   void forget_all(bool is_for_doubt);
-  void forget(Line& line, bool is_for_doubt) const;
   void take(uint32_t shard, ShardReport& report, Budget& budget);
   void take(uint32_t shard, std::span<RecordPiece> pieces, Budget& budget);
   void take(Line& line, ShardAudit audit);

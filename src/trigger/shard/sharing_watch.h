@@ -4,39 +4,55 @@
 #include <vector>
 
 #include "blob/blob_store.h"
+#include "core/groups.h"
 #include "trigger/shard/shard_mail.h"
 
 namespace pluck {
 
-/// Tells when one shard must stop sharing what it has fetched, since a pack of it may have lost a copy (B2).
+/// Tells when a group of one shard must stop sharing what it has fetched, since a pack of it may have lost a
+/// copy (B2).
 ///
-/// A doubt concerns only the shards that have packs on that storage node. Whether a shard has is known once
+/// A doubt concerns only the groups that have packs on that storage node. Whether a group has is known once
 /// all its jobs from before the doubt have reported. Until then its triggers go on sharing, and their records
 /// are checked against the doubt.
 class SharingWatch {
  public:
-  SharingWatch(const Config& config, BlobStore& blobs);
+  /// `own` are the shard's groups. They and `groups` must outlive it.
+  SharingWatch(const Config& config, BlobStore& blobs, const ReadoutGroups& groups, std::span<const uint32_t> own);
 
   void on_report(const ShardReport& report);
-  /// Whether the shard is known to share a pack that is on a node in doubt.
-  bool shares_doubted();
-  /// The shard is told to forget. `is_for_doubt` says whether that counts in recent_doubts().
-  void on_forgotten(bool is_for_doubt, Instant now);
-  /// The shard is told to plan a trigger. Returns its Trigger::packs_since.
-  Instant on_planned(Instant now);
+  /// The groups that are known to share a pack that is on a node in doubt. They must be told to forget.
+  RangeSet<uint32_t> take_doubted(Instant now);
+  /// All of its groups, likewise. `is_for_doubt` says whether that counts in recent_doubts().
+  RangeSet<uint32_t> take_all(bool is_for_doubt, Instant now);
+  /// Whether take_doubted() may find any.
+  bool has_news() const { return examined_doubt_ != blobs_.last_doubt(); }
+  /// The shard is told to plan its part of a trigger. Returns its Trigger::packs_since.
+  Instant on_planned(std::span<const ModuleId> modules, Instant now);
   /// How often doubts have lately had samples planned again. The disks' free room may not show those yet.
-  size_t recent_doubts() const { return forgotten_at_.size(); }
+  size_t recent_doubts() const;
 
  private:
+  struct Sharer {
+    Instant settled_doubt = never;  ///< No doubt up to this one concerns a pack that the group shares.
+    std::vector<bool> has_pack;     ///< By storage node, since the group last forgot.
+    Instant reported_until = Instant::min();  ///< All jobs that went out before then have reported.
+    uint64_t forgotten_plans = 0;             ///< `plans_` when it last forgot.
+    std::deque<Instant> forgotten_at;
+  };
+
+  bool shares_doubted(const Sharer& group) const;
+  void on_forgotten(Sharer& group, bool is_for_doubt, Instant now) const;
+
   BlobStore& blobs_;
+  const ReadoutGroups& groups_;
+  std::span<const uint32_t> own_;
   Duration oldest_shared_;
-  Instant settled_doubt_;       ///< No doubt up to this one concerns a pack that the shard shares.
-  Instant examined_doubt_;      ///< Nor does any up to this one, as far as the reports tell.
-  std::vector<bool> has_pack_;  ///< By storage node, since the shard last forgot.
-  Instant reported_until_ = Instant::min();  ///< All jobs that went out before then have reported.
-  bool has_planned_ = false;                 ///< Since it last forgot.
+  std::vector<Sharer> sharers_;  ///< By group.
+  Instant settled_doubt_;        ///< At most that of any group.
+  Instant examined_doubt_;       ///< No doubt up to this one concerns a group, as far as the reports tell.
+  uint64_t plans_ = 0;
   uint64_t unrecorded_ = 0;                  ///< Plans that have no final piece yet.
-  std::deque<Instant> forgotten_at_;
 };
 
 }  // namespace pluck

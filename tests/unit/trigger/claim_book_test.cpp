@@ -92,12 +92,12 @@ TEST_F(ClaimBookTest, ABacklogGoesInPartsAndIsNotSentAgain) {
   EXPECT_EQ(in_force(), inherited);
   for (int part = 0; part < 3; ++part) {
     EXPECT_TRUE(book_.is_urgent(0));
-    EXPECT_EQ(book_.secured(), TriggerId{});
+    EXPECT_EQ(in_force_.through, TriggerId{});
     EXPECT_LT(exchange(), 140'000);
   }
   EXPECT_TRUE(in_force() == needed());
   EXPECT_EQ(exchange(), 0);
-  EXPECT_EQ(book_.secured(), last_);
+  EXPECT_EQ(in_force_.through, last_);
 
   release(0);
   claim(900'000, 1'000'000, 0);
@@ -127,6 +127,33 @@ TEST_F(ClaimBookTest, ManyRecentWindowsAreClaimedAsOneRangeUntilTheyGrowOld) {
   EXPECT_TRUE(in_force() == needed());
 }
 
+TEST(ClaimBook, AWrongClockOrANarrowedTriggerEndsCoarseClaimsOnlyOnItsNode) {
+  const Config config{.detector = {3, 1, 1, 1us}, .hold = 1s, .nodes = sim_nodes({{Role::link, 3}, {Role::readout, 3}})};
+  const std::vector<uint32_t> readouts{0, 1, 2};
+  ClaimBook book(config, readouts, Epoch{1});
+  TriggerId last;
+  const auto claim = [&](int64_t frame, uint32_t module) {
+    const SampleIndex begin{frame * frame_samples};
+    const TriggerPart part{++last, {begin, begin + frame_samples}, {ModuleId{module}}};
+    book.claim(part);
+    return part;
+  };
+  for (int number = 0; number < 2048; ++number) {
+    claim(0, number % 3);
+  }
+  book.note_own_time(0, true);
+  book.review();
+  book.narrow(claim(0, 1), std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{1}, LinkId{2}}}}));
+  book.set_recent({SampleIndex{1000 * frame_samples}, SampleIndex{2000 * frame_samples}});
+  for (int64_t frame = 1200; frame < 1500; ++frame) {
+    claim(frame, frame % 3);
+  }
+  const auto ranges_on = [&](uint32_t readout) { return book.next_keep(readout).claims.at(0).ranges.size(); };
+  EXPECT_EQ(ranges_on(0), 101);
+  EXPECT_EQ(ranges_on(1), 101);
+  EXPECT_EQ(ranges_on(2), 2);
+}
+
 TEST_F(ClaimBookTest, ASilentNodeGetsLittleUntilItAnswers) {
   for (int64_t number = 0; number < 50'000; ++number) {
     claim(2 * number, 1, number % modules);
@@ -154,9 +181,6 @@ TEST_F(ClaimBookTest, AnOverfullNodeKeepsItsClaimsAndAcknowledgesNoMoreUntilThey
   exchange();
   EXPECT_EQ(in_force(), promised);
   EXPECT_EQ(in_force_.through, last_ - 1);
-  book_.pass_over(0, false);
-  book_.review();
-  EXPECT_EQ(book_.secured(), last_) << "it holds up no other node's triggers";
 
   release(0);
   release(1);

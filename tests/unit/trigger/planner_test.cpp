@@ -275,7 +275,9 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   ASSERT_EQ(plan_long_window(end), 0);
-  input_.forget = true;
+  input_.forget = {{{16, 17}}};
+  ASSERT_EQ(plan_long_window(end), 0) << "for a group that it has no module in";
+  input_.forget = {{{0, 16}}};
   EXPECT_EQ(plan_long_window(end), 100'000'000);
 }
 
