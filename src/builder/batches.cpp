@@ -166,6 +166,7 @@ void Batches::take_back_from(uint32_t helper) {
 /// One attempt at the part has ended.
 void Batches::settle(uint64_t request, PartOutcome outcome) {
   OpenPart& part = open_.at(request);
+  part.unanswered.add(outcome.part.unanswered);
   const bool has_other_attempt = part.helper_owes || part.is_being_made_here;
   if (outcome.try_elsewhere.empty() || (part.was_tried_here && !has_other_attempt)) {
     finish(request, std::move(outcome.part));
@@ -174,6 +175,7 @@ void Batches::settle(uint64_t request, PartOutcome outcome) {
     part.job.only = rest.links & rest.deferred & outcome.try_elsewhere;
     rest.links = rest.links - part.job.only;
     rest.deferred = rest.deferred - part.job.only;
+    rest.unanswered = rest.unanswered - part.job.only;
     if (part.job.only.empty()) {
       finish(request, std::move(rest));
       return;
@@ -194,6 +196,7 @@ void Batches::finish(uint64_t request, Part part) {
     part.builder = open.first_builder;
     part.fetch_time = now - batch.started - part.store_time;
   }
+  part.unanswered.add(open.unanswered & part.deferred);
   part.was_late = batch.is_late(open, now);
   batch.parts.push_back(std::move(part));
   batch.most_finished_bytes = std::max(batch.most_finished_bytes, open.bytes);

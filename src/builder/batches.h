@@ -50,6 +50,7 @@ class Batches {
     bool was_tried_here = false;
     bool is_being_made_here = false;
     uint64_t bytes = 0;
+    RangeSet<LinkId> unanswered;  ///< In any attempt so far.
   };
   struct Batch {
     Instant started;

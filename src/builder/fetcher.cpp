@@ -201,6 +201,9 @@ void Fetcher::deliver(Pending& pending, Fetched reply, const Bytes& payload) {
 void Fetcher::on_close(uint32_t readout) {
   sources_[readout].packets_out_of_order = 0;
   for (const auto& [number, pending] : open_.take_all(readout)) {
+    for (const Piece& piece : pending.request.pieces) {
+      pending.draft->note_unanswered(piece);
+    }
     hand_back(pending);
   }
   hand_back_unreached();

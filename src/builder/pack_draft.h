@@ -33,6 +33,8 @@ class PackDraft {
   /// Defers it because this builder cannot reach its node.
   void leave_to_others(const Piece& piece);
   void give_up(const Piece& piece, GapReason reason);
+  /// For Part::unanswered.
+  void note_unanswered(const Piece& piece) { outcome_.part.unanswered.add(piece.links); }
 
   struct Finished {
     std::vector<Bytes> pack;  ///< Empty if it has no samples.

@@ -473,6 +473,7 @@ TriggerStatus Leader::status() const {
   status.slowest = stages_.slowest(now_);
   status.cut_off_readouts = readouts_.cut_off();
   dumps_.describe(status);
+  status.failing_readouts = readouts_.failing();
   status.backlog_bytes = shards_.backlog_bytes();
   const std::vector<Needs::Extent> extents = needs_.extents();
   for (ModuleId id; id.value < config.detector.modules; ++id) {

@@ -147,6 +147,17 @@ void Faults::lose_packets_to(NodeId place, double loss, Duration length) {
   end_after(length, [=, this] { cluster_.network.set_incoming_loss(place, 0); });
 }
 
+void Faults::drop_large_packets(const std::string& host, size_t bytes, Duration length) {
+  loop_.trace("FAULT: {} drops what has over {} bytes for {:.3f} s", host, bytes, seconds(length));
+  for (const Node& node : config_.nodes_of(Role::readout)) {
+    if (node.host == host) {
+      excuse(node.id, length);
+    }
+  }
+  cluster_.network.set_largest_message(host, bytes);
+  end_after(length, [=, this] { cluster_.network.set_largest_message(host, SIZE_MAX); });
+}
+
 void Faults::skew_clock(const std::string& host, Duration offset) {
   loop_.trace("FAULT: the clock of {} is off by {:.3f} s", host, seconds(offset));
   witnesses_.answers.allow_clock_error(offset);

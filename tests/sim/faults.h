@@ -53,6 +53,8 @@ class Faults {
   void reset_a_connection(NodeId place);
   void lose_packets(double loss, Duration length);
   void lose_packets_to(NodeId place, double loss, Duration length);
+  /// As with a wrong MTU: connections open, and carry only messages up to this size.
+  void drop_large_packets(const std::string& host, size_t bytes, Duration length);
   /// Before the nodes start.
   void skew_clock(const std::string& host, Duration offset);
   void jump_clock(const std::string& host, Duration offset, Duration length);

@@ -8,6 +8,7 @@
 #include "sim/configs.h"
 #include "sim/dead_host.h"
 #include "sim/havoc.h"
+#include "sim/limping.h"
 #include "sim/lost_disks.h"
 #include "sim/lost_rack.h"
 #include "sim/mishap.h"
@@ -171,6 +172,9 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
         require_all_archived(trial);
       }
     });
+  }
+  if (seed % 20 == 17 && outcome.findings.empty()) {
+    run(seed % 40 == 17 ? folded_config() : random_config(random), run_limping);
   }
   return outcome;
 }

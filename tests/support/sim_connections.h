@@ -167,7 +167,8 @@ inline void SimWorld::push(Socket& socket, Segment segment) {
 inline void SimWorld::carry(Socket& socket) {
   Socket& far = *socket.other;
   const auto is_due = [&] { return !socket.sent.empty() && socket.sent.front().arrival <= loop().elapsed(); };
-  if (is_due() && !network_.reaches(self_, far.world->self_)) {
+  const auto passes = [&] { return network_.carries(self_, far.world->self_, socket.sent.front().message); };
+  if (is_due() && !passes()) {
     const Duration stalled = loop().elapsed() - socket.sent.front().arrival;
     if (stalled < network_.conditions.give_up) {
       const Duration backoff = std::min<Duration>(stalled / 2, 500ms) + loop().random().between(10ms, 50ms);
@@ -177,7 +178,7 @@ inline void SimWorld::carry(Socket& socket) {
     shut(socket);
     socket.sent.clear();
   }
-  for (; is_due(); socket.sent.pop_front()) {
+  for (; is_due() && passes(); socket.sent.pop_front()) {
     if (far.state != Socket::State::closed) {
       far.arrived.push_back(std::move(socket.sent.front()));
       far.world->post([&far, world = far.world] { world->receive(far); });
@@ -187,7 +188,8 @@ inline void SimWorld::carry(Socket& socket) {
   }
   socket.carrying = !socket.sent.empty();
   if (socket.carrying) {
-    loop().after(socket.sent.front().arrival - loop().elapsed(), [this, &socket] { carry(socket); });
+    loop().after(std::max(0ns, socket.sent.front().arrival - loop().elapsed()),
+                 [this, &socket] { carry(socket); });
   }
 }
 

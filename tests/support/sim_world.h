@@ -164,6 +164,8 @@ class SimNetwork {
   void set_delay(NodeId node, Duration extra) { places_.at(node.value).extra_delay = extra; }
   /// With this chance, a message to the node has to be sent again after a whole timeout.
   void set_incoming_loss(NodeId node, double loss) { places_.at(node.value).incoming_loss = loss; }
+  /// A larger message to or from the host stalls its connection, as a cut would.
+  void set_largest_message(const std::string& host, size_t bytes) { hosts_[host].largest_message = bytes; }
   /// Makes the host's clock jump to this far ahead of the true time.
   void set_clock_offset(const std::string& host, Duration offset) { hosts_[host].clock_offset = offset; }
 
@@ -179,6 +181,7 @@ class SimNetwork {
     Duration clock_offset{};
     Duration sending_until{};
     Duration receiving_until{};
+    size_t largest_message = SIZE_MAX;
   };
   struct Place {
     std::string name;
@@ -189,6 +192,13 @@ class SimNetwork {
     double incoming_loss = 0;
     Duration sending_until{};
   };
+
+  bool carries(NodeId from, NodeId to, const Message& message) const {
+    const size_t largest =
+        std::min(places_[from.value].host->largest_message, places_[to.value].host->largest_message);
+    return reaches(from, to) &&
+           (message.body.size() + message.payload.size() <= largest || share_a_host(from, to));
+  }
 
   /// When something that the node sends now arrives, if nothing is in its way.
   Duration arrival(NodeId from, NodeId to, size_t bytes) {

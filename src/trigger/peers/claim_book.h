@@ -83,7 +83,7 @@ class ClaimBook {
     bool is_passed_over = false;
     bool is_overfull = false;
     bool has_own_time = false;
-    bool forbids_cover = false;  ///< As the Demand has been told.
+    bool forbids_cover = false;      ///< As the Demand has been told.
     std::optional<Demand> narrowed;  ///< By place in `modules`.
   };
 

@@ -72,7 +72,7 @@ class Demand {
     int64_t uncounted = 0;  ///< The lengths of its uncounted windows.
     SampleRange cover;
     bool is_exact = true;
-    int32_t vetoes = 0;  ///< From forbid_cover().
+    int32_t vetoes = 0;        ///< From forbid_cover().
     SampleRange counted;       ///< The latest long windows that overlap. `most_size` includes them.
     SampleRange last_changed;  ///< A part of `changed`.
     WindowCount windows;

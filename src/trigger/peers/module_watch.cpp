@@ -67,8 +67,9 @@ void ModuleWatch::review(Instant now, const RangeSet<LinkId>& excluded) {
   }
   review_arrears(now);
   const bool has_trouble = std::ranges::any_of(readouts_, [this](const ReadoutState& readout) {
-    return readout.silent_since || (!readout.last.repeated.empty() && repeat_of(readout, config_.detector)) ||
-           readout.lead != 0ns || !readout.last.links.empty();
+    return readout.silent_since || readout.work.failing_since ||
+           (!readout.last.repeated.empty() && repeat_of(readout, config_.detector)) || readout.lead != 0ns ||
+           !readout.last.links.empty();
   });
   if (!std::exchange(had_trouble_, has_trouble) && !has_trouble) {
     return;
@@ -201,6 +202,9 @@ void ModuleWatch::review_outage(Module& module, std::span<Part* const> parts, In
       const Instant since = readout.answers > 0 ? *readout.silent_since : readout.read_at;
       note(Outage::Cause::readout_silent, std::max(since, counted_from(*part)));
       continue;
+    }
+    if (readout.work.failing_since) {
+      note(Outage::Cause::readout_silent, std::max(*readout.work.failing_since, counted_from(*part)));
     }
     // A host that is ahead by the buffer has overwritten each sample by the time that it is taken.
     if (readout.answers > 0 && (readout.lead < -longest_lag_ || readout.lead > config_.buffer)) {

@@ -10,6 +10,7 @@
 #include "format/page.h"
 #include "format/readout_messages.h"
 #include "trigger/peers/module_parts.h"
+#include "trigger/peers/readout_review.h"
 
 namespace pluck {
 
@@ -27,6 +28,7 @@ struct ReadoutState {
   /// It has long been answering the leader, but no builder reaches it. Records wait, since it keeps their
   /// samples.
   bool is_cut_off = false;
+  WorkVerdict work;
   Duration lead{};  ///< Its clock less detector time. Zero if they agree.
 
   /// Whether its first answer is still waited for.

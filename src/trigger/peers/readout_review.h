@@ -9,11 +9,18 @@
 
 namespace pluck {
 
+/// What a DeliveryWatch makes of a node's work.
+struct WorkVerdict {
+  std::optional<Instant> failing_since;  ///< Some of its samples have not arrived in several tries.
+  bool is_given_up = false;              ///< Records may list those as unreachable.
+};
+
 /// A node's latest answer to a Keep of this leader. Its values are sensible.
 struct ReadoutAnswer {
   uint32_t readout = 0;
   Kept kept;
   std::optional<Instant> asked_at;  ///< When that Keep went out, if it is still known.
+  WorkVerdict work;
 };
 
 /// There is one every 10 ms.

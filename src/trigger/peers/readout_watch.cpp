@@ -30,6 +30,10 @@ Instant served_since(const ReadoutState& readout) {
   return served ? readout.read_at - (served->end - served->begin) : Instant::min();
 }
 
+bool is_still_out(const ReadoutState& readout) {
+  return readout.is_out && readout.answered_at <= readout.silent_since;
+}
+
 }  // namespace
 
 ReadoutWatch::ReadoutWatch(const TriggerContext& context, std::span<const Unreached> silent_before)
@@ -84,13 +88,17 @@ std::vector<Arrears> ReadoutWatch::arrears() const {
 }
 
 void ReadoutWatch::on_answer(ReadoutAnswer answer) {
-  auto& [index, kept, asked_at] = answer;
+  auto& [index, kept, asked_at, work] = answer;
   polls_[index].silence.heard();
   polls_[index].silent_before = polls_[index].waited = 0ns;
   if (asked_at) {
     clock_.note(index, kept.clock, *asked_at);
   }
   ReadoutState& readout = readouts_[index];
+  if (std::exchange(readout.work, work).is_given_up != work.is_given_up) {
+    spdlog::warn("records {} for the samples that {} fails to deliver",
+                 work.is_given_up ? "no longer wait" : "wait again", nodes_[index].name);
+  }
   if (kept.reuses != readout.last.reuses) {
     reuse_at_ = std::min(reuse_at_, context_.world.now() + reuse_gathering);
   }
@@ -194,7 +202,7 @@ void ReadoutWatch::review_silences(Instant now, Duration elapsed) {
     const bool has_waited_in_full = silence.has_lasted(longest_wait, now) &&
                                     (now >= alone_at_ + longest_wait || waited >= 2 * longest_wait);
     const bool is_out =
-        is_given_up(node.index) || (can_judge && (has_waited_in_full || was_out_before(node.index, now)));
+        is_still_out(readout) || (can_judge && (has_waited_in_full || was_out_before(node.index, now)));
     readout.silent_since.reset();
     if (is_out || silence.has_lasted(patience, now)) {
       readout.silent_since = silence.reaches(0ns);
@@ -212,7 +220,7 @@ void ReadoutWatch::review_silences(Instant now, Duration elapsed) {
 
 bool ReadoutWatch::is_given_up(uint32_t readout) const {
   const ReadoutState& state = readouts_[readout];
-  return state.is_out && state.answered_at <= state.silent_since;
+  return is_still_out(state) || state.work.is_given_up;
 }
 
 /// The count begins anew after a time in which this leader may have been the one cut off, unless the node had
@@ -253,7 +261,7 @@ void ReadoutWatch::review_hold_ups() {
   bool has_changed = false;
   for (const Node& node : nodes_) {
     const ReadoutState& readout = readouts_[node.index];
-    const bool holds_up = readout.silent_since || readout.is_cut_off ||
+    const bool holds_up = readout.silent_since || readout.is_cut_off || readout.work.failing_since ||
                           std::ranges::any_of(readout.last.links, is_long_awaited);
     has_changed = std::exchange(polls_[node.index].holds_up, holds_up) != holds_up || has_changed;
   }
@@ -283,9 +291,19 @@ void ReadoutWatch::review_cut_off(uint32_t readout, Instant now) {
 }
 
 std::vector<uint32_t> ReadoutWatch::cut_off() const {
+  return nodes_where([](const ReadoutState& readout) { return readout.is_cut_off; });
+}
+
+std::vector<uint32_t> ReadoutWatch::failing() const {
+  return nodes_where(
+      [](const ReadoutState& readout) { return readout.work.failing_since && !readout.silent_since; });
+}
+
+std::vector<uint32_t> ReadoutWatch::nodes_where(
+    absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const {
   std::vector<uint32_t> readouts;
   for (const Node& node : nodes_) {
-    if (readouts_[node.index].is_cut_off) {
+    if (is_wanted(readouts_[node.index])) {
       readouts.push_back(node.index);
     }
   }

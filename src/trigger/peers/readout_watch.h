@@ -29,14 +29,16 @@ class ReadoutWatch {
   bool awaits_clocks() const { return awaits_clocks_; }
   const ModuleWatch& modules() const { return modules_; }
   ModuleWatch& modules() { return modules_; }
-  /// Whether the node has been silent for so long that records no longer wait for it. That ends with its
-  /// first answer.
+  /// Whether the node has been silent, or has failed to deliver, for so long that records no longer wait for
+  /// it. That ends before it acknowledges another claim.
   bool is_given_up(uint32_t readout) const;
   /// For Office::silent_readouts.
   std::vector<Unreached> silent_nodes() const;
   RangeSet<LinkId> links_of(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const;
   /// The nodes that answer the leader, but that no builder reaches.
   std::vector<uint32_t> cut_off() const;
+  /// Those that answer the leader, but whose samples do not arrive.
+  std::vector<uint32_t> failing() const;
 
   /// True once, shortly before some links use timestamps again. What was fetched so far must not be shared
   /// from then on.
@@ -69,6 +71,7 @@ class ReadoutWatch {
   void restart_silences(Instant now);
   void review_silences(Instant now, Duration elapsed);
   void review_hold_ups();
+  std::vector<uint32_t> nodes_where(absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const;
   Duration silent_for(uint32_t readout, Instant now) const;
   void review_cut_off(uint32_t readout, Instant now);
   bool was_out_before(uint32_t readout, Instant now) const;
@@ -81,9 +84,9 @@ class ReadoutWatch {
   DetectorClock clock_;
   ModuleWatch modules_;
   RangeSet<LinkId> unreachable_;
-  /// The links of the nodes that hold records up for long, or null: those that are silent, that no builder
-  /// reaches, or that have a link that is long awaited. It is the same object for as long as they are the
-  /// same.
+  /// The links of the nodes that hold records up for long, or null: those that are silent or failing, that no
+  /// builder reaches, or that have a link that is long awaited. It is the same object for as long as they are
+  /// the same.
   SharedLinks silent_links_;
   std::shared_ptr<const ReadoutReview> review_;
   bool has_taken_over_ = false;

@@ -32,7 +32,8 @@ void Coverage::add_task(const std::shared_ptr<Task>& task) {
 
 void Coverage::forget_before(Instant created) {
   const bool had_tasks = !tasks_.empty();
-  for (; !tasks_.empty() && (tasks_.front()->created < created || tasks_.front()->is_forgotten); ++first_serial_) {
+  for (; !tasks_.empty() && (tasks_.front()->created < created || tasks_.front()->is_forgotten);
+       ++first_serial_) {
     tasks_.pop_front();
   }
   if (had_tasks && tasks_.empty()) {

@@ -17,6 +17,13 @@ constexpr uint64_t gaps_per_work = 8;
 constexpr uint64_t numbers_per_shard = uint64_t{1} << 48;
 /// What a retry costs in a CatchUpQueue.
 constexpr Duration retry_interval = 2ms;
+/// A builder that works reports some job within this time, even if its peers are silent. A bulk one takes
+/// longer.
+constexpr Duration longest_job_time = 1250ms;
+constexpr Duration longest_bulk_time = 15s;
+/// One may be a restart.
+constexpr uint32_t failures_until_relief = 2;
+constexpr size_t most_remembered_failures = 32;
 
 /// Any shard may use any builder. This keeps their jobs together below the number at which it takes no more.
 size_t jobs_at_any_builder(size_t shards) {
@@ -38,13 +45,22 @@ uint64_t work_on_links(const JobDone& report) {
   return work;
 }
 
+void note_failure_at(uint32_t builder, Order& order) {
+  if (order.failed_at.size() == most_remembered_failures) {
+    order.failed_at.erase(order.failed_at.begin());
+  }
+  order.failed_at.push_back(builder);
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, const ShardBlock& block,
-                       LagWatch& lags, std::function<void(Job&)> complete_job)
+                       LagWatch& lags, DeliveryWatch& deliveries, std::function<void(Job&)> complete_job)
     : world_(world),
       watch_(watch),
+      deliveries_(deliveries),
       complete_job_(std::move(complete_job)),
+      detector_(config.detector),
       groups_(config),
       gathered_bytes_(most_gathered_bytes(config, groups_)),
       retries_(config, lags),
@@ -136,11 +152,13 @@ std::optional<uint32_t> Dispatcher::choose_builder(const Order& order) const {
   };
   std::span<const uint32_t> choice = builders_for(order.group);
   if (const size_t unreached = sources.empty() ? 0 : fewest_unreached(choice);
-      unreached > 0 && fewest_unreached(all_builders_) < unreached) {
+      (unreached > 0 && fewest_unreached(all_builders_) < unreached) ||
+      order.failed_at.size() > choice.size()) {
     choice = all_builders_;
   }
   const auto cost = [&](uint32_t builder) {
-    return std::tuple(watch_.count_unreached(builder, sources), relief_.relieved().contains(builder),
+    return std::tuple(watch_.count_unreached(builder, sources), std::ranges::count(order.failed_at, builder),
+                      relief_.relieved().contains(builder),
                       builders_[builder].loads[order.job.job_class].bytes, builders_[builder].jobs.size(),
                       builder <= last_chosen_[order.group]);
   };
@@ -157,11 +175,18 @@ void Dispatcher::review(Budget& budget) {
   const Instant now = world_.now();
   take_long_reports(budget);
   relief_.review(now);
+  deliveries_.review(now);
+  if (deliveries_.has_given_up_any()) {
+    abandon_given_up(now);
+  }
   for (const uint32_t builder : all_builders_) {
     if (builders_[builder].jobs.empty()) {
       continue;
     }
     if (watch_.has_better_than(builder)) {
+      take_back(builder);
+    } else if (is_stuck(builders_[builder], now)) {
+      note_failure(builder);
       take_back(builder);
     } else if (now >= builders_[builder].quiet_since + usual_job_time) {
       watch_.ask_soon(builder);
@@ -181,6 +206,20 @@ void Dispatcher::review(Budget& budget) {
     return retry_interval;
   };
   while (due_retries_.take_due(now, retry)) {
+  }
+}
+
+/// Time counts only once others have shown that nothing holds up all builders.
+bool Dispatcher::is_stuck(Builder& builder, Instant now) const {
+  builder.overtaken_at =
+      newest_stored_ > builder.quiet_since + usual_job_time ? std::min(builder.overtaken_at, now) : never;
+  const bool has_only_bulk = builder.loads[JobClass::bulk].jobs == builder.jobs.size();
+  return builder.overtaken_at <= now - (has_only_bulk ? longest_bulk_time : longest_job_time);
+}
+
+void Dispatcher::note_failure(uint32_t builder) {
+  if (++builders_[builder].failures >= failures_until_relief && !relief_.relieved().contains(builder)) {
+    relief_.relieve(builder, world_.now());
   }
 }
 
@@ -221,10 +260,12 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
     return false;
   }
   budget.spend(work_per_job + job.wanted.size());
-  if (!std::exchange(open.was_sent, true) && !retries_.leave_out_links_behind(open.order)) {
+  complete_job_(job);
+  if (!std::exchange(open.was_sent, true) &&
+      !retries_.leave_out_links_behind(open.order, deliveries_.spare(open.order, world_.now()))) {
     budget.spend(work_on_links(open.order));
     unsent_.push_back({open.order.task});
-    unsent_.back().awaited = retries_.add(remove(job.number));
+    settle(remove(job.number), unsent_.back());
     return true;
   }
   queue.waiting.erase(queue.waiting.begin());
@@ -233,9 +274,10 @@ bool Dispatcher::hand_out_next(uint32_t group, JobClass job_class, Budget& budge
     prefetch(wanted.ranges.data(), wanted.ranges.size());
   }
   job.relieved = relief_.relieved();
-  complete_job_(job);
+  job.relieved.add(deliveries_.builders_to_avoid(open.order));
   budget.spend(work_on_links(open.order));
-  world_.send(peer_of(watch_.nodes()[*builder]), job);
+  const Bytes padding = deliveries_.padding_for(open.order);
+  world_.send(peer_of(watch_.nodes()[*builder]), job, {&padding, padding.empty() ? 0U : 1U});
   return true;
 }
 
@@ -256,6 +298,7 @@ void Dispatcher::unassign(Open& open) {
   if (const std::optional<uint32_t> builder = std::exchange(open.builder, std::nullopt)) {
     Builder& state = builders_[*builder];
     state.quiet_since = world_.now();
+    state.overtaken_at = never;
     std::erase(state.jobs, open.order.job.number);
     Load& load = state.loads[open.order.job.job_class];
     --load.jobs;
@@ -264,9 +307,13 @@ void Dispatcher::unassign(Open& open) {
 }
 
 void Dispatcher::take_back(uint32_t builder) {
+  if (!builders_[builder].jobs.empty()) {
+    note_failure(builder);
+  }
   while (!builders_[builder].jobs.empty()) {
     Open& open = open_.at(builders_[builder].jobs.back());
     unassign(open);
+    note_failure_at(builder, open.order);
     queues_[open.order.group][open.order.job.job_class].waiting.emplace(open.since, open.order.job.number);
   }
 }
@@ -294,6 +341,7 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
     return std::nullopt;
   }
   const Instant sent = open_.at(report.number).assigned_at;
+  const std::optional<uint32_t> builder = open_.at(report.number).builder;
   Order order = remove(report.number);
   std::ranges::for_each(report.parts, &Part::limit_times);
   // In an overload the backlog gathers at whichever host is a little slower, and relief would add to the
@@ -312,15 +360,47 @@ std::optional<Progress> Dispatcher::take_report(JobDone report) {
       retries_.note_deferred(order, part.deferred);
     }
   }
+  if (builder && !progress.packs.empty()) {
+    builders_[*builder].failures = 0;
+    newest_stored_ = std::max(newest_stored_, sent);
+  } else if (builder && !order.missing.empty()) {
+    note_failure_at(*builder, order);
+  }
+  deliveries_.on_report(order, report.parts, world_.now());
   finished_.push_back(
       {order.group, order.created, sent, world_.now(), order.job.relieved, std::move(report.parts)});
   queues_[order.group][order.job.job_class].bytes_finished += order.bytes - retries_.missing_bytes(order);
+  settle(std::move(order), progress);
+  return progress;
+}
+
+void Dispatcher::settle(Order order, Progress& progress) {
+  deliveries_.give_up(order, progress.gaps);
   if (order.missing.empty()) {
     progress.spent = std::move(order.job.wanted);
   } else {
     progress.awaited = retries_.add(std::move(order));
   }
-  return progress;
+}
+
+/// A builder beside such a node may sit on a retry for long.
+void Dispatcher::abandon_given_up(Instant now) {
+  std::vector<JobNumber> futile;
+  for (const Builder& builder : builders_) {
+    std::ranges::copy_if(builder.jobs, std::back_inserter(futile), [&](JobNumber number) {
+      const Open& open = open_.at(number);
+      return now >= open.assigned_at + longest_job_time &&
+             (deliveries_.is_beside_given_up(*open.builder) ||
+              (links_of(open.order.job, detector_) - deliveries_.given_up_in(open.order)).empty());
+    });
+  }
+  for (const JobNumber number : futile) {
+    note_failure_at(*open_.at(number).builder, open_.at(number).order);
+    Order order = remove(number);
+    order.missing.add(links_of(order.job, detector_));
+    unsent_.push_back({order.task});
+    settle(std::move(order), unsent_.back());
+  }
 }
 
 ByClass<JobBacklog> Dispatcher::backlogs(uint32_t group) const {

@@ -11,6 +11,7 @@
 #include "core/groups.h"
 #include "trigger/peers/builder_watch.h"
 #include "trigger/planning/catch_up_queue.h"
+#include "trigger/planning/delivery_watch.h"
 #include "trigger/planning/relief.h"
 #include "trigger/planning/retries.h"
 #include "trigger/shard_layout.h"
@@ -20,11 +21,14 @@ namespace pluck {
 /// Hands each job to a builder of its group that has room in its class, and to another if that one falls
 /// silent. The first report of a job counts, and the packs of any other attempt are orphans that no record
 /// names (T2). The links that a report lacks become a new job, when the Retries say so.
+///
+/// A builder is judged by its work, since it may answer every question and yet finish nothing. So a job goes
+/// to one that has not failed at it, and one that keeps failing is relieved.
 class Dispatcher {
  public:
   /// `complete_job` adds what is known only when a job goes out.
   Dispatcher(World& world, const Config& config, BuilderWatch& watch, const ShardBlock& block, LagWatch& lags,
-             std::function<void(Job&)> complete_job);
+             DeliveryWatch& deliveries, std::function<void(Job&)> complete_job);
 
   void submit(Order order);
   /// What the report adds to its task. Nothing if an earlier report has counted, or if it has deferred
@@ -68,7 +72,9 @@ class Dispatcher {
     size_t most_jobs = 0;  ///< In each class.
     ByClass<Load> loads;
     std::vector<JobNumber> jobs;
-    Instant quiet_since;  ///< While it has jobs.
+    Instant quiet_since;           ///< While it has jobs.
+    Instant overtaken_at = never;  ///< When a job that went out in that time was first seen finished.
+    uint32_t failures = 0;         ///< Since it last stored a pack.
   };
 
   void enqueue(Order order, Instant since);
@@ -83,11 +89,18 @@ class Dispatcher {
   void unassign(Open& open);
   void take_long_reports(Budget& budget);
   std::optional<Progress> take_report(JobDone report);
+  /// Gives up the links that the order lacks, or keeps it for a retry.
+  void settle(Order order, Progress& progress);
+  void abandon_given_up(Instant now);
   void take_back(uint32_t builder);
+  bool is_stuck(Builder& builder, Instant now) const;
+  void note_failure(uint32_t builder);
 
   World& world_;
   BuilderWatch& watch_;
+  DeliveryWatch& deliveries_;
   std::function<void(Job&)> complete_job_;
+  Geometry detector_;
   ReadoutGroups groups_;
   std::vector<uint64_t> gathered_bytes_;  ///< By group.
   Retries retries_;
@@ -103,6 +116,7 @@ class Dispatcher {
   std::vector<std::vector<uint32_t>> own_builders_;  ///< By group: those on its hosts, or on no readout host.
   std::vector<uint32_t> last_chosen_;                ///< By group.
   uint32_t last_group_ = 0;
+  Instant newest_stored_ = Instant::min();  ///< When the latest job went out that has stored a pack.
   JobNumber last_number_;
 };
 

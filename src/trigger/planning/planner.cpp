@@ -94,11 +94,11 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   output_ = &output;
   output.clear();
   is_room_short_ = input.is_room_short;
-  lanes_.begin_round(now_, now_ - sharing_time_, output);
   if (!input.forget.empty()) {
     lanes_.forget(input.forget);
     open_windows_.forget([&](ModuleId module) { return input.forget.contains(groups_.of(module)); });
   }
+  lanes_.begin_round(now_, now_ - sharing_time_, output);
   for (Progress& progress : input.progress) {
     on_progress(progress);
   }

@@ -48,6 +48,7 @@ struct Order {
   Duration delay{};          ///< For how long its task had been with the Dispatcher when it last left it.
   RangeSet<LinkId> missing;  ///< Links that it was not asked for, or has deferred.
   SampleIndex end;           ///< That of its task.
+  std::vector<uint32_t> failed_at;  ///< The latest builders that have left some of it undone.
 };
 
 /// The links that a task still lacks.

@@ -20,6 +20,8 @@ class Relief {
   explicit Relief(size_t builders) : builders_(builders) {}
 
   void count_batch(const ReadoutGroup& group, std::span<const Part> parts, Instant now);
+  /// For a builder that has shown in another way that it cannot work.
+  void relieve(uint32_t index, Instant now);
   /// Ends the spells that are over.
   void review(Instant now);
 
@@ -31,8 +33,6 @@ class Relief {
     Duration spell{};
     Instant relieved_until{};
   };
-
-  void relieve(uint32_t index, Instant now);
 
   std::vector<Builder> builders_;
   RangeSet<uint32_t> relieved_;

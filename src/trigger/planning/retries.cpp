@@ -14,24 +14,35 @@ SampleIndex end_of(const ModuleRanges& wanted) {
 
 }  // namespace
 
-Retries::Retries(const Config& config, LagWatch& lags)
-    : detector_(config.detector), patience_(config.longest_lag() + config.link_wait), lags_(lags) {}
-
-RangeSet<LinkId> Retries::links_of(const Job& job) const {
+RangeSet<LinkId> links_of(const Job& job, const Geometry& detector) {
   RangeSet<LinkId> links;
   for (const ModuleRanges& wanted : job.wanted) {
-    links.add(detector_.links_of(wanted.module));
+    links.add(detector.links_of(wanted.module));
   }
   return job.only.empty() ? links : links & job.only;
 }
+
+uint64_t bytes_on(const RangeSet<LinkId>& links, const Job& job, const Geometry& detector) {
+  uint64_t bytes = 0;
+  for (const ModuleRanges& wanted : job.wanted) {
+    const uint64_t count = length_of(RangeSet<LinkId>{{detector.links_of(wanted.module)}} & links);
+    for (const SampleRange range : wanted.ranges) {
+      bytes += range.size() * count * detector.sample_bytes();
+    }
+  }
+  return bytes;
+}
+
+Retries::Retries(const Config& config, LagWatch& lags)
+    : detector_(config.detector), patience_(config.longest_lag() + config.link_wait), lags_(lags) {}
 
 SampleIndex Retries::needed(const Job& job, const ModuleRanges& wanted) {
   return job.overdue.empty() ? end_of(wanted) : any_sample;
 }
 
-bool Retries::leave_out_links_behind(Order& order) const {
+bool Retries::leave_out_links_behind(Order& order, const RangeSet<LinkId>& spared) const {
   Job& job = order.job;
-  RangeSet<LinkId> behind;
+  RangeSet<LinkId> behind = spared;
   for (const ModuleRanges& wanted : job.wanted) {
     const RangeSet<LinkId>& links = lags_.links_behind(wanted.module);
     if (!links.empty() && !lags_.can_answer(wanted.module, needed(job, wanted))) {
@@ -41,30 +52,20 @@ bool Retries::leave_out_links_behind(Order& order) const {
   if (behind.empty()) {
     return true;
   }
-  const RangeSet<LinkId> links = links_of(job);
+  const RangeSet<LinkId> links = links_of(job, detector_);
   order.missing = links & behind;
   job.only = links - behind;
   return !job.only.empty();
 }
 
 void Retries::note_deferred(Order& order, const RangeSet<LinkId>& deferred) {
-  const RangeSet<LinkId> links = links_of(order.job) & deferred;
+  const RangeSet<LinkId> links = links_of(order.job, detector_) & deferred;
   lags_.note_behind(links);
   order.missing.add(links);
 }
 
 uint64_t Retries::missing_bytes(const Order& order) const {
-  if (order.missing.empty()) {
-    return 0;
-  }
-  uint64_t bytes = 0;
-  for (const ModuleRanges& wanted : order.job.wanted) {
-    const uint64_t links = length_of(RangeSet<LinkId>{{detector_.links_of(wanted.module)}} & order.missing);
-    for (const SampleRange range : wanted.ranges) {
-      bytes += range.size() * links * detector_.sample_bytes();
-    }
-  }
-  return bytes;
+  return order.missing.empty() ? 0 : bytes_on(order.missing, order.job, detector_);
 }
 
 Awaited Retries::add(Order order) {

@@ -11,6 +11,11 @@
 
 namespace pluck {
 
+/// Those that the job asks for.
+RangeSet<LinkId> links_of(const Job& job, const Geometry& detector);
+/// The size of the job's ranges on these links.
+uint64_t bytes_on(const RangeSet<LinkId>& links, const Job& job, const Geometry& detector);
+
 /// Keeps the jobs that lack some links until those links' nodes can answer. Such a job takes no room at a
 /// builder, so it delays only the triggers on the modules that it lacks. Their claims keep the samples.
 ///
@@ -21,8 +26,8 @@ class Retries {
   Retries(const Config& config, LagWatch& lags);
 
   /// Leaves the links that are known to be behind out of the job, as Order::missing, so that its builder does
-  /// not wait for them. False if no link is left.
-  bool leave_out_links_behind(Order& order) const;
+  /// not wait for them. The `spared` ones go with them. False if no link is left.
+  bool leave_out_links_behind(Order& order, const RangeSet<LinkId>& spared = {}) const;
   /// Adds links that a builder has deferred to Order::missing. Later jobs leave them out until they catch up.
   void note_deferred(Order& order, const RangeSet<LinkId>& deferred);
   uint64_t missing_bytes(const Order& order) const;
@@ -33,7 +38,6 @@ class Retries {
   std::optional<Order> take_due(Instant now);
 
  private:
-  RangeSet<LinkId> links_of(const Job& job) const;
   /// The sample that a module has to reach.
   static SampleIndex needed(const Job& job, const ModuleRanges& wanted);
   Order take(TaskNumber task);

@@ -33,7 +33,8 @@ bool is_sensible(const Kept& kept) {
 
 Keeper::Keeper(World& world, const Config& config, const BuilderWatch& builders, const ShardBlock& block,
                Epoch epoch)
-    : config_(config),
+    : world_(world),
+      config_(config),
       own_(block.readouts),
       epoch_(epoch),
       claims_(config, block.readouts, epoch),
@@ -96,8 +97,11 @@ void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
   for (const uint32_t index : own_) {
     const ReadoutReview::Verdict& verdict = review.nodes[index];
     is_due_[index] = is_due_[index] || verdict.is_due;
-    readouts_[index].is_out = verdict.is_out;
+    readouts_[index].is_out = verdict.is_out || deliveries_.has_given_up(index);
     readouts_[index].is_cut_off = verdict.is_cut_off;
+    if (verdict.is_cut_off) {
+      deliveries_.forget(index);
+    }
     claims_.pass_over(index, verdict.is_silent);
     claims_.note_own_time(index, verdict.lead != 0ns);
     routes_.note_lead(index, verdict.lead);
@@ -161,10 +165,12 @@ void Keeper::on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardRe
     return;
   }
   claims_.on_kept(readout, kept);
-  unsecured_.acknowledge(readout, kept.through);
+  // Samples that may soon be given up must not be promised.
+  const WorkVerdict work = deliveries_.judge(readout, world_.now());
+  unsecured_.acknowledge(readout, work.failing_since ? TriggerId{} : kept.through);
   readouts_[readout].last = kept;
   ++readouts_[readout].answers;
-  report.answers.push_back({readout, std::move(kept), answer->asked_at});
+  report.answers.push_back({readout, std::move(kept), answer->asked_at, work});
 }
 
 void Keeper::list_secured(std::vector<TriggerId>& secured, Budget& budget) {

@@ -4,6 +4,7 @@
 
 #include "trigger/peers/readout_routes.h"
 #include "trigger/peers/unsecured.h"
+#include "trigger/planning/delivery_watch.h"
 #include "trigger/planning/lag_watch.h"
 #include "trigger/shard/shard_mail.h"
 #include "trigger/shard_layout.h"
@@ -29,6 +30,7 @@ class Keeper {
   /// The trigger must not be released.
   const Entry& entry_of(TriggerId id) const { return entries_.at(id); }
   LagWatch& lags() { return lags_; }
+  DeliveryWatch& deliveries() { return deliveries_; }
 
   void on_open(uint32_t readout) { is_due_[readout] = true; }
   void on_close(uint32_t readout) { routes_.on_close(readout); }
@@ -45,6 +47,7 @@ class Keeper {
   void send_keeps();
   void free_spare_memory();
 
+  const World& world_;
   const Config& config_;
   std::span<const uint32_t> own_;  ///< The readout nodes.
   Epoch epoch_;
@@ -53,6 +56,7 @@ class Keeper {
   ReadoutRoutes routes_;
   std::vector<ReadoutState> readouts_;  ///< As much of it as the LagWatch reads.
   LagWatch lags_{config_, readouts_};
+  DeliveryWatch deliveries_{config_};
   std::vector<bool> is_due_;
   size_t first_polled_ = 0;  ///< The place in `own_` at which the next review begins to send Keeps.
 

@@ -40,7 +40,8 @@ Shards::Shards(const TriggerContext& context, Parts parts, Hooks hooks)
       is_over_share_(context.config.detector.modules),
       is_overfull_(context.config.detector.modules) {
   for (uint32_t shard = 0; shard < layout_.size(); ++shard) {
-    lines_.push_back({context.seats[shard], SharingWatch(context.config, context.blobs, groups_, layout_[shard].groups)});
+    lines_.push_back(
+        {context.seats[shard], SharingWatch(context.config, context.blobs, groups_, layout_[shard].groups)});
     lines_.back().seat.begin(parts.log.epoch());
   }
 }

@@ -4,7 +4,8 @@
 
 namespace pluck {
 
-SharingWatch::SharingWatch(const Config& config, BlobStore& blobs, const ReadoutGroups& groups, std::span<const uint32_t> own)
+SharingWatch::SharingWatch(const Config& config, BlobStore& blobs, const ReadoutGroups& groups,
+                           std::span<const uint32_t> own)
     : blobs_(blobs),
       groups_(groups),
       own_(own),

@@ -18,7 +18,8 @@ namespace pluck {
 class SharingWatch {
  public:
   /// `own` are the shard's groups. They and `groups` must outlive it.
-  SharingWatch(const Config& config, BlobStore& blobs, const ReadoutGroups& groups, std::span<const uint32_t> own);
+  SharingWatch(const Config& config, BlobStore& blobs, const ReadoutGroups& groups,
+               std::span<const uint32_t> own);
 
   void on_report(const ShardReport& report);
   /// The groups that are known to share a pack that is on a node in doubt. They must be told to forget.
@@ -52,7 +53,7 @@ class SharingWatch {
   Instant settled_doubt_;        ///< At most that of any group.
   Instant examined_doubt_;       ///< No doubt up to this one concerns a group, as far as the reports tell.
   uint64_t plans_ = 0;
-  uint64_t unrecorded_ = 0;                  ///< Plans that have no final piece yet.
+  uint64_t unrecorded_ = 0;  ///< Plans that have no final piece yet.
 };
 
 }  // namespace pluck

@@ -128,7 +128,8 @@ TEST_F(ClaimBookTest, ManyRecentWindowsAreClaimedAsOneRangeUntilTheyGrowOld) {
 }
 
 TEST(ClaimBook, AWrongClockOrANarrowedTriggerEndsCoarseClaimsOnlyOnItsNode) {
-  const Config config{.detector = {3, 1, 1, 1us}, .hold = 1s, .nodes = sim_nodes({{Role::link, 3}, {Role::readout, 3}})};
+  const Config config{
+      .detector = {3, 1, 1, 1us}, .hold = 1s, .nodes = sim_nodes({{Role::link, 3}, {Role::readout, 3}})};
   const std::vector<uint32_t> readouts{0, 1, 2};
   ClaimBook book(config, readouts, Epoch{1});
   TriggerId last;
@@ -143,7 +144,8 @@ TEST(ClaimBook, AWrongClockOrANarrowedTriggerEndsCoarseClaimsOnlyOnItsNode) {
   }
   book.note_own_time(0, true);
   book.review();
-  book.narrow(claim(0, 1), std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{1}, LinkId{2}}}}));
+  book.narrow(claim(0, 1),
+              std::make_shared<const RangeSet<LinkId>>(RangeSet<LinkId>{{{LinkId{1}, LinkId{2}}}}));
   book.set_recent({SampleIndex{1000 * frame_samples}, SampleIndex{2000 * frame_samples}});
   for (int64_t frame = 1200; frame < 1500; ++frame) {
     claim(frame, frame % 3);

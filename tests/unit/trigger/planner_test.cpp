@@ -278,6 +278,7 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
   input_.forget = {{{16, 17}}};
   ASSERT_EQ(plan_long_window(end), 0) << "for a group that it has no module in";
   input_.forget = {{{0, 16}}};
+  now_ += 5ms;  // Half-way between two ticks again.
   EXPECT_EQ(plan_long_window(end), 100'000'000);
 }
 

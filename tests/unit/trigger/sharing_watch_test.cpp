@@ -17,7 +17,8 @@ struct DoubtingBlobs : FakeBlobs {
   Instant doubt = Instant::min();
 };
 
-/// Each of two modules is a group. A job of the first went out at 1 s, and a storage node came into doubt at 2 s.
+/// Each of two modules is a group. A job of the first went out at 1 s, and a storage node came into doubt at
+/// 2 s.
 class SharingWatchTest : public testing::Test {
  protected:
   SharingWatchTest() {
@@ -33,7 +34,9 @@ class SharingWatchTest : public testing::Test {
   }
   Instant plan(uint32_t module, Instant now) { return watch_.on_planned(std::array{ModuleId{module}}, now); }
 
-  Config config_{.detector = {2, 1, 1, 1us}, .buffer = 10s, .nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}, {Role::storage, 3}})};
+  Config config_{.detector = {2, 1, 1, 1us},
+                 .buffer = 10s,
+                 .nodes = sim_nodes({{Role::link, 2}, {Role::readout, 2}, {Role::storage, 3}})};
   DoubtingBlobs blobs_;
   ReadoutGroups groups_{config_};
   std::vector<uint32_t> own_{0, 1};

@@ -1,0 +1,143 @@
+// Hosts that answer, but are slow or cannot work.
+#include "format/builder_messages.h"
+#include "sim/scenarios/scenario.h"
+
+namespace pluck::sim {
+namespace {
+
+/// Keeps, jobs and reports are smaller than this, and the samples of a trigger are larger.
+constexpr size_t small_message = 900;
+constexpr Duration window = 90ms;
+
+class Limping : public Scenario {
+ protected:
+  struct Outcome {
+    Duration longest_wait{};
+    int incomplete = 0;
+  };
+
+  /// Plays triggers on modules 0 and 1, which must all be saved.
+  std::array<Outcome, 2> play(Trial& trial, Duration length) {
+    std::array<std::vector<const Attempt*>, 2> attempts;
+    for (int64_t left = length / 500ms; left > 0; --left, trial.run_for(500ms)) {
+      for (const uint32_t number : {0, 1}) {
+        attempts.at(number).push_back(&trial.submit(decision(module(number), 0s, window)));
+      }
+    }
+    std::array<Outcome, 2> outcomes;
+    for (const uint32_t number : {0, 1}) {
+      for (Outcome& outcome = outcomes.at(number); const Attempt* attempt : attempts.at(number)) {
+        outcome.incomplete += gaps_of(*attempt).empty() ? 0 : 1;
+        outcome.longest_wait = std::max(outcome.longest_wait, attempt->heard_at - attempt->sent_at);
+      }
+    }
+    return outcomes;
+  }
+
+  void lose_and_mend_first_host(Trial& trial);
+
+  static std::vector<const Node*> nodes_of_host(const Trial& trial, uint32_t host) {
+    return {&trial.node(Role::readout, host), &trial.node(Role::builder, host),
+            &trial.node(Role::storage, host)};
+  }
+};
+
+void Limping::lose_and_mend_first_host(Trial& trial) {
+  trial.faults.drop_large_packets(trial.node(Role::readout, 0).host, small_message, 1h);
+  const auto [own, other] = play(trial, 12s);
+  EXPECT_EQ(own.incomplete, 24);
+  EXPECT_LT(seconds(own.longest_wait), 8);
+  EXPECT_EQ(other.incomplete, 0);
+  EXPECT_LT(seconds(other.longest_wait), 1);
+  EXPECT_LT(seconds(play(trial, 8s)[0].longest_wait), 2);
+
+  const Attempt& early = trial.submit(decision(module(0), 1s, window));
+  trial.run_for(900ms);
+  EXPECT_FALSE(early.trigger.has_value()) << "its samples were promised";
+
+  trial.faults.heal();
+  play(trial, 3s);
+  EXPECT_EQ(play(trial, 2s)[0].incomplete, 0);
+  EXPECT_TRUE(accepted(trial.submit(decision(module(0), 1s, window))).is_open());
+}
+
+TEST_P(Limping, AStripedHostThatDropsLargePacketsIsGivenUpInBoundedTimeAndTakenBack) {
+  lose_and_mend_first_host(begin(folded_config()));
+}
+
+TEST_P(Limping, SoIsAHostWithWholeModules) {
+  Config config = folded_config();
+  config.layout = LinkLayout::by_module;
+  config.detector.modules = 6;
+  config.selection.weights.resize(6, 1);
+  lose_and_mend_first_host(begin(config));
+}
+
+TEST_P(Limping, SoIsAHostWithoutABuilder) {
+  lose_and_mend_first_host(begin(small_config({.readouts = 4})));
+}
+
+TEST_P(Limping, AHostThatDropsLargePacketsForLessThanTheBufferLosesNothing) {
+  Config config = folded_config();
+  config.buffer = 6s;
+  Trial& trial = begin(config);
+  trial.faults.drop_large_packets(trial.node(Role::readout, 1).host, small_message, 5s);
+  EXPECT_EQ(play(trial, 6s)[0].incomplete, 0);
+}
+
+TEST_P(Limping, ABuilderThatDropsLargePacketsIsGoneRound) {
+  Trial& trial = begin(small_config({.builders = 3}));
+  trial.faults.drop_large_packets(trial.node(Role::builder, 1).host, small_message, 1h);
+  for (const Outcome& outcome : play(trial, 12s)) {
+    EXPECT_EQ(outcome.incomplete, 0);
+    EXPECT_LT(seconds(outcome.longest_wait), 1);
+  }
+}
+
+TEST_P(Limping, NoNodeIsGivenUpBecauseAllBuildersDropLargePackets) {
+  Trial& trial = begin();
+  for (const Node& builder : trial.config.nodes_of(Role::builder)) {
+    trial.faults.drop_large_packets(builder.host, small_message, 15s);
+  }
+  EXPECT_EQ(answered(trial.submit(decision(AllModules{}, 0s, window)), 25s).complete, true);
+}
+
+TEST_P(Limping, ABuilderThatAnswersButFinishesNoJobIsGoneRound) {
+  Trial& trial = begin(folded_config());
+  trial.faults.withhold(Job::kind, trial.node(Role::builder, 1).id, 1h);
+  const auto [own, other] = play(trial, 12s);
+  EXPECT_EQ(own.incomplete, 0);
+  EXPECT_LT(seconds(own.longest_wait), 4);
+  EXPECT_LT(seconds(other.longest_wait), 0.25);
+}
+
+TEST_P(Limping, AcceptedWaitsOnlyForTheTriggersOwnNodes) {
+  Trial& trial = begin(small_config({.readouts = 4}));
+  trial.faults.pause(trial.node(Role::readout, 1).id, 900ms);
+  const Attempt& on_all = trial.submit(decision(AllModules{}, 1s));
+  const Attempt& on_neighbours = trial.submit(decision(ListedModules{{ModuleId{0}, ModuleId{2}}}, 1s));
+  trial.run_for(400ms);
+  EXPECT_TRUE(on_neighbours.trigger.has_value());
+  EXPECT_FALSE(on_all.trigger.has_value());
+}
+
+TEST_P(Limping, FailuresBesideASlowHostLoseNothingAndCostTheOthersNoMore) {
+  Trial& trial = begin(folded_config());
+  SimRandom& random = trial.loop.random();
+  const auto [halt, run] = std::pair{random.between(50ms, 450ms), random.between(50ms, 200ms)};
+  for (const Node* node : nodes_of_host(trial, 1)) {
+    trial.faults.stutter(*node, halt, run, 1h);
+  }
+  for (const Role role : {Role::trigger, Role::builder, Role::storage}) {
+    trial.faults.crash(role == Role::trigger ? trial.leader() : trial.node(role, 4), 2500ms);
+    for (const Outcome& outcome : play(trial, 4s)) {
+      EXPECT_EQ(outcome.incomplete, 0);
+      EXPECT_LT(seconds(outcome.longest_wait), 2) << name_of(role);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Limping, testing::Range<uint64_t>(1, 5), testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace pluck::sim
