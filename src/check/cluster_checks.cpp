@@ -79,6 +79,12 @@ class Judge {
   void check_answers() {
     judge("nodes", "all answer, and have the same credentials as this machine",
           [](const Node& node, const Sighting& sighting) -> Complaint {
+            if (sighting.lost_bytes) {
+              return fmt::format(
+                  "small messages are answered, but not one of {} bytes; the likely cause is an MTU that "
+                  "differs between that host, this one and the switches between them",
+                  *sighting.lost_bytes);
+            }
             if (sighting.setup || sighting.objection) {
               return sighting.objection;
             }

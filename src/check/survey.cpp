@@ -5,7 +5,9 @@
 namespace pluck {
 namespace {
 
-constexpr int questions_each = 4;
+/// The last ones fill an ordinary Ethernet frame, and a jumbo frame.
+constexpr std::array<size_t, 8> paddings{0, 0, 0, 0, 1000, 1500, 9000, 32000};
+constexpr int questions_each = paddings.size();
 /// The survey ends when nobody has answered for this long.
 constexpr Duration quiet_limit = 2s;
 /// A refusal is no event, so it has to be looked for.
@@ -26,6 +28,10 @@ class Surveyor final : public Machine {
   std::vector<Sighting> result() && {
     for (const Node& node : config_.nodes) {
       sightings_[node.id.value].objection = world_.objection_of(node.id);
+      if (const int next = questions_[node.id.value].answered;
+          next < questions_each && paddings.at(next) > 0) {
+        sightings_[node.id.value].lost_bytes = paddings.at(next);
+      }
     }
     return std::move(sightings_);
   }
@@ -49,9 +55,8 @@ class Surveyor final : public Machine {
       sighting.most_lead = std::min(sighting.most_lead, setup.clock - questions.asked_at);
       sighting.setup = std::move(setup);
       heard_at_ = world_.now();
-      if (++questions.answered < questions_each) {
-        ask(peer);
-      }
+      ++questions.answered;
+      ask(peer);
     });
   }
 
@@ -72,8 +77,12 @@ class Surveyor final : public Machine {
   };
 
   void ask(Peer peer) {
-    questions_.at(peer.value).asked_at = world_.clock();
-    world_.send(peer, AskSetup{});
+    Questions& questions = questions_.at(peer.value);
+    if (questions.answered < questions_each) {
+      questions.asked_at = world_.clock();
+      const Bytes padding = zeros_.slice(0, paddings.at(questions.answered));
+      world_.send(peer, AskSetup{}, {&padding, 1});
+    }
   }
 
   SocketWorld& world_;
@@ -81,6 +90,7 @@ class Surveyor final : public Machine {
   std::vector<Sighting> sightings_;
   std::vector<Questions> questions_;
   std::vector<NodeId> awaited_;
+  Bytes zeros_ = Bytes::copy_of(std::vector<std::byte>(paddings.back()));
   Instant heard_at_ = world_.now();
 };
 

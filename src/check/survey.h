@@ -18,10 +18,13 @@ struct Sighting {
   /// a question and its answer, so a slow network widens these bounds and never makes them wrong.
   Duration least_lead = Duration::min();
   Duration most_lead = Duration::max();
+  /// If it has stopped answering as the questions grew: the padding of the one that got no answer.
+  std::optional<size_t> lost_bytes;
   LinkTroubles links;  ///< From a readout node.
 };
 
-/// Asks every node with a port for its Setup, a few times. The result is by NodeId.
+/// Asks every node with a port for its Setup, a few times and then in ever larger messages. The result is by
+/// NodeId.
 Result<std::vector<Sighting>> survey(const Config& config);
 
 }  // namespace pluck

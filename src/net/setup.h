@@ -9,6 +9,7 @@
 
 namespace pluck {
 
+/// Its payload comes back with the answer, which shows whether the path carries large packets.
 struct AskSetup {
   static constexpr MessageKind kind = 3;
 };

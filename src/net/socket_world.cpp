@@ -439,7 +439,7 @@ class AsioWorld final : public SocketWorld {
         counts_.remote_bytes_received += sizeof(FrameHeader) + message.body.size() + message.payload.size();
       }
       if (is_node_ && message.kind == AskSetup::kind) {
-        send(channel->peer, Setup{clock(), settings_});
+        send(channel->peer, Setup{clock(), settings_}, {&message.payload, 1});
       } else if (started_with_ && message.kind == AskConfiguration::kind) {
         send(channel->peer, *started_with_);
       } else if (!answer_with_counts(channel->peer, message) &&

@@ -1,13 +1,15 @@
 """Faults under load in the real layout: each data host has rings, a builder and a storage node."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from checker.detector import SECOND, Detector
+from checker.detector import MS, SECOND, Detector
 from harness import processes
+from harness.client import decision
 from harness.layout import striped_hosts
-from harness.waiting import now
+from harness.waiting import eventually, now
 
 # The even modules have a link on each of the first three hosts, and the odd ones on the others.
 DATA_HOSTS = 6
@@ -111,3 +113,25 @@ def test_builders_that_freeze_with_parts_handed_out_cost_no_sample(striped, take
         wake()
         load.run_for(2)
     striped.check()
+
+
+def test_a_host_that_drops_large_packets_is_named_and_given_up_until_it_is_mended(striped):
+    def trigger_on(module):
+        (outcome,) = striped.submit(decision(f"k{now()}", now(), 20 * MS, 0, modules=[module]))
+        return striped.record(outcome)
+
+    def is_named():
+        return "readout_not_delivering" in striped.status()["alarm_kinds"]
+
+    striped.network.split(["data1"], striped.network.others("data1"), over_bytes=1200)
+    with ThreadPoolExecutor() as pool:
+        stuck = pool.submit(trigger_on, 0)
+        eventually(is_named, "the alarm")
+        assert trigger_on(1)["complete"]
+        assert not stuck.result()["complete"]
+    (finding,) = [line for line in striped.objects("check", expect=1) if "MTU that differs" in line["text"]]
+    assert "on host data1" in finding["text"]
+
+    striped.network.heal()
+    eventually(lambda: trigger_on(0)["complete"] and not is_named(), "the host to be taken back")
+    striped.check(may_miss=lambda _, gap: gap.link % DATA_HOSTS == 1 and gap.reason == "readout_unreachable")

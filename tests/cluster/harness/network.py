@@ -47,17 +47,17 @@ class Network:
     def others(self, *hosts):
         return [host for host in self._addresses if host not in hosts]
 
-    def drop(self, senders, receivers, percent=100):
+    def drop(self, senders, receivers, percent=100, over_bytes=0):
         """One way only. Packets vanish as they arrive, so the sender is told nothing."""
         sources = ", ".join(self._addresses[host] for host in senders)
         chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} {chance} drop;"
+        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} {chance} meta length > {over_bytes} drop;"
         for host in receivers:
             self._run(host, ["nft", "-f", "-"], f"table ip partition {{ chain input {{ {chain} }}; }}\n")
 
-    def split(self, these, those):
-        self.drop(these, those)
-        self.drop(those, these)
+    def split(self, these, those, **which):
+        self.drop(these, those, **which)
+        self.drop(those, these, **which)
 
     def heal(self):
         for host in self._addresses:
