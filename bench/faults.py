@@ -2,6 +2,7 @@
 """Slows, pauses and kills one node after another under load on `wide`, and prints the waits.
 
 With --rack it stops the leader's whole rack instead, and prints the waits of triggers that do not need it.
+With --limping it tries slow and partial faults of whole hosts, each in turn with a calm run. That needs root.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from limping import CASES, measure_limping
 from own_cluster import OwnCluster, print_heading, print_row
 
 Node = dict[str, Any]
@@ -138,11 +140,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("pluck", type=Path, help="the program")
-    add("--rate", type=int, help="(275000, and 20000 with --rack)")
+    add("--rate", type=int, help="(275000; 20000 with --rack, and 100000 with --limping)")
     add("--rack", choices=["SIGSTOP", "SIGKILL"], help="the signal for all nodes of one rack of three")
+    add("--limping", nargs="*", choices=CASES, metavar="CASE", help="any of %(choices)s (all)")
+    add("--rounds", type=int, default=5, help="of --limping (%(default)s)")
     add("--dir", default="/var/tmp", help="a folder on the disk to use (%(default)s)")
     add("--base-port", type=int, default=15000, help="(%(default)s)")
     options = parser.parse_args()
+    if options.limping is not None:
+        measure_limping(options)
+        return
     restarted: list[subprocess.Popen[bytes]] = []
     with tempfile.TemporaryDirectory(dir=options.dir) as folder:
         cluster = OwnCluster(options.pluck, Path(folder))

@@ -5,8 +5,10 @@ sender down and tells it of each drop, and a switch does neither. Nothing has a 
 machine's own network, and everything ends with this process.
 """
 
+import contextlib
 import json
 import subprocess
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 SWITCH = "switch"
@@ -71,6 +73,19 @@ class Switch:
             for port in map(self._port, hosts)
         )
         self.run(SWITCH, "tc", "-batch", "-", script=script)
+
+    @contextlib.contextmanager
+    def dropping(self, hosts: list[str], condition: str = "") -> Iterator[None]:
+        """Packets between these hosts and the others vanish, if they meet that condition of nftables."""
+        these = f"{{ {', '.join(map(self.address, hosts))} }}"
+        ways = [f"ip saddr {these} ip daddr != {these}", f"ip daddr {these} ip saddr != {these}"]
+        rules = " ".join(f"{way} {condition} drop;" for way in ways)
+        chain = f"chain forward {{ type filter hook forward priority 0; {rules} }};"
+        self.run(SWITCH, "nft", "-f", "-", script=f"table ip faults {{ {chain} }}\n")
+        try:
+            yield
+        finally:
+            self.run(SWITCH, "nft", "delete", "table", "ip", "faults")
 
     def send_single_packets(self, host: str) -> None:
         """Turns off segmentation offload, so that its packets are queued, dropped and counted one by one."""

@@ -53,13 +53,23 @@ Json waits(const WaitsByKind& lengths) {
   return by_kind(lengths, spread<Histogram>);
 }
 
+Json p99_of(const Histogram& waits) {
+  return waits.count() > 0 ? Json(in_ms(waits.quantile(0.99))) : Json();
+}
+
 Json apart(const std::optional<OutageTally>& outage) {
   if (!outage) {
     return nullptr;
   }
+  Json series = Json::array();
+  for (const Histogram& second : outage->untouched_series) {
+    series.push_back(p99_of(second));
+  }
   return {{"names", outage->names},
           {"untouched", waits(outage->untouched)},
           {"touched", waits(outage->touched)},
+          {"untouched_p99_ms_by_second", series},
+          {"unexplained_refusals", outage->unexplained_refusals},
           {"excused_incomplete", outage->excused}};
 }
 
@@ -171,7 +181,7 @@ Json series(const Figures& figures) {
                     {"saved", second.saved},
                     {"refused", second.refused},
                     {"backlog", backlog[i]},
-                    {"p99_ms", second.waits.count() > 0 ? Json(in_ms(second.waits.quantile(0.99))) : Json()},
+                    {"p99_ms", p99_of(second.waits)},
                     {"memory_bytes", figures.usage.memory_after(i)}});
   }
   return json;

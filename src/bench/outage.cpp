@@ -35,8 +35,24 @@ void OutageTally::add(const Record& record, std::span<const TriggerWait> waits) 
   const bool is_touched = std::ranges::any_of(record.accepted.modules,
                                               [&](ModuleId module) { return is_touched_[module.value]; });
   (is_touched ? touched : untouched).at(static_cast<size_t>(found->kind)).add(found->wait);
+  if (!is_touched) {
+    untouched_series.resize(std::max<size_t>(untouched_series.size(), found->second + 1));
+    untouched_series[found->second].add(found->wait);
+  }
   const auto is_excused = [&](const Gap& gap) { return links_.contains(gap.link); };
   excused += !record.complete() && std::ranges::all_of(record.missing, is_excused) ? 1 : 0;
+}
+
+void OutageTally::add_refusals(const Tally& tally) {
+  unexplained_refusals = tally.total(&Second::refused);
+  for (size_t module = 0; module < is_touched_.size(); ++module) {
+    const std::string prefix = fmt::format("module {}:", module);
+    for (auto next = tally.refusal_details.lower_bound(prefix);
+         is_touched_[module] && next != tally.refusal_details.end() && next->first.starts_with(prefix);
+         ++next) {
+      unexplained_refusals -= next->second;
+    }
+  }
 }
 
 }  // namespace pluck

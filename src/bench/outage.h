@@ -18,11 +18,14 @@ class OutageTally {
 
   /// `waits` is as in the Tally, and sorted.
   void add(const Record& record, std::span<const TriggerWait> waits);
+  void add_refusals(const Tally& tally);
 
   std::vector<std::string> names;
   WaitsByKind untouched;
   WaitsByKind touched;
-  uint64_t excused = 0;  ///< Incomplete records whose gaps are all on those links.
+  std::vector<Histogram> untouched_series;  ///< By second.
+  uint64_t unexplained_refusals = 0;        ///< Those that name no module of these nodes as their cause.
+  uint64_t excused = 0;                     ///< Incomplete records whose gaps are all on those links.
 
  private:
   RangeSet<LinkId> links_;

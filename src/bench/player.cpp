@@ -98,10 +98,14 @@ class Player final : public Machine {
       const Duration wait = tally_.count_saved(kind_in(event.tag), send_in(event.tag),
                                                event.decision.window(), received_at_, event.complete);
       if (keeps_each_wait_) {
-        tally_.each_wait.push_back({event.trigger, wait, kind_in(event.tag)});
+        tally_.each_wait.push_back({event.trigger, wait, kind_in(event.tag),
+                                    static_cast<uint32_t>((send_in(event.tag) - tally_.origin) / 1s)});
       }
     } else if (event.kind == DecisionEvent::Kind::refused) {
       tally_.count_refused(kind_in(event.tag), received_at_, event.reason, event.detail);
+      if (keeps_each_wait_) {
+        ++tally_.refusal_details[std::string(event.detail)];
+      }
     }
   }
 

@@ -39,6 +39,9 @@ void Tally::count_refused(TriggerKind kind, DetectorTime at, RefusalReason reaso
 }
 
 void Tally::add(const Tally& other) {
+  for (const auto& [detail, count] : other.refusal_details) {
+    refusal_details[detail] += count;
+  }
   series.resize(std::max(series.size(), other.series.size()));
   for (size_t i = 0; i < other.series.size(); ++i) {
     series[i].offered += other.series[i].offered;

@@ -23,6 +23,7 @@ struct TriggerWait {
   TriggerId trigger;
   Duration wait{};
   TriggerKind kind = TriggerKind::small;
+  uint32_t second = 0;  ///< In which it was scheduled.
 };
 
 /// Each thread keeps its own, and they are added up at the end.
@@ -30,7 +31,8 @@ struct Tally {
   DetectorTime origin;
   std::vector<Second> series;
   WaitsByKind waits;
-  std::vector<TriggerWait> each_wait;  ///< Only if it was asked for.
+  std::vector<TriggerWait> each_wait;               ///< Only if it was asked for.
+  std::map<std::string, uint64_t> refusal_details;  ///< Likewise.
   std::array<uint64_t, trigger_kind_names.size()> refused_by_kind{};
   std::map<RefusalReason, uint64_t> refusals;
   std::string first_refusal;  ///< Its detail.

@@ -89,6 +89,9 @@ Result<> measure_load(const Config& config, Client& client, Figures& figures) {
   PLUCK_TRY(before);
   PLUCK_TRY(after);
   figures.tally = std::move(*tally);
+  if (figures.outage) {
+    figures.outage->add_refusals(figures.tally);
+  }
   figures.usage = meter.result();
   figures.breakdown = break_down(config, *before, *after);
   const std::optional<uint64_t> stored_before = stored_bytes(config, *before);
