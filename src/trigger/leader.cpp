@@ -352,7 +352,11 @@ void Leader::take_decisions() {
   has_more_to_do_ = judge_.step(detector_now_) || has_more_to_do_;
   if (can_judge() && !records_.is_behind() && !shards_.is_full()) {
     judge_.judge_reprieved();
-    has_more_to_do_ = inbox_.step() || has_more_to_do_;
+    if (inbox_.step()) {
+      has_more_to_do_ = true;
+    } else {
+      shards_.note_intake_clear(now_);
+    }
   }
 }
 

@@ -21,6 +21,8 @@ constexpr uint64_t work_per_pack = 8;
 /// What a unit of a Budget costs in a CatchUpQueue. It leaves nearly all of the leader's time to new
 /// triggers.
 constexpr Duration catch_up_time = 2us;
+/// While it yields to new decisions, catching up takes this many times as long.
+constexpr int yielding_factor = 8;
 /// How often the triggers that are held up are tried for an interim record.
 constexpr Duration interim_interval = 100ms;
 /// While records take whole rounds, as after a stall of the builders, wishes get this part of a round on top.
@@ -89,6 +91,9 @@ Planner::Planner(const Config& config, const ShardBlock& block, Instant now)
 
 void Planner::run(PlanningInput& input, PlanningOutput& output) {
   ++round_;
+  if (input.is_intake_behind && round_ > 1) {
+    yielded_ += (input.now - now_) * (yielding_factor - 1) / yielding_factor;
+  }
   now_ = input.now;
   budget_ = input.budget;
   output_ = &output;
@@ -122,7 +127,8 @@ void Planner::run(PlanningInput& input, PlanningOutput& output) {
   output.is_behind = !unplanned_.empty() || !extensions_.empty();
   output.due = budget_.is_spent() || !to_notify_.empty()
                    ? now_
-                   : std::min({output.due, open_windows_.next_close(), late_notices_.next_due()});
+                   : std::min({output.due, open_windows_.next_close(),
+                               late_notices_.empty() ? never : late_notices_.next_due() + yielded_});
   output.work = (input.budget.left() - left_by_records) + (left_for_wishes - budget_.left());
 }
 
@@ -349,11 +355,14 @@ void Planner::catch_up(const SharedLinks& silent) {
     notify_dependants();
     return catch_up_time * (before - budget_.left());
   };
-  while (!budget_.is_spent() && late_notices_.take_due(now_, notify)) {
+  while (!budget_.is_spent() && late_notices_.take_due(now_ - yielded_, notify)) {
   }
   // A window that has an extension left lacks tasks.
   if (silent == nullptr || !extensions_.empty()) {
     return;
+  }
+  if (std::exchange(parked_for_, silent) != silent) {
+    held_up_.merge(parked_);
   }
   if (interim_queue_.empty() && now_ >= interim_queued_at_ + interim_interval) {
     interim_queued_at_ = now_;
@@ -366,7 +375,7 @@ void Planner::catch_up(const SharedLinks& silent) {
     try_interim(id, silent);
     return catch_up_time * (before - budget_.left());
   };
-  while (!budget_.is_spent() && interim_queue_.take_due(now_, attempt)) {
+  while (!budget_.is_spent() && interim_queue_.take_due(now_ - yielded_, attempt)) {
   }
 }
 
@@ -401,6 +410,7 @@ void Planner::try_interim(TriggerId id, const SharedLinks& silent) {
     return (RangeSet<LinkId>{{detector_.links_of(module)}} - *silent).empty();
   };
   if (found->second->modules_elsewhere == 0 && std::ranges::all_of(found->second->modules, is_all_silent)) {
+    parked_.insert(held_up_.extract(found));
     return;
   }
   for (const std::shared_ptr<SharedWindow>& window : found->second->windows) {
@@ -504,6 +514,7 @@ void Planner::conclude(Plan& trigger) {
   add_record(trigger);
   if (trigger.is_held_up) {
     held_up_.erase(trigger.id);
+    parked_.erase(trigger.id);
   }
   trigger.tasks.clear();
   trigger.windows = SharedWindows();

@@ -27,7 +27,8 @@ namespace pluck {
 /// is.
 ///
 /// A trigger that lacks only the links of silent nodes gets an interim record. Those, and the records of
-/// triggers that waited for a retry, are made at a pace.
+/// triggers that waited for a retry, are made at a pace. It slackens while new decisions wait for the
+/// sequencer, since each record takes some of that thread from all groups.
 class Planner {
  public:
   Planner(const Config& config, const ShardBlock& block, Instant now);
@@ -98,6 +99,10 @@ class Planner {
   absl::btree_map<TriggerId, Plan*> held_up_;  ///< Until they have an interim record, or the final one.
   CatchUpQueue<TriggerId> interim_queue_;      ///< Those that are to be tried for one.
   Instant interim_queued_at_;
+  /// Held up, but with no use for an interim record while `parked_for_` are the silent links.
+  absl::btree_map<TriggerId, Plan*> parked_;
+  SharedLinks parked_for_;
+  Duration yielded_{};  ///< By this much the clock of the two queues is behind.
 
   // The round in hand.
   uint64_t round_ = 0;

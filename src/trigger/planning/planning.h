@@ -107,10 +107,11 @@ struct RecordPiece {
   SharedLinks awaited;
 };
 
-/// The first four are as in PlanningInput.
+/// The first five are as in PlanningInput.
 struct PlanningTerms {
   RangeSet<uint32_t> forget;
   bool is_room_short = false;
+  bool is_intake_behind = false;
   std::optional<bool> waives_shares;
   std::vector<int64_t> refused_samples;
   std::shared_ptr<const LeftPackIndex> left_packs;  ///< Or null.
@@ -124,8 +125,9 @@ struct PlanningInput {
   std::optional<bool> waives_shares;  ///< For FairShares::waive(), if it is to be called.
   /// From here on nothing is shared with what was planned before in these groups.
   RangeSet<uint32_t> forget;
-  bool is_room_short = false;  ///< As in DiskRoom.
-  SharedLinks silent;          ///< As in ReadoutWatch.
+  bool is_room_short = false;     ///< As in DiskRoom.
+  bool is_intake_behind = false;  ///< New decisions are waiting for the sequencer.
+  SharedLinks silent;             ///< As in ReadoutWatch.
   std::vector<Progress> progress;
   std::vector<Wish> wishes;
   /// What does not fit it is left to later rounds.

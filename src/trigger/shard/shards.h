@@ -66,6 +66,8 @@ class Shards {
   void note_refused(const ModuleList& modules, SampleRange samples);
   void waive_shares(bool is_waived);
   void note_room(bool is_short) { is_room_short_ = is_short; }
+  /// No decision waits for the sequencer now. While some do for long, the shards hold their backlogs back.
+  void note_intake_clear(Instant now) { intake_clear_at_ = now; }
   bool is_room_short() const { return is_room_short_; }
 
   /// Goes on while the budget lasts.
@@ -131,6 +133,7 @@ class Shards {
 
   TriggerId numbered_;
   bool is_room_short_ = false;
+  Instant intake_clear_at_ = never;
   std::shared_ptr<const ShardFacts> facts_;
   Instant doubt_in_facts_;
 

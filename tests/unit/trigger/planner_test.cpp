@@ -179,6 +179,13 @@ TEST_F(PlannerTest, SecondsOfTriggersThatWaitedForANodeGetTheirRecordsAtAPace) {
     run();
     EXPECT_LE(output_.records.size(), (round == 0 ? 5 : 2) * triggers_per_job);
     records += output_.records.size();
+    const size_t before_yielding = records;
+    for (int more = 0; round == 10 && more < 40; ++more) {
+      input_.is_intake_behind = true;
+      run();
+      records += output_.records.size();
+    }
+    EXPECT_LE(records - before_yielding, 8 * triggers_per_job);
   }
   EXPECT_EQ(records, jobs * triggers_per_job);
 }
