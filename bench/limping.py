@@ -48,6 +48,7 @@ class Rig(OwnCluster):
         addresses = [list(map(switch.address, hosts)) for hosts in (CONTROL, DATA)]
         self.config.write_text(SETTINGS + striped_hosts(addresses[0], addresses[1], racks=3))
         self.nodes: list[Any] = []
+        self.restarted: list[subprocess.Popen[bytes]] = []
 
     def command(self, *arguments: object) -> list[str]:
         host = str(arguments[-1]) if "--host" in arguments else CLIENT
@@ -59,6 +60,10 @@ class Rig(OwnCluster):
 
     def start(self, hosts: Sequence[str]) -> None:
         run_together([self.command("up", "--detach", "--no-restart", "--host", host) for host in hosts])
+
+    def restart(self, node: Any) -> None:
+        command = [*self.switch.enter(node["host"]), *super().command("node", node["name"])]
+        self.restarted.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
 
     def stop(self, hosts: Sequence[str]) -> None:
         down = ["down", "--keep-run", "--force", "--timeout", 0, "--host"]
@@ -130,14 +135,17 @@ def slow_disks(rig: Rig, nodes: list[Any]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def killed(_: Rig, nodes: list[Any]) -> Iterator[None]:
+def killed(rig: Rig, nodes: list[Any]) -> Iterator[None]:
     send(nodes, signal.SIGKILL)
     yield
+    for node in nodes:
+        rig.restart(node)
 
 
 @contextlib.contextmanager
 def rebooted(rig: Rig, nodes: list[Any]) -> Iterator[None]:
-    with rig.switch.dropping(hosts_of(nodes)), killed(rig, nodes):
+    with rig.switch.dropping(hosts_of(nodes)):
+        send(nodes, signal.SIGKILL)
         rig.stop(hosts_of(nodes))
         yield
     rig.start(hosts_of(nodes))
@@ -205,6 +213,9 @@ def try_case(options: argparse.Namespace, case: Case, shim: Path) -> list[Any]:
                 time.sleep(0.2)
             return [play(rig, case, options.rate or 100_000, is_calm) for is_calm in (True, False)]
         finally:
+            for process in rig.restarted:
+                process.kill()
+                process.wait()
             rig.stop(CONTROL + DATA)
 
 

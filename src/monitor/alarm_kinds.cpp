@@ -22,6 +22,8 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
     {"rack_silent", critical, "Check the rack's power and its switch. Stop no other node until it is back."},
     {"readout_silent", critical, ""},
     {"readout_cut_off", critical, "Repair the path from the builders, or `pluck exclude` the node's links."},
+    {"readout_not_delivering", critical,
+     "Run `pluck check`, and mend the network of that host, or `pluck exclude` its links."},
     {"readout_trouble", critical,
      "Unless it names a remedy, check the link's board, its cable and its link process (`pluck nodes`). "
      "`pluck exclude --link L` takes a broken link out."},

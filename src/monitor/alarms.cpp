@@ -361,11 +361,17 @@ class AlarmFinder {
 
   /// No builder reaches a readout node that is down, and that node has its own alarm.
   void check_paths() {
-    raise_for(nodes_where([this](const Node& node, const std::optional<Report>& /*report*/) {
-                return node.role == Role::readout && status_.leader &&
-                       std::ranges::binary_search(status_.trigger->cut_off_readouts, node.index);
-              }),
-              "readout_cut_off",
+    const auto listed_in = [this](std::vector<uint32_t> TriggerStatus::* list, bool must_answer) {
+      return nodes_where([&](const Node& node, const std::optional<Report>& report) {
+        return node.role == Role::readout && status_.leader && (report || !must_answer) &&
+               std::ranges::binary_search(*status_.trigger.*list, node.index);
+      });
+    };
+    raise_for(listed_in(&TriggerStatus::failing_readouts, true), "readout_not_delivering",
+              "small messages get through to {}, but samples do not; the likely cause is a wrong MTU, or a "
+              "port that is very slow or loses many packets")
+        .explains({delay, overload, refusals, unreached, gaps});
+    raise_for(listed_in(&TriggerStatus::cut_off_readouts, false), "readout_cut_off",
               "no builder reaches {}, though the leader does, so triggers on those links wait and keep their "
               "samples")
         .is({silence})

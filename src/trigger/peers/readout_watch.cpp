@@ -283,27 +283,30 @@ RangeSet<LinkId> ReadoutWatch::links_of(absl::FunctionRef<bool(uint32_t readout)
 
 void ReadoutWatch::review_cut_off(uint32_t readout, Instant now) {
   const BuilderWatch& builders = context_.builders;
-  const bool seems_cut_off =
-      !readouts_[readout].silent_since && !builders.next_that_reaches(readout, 0) && builders.any_answers();
+  const bool is_silent = readouts_[readout].silent_since.has_value();
+  const bool is_connected = builders.next_that_reaches(readout, 0).has_value();
+  Instant& mute_since = polls_[readout].mute_since;
+  mute_since = is_silent && is_connected ? std::min(mute_since, now) : never;
   Instant& since = polls_[readout].cut_off_since;
-  since = seems_cut_off ? std::min(since, now) : never;
+  since = !is_silent && !is_connected && builders.any_answers() ? std::min(since, now) : never;
   readouts_[readout].is_cut_off = since <= now - time_to_reconnect;
 }
 
 std::vector<uint32_t> ReadoutWatch::cut_off() const {
-  return nodes_where([](const ReadoutState& readout) { return readout.is_cut_off; });
+  return nodes_where([this](uint32_t readout) { return readouts_[readout].is_cut_off; });
 }
 
+/// Under load a Keep is large too, so such a node may be silent though the builders connect to it.
 std::vector<uint32_t> ReadoutWatch::failing() const {
-  return nodes_where(
-      [](const ReadoutState& readout) { return readout.work.failing_since && !readout.silent_since; });
+  return nodes_where([this](uint32_t readout) {
+    return readouts_[readout].work.failing_since || polls_[readout].mute_since <= last_review_ - patience;
+  });
 }
 
-std::vector<uint32_t> ReadoutWatch::nodes_where(
-    absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const {
+std::vector<uint32_t> ReadoutWatch::nodes_where(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const {
   std::vector<uint32_t> readouts;
   for (const Node& node : nodes_) {
-    if (is_wanted(readouts_[node.index])) {
+    if (is_wanted(node.index)) {
       readouts.push_back(node.index);
     }
   }

@@ -37,7 +37,7 @@ class ReadoutWatch {
   RangeSet<LinkId> links_of(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const;
   /// The nodes that answer the leader, but that no builder reaches.
   std::vector<uint32_t> cut_off() const;
-  /// Those that answer the leader, but whose samples do not arrive.
+  /// Those that take connections, but whose samples do not arrive.
   std::vector<uint32_t> failing() const;
 
   /// True once, shortly before some links use timestamps again. What was fetched so far must not be shared
@@ -60,9 +60,10 @@ class ReadoutWatch {
     Silence silence;
     bool is_due = true;
     Instant cut_off_since = never;
-    Duration silent_before{};  ///< For earlier leaders, unless it has answered this one.
-    Duration waited{};         ///< The part of its silence in which this leader was not alone.
-    bool holds_up = false;     ///< Whether its links are in silent_links().
+    Instant mute_since = never;  ///< Silent, though some builder has a connection to it.
+    Duration silent_before{};    ///< For earlier leaders, unless it has answered this one.
+    Duration waited{};           ///< The part of its silence in which this leader was not alone.
+    bool holds_up = false;       ///< Whether its links are in silent_links().
   };
 
   void review(const RangeSet<LinkId>& excluded, int64_t windows);
@@ -71,7 +72,7 @@ class ReadoutWatch {
   void restart_silences(Instant now);
   void review_silences(Instant now, Duration elapsed);
   void review_hold_ups();
-  std::vector<uint32_t> nodes_where(absl::FunctionRef<bool(const ReadoutState&)> is_wanted) const;
+  std::vector<uint32_t> nodes_where(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const;
   Duration silent_for(uint32_t readout, Instant now) const;
   void review_cut_off(uint32_t readout, Instant now);
   bool was_out_before(uint32_t readout, Instant now) const;
