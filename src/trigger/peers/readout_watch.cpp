@@ -30,10 +30,6 @@ Instant served_since(const ReadoutState& readout) {
   return served ? readout.read_at - (served->end - served->begin) : Instant::min();
 }
 
-bool is_still_out(const ReadoutState& readout) {
-  return readout.is_out && readout.answered_at <= readout.silent_since;
-}
-
 }  // namespace
 
 ReadoutWatch::ReadoutWatch(const TriggerContext& context, std::span<const Unreached> silent_before)
@@ -202,7 +198,7 @@ void ReadoutWatch::review_silences(Instant now, Duration elapsed) {
     const bool has_waited_in_full = silence.has_lasted(longest_wait, now) &&
                                     (now >= alone_at_ + longest_wait || waited >= 2 * longest_wait);
     const bool is_out =
-        is_still_out(readout) || (can_judge && (has_waited_in_full || was_out_before(node.index, now)));
+        is_given_up(node.index) || (can_judge && (has_waited_in_full || was_out_before(node.index, now)));
     readout.silent_since.reset();
     if (is_out || silence.has_lasted(patience, now)) {
       readout.silent_since = silence.reaches(0ns);
@@ -220,7 +216,7 @@ void ReadoutWatch::review_silences(Instant now, Duration elapsed) {
 
 bool ReadoutWatch::is_given_up(uint32_t readout) const {
   const ReadoutState& state = readouts_[readout];
-  return is_still_out(state) || state.work.is_given_up;
+  return state.is_out && state.answered_at <= state.silent_since;
 }
 
 /// The count begins anew after a time in which this leader may have been the one cut off, unless the node had

@@ -29,9 +29,13 @@ class ReadoutWatch {
   bool awaits_clocks() const { return awaits_clocks_; }
   const ModuleWatch& modules() const { return modules_; }
   ModuleWatch& modules() { return modules_; }
-  /// Whether the node has been silent, or has failed to deliver, for so long that records no longer wait for
-  /// it. That ends before it acknowledges another claim.
+  /// Whether the node has been silent for so long that records no longer wait for it. That ends with its
+  /// first answer.
   bool is_given_up(uint32_t readout) const;
+  /// The same, or it has failed to deliver for as long. That ends before it acknowledges another claim.
+  bool is_unreachable(uint32_t readout) const {
+    return is_given_up(readout) || readouts_[readout].work.is_given_up;
+  }
   /// For Office::silent_readouts.
   std::vector<Unreached> silent_nodes() const;
   RangeSet<LinkId> links_of(absl::FunctionRef<bool(uint32_t readout)> is_wanted) const;

@@ -166,7 +166,8 @@ std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) cons
   std::set<uint32_t> nodes;
   for (const Gap& gap : missing) {
     if (gap.reason == GapReason::readout_unreachable && !gap.range.empty()) {
-      if (const uint32_t node = context_.config.readout_of(gap.link); !sources_.readouts.is_given_up(node)) {
+      if (const uint32_t node = context_.config.readout_of(gap.link);
+          !sources_.readouts.is_unreachable(node)) {
         nodes.insert(node);
       }
     }
