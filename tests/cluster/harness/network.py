@@ -51,7 +51,8 @@ class Network:
         """One way only. Packets vanish as they arrive, so the sender is told nothing."""
         sources = ", ".join(self._addresses[host] for host in senders)
         chance = f"numgen random mod 100 < {percent}" if percent < 100 else ""
-        chain = f"type filter hook input priority 0; ip saddr {{ {sources} }} {chance} meta length > {over_bytes} drop;"
+        rule = f"ip saddr {{ {sources} }} meta length > {over_bytes} {chance} drop"
+        chain = f"type filter hook input priority 0; {rule};"
         for host in receivers:
             self._run(host, ["nft", "-f", "-"], f"table ip partition {{ chain input {{ {chain} }}; }}\n")
 
