@@ -35,7 +35,14 @@ class Target(ReadTarget):
 
 class RecordStream:
     def __init__(
-        self, target: ReadTarget, run: int, query: RecordQuery, with_samples: bool, follow: bool, /
+        self,
+        target: ReadTarget,
+        run: int,
+        query: RecordQuery,
+        with_samples: bool,
+        follow: bool,
+        stretch: int,
+        /,
     ) -> None: ...
     def next_batch(self) -> list[Record] | list[Waveforms]: ...
 

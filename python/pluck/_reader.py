@@ -55,13 +55,13 @@ class Reader:
         length: int,
         *,
         links: Iterable[int] | None = None,
+        between: tuple[Time, Time] | None = None,
     ) -> Iterator[Waveforms]:
         """One record's samples, `length` nanoseconds at a time. So a dump of any size can be gone through."""
         if length <= 0:
             raise BadInput("length must be above 0")
-        query, chosen = Query(triggers=[record.trigger]), None if links is None else tuple(links)
-        for begin in range(record.begin, record.end, length):
-            yield from self.waveforms(record.run, query, links=chosen, between=(begin, begin + length))
+        query = _native.RecordQuery(Query(triggers=[record.trigger]), links, between)
+        return _unbatch(_native.RecordStream(self._target, record.run, query, True, False, length))
 
     def follow_records(
         self, start: int | Literal["now"], query: Query = Query(), *, forever: bool = False
@@ -105,7 +105,7 @@ class Reader:
         self, run: int | None, query: _native.RecordQuery, with_samples: bool, follow: bool
     ) -> Iterator[Any]:
         if run is not None:
-            return _unbatch(_native.RecordStream(self._target, run, query, with_samples, follow))
+            return _unbatch(_native.RecordStream(self._target, run, query, with_samples, follow, 0))
         if follow:
             raise TypeError("follow needs a run; follow_records() and follow_waveforms() go across runs")
         return self._search(self._target.runs_for(query), query, with_samples)

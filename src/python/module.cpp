@@ -98,11 +98,11 @@ void bind_target(py::module_& module) {
 }
 
 auto open_stream(const std::shared_ptr<ReadTarget>& target, const py::handle& run, const RecordQuery& query,
-                 bool with_samples, bool follow) {
+                 bool with_samples, bool follow, int64_t stretch) {
   const RunNumber number = run_from(run);
   return unlocked([&] {
-    return std::make_unique<ProcessBound<RecordStream>>(target, number, query,
-                                                        RecordStream::Options{with_samples, follow});
+    return std::make_unique<ProcessBound<RecordStream>>(
+        target, number, query, RecordStream::Options{with_samples, follow, Duration{stretch}});
   });
 }
 

@@ -24,9 +24,8 @@ Result<> check_fits_memory(const Record& dump, const Geometry& detector) {
   const uint64_t bytes = dump.sample_bytes(detector);
   if (const uint64_t limit = bytes > batch_bytes ? available_memory() / 2 : bytes; bytes > limit) {
     return bad_input(
-        "record {} of run {} is a dump, and {:.0f} MB of it are more than the {:.0f} MB that are half of the "
-        "free memory. "
-        "Read a part with links= and between=, go through it with stretches(), or leave it out with "
+        "record {} of run {} would take {:.0f} MB, and half of the free memory is {:.0f} MB. Read a part "
+        "with links= and between=, go through it in short stretches(), or leave dumps out with "
         "Query(dump=False)",
         dump.number(), run_of(dump.accepted.trigger), megabytes(bytes), megabytes(limit));
   }
@@ -106,10 +105,21 @@ void RecordStream::note_lost_tail() {
   }
 }
 
+std::optional<Record> RecordStream::next_part() {
+  std::optional<Record> part = rest_ ? std::exchange(rest_, std::nullopt) : scan_.next();
+  if (part && options_.stretch > 0ns && part->stretch().size() > options_.stretch) {
+    const DetectorTime cut = part->stretch().begin + options_.stretch;
+    rest_.emplace(*part).excerpt.between.begin = cut;
+    part->excerpt.between.end = cut;
+    or_raise(check_fits_memory(*part, detector()));
+  }
+  return part;
+}
+
 std::vector<Record> RecordStream::gather() {
   BatchOfRecords batch(detector(), options_.with_samples, fits_);
   client_->work_until([&] {
-    for (std::optional<Record> record; batch.has_room() && (record = scan_.next());) {
+    for (std::optional<Record> record; batch.has_room() && (record = next_part());) {
       batch.add(std::move(*record));
     }
     return !batch.has_room() || scan_.finished();

@@ -13,6 +13,7 @@ class RecordStream {
   struct Options {
     bool with_samples = false;
     bool follow = false;  ///< Whether to go on until the run has stopped.
+    Duration stretch{};   ///< Unless it is 0, each record comes in parts of this length.
   };
 
   RecordStream(std::shared_ptr<ReadTarget> target, RunNumber run, RecordQuery query, Options options);
@@ -22,6 +23,7 @@ class RecordStream {
   std::vector<StreamedRecord> next_batch();
 
  private:
+  std::optional<Record> next_part();
   std::vector<Record> gather();
   void note_lost_tail();
   void await_later_head();
@@ -33,6 +35,7 @@ class RecordStream {
   RunInfo run_;
   RecordQuery query_;
   RecordScan scan_;
+  std::optional<Record> rest_;  ///< Of the one that is being given in parts.
   BatchSamples samples_{*client_};
   Losses losses_;
   Result<> fits_;  ///< Of the first dump that was left out for its size.

@@ -22,7 +22,8 @@ class ArrayFiller final : public SampleSink {
   }
 
   void begin_record(const Record& slice) override {
-    while (batch_.at(filling_).record.number() != slice.number()) {
+    while (batch_.at(filling_).record.number() != slice.number() ||
+           batch_[filling_].record.stretch().end < slice.stretch().end) {
       ++filling_;
     }
     whole_ = detector_.samples_in(batch_[filling_].record.stretch());

@@ -7,8 +7,8 @@
 
 namespace pluck {
 
-/// Deals out the samples of dumps to threads, and to the parts of `verify --part`, a stretch of a module at a
-/// time.
+/// Deals out the samples of dumps to threads, and to the parts of `verify --part`. Each gets a stretch of one
+/// readout node's links, since those share their packs.
 class DumpParts {
  public:
   /// The dumps must outlive it.
@@ -25,8 +25,8 @@ class DumpParts {
   Geometry detector_;
   VerifyPart part_;
   std::mutex mutex_;
-  size_t module_ = 0;  ///< Its place in the first.
-  Duration done_{};    ///< Of that module.
+  std::vector<RangeSet<LinkId>> shares_;  ///< What is left of the first, the next last.
+  Duration done_{};                       ///< Of that one.
   uint64_t dealt_ = 0;
 };
 

@@ -200,6 +200,22 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     assert cluster.objects("get", "--run", 1, 2) == [record]
 
 
+def test_python_gives_the_other_records_and_then_refuses_a_dump_that_exceeds_the_memory(
+    running, pluck
+):  # noqa: F811
+    cluster = running(
+        **{**SMALL, "detector": Detector(modules=1, channels=256, sample_period_ns=10_000, buffer_s=1)}
+    )
+    cluster.pluck("dump", "--before", 3500, "--after", 0.01)  # 358 GB, nearly all of them a gap.
+    assert cluster.results(decision("small", now() + SECOND)) == ["saved"]
+    cluster.stop_run()
+    daq = pluck.Cluster(cluster.config)
+    for stream in (daq.waveforms(1), daq.follow_waveforms(1)):
+        assert next(stream).record.key == "small"
+        with pytest.raises(pluck.BadInput, match="between="):
+            next(stream)
+
+
 def test_a_lost_pack_costs_only_its_own_samples_and_keeps_the_run_from_being_freed(running):
     cluster = running(**PATIENT)
     cluster.pluck("dump", "--before", 0, "--after", 1)

@@ -258,9 +258,10 @@ TEST_F(DumpTest, EachBlobIsNamedOnce) {
 }
 
 TEST_F(DumpTest, ThePartsOfVerifyCheckEachSampleOnce) {
-  settings.detector.channels = 128;
-  Record whole = write_dump(30'000, 1000, {}, 3);
-  whole.accepted.modules.pop_back();
+  Record whole = write_dump(10'000, 100, {{LinkId{8}, samples(0, 10'000)}}, 8);
+  settings.detector.sample_period = 1ms;
+  whole.accepted.decision.t = DetectorTime{} + 3ms;
+  whole.accepted.decision.after *= 1000;
   VerifyReport report;
   SampleCheck check(settings, report);
   for (const uint32_t index : {0, 1}) {
