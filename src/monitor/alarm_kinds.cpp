@@ -45,6 +45,8 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
      "Unless it names a remedy, run `pluck check` on that node's host, and mend the network to the nodes "
      "that it lacks."},
     {"single_copies", warning, "Stop no storage node that answers until this clears."},
+    {"dump_held_up", warning,
+     "Bring back the node or disk that it names. Stop and empty no storage node until the dump is saved."},
     {"single_rack", warning, "Bring back the other racks' storage nodes, or make room on them."},
     {"modules_busy", warning, "Have the rate lowered or the windows shortened on these modules."},
     {"buffer_margin", warning,
@@ -60,6 +62,8 @@ constexpr std::array kinds = std::to_array<AlarmKind>({
      "one."},
     {"archive_behind", warning, "Find what slows the archive's folders, or have the trigger rate lowered."},
     {"disk_filling", warning, "Archive a stopped run now, with `pluck archive --run R A B`."},
+    {"no_room_for_dump", warning,
+     "Free the disks by archiving runs. If empty ones would not do, tell an expert."},
     {"clock_skew", warning, "Fix time synchronisation on these hosts. `timedatectl` shows its state."},
     {"links_fragmented", warning, "Have the boards send packets that fit the MTU, or raise the MTU."},
     {"links_excluded", warning, "Once they are repaired, run `pluck include --link L`."},

@@ -16,6 +16,7 @@
 #include "monitor/recording.h"
 #include "monitor/silent_nodes.h"
 #include "monitor/trends.h"
+#include "output/dump_report.h"
 #include "output/text.h"
 
 namespace pluck {
@@ -72,6 +73,7 @@ class AlarmFinder {
     check_exclusions();
     check_clocks();
     check_archive();
+    check_dumps();
     check_trends();
     if (is_starting(status_, config_)) {
       std::erase_if(alarms_, [](const Alarm& alarm) {
@@ -521,6 +523,25 @@ class AlarmFinder {
     raise_for(range_names(runs), "archive_trouble",
               "run {} is archived without some lost data; bring its disk back, or see `pluck archive "
               "--accept-losses`");
+  }
+
+  void check_dumps() {
+    if (!status_.leader) {
+      return;
+    }
+    for (const DumpReport& dump : report_dumps(status_.trigger, status_.during.end)) {
+      if (dump.progress && !dump.progress->trouble.empty()) {
+        raise("dump_held_up", fmt::format("{} is held up: {}", dump.name(), dump.in_words()))
+            .is({lacking_copies});
+        break;
+      }
+    }
+    if (const std::optional<DumpRoom>& room = status_.trigger->dump_room;
+        room && room->now < config_.expected_dump) {
+      raise("no_room_for_dump", fmt::format("a dump of {:g} s would be refused: {}",
+                                            seconds(config_.expected_dump), in_words(*room)))
+          .is({no_room});
+    }
   }
 
   std::string_view way_to_room() const {

@@ -9,6 +9,7 @@
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
 #include "monitor/trends.h"
+#include "output/dump_report.h"
 
 namespace pluck {
 namespace {
@@ -157,6 +158,27 @@ void add_leader(Families& out, const TriggerStatus& leader) {
   }
 }
 
+void add_dumps(Families& out, const ClusterStatus& status) {
+  const std::vector<DumpReport> dumps = report_dumps(status.trigger, status.during.end);
+  out.add("dumps_unsaved", "Dumps that are being written or drained.", dumps.size());
+  for (const DumpReport& dump : dumps) {
+    const TriggerId trigger = dump.accepted.trigger;
+    const Labels labels{{"run", fmt::to_string(run_of(trigger).value)},
+                        {"trigger", fmt::to_string(number_of(trigger))}};
+    out.add("dump_one_copy_seconds", "How long an unsaved dump has had one copy.", seconds(dump.one_copy_for),
+            labels);
+    if (const std::optional<DumpProgress>& progress = dump.progress) {
+      out.add("dump_bytes", "Its samples, uncompressed.", progress->bytes, labels);
+      out.add("dump_written_bytes", "Those that have a copy.", progress->written_bytes, labels);
+      out.add("dump_copied_bytes", "Those that have two.", progress->copied_bytes, labels);
+    }
+  }
+  if (const std::optional<DumpRoom>& room = status.trigger->dump_room) {
+    out.add("dump_room_seconds", "The longest dump of the whole detector that would be accepted.",
+            seconds(room->now));
+  }
+}
+
 void add_archive(Families& out, const ArchiveLag& lag) {
   out.add("archive_lag_seconds", "The age of the oldest volume that is not archived.", seconds(lag.age));
   out.add("archive_waiting_bytes", "The size of the volumes that are not archived.", lag.bytes);
@@ -197,6 +219,7 @@ std::string prometheus_text(const ClusterStatus& status, const Config& config) {
   if (status.leader && log_state(status) != nullptr) {
     add_run(out, *log_state(status));
     add_leader(out, *status.trigger);
+    add_dumps(out, status);
   }
   if (const std::optional<ArchiveLag> lag = archive_lag(status, config)) {
     add_archive(out, *lag);

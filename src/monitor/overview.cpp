@@ -6,6 +6,7 @@
 #include "monitor/alarms.h"
 #include "monitor/archive_lag.h"
 #include "monitor/recording.h"
+#include "output/dump_report.h"
 #include "output/json.h"
 
 namespace pluck {
@@ -191,6 +192,8 @@ Json overview_json(const ClusterStatus& status, const Trends& trends, const Conf
           {"roles", roles_json(status, config)},
           {"disks", disks_json(status, trends, config)},
           {"archive", lag ? Json(lag->json()) : Json()},
+          {"dumps", dumps_json(status.trigger, status.during.end)},
+          {"dump_room", dump_room_json(status.trigger)},
           {"single_copy_blobs", status.single_copy_blobs}};
 }
 

@@ -109,11 +109,21 @@ def test_every_interface_reads_any_part_of_a_dump(running, pluck):  # noqa: F811
         eventually(lambda: not blobs.packs(cluster, 1), "the packs to go")
 
 
+def test_an_alarm_says_beforehand_that_a_dump_would_be_refused(running):
+    cluster = running(settings={"admission.dump_s": 100, "cluster.storage_quota_bytes": 100_000_000})
+    eventually(lambda: "no_room_for_dump" in cluster.status()["alarm_kinds"], "the alarm")
+    fits = cluster.status()["dump_room"]["now_s"]
+    assert cluster.objects("dump", "--before", 0, "--after", 100, expect=1)[-1]["reason"] == "too_large"
+    assert (
+        cluster.objects("dump", "--before", 0, "--after", 0.9 * fits, "--no-wait")[-1]["event"] == "accepted"
+    )
+
+
 def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(running, pluck):  # noqa: F811
     cluster = running(**PATIENT)
     followed, resumed, early = (cluster.root / name for name in ("followed", "resumed", "early"))
     follower = cluster.spawn("export", "--run", 1, "--follow", "--delay", 0, "--layout", "tables", followed)
-    daq = pluck.Cluster(cluster.config)
+    daq, site = pluck.Cluster(cluster.config), Site(cluster)
     resume = hold_up_a_dump(cluster)
     streams = daq.records(1, follow=True), daq.follow_records(1), daq.follow_records("now")
     assert [next(streams[0]).key for _ in range(2)] == ["before", "after"]
@@ -127,6 +137,10 @@ def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(runn
         ["readout-1"],
     )
     assert "dump 2 of run 1: writing" in cluster.pluck("status").stdout
+    assert (
+        eventually(lambda: site.metrics().get('pluck_dump_bytes{run="1",trigger="2"}'), "a poll")
+        == shown["bytes"]
+    )
     assert "not yet: writing" in cluster.pluck("explain", "--run", 1, 2).stdout
     assert triggers(cluster.objects("list", "--run", 1)) == [1, 3] and cluster.verifies(1)
     assert not cluster.objects("export", "--run", 1, resumed)[0]["finished"]
@@ -200,9 +214,7 @@ def test_a_dump_is_archived_after_its_run_and_its_volume_needs_no_other(archivin
     assert cluster.objects("get", "--run", 1, 2) == [record]
 
 
-def test_python_gives_the_other_records_and_then_refuses_a_dump_that_exceeds_the_memory(
-    running, pluck
-):  # noqa: F811
+def test_python_gives_all_but_a_dump_that_exceeds_the_memory(running, pluck):  # noqa: F811
     cluster = running(
         **{**SMALL, "detector": Detector(modules=1, channels=256, sample_period_ns=10_000, buffer_s=1)}
     )

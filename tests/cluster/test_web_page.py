@@ -65,6 +65,22 @@ def test_rates_and_frozen_nodes_show_and_a_frozen_monitor_is_no_calm(cluster, br
     eventually(lambda: browser.texts("#connection") == [""], "the page to recover")
 
 
+def test_a_dump_shows_its_progress_and_is_drawn_from_any_second(cluster, browser):
+    browser.get(Site(cluster).url)
+    cluster.pluck("dump", "--before", 0, "--after", 2, "--modules", 0, "--no-wait")
+    resume = cluster.pause("readout-0")
+    browser.wait_for("#figures .card", "one copy for")
+    resume()
+    # Its samples exceed a picture, and nearly all are a gap.
+    cluster.pluck("dump", "--before", 100, "--after", 0.1, "--key", "long")
+    browser.search(key="long")
+    browser.wait_for("#record-facts", "key long")
+    assert browser.find("#later").is_displayed()
+    browser.find("#moment").send_keys("0\n")
+    eventually(lambda: not browser.find("#later").is_displayed(), "its last samples")
+    assert len(browser.execute_script(COLOURS)) > 2
+
+
 def test_keys_stay_text_and_times_keep_every_digit(cluster, browser):
     key, kind, t = "<b id=made>é  &amp;</b>", "<i id=made>\"'</i>", now() | 1
     cluster.submit(decision(key, t, type=kind), decision("other"))

@@ -11,6 +11,7 @@ import {gapReasons, Raster} from './raster.js';
 const leastDrag = 0.01;
 const canvas = find('picture', HTMLCanvasElement);
 const axes = find('axes', SVGSVGElement);
+const moment = find('moment', HTMLInputElement);
 
 let requests = 0;
 /** As for searches, only the last request keeps its connection. */
@@ -67,6 +68,7 @@ function draw(raster) {
   drawAxes(raster);
   part('record-gaps').replaceChildren(...gapItems(raster));
   part('later').hidden = raster.picture.samples[1] >= raster.picture.window_samples;
+  moment.hidden = part('later').hidden && raster.picture.samples[0] === 0;
   setText('record-low', String(raster.low));
   setText('record-high', `${raster.high} counts`);
   setText('record-cursor', describeView(raster.picture));
@@ -78,7 +80,7 @@ function drawNothing(note) {
   canvas.width = 0;
   axes.replaceChildren();
   part('record-gaps').replaceChildren();
-  part('later').hidden = true;
+  moment.hidden = part('later').hidden = true;
   setText('record-low', '');
   part('whole').hidden = true;
   setText('record-high', '');
@@ -201,6 +203,16 @@ canvas.addEventListener('pointerup', (event) => {
 
 canvas.addEventListener('pointerleave', () => shown && setText('record-cursor', describeView(shown.picture)));
 part('whole').addEventListener('click', () => shown && showRecord(shown.picture.record));
+moment.addEventListener('change', () => {
+  if (shown && Number.isFinite(moment.valueAsNumber)) {
+    const {record, wires, samples: [first, end], window_samples: all, sample_period_ns: period} =
+        shown.picture;
+    const wanted = Math.round((moment.valueAsNumber * 1e9 - shown.timeOf(0)) / period);
+    const from = Math.max(0, Math.min(wanted, all - (end - first)));
+    find('follow', HTMLInputElement).checked = false;
+    showRecord(record, {wires, samples: [from, from + end - first]});
+  }
+});
 part('later').addEventListener('click', () => {
   if (shown) {
     const {record, wires, samples: [first, end]} = shown.picture;

@@ -81,13 +81,17 @@ function deadTimeFigure({dead_ratio: dead, length_s: length}, leader) {
       leader ? `${duration(leader.dead_s)} under this leader` : '', dead ? 'dead' : '');
 }
 
-/** @param {Disk[]} disks */
-function diskFigure(disks) {
+/**
+ * @param {Disk[]} disks
+ * @param {Overview['dump_room']} dump
+ */
+function diskFigure(disks, dump) {
   const times = disks.flatMap((disk) => disk.until_full_s === null ? [] : [disk.until_full_s]);
   const rooms = disks.flatMap((disk) => disk.free_bytes === null ? [] : [disk.free_bytes]);
   return figure(
       'First disk full in', times.length > 0 ? duration(Math.min(...times)) : unknown,
-      rooms.length > 0 ? `least room ${bytes(Math.min(...rooms))}` : '');
+      (rooms.length > 0 ? `least room ${bytes(Math.min(...rooms))}` : '') +
+          (dump ? `\na dump of ${dump.now_s} s fits` : ''));
 }
 
 /** @param {Overview['archive']} archive */
@@ -99,8 +103,20 @@ function archiveFigures(archive) {
   return [figure('Archive lag', duration(archive.lag_s), `${bytes(archive.waiting_bytes)} wait${room}`)];
 }
 
+/** @param {Dump} dump */
+function dumpFigure(dump) {
+  const isWriting = dump.phase === 'writing';
+  const done = isWriting ? dump.written_bytes : dump.copied_bytes;
+  const what = isWriting ? 'is written' : 'has two copies';
+  return figure(
+      `Dump ${dump.trigger} of run ${dump.run}`,
+      done !== null && dump.bytes ? percent(done / dump.bytes) : unknown,
+      `${dump.bytes ? `of ${bytes(dump.bytes)} ` : ''}${what}\none copy for ${duration(dump.one_copy_s)}`);
+}
+
 /** @param {Overview} overview */
-export function showFigures({run, leader, recent, history, disks, archive, refusals}) {
+export function showFigures(
+    {run, leader, recent, history, disks, archive, refusals, dumps, dump_room: room}) {
   const now = history[history.length - 1] || recent;
   /** @param {'accepted'|'saved'|'refused'} name */
   const total = (name) => run ? `${count(run[name])} in this run` : '';
@@ -116,7 +132,8 @@ export function showFigures({run, leader, recent, history, disks, archive, refus
     deadTimeFigure(recent, leader),
     figure(
         'Fetched', `${bytes(recent.bytes_per_s)}/s`, leader ? `backlog ${bytes(leader.backlog_bytes)}` : ''),
-    diskFigure(disks),
+    diskFigure(disks, room),
     ...archiveFigures(archive),
+    ...dumps.map(dumpFigure),
   ]);
 }

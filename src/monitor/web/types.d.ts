@@ -95,7 +95,19 @@ interface Overview {
   roles: Array<{name: string, states: string[]}>;
   disks: Disk[];
   archive: {lag_s: number, waiting_bytes: number, free_bytes: number|null}|null;
+  dumps: Dump[];
+  dump_room: {now_s: number}|null;
   single_copy_blobs: number|null;
+}
+
+interface Dump {
+  run: number;
+  trigger: number;
+  phase: 'writing'|'draining';
+  one_copy_s: number;
+  bytes: number|null;
+  written_bytes: number|null;
+  copied_bytes: number|null;
 }
 
 interface SavedRecord {
