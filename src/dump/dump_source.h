@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "ring/ring.h"
+#include "ring/link_view.h"
 
 namespace pluck {
 
@@ -13,6 +13,7 @@ class DumpSource {
   virtual ~DumpSource() = default;
 
   virtual Ring ring_of(LinkId link) = 0;
+  virtual LinkView view_of(LinkId link, SampleRange range) = 0;
   /// Samples before this one can be read now, with their values or with a reason.
   virtual SampleIndex answerable(LinkId link) = 0;
   /// Copies the samples that are there to `out`, and appends the others to `gaps`. Returns the end of the

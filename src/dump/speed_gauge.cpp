@@ -59,12 +59,11 @@ std::optional<double> SpeedGauge::shrinkage() const {
   double stored = 0;
   for (size_t place = 0; place < links_.size(); place += links_.size() / most_tried_links + 1) {
     const LinkId link = links_[place];
-    const Ring ring = tools_.source.ring_of(link);
-    const SampleIndex end = std::max(ring.written(), SampleIndex{samples});
-    if (const auto packed =
-            pack_from_rings({{{{link, link + 1}}}, {end - samples, end}}, {&ring, 1}, detector)) {
+    const SampleIndex end = std::max(tools_.source.ring_of(link).written(), SampleIndex{samples});
+    const SampleRange range{end - samples, end};
+    if (const auto size = stored_size(tools_.source.view_of(link, range), range, detector)) {
       raw += static_cast<double>(samples * detector.sample_bytes());
-      stored += static_cast<double>(packed->parts.front().size());
+      stored += static_cast<double>(*size);
     }
   }
   return stored > 0 ? std::optional(raw / stored) : std::nullopt;

@@ -23,49 +23,11 @@ std::vector<Piece> pieces_of(const LinkStretch& stretch, const Geometry& detecto
   return pieces;
 }
 
-/// A pack that is being put together, by one thread.
-class Assembly {
- public:
-  Assembly(const Geometry& detector, uint64_t most_bytes)
-      : writer_(writer_of_thread(detector)), index_{.format = PieceCoding::of(detector).pack_format} {
-    writer_.start(most_bytes);
-  }
-
-  PieceWriter& writer() { return writer_; }
-
-  void add(const Piece& piece, std::vector<Gap> gaps, ByteView samples) {
-    packed_.gaps.insert(packed_.gaps.end(), gaps.begin(), gaps.end());
-    if (!samples.empty()) {
-      const Checksum sum = piece_checksum(piece, gaps, samples);
-      index_.pieces.push_back({piece, {std::move(gaps), samples.size(), sum}, writer_.add(piece, samples)});
-    }
-  }
-
-  PackedStretch finish() {
-    if (!index_.pieces.empty()) {
-      packed_.parts = {writer_.finish(), encode(index_)};
-      packed_.pack = {{.size = total_size(packed_.parts), .checksum = checksum(packed_.parts)},
-                      packed_.parts.back().size(),
-                      checksum(packed_.parts.back().view())};
-    }
-    return std::move(packed_);
-  }
-
- private:
-  static PieceWriter& writer_of_thread(const Geometry& detector) {
-    thread_local std::map<uint32_t, PieceWriter> by_channels;
-    PieceWriter& writer = by_channels.try_emplace(detector.channels, detector).first->second;
-    writer.plan_reading();
-    return writer;
-  }
-
-  PieceWriter& writer_;
-  PackIndex index_;
-  PackedStretch packed_;
-};
-
-uint64_t bytes_of(const LinkStretch& stretch, const Geometry& detector) {
-  return length_of(stretch.links) * stretch.range.size() * detector.sample_bytes();
+PieceWriter& writer_of_thread(const Geometry& detector) {
+  thread_local std::map<uint32_t, PieceWriter> by_channels;
+  PieceWriter& writer = by_channels.try_emplace(detector.channels, detector).first->second;
+  writer.plan_reading();
+  return writer;
 }
 
 }  // namespace
@@ -74,58 +36,98 @@ int64_t most_pack_samples(const Geometry& detector) {
   return static_cast<int64_t>(std::clamp<uint64_t>(pack_bytes / detector.sample_bytes(), 1, most_samples));
 }
 
-std::optional<PackedStretch> pack_from_rings(const LinkStretch& stretch, std::span<const Ring> rings,
-                                             const Geometry& detector) {
-  Assembly assembly(detector, bytes_of(stretch, detector));
-  ReadAhead& ahead = assembly.writer().plan_reading();
-  for (const Ring& ring : rings) {
-    ring.plan_reading({&stretch.range, 1}, ahead);
-  }
-  const std::vector<Piece> pieces = pieces_of(stretch, detector);
-  for (size_t place = 0; place < pieces.size(); ++place) {
-    const Piece& piece = pieces[place];
-    const std::span<std::byte> samples = assembly.writer().room_for(piece.full_bytes(detector));
-    if (!rings[place * rings.size() / pieces.size()].copy_all(piece.ranges.front(), samples.data())) {
-      return std::nullopt;
-    }
-    assembly.add(piece, {}, samples);
-  }
-  return assembly.finish();
+std::optional<uint64_t> stored_size(const LinkView& link, SampleRange range, const Geometry& detector) {
+  const Piece piece{{LinkId{0}, LinkId{1}}, {range}};
+  PieceWriter writer(detector);
+  writer.start(piece.full_bytes(detector));
+  const std::span<std::byte> samples = writer.room_for(piece.full_bytes(detector));
+  return link.copy(range, samples.data()) ? std::optional(writer.add(piece, samples)) : std::nullopt;
 }
+
+/// A pack that is being put together, by one thread at a time.
+struct StretchPacker::Draft {
+  PackIndex index;
+  PackedStretch packed;
+  std::vector<Piece> lacking;
+
+  void add(PieceWriter& writer, const Piece& piece, std::vector<Gap> gaps, ByteView samples) {
+    packed.gaps.insert(packed.gaps.end(), gaps.begin(), gaps.end());
+    if (!samples.empty()) {
+      const Checksum sum = piece_checksum(piece, gaps, samples);
+      index.pieces.push_back({piece, {std::move(gaps), samples.size(), sum}, writer.add(piece, samples)});
+    }
+  }
+
+  /// Leaves the pieces that are not whole in `lacking`, and those with repeated timestamps.
+  void add_whole(const LinkStretch& stretch, std::span<const LinkView> links, const SampleSet& repeated,
+                 const Geometry& detector) {
+    PieceWriter& writer = writer_of_thread(detector);
+    ReadAhead& ahead = writer.plan_reading();
+    for (const LinkView& link : links) {
+      link.ring().plan_reading({&stretch.range, 1}, ahead);
+    }
+    writer.start(links.size() * stretch.range.size() * detector.sample_bytes());
+    const std::vector<Piece> pieces = pieces_of(stretch, detector);
+    for (size_t place = 0; place < pieces.size(); ++place) {
+      const Piece& piece = pieces[place];
+      const std::span<std::byte> samples = writer.room_for(piece.full_bytes(detector));
+      if (!repeated.overlaps(piece.ranges.front()) &&
+          links[place * links.size() / pieces.size()].copy(piece.ranges.front(), samples.data())) {
+        add(writer, piece, {}, samples);
+      } else {
+        lacking.push_back(piece);
+      }
+    }
+    packed.parts.push_back(writer.finish());
+  }
+
+  void finish() {
+    if (index.pieces.empty()) {
+      packed.parts.clear();
+      return;
+    }
+    const Bytes encoded = packed.parts.emplace_back(encode(index));
+    packed.pack = {{.size = total_size(packed.parts), .checksum = checksum(packed.parts)},
+                   encoded.size(),
+                   checksum(encoded.view())};
+  }
+};
 
 StretchPacker::StretchPacker(World& world, const Geometry& detector, DumpSource& source)
     : detector_(detector), source_(source), offloads_(world, most_packs_in_hand) {}
 
 void StretchPacker::pack(const LinkStretch& stretch, const Done& done) {
-  std::vector<Ring> rings;
-  for_each_link(stretch, [&](LinkId link) { rings.push_back(source_.ring_of(link)); });
-  offloads_.start(
-      [stretch, rings, detector = detector_] { return pack_from_rings(stretch, rings, detector); },
-      [this, stretch, done](std::optional<PackedStretch> packed) {
-        if (packed && !source_.repeated().overlaps(stretch.range)) {
-          done(std::move(*packed));
-        } else {
-          pack_with_gaps(stretch, done);
-        }
-      });
+  std::vector<LinkView> links;
+  for_each_link(stretch, [&](LinkId link) { links.push_back(source_.view_of(link, stretch.range)); });
+  auto work = [stretch, links = std::move(links), repeated = source_.repeated(), detector = detector_] {
+    Draft draft{{.format = PieceCoding::of(detector).pack_format}};
+    draft.add_whole(stretch, links, repeated, detector);
+    if (draft.lacking.empty()) {
+      draft.finish();
+    }
+    return draft;
+  };
+  offloads_.start(std::move(work), [this, done](Draft draft) {
+    draft.lacking.empty() ? done(std::move(draft.packed)) : finish_with_gaps(std::move(draft), done);
+  });
 }
 
 /// A piece with timestamps that may have been used twice lacks the first of those. So no record of them is
 /// complete, and none can be taken for another of the same window (R2).
-void StretchPacker::pack_with_gaps(const LinkStretch& stretch, const Done& done) {
+void StretchPacker::finish_with_gaps(Draft draft, const Done& done) {
   struct Raw {
     Piece piece;
     std::vector<Gap> gaps;
     Bytes samples;
   };
   const SampleSet repeated = source_.repeated();
-  Buffer buffer(bytes_of(stretch, detector_));
-  std::byte* end = buffer.data();
   std::vector<Raw> pieces;
-  for (const Piece& piece : pieces_of(stretch, detector_)) {
+  uint64_t bytes = 0;
+  for (const Piece& piece : draft.lacking) {
     Raw& raw = pieces.emplace_back(piece);
     const LinkId link = piece.links.begin;
-    std::byte* const begin = end;
+    Buffer buffer(piece.full_bytes(detector_));
+    std::byte* end = buffer.data();
     SampleRange rest = piece.ranges.front();
     if (const SampleSet again = SampleSet{{rest}} & repeated; !again.empty()) {
       const SampleIndex mark = again.ranges.front().begin;
@@ -133,18 +135,20 @@ void StretchPacker::pack_with_gaps(const LinkStretch& stretch, const Done& done)
       raw.gaps.push_back({link, {mark, mark + 1}, GapReason::link_gap});
       rest.begin = mark + 1;
     }
-    end = source_.read(link, rest, end, raw.gaps);
-    raw.samples = buffer.share(begin - buffer.data(), end - begin);
+    raw.samples = buffer.share(0, source_.read(link, rest, end, raw.gaps) - buffer.data());
+    bytes += raw.samples.size();
   }
-  offloads_.start(
-      [pieces = std::move(pieces), detector = detector_, size = end - buffer.data()] {
-        Assembly assembly(detector, size);
-        for (const Raw& raw : pieces) {
-          assembly.add(raw.piece, raw.gaps, raw.samples.view());
-        }
-        return assembly.finish();
-      },
-      done);
+  auto work = [draft = std::move(draft), pieces = std::move(pieces), bytes, detector = detector_]() mutable {
+    PieceWriter& writer = writer_of_thread(detector);
+    writer.start(bytes);
+    for (const Raw& raw : pieces) {
+      draft.add(writer, raw.piece, raw.gaps, raw.samples.view());
+    }
+    draft.packed.parts.push_back(writer.finish());
+    draft.finish();
+    return std::move(draft.packed);
+  };
+  offloads_.start(std::move(work), done);
 }
 
 }  // namespace pluck

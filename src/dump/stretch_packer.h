@@ -15,12 +15,11 @@ struct PackedStretch {
   std::vector<Gap> gaps;
 };
 
-/// Nothing unless the rings, one for each of its links, have every sample. For any thread.
-std::optional<PackedStretch> pack_from_rings(const LinkStretch& stretch, std::span<const Ring> rings,
-                                             const Geometry& detector);
+/// The size of the range once it is compressed. Nothing unless every sample is there.
+std::optional<uint64_t> stored_size(const LinkView& link, SampleRange range, const Geometry& detector);
 
-/// Makes packs on other threads. Those copy straight from the rings. Only if a sample is not there does the
-/// node's own thread read the stretch, with its hold areas and its reasons.
+/// Makes packs on other threads, which copy straight from the rings and the hold areas. The node's own thread
+/// reads only the pieces that lack a sample, and gives the reasons.
 class StretchPacker {
  public:
   using Done = std::function<void(PackedStretch)>;
@@ -33,7 +32,9 @@ class StretchPacker {
   void step() { offloads_.step(); }
 
  private:
-  void pack_with_gaps(const LinkStretch& stretch, const Done& done);
+  struct Draft;
+
+  void finish_with_gaps(Draft draft, const Done& done);
 
   Geometry detector_;
   DumpSource& source_;

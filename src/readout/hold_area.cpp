@@ -40,6 +40,14 @@ FrameBits HoldArea::samples_in(FrameIndex frame) {
   return found == slot_of_.end() ? 0 : stamp_of(found->second).present(frame);
 }
 
+LinkView HoldArea::view(const Ring& ring, SampleRange range) {
+  PLUCK_CHECK(!range.empty());
+  adopt_all();
+  return {ring, slots_,
+          std::vector<LinkView::Held>(slot_of_.lower_bound(frame_of(range.begin)),
+                                      slot_of_.upper_bound(frame_of(range.end - 1)))};
+}
+
 bool HoldArea::rescue(FrameIndex frame, const Ring& ring) {
   adopt_all();
   if (const auto found = slot_of_.find(frame); found != slot_of_.end()) {

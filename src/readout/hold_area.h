@@ -10,8 +10,7 @@
 
 #include <optional>
 
-#include "ring/hold_slots.h"
-#include "ring/ring.h"
+#include "ring/link_view.h"
 
 namespace pluck {
 
@@ -28,6 +27,9 @@ class HoldArea {
   std::optional<int64_t> copy(SampleRange part, std::byte* out);
   /// Those of the frame that are held.
   FrameBits samples_in(FrameIndex frame);
+
+  /// With the frames of the range that are held now.
+  LinkView view(const Ring& ring, SampleRange range);
 
   /// Holds what the ring has of a frame that the link has reached, or the fact that the link skipped it. A
   /// frame that is already lost takes no slot. False if it needs a slot and there is none.

@@ -14,6 +14,9 @@ class ServedDumps final : public DumpSource {
       : world_(world), links_(links), claims_(claims), rescuer_(rescuer), mark_(mark) {}
 
   Ring ring_of(LinkId link) override { return find(link).ring; }
+  LinkView view_of(LinkId link, SampleRange range) override {
+    return find(link).hold.view(ring_of(link), range);
+  }
   SampleIndex answerable(LinkId link) override { return find(link).answerable(); }
   std::byte* read(LinkId link, SampleRange range, std::byte* out, std::vector<Gap>& gaps) override {
     return find(link).read(range, out, gaps);

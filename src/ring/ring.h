@@ -71,19 +71,6 @@ class Ring {
     return slot.load_stamp().still_has(stamp) ? count : 0;
   }
 
-  /// Copies any range. False unless every sample is there.
-  bool copy_all(SampleRange rest, std::byte* out) const {
-    while (!rest.empty()) {
-      const SampleRange part = first_frame_part(rest);
-      if (copy(part, out) != part.size()) {
-        return false;
-      }
-      out += part.size() * sample_bytes_;
-      rest.begin = part.end;
-    }
-    return true;
-  }
-
   /// Adds to the copy of a frame at `out`, which has the stamp `copied`, all that the ring has beyond that.
   /// Returns its new stamp. The room beyond that may be spoiled.
   Stamp extend_copy(Stamp copied, std::byte* out) const;
