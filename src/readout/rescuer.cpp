@@ -15,6 +15,10 @@ constexpr Duration longest_sleep = 250ms;
 /// next Keep to say so.
 constexpr Duration grace = 250ms;
 
+/// A dump's frames are copied only this long before the ring's writer would have to. Its writer begins at the
+/// buffer's end, and nearly always gets away within the ring's margin.
+constexpr Duration last_moment = 3 * plan_interval;
+
 constexpr uint64_t turn_bytes = 256U << 10;
 constexpr int64_t most_turn_frames = 256;
 constexpr int turns_per_step = 8;
@@ -173,11 +177,12 @@ void Rescuer::gather_claims(Instant now, DetectorTime clock) {
     wanted.early = wanted.kept - late_.in_grace(modules_[module].id, now);
     wanted.all = wanted.kept;
     wanted.all.add(union_of(std::move(fetched[module])) - wanted.kept);
-    wanted.all.add(claims_.dump_frames(module));
     if (lead_ > 0ns) {
       wanted.all.add(beyond_ring(clock, length_of(wanted.all)));
     }
     wanted.at_buffer = wanted.all - wanted.early;
+    wanted.at_last = claims_.dump_frames(module) - wanted.all;
+    wanted.all.add(wanted.at_last);
     // An earlier process may have held anything.
     wanted.dropped = (before.empty() ? SampleSet{{all_frames}} : before[module].all) - wanted.all;
   }
@@ -213,6 +218,7 @@ void Rescuer::plan(LinkWork& work, DetectorTime clock) {
 
   SampleSet due = take_due(wanted.early - work.settled, early_age(), ring, clock);
   due.add(take_due(wanted.at_buffer - work.settled, config_.buffer, ring, clock));
+  due.add(take_due(wanted.at_last - work.settled, config_.ring_length() - last_moment, ring, clock));
   if (!left_behind_.empty()) {
     due.add((wanted.kept & SampleSet{{left_behind_}}) - work.settled);
   }

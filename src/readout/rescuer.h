@@ -56,7 +56,8 @@ class Rescuer {
     SampleSet kept;
     SampleSet all;
     SampleSet early;      ///< What is kept and not in grace.
-    SampleSet at_buffer;  ///< The rest of `all`.
+    SampleSet at_buffer;  ///< The rest of `all`, but for the next.
+    SampleSet at_last;    ///< What only dumps claim.
     SampleSet dropped;    ///< Since the plan before.
   };
 
