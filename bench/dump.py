@@ -21,7 +21,7 @@ from typing import Any
 from own_cluster import OwnCluster, print_heading, print_row
 
 CALM_S = 8
-TAKEOVER_S = 2
+TAKEOVER_S = 1
 RACKS = 10
 # How much of the buffer has gone by when the alert comes. The rest is for its way to the hosts.
 REACH = 0.9
@@ -31,13 +31,19 @@ def configure(cluster: OwnCluster, options: argparse.Namespace) -> None:
     keys = {"buffer_s": options.buffer, "hold_s": options.hold}
     if options.case == "host":
         cluster.init("deep", options.base_port)
-        keys |= {"modules": 1, "readouts": 1, "builders": 1, "sample_period_ns": 640 * options.slower}
+        keys |= {
+            "modules": 1,
+            "readouts": 1,
+            "builders": 1,
+            "storage": 2,
+            "sample_period_ns": 640 * options.slower,
+        }
     else:
         cluster.init("wide", options.base_port, options.hosts, racks=RACKS)
         keys |= {"modules": 600, "sample_period_ns": 2560 * options.slower}
     text = cluster.config.read_text()
     for key, value in keys.items():
-        text = re.sub(rf"(?m)^(# )?{key} = .*", f"{key} = {value}", text)
+        text = re.sub(rf"(?m)^(# )?{key} = .*", f"{key} = {value}", text, count=1)
     cluster.config.write_text(text)
 
 

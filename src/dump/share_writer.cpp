@@ -10,6 +10,10 @@ constexpr Duration manifest_interval = 1s;
 constexpr Duration urgent_manifest_interval = 100ms;
 /// At ten links of 200 MB/s, they last for a sync of 0.1 s.
 constexpr size_t most_in_hand = 48;
+/// A writer that is in no danger goes this much faster than its links, so that other packs do not queue
+/// behind its own. No disk notices the least rate, in bytes a second.
+constexpr double catching_up = 1.25;
+constexpr double least_rate = 256e6;
 
 }  // namespace
 
@@ -44,12 +48,16 @@ bool ShareWriter::is_idle() const {
   return to_do_.empty() && in_hand_.empty() && !is_storing_manifest_ && !chain_.needs_manifest();
 }
 
+Duration ShareWriter::age_of(SampleIndex sample) const {
+  const double ahead = static_cast<double>(end_ - sample) * seconds(tools_.config.detector.sample_period);
+  return tools_.world.now() - ends_at_ + from_seconds(std::clamp(ahead, -1e6, 1e6));
+}
+
 /// A link whose clock has leapt ahead passes times that it may return to, so a gap is final only once its
 /// time has come. A link that is behind is waited for as long as a trigger would wait.
 bool ShareWriter::is_ready(LinkId link, SampleRange slice) const {
   const Config& config = tools_.config;
-  const Duration since_due =
-      tools_.world.now() - ends_at_ + (end_ - slice.end) * config.detector.sample_period;
+  const Duration since_due = age_of(slice.end);
   const Ring ring = tools_.source.ring_of(link);
   if (!ring.is_open()) {
     return false;
@@ -87,6 +95,7 @@ Instant ShareWriter::step() {
          !chain_.is_full()) {
     if (const std::optional<LinkStretch> stretch = oldest_ready()) {
       begin(*stretch);
+      next_look_ = std::max(next_look_, now - look_interval) + time_for(*stretch);
     } else {
       next_look_ = now + std::max(look_interval, slice_samples_ * tools_.config.detector.sample_period / 8);
     }
@@ -98,6 +107,20 @@ Instant ShareWriter::step() {
   const bool awaits_manifest = chain_.needs_manifest() && !is_storing_manifest_;
   return std::min(to_do_.empty() || now >= next_look_ ? never : next_look_,
                   awaits_manifest ? manifest_due_ : never);
+}
+
+/// Samples in the last eighth of the buffer are not paced.
+Duration ShareWriter::time_for(const LinkStretch& stretch) const {
+  const Geometry& detector = tools_.config.detector;
+  const int64_t behind =
+      tools_.source.ring_of(stretch.links.ranges.front().begin).written() - stretch.range.begin;
+  if (behind > tools_.config.buffer * 7 / 8 / detector.sample_period) {
+    return 0s;
+  }
+  const double rate =
+      std::max(catching_up * static_cast<double>(wanted_.sets().size()) / seconds(detector.sample_period),
+               least_rate / static_cast<double>(detector.sample_bytes()));
+  return from_seconds(static_cast<double>(length_of(stretch.links) * stretch.range.size()) / rate);
 }
 
 void ShareWriter::begin(const LinkStretch& stretch) {

@@ -38,8 +38,11 @@ class ShareWriter {
   const std::set<StorageId>& holders() const { return holders_; }
 
  private:
+  /// By the leader's time.
+  Duration age_of(SampleIndex sample) const;
   bool is_ready(LinkId link, SampleRange slice) const;
   std::optional<LinkStretch> oldest_ready() const;
+  Duration time_for(const LinkStretch& stretch) const;
   void begin(const LinkStretch& stretch);
   void store(const LinkStretch& stretch, PackedStretch packed);
   void finish(const LinkStretch& stretch, std::optional<DumpPack> pack, std::span<const Gap> gaps);

@@ -1,6 +1,8 @@
 """A dump outlasts its leader, its run and its cluster. The simulator has the other faults."""
 
-from checker.detector import MS, SECOND
+import pytest
+
+from checker.detector import MS, SECOND, Detector
 from harness.client import decision
 from harness.histories import SMALL_DETECTOR
 from harness.waiting import now, sleep_until
@@ -57,3 +59,18 @@ def test_a_dead_readout_node_gives_gaps_and_no_refusal(running):
     (record,) = cluster.objects("list")
     gaps = {(gap["link"], gap["reason"]) for gap in record["missing"]}
     assert gaps == {(link, "readout_unreachable") for link in cluster.layout.links_of_readout(1)}
+
+
+@pytest.mark.smoke
+def test_a_dump_is_written_from_the_hold_areas_after_a_stall_of_all_storage(running):
+    """The links are fast enough for the disk to be measured, and for several threads to have work."""
+    detector = Detector(modules=1, channels=64, sample_period_ns=14_000, buffer_s=1)
+    cluster = running(detector=detector, readouts=1, builders=1, settings={"detector.hold_s": 4})
+    line = dump("supernova", 2)
+    client = accepted(cluster, line)
+    resume = cluster.pause(*cluster.names("storage"))
+    sleep_until(line["t"] + line["after"] + 2 * SECOND)
+    resume()
+    (outcome,) = client.finish()
+    assert outcome.result == "saved" and outcome.last["complete"]
+    cluster.pluck("verify")
