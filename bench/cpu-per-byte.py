@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Measures the path from the rings to two synced copies, in GB of the union for each CPU-second.
 
-The seconds are those of the readout nodes, builders and storage nodes. Each trial plays `bulk` into a new
-`deep` cluster on this machine, and verifies every record. The builds take turns. It needs 28 GB of /dev/shm.
+The seconds are those of the readout nodes, builders and storage nodes. Each trial plays `bulk` or `drifts`
+into a new `deep` cluster on this machine, and verifies every record. The builds take turns. It needs 28 GB of
+/dev/shm, or less with --modules and --buffer.
 """
 
 import argparse
@@ -20,7 +21,7 @@ from typing import Any, NamedTuple
 from own_cluster import OwnCluster, print_heading, print_row
 
 ROLES = ["readout", "builder", "storage"]
-UNION_BYTES_PER_TRIGGER = 213e3
+UNION_BYTES_PER_TRIGGER = {"bulk": 213e3, "drifts": 400e3}
 PACED_BYTES_PER_BUILDER = 220e6
 CONTROL = {"triggers": 3, "etcd": 3, "monitor": 1}
 
@@ -29,6 +30,8 @@ class Case(NamedTuple):
     hosts: list[dict[str, int]]  # None of them is `deep` as `pluck init` writes it.
     builders: int
     saturated: bool
+    modules: int = 5
+    mix: str = "bulk"
 
 
 STRIPED = [CONTROL] + 5 * [{"readouts": 1, "builders": 1, "storage": 1}]
@@ -39,12 +42,21 @@ CASES = {
     "tcp": Case(APART, 4, True),
     "striped-saturated": Case(STRIPED, 5, True),
     "striped-paced": Case(STRIPED, 5, False),
+    "striped-drifts": Case(STRIPED, 5, False, mix="drifts"),
+    "one-builder": Case([{**CONTROL, "readouts": 3, "builders": 1, "storage": 3}], 1, True, modules=3),
 }
 
 
-def write_config(cluster: OwnCluster, case: Case, base_port: int) -> None:
+def write_config(cluster: OwnCluster, case: Case, options: argparse.Namespace) -> None:
     """Each host is an address of the loopback device."""
-    text = cluster.text("init", "--profile", "deep", "--base-port", base_port, "-")
+    text = cluster.text("init", "--profile", "deep", "--base-port", options.base_port, "-")
+    text = re.sub(r"(?m)^(modules|readouts) = 5$", rf"\1 = {options.modules or case.modules}", text)
+    if options.buffer:
+        text = re.sub(
+            r"(?m)^buffer_s = .*", f"buffer_s = {options.buffer}\nhold_s = {options.buffer / 2}", text
+        )
+    if options.waveform:
+        text = text.replace("[simulation]\n", f"[simulation]\nwaveform = '{options.waveform.resolve()}'\n")
     if case.hosts:
         text = re.sub(r"(?m)^(readouts|builders|storage) = .*\n", "", text)
     if case.hosts is STRIPED:
@@ -68,7 +80,7 @@ def measure(pluck: Path, case: Case, options: argparse.Namespace) -> Any:
     offered = options.saturate * 1e9 if case.saturated else case.builders * PACED_BYTES_PER_BUILDER
     load = [
         "--rate",
-        round(offered / UNION_BYTES_PER_TRIGGER),
+        round(offered / UNION_BYTES_PER_TRIGGER[case.mix]),
         "--seconds",
         options.seconds,
         "--seed",
@@ -76,10 +88,10 @@ def measure(pluck: Path, case: Case, options: argparse.Namespace) -> Any:
     ]
     with tempfile.TemporaryDirectory(prefix="pluck-cpu-per-byte-", dir=options.dir) as folder:
         cluster = OwnCluster(pluck, Path(folder))
-        write_config(cluster, case, options.base_port)
+        write_config(cluster, case, options)
         try:
             on_every_host(cluster, case, "up", "--detach", "--no-restart")
-            bench = cluster.command("bench", "--json", "--mix", "bulk", *load)
+            bench = cluster.command("bench", "--json", "--mix", case.mix, *load)
             played = subprocess.run(bench, capture_output=True, text=True, check=False)
             if not played.stdout:
                 raise SystemExit(played.stderr)
@@ -98,12 +110,13 @@ def gb_per_cpu_second(figures: Any) -> float:
 
 
 def cells(figures: Any) -> list[object]:
-    wait = figures["waits"]["small"]
     return [
         f"{gb_per_cpu_second(figures):.3f}",
         f"{union_gb_per_s(figures):.2f}",
         *(f"{figures['roles'][role]['cores']:.2f}" for role in ROLES),
-        f"{wait['p50_ms']:.0f} / {wait['p99_ms']:.0f}",
+        "; ".join(
+            f"{wait['p50_ms']:.0f} / {wait['p99_ms']:.0f}" for wait in figures["waits"].values() if wait
+        ),
         figures["refused"],
         "; ".join(figures["failed_checks"]) or figures["verify"]["records"],
     ]
@@ -122,6 +135,9 @@ def main() -> int:
         default=4,
         help="GB/s to offer, which must be more than it takes (%(default)s)",
     )
+    add("--modules", type=int, help="of 2 GB/s each (5, and 3 for one-builder)")
+    add("--buffer", type=float, help="seconds in the rings, with half as much hold (the profile's)")
+    add("--waveform", type=Path, help="samples for the links to replay (noise)")
     add("--seed", type=int, default=random.randrange(1 << 32), help="(a new one)")
     add("--dir", type=Path, default=Path("/var/tmp"), help="on the disk to measure (%(default)s)")
     add("--base-port", type=int, default=15000, help="(%(default)s)")

@@ -28,7 +28,7 @@ double overload_factor(const TrafficSpec& spec, Duration elapsed) {
 
 bool TrafficSpec::is_mixed() const {
   constexpr std::array mixes{Mix::mixed,  Mix::incast, Mix::overload, Mix::clustered,
-                             Mix::giants, Mix::tails,  Mix::flood};
+                             Mix::giants, Mix::tails,  Mix::flood,    Mix::drifts};
   return std::ranges::count(mixes, mix) > 0;
 }
 
@@ -47,6 +47,8 @@ Duration TrafficSpec::median_window() const {
       return window.value_or(3ms);
     case Mix::bulk:
       return window.value_or(100us);
+    case Mix::drifts:
+      return window.value_or(1us);
     default:
       return window.value_or(50us);
   }

@@ -27,12 +27,13 @@ enum class Mix : uint8_t {
   flood,       ///< `mixed`, and for 5 s ten times the rate and the whole detector in slices.
   parts,       ///< Three parts of unequal size, rate and window, and beam triggers across all of them.
   gathered,    ///< All in one group of modules, which changes every 3 s.
-  spanning     ///< Each in two to ten groups that lie far apart.
+  spanning,    ///< Each in two to ten groups that lie far apart.
+  drifts       ///< `mixed` with tiny windows, and 49 times their bytes in drifts of the whole detector.
 };
 /// In the order of Mix.
-inline constexpr std::array<std::string_view, 16> mix_names{
-    "mixed",     "hot",     "bystanders", "overlap", "incast", "bulk",  "overload", "single",
-    "clustered", "roaming", "giants",     "tails",   "flood",  "parts", "gathered", "spanning"};
+inline constexpr std::array<std::string_view, 17> mix_names{
+    "mixed",   "hot",    "bystanders", "overlap", "incast", "bulk",     "overload", "single", "clustered",
+    "roaming", "giants", "tails",      "flood",   "parts",  "gathered", "spanning", "drifts"};
 constexpr std::string_view name_of(Mix mix) {
   return mix_names.at(static_cast<size_t>(mix));
 }

@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/result.h"
 
@@ -42,6 +43,20 @@ constexpr std::array detector_parts{DetectorPart{{0, 0.6}, 0.12, 4}, DetectorPar
 constexpr double beam_period_s = 0.1;
 constexpr Duration beam_window = 500us;
 
+constexpr Range<Duration> drift_windows{2600us, 5400us};
+constexpr double drift_byte_share = 0.98;
+/// Of the drifts, so many are followed at once by one that overlaps them. Others overlap by chance.
+constexpr double followed_drift_share = 0.25;
+
+double drift_rate(const TrafficSpec& spec, const Geometry& detector) {
+  const double modules = detector.modules;
+  const double mean_modules = std::lerp(std::min(3.5, modules), modules, spec.full_detector_share);
+  const double mean_window_s = seconds(spec.median_window()) * std::exp(window_sigma * window_sigma / 2);
+  const double mean_drift_s = seconds(drift_windows.begin + drift_windows.end) / 2;
+  return spec.rate_hz * mean_modules * mean_window_s / (modules * mean_drift_s) * drift_byte_share /
+         (1 - drift_byte_share);
+}
+
 }  // namespace
 
 Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime origin, Slice slice)
@@ -49,7 +64,8 @@ Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime
       origin_(origin),
       slice_(slice),
       dice_(spec.seed, 2 * uint64_t{slice.index}),
-      selectors_(spec, detector, Dice(spec.seed, 2 * uint64_t{slice.index} + 1)) {
+      selectors_(spec, detector, Dice(spec.seed, 2 * uint64_t{slice.index} + 1)),
+      drift_hz_(drift_rate(spec, detector)) {
   PLUCK_CHECK(spec.rate_hz > 0 && spec.spills.duty > 0 && spec.spills.period > 0s && detector.modules > 0);
   next_s_ = arrival_after(0);
   if (slice.index != 0) {
@@ -66,6 +82,8 @@ Traffic::Traffic(const TrafficSpec& spec, const Geometry& detector, DetectorTime
     next_long_s_ = seconds(spec.overload_peak().begin + flood_slice);
   } else if (spec.mix == Mix::parts) {
     next_long_s_ = beam_period_s / 2;
+  } else if (spec.mix == Mix::drifts) {
+    next_long_s_ = dice_.gap(drift_hz_);
   }
 }
 
@@ -83,6 +101,9 @@ std::optional<Arrival> Traffic::next_of_any_kind() {
     return std::nullopt;
   }
   const DetectorTime send = origin_ + from_seconds(due_s);
+  if (due_s == next_long_s_ && spec_.mix == Mix::drifts) {
+    return drift(send);
+  }
   if (due_s == next_long_s_) {
     return spec_.mix == Mix::parts ? beam(send) : long_trigger(send);
   }
@@ -216,6 +237,13 @@ Arrival Traffic::beam(DetectorTime send) {
   Arrival spill = arrival(send, TriggerKind::beam, {send - beam_window, send}, AllModules{});
   spill.decision.type = "beam";
   return spill;
+}
+
+Arrival Traffic::drift(DetectorTime send) {
+  const double soon_s = std::min(seconds(drift_windows.begin), 1 / drift_hz_);
+  const double other_gap_s = (1 / drift_hz_ - followed_drift_share * soon_s / 2) / (1 - followed_drift_share);
+  next_long_s_ += dice_.chance(followed_drift_share) ? dice_.fraction() * soon_s : dice_.gap(1 / other_gap_s);
+  return arrival(send, TriggerKind::giant, {send - dice_.within(drift_windows), send}, AllModules{});
 }
 
 TimeRange Traffic::chained_window(DetectorTime send) {

@@ -61,6 +61,7 @@ class Traffic {
   Arrival hot(DetectorTime send);
   Arrival in_a_part(DetectorTime send);
   Arrival beam(DetectorTime send);
+  Arrival drift(DetectorTime send);
   TimeRange chained_window(DetectorTime send);
 
   TrafficSpec spec_;
@@ -68,6 +69,7 @@ class Traffic {
   Slice slice_;
   Dice dice_;
   SelectorSource selectors_;
+  double drift_hz_;
   uint64_t serial_ = 0;
   TimeRange chain_;  ///< The window that the next one of `overlap` hangs on.
 

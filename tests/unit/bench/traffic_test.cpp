@@ -201,6 +201,21 @@ TEST(Traffic, GiantsComeEveryTwoAndAHalfSecondsAndTailsHasLongWindowsToo) {
   EXPECT_NEAR(longer.at(1), 5000, 50);
 }
 
+TEST(Traffic, DriftsHaveNearlyAllTheBytesOfMixedAndSomeOverlap) {
+  const Arrivals drifts = of_kind(
+      generate({.mix = Mix::drifts, .rate_hz = 1600, .length = 100s, .window = 50us}), TriggerKind::giant);
+  const Spread lengths(drifts, window_us);
+  EXPECT_NEAR(lengths.at(0), 2600, 20);
+  EXPECT_NEAR(lengths.at(1), 5400, 20);
+  const double mixed_at_80_khz_us = 80e3 * 100 * 3.65 * 56.7 / 150;
+  EXPECT_NEAR(lengths.mean() * static_cast<double>(drifts.size()) / mixed_at_80_khz_us, 0.98, 0.07);
+  double overlaps = 0;
+  for (size_t i = 1; i < drifts.size(); ++i) {
+    overlaps += drifts[i].decision.window().overlaps(drifts[i - 1].decision.window()) ? 1 : 0;
+  }
+  EXPECT_NEAR(overlaps / static_cast<double>(drifts.size()), 0.3, 0.04);
+}
+
 TEST(Traffic, FloodAsksForTheWholeDetectorAtTenTimesTheRateForFiveSeconds) {
   const Arrivals all = generate({.mix = Mix::flood, .rate_hz = 1000, .length = 20s});
   const Arrivals slices = of_kind(all, TriggerKind::giant);
