@@ -1,11 +1,15 @@
 #include "builder/fetcher.h"
 
+#include "core/trial_switch.h"
+
 namespace pluck {
 namespace {
 
 /// A request to another host is a quarter of the cap, within these.
 constexpr uint64_t least_request_bytes = 32U << 10;
 constexpr uint64_t most_request_bytes = 256U << 10;
+/// As many as a World has workers at most.
+constexpr size_t most_readings_at_once = 8;
 
 /// The most that the reply takes on the wire, with the headers of its packets.
 uint64_t wire_bytes(const Request& request) {
@@ -24,7 +28,7 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
     : world_(world),
       readouts_(readouts),
       find_rings_(std::move(find_rings)),
-      writer_(config.detector),
+      offloads_(world, most_readings_at_once),
       request_list_(config),
       cap_(config.credit_bytes),
       open_(readouts.size()) {
@@ -35,26 +39,39 @@ Fetcher::Fetcher(World& world, const Config& config, const Node& self, Dialler& 
   }
 }
 
-void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
+void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft, Worker worker) {
   const uint64_t remote_bytes = std::clamp(cap_.bytes() / 4, least_request_bytes, most_request_bytes);
   const JobClass job_class = draft->job().job_class;
   const auto skips_cap = [&](uint32_t readout) {
     return sources_[readout].is_uncapped && !is_bulk(job_class);
   };
   std::vector<Request> requests = request_list_.of(*draft, [&](uint32_t readout) {
-    return sources_[readout].is_on_own_host || skips_cap(readout) ? most_request_bytes : remote_bytes;
+    return sources_[readout].is_on_own_host || skips_cap(readout) ? TRIAL(REQUEST_KB, 256) * uint64_t{1024}
+                                                                  : remote_bytes;
   });
+  // Samples that are all in the rings need no claim, no wait and no verdict, so their node is not woken.
+  std::vector<RingReading::Read> reads;
+  for (Request& request : std::exchange(requests, {})) {
+    const uint32_t readout = request.readout;
+    const bool is_near =
+        find_rings_ && sources_[readout].is_on_own_host && readouts_.use(readout) == Dialler::State::open;
+    if (std::shared_ptr<const LocalRings> rings = is_near ? find_rings_(readout) : nullptr) {
+      RingReading::Read& read = reads.emplace_back(std::move(request), std::move(rings));
+      read.reply.pieces.assign(read.request.pieces.size(), PieceContents{});
+    } else {
+      requests.push_back(std::move(request));
+    }
+  }
   // Not std::shuffle, whose order differs between standard libraries: a simulator's seed must replay.
   for (size_t left = requests.size(); left > 0; --left) {
     std::swap(requests[world_.random() % left], requests[left - 1]);
   }
-  plan_reading(requests);
   for (Request& request : requests) {
     Pending pending{draft, std::move(request)};
     const Dialler::State state = readouts_.use(pending.request.readout);
     const bool is_on_own_host = sources_[pending.request.readout].is_on_own_host;
     if (is_on_own_host && state == Dialler::State::open) {
-      pull_from_own_host(std::move(pending));
+      ask(std::move(pending));
     } else if (is_on_own_host || state == Dialler::State::unreached) {
       pending.hand_back();
     } else {
@@ -67,44 +84,43 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft) {
       }
     }
   }
+  if (!reads.empty()) {
+    read_rings(draft, std::move(reads), worker, Delivery::in_place);
+  }
   draft->pass_on_if_complete();
 }
 
-void Fetcher::plan_reading(std::span<const Request> requests) {
-  ReadAhead& ahead = writer_.plan_reading();
-  for (const Request& request : requests) {
-    if (const auto rings = find_rings_ && sources_[request.readout].is_on_own_host
-                               ? find_rings_(request.readout)
-                               : nullptr) {
-      rings->plan_reading(request.pieces, ahead);
+void Fetcher::read_rings(const std::shared_ptr<PackDraft>& draft, std::vector<RingReading::Read> reads,
+                         Worker worker, Delivery otherwise) {
+  if (idle_writers_.empty()) {
+    idle_writers_.push_back(std::make_unique<PieceWriter>(draft->detector()));
+  }
+  RingReading reading{std::move(reads), std::move(idle_writers_.back())};
+  idle_writers_.pop_back();
+  auto work = [reading = std::move(reading)]() mutable {
+    reading.run();
+    return std::move(reading);
+  };
+  const auto done = [this, draft, otherwise](RingReading ended) {
+    idle_writers_.push_back(std::move(ended.writer));
+    draft->build_in(std::move(ended.room));
+    for (RingReading::Read& read : ended.reads) {
+      Pending pending{draft, std::move(read.request), otherwise};
+      if (read.payload) {
+        deliver(pending, std::move(read.reply), *read.payload);
+      } else if (world_.is_open(readouts_.peer(pending.request.readout))) {
+        ask(std::move(pending));
+      } else {
+        hand_back(pending);
+      }
     }
-  }
-}
-
-/// Samples that are all in the rings need no claim, no wait and no verdict, so their node is not woken.
-void Fetcher::pull_from_own_host(Pending pending) {
-  if (find_rings_ && find_rings_(pending.request.readout)) {
-    Fetched all_ready;
-    all_ready.pieces.assign(pending.request.pieces.size(), PieceContents{});
-    if (copy_from_rings(pending, std::move(all_ready))) {
-      return;
-    }
-    pending.delivery = Delivery::in_place;
-  }
-  ask(std::move(pending));
-}
-
-bool Fetcher::copy_from_rings(Pending& pending, Fetched reply) {
-  const std::shared_ptr<const LocalRings> rings = find_rings_(pending.request.readout);
-  const std::optional<Bytes> payload =
-      rings ? rings->complete(pending.request.pieces, reply, writer_) : std::nullopt;
-  if (payload) {
-    deliver(pending, std::move(reply), *payload);
-  }
-  return payload.has_value();
+  };
+  offloads_.start(std::move(work), done, worker);
+  offloads_.step();
 }
 
 Instant Fetcher::step() {
+  offloads_.step();
   const Instant now = world_.now();
   if (timer_.has_rung(now)) {
     for (const uint32_t failed : open_.check(now)) {
@@ -176,8 +192,11 @@ bool Fetcher::receive(uint32_t readout, Fetched reply, const Bytes& payload) {
   }
   if (pending.delivery != Delivery::in_place) {
     deliver(pending, std::move(reply), payload);
-  } else if (!copy_from_rings(pending, std::move(reply))) {
-    // The node may hold the samples, or knows why not.
+  } else if (std::shared_ptr<const LocalRings> rings = find_rings_(readout)) {
+    // If they have gone, the node may hold the samples, or knows why not.
+    read_rings(pending.draft, {{std::move(pending.request), std::move(rings), std::move(reply)}},
+               Worker::none, Delivery::raw);
+  } else {
     ask({std::move(pending.draft), std::move(pending.request)});
   }
   return true;

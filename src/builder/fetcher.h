@@ -6,8 +6,9 @@
 
 #include "builder/check_timer.h"
 #include "builder/dialler.h"
-#include "builder/local_rings.h"
 #include "builder/open_requests.h"
+#include "builder/ring_reading.h"
+#include "net/offloads.h"
 
 namespace pluck {
 
@@ -26,8 +27,9 @@ class Fetcher {
  public:
   Fetcher(World& world, const Config& config, const Node& self, Dialler& readouts, FindRings find_rings = {});
 
-  /// The draft may be complete before this returns.
-  void fetch(const std::shared_ptr<PackDraft>& draft);
+  /// The draft may be complete before this returns. `worker` copies from the rings and compresses.
+  void fetch(const std::shared_ptr<PackDraft>& draft, Worker worker = Worker::none);
+  Offloads& offloads() { return offloads_; }
 
   bool on_message(uint32_t readout, const Message& message);
   void on_close(uint32_t readout);
@@ -43,10 +45,9 @@ class Fetcher {
     uint32_t packets_out_of_order = 0;
   };
 
-  void plan_reading(std::span<const Request> requests);
-  void pull_from_own_host(Pending pending);
-  /// False if any sample of the pieces that `reply` has as ready is not in the rings.
-  bool copy_from_rings(Pending& pending, Fetched reply);
+  /// What is not in the rings is then asked for with the delivery `otherwise`.
+  void read_rings(const std::shared_ptr<PackDraft>& draft, std::vector<RingReading::Read> reads,
+                  Worker worker, Delivery otherwise);
   bool has_waiting() const;
   void ask_what_cap_allows(JobClass job_class, Instant now);
   void ask(Pending pending);
@@ -59,7 +60,8 @@ class Fetcher {
   Dialler& readouts_;
   FindRings find_rings_;
   std::vector<Source> sources_;  ///< By readout node.
-  PieceWriter writer_;
+  Offloads offloads_;
+  std::vector<std::unique_ptr<PieceWriter>> idle_writers_;
   RequestList request_list_;
   Cap cap_;  ///< It outlives the requests below, which hold loans of it.
   ByClass<std::list<Pending>> waiting_;

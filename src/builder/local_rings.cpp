@@ -9,13 +9,7 @@ LocalRings::LocalRings(const RingLayout& layout, Memory memory, std::shared_ptr<
   }
 }
 
-std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched& reply,
-                                          PieceWriter& writer) const {
-  uint64_t size = 0;
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    size += reply.pieces[i] ? pieces[i].full_bytes(geometry_) : 0;
-  }
-  writer.start(size);
+bool LocalRings::complete(std::span<const Piece> pieces, Fetched& reply, PieceWriter& writer) const {
   reply.stored_sizes.assign(pieces.size(), 0);
   for (size_t i = 0; i < pieces.size(); ++i) {
     if (!reply.pieces[i]) {
@@ -23,12 +17,12 @@ std::optional<Bytes> LocalRings::complete(std::span<const Piece> pieces, Fetched
     }
     const std::span<std::byte> samples = writer.room_for(pieces[i].full_bytes(geometry_));
     if (!copy(pieces[i], samples.data())) {
-      return std::nullopt;
+      return false;
     }
     reply.pieces[i] = {.size = samples.size(), .checksum = piece_checksum(pieces[i], {}, samples)};
     reply.stored_sizes[i] = writer.add(pieces[i], samples);
   }
-  return writer.finish();
+  return true;
 }
 
 void LocalRings::plan_reading(std::span<const Piece> pieces, ReadAhead& ahead) const {

@@ -18,9 +18,9 @@ class LocalRings {
   /// attach_block() has accepted the memory, and `owner` keeps it alive.
   LocalRings(const RingLayout& layout, Memory memory, std::shared_ptr<const void> owner = {});
 
-  /// Fills in the pieces that `reply` has as ready, and returns their bytes as a pack holds them.
-  /// Nothing if any sample is not in the rings.
-  std::optional<Bytes> complete(std::span<const Piece> pieces, Fetched& reply, PieceWriter& writer) const;
+  /// Fills in the pieces that `reply` has as ready, and adds them to the writer, which has been started.
+  /// False if any sample is not in the rings.
+  bool complete(std::span<const Piece> pieces, Fetched& reply, PieceWriter& writer) const;
   void plan_reading(std::span<const Piece> pieces, ReadAhead& ahead) const;
 
  private:

@@ -97,12 +97,12 @@ PackDraft::Finished PackDraft::finish() {
       append_compressed({std::exchange(next, end), end}, index, finished.pack);
     }
   }
-  if (total_size(finished.pack) < finished.pack.size() * least_mean_part_bytes) {
-    finished.pack = {Bytes::join(finished.pack)};
-  }
   const Bytes& encoded = finished.pack.emplace_back(encode(index));
   part.pack.index_size = encoded.size();
   part.pack.index_checksum = checksum(encoded.view());
+  if (!room_.empty() || total_size(finished.pack) < finished.pack.size() * least_mean_part_bytes) {
+    finished.pack = {std::move(room_).finish(finished.pack)};
+  }
   return finished;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/builder_messages.h"
+#include "net/payload_room.h"
 
 namespace pluck {
 
@@ -36,6 +37,13 @@ class PackDraft {
   /// For Part::unanswered.
   void note_unanswered(const Piece& piece) { outcome_.part.unanswered.add(piece.links); }
 
+  /// Offers the room that some pieces' bytes lie in, so that they may stay there.
+  void build_in(PayloadRoom room) {
+    if (room_.empty()) {
+      room_ = std::move(room);
+    }
+  }
+
   struct Finished {
     std::vector<Bytes> pack;  ///< Empty if it has no samples.
     PartOutcome outcome;      ///< All but the pack's name, the builder and the times.
@@ -55,6 +63,7 @@ class PackDraft {
   Complete on_complete_;
   size_t awaited_ = 0;
   std::vector<Received> received_;
+  PayloadRoom room_;
   PartOutcome outcome_;
 };
 

@@ -1,11 +1,15 @@
 #include "builder/part_maker.h"
 
+#include "core/trial_switch.h"
+
 namespace pluck {
 namespace {
 
 /// Far more than a leader has under way at one host. Each part counts for at least least_part_bytes.
 constexpr uint64_t max_open_bytes = 512U << 20;
 constexpr uint64_t least_part_bytes = 64U << 10;
+/// A backlog that takes one core 3 ms. Below it, waking workers costs more than it gains.
+constexpr uint64_t hot_bytes = 8U << 20;
 
 }  // namespace
 
@@ -16,6 +20,7 @@ bool PartMaker::is_able() const {
 void PartMaker::make(Order order) {
   const uint64_t bytes = std::max(least_part_bytes, bytes_of(order.job, detector_));
   open_bytes_ += bytes;
+  waiting_bytes_ += bytes;
   was_idle_ |= !next_class();
   waiting_[order.job.job_class].push_back({std::move(order), bytes, world_.now()});
 }
@@ -32,8 +37,9 @@ std::optional<JobClass> PartMaker::next_class() const {
 }
 
 Instant PartMaker::step() {
+  fetcher_.offloads().step();
   const std::optional<JobClass> job_class = next_class();
-  if (!job_class) {
+  if (!job_class || !fetcher_.offloads().has_room()) {
     return never;
   }
   // Messages leave after a step, and the other parts of a batch should not wait for this one.
@@ -58,10 +64,13 @@ void PartMaker::begin(Waiting part) {
     done(std::move(outcome));
   };
   Job job = std::exchange(order.job, {});
-  fetcher_.fetch(std::make_shared<PackDraft>(
-      std::move(job), detector_, [this, order = std::move(order), began = part.since](PackDraft& draft) {
-        store(draft, order, began);
-      }));
+  const bool is_hot =
+      TRIAL(THREADS, 1) && (std::exchange(waiting_bytes_, waiting_bytes_ - part.bytes) >= hot_bytes ||
+                            !fetcher_.offloads().is_idle());
+  fetcher_.fetch(std::make_shared<PackDraft>(std::move(job), detector_,
+                                             [this, order = std::move(order), began = part.since](
+                                                 PackDraft& draft) { store(draft, order, began); }),
+                 is_hot ? Worker::any : Worker::none);
 }
 
 void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {

@@ -57,9 +57,17 @@ ReadAhead& PieceWriter::plan_reading() {
 }
 
 void PieceWriter::start(uint64_t sample_bytes) {
-  room_ = stored_.take(coding_.pack_format == 1 ? compression_room(sample_bytes)
-                                                : sizeof(RunSamples) + rice_room(sample_bytes));
+  start_in(stored_.take(room_needed(sample_bytes)));
+}
+
+void PieceWriter::start_in(std::span<std::byte> room) {
+  room_ = room;
   filled_ = 0;
+}
+
+size_t PieceWriter::room_needed(uint64_t sample_bytes) const {
+  return coding_.pack_format == 1 ? compression_room(sample_bytes)
+                                  : sizeof(RunSamples) + rice_room(sample_bytes);
 }
 
 std::span<std::byte> PieceWriter::room_for(uint64_t piece_bytes) {

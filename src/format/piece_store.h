@@ -43,9 +43,13 @@ class PieceWriter {
 
   /// For pieces of at most this many bytes in all. It drops any that were added since finish().
   void start(uint64_t sample_bytes);
+  /// The same, but the pieces go straight into `room`, which has room_needed() for their bytes.
+  void start_in(std::span<std::byte> room);
+  size_t room_needed(uint64_t sample_bytes) const;
   std::span<std::byte> room_for(uint64_t piece_bytes);
   /// Returns the piece's stored size.
   uint64_t add(const Piece& piece, ByteView samples);
+  size_t filled() const { return filled_; }
   Bytes finish() const { return Bytes::copy_of(room_.first(filled_)); }
 
  private:

@@ -20,7 +20,7 @@ class Offloads {
 
   /// `work()` must own all that it touches. step() passes its result to `done`, unless this is gone by then.
   template <class Work, class Done>
-  void start(Work work, Done done) {
+  void start(Work work, Done done, Worker worker = Worker::any) {
     struct Shared {
       Work work;
       std::optional<std::invoke_result_t<Work&>> result;
@@ -34,7 +34,7 @@ class Offloads {
       done(std::move(*shared->result));
       return true;
     });
-    world_.offload(Worker::any, [shared] {
+    world_.offload(worker, [shared] {
       shared->result.emplace(shared->work());
       shared->has_ended = true;
     });

@@ -15,12 +15,14 @@
 
 #include "core/cores.h"
 #include "core/heap.h"
+#include "core/trial_switch.h"
 #include "format/configuration.h"
 #include "net/connection.h"
 #include "net/connector.h"
 #include "net/credentials.h"
 #include "net/frame.h"
 #include "net/network_counts.h"
+#include "net/payload_loans.h"
 #include "net/setup.h"
 
 namespace pluck {
@@ -54,9 +56,12 @@ std::mt19937_64 seeded_generator() {
 /// On the machine's thread, since another could be put to sleep while it holds malloc's lock.
 Async<> keep_trimming_heap() {
   HeapTrimmer trimmer(HeapTrimmer::this_process());
-  while (true) {
+  for (int64_t steps = 0;;) {
     co_await sleep_for(HeapTrimmer::interval);
     trimmer.step();
+    if (const auto arena = ++steps % (10s / HeapTrimmer::interval) == 0 ? PayloadArena::current() : nullptr) {
+      arena->trim();
+    }
   }
 }
 
@@ -80,6 +85,10 @@ class AsioWorld final : public SocketWorld {
     if (config.node(self).role != Role::trigger) {
       started_with_ = {
           .shape = shape_of(config), .standing = config.standing, .addresses = addresses_of(config)};
+    }
+    if (config.node(self).role == Role::builder && TRIAL(ARENA, 1)) {
+      PayloadArena::enable();
+      lends_on_ = config.node(self).host;
     }
     spawn(io_, keep_trimming_heap());
     return connector_.listen(self);
@@ -120,20 +129,18 @@ class AsioWorld final : public SocketWorld {
       return;
     }
     ++counts_.messages_sent;
+    if (Channel& channel = *found->second;
+        payload.size() == 1 && may_lend_to(channel) &&
+        loans_of(found->second).lend(kind, body, payload.front(), sender_for(found->second))) {
+      return;
+    }
     if (!found->second->is_local) {
       counts_.remote_bytes_sent += sizeof(FrameHeader) + body.size();
       for (const Bytes& piece : payload) {
         counts_.remote_bytes_sent += piece.size();
       }
     }
-    SendQueue& unsent = found->second->connection.unsent();
-    const bool was_idle = unsent.bytes() == 0;
-    if (!unsent.push(kind, std::move(body), payload)) {
-      drop(peer,
-           fmt::format("no room for a message of kind {} behind {} unsent bytes", kind, unsent.bytes()));
-    } else if (was_idle && !write_if_large(found->second->connection)) {
-      writable_.push_back(found->second);
-    }
+    queue(found->second, kind, std::move(body), payload);
   }
 
   FormatVersion version_of(Peer peer) const override {
@@ -188,6 +195,7 @@ class AsioWorld final : public SocketWorld {
       if (std::exchange(step_due_, false) || now() >= step_at_) {
         step_at_ = machine.step();
       }
+      return_payloads();
       write_all();
       share_counts();
       if (stopping_.exchange(false)) {
@@ -242,11 +250,49 @@ class AsioWorld final : public SocketWorld {
     Connection connection;
     FormatVersion version = 0;
     bool is_local = stays_on_host(connection.socket());
-    bool paused = false;        ///< Whether it is in paused_.
-    bool is_set_aside = false;  ///< It has become readable while paused.
-    bool watched = false;       ///< Whether the machine may be waiting for the unsent bytes to go.
+    bool paused = false;                  ///< Whether it is in paused_.
+    bool is_set_aside = false;            ///< It has become readable while paused.
+    bool watched = false;                 ///< Whether the machine may be waiting for the unsent bytes to go.
+    std::unique_ptr<PayloadLoans> loans;  ///< If so, it is in with_loans_.
   };
   using Channels = std::vector<std::shared_ptr<Channel>>;
+
+  void queue(const std::shared_ptr<Channel>& channel, MessageKind kind, Bytes body,
+             std::span<const Bytes> payload) {
+    SendQueue& unsent = channel->connection.unsent();
+    const bool was_idle = unsent.bytes() == 0;
+    if (!unsent.push(kind, std::move(body), payload)) {
+      drop(channel->peer,
+           fmt::format("no room for a message of kind {} behind {} unsent bytes", kind, unsent.bytes()));
+    } else if (was_idle && !write_if_large(channel->connection)) {
+      writable_.push_back(channel);
+    }
+  }
+
+  std::function<void(MessageKind, Bytes)> sender_for(const std::shared_ptr<Channel>& channel) {
+    return [this, channel](MessageKind kind, Bytes body) { queue(channel, kind, std::move(body), {}); };
+  }
+
+  bool may_lend_to(const Channel& channel) const {
+    return TRIAL(LEND, 1) && lends_on_ && channel.peer < first_accepted_peer &&
+           channel.version >= PayloadLoans::first_version &&
+           config_.node(dialled_node(channel.peer)).host == lends_on_;
+  }
+
+  PayloadLoans& loans_of(const std::shared_ptr<Channel>& channel) {
+    if (!channel->loans) {
+      channel->loans = std::make_unique<PayloadLoans>(channel->version);
+      with_loans_.push_back(channel);
+    }
+    return *channel->loans;
+  }
+
+  void return_payloads() {
+    std::erase_if(with_loans_, [](const auto& channel) { return !channel->connection.socket().is_open(); });
+    for (const auto& channel : with_loans_) {
+      channel->loans->return_unused(sender_for(channel));
+    }
+  }
 
   class Thread final : public Branch {
    public:
@@ -358,6 +404,9 @@ class AsioWorld final : public SocketWorld {
   }
 
   void add(const std::shared_ptr<Channel>& channel) {
+    if (TRIAL(RENO, 0) && channel->is_local) {
+      ::setsockopt(channel->connection.socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+    }
     channels_.emplace(channel->peer, channel);
     await(channel, Tcp::socket::wait_read, readable_);
     if (channel->connection.unsent().bytes() > 0) {
@@ -431,8 +480,10 @@ class AsioWorld final : public SocketWorld {
   }
 
   void read(const std::shared_ptr<Channel>& channel) {
-    const auto deliver = [this, &channel](Message message) {
-      message.version = channel->version;
+    const auto refuse = [&](const Message& message) {
+      drop(channel->peer, fmt::format("it sent a malformed or unexpected message of kind {}", message.kind));
+    };
+    const auto take = [&](const Message& message) {
       step_due_ = true;
       ++counts_.messages_received;
       if (!channel->is_local) {
@@ -444,8 +495,15 @@ class AsioWorld final : public SocketWorld {
         send(channel->peer, *started_with_);
       } else if (!answer_with_counts(channel->peer, message) &&
                  !machine_->on_message(channel->peer, message)) {
-        drop(channel->peer,
-             fmt::format("it sent a malformed or unexpected message of kind {}", message.kind));
+        refuse(message);
+      }
+    };
+    const auto deliver = [&](Message message) {
+      message.version = channel->version;
+      if (!is_node_ || !PayloadLoans::concerns(message.kind)) {
+        take(message);
+      } else if (!loans_of(channel).receive(message, sender_for(channel), take)) {
+        refuse(message);
       }
       return channel->connection.socket().is_open();
     };
@@ -507,6 +565,7 @@ class AsioWorld final : public SocketWorld {
   asio::executor_work_guard<asio::io_context::executor_type> keep_running_{io_.get_executor()};
   Connector connector_;
   bool is_node_ = false;
+  std::optional<std::string> lends_on_;  ///< The host whose nodes may borrow payloads.
   std::vector<Setting> settings_;
   std::optional<KnownConfiguration> started_with_;  ///< Trigger nodes know more, and answer for themselves.
   std::mt19937_64 generator_ = seeded_generator();
@@ -520,6 +579,7 @@ class AsioWorld final : public SocketWorld {
   Channels readable_;
   Channels writable_;
   Channels paused_;
+  Channels with_loans_;
   std::vector<Peer> closed_;
 
   Machine* machine_ = nullptr;

@@ -33,7 +33,9 @@ Result<std::unique_ptr<SharedFile>> open_for_writing(const Config& config, uint3
   PLUCK_TRY(opened);
   SharedFile& file = **opened;
   PLUCK_TRY(file.become_writer());
-  PLUCK_TRY(file.fault_in(options.fault_in_threads));
+  PLUCK_TRY(file.fault_in(options.fault_in_threads, outruns_cold_memory(layout)
+                                                        ? SharedFile::Pages::huge
+                                                        : SharedFile::Pages::as_they_are));
   PLUCK_TRY(attach_block(file.memory(), layout.size, layout.identity));
   layout.pace.in(file.memory()).front() = options.pace.count();
   return opened;

@@ -28,6 +28,7 @@
 #include "format/trigger_messages.h"
 #include "golden.h"
 #include "net/network_counts.h"
+#include "net/payload_loans.h"
 #include "net/setup.h"
 #include "storage/stamp_file.h"
 
@@ -124,8 +125,8 @@ std::set<std::string> schemas(FormatVersion version) {
       Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,
       CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack, Salvage,
       AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour, AskStages, StageTimes,
-      AskNetworkCounts, NetworkCounts, AskSetup, pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia,
-      DumpReportsVia>(version);
+      OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts, NetworkCounts, AskSetup,
+      pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

@@ -4,12 +4,14 @@
 #include <set>
 #include <string_view>
 
+#include "core/trial_switch.h"
+
 namespace pluck {
 namespace {
 
 /// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
 constexpr Duration job_interval_per_node = 30us;
-constexpr uint64_t gathered_part_bytes = 3U << 20;
+const uint64_t gathered_part_bytes = TRIAL(PART_MB, 3) << 20;
 
 /// Hosts without a builder make one part together.
 int64_t most_links_in_a_part(const Config& config, const std::set<std::string_view>& builder_hosts,

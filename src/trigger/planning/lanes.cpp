@@ -1,5 +1,7 @@
 #include "trigger/planning/lanes.h"
 
+#include "core/trial_switch.h"
+
 namespace pluck {
 namespace {
 
@@ -121,7 +123,7 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
                              .end = task.end});
   open.task->sealed = now_;
   sealed_[last_number_] = open.task;
-  open = {.last_sealed = now_, .last_dependants = task.dependants.size()};
+  open = {.last_sealed = now_, .last_dependants = task.dependants.size(), .last_bytes = open.bytes};
 }
 
 void Lanes::finish(TaskNumber number) {
@@ -146,7 +148,9 @@ void Lanes::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
 /// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
 void Lanes::seal_if_due(Lane& lane, uint32_t group, JobClass job_class, bool has_room) {
   const OpenJob& open = lane.open[group][job_class];
-  const Instant next_tick = pace_.due(group, open.last_sealed, open.bytes);
+  const bool is_heavy = job_class == JobClass::normal && open.last_bytes >= gathered_bytes_[group] / 6;
+  const Instant next_tick =
+      pace_.due(group, open.last_sealed, open.bytes) + (is_heavy ? TRIAL(TICKS, 1) - 1 : 0) * 10ms;
   const Instant seal_at = has_room ? next_tick : open.task->created + longest_open;
   if (now_ >= seal_at) {
     seal(lane, group, job_class);

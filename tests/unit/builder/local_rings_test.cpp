@@ -80,7 +80,8 @@ TEST_F(LocalRingsTest, NewRingsGiveNothingBeforeTheirFirstKeep) {
   const auto can_copy = [&] {
     Fetched reply{.pieces = {PieceContents{}}};
     PieceWriter writer(node.config.detector);
-    return rings->complete(pieces, reply, writer).has_value();
+    writer.start(pieces[0].full_bytes(node.config.detector));
+    return rings->complete(pieces, reply, writer);
   };
   EXPECT_FALSE(can_copy());
   EXPECT_EQ(node.fetch(pieces.front()), std::nullopt);
