@@ -2,7 +2,7 @@
 // at the end of this file, so that neither Pluck's hosts nor its clients' programs need another library.
 //
 // A channel is a lane, and a tile is 32 channels whatever the vectors' width. Vector code turns each
-// channel's group into 64-bit words, and a scalar loop appends those in order of channel. That order is the
+// channel's group into 64-bit words, which are appended in order of channel. That order is the
 // format, and it needs no instruction that packs chosen lanes, which AVX2 lacks.
 #include "format/rice_codec.h"
 
@@ -87,10 +87,6 @@ HWY_INLINE V16 bit_width(V16 values) {
                                         hn::BitCast(d8, hn::ShiftRight<4>(values) & nibbles))));
   const V16 of_high_byte = hn::ShiftRight<8>(of_bytes);
   return hn::IfThenElse(of_high_byte == hn::Zero(d16), of_bytes, of_high_byte + hn::Set(d16, 8));
-}
-
-HWY_INLINE V16 low_mask(V16 width) {
-  return (hn::Set(d16, 1) << width) - hn::Set(d16, 1);
 }
 
 // Bits above a width of 8 are rare, and go in a second layer, so that 8 values always fit a word.
@@ -445,7 +441,7 @@ HWY_INLINE bool walk(std::span<Byte> samples, RiceShape shape, FirstSample first
 
 RiceResult compress(ByteView samples, RiceShape shape, std::span<std::byte> out, ReadAhead& ahead) {
   PLUCK_CHECK(out.size() >= rice_room(samples.size()) && samples.size() < INT32_MAX);
-  Compressor compressor(&out[sizeof(uint32_t)], &out[samples.size() + 32]);
+  Compressor compressor(&out[sizeof(uint32_t)], &out[samples.size() + 96]);
   walk(
       samples, shape,
       [&](const std::byte* sample, size_t size) {

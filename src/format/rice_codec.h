@@ -28,7 +28,7 @@ struct RiceResult {
 /// The room that compressing needs, whatever the values. At most 17 bits for each value and 18 for each group
 /// are left filled.
 constexpr size_t rice_room(size_t size) {
-  return 2 * size + 64;
+  return 2 * size + 128;
 }
 
 /// The codec for one kind of processor. All write the same bytes.

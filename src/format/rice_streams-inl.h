@@ -91,6 +91,74 @@ HWY_INLINE Quads concatenate(const Quads& first, const Quads& first_bits, const 
           first[2] | (second[2] << first_bits[2]), first[3] | (second[3] << first_bits[3])};
 }
 
+HWY_INLINE V16 low_mask(V16 width) {
+  return (hn::Set(d16, 1) << width) - hn::Set(d16, 1);
+}
+
+#if HWY_TARGET == HWY_AVX3_DL
+// AVX-512 can move chosen bytes, and so packs whole vectors of words into a stream.
+
+/// A bit for each byte of eight vectors, or of four.
+template <size_t vectors>
+using ByteMasks = std::array<uint64_t, vectors>;
+using V64 = hn::Vec<decltype(d64)>;
+
+/// Afterwards the lanes of all vectors, in turn, are lane 0 of each, then lane 1 of each, and so on.
+template <size_t vectors>
+HWY_INLINE std::array<V64, vectors> interleave(std::array<V64, vectors> from) {
+  const __m512i lower = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
+  const __m512i upper = _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15);
+#pragma GCC unroll 3
+  for (size_t stage = 1; stage < vectors; stage *= 2) {
+    std::array<V64, vectors> to;
+#pragma GCC unroll 4
+    for (size_t i = 0; i < vectors / 2; ++i) {
+      to[2 * i].raw = _mm512_permutex2var_epi64(from[i].raw, lower, from[i + vectors / 2].raw);
+      to[2 * i + 1].raw = _mm512_permutex2var_epi64(from[i].raw, upper, from[i + vectors / 2].raw);
+    }
+    from = to;
+  }
+  return from;
+}
+
+/// May write to 64 bytes beyond the end that it returns.
+template <size_t vectors>
+HWY_INLINE std::byte* store_chosen(const std::array<V64, vectors>& words, const ByteMasks<vectors>& masks,
+                                   std::byte* out) {
+#pragma GCC unroll 8
+  for (size_t i = 0; i < vectors; ++i) {
+    _mm512_storeu_si512(out, _mm512_maskz_compress_epi8(masks[i], words[i].raw));
+    out += hwy::PopCount(masks[i]);
+  }
+  return out;
+}
+
+/// The other bytes are left undefined. It may read 64 bytes beyond the new `in`.
+HWY_INLINE std::array<V64, 8> load_chosen(ByteMasks<8> masks, const std::byte*& in) {
+  asm("" : "+m"(masks));  // From memory they cost the vector units nothing.
+  std::array<V64, 8> words;
+#pragma GCC unroll 8
+  for (size_t i = 0; i < words.size(); ++i) {
+    __m512i bytes = _mm512_loadu_si512(in);
+    asm("" : "+v"(bytes));  // Expanding straight from memory is slow on Zen.
+    words[i].raw = _mm512_mask_expand_epi8(bytes, masks[i], bytes);
+    in += hwy::PopCount(masks[i]);
+  }
+  return words;
+}
+
+/// Each lane gets the sum of those up to it.
+HWY_INLINE V16 running_sums(V16 values) {
+  const V16 lane = hn::Iota(d16, 0);
+#pragma GCC unroll 5
+  for (uint16_t step = 1; step < lanes; step *= 2) {
+    values +=
+        V16{_mm512_maskz_permutexvar_epi16(UINT32_MAX << step, (lane - hn::Set(d16, step)).raw, values.raw)};
+  }
+  return values;
+}
+#endif
+
 /// Unrolled for a whole tile, so that each channel's place in TileWords is a constant.
 template <class Visit>
 HWY_INLINE void for_each_channel(size_t channels, Visit visit) {
@@ -133,6 +201,46 @@ struct BitLayer {
   /// How far beyond its start a layer may be read.
   static constexpr size_t reach = tile_channels * group_samples;
 
+  HWY_INLINE bool read(ByteView& rest, size_t count, size_t channels) {
+    std::array<std::byte, reach> padded;
+    const std::byte* in = rest.data();
+    if (rest.size() < reach) {
+      padded.fill(std::byte{0});
+      std::copy_n(in, rest.size(), padded.data());
+      in = padded.data();
+    }
+    const size_t size = read_words(in, count, channels);
+    if (size > rest.size()) {
+      return false;
+    }
+    rest = rest.subspan(size);
+    return true;
+  }
+
+#if HWY_TARGET == HWY_AVX3_DL
+  /// May write to 64 bytes beyond the end that it returns.
+  HWY_INLINE std::byte* write(std::byte* out, size_t count, size_t channels) const {
+    const Quads a = halves[0].load(0);
+    const Quads b = halves[1].load(0);
+    return store_chosen(interleave<8>({a[0], b[0], a[1], b[1], a[2], b[2], a[3], b[3]}),
+                        used_bytes(count, channels), out);
+  }
+
+  HWY_INLINE size_t read_words(const std::byte* in, size_t count, size_t channels) {
+    const std::byte* end = in;
+    const std::array<V64, 8> words = interleave(load_chosen(used_bytes(count, channels), end));
+    halves[0].store({words[0], words[2], words[4], words[6]}, 0);
+    halves[1].store({words[1], words[3], words[5], words[7]}, 0);
+    return end - in;
+  }
+
+  HWY_INLINE ByteMasks<8> used_bytes(size_t count, size_t channels) const {
+    const V16 width = hn::IfThenElseZero(hn::FirstN(d16, channels), hn::Load(d16, widths.data()));
+    const V16 size = hn::ShiftRight<3>(width * hn::Set(d16, static_cast<uint16_t>(count)) + hn::Set(d16, 7));
+    const V16 first = hn::Min(size, width);
+    return std::bit_cast<ByteMasks<8>>(low_mask(first) | hn::ShiftLeft<8>(low_mask(size - first)));
+  }
+#else
   /// May write to 16 bytes beyond the end that it returns.
   HWY_NOINLINE std::byte* write(std::byte* out, size_t count, size_t channels) const {
     return out + for_each_place(count, channels, [&](size_t channel, size_t first, size_t second) {
@@ -141,23 +249,11 @@ struct BitLayer {
            });
   }
 
-  HWY_NOINLINE bool read(ByteView& rest, size_t count, size_t channels) {
-    std::array<std::byte, reach> padded;
-    const std::byte* in = rest.data();
-    if (rest.size() < reach) {
-      padded.fill(std::byte{0});
-      std::copy_n(in, rest.size(), padded.data());
-      in = padded.data();
-    }
-    const size_t size = for_each_place(count, channels, [&](size_t channel, size_t first, size_t second) {
+  HWY_NOINLINE size_t read_words(const std::byte* in, size_t count, size_t channels) {
+    return for_each_place(count, channels, [&](size_t channel, size_t first, size_t second) {
       halves[0][channel] = load<uint64_t>(in + first);
       halves[1][channel] = load<uint64_t>(in + second);
     });
-    if (size > rest.size()) {
-      return false;
-    }
-    rest = rest.subspan(size);
-    return true;
   }
 
   /// Calls `visit` with each channel and the offsets of its halves, and returns the size of them all.
@@ -179,6 +275,7 @@ struct BitLayer {
     }
     return offset;
   }
+#endif
 
   std::array<TileWords, 2> halves;
   alignas(tile_bytes) TileValues widths;
@@ -190,7 +287,47 @@ class UnaryWriter {
   explicit UnaryWriter(std::byte* start) : start_(start), next_(start) {}
 
   /// Each length is at most 56, so that a code fits one word with the bits that are left over.
-  HWY_NOINLINE void append(const TileWords& codes, const TileValues& lengths, size_t channels) {
+  HWY_INLINE void append(const TileWords& codes, const TileValues& lengths, size_t channels) {
+#if HWY_TARGET == HWY_AVX3_DL
+    const V16 length = hn::Load(d16, lengths.data());
+    if (channels == tile_channels && hn::AllTrue(d16, length > hn::Set(d16, 7))) {
+      append_at_once(codes.load(0), length);
+      return;
+    }
+#endif
+    append_each(codes, lengths, channels);
+  }
+
+  ByteView written() {
+    store(next_, word_);
+    return {start_, next_ + (bits_ > 0 ? 1 : 0)};
+  }
+
+ private:
+#if HWY_TARGET == HWY_AVX3_DL
+  /// Each code ends a byte, so the bits that it leaves over go to the next one alone.
+  HWY_INLINE void append_at_once(Quads words, V16 length) {
+    const V16 end = running_sums(length) + hn::Set(d16, static_cast<uint16_t>(bits_));
+    const V16 lead = (end - length) & hn::Set(d16, 7);
+    const V16 whole_bits = (lead + length) & hn::Set(d16, 56);
+    const Quads leads = widen(widen(lead));
+    const Quads wholes = widen(widen(whole_bits));
+    V64 left_over = hn::Zero(d64);
+#pragma GCC unroll 4
+    for (size_t i = 0; i < words.size(); ++i) {
+      const V64 shifted = words[i] << leads[i];
+      words[i] = shifted | left_over;
+      left_over = shifted >> wholes[i];
+    }
+    words[0] |= V64{_mm512_maskz_alignr_epi64(0xff, left_over.raw, hn::Set(d64, word_).raw, 7)};
+    word_ = hn::ExtractLane(left_over, 7);
+    bits_ = hn::ExtractLane(end, tile_channels - 1) % 8;
+    const __m256i masks = _mm512_maskz_cvtepi16_epi8(UINT32_MAX, low_mask(hn::ShiftRight<3>(whole_bits)).raw);
+    next_ = store_chosen(interleave(words), std::bit_cast<ByteMasks<4>>(masks), next_);
+  }
+#endif
+
+  HWY_NOINLINE void append_each(const TileWords& codes, const TileValues& lengths, size_t channels) {
     std::byte* next = next_;
     uint64_t word = word_;
     size_t bits = bits_;
@@ -207,9 +344,6 @@ class UnaryWriter {
     bits_ = bits;
   }
 
-  ByteView written() const { return {start_, next_ + (bits_ > 0 ? 1 : 0)}; }
-
- private:
   std::byte* start_;
   std::byte* next_;
   uint64_t word_ = 0;  ///< The bits of the byte that is not yet full.
@@ -259,34 +393,40 @@ class UnaryReader {
     return wanted <= end_ && !is_damaged_;
   }
 
+  /// Takes 256 bits at a time, so that each step's places start from 0.
   HWY_INLINE size_t find_ones(uint8_t* places) {
     size_t count = 0;
     ByteView rest = rest_;
-    uint8_t base = base_;
-    for (; rest.size() >= 8 && count < batch; rest = rest.subspan(8), base += 64) {
-      const auto word = load<uint64_t>(rest.data());
-      if (word == 0) {  // No symbol is so long, and the places might wrap round unnoticed.
-        is_damaged_ = true;
-        break;
+    bool has_empty_word = false;  // No symbol is so long, and the places might wrap round unnoticed.
+    const auto take = [&](uint64_t word, size_t offset) __attribute__((always_inline)) {
+      has_empty_word |= word == 0;
+      count += list_ones(word, 8 * offset, places + count);
+    };
+    for (; rest.size() >= 32 && count + 256 <= batch; rest = rest.subspan(32)) {
+#pragma GCC unroll 4
+      for (size_t offset = 0; offset < 32; offset += 8) {
+        take(load<uint64_t>(&rest[offset]), offset);
       }
-      count += list_ones(word, base, places + count);
     }
-    if (!rest.empty() && rest.size() < 8 && count < batch) {
-      uint64_t word = 0;
-      std::memcpy(&word, rest.data(), rest.size());
-      count += list_ones(word, base, places + count);
+    if (count + 256 <= batch) {
+      std::array<std::byte, 32> padded{};
+      std::copy_n(rest.data(), std::min(rest.size(), padded.size()), padded.data());
+      for (size_t offset = 0; offset < rest.size(); offset += 8) {
+        take(load<uint64_t>(&padded[offset]), offset);
+      }
       rest = {};
     }
     rest_ = rest;
-    base_ = base;
+    is_damaged_ |= has_empty_word;
     return count;
   }
 
   /// May write to 64 bytes.
   static HWY_INLINE size_t list_ones(uint64_t word, uint8_t base, uint8_t* places) {
 #if HWY_TARGET == HWY_AVX3_DL
-    const auto ones = hn::LoadMaskBits(d8, reinterpret_cast<const uint8_t*>(&word));
-    hn::StoreU(hn::Compress(hn::Iota(d8, 0) + hn::Set(d8, base), ones), d8, places);
+    // On Zen the form that zeroes the other lanes waits for the last one's result.
+    const __m512i all = (hn::Iota(d8, 0) + hn::Set(d8, base)).raw;
+    _mm512_storeu_si512(places, _mm512_mask_compress_epi8(all, word, all));
     return hwy::PopCount(word);
 #else
     static constexpr std::array<uint64_t, 256> places_in_byte = [] {
@@ -310,7 +450,6 @@ class UnaryReader {
 
   ByteView rest_;
   bool is_damaged_;
-  uint8_t base_ = 0;
   uint8_t last_place_ = UINT8_MAX;
   size_t next_ = 0;
   size_t end_ = 0;
