@@ -117,6 +117,7 @@ TEST(PayloadLoans, BuildersLendToTheirHostAndGetTheMemoryBack) {
   const std::byte* const place = first_free();
   for (int sent = 0; first_free() == place; ++sent) {
     ASSERT_LT(sent, 1000);
+    run_until(*lender, keeper, [] { return false; }, 1ms);
     keeper.last.reset();
     lender->transmit(peer_of(NodeId{1}), 9, Bytes::copy_of("a"), std::array{payload_of(large, 'a')});
     ASSERT_TRUE(run_both([&] { return keeper.last.has_value(); }));
