@@ -181,6 +181,7 @@ int main(int count, char** arguments) {
   pluck::Options options;
   options.profile.base_port = 15000;
   options.profile.hold = std::chrono::milliseconds(100);  // Nothing is held, and the start is quicker.
+  options.profile.buffer = std::chrono::milliseconds(500);
   CLI::App app("Measures building alone, without a leader or storage");
   app.option_defaults()->always_capture_default();
   app.add_option("--seconds", options.seconds)->check(CLI::PositiveNumber);
@@ -188,9 +189,11 @@ int main(int count, char** arguments) {
   app.add_option("--spacing-us", options.spacing_us, "From one window's start to the next one's");
   app.add_flag("--over-tcp", options.over_tcp, "As if the builders were on other hosts");
   app.add_option("--waveform", options.waveform, "Samples for the links to replay, instead of noise");
+  app.add_option("--modules", options.profile.detector.modules, "Each needs 2.3 GB of /dev/shm");
   app.add_option("--builders", options.profile.builders);
   app.add_option("--base-port", options.profile.base_port);
   CLI11_PARSE(app, count, arguments);
+  options.profile.readouts = options.profile.detector.modules;
   const pluck::Result<> ran = pluck::run(options);
   if (!ran) {
     fmt::print(stderr, "{}\n", ran.error().message);
