@@ -49,14 +49,13 @@ CASES = {
 
 def write_config(cluster: OwnCluster, case: Case, options: argparse.Namespace) -> None:
     """Each host is an address of the loopback device."""
-    text = cluster.text("init", "--profile", "deep", "--base-port", options.base_port, "-")
+    replayed = ["--waveform", options.waveform.resolve()] if options.waveform else []
+    text = cluster.text("init", "--profile", "deep", "--base-port", options.base_port, *replayed, "-")
     text = re.sub(r"(?m)^(modules|readouts) = 5$", rf"\1 = {options.modules or case.modules}", text)
     if options.buffer:
         text = re.sub(
             r"(?m)^buffer_s = .*", f"buffer_s = {options.buffer}\nhold_s = {options.buffer / 2}", text
         )
-    if options.waveform:
-        text = text.replace("[simulation]\n", f"[simulation]\nwaveform = '{options.waveform.resolve()}'\n")
     if case.hosts:
         text = re.sub(r"(?m)^(readouts|builders|storage) = .*\n", "", text)
     if case.hosts is STRIPED:

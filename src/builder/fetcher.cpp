@@ -1,7 +1,5 @@
 #include "builder/fetcher.h"
 
-#include "core/trial_switch.h"
-
 namespace pluck {
 namespace {
 
@@ -46,8 +44,7 @@ void Fetcher::fetch(const std::shared_ptr<PackDraft>& draft, Worker worker) {
     return sources_[readout].is_uncapped && !is_bulk(job_class);
   };
   std::vector<Request> requests = request_list_.of(*draft, [&](uint32_t readout) {
-    return sources_[readout].is_on_own_host || skips_cap(readout) ? TRIAL(REQUEST_KB, 256) * uint64_t{1024}
-                                                                  : remote_bytes;
+    return sources_[readout].is_on_own_host || skips_cap(readout) ? most_request_bytes : remote_bytes;
   });
   // Samples that are all in the rings need no claim, no wait and no verdict, so their node is not woken.
   std::vector<RingReading::Read> reads;

@@ -1,15 +1,15 @@
 #include "builder/part_maker.h"
 
-#include "core/trial_switch.h"
-
 namespace pluck {
 namespace {
 
 /// Far more than a leader has under way at one host. Each part counts for at least least_part_bytes.
 constexpr uint64_t max_open_bytes = 512U << 20;
 constexpr uint64_t least_part_bytes = 64U << 10;
-/// A backlog that takes one core 3 ms. Below it, waking workers costs more than it gains.
-constexpr uint64_t hot_bytes = 8U << 20;
+/// Workers cost a tenth more processor time (journal/a-builder-on-several-cores.md). So they are used only
+/// once this thread has not caught up for a while, and after each spell it tries again.
+constexpr Duration behind_until_hot = 10ms;
+constexpr Duration hot_spell = 1s;
 
 }  // namespace
 
@@ -20,8 +20,10 @@ bool PartMaker::is_able() const {
 void PartMaker::make(Order order) {
   const uint64_t bytes = std::max(least_part_bytes, bytes_of(order.job, detector_));
   open_bytes_ += bytes;
-  waiting_bytes_ += bytes;
-  was_idle_ |= !next_class();
+  if (!next_class()) {
+    was_idle_ = true;
+    behind_since_ = world_.now();
+  }
   waiting_[order.job.job_class].push_back({std::move(order), bytes, world_.now()});
 }
 
@@ -64,13 +66,14 @@ void PartMaker::begin(Waiting part) {
     done(std::move(outcome));
   };
   Job job = std::exchange(order.job, {});
-  const bool is_hot =
-      TRIAL(THREADS, 1) && (std::exchange(waiting_bytes_, waiting_bytes_ - part.bytes) >= hot_bytes ||
-                            !fetcher_.offloads().is_idle());
+  const Instant now = world_.now();
+  if (now >= std::max(behind_since_, hot_until_) + behind_until_hot && next_class()) {
+    hot_until_ = now + hot_spell;
+  }
   fetcher_.fetch(std::make_shared<PackDraft>(std::move(job), detector_,
                                              [this, order = std::move(order), began = part.since](
                                                  PackDraft& draft) { store(draft, order, began); }),
-                 is_hot ? Worker::any : Worker::none);
+                 now < hot_until_ ? Worker::any : Worker::none);
 }
 
 void PartMaker::store(PackDraft& draft, const Order& order, Instant began) {

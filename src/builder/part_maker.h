@@ -13,7 +13,7 @@ namespace pluck {
 ///
 /// Compressing a part takes milliseconds, so it begins one in each step, and messages pass in between.
 /// Earlier classes go first, but waiting bulk parts get as many bytes as normal ones, so that they do not
-/// starve. While parts queue up, workers compress them, and this thread only passes messages.
+/// starve. While it cannot keep up, workers compress them, and this thread only passes messages.
 class PartMaker {
  public:
   PartMaker(World& world, const Config& config, const Node& self, Fetcher& fetcher, BlobStore& blobs)
@@ -58,8 +58,9 @@ class PartMaker {
   ByClass<std::deque<Waiting>> waiting_;
   StoredParts stored_;
   bool was_idle_ = false;
+  Instant behind_since_{};
+  Instant hot_until_{};
   uint64_t bulk_credit_ = 0;  ///< Bytes by which normal parts have overtaken bulk ones.
-  uint64_t waiting_bytes_ = 0;
   uint64_t open_bytes_ = 0;
   uint64_t parts_made_ = 0;
 };

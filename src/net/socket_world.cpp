@@ -15,7 +15,6 @@
 
 #include "core/cores.h"
 #include "core/heap.h"
-#include "core/trial_switch.h"
 #include "format/configuration.h"
 #include "net/connection.h"
 #include "net/connector.h"
@@ -86,7 +85,7 @@ class AsioWorld final : public SocketWorld {
       started_with_ = {
           .shape = shape_of(config), .standing = config.standing, .addresses = addresses_of(config)};
     }
-    if (config.node(self).role == Role::builder && TRIAL(ARENA, 1)) {
+    if (config.node(self).role == Role::builder) {
       PayloadArena::enable();
       lends_on_ = config.node(self).host;
     }
@@ -274,7 +273,7 @@ class AsioWorld final : public SocketWorld {
   }
 
   bool may_lend_to(const Channel& channel) const {
-    return TRIAL(LEND, 1) && lends_on_ && channel.peer < first_accepted_peer &&
+    return lends_on_ && channel.peer < first_accepted_peer &&
            channel.version >= PayloadLoans::first_version &&
            config_.node(dialled_node(channel.peer)).host == lends_on_;
   }
@@ -404,9 +403,6 @@ class AsioWorld final : public SocketWorld {
   }
 
   void add(const std::shared_ptr<Channel>& channel) {
-    if (TRIAL(RENO, 0) && channel->is_local) {
-      ::setsockopt(channel->connection.socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
-    }
     channels_.emplace(channel->peer, channel);
     await(channel, Tcp::socket::wait_read, readable_);
     if (channel->connection.unsent().bytes() > 0) {

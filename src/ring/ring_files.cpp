@@ -13,7 +13,6 @@
 
 #include "core/huge_pages.h"
 #include "core/private_folder.h"
-#include "core/trial_switch.h"
 #include "ring/stored_keep.h"
 
 namespace pluck {
@@ -446,7 +445,7 @@ Result<> SharedFile::fault_in(unsigned threads, Pages pages) const {
         no_room = true;
         return;
       }
-      if (pages == Pages::huge && TRIAL(HUGE, 1)) {
+      if (pages == Pages::huge) {
         gather_into_huge_pages(memory_.subspan(at, std::min(chunk_bytes, memory_.size() - at)));
       }
     }

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "core/trial_switch.h"
 #include "net/frame_reader.h"
 #include "storage/segment_check.h"
 
@@ -11,10 +10,10 @@ namespace {
 
 constexpr size_t parallel_page_segments = 2;
 constexpr size_t parallel_pack_segments = 4;
-const uint64_t full_group_bytes = TRIAL(GROUP_MB, 4) << 20;
+constexpr uint64_t full_group_bytes = 4U << 20;
 constexpr size_t full_group_entries = 1024;
 /// The least time from one append of packs to the next, unless a full group comes sooner.
-const Duration gather_interval = TRIAL(GATHER, 10) * 1ms;
+constexpr Duration gather_interval = 10ms;
 constexpr Duration review_interval = 100ms;
 /// A segment that is left alone for this long gets its footer.
 constexpr Duration idle_limit = 60s;
@@ -44,10 +43,6 @@ void SegmentWriter::write(const SegmentEntry& entry, Bytes blob, Done done, bool
   const Holds holds =
       label.kind == BlobKind::pack ? Holds{volume_id(label.run, label.volume), label.run_id} : Holds{};
   Stream& stream = streams_[holds];
-  if (const Instant now = world_.now();
-      stream.queue.empty() && now < stream.gathers_until + 2 * gather_interval) {
-    stream.gathers_until = std::max(stream.gathers_until, now + TRIAL(LINGER, 0) * 1ms);
-  }
   stream.queue.push_back({entry, std::move(blob), std::move(done)});
   stream.queued_bytes += cost_of(entry);
   if (is_urgent || !holds.first) {

@@ -62,7 +62,6 @@ Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, 
       complete_job_(std::move(complete_job)),
       detector_(config.detector),
       groups_(config),
-      gathered_bytes_(most_gathered_bytes(config, groups_)),
       retries_(config, lags),
       due_retries_(config.detector, groups_.size()),
       queues_(groups_.size()),
@@ -77,7 +76,11 @@ Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, 
       spare.push_back(builder.index);
     }
   }
+  const std::vector<uint64_t> gathered_bytes = most_gathered_bytes(config, groups_);
   for (const ReadoutGroup& group : groups_) {
+    rooms_.push_back({jobs_per_builder * most_job_bytes(config.detector, group),
+                      full_bulk_jobs_per_builder * cores_per_builder(config.detector, group) *
+                          gathered_bytes[rooms_.size()]});
     std::ranges::merge(group.builders, spare, std::back_inserter(own_builders_.emplace_back()));
   }
   for (const uint32_t group : block.groups) {
@@ -124,10 +127,8 @@ std::span<const uint32_t> Dispatcher::builders_for(uint32_t group) const {
 bool Dispatcher::has_room_at(uint32_t builder, uint32_t group, JobClass job_class) const {
   const Load& load = builders_[builder].loads[job_class];
   const bool yields = job_class == JobClass::bulk && queues_[group][JobClass::normal].waiting.empty();
-  const uint64_t normal_room = jobs_per_builder * most_job_bytes(groups_[group]);
-  const uint64_t bulk_room = full_bulk_jobs_per_builder * gathered_bytes_[group];
-  return load.jobs < builders_[builder].most_jobs && load.bytes < (yields ? bulk_room : normal_room) &&
-         watch_.is_usable(builder);
+  return load.jobs < builders_[builder].most_jobs &&
+         load.bytes < (yields ? rooms_[group].yielding : rooms_[group].usual) && watch_.is_usable(builder);
 }
 
 bool Dispatcher::has_room(uint32_t group, JobClass job_class) const {

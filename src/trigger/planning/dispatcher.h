@@ -102,7 +102,12 @@ class Dispatcher {
   std::function<void(Job&)> complete_job_;
   Geometry detector_;
   ReadoutGroups groups_;
-  std::vector<uint64_t> gathered_bytes_;  ///< By group.
+  /// The bytes of a group's jobs of one class that a builder may have.
+  struct Room {
+    uint64_t usual = 0;
+    uint64_t yielding = 0;
+  };
+  std::vector<Room> rooms_;  ///< By group.
   Retries retries_;
   CatchUpQueue<Order> due_retries_;
   std::vector<Progress> unsent_;

@@ -4,14 +4,12 @@
 #include <set>
 #include <string_view>
 
-#include "core/trial_switch.h"
-
 namespace pluck {
 namespace {
 
 /// A part costs a message for each readout node, so with many nodes on a host jobs are longer.
 constexpr Duration job_interval_per_node = 30us;
-const uint64_t gathered_part_bytes = TRIAL(PART_MB, 3) << 20;
+constexpr uint64_t gathered_part_bytes = 3U << 20;
 
 /// Hosts without a builder make one part together.
 int64_t most_links_in_a_part(const Config& config, const std::set<std::string_view>& builder_hosts,
@@ -41,7 +39,7 @@ std::vector<uint64_t> most_gathered_bytes(const Config& config, const ReadoutGro
     }
     // A job may be all of one module, and then no part has more than this share of it.
     const uint64_t parts = config.detector.links_per_module / most_links;
-    limits.push_back(std::max(most_job_bytes(group),
+    limits.push_back(std::max(most_job_bytes(config.detector, group),
                               parts > 1 ? std::min(max_job_bytes, parts * gathered_part_bytes) : 0));
   }
   return limits;

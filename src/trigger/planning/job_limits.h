@@ -16,11 +16,26 @@ inline constexpr Duration job_interval_between_hosts = 10ms;
 /// In each class.
 inline constexpr size_t jobs_per_builder = 12;
 
+/// How many cores each of the group's builders would need for all of its samples, up to 4. It gets parts that
+/// are that many times larger, and as many times more bulk ones, or waiting for the disks would leave them
+/// idle.
+inline uint64_t cores_per_builder(const Geometry& detector, const ReadoutGroup& group) {
+  constexpr uint64_t bytes_per_core_second = 2'000'000'000;
+  const uint64_t bytes_per_second =
+      group.modules.size() *
+      detector.module_bytes({SampleIndex{0}, SampleIndex{1s / detector.sample_period}});
+  return group.builders.empty()
+             ? 1
+             : std::clamp<uint64_t>(bytes_per_second / bytes_per_core_second / group.builders.size(), 1,
+                                    max_part_bytes / job_bytes);
+}
+
 /// A full job of the group, which is the most that a large trigger opens and the unit of a builder's room.
 /// Each host that has a builder makes a part of it.
-inline uint64_t most_job_bytes(const ReadoutGroup& group, uint64_t part_bytes = job_bytes) {
+inline uint64_t most_job_bytes(const Geometry& detector, const ReadoutGroup& group,
+                               uint64_t part_bytes = job_bytes) {
   const size_t parts = std::clamp<size_t>(group.builders.size(), 1, group.hosts.size());
-  return std::min(max_part_bytes, parts * part_bytes);
+  return std::min(max_part_bytes, parts * part_bytes * cores_per_builder(detector, group));
 }
 
 /// By group, the most bytes of a job that a small trigger opens. Each job costs the leader two messages and
@@ -36,7 +51,7 @@ class SizeLimit {
  public:
   SizeLimit(const Geometry& detector, const ReadoutGroups& groups) : detector_(detector) {
     for (const ReadoutGroup& group : groups) {
-      most_wide_bytes_ += most_job_bytes(group) / 4;
+      most_wide_bytes_ += most_job_bytes(detector, group) / 4;
     }
   }
 

@@ -1,7 +1,5 @@
 #include "trigger/planning/lanes.h"
 
-#include "core/trial_switch.h"
-
 namespace pluck {
 namespace {
 
@@ -75,7 +73,8 @@ const std::shared_ptr<Task>& Lanes::request(Lane& lane, const Plan& plan, const 
   if (!open.task) {
     open.task = std::make_shared<Task>(Task{
         .job_class = job_class, .group = group, .created = now_, .held = plan.held, .only = lane.key.only});
-    open.most_bytes = stripe_bytes_ ? most_job_bytes(groups_[group], *stripe_bytes_) : gathered_bytes_[group];
+    open.most_bytes =
+        stripe_bytes_ ? most_job_bytes(detector_, groups_[group], *stripe_bytes_) : gathered_bytes_[group];
     lane.coverage.add_task(open.task);
     open.task->dependants.reserve(open.last_dependants);
   }
@@ -123,7 +122,7 @@ void Lanes::seal(Lane& lane, uint32_t group, JobClass job_class) {
                              .end = task.end});
   open.task->sealed = now_;
   sealed_[last_number_] = open.task;
-  open = {.last_sealed = now_, .last_dependants = task.dependants.size(), .last_bytes = open.bytes};
+  open = {.last_sealed = now_, .last_dependants = task.dependants.size()};
 }
 
 void Lanes::finish(TaskNumber number) {
@@ -148,9 +147,7 @@ void Lanes::seal_due_jobs(std::span<const ByClass<bool>> has_room) {
 /// While the builders have no room an open job grows, so a loaded cluster works in larger batches.
 void Lanes::seal_if_due(Lane& lane, uint32_t group, JobClass job_class, bool has_room) {
   const OpenJob& open = lane.open[group][job_class];
-  const bool is_heavy = job_class == JobClass::normal && open.last_bytes >= gathered_bytes_[group] / 6;
-  const Instant next_tick =
-      pace_.due(group, open.last_sealed, open.bytes) + (is_heavy ? TRIAL(TICKS, 1) - 1 : 0) * 10ms;
+  const Instant next_tick = pace_.due(group, open.last_sealed, open.bytes);
   const Instant seal_at = has_room ? next_tick : open.task->created + longest_open;
   if (now_ >= seal_at) {
     seal(lane, group, job_class);

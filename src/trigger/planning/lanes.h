@@ -33,7 +33,6 @@ class Lanes {
     uint64_t fragments = 0;
     Instant last_sealed;
     size_t last_dependants = 0;
-    uint64_t last_bytes = 0;
   };
   struct Lane {
     Key key;

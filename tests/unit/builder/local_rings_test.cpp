@@ -28,6 +28,11 @@ class LocalRingsTest : public testing::Test, private World {
     const Job job{.epoch = Epoch{1}, .last_trigger = TriggerId{1}, .wanted = {{ModuleId{0}, {range}}}};
     fetcher.fetch(std::make_shared<PackDraft>(job, node.config.detector,
                                               [&](PackDraft& draft) { finished = draft.finish(); }));
+    if (offloaded_) {
+      EXPECT_FALSE(finished);
+      std::exchange(before_worker, nullptr)();
+      std::exchange(offloaded_, nullptr)();
+    }
     fetcher.step();
     for (bool first = true; !asked_.empty(); asked_.pop_front(), first = false) {
       node.ask<Fetched>(asked_.front());
@@ -56,13 +61,22 @@ class LocalRingsTest : public testing::Test, private World {
   std::shared_ptr<const LocalRings> rings = std::make_shared<LocalRings>(node.layout, node.memory);
   Node builder = node.config.nodes.back();
   uint64_t bytes_sent = 0;
+  std::function<void()> before_worker;  ///< If set, the first reading of the rings waits for it.
+  bool is_connected = true;
 
  private:
+  void offload(Worker /*worker*/, const std::function<void()>& work) override {
+    if (before_worker) {
+      offloaded_ = work;
+    } else {
+      work();
+    }
+  }
   Instant now() const override { return {}; }
   DetectorTime clock() const override { return {}; }
   uint64_t random() override { return 0; }
   void keep_open(Peer /*dialled*/) override {}
-  bool is_open(Peer /*peer*/) const override { return true; }
+  bool is_open(Peer /*peer*/) const override { return is_connected; }
   void close(Peer /*peer*/) override { ADD_FAILURE(); }
   size_t queued_bytes(Peer /*peer*/) const override { return 0; }
   void transmit(Peer /*peer*/, MessageKind /*kind*/, Bytes body,
@@ -71,6 +85,7 @@ class LocalRingsTest : public testing::Test, private World {
   }
 
   std::deque<Fetch> asked_;
+  std::function<void()> offloaded_;
 };
 
 TEST_F(LocalRingsTest, NewRingsGiveNothingBeforeTheirFirstKeep) {
@@ -112,7 +127,7 @@ TEST_F(LocalRingsTest, AnotherHostGetsTheSamePackCompressedByTheNode) {
   const PackDraft::Finished remote = fetch(at(-5, 200));
   EXPECT_EQ(text_of(remote), text_of(expected));
   EXPECT_EQ(remote.outcome.part.gaps, expected.outcome.part.gaps);
-  EXPECT_EQ(bytes_sent, remote.pack.front().size());
+  EXPECT_EQ(bytes_sent, total_size(remote.pack) - remote.outcome.part.pack.index_size);
   EXPECT_LT(bytes_sent, node.config.detector.module_bytes(at(0, 200)));
 }
 
@@ -122,6 +137,13 @@ TEST_F(LocalRingsTest, SamplesThatLeaveTheRingMeanwhileComeFromTheHoldArea) {
   EXPECT_GT(bytes_sent, 0);
   EXPECT_THAT(late.outcome.part.gaps, testing::IsEmpty());
   EXPECT_EQ(text_of(late), pack_over_tcp(at(10, 200)));
+}
+
+TEST_F(LocalRingsTest, WhatAWorkerMissesIsHandedBackIfTheNodeHasGoneMeanwhile) {
+  node.run_until(180);
+  before_worker = [&] { is_connected = false; };
+  EXPECT_THAT(fetch(at(10, 200), [] { ADD_FAILURE(); }).outcome.try_elsewhere.ranges,
+              testing::ElementsAre(LinkRange{LinkId{0}, LinkId{2}}));
 }
 
 TEST_F(LocalRingsTest, LeaveGapsToTheNode) {

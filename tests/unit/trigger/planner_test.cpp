@@ -123,6 +123,10 @@ TEST_F(PlannerTest, AJobOfSmallTriggersGrowsOnlyAsFarAsHostsShareItsModules) {
   EXPECT_EQ(limit(LinkLayout::striped, 4), max_part_bytes) << "six hosts make one part";
   EXPECT_EQ(limit(LinkLayout::striped, 0), job_bytes);
   EXPECT_LE(limit(Config().layout, 40), max_part_bytes) << "one host has all of a module";
+  const ReadoutGroup thirty_links{
+      .modules = {ModuleId{0}, ModuleId{1}, ModuleId{2}}, .hosts = {"a"}, .builders = {0}};
+  EXPECT_EQ(most_job_bytes({3, 10, 64, 640ns}, thirty_links), 3 * job_bytes);
+  EXPECT_EQ(most_job_bytes({3, 10, 1, 640ns}, thirty_links), job_bytes);
 }
 
 TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
