@@ -32,7 +32,7 @@ Looking at real faults showed what the design had missed: effects outlast their 
 
 ## A start
 
-A plain grace period would hide a fault in the first seconds of a run. A start is therefore over as soon as any of these holds: the monitor has seen every node at work, a run is open, or a node is 30 s old. The monitor polls every 50 ms until then. Only silence and waiting are excused; a refused folder is not.
+A plain grace period would hide a fault in the first seconds of a run. A start is therefore over as soon as any of these holds: the monitor has seen every node at work, a run is open, or a node is 30 s old, plus 50 ms for each node (800 nodes on one machine took 21 s). The monitor polls every 50 ms until then. Only silence and waiting are excused; a refused folder is not.
 
 ## A dead source
 

@@ -427,7 +427,7 @@ class AlarmFinder {
       }
     }
     // After a start the storage nodes need a moment to find each other's copies.
-    const bool is_settling = was_just_started(status_) && status_.not_answering.empty() &&
+    const bool is_settling = was_just_started(status_, config_) && status_.not_answering.empty() &&
                              (!status_.leader || status_.trigger->led_for < longest_settling);
     if (status_.single_copy_blobs.value_or(0) > 0 && !is_settling && !is_starting(status_, config_)) {
       raise("single_copies",

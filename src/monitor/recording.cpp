@@ -13,6 +13,8 @@ namespace {
 
 using enum Recording::State;
 
+constexpr Duration start_allowance = 30s;
+constexpr Duration start_allowance_per_node = 50ms;
 constexpr double most_refused_share = 0.01;
 constexpr Duration longest_unremarked_lull = 3s;
 
@@ -51,18 +53,19 @@ Recording of_running_run(const ClusterStatus& status, const Config& config) {
 
 }  // namespace
 
-bool was_just_started(const ClusterStatus& status) {
+bool was_just_started(const ClusterStatus& status, const Config& config) {
   std::optional<double> oldest;
   for (const std::optional<Report>& report : status.reports) {
     oldest = report ? std::max(oldest, find_metric(*report, age_metric)) : oldest;
   }
-  return oldest && *oldest < seconds(start_allowance);
+  return oldest && *oldest < seconds(start_allowance + start_allowance_per_node * config.nodes.size());
 }
 
 bool is_starting(const ClusterStatus& status, const Config& config) {
   const LogState* const state = log_state(status);
   const bool is_at_work = status.leader && status.not_answering.empty() && status.not_ready.empty();
-  return was_just_started(status) && !is_at_work && (state == nullptr || state->phase == RunPhase::stopped) &&
+  return was_just_started(status, config) && !is_at_work &&
+         (state == nullptr || state->phase == RunPhase::stopped) &&
          !(status.trigger && status.trigger->unknown_end) && find_trend(status, config, starting_metric) != 0;
 }
 

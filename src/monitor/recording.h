@@ -6,11 +6,8 @@
 
 namespace pluck {
 
-/// The longest that a start of the cluster excuses nodes which are not at work.
-inline constexpr Duration start_allowance = 30s;
-
-/// Whether no node that answers is older than that.
-bool was_just_started(const ClusterStatus& status);
+/// Whether no node that answers has run for longer than a start of the cluster may take.
+bool was_just_started(const ClusterStatus& status, const Config& config);
 /// Whether the cluster was just started, is not at work yet, and has no run that suffers from it.
 bool is_starting(const ClusterStatus& status, const Config& config);
 

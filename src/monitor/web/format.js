@@ -12,7 +12,7 @@ const whole = new Intl.NumberFormat('en', {maximumFractionDigits: 0});
  * @param {Intl.NumberFormat} digits
  */
 function scaled(value, units, digits = threeDigits) {
-  const [size, name] = units.filter(([least]) => Math.abs(value) >= least).pop() || units[0];
+  const [size, name] = units.filter(([least]) => Math.abs(value) >= 0.9995 * least).pop() || units[0];
   return `${digits.format(value / size)} ${name}`;
 }
 

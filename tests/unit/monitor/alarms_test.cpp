@@ -167,7 +167,7 @@ TEST_F(Alarms, AStartIsExcusedUntilItIsOverOrARunSuffers) {
   set_trend(starting_metric, 0);
   EXPECT_EQ(alarms().size(), 3);
   set_trend(starting_metric, 1);
-  set_trend(age_metric, seconds(start_allowance));
+  set_trend(age_metric, 200);
   EXPECT_EQ(alarms().size(), 3);
 }
 
