@@ -29,7 +29,7 @@ enum class Symptom : uint8_t {
   leaders_absent,  ///< Those that a leader needs do not.
   storage_absent,  ///< Storage nodes do not.
   readout_host,    ///< A readout host's other nodes do not.
-  unformed,        ///< There is no leader, or there are no two storage nodes.
+  unformed,        ///< A leader, two storage nodes or a path is missing, as at a start.
   waiting,         ///< A node waits for others.
   unreached,       ///< Builders do not reach a readout node.
   takeover,        ///< Nobody led for a moment.

@@ -375,7 +375,8 @@ class AlarmFinder {
         .explains({delay, overload, refusals, unreached, gaps});
     raise_for(listed_in(&TriggerStatus::cut_off_readouts, false), "readout_cut_off",
               "no builder reaches {}, though the leader does, so triggers on those links wait and keep their "
-              "samples").is({unreached})
+              "samples")
+        .is({unformed})
         .explains({delay, overload, refusals, unreached});
     const auto silent = std::ranges::count_if(config_.nodes_of(Role::readout), [this](const Node& node) {
       return !status_.reports.at(node.id.value);

@@ -124,7 +124,7 @@ Result<ClientJob> Site::if_readable(Result<ClientJob> job) const {
   const std::optional<ClusterStatus>& status = monitor_.status();
   if (job && status && !status->leader && !(status->trigger && status->trigger->unknown_end) &&
       !is_leader_unheard(*status, config_)) {
-    return failure("no trigger node leads");
+    return failure("what has been saved is not known while no trigger node leads");
   }
   return job;
 }

@@ -108,7 +108,7 @@ def test_a_frozen_node_shows_everywhere_within_seconds(cluster, name, kind):
     site = Site(cluster)
     resume = cluster.pause(name)
     eventually(lambda: name in site.alarms().get(kind, ""), "the alarm", cluster.allow(4))
-    assert [value for series, value in site.metrics().items() if f'kind="{kind}"' in series] == [1]
+    assert [value for series, value in site.metrics().items() if f'kind="{kind}"' in series] == [1, 1]
     assert kind in cluster.status()["alarm_kinds"]
     assert re.search(rf"{name}.*\[{kind}\]", cluster.pluck("status").stdout)
     resume()
