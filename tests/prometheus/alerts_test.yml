@@ -5,7 +5,7 @@ tests:
   - name: a takeover alerts nobody, and a lasting lack of a leader does until it ends
     interval: 5s
     input_series:
-      - series: 'pluck_alarm{kind="no_leader", severity="critical"}'
+      - series: 'pluck_cause{kind="no_leader", severity="critical"}'
         values: "0 1 1 1 0 0 1 1 1 1 1 0"
     alert_rule_test:
       - {eval_time: 15s, alertname: PluckCritical}
@@ -22,9 +22,9 @@ tests:
   - name: a warning waits a minute, and is never critical
     interval: 5s
     input_series:
-      - series: 'pluck_alarm{kind="single_copies", severity="warning"}'
+      - series: 'pluck_cause{kind="single_copies", severity="warning"}'
         values: "1+0x20"
-      - series: 'pluck_alarm{kind="node_silent", severity="warning"}'
+      - series: 'pluck_cause{kind="node_silent", severity="warning"}'
         values: "0+0x20"
     alert_rule_test:
       - {eval_time: 55s, alertname: PluckWarning}
