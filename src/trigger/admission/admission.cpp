@@ -157,9 +157,11 @@ bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const 
   return needs_.all().fits(module, frames, limit - hold_taken(module));
 }
 
+/// A trigger that waits only for silent nodes is no work ahead of the next one.
 bool Admission::has_own_room(uint32_t share) const {
   const Share& own = shares_[share];
-  return share > 0 && own.triggers < own.max_triggers && gauge_.time_for(own.bytes) < own.wait;
+  return share > 0 && own.triggers < own.max_triggers &&
+         gauge_.time_for(own.bytes - needs_.narrowed_bytes(share)) < own.wait;
 }
 
 bool Admission::has_own_room(uint32_t share, ModuleId module, int64_t samples) const {

@@ -82,6 +82,14 @@ void Needs::narrow(Trigger& trigger, const SharedLinks& awaited) {
   all_.counted_.remove(frames, trigger.modules);
   all_.counted_.add(frames, modules_left(trigger, awaited));
   narrowed_.emplace(trigger.id, awaited);
+  add_narrowed(trigger, 1);
+}
+
+void Needs::add_narrowed(const Trigger& trigger, int64_t sign) {
+  if (!shares_.empty()) {
+    shares_[trigger.share].narrowed_bytes_ +=
+        sign * static_cast<int64_t>(detector_.module_bytes(trigger.samples) * trigger.modules.size());
+  }
 }
 
 void Needs::remove(const Trigger& trigger) {
@@ -100,6 +108,7 @@ void Needs::remove(const Trigger& trigger) {
     return;
   }
   all_.counted_.remove(frames, modules_left(trigger, narrowed.mapped()));
+  add_narrowed(trigger, -1);
   if (narrowed_.empty()) {
     narrowed_.rehash(0);
   }

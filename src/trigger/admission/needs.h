@@ -51,6 +51,7 @@ class Needs {
     Demand counted_;
     std::vector<int64_t> uncounted_;  ///< By module, the lengths of the other windows.
     int64_t all_uncounted_ = 0;
+    int64_t narrowed_bytes_ = 0;
   };
 
   struct Extent {
@@ -72,6 +73,8 @@ class Needs {
   const Account& all() const { return all_; }
   /// Only if some share is reserved.
   const Account& of_share(uint32_t share) const { return shares_[share]; }
+  /// Those of the share's narrowed triggers, without sharing.
+  int64_t narrowed_bytes(uint32_t share) const { return shares_[share].narrowed_bytes_; }
   /// At least the samples that are needed, over all modules. It is exact while the windows are few.
   int64_t total_size();
   /// At least that, and at no cost.
@@ -99,6 +102,7 @@ class Needs {
 
   /// Those on which a narrowed trigger counts.
   ModuleList modules_left(const Trigger& trigger, const SharedLinks& awaited) const;
+  void add_narrowed(const Trigger& trigger, int64_t sign);
   void add_windows(const Trigger& trigger, int64_t sign);
   void add_uncounted(const Trigger& trigger, int64_t sign);
   /// Returns as Demand::add().

@@ -137,6 +137,32 @@ TEST_P(Scenario, AModestClientGoesPastTheNormalBacklogOfAnother) {
   EXPECT_LT(longest_wait({modest.begin() + 50, modest.end()}), 100ms);
 }
 
+TEST_P(Scenario, AReservedTypeKeepsItsShareWhileSomeOfItsTriggersWaitForASilentNode) {
+  Config config = small_config();
+  config.buffer = 10s;
+  config.max_wait = 1s;
+  config.shares = {{"beam", 1e-4}};  // About 25 of its triggers on all modules.
+  Trial& trial = begin(config);
+  JobTap tap(trial);
+  tap.held_up = JobClass::normal;
+  trial.faults.pause(trial.node(Role::readout, 1).id, 7s);
+  const auto beam = [&](Selector selector) {
+    Decision next = decision(std::move(selector), 0s, 5ms);
+    next.type = "beam";
+    return &trial.submit(next);
+  };
+  Attempts ordinary;
+  Attempts elsewhere;
+  while (ordinary.size() < 60) {
+    beam(AllModules{});
+    elsewhere.push_back(beam(module(0)));
+    ordinary.push_back(&trial.submit(decision(module(0), -50ms, 1ms)));
+    trial.run_for(100ms);
+  }
+  EXPECT_TRUE(std::ranges::all_of(std::span(ordinary).subspan(20), is_busy));
+  EXPECT_LT(longest_wait(elsewhere), 100ms);
+}
+
 Config config_with(Geometry detector, Shape shape = {}) {
   Config config = small_config(shape);
   config.detector = detector;
