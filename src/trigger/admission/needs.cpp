@@ -16,6 +16,17 @@ constexpr int64_t most_uncounted_windows = 1 << 19;
 constexpr Duration long_window = 20ms;
 /// The disks do not miss so much room, so a bound may always be that loose.
 constexpr uint64_t slack_bytes = 16U << 20;
+constexpr uint64_t block_triggers = 1U << 13;
+constexpr int64_t least_remembered = 256;
+constexpr SampleRange no_hull{all_time.end, all_time.begin};
+
+uint64_t block_of(const Trigger& trigger) {
+  return trigger.id.value / block_triggers;
+}
+
+void widen(SampleRange& hull, SampleRange more) {
+  hull = {std::min(hull.begin, more.begin), std::max(hull.end, more.end)};
+}
 
 }  // namespace
 
@@ -94,6 +105,9 @@ void Needs::add_narrowed(const Trigger& trigger, int64_t sign) {
 
 void Needs::remove(const Trigger& trigger) {
   add_windows(trigger, -1);
+  if (trigger.is_counted) {
+    known_hulls_.erase(block_of(trigger));
+  }
   if (!trigger.is_counted) {
     add_uncounted(trigger, -1);
     return;
@@ -122,6 +136,9 @@ void Needs::add_windows(const Trigger& trigger, int64_t sign) {
 }
 
 void Needs::add_uncounted(const Trigger& trigger, int64_t sign) {
+  if (!known_hulls_.empty()) {
+    known_hulls_.erase(block_of(trigger));
+  }
   uncounted_windows_ += sign * std::ssize(trigger.modules);
   all_.add_lengths(trigger, sign);
   if (!shares_.empty()) {
@@ -175,15 +192,33 @@ int64_t Needs::most_total_size() const {
   return std::min(all_.counted_.most_total_size() + all_.all_uncounted_, audited + charged_since);
 }
 
-std::vector<Needs::Extent> Needs::extents() const {
-  std::vector<SampleRange> hulls(detector_.modules, {all_time.end, all_time.begin});
-  for (const Trigger* trigger = unsaved_.after(counted_through_); trigger != nullptr;
-       trigger = unsaved_.after(trigger->id)) {
+Needs::Hulls Needs::hulls_from(const Trigger* trigger) const {
+  const uint64_t block = block_of(*trigger);
+  if (const auto known = known_hulls_.find(block); known != known_hulls_.end()) {
+    return known->second;
+  }
+  Hulls hulls(detector_.modules, no_hull);
+  int64_t triggers = 0;
+  for (; trigger != nullptr && block_of(*trigger) == block;
+       trigger = unsaved_.after(trigger->id), ++triggers) {
     if (const SampleRange frames = whole_frames(trigger->samples); !trigger->is_counted && !frames.empty()) {
       for (const ModuleId module : trigger->modules) {
-        SampleRange& hull = hulls[module.value];
-        hull = {std::min(hull.begin, frames.begin), std::max(hull.end, frames.end)};
+        widen(hulls[module.value], frames);
       }
+    }
+  }
+  if (triggers >= least_remembered) {
+    known_hulls_[block] = hulls;
+  }
+  return hulls;
+}
+
+std::vector<Needs::Extent> Needs::extents() const {
+  Hulls hulls(detector_.modules, no_hull);
+  for (const Trigger* first = unsaved_.after(counted_through_); first != nullptr;
+       first = unsaved_.after(TriggerId{first->id.value | (block_triggers - 1)})) {
+    for (size_t module = 0; const SampleRange hull : hulls_from(first)) {
+      widen(hulls[module++], hull);
     }
   }
   std::vector<Extent> extents(detector_.modules);

@@ -100,6 +100,10 @@ class Needs {
     int64_t windows = 0;  ///< As for max_claimed_windows.
   };
 
+  using Hulls = std::vector<SampleRange>;  ///< Of the uncounted windows, by module.
+
+  /// For this trigger and the rest of its block of numbers.
+  Hulls hulls_from(const Trigger* trigger) const;
   /// Those on which a narrowed trigger counts.
   ModuleList modules_left(const Trigger& trigger, const SharedLinks& awaited) const;
   void add_narrowed(const Trigger& trigger, int64_t sign);
@@ -119,6 +123,9 @@ class Needs {
   Account all_;
   std::vector<Account> shares_;
   absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;
+  /// By block, until it changes. So the triggers that wait for a dead host are not gone through for each
+  /// status.
+  mutable absl::flat_hash_map<uint64_t, Hulls> known_hulls_;
   TriggerId counted_through_;
   int64_t uncounted_windows_ = 0;
 

@@ -163,10 +163,12 @@ Verdict RecordStage::judge(const Draft& draft) {
 
 /// Those that the gaps blame, but that are no longer given up.
 std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) const {
+  const Config& config = context_.config;
+  const size_t readouts = sources_.readouts.modules().readouts().size();
   std::set<uint32_t> nodes;
   for (const Gap& gap : missing) {
     if (gap.reason == GapReason::readout_unreachable && !gap.range.empty()) {
-      if (const uint32_t node = context_.config.readout_of(gap.link);
+      if (const uint32_t node = deal(gap.link, config.detector, config.layout, readouts);
           !sources_.readouts.is_unreachable(node)) {
         nodes.insert(node);
       }
