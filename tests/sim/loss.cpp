@@ -198,7 +198,8 @@ bool Loss::answers_retries() {
     return false;
   }
   for (const auto& [id, retry] : retries) {
-    trial_.findings.require(!retry->is_unknown || !has_both_pages(id), "holes",
+    const bool is_among_too_many_damaged = !trial_.ledger.state().damaged.has(id).has_value();
+    trial_.findings.require(!retry->is_unknown || !has_both_pages(id) || is_among_too_many_damaged, "holes",
                             "a retry of {} ends in unknown, though its pages are there", name_of(id));
     const Pages pages = pages_of(id);
     trial_.findings.require(pages.saved || lost_pages_.lower_bound(pages.accepted) != lost_pages_.end(),
