@@ -195,7 +195,7 @@ class DumpReader final : public SampleReader {
          pass_->has_room() && reader_->has_room() && (cell = cells_.next());) {
       reader_->add(pass_->expect(std::move(*cell)));
     }
-    const Result<bool> got_further = reader_->deliver(*pass_);
+    Result<bool> got_further = reader_->deliver(*pass_);
     PLUCK_TRY(joiner_.status());
     return got_further;
   }
