@@ -92,6 +92,7 @@ def print_waits(series: list[dict[str, Any]], times: dict[str, float]) -> None:
 def measure(cluster: OwnCluster, options: argparse.Namespace) -> None:
     length = math.ceil(2 * CALM_S + options.seconds - REACH * options.buffer)
     bench = cluster.command("bench", "--json", "--no-verify", "--rate", options.rate, "--seconds", length)
+    # It will report the dump as a record that is not its own.
     with subprocess.Popen(bench, stdout=subprocess.PIPE) as load:
         while not cluster.objects("status")[0]["saved"] and load.poll() is None:
             time.sleep(0.05)

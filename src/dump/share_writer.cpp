@@ -82,7 +82,8 @@ std::optional<LinkStretch> ShareWriter::oldest_ready() const {
       oldest = {{}, slice};
       samples = 0;
     }
-    if ((samples += slice.size()) <= most_samples) {
+    samples += slice.size();
+    if (samples <= most_samples) {
       oldest->links.add({link, link + 1});
     }
   }

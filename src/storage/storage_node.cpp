@@ -285,8 +285,7 @@ class StorageNode final : public Machine {
     }
     if (put.restores && inventory_.freed().has(put.label)) {
       world_.send(peer, PutDone{put.request, StorageOutcome::released, load()});
-    } else if (writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) > max_unwritten_bytes ||
-               is_second_offer(put) ||
+    } else if (is_overloaded_for(put) || is_second_offer(put) ||
                (!orders_.is_confirmed() && (put.restores || put.label.kind == BlobKind::pack))) {
       world_.send(peer, PutDone{put.request, StorageOutcome::later});
     } else if (is_released(put) || !takes(put.label.kind, blob.size()) ||
@@ -304,6 +303,12 @@ class StorageNode final : public Machine {
                      is_page ? put.second_partner : std::nullopt},
                     blob, on_written, put.restores);
     }
+  }
+
+  /// Dumps leave half of the queue to other packs.
+  bool is_overloaded_for(const PutBlob& put) const {
+    return writer_.unwritten_bytes(SegmentWriter::lane_of(put.label.kind)) >
+           max_unwritten_bytes / (DumpSeries::of(put.id) ? 2 : 1);
   }
 
   void note_open(std::optional<DumpSeries> series) {

@@ -69,6 +69,8 @@ class DumpRig final : public SimulatedStorage, private Machine {
     start_readout();
   }
 
+  void note_repeated(SampleRange range) { holds_.layout().repeated.in(hold_memory_).front() = range; }
+
   /// Adds a window, by times from now.
   SampleRange order(Duration begin, Duration end, LinkRange links = {LinkId{0}, LinkId{4}}) {
     const SampleRange window{sample_in(begin), sample_in(end)};
@@ -110,6 +112,7 @@ class DumpRig final : public SimulatedStorage, private Machine {
   SamplesByLink wanted;
   std::optional<ShareReport> share;
   std::vector<StorageId> drained;
+  uint64_t speed = 0;
   std::set<uint32_t> silent;  ///< Links.
   bool is_led = true;
   bool is_given_up = false;  ///< Then readout-1 has the order.
@@ -159,9 +162,10 @@ class DumpRig final : public SimulatedStorage, private Machine {
     return manifest;
   }
 
-  bool on_message(Peer /*peer*/, const Message& message) override {
+  bool on_message(Peer peer, const Message& message) override {
     dispatch<Fetched>(message, [this](Fetched got) { fetched = std::move(got); });
     dispatch<DumpReports>(message, [&](const DumpReports& reports) {
+      speed = peer == peer_of(readout_id(0)) ? reports.speed : speed;
       if (!reports.shares.empty() && reports.serial >= first_serial_) {
         share = reports.shares.front();
       }

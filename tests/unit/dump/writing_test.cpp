@@ -113,6 +113,45 @@ TEST(Dump, ListsALinksGapsAndTheEndThatItNeverReaches) {
   EXPECT_TRUE(rig.share->contents->has_more_gaps);
 }
 
+TEST(Dump, IsNotCompleteInATimeThatCameTwice) {
+  DumpRig rig;
+  const SampleRange window = rig.order(0s, 3s);
+  const SampleIndex again = window.begin + 1010;
+  rig.note_repeated({again, again + 20});
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  EXPECT_EQ(gaps.size(), 4);
+  EXPECT_THAT(gaps, Each(Field(&Gap::range, SampleRange{again, again + 1})));
+}
+
+TEST(Dump, GoesToAPartnerFromAHostWithoutStorage) {
+  Config config = dump_config();
+  config.nodes[4].host = "elsewhere";
+  DumpRig rig(1, config);
+  rig.order(-3s, 15s);
+  expect_complete(rig);
+}
+
+TEST(Dump, ItsHostReportsWhetherTheDiskKeepsUp) {
+  Config config = dump_config();
+  config.detector = {.modules = 4, .links_per_module = 2, .channels = 64, .sample_period = 25us};
+  config.buffer = config.hold = 100ms;
+  constexpr uint64_t rate = 20'480'000;
+  DumpRig rig(1, config);
+  ASSERT_TRUE(rig.loop.run_until([&] { return rig.speed > 0; }));
+  EXPECT_GT(rig.speed, rate);
+
+  rig.silent = {0, 1, 2, 3};
+  rig.readout().crash();
+  rig.restart(0);
+  rig.loop.run_for(2s);
+  rig.disks[0].conditions.delay = 2s;
+  rig.speed = 0;
+  rig.start_readout();
+  ASSERT_TRUE(rig.loop.run_until([&] { return rig.speed > 0; }));
+  EXPECT_LT(rig.speed, rate);
+}
+
 TEST(Dump, StoresOverlappingWindowsOnce) {
   const auto bytes_written = [](bool has_overlap) {
     DumpRig rig;
