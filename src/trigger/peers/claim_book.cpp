@@ -63,7 +63,7 @@ int64_t ClaimBook::claim(const TriggerPart& trigger) {
       }
     }
   }
-  return demand_.add(frames, trigger.modules);
+  return demand_.add(frames, trigger.modules, trigger.id);
 }
 
 void ClaimBook::release(const TriggerPart& trigger) {
@@ -71,7 +71,7 @@ void ClaimBook::release(const TriggerPart& trigger) {
   const SampleRange frames = whole_frames(trigger.samples);
   const auto found = narrowed_.empty() ? narrowed_.end() : narrowed_.find(trigger.id);
   if (found == narrowed_.end()) {
-    demand_.remove(frames, trigger.modules);
+    demand_.remove(frames, trigger.modules, trigger.id);
     return;
   }
   for (const uint32_t index : *found->second) {
@@ -124,7 +124,7 @@ void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
       narrowed_size_ += readout.narrowed->add(frames, places);
     }
   }
-  demand_.remove(frames, trigger.modules);
+  demand_.remove(frames, trigger.modules, trigger.id);
 }
 
 /// The exact size costs a microsecond for each module, so a bound stands in for it until that has doubled.

@@ -37,14 +37,15 @@ void Demand::Module::add_to_changed(SampleRange range) {
   last_changed = *std::ranges::upper_bound(changed.ranges, range.begin, {}, &SampleRange::end);
 }
 
-int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
-  if (range.empty()) {
+int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules, std::optional<TriggerId> trigger) {
+  if (range.empty() || modules.empty()) {
     return 0;
   }
   const bool is_long = range.size() > most_short_samples;
   const auto may_be_covered = [this](ModuleId id) { return modules_[id.value].vetoes == 0; };
-  if (!is_long && lies_within(range, recent_) && std::ranges::all_of(modules, may_be_covered)) {
-    ++uncounted_[{range.begin, range.end, {modules.begin(), modules.end()}}];
+  if (!is_long && lies_within(range, recent_) && std::ranges::all_of(modules, may_be_covered) && trigger &&
+      uncounted_.can_add(*trigger)) {
+    uncounted_.add(*trigger, range, modules);
     for (const ModuleId id : modules) {
       modules_[id.value].most_size += range.size();
       modules_[id.value].uncounted += range.size();
@@ -66,17 +67,11 @@ int64_t Demand::add(SampleRange range, std::span<const ModuleId> modules) {
   return total_growth;
 }
 
-void Demand::remove(SampleRange range, std::span<const ModuleId> modules) {
+void Demand::remove(SampleRange range, std::span<const ModuleId> modules, std::optional<TriggerId> trigger) {
   if (range.empty()) {
     return;
   }
-  const auto found = lies_within(range, recent_)
-                         ? uncounted_.find(Window{range.begin, range.end, {modules.begin(), modules.end()}})
-                         : uncounted_.end();
-  if (found != uncounted_.end()) {
-    if (--found->second == 0) {
-      uncounted_.erase(found);
-    }
+  if (trigger && uncounted_.remove(*trigger)) {
     for (const ModuleId id : modules) {
       modules_[id.value].most_size -= range.size();
       modules_[id.value].uncounted -= range.size();
@@ -117,31 +112,13 @@ void Demand::forbid_cover(std::span<const ModuleId> modules, bool is_forbidden) 
   }
 }
 
-/// In order, so that nothing depends on the table's own.
 void Demand::count_windows(SampleRange spared) const {
-  if (uncounted_.empty()) {
-    return;
-  }
-  std::vector<Window> due;
-  absl::erase_if(uncounted_, [&](const auto& entry) {
-    const auto& [begin, end, modules] = entry.first;
-    const bool is_due = !lies_within({begin, end}, spared);
-    due.insert(due.end(), is_due ? entry.second : 0, entry.first);
-    return is_due;
+  uncounted_.remove_outside(spared, [this](ModuleId id, SampleRange range) {
+    Module& module = modules_[id.value];
+    module.uncounted -= range.size();
+    module.windows.add(range);
+    module.note_change(range);
   });
-  std::ranges::sort(due);
-  for (const auto& [begin, end, modules] : due) {
-    const SampleRange range{begin, end};
-    for (const ModuleId id : modules) {
-      Module& module = modules_[id.value];
-      module.uncounted -= range.size();
-      module.windows.add(range);
-      module.note_change(range);
-    }
-  }
-  if (uncounted_.empty()) {
-    uncounted_ = {};  // An empty table would be as slow to go through as a full one.
-  }
 }
 
 int64_t Demand::size(ModuleId id) const {

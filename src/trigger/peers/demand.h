@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <optional>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "format/decision.h"
+#include "trigger/peers/recent_windows.h"
 #include "trigger/peers/window_count.h"
 
 namespace pluck {
@@ -25,10 +24,11 @@ class Demand {
  public:
   explicit Demand(size_t modules) : modules_(modules) {}
 
-  /// Returns at least the number of samples by which the total size has grown.
-  int64_t add(SampleRange range, std::span<const ModuleId> modules);
+  /// Returns at least the number of samples by which the total size has grown. Only a window that comes with
+  /// its trigger's number may be left uncounted.
+  int64_t add(SampleRange range, std::span<const ModuleId> modules, std::optional<TriggerId> trigger = {});
   /// They must have been added.
-  void remove(SampleRange range, std::span<const ModuleId> modules);
+  void remove(SampleRange range, std::span<const ModuleId> modules, std::optional<TriggerId> trigger = {});
 
   /// Windows within `recent`, which may be empty, need not be counted. A module is covered only while its
   /// claims then have at most `room` samples.
@@ -90,16 +90,13 @@ class Demand {
     int64_t add_to_counted(SampleRange range);
   };
 
-  /// At a high rate many triggers have the same frames.
-  using Window = std::tuple<SampleIndex, SampleIndex, ModuleList>;
-
   /// Counts the windows that are not within `spared`.
   void count_windows(SampleRange spared = {}) const;
   /// Makes `most_size` exact but for the uncounted windows, and returns it.
   int64_t tighten(Module& module) const;
 
   mutable std::vector<Module> modules_;
-  mutable absl::flat_hash_map<Window, uint32_t> uncounted_;  ///< How many there are of each.
+  mutable RecentWindows uncounted_;
   SampleRange recent_;
   SampleIndex uncounted_end_;  ///< No uncounted window ends later.
   int64_t room_ = 0;

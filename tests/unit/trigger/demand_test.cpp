@@ -20,6 +20,7 @@ constexpr uint32_t modules = 3;
 struct Claim {
   SampleRange range = any_range();
   ModuleList modules;
+  TriggerId id;
 };
 
 Claim any_claim() {
@@ -95,6 +96,7 @@ TEST(Demand, ClaimsAllThatIsNeededAndNoMoreThanThereIsRoomFor) {
     std::vector<Claim> added;
     std::array<SampleSet, modules> at_node;
     int64_t room = 0;
+    TriggerId last;
     for (int turn = 0; turn < 200; ++turn) {
       if (turn == 0 || one_in(20)) {
         room = frames(100, 400);
@@ -106,10 +108,11 @@ TEST(Demand, ClaimsAllThatIsNeededAndNoMoreThanThereIsRoomFor) {
         added.back().range = one_in(8) ? added.front().range : SampleRange{begin, begin + frames(1, 20)};
         added.back().range =
             added.size() == 1 ? SampleRange{begin, begin + frame_samples} : added.back().range;
-        demand.add(added.back().range, added.back().modules);
+        added.back().id = last = last + (one_in(50) ? 1 << 20 : 1 + turn % 3);
+        demand.add(added.back().range, added.back().modules, last);
       } else {
         std::swap(added[*rc::gen::inRange<size_t>(0, added.size())], added.back());
-        demand.remove(added.back().range, added.back().modules);
+        demand.remove(added.back().range, added.back().modules, added.back().id);
         added.pop_back();
       }
       const ModuleId module{static_cast<uint32_t>(turn) % modules};
