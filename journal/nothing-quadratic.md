@@ -22,3 +22,7 @@ It stayed off the main line for a while, because two trials of the simulator fai
 - Seed 111 had gaps with no excuse. A link started in the instant in which its slow clock was set right, and had read the slow one. So its simulated fault came 0.18 s sooner than the checker thought.
 
 The new dice then found a fault in the product. With all three trigger nodes stuttering alike, the leader handed over, since it "cannot run for 128% of the time". A shard that woke just after the sequencer had its halt counted with the next one.
+
+## The question for a borrowed machine
+
+600 hosts are 3,000 processes, which would starve all other work on the machine in use. **Do sockets and processor time grow in proportion to the hosts?** One quiet machine of 32 cores answers that.
