@@ -1,6 +1,7 @@
 #include "trigger/shard/keeper.h"
 
 #include "trigger/peers/keep_turns.h"
+#include "trigger/prefetch.h"
 
 namespace pluck {
 namespace {
@@ -15,6 +16,11 @@ constexpr Duration least_buffer_for_recent = 2s;
 constexpr size_t few_triggers = 2048;
 /// Most triggers are saved before their nodes' next turn. This is more than a round brings.
 constexpr size_t most_released = 1U << 18;
+
+template <class T>
+const T& ahead_of(const T& item, const std::vector<T>& items) {
+  return items[std::min(&item - items.data() + prefetch_distance, items.size() - 1)];
+}
 
 /// No sum of these may overflow, and the watches search the lists.
 bool is_sensible(const Kept& kept) {
@@ -45,6 +51,7 @@ Keeper::Keeper(World& world, const Config& config, const BuilderWatch& builders,
 void Keeper::take(ShardOrders& orders, Budget& budget) {
   auto modules = orders.modules.begin();
   for (const ClaimOrder& claim : orders.claims) {
+    entries_.prefetch(ahead_of(claim, orders.claims).id);
     TriggerPart part{claim.id, claim.samples, {modules, modules + claim.modules}};
     modules += claim.modules;
     budget.spend_on_trigger(part.modules.size());
@@ -63,7 +70,8 @@ void Keeper::take(ShardOrders& orders, Budget& budget) {
     budget.spend_on_trigger(entry.part.modules.size());
     narrow(entry, awaited);
   }
-  for (const TriggerId id : orders.releases) {
+  for (const TriggerId& id : orders.releases) {
+    entries_.prefetch(ahead_of(id, orders.releases));
     const auto found = entries_.find(id);
     PLUCK_CHECK(found != entries_.end());
     if (const Entry& entry = found->second; entry.is_claimed) {
