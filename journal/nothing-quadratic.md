@@ -26,3 +26,21 @@ The new dice then found a fault in the product. With all three trigger nodes stu
 ## The question for a borrowed machine
 
 600 hosts are 3,000 processes, which would starve all other work on the machine in use. **Do sockets and processor time grow in proportion to the hosts?** One quiet machine of 32 cores answers that.
+
+Each host had a copy of the folder, 600 modules were striped at one sample a millisecond, and the control hosts had four cores of their own. These are single runs.
+
+| Hosts | All ready, s | Copies counted, s | Most sockets | Takeovers, alarms | CPU-seconds until 5 s later: storage, builders | Idle cores: storage, builders, readout, trigger | `status`, s |
+|---|---|---|---|---|---|---|---|
+| 150 | 3.2 | 5.7 | 32,000 | 0, 0 | 32, 9 | 1.0, 0.5, 0.3, 0.3 | 0.1 |
+| 300 | 6.7 | 10.7 | 75,000 | 0, 0 | 126, 38 | 2.3, 1.1, 0.5, 0.3 | 0.2 |
+| 600 | 25.5 | 84 | 181,000 | 0, 0 | 754, 349 | 6.4, 2.6, 1.2, 0.7 | 0.4 |
+
+The simulated links took another 4 to 9 cores. With one folder for all, 150 hosts had 141,000 sockets before these changes and 39,000 after.
+
+## What is still quadratic
+
+- **The greetings, in their sum.** Every storage node greets every other once, so the processor time of a start grows with the square. It is about a second for each of 600 hosts. Only a greeting shows that two nodes share no blob,
+  and without that one silent node would make the count of single copies unknown.
+- Ten times a second, a storage node and a builder look at their entry for every storage node. For each host that is 10 ms a second with 150 hosts, and 15 with 600, all else included.
+- When all disks are full, every builder connects to every storage node. Counting full hosts as failures sent packs to the control hosts while two far ones had room, which a test forbids.
+- Hosts that share one folder start one after another, and each reads a configuration of all. 600 took 150 s, in which builders spent 8 cores on dialling absent ones, and the starved machine then raised an alarm for a hanging write.
