@@ -56,8 +56,8 @@ def test_a_dead_readout_node_gives_gaps_and_no_refusal(running):
     cluster.kill("readout-1")
     (outcome,) = cluster.submit(dump("supernova", 1))
     assert outcome.result == "saved" and not outcome.last["complete"]
-    (record,) = cluster.objects("list")
-    gaps = {(gap["link"], gap["reason"]) for gap in record["missing"]}
+    fragments = cluster.record(outcome)["fragments"]
+    gaps = {(fragment["link"], gap["reason"]) for fragment in fragments for gap in fragment["missing"]}
     assert gaps == {(link, "readout_unreachable") for link in cluster.layout.links_of_readout(1)}
 
 

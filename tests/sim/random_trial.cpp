@@ -73,15 +73,13 @@ void trace_config(Trial& trial) {
 }
 
 /// A second round starts from a repaired cluster, so it may lose another disk.
-void run_havoc(Trial& trial, Duration dump_every = {}) {
+void run_havoc(Trial& trial) {
   SimRandom& random = trial.loop.random();
   draw_surroundings(trial);
   trial.begin();
   for (int rounds = random.one_of({1, 1, 2}); rounds > 0 && trial.findings.all().empty(); --rounds) {
     {
-      Traffic traffic = random_traffic(random, trial.config.detector);
-      traffic.dump_every = dump_every;
-      const Workload workload(trial, traffic);
+      const Workload workload(trial, random_traffic(random, trial.config.detector));
       const Havoc havoc(trial);
       const ArchiveHavoc archive_havoc(trial);
       trial.run_for(random.between(2s, 10s));
@@ -167,7 +165,9 @@ Outcome run_random_trial(uint64_t seed, const std::function<void(std::string_vie
   if (seed % 5 == 4 && outcome.findings.empty()) {
     const Config plain = seed % 20 == 4 ? random_folded_config(random) : random_config(random);
     run(seed % 10 == 9 ? with_archive(plain, random.spread(50ms, 3s)) : plain, [&](Trial& trial) {
-      run_havoc(trial, random.spread(300ms, 4s));
+      trial.dump_every = random.spread(300ms, 4s);
+      seed % 40 == 4 ? run_dead_host(trial) : run_havoc(trial);
+      run_last_round(trial, random);
       if (trial.config.archive.is_on()) {
         require_all_archived(trial);
       }

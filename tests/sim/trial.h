@@ -58,6 +58,7 @@ class Trial {
   RecordChecker records{loop, config, ledger, findings};
   BoundsChecker bounds{loop, config, cluster.network, findings};
   Faults faults{loop, config, cluster, {copies, answers, gaps}};
+  Duration dump_every{};  ///< For all its Workloads. Zero for none.
   std::deque<Sender> senders;
   Sender console;  ///< The operator's client.
   Reader reader{cluster.network, config, *cluster.archive};

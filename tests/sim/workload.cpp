@@ -25,7 +25,7 @@ Workload::Workload(Trial& trial, Traffic traffic)
   repeat(traffic.every, &Workload::send);
   repeat(traffic.command_every, &Workload::command);
   repeat(traffic.read_every, &Workload::read);
-  repeat(traffic.dump_every, &Workload::dump);
+  repeat(trial.dump_every, &Workload::dump);
 }
 
 void Workload::repeat(Duration mean, void (Workload::*work)()) {

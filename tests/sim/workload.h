@@ -21,7 +21,6 @@ struct Traffic {
   double invalid = 0;
   Duration command_every{};  ///< Run control, exclusions and releases. Zero for none.
   Duration read_every = 2s;
-  Duration dump_every{};  ///< Zero for none.
 };
 
 Traffic random_traffic(SimRandom& random, const Geometry& detector);
