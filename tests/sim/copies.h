@@ -36,8 +36,9 @@ class Copies {
   bool has_refused(StorageId node, BlobId id) const;
   /// Its disk has just been wiped or rolled back.
   void note_taken_from(StorageId node);
-  /// A copy that was taken from it since does not count.
-  bool has_acknowledged(StorageId node, BlobId id) const { return blobs_.at(id).keepers.contains(node); }
+  bool has_acknowledged(StorageId node, BlobId id) const { return blobs_.at(id).holders.contains(node); }
+  /// The same, unless that copy was taken from it since.
+  bool must_keep(StorageId node, BlobId id) const { return blobs_.at(id).keepers.contains(node); }
   size_t nodes_that_synced(const BlobRef& ref) const { return blobs_.at(ref.id).holders.size(); }
   const BlobLabel& label_of(BlobId id) const { return blobs_.at(id).label; }
   /// On how many hosts the blob is synced now, acknowledged or not.

@@ -76,7 +76,7 @@ void DeletionChecker::check_removal(StorageId node, const std::string& file,
     return;
   }
   for_each_unarchived([&](TriggerId trigger, const BlobId& pack) {
-    findings_.require(!blobs.contains(pack) || !copies_.has_acknowledged(node, pack), "archive",
+    findings_.require(!blobs.contains(pack) || !copies_.must_keep(node, pack), "archive",
                       "storage-{} deletes a pack of {} that is not in both folders", node, name_of(trigger));
   });
 }

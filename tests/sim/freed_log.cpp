@@ -76,7 +76,7 @@ void FreedLogChecker::check_removal(StorageId node, const std::string& file, std
   }
   for (const LoggedPage& page : std::span(ledger_.pages()).subspan(freed_pages(ledger_.state()))) {
     // After a salvage the log may have forgotten that it had freed them.
-    findings_.require(!blobs.contains(page.ref.id) || !copies_.has_acknowledged(node, page.ref.id) ||
+    findings_.require(!blobs.contains(page.ref.id) || !copies_.must_keep(node, page.ref.id) ||
                           copies_.had_doubled(node, page.ref.id) ||
                           (ledger_.state().salvaged_at && cluster_.archive->both_have(page.ref.id)),
                       "freed log", "storage-{} deletes its only copy of page {}", node, page.header.number);
