@@ -205,7 +205,8 @@ void Ledger::apply(const DumpSaved& dump) {
   found->second.packs = trail.packs();
   for (const PackRef& pack : trail.packs()) {
     // A writer also counts a copy that was synced after it had hung up.
-    if (copies_.find(pack.blob) == nullptr || copies_.hosts_with(pack.blob) < 2) {
+    if (copies_.find(pack.blob) == nullptr || copies_.nodes_that_synced(pack.blob) >= 2 ||
+        copies_.hosts_with(pack.blob) < 2) {
       copies_.require_two(pack.blob, "dump's blob");
     }
   }
