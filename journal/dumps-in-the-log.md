@@ -50,8 +50,9 @@ The same window made a fresh standby read the log from that page on. It now pass
 
 ## Admission
 
-Room is counted uncompressed, on the two disks that each share goes to, and in the cluster's assured room, which ordinary triggers then leave free. They are not kept off single disks, so a writer whose own disk they fill goes to another.
+Room is counted uncompressed, on each readout host's own disks, and in the cluster's assured room, which ordinary triggers then leave free. They are not kept off single disks, so a writer whose own disk they fill goes to another.
 A writer is fast enough if what it has not written fits half the hold area when the window's end leaves the buffer. `too_large` is the same test on empty disks.
+At first every disk that a share goes to needed the room, so one full disk of three on one machine refused a dump that would have been saved complete.
 
 ## What the simulator found
 

@@ -1,5 +1,6 @@
 #include "trigger/dumps/dump_capacity.h"
 
+#include <map>
 #include <ranges>
 
 #include "blob/assured_room.h"
@@ -33,7 +34,8 @@ std::vector<uint64_t> needs_of(const DumpCapacity& capacity, std::span<const Wri
   return needs;
 }
 
-/// The copies that are meant for a node which does not answer go to any other.
+/// Only a writer's own host is known to be fast enough for it. The copies that are meant for another node
+/// that is full, or for one that does not answer, go to any other.
 std::optional<std::string> lack_of_room(const DumpCapacity& capacity, const DumpDemand& demand) {
   const std::vector<uint64_t> owed = needs_of(capacity, capacity.owed);
   const std::vector<uint64_t> added = needs_of(capacity, demand.loads);
@@ -44,11 +46,23 @@ std::optional<std::string> lack_of_room(const DumpCapacity& capacity, const Dump
                : std::optional(fmt::format("{} has room for {:.0f} MB of the dump, and would get {:.0f} MB",
                                            who, megabytes(left), megabytes(wanted)));
   };
+  struct Disks {
+    uint64_t free = 0;
+    uint64_t owed = 0;
+    uint64_t added = 0;
+  };
+  std::map<std::string_view, Disks> by_host;
   for (const Node& node : capacity.config.nodes_of(Role::storage)) {
-    const PackRoom& room = capacity.rooms[node.index];
-    if (auto found =
-            room.answers ? lack(node.name, room.free, owed[node.index], added[node.index]) : std::nullopt) {
-      return found;
+    if (const PackRoom& room = capacity.rooms[node.index]; room.answers) {
+      Disks& disks = by_host[node.host];
+      disks = {disks.free + room.free, disks.owed + owed[node.index], disks.added + added[node.index]};
+    }
+  }
+  for (const Node& node : capacity.config.nodes_of(Role::readout)) {
+    if (const Disks disks = by_host[node.host]; demand.loads[node.index].unwritten > 0) {
+      if (auto found = lack("the host of " + node.name, disks.free, disks.owed, disks.added)) {
+        return found;
+      }
     }
   }
   return lack("storage", capacity.assured_bytes, capacity.owed_bytes(), for_two_copies(demand.loads));

@@ -33,16 +33,19 @@ class Capacity : public testing::Test {
                         .assured_bytes = 150 * gigabyte};
 };
 
-TEST_F(Capacity, BothCopiesNeedRoomBesideWhatOpenDumpsAreOwed) {
+TEST_F(Capacity, AWritersHostNeedsRoomBesideWhatOpenDumpsAreOwed) {
+  config.nodes.front().host = config.nodes_of(Role::storage)[1].host;
+  places.front() = {StorageId{1}, StorageId{0}};
   EXPECT_EQ(capacity.room(rates).now, 120s);
-  capacity.owed = {{.uncopied = 50 * gigabyte}};
+  capacity.owed = {{.unwritten = 50 * gigabyte, .uncopied = 50 * gigabyte}};
   const DumpRoom room = capacity.room(rates);
   EXPECT_EQ(room.now, 70s);
   EXPECT_EQ(room.ever, 200s);
-  EXPECT_THAT(room.limit, HasSubstr("storage-1"));
+  EXPECT_THAT(room.limit, HasSubstr("the host of readout-0"));
 }
 
-TEST_F(Capacity, ASilentDiskRefusesNothing) {
+TEST_F(Capacity, AFullOrSilentDiskElsewhereRefusesNothing) {
+  capacity.rooms[0].free = 0;
   capacity.rooms[1] = {.domain = 1};
   EXPECT_EQ(capacity.room(rates).now, 150s);
 }
