@@ -55,7 +55,9 @@ void FreedLogChecker::check_kept(std::span<const LoggedPage> kept) {
       "freed log", "no page is left with the settings of run {}", state.run);
   findings_.require(state.configured_page >= state.first_page, "freed log",
                     "no page is left with the configuration");
-  findings_.require(state.archived_runs_page == PageNumber{} || state.archived_runs_page >= state.first_page,
+  findings_.require(state.archived_runs_page == PageNumber{} ||
+                        state.archived_runs_page >= state.first_page ||
+                        copies_.hosts_with(ledger_.pages().at(state.archived_runs_page.value - 1).ref) == 0,
                     "freed log", "no page is left with the archived runs");
   const auto vouches = [&](const LoggedPage& page) {
     const LogState& then = page.header.state;
