@@ -99,7 +99,9 @@ void describe_lost_tail(const SalvagePlan& plan) {
     fmt::print(
         "Whatever was logged later is gone: records, runs, releases and changes of retired nodes.\n"
         "An open run ends where the log now does, and its unsaved triggers {}.\n",
-        plan.saves_unsaved ? "are saved, since no page is missing" : "get no record");
+        plan.saves_unsaved                    ? "are saved, since no page is missing"
+        : plan.last->state.dumps.open.empty() ? "get no record"
+                                              : "get no record, but for the open dumps");
   }
   if (plan.excluded) {
     fmt::print("The exclusions are taken from the hosts' notes; `pluck exclude` shows them.\n");
