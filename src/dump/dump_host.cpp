@@ -27,20 +27,23 @@ DumpHost::DumpHost(World& world, const Config& config, uint32_t readout, DumpSou
   const StandingOrders standing = load_standing_orders(layout_, memory_);
   as_of_ = standing.as_of;
   serial_ = standing.serial;
+  led_since_ = standing.led_since;
   stores_.set_retired(standing.retired);
   for (const StandingShare& share : standing.shares) {
     if (share.unwritten.empty()) {
       dropped_.push_back(share);
     } else {
-      add_share(share.name, share.synced)
+      add_share(share.name, share.synced, SamplesByLink(share.unwritten))
           .order({SamplesByLink(share.unwritten)}, world.now() + (share.ends_at - world.clock()));
     }
   }
   secure();
 }
 
-DumpShare& DumpHost::add_share(const ShareName& name, std::optional<uint32_t> synced) {
-  return shares_.emplace_back(std::piecewise_construct, std::tuple(name), std::tuple(tools_, name, synced))
+DumpShare& DumpHost::add_share(const ShareName& name, std::optional<uint32_t> synced,
+                               const SamplesByLink& unwritten) {
+  return shares_
+      .emplace_back(std::piecewise_construct, std::tuple(name), std::tuple(tools_, name, synced, unwritten))
       .second;
 }
 
@@ -65,7 +68,8 @@ std::optional<SamplesByLink> DumpHost::wanted_by(const DumpOrder& order) const {
   return is_own || !order.has_rings ? std::optional(std::move(wanted)) : std::nullopt;
 }
 
-/// While the rings have the window's beginning, an earlier writer can have nothing that is worth a search.
+/// A share that this memory does not know has no manifests if the window began in its time. Nor are any worth
+/// a search while the rings have the beginning.
 std::optional<uint32_t> DumpHost::synced_before(const DumpOrder& order, const SamplesByLink& wanted) const {
   if (!order.has_rings) {
     return std::nullopt;
@@ -74,12 +78,13 @@ std::optional<uint32_t> DumpHost::synced_before(const DumpOrder& order, const Sa
       known != dropped_.end()) {
     return known->synced;
   }
-  const bool has_beginning = std::ranges::any_of(wanted.sets(), [this](const auto& entry) {
+  const bool is_new = std::ranges::any_of(wanted.sets(), [this](const auto& entry) {
     const Ring ring = tools_.source.ring_of(entry.first);
     const SampleIndex oldest = std::max(ring.started(), ring.written() - ring.slots() * frame_samples);
-    return ring.started() > SampleIndex{0} && oldest <= entry.second.ranges.front().begin;
+    const SampleIndex led = std::max(ring.started(), tools_.config.detector.sample_from(led_since_.value()));
+    return ring.started() > SampleIndex{0} && std::min(oldest, led) <= entry.second.ranges.front().begin;
   });
-  return has_beginning ? std::optional(0U) : std::nullopt;
+  return is_new ? std::optional(0U) : std::nullopt;
 }
 
 bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
@@ -98,6 +103,9 @@ bool DumpHost::obey(Peer peer, const DumpOrders& orders) {
   }
   has_changed_ = has_changed_ || orders.as_of.place.epoch != as_of_.place.epoch ||
                  orders.as_of.era != as_of_.era || orders.retired != stores_.retired();
+  if (!led_since_ || orders.as_of.era != as_of_.era) {
+    led_since_ = world_.clock();
+  }
   as_of_ = orders.as_of;
   serial_ = orders.serial;
   is_led_ = true;
@@ -137,7 +145,7 @@ void DumpHost::secure() {
   while (dropped_.size() > most_dropped) {
     dropped_.pop_front();
   }
-  StandingOrders standing{as_of_, serial_, stores_.retired(), {dropped_.begin(), dropped_.end()}};
+  StandingOrders standing{as_of_, serial_, led_since_, stores_.retired(), {dropped_.begin(), dropped_.end()}};
   std::map<ModuleId, SampleSet> claims;
   for (const auto& [name, share] : shares_) {
     if (name.readout == readout_) {

@@ -30,7 +30,8 @@ class DumpHost {
 
   std::optional<SamplesByLink> wanted_by(const DumpOrder& order) const;
   std::optional<uint32_t> synced_before(const DumpOrder& order, const SamplesByLink& wanted) const;
-  DumpShare& add_share(const ShareName& name, std::optional<uint32_t> synced);
+  DumpShare& add_share(const ShareName& name, std::optional<uint32_t> synced,
+                       const SamplesByLink& unwritten = {});
   void secure();
   DumpReports reports() const;
 
@@ -46,9 +47,10 @@ class DumpHost {
 
   LogPosition as_of_;
   uint64_t serial_ = 0;
-  bool is_led_ = false;                ///< Whether this process has heard a leader.
-  Shares shares_;                      ///< Oldest first, which is how they get the threads.
-  std::deque<StandingShare> dropped_;  ///< Latest last.
+  std::optional<DetectorTime> led_since_;  ///< As in StandingOrders.
+  bool is_led_ = false;                    ///< Whether this process has heard a leader.
+  Shares shares_;                          ///< Oldest first, which is how they get the threads.
+  std::deque<StandingShare> dropped_;      ///< Latest last.
   bool has_changed_ = false;
   bool is_secured_ = true;
 };

@@ -11,7 +11,7 @@ constexpr Duration slow_census = 400ms;
 /// Copies that have not advanced for this long may be on other nodes, or lost.
 constexpr Duration standstill = 1s;
 constexpr Duration trouble_after = 10s;
-/// How long a search waits for the nodes that hold a manifest only after a fault, once no ring is waiting.
+/// How long a search waits for the nodes that hold a manifest only after a fault.
 constexpr Duration search_patience = 10s;
 
 uint64_t count_of(const RangeSet<BlobId>& blobs) {
@@ -40,13 +40,20 @@ void add_gaps(ShareContents& contents, std::span<const Gap> gaps, const DumpShar
 
 }  // namespace
 
-DumpShare::DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced)
+DumpShare::DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced,
+                     SamplesByLink unwritten)
     : tools_(tools),
       name_(name),
-      synced_(synced),
       began_(tools.world.now()),
       census_(tools.world, tools.stores, DumpSeries::of(name.volume, name.run_id), name.readout),
-      copied_at_(began_) {}
+      writer_(std::in_place, tools, census_, name, ManifestChain{}, synced.value_or(0)),
+      copied_at_(began_) {
+  if (synced != 0U) {
+    search_ = {synced, std::move(unwritten), tools.world.clock()};
+  } else {
+    synced_ = 0;
+  }
+}
 
 void DumpShare::order(Terms terms, Instant ends_at) {
   ends_at_ = ends_at;
@@ -54,19 +61,36 @@ void DumpShare::order(Terms terms, Instant ends_at) {
     terms_ = std::move(terms);
     follow_writer();
   }
-  if (writer_) {
-    writer_->want(terms_.has_rings ? terms_.wanted : SamplesByLink{}, ends_at_);
-  }
+  writer_->want(to_write(), ends_at_);
 }
 
-/// For a new head, or new terms.
+SamplesByLink DumpShare::to_write() const {
+  if (!terms_.has_rings || !search_) {
+    return terms_.has_rings ? terms_.wanted : SamplesByLink{};
+  }
+  const Geometry& detector = tools_.config.detector;
+  const SampleIndex present = detector.sample_from(search_->began);
+  const SampleIndex oldest = detector.sample_from(search_->began - tools_.config.buffer);
+  SamplesByLink in_doubt;
+  for (const auto& [link, samples] : terms_.wanted.sets()) {
+    const SampleIndex started = tools_.source.ring_of(link).started();
+    in_doubt.add(link,
+                 {SampleIndex{0}, started > SampleIndex{0} ? std::clamp(started, oldest, present) : present});
+  }
+  return terms_.wanted - (in_doubt - search_->unwritten);
+}
+
+bool DumpShare::is_covered() const {
+  return (terms_.wanted - writer_->chain().covered()).empty();
+}
+
+/// For a new writer, a new head, new terms, or the end of the search.
 void DumpShare::follow_writer() {
-  const ManifestChain none;
-  const ManifestChain& chain = writer_ ? writer_->chain() : none;
-  unwritten_ = terms_.has_rings ? terms_.wanted - chain.covered() : SamplesByLink{};
-  followed_head_.reset();
-  if (chain.head()) {
-    followed_head_ = chain.head()->blob.id;
+  const ManifestChain& chain = writer_->chain();
+  writer_->want(to_write(), ends_at_);
+  unwritten_ = to_write() - chain.covered();
+  followed_head_ = chain.head() ? std::optional(chain.head()->blob.id) : std::nullopt;
+  if (!search_ && followed_head_) {
     synced_ = DumpSeries::count_of(*followed_head_) + 1;
   }
   has_changed_ = true;
@@ -81,25 +105,19 @@ Instant DumpShare::step() {
     next_review_ = now + review_interval;
     review();
   }
-  Instant next = next_review_;
-  if (writer_) {
-    next = std::min(next, writer_->step());
-    if (const std::optional<Head>& head = writer_->chain().head(); head && head->blob.id != followed_head_) {
-      follow_writer();
-    }
+  const Instant next = std::min(next_review_, writer_->step());
+  if (const std::optional<Head>& head = writer_->chain().head(); head && head->blob.id != followed_head_) {
+    follow_writer();
   }
-  return std::min(next, census_.step(writer_ && !writer_->is_idle() ? slow_census : quick_census));
+  return std::min(next, census_.step(search_ || writer_->is_idle() ? quick_census : slow_census));
 }
 
 void DumpShare::review() {
-  if (!writer_) {
+  writer_->blobs().review();
+  if (search_) {
     search();
-    return;
   }
-  for (const StorageId node : writer_->holders()) {
-    census_.include(node);
-  }
-  if (writer_->is_idle()) {
+  if (writer_->is_idle() && (!search_ || is_covered())) {
     watch_copies();
     if (!contents_ && !walk_) {
       list_contents();
@@ -120,43 +138,35 @@ void DumpShare::read(const BlobId& id, const std::function<void(Head)>& done) {
 }
 
 void DumpShare::search() {
-  const uint32_t count = found_ ? DumpSeries::count_of(found_->blob.id) + 1 : 0;
-  if (const std::optional<BlobId> newest = census_.newest_manifest();
-      newest && DumpSeries::count_of(*newest) >= count) {
-    read(*newest, [this](Head head) { found_ = std::move(head); });
-  } else if (has_searched_enough()) {
-    ManifestChain chain;
-    if (found_) {
-      chain.go_on_from(*std::exchange(found_, std::nullopt));
+  for (const BlobId& id : census_.heads()) {
+    if (!writer_->has_written(id) && !search_->joined.contains(id) &&
+        !writer_->chain().blobs().contains(id)) {
+      read(id, [this](const Head& head) {
+        if (search_ && writer_->join(head)) {
+          search_->joined.insert(head.blob.id);
+          search_->found = std::max(search_->found, DumpSeries::count_of(head.blob.id) + 1);
+        }
+      });
+      return;
     }
-    start_writer(std::move(chain), std::max(count, synced_.value_or(0)));
-  } else {
-    census_.widen();
+  }
+  if (!has_searched_enough()) {
+    if (!is_covered()) {
+      census_.widen();
+    }
+  } else if (!writer_->chain().awaits_joining()) {
+    search_.reset();
+    follow_writer();
   }
 }
 
-/// To go on from a manifest that is not the newest would list synced samples as gaps. To wait too long would
-/// lose those that are arriving.
 bool DumpShare::has_searched_enough() const {
-  const uint32_t count = found_ ? DumpSeries::count_of(found_->blob.id) + 1 : 0;
-  if (census_.are_all_accounted_for() || (synced_ && count >= *synced_) ||
-      (found_ && (terms_.wanted - SamplesByLink(found_->manifest.covered)).empty())) {
+  if (census_.are_all_accounted_for() || (search_->expected && search_->found >= search_->expected)) {
     return true;
   }
-  if (!terms_.has_rings || !census_.is_accounted_for(tools_.stores.place().first)) {
-    return false;
-  }
-  const Instant now = tools_.world.now();
-  if (now < ends_at_ + tools_.config.buffer) {
-    return now - began_ > tools_.config.buffer / 4;
-  }
-  return census_.is_accounted_for(tools_.stores.place().second) && now - began_ > search_patience;
-}
-
-void DumpShare::start_writer(ManifestChain chain, uint32_t count) {
-  writer_.emplace(tools_, name_, std::move(chain), count);
-  follow_writer();
-  order(terms_, ends_at_);
+  const DumpPlace place = tools_.stores.place();
+  return terms_.has_rings && census_.is_accounted_for(place.first) &&
+         census_.is_accounted_for(place.second) && tools_.world.now() - began_ > search_patience;
 }
 
 void DumpShare::watch_copies() {
@@ -166,9 +176,9 @@ void DumpShare::watch_copies() {
     copied_at_ = tools_.world.now();
   } else if (tools_.world.now() - copied_at_ > standstill) {
     census_.widen();
-    const RangeSet<BlobId> lost = census_.lost(blobs, writer_->head_synced_at());
+    const RangeSet<BlobId> lost = census_.lost(blobs, writer_->blobs().synced_at());
     const auto is_lost = [&](const BlobRef& blob) { return lost.contains(blob.id); };
-    if (!lost.empty() && (!walk_ || std::ranges::any_of(walk_->left, is_lost))) {
+    if (!search_ && !lost.empty() && (!walk_ || std::ranges::any_of(walk_->left, is_lost))) {
       mend(lost);
     }
   }
@@ -180,7 +190,11 @@ void DumpShare::mend(const RangeSet<BlobId>& lost) {
   const auto chain = std::make_shared<ManifestChain>();
   walk_ = {.visit = [chain, lost](const BlobRef& blob,
                                   const DumpManifest& manifest) { chain->salvage(blob, manifest, lost); },
-           .on_end = [this, chain] { start_writer(std::move(*chain), writer_->next_count()); }};
+           .on_end =
+               [this, chain] {
+                 writer_.emplace(tools_, census_, name_, std::move(*chain), writer_->next_count());
+                 follow_writer();
+               }};
   for (const EarlierManifest& earlier : writer_->chain().head().value().manifest.earlier) {
     if (!lost.contains(earlier.blob.id)) {
       walk_->left.push_back(earlier.blob);
@@ -236,11 +250,6 @@ void DumpShare::walk() {
 ShareReport DumpShare::report() const {
   ShareReport report{.share = name_, .is_written = unwritten_.empty()};
   const Instant now = tools_.world.now();
-  if (!writer_) {
-    report.trouble =
-        now - began_ > standstill ? "a storage node that may have some of it does not answer" : "";
-    return report;
-  }
   const RangeSet<BlobId>& blobs = writer_->chain().blobs();
   const uint64_t single = count_of(blobs - census_.with_two_copies());
   report.written_bytes =
@@ -249,6 +258,9 @@ ShareReport DumpShare::report() const {
                                     : report.written_bytes / count_of(blobs) * (count_of(blobs) - single);
   if (!writer_->is_idle()) {
     report.trouble = tools_.stores.is_stuck() ? "no storage node takes it" : "";
+  } else if (search_ && !is_covered()) {
+    report.trouble =
+        now - began_ > standstill ? "a storage node that may have some of it does not answer" : "";
   } else if (single == 0) {
     report.contents = contents_;
   } else if (now - copied_at_ > trouble_after) {

@@ -1,19 +1,23 @@
 #pragma once
 
-#include "dump/share_census.h"
+#include <set>
+
 #include "dump/share_writer.h"
 
 namespace pluck {
 
 /// One readout node's share of a volume of dumps, from its order until it has two copies.
 ///
-/// It finds the newest manifest that any writer left, and has a ShareWriter add what that lacks. Then it
-/// watches the storage nodes make the second copies. If blobs are lost meanwhile, it builds a chain without
-/// them and starts a writer on that. So the lost samples are taken from the rings again, or listed as gaps.
+/// A ShareWriter begins at once with what the rings have. Older samples may be in an earlier writer's
+/// manifests, and must not be listed as gaps, so they wait until those have been searched for and joined to
+/// the chain.
+///
+/// Then it watches the storage nodes make the second copies. If blobs are lost for good meanwhile, it builds
+/// a chain without them and starts a writer on that, which lists their samples as gaps.
 class DumpShare {
  public:
-  /// `synced` is how many manifests this node has stored of it, if that is known.
-  DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced);
+  /// `synced` is how many manifests there are, if that is known. None of them has any of `unwritten`.
+  DumpShare(DumpTools tools, const ShareName& name, std::optional<uint32_t> synced, SamplesByLink unwritten);
 
   struct Terms {
     SamplesByLink wanted;
@@ -44,10 +48,19 @@ class DumpShare {
     std::function<void()> on_end;
   };
 
+  struct Search {
+    std::optional<uint32_t> expected;  ///< How many manifests.
+    SamplesByLink unwritten;
+    DetectorTime began;
+    uint32_t found = 0;
+    std::set<BlobId> joined;
+  };
+
   void review();
   void search();
   bool has_searched_enough() const;
-  void start_writer(ManifestChain chain, uint32_t count);
+  SamplesByLink to_write() const;
+  bool is_covered() const;
   void follow_writer();
   void watch_copies();
   void mend(const RangeSet<BlobId>& lost);
@@ -57,7 +70,7 @@ class DumpShare {
 
   DumpTools tools_;
   ShareName name_;
-  std::optional<uint32_t> synced_;
+  std::optional<uint32_t> synced_;  ///< Nothing until the search is over.
   Terms terms_;
   Instant began_;
   Instant ends_at_;
@@ -65,8 +78,8 @@ class DumpShare {
   bool has_changed_ = true;
 
   ShareCensus census_;
-  std::optional<Head> found_;
-  std::optional<ShareWriter> writer_;  ///< Once the search is over.
+  std::optional<Search> search_;
+  std::optional<ShareWriter> writer_;  ///< There is always one.
   std::optional<BlobId> followed_head_;
   std::optional<Walk> walk_;
   bool is_reading_ = false;

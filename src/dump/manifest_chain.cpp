@@ -80,6 +80,30 @@ void ManifestChain::go_on_from(Head head) {
   blobs_ = manifest.blobs;
   blobs_.add(only(head.blob.id));
   head_ = std::move(head);
+  awaits_joining_ = false;
+}
+
+void ManifestChain::join(Head other) {
+  const SamplesByLink own = taken();
+  if (own.empty()) {
+    go_on_from(std::move(other));
+    return;
+  }
+  const DumpManifest& manifest = other.manifest;
+  SamplesByLink covered(manifest.covered);
+  if ((covered - own).empty()) {
+    return;
+  }
+  for (const LinkStretch& stretch : base_.covered) {
+    covered.add(stretch);
+  }
+  base_.covered = covered.stretches();
+  std::ranges::copy_if(manifest.earlier, std::back_inserter(base_.earlier),
+                       [this](const EarlierManifest& each) { return !base_.blobs.contains(each.blob.id); });
+  base_.blobs.add(manifest.blobs);
+  base_.stored_bytes += manifest.stored_bytes;
+  name(other.blob, manifest);
+  is_rebuilt_ = awaits_joining_ = true;
 }
 
 void ManifestChain::name(const BlobRef& blob, const DumpManifest& manifest) {

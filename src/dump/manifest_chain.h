@@ -31,6 +31,11 @@ class ManifestChain {
   /// For a manifest that is synced.
   void go_on_from(Head head);
 
+  /// Adds what another writer's head leads to, if that covers anything new. No draft may be under way.
+  void join(Head other);
+  /// Whether the head lacks something that was joined.
+  bool awaits_joining() const { return awaits_joining_; }
+
   /// Builds a chain without some lost blobs. Call it on a new chain, with each of the old one's manifests
   /// that can still be had.
   void salvage(const BlobRef& blob, const DumpManifest& manifest, const RangeSet<BlobId>& lost);
@@ -46,6 +51,7 @@ class ManifestChain {
   std::vector<DumpPack> packs_;
   std::vector<Gap> gaps_;
   bool is_rebuilt_ = false;
+  bool awaits_joining_ = false;
 };
 
 }  // namespace pluck

@@ -43,6 +43,7 @@ void ShareCensus::ask(StorageId node, Witness& witness) {
   }
   const auto on_answer = [&witness, at = world_.now()](const std::optional<ShareHeld>& held, const Bytes&) {
     witness.is_asked = false;
+    witness.tried_at = at;
     witness.is_regular = witness.is_regular || (held && !held->blobs.empty());
     witness.before = std::exchange(witness.last, held ? std::optional(Answer{at, *held}) : std::nullopt);
   };
@@ -84,21 +85,28 @@ RangeSet<BlobId> ShareCensus::lost(const RangeSet<BlobId>& blobs, Instant since)
   return unseen;
 }
 
-std::optional<BlobId> ShareCensus::newest_manifest() const {
-  std::optional<BlobId> newest;
+bool ShareCensus::misses(const BlobRef& blob, Instant synced_at) const {
+  return nodes_.at(blob.first_copy).tried_at > synced_at &&
+         std::ranges::none_of(nodes_ | std::views::values, [&](const Witness& witness) {
+           return witness.last && witness.last->held.blobs.contains(blob.id);
+         });
+}
+
+std::vector<BlobId> ShareCensus::heads() const {
+  std::vector<BlobId> heads;
   for (const auto& [node, witness] : nodes_) {
     if (!witness.last) {
       continue;
     }
     for (const Range<BlobId> names : witness.last->held.blobs.ranges) {
-      const BlobId last{names.end.writer, names.end.serial - 1};
-      if (series_.manifests_of(readout_).contains(last) &&
-          (!newest || DumpSeries::count_of(last) > DumpSeries::count_of(*newest))) {
-        newest = last;
+      if (const BlobId last{names.end.writer, names.end.serial - 1};
+          series_.manifests_of(readout_).contains(last)) {
+        heads.push_back(last);
       }
     }
   }
-  return newest;
+  std::ranges::stable_sort(heads, std::greater(), DumpSeries::count_of);
+  return heads;
 }
 
 bool ShareCensus::is_accounted_for(StorageId node) const {

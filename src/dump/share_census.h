@@ -23,7 +23,10 @@ class ShareCensus {
   /// Those of `blobs`, which were all synced before `since`, that every node that is not gone has twice been
   /// sure to lack (S2).
   RangeSet<BlobId> lost(const RangeSet<BlobId>& blobs, Instant since) const;
-  std::optional<BlobId> newest_manifest() const;
+  /// Whether no node shows it, although the one that synced it at that time has been asked since.
+  bool misses(const BlobRef& blob, Instant synced_at) const;
+  /// The last of each unbroken series of manifests on any node, the highest count first.
+  std::vector<BlobId> heads() const;
   /// Whether the node's last answer was sure, or it is gone.
   bool is_accounted_for(StorageId node) const;
   bool are_all_accounted_for() const;
@@ -40,6 +43,7 @@ class ShareCensus {
   struct Witness {
     bool is_regular = false;
     bool is_asked = false;
+    Instant tried_at{};          ///< When the last question that has ended was asked.
     std::optional<Answer> last;  ///< Nothing after a question that failed.
     std::optional<Answer> before;
   };

@@ -17,18 +17,19 @@ constexpr double least_rate = 256e6;
 
 }  // namespace
 
-ShareWriter::ShareWriter(DumpTools tools, const ShareName& name, ManifestChain chain, uint32_t count)
+ShareWriter::ShareWriter(DumpTools tools, ShareCensus& census, const ShareName& name, ManifestChain chain,
+                         uint32_t count)
     : tools_(tools),
       readout_(name.readout),
       series_(DumpSeries::of(name.volume, name.run_id)),
-      label_{.run = run_of(name.volume), .run_id = name.run_id, .volume = number_of(name.volume)},
+      blobs_(tools, census,
+             {.run = run_of(name.volume), .run_id = name.run_id, .volume = number_of(name.volume)}),
       chain_(std::move(chain)),
       drawn_(tools.world.random()),
       manifests_(count),
       slice_samples_(std::clamp<int64_t>(
           std::min(longest_slice, tools.config.buffer / 4) / tools.config.detector.sample_period, 1,
-          most_pack_samples(tools.config.detector))),
-      head_synced_at_(tools.world.now()) {}
+          most_pack_samples(tools.config.detector))) {}
 
 void ShareWriter::want(const SamplesByLink& wanted, Instant ends_at) {
   ends_at_ = ends_at;
@@ -44,8 +45,20 @@ void ShareWriter::want(const SamplesByLink& wanted, Instant ends_at) {
   next_look_ = {};
 }
 
+bool ShareWriter::join(const ManifestChain::Head& other) {
+  if (is_storing_manifest_) {
+    return false;
+  }
+  chain_.join(other);
+  manifests_ = std::max(manifests_, DumpSeries::count_of(other.blob.id) + 1);
+  to_do_ = to_do_ - chain_.taken();
+  manifest_due_ = {};
+  return true;
+}
+
 bool ShareWriter::is_idle() const {
-  return to_do_.empty() && in_hand_.empty() && !is_storing_manifest_ && !chain_.needs_manifest();
+  return !blobs_.is_storing_again() && to_do_.empty() && in_hand_.empty() && !is_storing_manifest_ &&
+         !chain_.needs_manifest();
 }
 
 Duration ShareWriter::age_of(SampleIndex sample) const {
@@ -143,13 +156,13 @@ void ShareWriter::store(const LinkStretch& stretch, PackedStretch packed) {
     drawn_ = tools_.world.random();
     packs_ = 0;
   }
-  DumpStores::Blob blob{series_.pack(readout_, drawn_, packs_++), label_, std::exchange(packed.parts, {}),
-                        packed.pack.blob.checksum};
-  tools_.stores.put(std::move(blob), alive_, [this, stretch, packed = std::move(packed)](const BlobRef& ref) {
-    holders_.insert(ref.first_copy);
-    finish(stretch, DumpPack{stretch, {ref, packed.pack.index_size, packed.pack.index_checksum}},
-           packed.gaps);
-  });
+  std::vector<Bytes> parts = std::exchange(packed.parts, {});
+  const Checksum sum = packed.pack.blob.checksum;
+  blobs_.put(series_.pack(readout_, drawn_, packs_++), std::move(parts), sum, stretch,
+             [this, stretch, packed = std::move(packed)](const BlobRef& ref) {
+               finish(stretch, DumpPack{stretch, {ref, packed.pack.index_size, packed.pack.index_checksum}},
+                      packed.gaps);
+             });
 }
 
 void ShareWriter::finish(const LinkStretch& stretch, std::optional<DumpPack> pack,
@@ -172,14 +185,11 @@ void ShareWriter::store_manifest() {
   DumpManifest manifest = chain_.draft();
   manifest_due_ = chain_.needs_manifest() ? Instant{} : never;
   const Bytes bytes = encode(manifest);
-  tools_.stores.put(
-      {series_.manifest(readout_, drawn_, manifests_++), label_, {bytes}, checksum(bytes.view())}, alive_,
-      [this, manifest = std::move(manifest)](const BlobRef& ref) {
-        holders_.insert(ref.first_copy);
-        chain_.go_on_from({ref, manifest});
-        head_synced_at_ = tools_.world.now();
-        is_storing_manifest_ = false;
-      });
+  blobs_.put(series_.manifest(readout_, drawn_, manifests_++), {bytes}, checksum(bytes.view()), bytes,
+             [this, manifest = std::move(manifest)](const BlobRef& ref) {
+               chain_.go_on_from({ref, manifest});
+               is_storing_manifest_ = false;
+             });
 }
 
 }  // namespace pluck

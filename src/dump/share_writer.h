@@ -1,41 +1,34 @@
 #pragma once
 
-#include <set>
-
-#include "dump/dump_stores.h"
+#include "dump/fresh_blobs.h"
 #include "dump/manifest_chain.h"
-#include "dump/stretch_packer.h"
 #include "format/dump_messages.h"
 
 namespace pluck {
-
-/// What all shares on one readout node use.
-struct DumpTools {
-  World& world;
-  const Config& config;
-  DumpSource& source;
-  DumpStores& stores;
-  StretchPacker& packer;
-};
 
 /// Brings a share to its first copy. It follows the rings from their old end, makes packs of what the chain
 /// lacks, and stores a manifest each second. A sample counts as written once such a manifest is synced.
 class ShareWriter {
  public:
   /// The next manifest gets `count`, which must be higher than that of any that was found.
-  ShareWriter(DumpTools tools, const ShareName& name, ManifestChain chain, uint32_t count);
+  ShareWriter(DumpTools tools, ShareCensus& census, const ShareName& name, ManifestChain chain,
+              uint32_t count);
 
   /// `ends_at` is when the last of the samples is due.
   void want(const SamplesByLink& wanted, Instant ends_at);
+  /// As in ManifestChain. False if it must be offered again later.
+  bool join(const ManifestChain::Head& other);
   Instant step();
 
   const ManifestChain& chain() const { return chain_; }
   uint32_t next_count() const { return manifests_; }
   /// Whether the head has all that is wanted and all that was stored.
   bool is_idle() const;
-  Instant head_synced_at() const { return head_synced_at_; }
-  /// The nodes that have taken a blob.
-  const std::set<StorageId>& holders() const { return holders_; }
+  bool has_written(const BlobId& manifest) const {
+    return manifest.serial / DumpSeries::max_count ==
+           series_.manifest(readout_, drawn_, 0).serial / DumpSeries::max_count;
+  }
+  FreshBlobs& blobs() { return blobs_; }
 
  private:
   /// By the leader's time.
@@ -52,7 +45,7 @@ class ShareWriter {
   DumpTools tools_;
   uint32_t readout_;
   DumpSeries series_;
-  BlobLabel label_;
+  FreshBlobs blobs_;
   ManifestChain chain_;
   uint64_t drawn_;
   uint32_t manifests_;
@@ -64,10 +57,8 @@ class ShareWriter {
   Instant ends_at_;
   SamplesByLink to_do_;
   std::vector<LinkStretch> in_hand_;  ///< Being packed or stored.
-  std::set<StorageId> holders_;
   Instant next_look_{};
   Instant manifest_due_{};
-  Instant head_synced_at_;
   bool is_storing_manifest_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

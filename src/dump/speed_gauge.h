@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dump/share_writer.h"
+#include "dump/dump_tools.h"
 
 namespace pluck {
 

@@ -19,6 +19,7 @@ struct StandingShare {
 struct StandingOrders {
   LogPosition as_of;
   uint64_t serial = 0;
+  std::optional<DetectorTime> led_since;  ///< The first orders of this era, by the host's clock.
   std::vector<StorageId> retired;
   std::vector<StandingShare> shares;  ///< With the last few that have been left out, since they may return.
 };

@@ -40,13 +40,13 @@ struct EarlierManifest {
 
 struct DumpManifest {
   uint32_t format = dump_manifest_format;
-  /// All of them, oldest first. Their own lists add nothing, and should not be followed.
+  /// All of them, in any order. Their own lists add nothing, and should not be followed.
   std::vector<EarlierManifest> earlier;
 
   // These three are of this manifest and the earlier ones together.
   std::vector<LinkStretch> covered;  ///< Each of these samples is in a pack, or else in a gap.
   RangeSet<BlobId> blobs;            ///< The packs and the earlier manifests.
-  uint64_t stored_bytes = 0;         ///< Of one copy of those.
+  uint64_t stored_bytes = 0;         ///< Of one copy of those, or more.
 
   std::vector<DumpPack> packs;  ///< In any order.
   std::vector<Gap> gaps;        ///< Ascending and merged.

@@ -115,7 +115,7 @@ class FolderDisk final : public Disk {
   Instant next_review_{};
   std::vector<Neighbour> neighbours_;  ///< As of the last review.
   Workers log_writers_{2};
-  Workers bulk_writers_{4};
+  Workers bulk_writers_{5};  ///< One more than a volume can use, so that other packs pass a dump.
   Workers readers_{6};
   Workers keepers_{2};
 };

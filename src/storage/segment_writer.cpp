@@ -24,13 +24,6 @@ constexpr Duration trial_interval = 250ms;
 /// So that a brief failure is seen too.
 constexpr Duration trouble_memory = 5s;
 
-size_t parallel_segments(std::optional<VolumeId> volume) {
-  if (!volume) {
-    return parallel_page_segments;
-  }
-  return is_dump_volume(number_of(*volume)) ? parallel_dump_segments : parallel_pack_segments;
-}
-
 uint64_t cost_of(const SegmentEntry& entry) {
   return entry.size + block_bytes;
 }
@@ -162,7 +155,8 @@ void SegmentWriter::drain(const Holds& holds, Stream& stream, Disk::Lane lane, I
     auto open =
         std::ranges::find_if(stream.open, [](const OpenSegment& each) { return each.writing.empty(); });
     if (open == stream.open.end()) {
-      if (stream.open.size() >= (disk_.is_cramped() ? 1 : parallel_segments(volume))) {
+      const size_t parallel = run ? parallel_pack_segments : parallel_page_segments;
+      if (stream.open.size() >= (disk_.is_cramped() ? 1 : parallel)) {
         return;
       }
       const SegmentName name{.run = run,

@@ -11,9 +11,6 @@
 
 namespace pluck {
 
-/// One of the disk's threads is thus always left to other packs.
-inline constexpr uint32_t parallel_dump_segments = 3;
-
 /// Appends blobs to segments in groups, and reports each only after its group's sync (S4).
 ///
 /// Pages, and each volume's packs, have segments of their own. A segment has one append under way at most, so

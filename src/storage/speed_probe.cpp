@@ -3,12 +3,10 @@
 #include <cstring>
 #include <random>
 
-#include "storage/segment_writer.h"
-
 namespace pluck {
 namespace {
 
-constexpr uint32_t files = parallel_dump_segments;
+constexpr uint32_t files = 4;
 constexpr uint64_t group_bytes = 4U << 20;
 constexpr uint64_t most_file_bytes = 8 * group_bytes;
 constexpr uint64_t first_trials_per_second = 50;

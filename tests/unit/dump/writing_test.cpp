@@ -182,9 +182,64 @@ TEST(Dump, KeepsWhatWasSyncedThroughAPowerCut) {
   const std::vector<Gap> gaps = rig.check();
   ASSERT_FALSE(gaps.empty());
   for (const Gap& gap : gaps) {
-    EXPECT_EQ(gap.reason, GapReason::overwritten);
+    // A link begins with a whole frame.
+    EXPECT_TRUE(gap.reason == GapReason::overwritten || gap.range.begin >= window.begin + 15'000);
     EXPECT_GE(gap.range.begin, window.begin + 8500);
-    EXPECT_LE(gap.range.end, window.begin + 21'000);
+    EXPECT_LE(gap.range.end, window.begin + 15'000 + frame_samples);
+  }
+}
+
+TEST(Dump, GoesOnAfterAPowerCutBeforeItsDiskIsBack) {
+  for (const bool restarts_again : {false, true}) {
+    DumpRig rig;
+    set_others_read_only(rig, true);
+    const SampleRange window = rig.order(0s, 40s);
+    rig.loop.run_for(10s);
+    rig.cut_power();
+    set_others_read_only(rig, false);
+    rig.loop.run_for(2s);
+    rig.restore_power();
+    rig.world(0).crash();
+    rig.loop.run_for(12s);
+    if (restarts_again) {
+      rig.readout().crash();
+      rig.start_readout();
+    }
+    ASSERT_TRUE(rig.gets_written());
+    EXPECT_FALSE(rig.gets_two_copies(20s));
+    rig.start(0);
+    ASSERT_TRUE(rig.gets_two_copies());
+    const std::vector<Gap> gaps = rig.check();
+    ASSERT_FALSE(gaps.empty());
+    for (const Gap& gap : gaps) {
+      EXPECT_GE(gap.range.begin, window.begin + 8500);
+      EXPECT_LE(gap.range.end, window.begin + 12'000 + frame_samples);
+    }
+  }
+}
+
+TEST(Dump, ReachesBeyondTheRingBesideADeadStorageNode) {
+  DumpRig rig;
+  rig.world(0).crash();
+  rig.loop.run_for(10s);
+  const SampleRange window = rig.order(-10s, 25s);
+  ASSERT_TRUE(rig.gets_two_copies());
+  const std::vector<Gap> gaps = rig.check();
+  EXPECT_EQ(gaps.size(), 4);
+  for (const Gap& gap : gaps) {
+    EXPECT_LE(gap.range.end, window.begin + 6000);
+  }
+}
+
+TEST(Dump, StoresAgainWhatALostDiskHadWhileTheRingsHaveIt) {
+  for (const bool is_replaced : {false, true}) {
+    DumpRig rig;
+    set_others_read_only(rig, true);
+    rig.order(0s, 20s);
+    rig.loop.run_for(3s);
+    is_replaced ? rig.restart(0, &SimDisk::wipe) : rig.world(0).crash();
+    set_others_read_only(rig, false);
+    expect_complete(rig);
   }
 }
 
@@ -216,8 +271,8 @@ TEST(Dump, ACopyThatIsLostOnceItIsSavedIsASingleCopyLikeAnyOther) {
     std::erase_if(disk.files, [](const auto& file) { return file.first.starts_with("run"); });
     disk.conditions.capacity = 0;
   });
-  const std::optional<double> blobs = rig.metric(0, "stored_blobs");
-  EXPECT_TRUE(rig.within(10s, [&] { return rig.metric(0, "single_copy_blobs") == blobs; }));
+  rig.loop.run_for(5s);
+  EXPECT_EQ(rig.metric(0, "single_copy_blobs"), rig.metric(0, "stored_blobs"));
 }
 
 TEST(Dump, WaitsForASilentDiskAndListsGapsOnceItIsLost) {
@@ -226,6 +281,7 @@ TEST(Dump, WaitsForASilentDiskAndListsGapsOnceItIsLost) {
   rig.loop.run_for(5s);
   set_others_read_only(rig, true);
   ASSERT_TRUE(rig.gets_written());
+  rig.loop.run_for(rig.config.ring_length());
   rig.world(0).crash();
   set_others_read_only(rig, false);
   EXPECT_FALSE(rig.gets_two_copies(20s));

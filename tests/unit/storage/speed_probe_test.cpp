@@ -5,7 +5,7 @@
 namespace pluck {
 namespace {
 
-/// Each append takes about 0.2 s, so the most that three files of 4 MiB at a time can show is 63 MB/s.
+/// Each append takes about 0.2 s, so the most that four files of 4 MiB at a time can show is 84 MB/s.
 uint64_t measure(uint64_t needed) {
   SimulatedStorage storage;
   SimDisk disk(storage.loop);
@@ -24,7 +24,7 @@ TEST(SpeedProbe, DoesNotTakeSlowSyncsForASlowDisk) {
 }
 
 TEST(SpeedProbe, FindsADiskTooSlow) {
-  EXPECT_NEAR(measure(1'000'000'000), 63e6, 15e6);
+  EXPECT_NEAR(measure(1'000'000'000), 84e6, 20e6);
 }
 
 }  // namespace
