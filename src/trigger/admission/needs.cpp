@@ -62,7 +62,7 @@ void Needs::add(Trigger& trigger) {
   SampleIndex growth{whole_frames(trigger.samples).size() * std::ssize(trigger.modules)};
   trigger.is_counted = false;
   if (trigger.samples.size() >= long_samples_) {
-    growth.value = add_counted(trigger);
+    growth.value = add_counted(trigger, trigger.modules);
   } else {
     add_uncounted(trigger, 1);
     count_down_to(most_uncounted_windows);
@@ -75,10 +75,15 @@ ModuleList Needs::modules_left(const Trigger& trigger, const SharedLinks& awaite
 }
 
 void Needs::narrow(Trigger& trigger, const SharedLinks& awaited) {
-  count(trigger);
-  const SampleRange frames = whole_frames(trigger.samples);
-  all_.counted_.remove(frames, trigger.modules);
-  all_.counted_.add(frames, modules_left(trigger, awaited));
+  const ModuleList left = modules_left(trigger, awaited);
+  if (trigger.is_counted) {
+    ModuleList freed;
+    std::ranges::set_difference(trigger.modules, left, std::back_inserter(freed));
+    all_.counted_.remove(whole_frames(trigger.samples), freed);
+  } else {
+    add_uncounted(trigger, -1);
+    add_counted(trigger, left);
+  }
   narrowed_.emplace(trigger.id, awaited);
   add_narrowed(trigger, 1);
 }
@@ -134,19 +139,19 @@ void Needs::add_uncounted(const Trigger& trigger, int64_t sign) {
   }
 }
 
-int64_t Needs::add_counted(Trigger& trigger) {
+int64_t Needs::add_counted(Trigger& trigger, const ModuleList& modules) {
   trigger.is_counted = true;
   const SampleRange frames = whole_frames(trigger.samples);
   if (!shares_.empty()) {
     shares_[trigger.share].counted_.add(frames, trigger.modules);
   }
-  return all_.counted_.add(frames, trigger.modules);
+  return all_.counted_.add(frames, modules);
 }
 
 void Needs::count(Trigger& trigger) {
   if (!trigger.is_counted) {
     add_uncounted(trigger, -1);
-    add_counted(trigger);
+    add_counted(trigger, trigger.modules);
   }
 }
 

@@ -110,8 +110,8 @@ class Needs {
   void add_narrowed(const Trigger& trigger, int64_t sign);
   void add_windows(const Trigger& trigger, int64_t sign);
   void add_uncounted(const Trigger& trigger, int64_t sign);
-  /// Returns as Demand::add().
-  int64_t add_counted(Trigger& trigger);
+  /// Returns as Demand::add(). Its share counts it on all of its modules in any case.
+  int64_t add_counted(Trigger& trigger, const ModuleList& modules);
   void count(Trigger& trigger);
   /// The oldest first, until at most so many windows are left.
   void count_down_to(int64_t windows);

@@ -1,7 +1,5 @@
 #include "trigger/peers/claim_book.h"
 
-#include <set>
-
 namespace pluck {
 namespace {
 
@@ -31,9 +29,11 @@ ClaimBook::ClaimBook(const Config& config, std::span<const uint32_t> own, Epoch 
       own_(own),
       readouts_of_(config.detector.modules),
       demand_(config.detector.modules),
+      narrowed_demand_(config.detector.modules),
       listings_(config.detector.modules) {
   for (ModuleId module; const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
     for (const LinkRun& run : runs) {
+      readouts_[run.readout].links.push_back(run.links);
       std::vector<ModuleId>& served = readouts_[run.readout].modules;
       if (served.empty() || served.back() != module) {
         served.push_back(module);
@@ -74,11 +74,8 @@ void ClaimBook::release(const TriggerPart& trigger) {
     demand_.remove(frames, trigger.modules, trigger.id);
     return;
   }
-  for (const uint32_t index : *found->second) {
-    if (Readout& readout = readouts_[index]; readout.narrowed) {
-      readout.narrowed->remove(frames, places_of(trigger, readout));
-    }
-  }
+  narrowed_demand_.remove(frames, modules_with(*found->second, trigger.modules, config_.detector));
+  count_awaiting(found->second, -1);
   narrowed_.erase(found);
   if (narrowed_.empty()) {
     narrowed_ = {};
@@ -91,39 +88,34 @@ ModuleId ClaimBook::place_of(ModuleId module, const Readout& readout) {
       static_cast<uint32_t>(std::ranges::lower_bound(readout.modules, module) - readout.modules.begin())};
 }
 
-ModuleList ClaimBook::places_of(const TriggerPart& trigger, const Readout& readout) {
-  ModuleList places;
-  for (ModuleId place; place.value < readout.modules.size(); ++place) {
-    if (std::ranges::binary_search(trigger.modules, readout.modules[place.value])) {
-      places.push_back(place);
+/// A node's claims change throughout when it begins or ceases to be awaited.
+void ClaimBook::count_awaiting(const SharedLinks& awaited, int64_t sign) {
+  const int64_t triggers = awaiting_[awaited] += sign;
+  if (triggers != (sign > 0 ? 1 : 0)) {
+    return;
+  }
+  for (const uint32_t index : own_) {
+    Readout& readout = readouts_[index];
+    if (std::ranges::any_of(readout.links, [&](LinkRange links) { return awaited->overlaps(links); })) {
+      const bool was_awaited = std::exchange(readout.awaited_by, readout.awaited_by + sign) > 0;
+      for (size_t place = 0; was_awaited != (readout.awaited_by > 0) && place < readout.modules.size();
+           ++place) {
+        note_changes(readout, place, {{all_time}});
+      }
+      review_cover(readout);
     }
   }
-  return places;
+  if (triggers == 0) {
+    awaiting_.erase(awaited);
+  }
 }
 
 void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
-  if (last_awaited_.first != awaited) {
-    std::set<uint32_t> nodes;
-    for (LinkId link; link.value < config_.detector.links(); ++link) {
-      if (awaited->contains(link) && std::ranges::binary_search(own_, config_.readout_of(link))) {
-        nodes.insert(config_.readout_of(link));
-      }
-    }
-    last_awaited_ = {awaited, std::make_shared<const std::vector<uint32_t>>(nodes.begin(), nodes.end())};
-  }
-  const bool is_new = narrowed_.emplace(trigger.id, last_awaited_.second).second;
+  const bool is_new = narrowed_.emplace(trigger.id, awaited).second;
   PLUCK_CHECK(is_new);
+  count_awaiting(awaited, 1);
   const SampleRange frames = whole_frames(trigger.samples);
-  for (const uint32_t index : *last_awaited_.second) {
-    Readout& readout = readouts_[index];
-    if (const ModuleList places = places_of(trigger, readout); !places.empty()) {
-      if (!readout.narrowed) {
-        readout.narrowed.emplace(readout.modules.size());
-        review_cover(readout);
-      }
-      narrowed_size_ += readout.narrowed->add(frames, places);
-    }
-  }
+  narrowed_demand_.add(frames, modules_with(*awaited, trigger.modules, config_.detector));
   demand_.remove(frames, trigger.modules, trigger.id);
 }
 
@@ -131,7 +123,7 @@ void ClaimBook::narrow(const TriggerPart& trigger, const SharedLinks& awaited) {
 int64_t ClaimBook::size() {
   const int64_t bound = demand_.most_total_size();
   least_size_ = bound > 2 * least_size_ ? demand_.total_size() : std::min(least_size_, bound);
-  return demand_.most_total_size() + narrowed_size_;
+  return demand_.most_total_size() + narrowed_demand_.most_total_size();
 }
 
 std::vector<ModuleId> ClaimBook::overfull_modules() const {
@@ -146,15 +138,15 @@ std::vector<ModuleId> ClaimBook::overfull_modules() const {
 
 /// Samples that both kinds of trigger need count once.
 bool ClaimBook::is_overfull(const Readout& readout) const {
-  for (ModuleId place; readout.narrowed && place.value < readout.modules.size(); ++place) {
+  for (ModuleId place; readout.awaited_by > 0 && place.value < readout.modules.size(); ++place) {
     const ModuleId module = readout.modules[place.value];
-    int64_t size = readout.narrowed->size(place);
+    int64_t size = narrowed_demand_.size(module);
     if (size == 0 || demand_.fits(module, {}, hold_samples_ - size)) {
       continue;
     }
     if (size <= hold_samples_) {
       for (const SampleRange range : demand_.ranges(module, all_time, SIZE_MAX)) {
-        size += readout.narrowed->growth(place, range);
+        size += narrowed_demand_.growth(module, range);
       }
     }
     if (size > hold_samples_) {
@@ -166,13 +158,17 @@ bool ClaimBook::is_overfull(const Readout& readout) const {
 
 void ClaimBook::spread_changes(ModuleId module) {
   const SampleSet changed = demand_.take_changed(module);
-  if (changed.empty()) {
+  const SampleSet narrowed = narrowed_demand_.take_changed(module);
+  if (changed.empty() && narrowed.empty()) {
     return;
   }
   listings_[module.value] = {};
   for (const uint32_t index : readouts_of_[module.value]) {
     Readout& readout = readouts_[index];
     note_changes(readout, place_of(module, readout).value, changed);
+    if (readout.awaited_by > 0) {
+      note_changes(readout, place_of(module, readout).value, narrowed);
+    }
   }
 }
 
@@ -208,8 +204,8 @@ SampleSet ClaimBook::put_claims(const Readout& readout, uint32_t place, size_t& 
     common = list_claims(demand_, module, spans, room);
   }
   Listing listing =
-      readout.narrowed ? list_claims(*readout.narrowed, ModuleId{place}, common.spans, room) : common;
-  if (readout.narrowed) {
+      readout.awaited_by > 0 ? list_claims(narrowed_demand_, module, common.spans, room) : common;
+  if (readout.awaited_by > 0) {
     std::vector<SampleRange> both;
     std::ranges::merge(listing.claims, common.claims, std::back_inserter(both));
     SampleSet claims;
@@ -242,13 +238,7 @@ Keep ClaimBook::next_keep(uint32_t index) {
   readout.is_overfull = is_overfull(readout);
   for (uint32_t place = 0; place < readout.modules.size(); ++place) {
     spread_changes(readout.modules[place]);
-    if (readout.narrowed) {
-      note_changes(readout, place, readout.narrowed->take_changed(ModuleId{place}));
-    }
     sent.behind.push_back(put_claims(readout, place, room, keep));
-  }
-  if (readout.narrowed && readout.narrowed->total_fits(0)) {
-    readout.narrowed.reset();
   }
   ranges_left_ -= allowed - std::min(allowed, room - std::min(room, least_ranges));
   keep.changes->is_last = !readout.is_overfull && std::ranges::all_of(sent.behind, &SampleSet::empty);
@@ -294,19 +284,17 @@ void ClaimBook::set_recent(SampleRange recent) {
 
 void ClaimBook::review() {
   ranges_left_ = ranges_per_review;
-  narrowed_size_ = 0;
+  if (narrowed_demand_.most_total_size() > 0) {
+    narrowed_demand_.total_size();  // This keeps the bound close.
+  }
   for (const uint32_t index : own_) {
-    Readout& readout = readouts_[index];
-    if (readout.narrowed) {
-      narrowed_size_ += readout.narrowed->total_size();
-    }
-    review_cover(readout);
+    review_cover(readouts_[index]);
   }
 }
 
 /// A node's narrowed claims would not be counted against its cover.
 void ClaimBook::review_cover(Readout& readout) {
-  const bool forbids = readout.has_own_time || readout.narrowed.has_value();
+  const bool forbids = readout.has_own_time || readout.awaited_by > 0;
   if (std::exchange(readout.forbids_cover, forbids) != forbids) {
     demand_.forbid_cover(readout.modules, forbids);
   }

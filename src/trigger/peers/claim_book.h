@@ -29,10 +29,11 @@ struct TriggerPart {
 /// that the node answered. A Keep has the claims within those spans, so its size follows the changes and not
 /// the backlog. Where that is still too much, as after a takeover, the changes go in parts.
 ///
-/// A trigger claims its window on all nodes of its modules, until it is narrowed to the silent ones.
-/// Admission still counts it against their holds, since they may come back to a stall (A1). But a leader may
-/// inherit more than fits, from one that had a larger hold or did not count so. Such a node is overfull. Its
-/// claims in force are left as they are until the new ones fit, so it keeps what it has acknowledged and
+/// A trigger claims its window on all nodes of its modules, until it is narrowed to the silent ones. Narrowed
+/// windows are kept by module, so a node that any of them awaits has all that lie on its modules. Admission
+/// still counts it against their holds, since they may come back to a stall (A1). But a leader may inherit
+/// more than fits, from one that had a larger hold or did not count so. Such a node is overfull. Its claims
+/// in force are left as they are until the new ones fit, so it keeps what it has acknowledged and
 /// acknowledges nothing more.
 class ClaimBook {
  public:
@@ -78,6 +79,7 @@ class ClaimBook {
   };
   struct Readout {
     std::vector<ModuleId> modules;
+    std::vector<LinkRange> links;
     uint64_t base = 0;
     Spans behind;  ///< Where the node is behind, given the Keep `base`.
     std::deque<Unanswered> unanswered;
@@ -85,8 +87,8 @@ class ClaimBook {
     bool is_passed_over = false;
     bool is_overfull = false;
     bool has_own_time = false;
-    bool forbids_cover = false;      ///< As the Demand has been told.
-    std::optional<Demand> narrowed;  ///< By place in `modules`.
+    bool forbids_cover = false;  ///< As the Demand has been told.
+    int64_t awaited_by = 0;      ///< How many keys of `awaiting_` have links of it.
   };
 
   /// All of a module's claims within some spans. A module's nodes are asked one after another, and are mostly
@@ -96,13 +98,10 @@ class ClaimBook {
     std::vector<SampleRange> claims;
   };
 
-  using Nodes = std::shared_ptr<const std::vector<uint32_t>>;
-
-  /// Those of the trigger's modules, in Readout::modules.
-  static ModuleList places_of(const TriggerPart& trigger, const Readout& readout);
   static ModuleId place_of(ModuleId module, const Readout& readout);
   bool is_overfull(const Readout& readout) const;
   static void start_afresh(Readout& readout);
+  void count_awaiting(const SharedLinks& awaited, int64_t sign);
   void review_cover(Readout& readout);
   void spread_changes(ModuleId module);
   static void note_changes(Readout& readout, size_t place, const SampleSet& changed);
@@ -117,10 +116,10 @@ class ClaimBook {
   std::vector<std::vector<uint32_t>> readouts_of_;  ///< By module.
   int64_t windows_ = 0;                             ///< Of all triggers, once for each of their modules.
   Demand demand_;
-  absl::flat_hash_map<TriggerId, Nodes> narrowed_;
-  std::pair<SharedLinks, Nodes> last_awaited_;
-  int64_t narrowed_size_ = 0;
-  int64_t least_size_ = 0;         ///< Of `demand_`, since that was last worked out.
+  Demand narrowed_demand_;
+  absl::flat_hash_map<TriggerId, SharedLinks> narrowed_;
+  absl::flat_hash_map<SharedLinks, int64_t> awaiting_;  ///< How many of those await just these links.
+  int64_t least_size_ = 0;                              ///< Of `demand_`, since that was last worked out.
   std::vector<Listing> listings_;  ///< By module: the latest, until spread_changes() finds it outdated.
   size_t ranges_left_ = 0;         ///< For the Keeps until the next review.
   uint64_t serial_ = 0;
