@@ -10,6 +10,9 @@ namespace {
 using Verdict = PackMender::Verdict;
 
 constexpr Duration round_interval = 10ms;
+/// So that the drafts which wait for a lost rack take little of the thread from all others.
+constexpr Duration interval_per_draft = 20us;
+constexpr Duration longest_round_interval = 250ms;
 /// To compare more holds up the leader, so such a record is fetched again only as a last resort.
 constexpr size_t most_compared_gaps = 4096;
 constexpr size_t most_remembered_sets = 256;
@@ -302,14 +305,16 @@ Instant RecordStage::end_step() {
   if (!mends_uncommitted_ && waiting_.empty() && context_.blobs.last_doubt() < round_began_) {
     return has_more_gaps ? now : never;
   }
-  if (left_in_round_ == 0 && now >= round_began_ + round_interval) {
+  const Instant next_round = round_began_ + std::clamp(interval_per_draft * std::ssize(waiting_),
+                                                       round_interval, longest_round_interval);
+  if (left_in_round_ == 0 && now >= next_round) {
     round_began_ = now;
     left_in_round_ = waiting_.size();
     next_uncommitted_ = 0;
     mends_uncommitted_ = false;
     return now;
   }
-  return has_more_gaps ? now : round_began_ + round_interval;
+  return has_more_gaps ? now : next_round;
 }
 
 RangeSet<PageNumber> RecordStage::ungated_pages() const {

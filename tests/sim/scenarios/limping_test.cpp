@@ -1,5 +1,6 @@
 // Hosts that answer, but are slow or cannot work.
 #include "format/builder_messages.h"
+#include "sim/salvage_command.h"
 #include "sim/scenarios/scenario.h"
 
 namespace pluck::sim {
@@ -119,6 +120,35 @@ TEST_P(Limping, AcceptedWaitsOnlyForTheTriggersOwnNodes) {
   trial.run_for(400ms);
   EXPECT_TRUE(on_neighbours.trigger.has_value());
   EXPECT_FALSE(on_all.trigger.has_value());
+}
+
+TEST_P(Limping, TheStatusFollowsManyTriggersThatWaitForOneNode) {
+  Config config = small_config({.readouts = 4});
+  config.buffer = 10s;
+  Trial& trial = begin(config);
+  std::vector<ModuleStatus> modules;
+  const auto tap = trial.cluster.network.tap;
+  trial.cluster.network.tap = [&](NodeId from, NodeId to, std::vector<Message>& messages) {
+    dispatch<TriggerStatus>(messages.front(), [&](const TriggerStatus& status) {
+      modules = status.leading ? status.modules : modules;
+    });
+    tap(from, to, messages);
+  };
+  const SalvageCommand asker(trial.cluster.network, trial.config);
+  for (const uint32_t number : {0, 1}) {
+    trial.faults.pause(trial.node(Role::readout, number).id, 3s + 5s * number);
+  }
+  for (uint32_t number = 0; number < 4200; ++number) {
+    trial.submit(decision(module(number % 2), 0s, 1ms));
+  }
+  const auto age_on = [&](uint32_t number) { return seconds(config.buffer - modules.at(number).margin); };
+  trial.run_for(2s);
+  EXPECT_NEAR(age_on(0), 2, 0.5);
+  EXPECT_EQ(age_on(2), 0);
+  trial.run_for(4s);
+  EXPECT_EQ(age_on(0), 0);
+  EXPECT_NEAR(age_on(1), 6, 0.5);
+  trial.cluster.network.tap = tap;
 }
 
 TEST_P(Limping, FailuresBesideASlowHostLoseNothingAndCostTheOthersNoMore) {
