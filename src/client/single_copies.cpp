@@ -59,6 +59,16 @@ std::optional<uint64_t> count_single_copies(const Config& config, const ClusterS
   return sum != 0 || (is_sure && all_have_heard) ? sum : std::nullopt;
 }
 
+uint64_t count_unplanned_single_copies(const Config& config, const ClusterStatus& status) {
+  uint64_t count = status.single_copy_blobs.value_or(0);
+  for (const Node& node : config.nodes_of(Role::storage)) {
+    if (const std::optional<Report>& report = status.reports[node.id.value]) {
+      count -= std::min(count, static_cast<uint64_t>(find_metric(*report, "draining_blobs").value_or(0)));
+    }
+  }
+  return count;
+}
+
 std::optional<uint64_t> count_single_rack_blobs(const Config& config, const ClusterStatus& status) {
   std::optional<uint64_t> sum;
   bool is_complete = true;

@@ -8,6 +8,9 @@ namespace pluck {
 /// Nothing if it cannot be known. It needs only the status's `reports` and `retired`.
 std::optional<uint64_t> count_single_copies(const Config& config, const ClusterStatus& status);
 
+/// ClusterStatus::single_copy_blobs without those of open dumps, which are no sign of a fault.
+uint64_t count_unplanned_single_copies(const Config& config, const ClusterStatus& status);
+
 /// How many copies are of blobs that lie in one rack, as far as the nodes that answer know. Nothing if one of
 /// them cannot tell yet.
 std::optional<uint64_t> count_single_rack_blobs(const Config& config, const ClusterStatus& status);

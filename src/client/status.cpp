@@ -160,9 +160,10 @@ ClusterStatus StatusPoll::result() const {
     }
   }
   status.single_copy_blobs = count_single_copies(config_, status);
-  // An operator may take a retired node's disk away as soon as this is zero.
+  // An operator may take a disk away as soon as this is zero, and an open dump makes new single copies.
   if (const LogState* state = log_state(status);
-      state != nullptr && status.single_copy_blobs == 0 && is_any_draining(config_, status, *state)) {
+      state != nullptr && status.single_copy_blobs == 0 &&
+      (is_any_draining(config_, status, *state) || !state->dumps.open.empty())) {
     status.single_copy_blobs.reset();
   }
   return status;

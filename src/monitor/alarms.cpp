@@ -429,10 +429,10 @@ class AlarmFinder {
     // After a start the storage nodes need a moment to find each other's copies.
     const bool is_settling = was_just_started(status_, config_) && status_.not_answering.empty() &&
                              (!status_.leader || status_.trigger->led_for < longest_settling);
-    if (status_.single_copy_blobs.value_or(0) > 0 && !is_settling && !is_starting(status_, config_)) {
+    if (const uint64_t count = count_unplanned_single_copies(config_, status_);
+        count > 0 && !is_settling && !is_starting(status_, config_)) {
       raise("single_copies",
-            fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)",
-                        *status_.single_copy_blobs))
+            fmt::format("some saved data lacks a copy, and may be on one disk only ({} blobs)", count))
           .is({lacking_copies});
     }
     if (const std::optional<uint64_t> count = count_single_rack_blobs(config_, status_); count > 0) {

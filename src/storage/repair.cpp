@@ -218,8 +218,7 @@ bool Repair::is_welcome(const BlobId& id, StorageId node) const {
 
 std::optional<uint64_t> Repair::single_copy_blobs() {
   review_domains();
-  const bool is_retired = orders_.current().is_retired(inventory_.self());
-  const uint64_t count = copies_to_make() + (is_retired ? draining_blobs() : 0);
+  const uint64_t count = copies_to_make() + draining_blobs();
   const bool complete = std::ranges::all_of(
       partners_, [this](const auto& entry) { return is_out(entry.first) || entry.second.is_verified(); });
   return count > 0 || (complete && !has_unjudged_blobs()) ? std::optional(count) : std::nullopt;

@@ -58,7 +58,7 @@ class Repair {
   void discount(const std::vector<StorageId>& nodes) { discounted_ = nodes; }
 
   DumpDrain& drain() { return drain_; }
-  /// How many blobs of open dumps await their second copy. No other count has them.
+  /// How many blobs of open dumps await their second copy. They are among the single copies.
   uint64_t draining_blobs();
 
   /// Call it whenever a leader is heard.

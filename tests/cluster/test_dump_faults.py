@@ -22,6 +22,8 @@ def test_a_dump_outlasts_a_takeover_a_restart_and_a_stall_of_all_trigger_nodes(r
     cluster = running(detector=SMALL_DETECTOR)
     line = dump("supernova", 8)
     client = accepted(cluster, line)
+    status = cluster.status()
+    assert status["dumps"] and status["single_copy_blobs"] != 0
     cluster.kill(cluster.leader())()
     cluster.wait_until_healthy()
     assert cluster.results(decision("beside it")) == ["saved"]

@@ -243,7 +243,7 @@ TEST(Dump, StoresAgainWhatALostDiskHadWhileTheRingsHaveIt) {
   }
 }
 
-TEST(Dump, HasNoContentsAndRaisesNoAlarmWhileItHasOneCopy) {
+TEST(Dump, HasNoContentsAndCountsAsDrainingWhileItHasOneCopy) {
   DumpRig rig;
   set_others_read_only(rig, true);
   rig.order(0s, 5s);
@@ -251,7 +251,7 @@ TEST(Dump, HasNoContentsAndRaisesNoAlarmWhileItHasOneCopy) {
   EXPECT_FALSE(rig.gets_two_copies(15s));
   EXPECT_EQ(rig.share->copied_bytes, 0);
   EXPECT_THAT(rig.share->trouble, testing::HasSubstr("second copy"));
-  EXPECT_EQ(rig.metric(0, "single_copy_blobs"), 0);
+  EXPECT_EQ(rig.metric(0, "single_copy_blobs"), rig.metric(0, "stored_blobs"));
   EXPECT_EQ(rig.metric(0, "draining_blobs"), rig.metric(0, "stored_blobs"));
 
   rig.cut_power();
@@ -272,6 +272,7 @@ TEST(Dump, ACopyThatIsLostOnceItIsSavedIsASingleCopyLikeAnyOther) {
     disk.conditions.capacity = 0;
   });
   rig.loop.run_for(5s);
+  EXPECT_EQ(rig.metric(0, "draining_blobs"), 0);
   EXPECT_EQ(rig.metric(0, "single_copy_blobs"), rig.metric(0, "stored_blobs"));
 }
 

@@ -217,6 +217,14 @@ TEST_F(Alarms, CriticalOnesComeFirst) {
                                     alarm("node_silent", "builder-1"), alarm("single_copies", "7")));
 }
 
+TEST_F(Alarms, ADumpsSingleCopiesAreLeftOut) {
+  report_of("storage-1")->metrics.push_back({"draining_blobs", 500});
+  status.single_copy_blobs = 500;
+  EXPECT_THAT(alarms(), ElementsAre());
+  status.single_copy_blobs = 507;
+  EXPECT_THAT(alarms(), ElementsAre(alarm("single_copies", "(7 blobs")));
+}
+
 TEST_F(Alarms, AHostThatStaysSlowIsNamed) {
   leader().slowest = {12ms, {{"daq017", 200ms, 10s}, {"daq003", 150ms, 8s}, {"daq090", 20ms, 0s}}};
   EXPECT_THAT(alarms(), ElementsAre(alarm("slow_host", "daq017")));
