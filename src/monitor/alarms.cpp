@@ -158,17 +158,7 @@ class AlarmFinder {
                       status_.trigger->unknown_end->cause))
           .explains({unformed, waiting});
     } else if (!status_.leader && !is_leader_unheard(status_, config_)) {
-      Alarm& alarm =
-          raise("no_leader", fmt::format("no trigger node leads, so no trigger is accepted ({})",
-                                         status_.trigger ? status_.trigger->activity : "none answers"));
-      SilentNodes::Nodes missed = silent_.of({Role::trigger, Role::etcd, Role::storage});
-      for (const Node& node : config_.nodes_of(Role::etcd)) {
-        if (has_silent_member(node)) {
-          missed.push_back(&node);
-        }
-      }
-      advise_return_of(missed, alarm);
-      alarm.is({unformed}).explains({leaders_absent, unformed, waiting, takeover, delay, overload, refusals});
+      raise_no_leader();
     }
     if (const double outage = trend(outage_metric).value_or(0);
         outage > most_dead_ratio * seconds(recent_span)) {
@@ -177,6 +167,29 @@ class AlarmFinder {
           .is({takeover})
           .explains({delay, overload, refusals, lull});
     }
+  }
+
+  /// From inside a rack that is cut off, a working cluster looks just like a dead one.
+  void raise_no_leader() {
+    const bool may_be_cut_off = is_lead_unknown(status_, config_) && silent_.has_host_of({Role::trigger});
+    const std::string_view finding =
+        may_be_cut_off ? "no leader answers: either the asking host is cut off, or no trigger is accepted"
+                       : "no trigger node leads, so no trigger is accepted";
+    Alarm& alarm =
+        raise("no_leader",
+              fmt::format("{} ({})", finding, status_.trigger ? status_.trigger->activity : "none answers"));
+    SilentNodes::Nodes missed = silent_.of({Role::trigger, Role::etcd, Role::storage});
+    for (const Node& node : config_.nodes_of(Role::etcd)) {
+      if (has_silent_member(node)) {
+        missed.push_back(&node);
+      }
+    }
+    advise_return_of(missed, alarm);
+    if (may_be_cut_off) {
+      alarm.advises("First ask `pluck status` in another rack or on another host. If it agrees: " +
+                    alarm.advice);
+    }
+    alarm.is({unformed}).explains({leaders_absent, unformed, waiting, takeover, delay, overload, refusals});
   }
 
   void check_intake() {

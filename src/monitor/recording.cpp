@@ -119,7 +119,7 @@ Recording find_recording(const ClusterStatus& status, const Config& config) {
                         status.not_answering.size() + status.not_ready.size())};
   }
   const LogState* const state = log_state(status);
-  if (!status.trigger || is_leader_unheard(status, config)) {
+  if (is_lead_unknown(status, config) || is_leader_unheard(status, config)) {
     return {unknown, "Whether anything is recorded is not known: no leader answers"};
   }
   if (!status.leader || state == nullptr) {

@@ -57,6 +57,10 @@ bool SilentNodes::is_any_other(Roles roles) const {
   return std::ranges::any_of(others_, [&](const Node* node) { return is_among(node, roles); });
 }
 
+bool SilentNodes::has_host_of(Roles roles) const {
+  return std::ranges::any_of(of(roles), [this](const Node* node) { return hosts_.contains(node->host); });
+}
+
 bool SilentNodes::would_all_return_with(Roles roles) const {
   std::set<std::string_view> their_hosts;
   for (const Node* node : of(roles)) {

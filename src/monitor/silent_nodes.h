@@ -22,6 +22,8 @@ class SilentNodes {
   const Nodes& readouts() const { return readouts_; }
   const Nodes& others() const { return others_; }
   bool is_any_other(Roles roles) const;
+  /// Whether a node of these roles is on a host where none answers.
+  bool has_host_of(Roles roles) const;
   /// Whether bringing back the silent nodes of these roles, and their hosts, brings back all the others.
   bool would_all_return_with(Roles roles) const;
 

@@ -49,13 +49,6 @@ void add_tallies(Activity& step, TriggerStatus before, const TriggerStatus& afte
   step.counts.incomplete = std::max(step.counts.incomplete, rise(before.incomplete, after.incomplete));
 }
 
-/// Whether too few trigger nodes have answered to tell if one leads. One alone may share this node's host.
-bool is_silent(const ClusterStatus& status, const Config& config) {
-  const auto has_answered = [&](const Node& node) { return status.reports.at(node.id.value).has_value(); };
-  return !status.trigger || (!status.leader && !is_leader_unheard(status, config) &&
-                             std::ranges::count_if(config.nodes_of(Role::trigger), has_answered) < 2);
-}
-
 }  // namespace
 
 std::string refused_metric_for(RefusalReason reason) {
@@ -81,6 +74,12 @@ bool is_leader_unheard(const ClusterStatus& status, const Config& config) {
   return !status.leader &&
          !std::ranges::all_of(nodes, [&](const Node& node) { return report(node).has_value(); }) &&
          std::ranges::any_of(nodes, [&](const Node& node) { return report(node) && report(node)->ready; });
+}
+
+bool is_lead_unknown(const ClusterStatus& status, const Config& config) {
+  const auto has_answered = [&](const Node& node) { return status.reports.at(node.id.value).has_value(); };
+  return !status.trigger || (!status.leader && !is_leader_unheard(status, config) &&
+                             std::ranges::count_if(config.nodes_of(Role::trigger), has_answered) < 2);
 }
 
 void Activity::add(const Activity& later) {
@@ -122,13 +121,13 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   read_disks(now, status);
   read_inflow(now, status);
   const std::optional<Instant> before = std::exchange(last_at_, now);
-  if (!is_silent(status, config_)) {
+  if (!is_lead_unknown(status, config_)) {
     judge_silent_polls(status);
   }
   const bool is_new_leader = status.leader && last_leader_ && last_leader_->epoch != status.trigger->epoch;
   const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
   Activity step = take_step(now - before.value_or(now), status);
-  silent_polls_ = is_silent(status, config_) ? silent_polls_ + 1 : 0;
+  silent_polls_ = is_lead_unknown(status, config_) ? silent_polls_ + 1 : 0;
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
   nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
   nothing_saved_for_ = is_running && step.counts.saved == 0 ? nothing_saved_for_ + step.length : 0ns;
@@ -190,7 +189,7 @@ Activity Trends::take_step(Duration length, const ClusterStatus& status) {
   Activity step{.length = length};
   const LogState* const state = log_state(status);
   const LogState* const known = last_state_ ? &*last_state_ : state;
-  if (is_silent(status, config_) || known == nullptr) {
+  if (is_lead_unknown(status, config_) || known == nullptr) {
     step.unheard = length;
     return step;
   }

@@ -45,6 +45,8 @@ double wait_limit_seconds(size_t bucket);
 
 /// Whether no leader has answered, though a standby says that there is one.
 bool is_leader_unheard(const ClusterStatus& status, const Config& config);
+/// Whether too few trigger nodes have answered to tell if one leads. One alone may be cut off with the asker.
+bool is_lead_unknown(const ClusterStatus& status, const Config& config);
 
 /// What happened in a stretch of time.
 struct Activity {

@@ -76,6 +76,23 @@ TEST_F(Alarms, ASilentRackHasOneInPlaceOfItsNodes) {
               ElementsAre(alarm("rack_silent", "rack r3,"), alarm("node_silent", "from builder-0:")));
 }
 
+TEST_F(Alarms, AHostThatMayBeCutOffDoesNotSayThatNothingIsRecorded) {
+  status.leader.reset();
+  report_of("trigger-0")->ready = false;
+  const auto cut_off = [this](const std::string& name) {
+    config.nodes[config.find_node(name).value().value].host = "beyond";
+    report_of(name).reset();
+  };
+  report_of("trigger-1")->ready = false;
+  cut_off("trigger-2");
+  EXPECT_THAT(alarms(), ElementsAre(alarm("no_leader", "no trigger node leads, so no trigger is accepted")));
+  EXPECT_EQ(recording(), "nothing");
+  cut_off("trigger-1");
+  EXPECT_THAT(alarms(), ElementsAre(alarm("no_leader", "either the asking host is cut off")));
+  EXPECT_THAT(advice(), AllOf(StartsWith("First ask `pluck status`"), HasSubstr("host beyond")));
+  EXPECT_EQ(recording(), "unknown");
+}
+
 TEST_F(Alarms, DisksFillOnlyOnceTheArchiveFallsBehind) {
   add_archiver();
   set_trend(until_full_metric, 30);
