@@ -174,6 +174,7 @@ TEST_P(Dumps, ThatJoinAsTheLastReportTravelsAreWrittenToo) {
   };
   trial.await("the last report", [&] { return is_reported; });
   trial.cluster.network.tap = tap;
+  trial.run_for(60ms);  // So the leader has time to act on it before the next one comes.
   Decision second = dump(1s);
   second.before = second.t - first.decision.t;
   EXPECT_THAT(gaps_of(answered(trial.submit(second), 60s)), IsEmpty());
