@@ -125,13 +125,13 @@ def test_a_host_that_drops_large_packets_is_named_and_given_up_until_it_is_mende
 
     striped.network.split(["data1"], striped.network.others("data1"), over_bytes=1200)
     with ThreadPoolExecutor() as pool:
-        stuck = pool.submit(trigger_on, 0)
+        promised = pool.submit(trigger_on, 0)
         eventually(is_named, "the alarm")
         assert trigger_on(1)["complete"]
-        assert not stuck.result()["complete"]
-    (finding,) = [line for line in striped.objects("check", expect=1) if "MTU that differs" in line["text"]]
-    assert "on host data1" in finding["text"]
-
-    striped.network.heal()
+        assert not trigger_on(0)["complete"]
+        (text,) = [line["text"] for line in striped.objects("check", expect=1) if "MTU that" in line["text"]]
+        assert "on host data1" in text
+        striped.network.heal()
+        assert promised.result()["complete"]
     eventually(lambda: trigger_on(0)["complete"] and not is_named(), "the host to be taken back")
     striped.check(may_miss=lambda _, gap: gap.link % DATA_HOSTS == 1 and gap.reason == "readout_unreachable")

@@ -58,7 +58,12 @@ void DeliveryWatch::on_report(const Order& order, std::span<const Part> parts, I
     if (unanswered.overlaps(trouble.links)) {
       note_failure(trouble, order, now);
     } else if (delivered.overlaps(trouble.links)) {
-      note_delivery(trouble, bytes_on(delivered & trouble.links, order.job, config_.detector), now);
+      const uint64_t bytes = bytes_on(delivered & trouble.links, order.job, config_.detector);
+      const bool proves_path =
+          bytes > largest_packet && std::ranges::any_of(parts, [&links = trouble.links](const Part& part) {
+            return part.links.overlaps(links) && part.pack.blob.size > largest_packet;
+          });
+      note_delivery(trouble, proves_path ? UINT64_MAX : bytes, now);
     }
     if (!order.missing.overlaps(trouble.links)) {
       trouble.debts.erase(order.task);
@@ -74,15 +79,15 @@ void DeliveryWatch::note_failure(Trouble& trouble, const Order& order, Instant n
   trouble.is_out = order.job.unreachable.overlaps(trouble.links);
   Debt& debt = trouble.debts.try_emplace(order.task, Debt{now, trouble.failing_for}).first->second;
   const bool is_own_fault = others_delivered_at_ >= debt.since || troubles_.size() == 1;
-  debt.failing_before = is_own_fault ? debt.failing_before : trouble.failing_for;
+  debt.failing_before = is_own_fault && is_beyond(trouble, order) ? debt.failing_before : trouble.failing_for;
   if (++debt.tries < least_tries) {
     return;
   }
-  debt.tried_for = trouble.failing_for - debt.failing_before;
-  if (debt.tried_for >= patience) {
+  const Duration tried_for = trouble.failing_for - debt.failing_before;
+  if (tried_for >= patience) {
     trouble.verdict.failing_since = trouble.verdict.failing_since.value_or(debt.since);
   }
-  trouble.verdict.is_given_up = trouble.verdict.is_given_up || debt.tried_for >= longest_wait_;
+  trouble.verdict.is_given_up = trouble.verdict.is_given_up || tried_for >= longest_wait_;
 }
 
 void DeliveryWatch::note_delivery(Trouble& trouble, uint64_t bytes, Instant now) {
@@ -94,13 +99,12 @@ void DeliveryWatch::note_delivery(Trouble& trouble, uint64_t bytes, Instant now)
 }
 
 bool DeliveryWatch::is_given_up(const Trouble& trouble, const Order& order) const {
-  if (!trouble.is_hopeless()) {
-    return false;
-  }
-  const auto debt = trouble.debts.find(order.task);
-  const uint64_t largest = trouble.delivered.empty() || trouble.is_out ? 0 : trouble.delivered.front().bytes;
-  return (debt != trouble.debts.end() && debt->second.tried_for >= longest_wait_) ||
-         (!trouble.has_outdone_itself && bytes_on(trouble.links, order.job, config_.detector) > largest);
+  return trouble.is_hopeless() && !trouble.has_outdone_itself && is_beyond(trouble, order);
+}
+
+bool DeliveryWatch::is_beyond(const Trouble& trouble, const Order& order) const {
+  const uint64_t largest = trouble.delivered.empty() ? 0 : trouble.delivered.front().bytes;
+  return bytes_on(trouble.links, order.job, config_.detector) > largest;
 }
 
 RangeSet<LinkId> DeliveryWatch::given_up_in(const Order& order) const {

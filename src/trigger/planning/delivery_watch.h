@@ -13,9 +13,10 @@ namespace pluck {
 /// a builder, as when its port drops large packets. Its triggers would then wait for ever.
 ///
 /// A task that the node has left unanswered is a *debt*. Once a debt has been tried in vain for the length of
-/// the buffer, its samples are given up (R4). For as long as tries go on failing, so are those of all tasks
-/// that are larger than any which the node has lately delivered, and only a few of them are tried. Smaller
-/// ones are still tried in full, so a node that is only slow keeps what it can deliver.
+/// the buffer, and the node has delivered nothing as large meanwhile, its samples are given up (R4). For as
+/// long as tries go on failing, so are those of all such tasks, and only a few of them are tried. A pack that
+/// is larger than any packet counts as of any size, since it shows that the node is merely slow. The
+/// RecordStage lists no such gap for a trigger that was called `accepted`.
 ///
 /// Only time in which the node is asked over open connections counts, and only if the fault is not the
 /// builders'. So no stall of builders, storage or the network uses up the wait.
@@ -54,7 +55,6 @@ class DeliveryWatch {
     Instant since;
     Duration failing_before{};  ///< Trouble::failing_for at that time.
     uint32_t tries = 0;
-    Duration tried_for{};  ///< Zero until it has had a few tries.
   };
   struct Delivered {
     Instant at;
@@ -78,6 +78,8 @@ class DeliveryWatch {
 
   Trouble& trouble_of(uint32_t readout, Instant now);
   bool is_given_up(const Trouble& trouble, const Order& order) const;
+  /// Whether the task is larger than all that the node has lately delivered.
+  bool is_beyond(const Trouble& trouble, const Order& order) const;
   void note_failure(Trouble& trouble, const Order& order, Instant now);
   static void note_delivery(Trouble& trouble, uint64_t bytes, Instant now);
 

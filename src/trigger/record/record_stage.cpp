@@ -68,7 +68,7 @@ void RecordStage::on_piece(Trigger& trigger, RecordPiece&& piece) {
   if (awaited != nullptr) {
     // An interim record ends claims. They must last if anything may yet be fetched again, or if the record
     // would have gaps that an earlier fetch lacks.
-    if (earlier == fetching_.end() && nodes_back(missing).empty() &&
+    if (earlier == fetching_.end() && nodes_back(missing).empty() && !breaks_promise(trigger, missing) &&
         !mender_.is_in_doubt(packs, trigger.packs_since)) {
       log_.append_interim(id, packs, std::move(missing), awaited);
     }
@@ -109,6 +109,9 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
   budget_.spend(was_mending ? draft.missing.size() : 0);
   if (!draft.missing.empty() && !nodes_back(draft.missing).empty()) {
     return Awaits::returned_links;
+  }
+  if (!draft.missing.empty() && breaks_promise(*unsaved_.find(draft.id), draft.missing)) {
+    return Awaits::nodes_word;
   }
   if (draft.first != nullptr) {
     draft.end_second_fetch();
@@ -179,6 +182,15 @@ std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) cons
     }
   }
   return nodes;
+}
+
+/// A node that delivers nothing, but answers, still has the samples of the triggers that were called
+/// `accepted`.
+bool RecordStage::breaks_promise(const Trigger& trigger, const std::vector<Gap>& missing) const {
+  return trigger.is_announced && std::ranges::any_of(missing, [this](const Gap& gap) {
+           return gap.reason == GapReason::readout_unreachable && !gap.range.empty() &&
+                  !sources_.readouts.is_given_up(context_.config.readout_of(gap.link));
+         });
 }
 
 SharedLinks RecordStage::links_of(const std::set<uint32_t>& nodes) {

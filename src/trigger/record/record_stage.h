@@ -79,6 +79,7 @@ class RecordStage {
   std::optional<Passed> advance(Draft& draft);
   PackMender::Verdict judge(const Draft& draft);
   std::set<uint32_t> nodes_back(const std::vector<Gap>& missing) const;
+  bool breaks_promise(const Trigger& trigger, const std::vector<Gap>& missing) const;
   SharedLinks links_of(const std::set<uint32_t>& nodes);
   void fetch(Draft&& draft);
   void log(Draft&& draft);

@@ -45,6 +45,10 @@ class Limping : public Scenario {
 
 void Limping::lose_and_mend_first_host(Trial& trial) {
   trial.faults.drop_large_packets(trial.node(Role::readout, 0).host, small_message, 1h);
+  const Attempt& promised = accepted(trial.submit(decision(module(0), 0s, window)));
+  for (int left = 10; left > 0; --left, trial.run_for(500ms)) {
+    trial.submit(decision(module(1), 0s, window));
+  }
   const auto [own, other] = play(trial, 12s);
   EXPECT_EQ(own.incomplete, 24);
   EXPECT_LT(seconds(own.longest_wait), 8);
@@ -56,8 +60,10 @@ void Limping::lose_and_mend_first_host(Trial& trial) {
   trial.run_for(900ms);
   EXPECT_FALSE(early.trigger.has_value()) << "its samples were promised";
 
+  EXPECT_TRUE(promised.is_open());
   trial.faults.heal();
   play(trial, 3s);
+  EXPECT_EQ(answered(promised).complete, true);
   EXPECT_EQ(play(trial, 2s)[0].incomplete, 0);
   EXPECT_TRUE(accepted(trial.submit(decision(module(0), 1s, window))).is_open());
 }

@@ -59,6 +59,20 @@ TEST_F(DeliveryWatchTest, ANodeThatDeliversEachTaskInTheEndIsNeverGivenUp) {
   }
 }
 
+TEST_F(DeliveryWatchTest, ANodeThatDeliversAsMuchOrAPackOfManyPacketsIsOnlySlow) {
+  for (const auto& [owed_samples, samples] : {std::pair{100, 100}, {1'000'000, 10'000}}) {
+    const Order owed = order(0, owed_samples);
+    Part part{.links = {{{LinkId{0}, LinkId{1}}}}};
+    part.pack.blob.size = samples;
+    for (int tries = 0; tries < 100; ++tries) {
+      fail(owed);
+      watch_.on_report(order(0, samples), {&part, 1}, now_);
+    }
+    EXPECT_FALSE(watch_.judge(0, now_).failing_since);
+    EXPECT_FALSE(gives_up(owed));
+  }
+}
+
 TEST_F(DeliveryWatchTest, StallsDoNotUseUpTheWait) {
   const Order owed = order(0, 1000);
   for (int stall = 0; stall < 5; ++stall) {
