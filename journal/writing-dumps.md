@@ -56,6 +56,9 @@ At a load of 130 to 170, with builds on the same disk, three runs of each of the
 the cost of lending. The first manifest came 0.5 to 0.7 s late instead of 0.02 to 0.2 s, probably because the shared memory is allocated then. That is just when a dump has least time,
 so lending was left out. Those runs gave the dump three appends at a time, to leave one to other packs. It now has four of five.
 
+The final writer, with `--buffer 2 --hold 1` at a load of about 120, was complete and verified in both runs that had time to finish. Its p99 was 35, 92 and 52 ms before, while writing and while
+draining, and then 26, 55 and 61 ms. **So the aim of 1.5 times is missed here,** by 2.1 to 2.6 times while it writes. How much of that is the one shared disk and the other work needs a quiet machine.
+
 `array --hosts 40 --slower 256 --rate 2000`, at a load of 90 to 180: 100 s of 600 modules in ten racks, at 1/65,536 of the bytes. It was accepted in 0.23 s, saved 0.6 s after its end, complete,
 and verified. The p99 was 112 ms before, 148 ms during and 205 ms after it, as the machine's load rose.
 
