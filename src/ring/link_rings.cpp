@@ -33,11 +33,7 @@ Result<std::unique_ptr<SharedFile>> open_for_writing(const Config& config, uint3
   PLUCK_TRY(opened);
   SharedFile& file = **opened;
   PLUCK_TRY(file.become_writer());
-  // Making huge pages takes time, in which a writer that is being restarted would lose samples.
-  const bool is_first_writer = layout.pace.in(file.memory()).front() == 0;
-  PLUCK_TRY(file.fault_in(options.fault_in_threads, is_first_writer && outruns_cold_memory(layout)
-                                                        ? SharedFile::Pages::huge
-                                                        : SharedFile::Pages::as_they_are));
+  PLUCK_TRY(file.fault_in(options.fault_in_threads));
   PLUCK_TRY(attach_block(file.memory(), layout.size, layout.identity));
   layout.pace.in(file.memory()).front() = options.pace.count();
   return opened;

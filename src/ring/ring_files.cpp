@@ -11,7 +11,6 @@
 #include <thread>
 #include <utility>
 
-#include "core/huge_pages.h"
 #include "core/private_folder.h"
 #include "ring/stored_keep.h"
 
@@ -246,10 +245,11 @@ std::unique_ptr<SharedFile> SharedFile::find(const Config& config, uint32_t read
 }
 
 Result<> SharedFile::map(uint64_t size) {
-  memory_ = map_for_huge_pages(descriptor_, size, PROT_READ | PROT_WRITE);
-  if (memory_.empty()) {
+  void* const address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+  if (address == MAP_FAILED) {
     return system_failure("map", path_);
   }
+  memory_ = {static_cast<std::byte*>(address), size};
   return {};
 }
 
@@ -436,7 +436,7 @@ bool SharedFile::populate(size_t at) const {
          errno == EINVAL;
 }
 
-Result<> SharedFile::fault_in(unsigned threads, Pages pages) const {
+Result<> SharedFile::fault_in(unsigned threads) const {
   std::atomic<size_t> next = 0;
   std::atomic<bool> no_room = false;
   const auto work = [&] {
@@ -444,9 +444,6 @@ Result<> SharedFile::fault_in(unsigned threads, Pages pages) const {
       if (!populate(at)) {
         no_room = true;
         return;
-      }
-      if (pages == Pages::huge) {
-        gather_into_huge_pages(memory_.subspan(at, std::min(chunk_bytes, memory_.size() - at)));
       }
     }
   };

@@ -44,8 +44,6 @@ Result<> check_no_other_claims(const Config& config, uint32_t readout, std::stri
 /// reserves its memory, since touching a hole of a full filesystem would end the process with SIGBUS.
 class SharedFile {
  public:
-  enum class Pages : uint8_t { as_they_are, huge };
-
   static Result<std::unique_ptr<SharedFile>> open(const Config& config, uint32_t readout,
                                                   const RingLayout& layout);
   /// The samples of the hold areas are left to reserve_all(), which takes seconds for tens of gigabytes.
@@ -85,7 +83,7 @@ class SharedFile {
   Result<> announce_writing();
   Result<> reserve_all() const { return reserve_first(memory_.size()); }
   /// Has the kernel provide and map every page now, which is far too slow to do while data flows.
-  Result<> fault_in(unsigned threads, Pages pages = Pages::as_they_are) const;
+  Result<> fault_in(unsigned threads) const;
 
  private:
   explicit SharedFile(std::filesystem::path path) : path_(std::move(path)) {}
