@@ -30,6 +30,11 @@ size_t jobs_at_any_builder(size_t shards) {
   return 2 * jobs_per_builder / std::max<size_t>(2, shards - 1);
 }
 
+/// Several cores need more jobs in hand. Those of all classes must still fit a builder's room for parts.
+size_t jobs_at_own_builder(const Geometry& detector, const ReadoutGroup& group) {
+  return cores_per_builder(detector, group) > 1 ? jobs_per_builder * 3 / 2 : jobs_per_builder;
+}
+
 /// In the units of a Budget. Striped, a set of links may have a range for each.
 uint64_t work_on_links(const Order& order) {
   const Job& job = order.job;
@@ -78,14 +83,14 @@ Dispatcher::Dispatcher(World& world, const Config& config, BuilderWatch& watch, 
   }
   const std::vector<uint64_t> gathered_bytes = most_gathered_bytes(config, groups_);
   for (const ReadoutGroup& group : groups_) {
-    rooms_.push_back({jobs_per_builder * most_job_bytes(config.detector, group),
+    rooms_.push_back({jobs_at_own_builder(config.detector, group) * most_job_bytes(config.detector, group),
                       full_bulk_jobs_per_builder * cores_per_builder(config.detector, group) *
                           gathered_bytes[rooms_.size()]});
     std::ranges::merge(group.builders, spare, std::back_inserter(own_builders_.emplace_back()));
   }
   for (const uint32_t group : block.groups) {
     for (const uint32_t builder : groups_[group].builders) {
-      builders_[builder].most_jobs = jobs_per_builder;
+      builders_[builder].most_jobs = jobs_at_own_builder(config.detector, groups_[group]);
     }
   }
 }
