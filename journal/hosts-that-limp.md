@@ -49,7 +49,7 @@ The other modules' p99 was 47 to 55 ms in all of these.
 Two builders that failed at one node were first taken as proof against the node. The simulator then lost samples when all builders had the wrong MTU. Now a retry carries a jumbo frame of padding, so a builder that reports on it has shown its own port sound.
 
 The first rule lost data, as a model that wrote none of the code found. With all ports throttled to 5 Mbit/s, single tasks failed for a whole buffer while others arrived, and accepted triggers lost samples.
-So a task's age alone no longer counts, and a pack larger than any packet clears its node. A port that is so congested that nothing arrives still looks like a wrong MTU, so triggers that were called `accepted` are never given up
+So a task's age alone no longer counts, and a pack larger than any packet clears its node. A port that is so congested that nothing arrives would still look like a wrong MTU, so an echo of 9 kB must be missing too. And triggers that were called `accepted` are never given up
 while their node answers. The table above is from before that.
 
 A node to which no builder can connect at all is still waited for without end, as was promised.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "dump/dump_host.h"
+#include "format/echo_message.h"
 #include "readout/fetch_server.h"
 #include "readout/hold_check.h"
 #include "readout/keep_assembler.h"
@@ -53,7 +54,7 @@ class ReadoutNode final : public Machine {
     if (dumps_.owns(peer)) {
       return dumps_.on_message(peer, message);
     }
-    bool valid = false;
+    bool valid = dispatch<Echo>(message, [&](Echo echo) { world_.send(peer, echo, {&message.payload, 1}); });
     dispatch<Fetch, Keep, DumpOrders, AskLinkTroubles, TrustLink, AskReport, AskLinks>(
         message, [&](auto body) { valid = handle(peer, std::move(body)); });
     return valid;

@@ -13,6 +13,7 @@
 #include "format/builder_messages.h"
 #include "format/configuration.h"
 #include "format/dump_relay.h"
+#include "format/echo_message.h"
 #include "format/etcd_messages.h"
 #include "format/handover_messages.h"
 #include "format/link_report.h"
@@ -120,7 +121,7 @@ std::set<std::string> schemas(FormatVersion version) {
       PageHeader, PageBody, FolderStamp, ArchiveOrders, ArchiverState, AskTask, TaskAnswer, Job, JobDone,
       AskBuilder, BuilderState, KeepVia, KeptVia, AskStoredParts, StoredPartList, MakePart, PartDone,
       AskConfiguration, KnownConfiguration, AskEtcdState, EtcdState, RetireEtcd, Probe, Fitness, AskHandover,
-      HandoverState, AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report,
+      HandoverState, Echo, AskLinks, LinkReports, AskLinkTroubles, TrustLink, LinkTroubles, AskReport, Report,
       Fetch, Fetched, Keep, Kept, AskStorage, StorageState, PutBlob, PutDone, GetBlob, CheckBlob, BlobFound,
       AskSurvey, Surveyed, FindPage, PageFound, AskShare, ShareHeld, GetWholeBlob, AskDiskSpeed, DiskSpeed,
       Compare, Compared, Hello, Welcome, NotLeader, Submit, Credit, Excess, Resubmit, Answers, Command,

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "format/echo_message.h"
+
 namespace pluck {
 namespace {
 
@@ -79,6 +81,16 @@ bool ReadoutRoutes::send_keep(uint32_t readout) {
          send_via_builder(readout);
 }
 
+bool ReadoutRoutes::send_echo(uint32_t readout, const Bytes& payload) {
+  const Peer peer = peer_of(nodes_[readout]);
+  if (!world_.is_open(peer) || world_.version_of(peer) < echo_version ||
+      std::exchange(routes_[readout].awaits_echo, true)) {
+    return false;
+  }
+  world_.send(peer, Echo{}, {&payload, 1});
+  return true;
+}
+
 /// It keeps to a builder for as long as answers come through it.
 bool ReadoutRoutes::send_via_builder(uint32_t readout) {
   Route& route = routes_[readout];
@@ -115,7 +127,7 @@ std::optional<ReadoutRoutes::Answer> ReadoutRoutes::on_kept(uint32_t readout, co
   route.unanswered_since = never;
   if (!came_via_builder) {
     route.detour.reset();
-  } else if (route.direct && route.direct->serial < kept.serial) {
+  } else if (route.direct && route.direct->serial < kept.serial && !route.awaits_echo) {
     // The node ignores a Keep that was overtaken, so this connection would wait for ever.
     world_.close(peer_of(nodes_[readout]));
   }

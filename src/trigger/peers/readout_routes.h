@@ -32,7 +32,13 @@ class ReadoutRoutes {
   };
   /// Nothing if a later answer has overtaken it, or it answers no Keep.
   std::optional<Answer> on_kept(uint32_t readout, const Kept& kept, bool came_via_builder);
-  void on_close(uint32_t readout) { routes_[readout].direct.reset(); }
+  void on_close(uint32_t readout) {
+    routes_[readout].direct.reset();
+    on_echo(readout);
+  }
+  /// On the shard's own connection, and one at a time. False if none went out.
+  bool send_echo(uint32_t readout, const Bytes& payload);
+  void on_echo(uint32_t readout) { routes_[readout].awaits_echo = false; }
   /// Whether the node's last answer came through a builder.
   bool is_reached_by_detour(uint32_t readout) const;
 
@@ -54,6 +60,7 @@ class ReadoutRoutes {
     bool is_path_broken = false;     ///< That has lasted longer than a new connection takes.
     uint64_t asked = 0;              ///< This and the next are the highest serials.
     uint64_t answered = 0;
+    bool awaits_echo = false;  ///< The connection then stays open, however slow it is.
     Duration lead{};
   };
 

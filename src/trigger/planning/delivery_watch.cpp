@@ -17,6 +17,11 @@ constexpr Duration probe_interval = 250ms;
 /// That of a jumbo frame.
 constexpr size_t largest_packet = 9216;
 
+Bytes one_packet() {
+  static constexpr std::array<std::byte, largest_packet> packet{};
+  return {nullptr, packet};
+}
+
 }  // namespace
 
 /// After a cut, connections look open for a while.
@@ -87,7 +92,9 @@ void DeliveryWatch::note_failure(Trouble& trouble, const Order& order, Instant n
   if (tried_for >= patience) {
     trouble.verdict.failing_since = trouble.verdict.failing_since.value_or(debt.since);
   }
-  trouble.verdict.is_given_up = trouble.verdict.is_given_up || tried_for >= longest_wait_;
+  if (trouble.echo.has_lasted(longest_wait_ - patience, now)) {
+    trouble.verdict.is_given_up = trouble.verdict.is_given_up || tried_for >= longest_wait_;
+  }
 }
 
 void DeliveryWatch::note_delivery(Trouble& trouble, uint64_t bytes, Instant now) {
@@ -166,9 +173,25 @@ bool DeliveryWatch::is_beside_given_up(uint32_t builder) const {
 }
 
 Bytes DeliveryWatch::padding_for(const Order& order) const {
-  static constexpr std::array<std::byte, largest_packet> zeros{};
   const auto is_owed = [&](const auto& entry) { return entry.second.debts.contains(order.task); };
-  return {nullptr, std::span(zeros).first(std::ranges::any_of(troubles_, is_owed) ? zeros.size() : 0)};
+  return std::ranges::any_of(troubles_, is_owed) ? one_packet() : Bytes();
+}
+
+void DeliveryWatch::test_path(uint32_t readout, Instant now,
+                              absl::FunctionRef<bool(const Bytes& payload)> send) {
+  const auto found = troubles_.find(readout);
+  if (found != troubles_.end() && found->second.verdict.failing_since && now >= found->second.next_echo &&
+      send(one_packet())) {
+    found->second.next_echo = now + probe_interval;
+    found->second.echo.expect_answer(now);
+  }
+}
+
+void DeliveryWatch::on_echo(uint32_t readout) {
+  if (const auto found = troubles_.find(readout); found != troubles_.end()) {
+    found->second.echo.heard();
+    found->second.verdict.is_given_up = false;
+  }
 }
 
 void DeliveryWatch::review(Instant now) {
@@ -186,7 +209,8 @@ WorkVerdict DeliveryWatch::judge(uint32_t readout, Instant now) {
   trouble.is_out = false;
   const bool has_worked =
       !trouble.delivered.empty() && trouble.delivered.back().at >= trouble.failed_at + patience;
-  if (trouble.debts.empty() && (has_worked || now >= trouble.failed_at + longest_wait_)) {
+  const bool has_lapsed = now >= trouble.failed_at + longest_wait_ && !trouble.echo.has_lasted(patience, now);
+  if (trouble.debts.empty() && (has_worked || has_lapsed)) {
     troubles_.erase(found);
     return {};
   }

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <span>
 
+#include "core/silence.h"
 #include "trigger/peers/readout_review.h"
 #include "trigger/planning/planning.h"
 
@@ -17,6 +20,9 @@ namespace pluck {
 /// long as tries go on failing, so are those of all such tasks, and only a few of them are tried. A pack that
 /// is larger than any packet counts as of any size, since it shows that the node is merely slow. The
 /// RecordStage lists no such gap for a trigger that was called `accepted`.
+///
+/// A congested port may finish no task either. So nothing is given up unless an Echo of one large packet has
+/// been missing for nearly all of that time.
 ///
 /// Only time in which the node is asked over open connections counts, and only if the fault is not the
 /// builders'. So no stall of builders, storage or the network uses up the wait.
@@ -43,6 +49,9 @@ class DeliveryWatch {
   RangeSet<uint32_t> builders_to_avoid(const Order& order) const;
   /// To go with the job of a debt. A builder that gets this much has shown that its own port is sound.
   Bytes padding_for(const Order& order) const;
+  /// Calls `send`, which says whether it has, if a node that is failing is due for an Echo.
+  void test_path(uint32_t readout, Instant now, absl::FunctionRef<bool(const Bytes& payload)> send);
+  void on_echo(uint32_t readout);
   /// Call it for each answer of the node. Only this ends its trouble.
   WorkVerdict judge(uint32_t readout, Instant now);
   /// Forgets old deliveries.
@@ -66,6 +75,8 @@ class DeliveryWatch {
     std::map<TaskNumber, Debt> debts;
     Duration failing_for{};  ///< A clock that runs only while tries fail.
     Instant failed_at;
+    Instant next_echo = Instant::min();
+    Silence echo;
     Instant next_probe = Instant::min();
     bool has_outdone_itself = false;  ///< With the size of a delivery since then.
     std::deque<Delivered> delivered;  ///< Lately. Each is larger than all that follow it.

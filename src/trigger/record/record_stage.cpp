@@ -187,7 +187,8 @@ std::set<uint32_t> RecordStage::nodes_back(const std::vector<Gap>& missing) cons
 /// A node that delivers nothing, but answers, still has the samples of the triggers that were called
 /// `accepted`.
 bool RecordStage::breaks_promise(const Trigger& trigger, const std::vector<Gap>& missing) const {
-  return trigger.is_announced && std::ranges::any_of(missing, [this](const Gap& gap) {
+  const bool may_be_promised = trigger.is_announced || trigger.id <= inherited_through_;
+  return may_be_promised && std::ranges::any_of(missing, [this](const Gap& gap) {
            return gap.reason == GapReason::readout_unreachable && !gap.range.empty() &&
                   !sources_.readouts.is_given_up(context_.config.readout_of(gap.link));
          });

@@ -93,6 +93,7 @@ class RecordStage {
   RunControl& runs_;
   TriggerTable& unsaved_;
   Budget& budget_;
+  TriggerId inherited_through_ = trigger_id(log_.state().run, log_.state().counts.accepted);
   PackMender mender_{context_, log_, budget_};
 
   // Each draft is in one of these four.

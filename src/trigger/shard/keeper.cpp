@@ -105,6 +105,7 @@ void Keeper::narrow(Entry& entry, const SharedLinks& awaited) {
 }
 
 void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
+  const Instant now = world_.now();
   for (const uint32_t index : own_) {
     const ReadoutReview::Verdict& verdict = review.nodes[index];
     is_due_[index] = is_due_[index] || verdict.is_due;
@@ -113,6 +114,8 @@ void Keeper::review(const ReadoutReview& review, const ShardFacts& facts) {
     if (verdict.is_cut_off) {
       deliveries_.forget(index);
     }
+    deliveries_.test_path(index, now,
+                          [&](const Bytes& payload) { return routes_.send_echo(index, payload); });
     claims_.pass_over(index, verdict.is_silent);
     claims_.note_own_time(index, verdict.lead != 0ns);
     routes_.note_lead(index, verdict.lead);

@@ -34,6 +34,10 @@ class Keeper {
 
   void on_open(uint32_t readout) { is_due_[readout] = true; }
   void on_close(uint32_t readout) { routes_.on_close(readout); }
+  void on_echo(uint32_t readout) {
+    routes_.on_echo(readout);
+    deliveries_.on_echo(readout);
+  }
   void on_kept(uint32_t readout, Kept kept, bool came_via_builder, ShardReport& report);
 
   /// Goes on while the budget lasts.

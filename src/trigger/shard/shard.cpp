@@ -1,5 +1,6 @@
 #include "trigger/shard/shard.h"
 
+#include "format/echo_message.h"
 #include "trigger/volumes/volume_keeper.h"
 
 namespace pluck {
@@ -33,7 +34,8 @@ void Shard::on_close(Peer peer) {
 
 bool Shard::on_message(Peer peer, const Message& message) {
   if (const auto readout = index_of(peer, readouts_)) {
-    return dispatch<Kept>(message,
+    return dispatch<Echo>(message, [&](Echo /*echo*/) { keeper_.on_echo(*readout); }) ||
+           dispatch<Kept>(message,
                           [&](Kept kept) { keeper_.on_kept(*readout, std::move(kept), false, report_); });
   }
   return dispatch<JobDone, KeptVia>(message, [this](auto body) { from_builder(std::move(body)); });

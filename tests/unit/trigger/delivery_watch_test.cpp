@@ -20,6 +20,7 @@ class DeliveryWatchTest : public testing::Test {
     order.missing = {{{link, link + 1}}};
     watch_.on_report(order, std::array{Part{.unanswered = order.missing}}, now_ += after);
     watch_.judge(link.value, now_);
+    watch_.test_path(link.value, now_, [](const Bytes& /*payload*/) { return true; });
   }
   bool gives_up(const Order& order) const { return !watch_.given_up_in(order).empty(); }
 
@@ -71,6 +72,18 @@ TEST_F(DeliveryWatchTest, ANodeThatDeliversAsMuchOrAPackOfManyPacketsIsOnlySlow)
     EXPECT_FALSE(watch_.judge(0, now_).failing_since);
     EXPECT_FALSE(gives_up(owed));
   }
+}
+
+TEST_F(DeliveryWatchTest, ANodeThatEchoesALargePacketIsNeverGivenUp) {
+  const Order owed = order(0, 1000);
+  for (int tries = 1; tries <= 200; ++tries) {
+    fail(owed);
+    ASSERT_FALSE(gives_up(owed));
+    if (tries % 10 == 0) {
+      watch_.on_echo(0);
+    }
+  }
+  EXPECT_TRUE(watch_.judge(0, now_).failing_since);
 }
 
 TEST_F(DeliveryWatchTest, StallsDoNotUseUpTheWait) {
