@@ -10,12 +10,17 @@ namespace {
 
 /// Looks at ever longer tails, since a blob is nearly always among the last that were written.
 bool is_synced_on(const SimDisk& disk, const Bytes& blob) {
+  if (blob.size() == 0) {
+    return true;
+  }
   for (uint64_t tail = blob.size() + 4 * block_bytes;; tail *= 8) {
     bool looked_at_all = true;
     for (const auto& [name, file] : disk.files) {
-      const ByteView part = ByteView(file.bytes).first(file.synced).last(std::min(tail, file.synced));
-      if (!part.empty() && memmem(part.data(), part.size(), blob.data(), blob.size()) != nullptr) {
-        return true;
+      const uint64_t begin = round_up(file.synced - std::min(tail, file.synced), entry_alignment);
+      for (uint64_t at = begin; at + blob.size() <= file.synced; at += entry_alignment) {
+        if (file.bytes[at] == *blob.data() && std::memcmp(&file.bytes[at], blob.data(), blob.size()) == 0) {
+          return true;
+        }
       }
       looked_at_all = looked_at_all && tail >= file.synced;
     }
