@@ -415,11 +415,10 @@ class AlarmFinder {
     for (const HostPace& pace :
          status_.leader ? status_.trigger->slowest.hosts : std::span<const HostPace>()) {
       if (pace.slow_for >= longest_slow_spell) {
-        raise(
-            "slow_host",
-            fmt::format("host {} has been slow for {} s: it takes {} ms to fetch and store, and others {} ms",
-                        pace.host, pace.slow_for / 1s, pace.part_time / 1ms,
-                        status_.trigger->slowest.typical_part_time / 1ms))
+        raise("slow_host", fmt::format("host {} has been slow, or relieved of work since it was, for {} s "
+                                       "(it now takes {} ms to fetch and store, and others {} ms)",
+                                       pace.host, pace.slow_for / 1s, pace.part_time / 1ms,
+                                       status_.trigger->slowest.typical_part_time / 1ms))
             .explains({delay, overload, refusals});
       }
     }
