@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <random>
 
-#include "core/huge_pages.h"
 #include "net/frame_reader.h"
 
 namespace pluck {
@@ -32,6 +31,11 @@ std::string file_name(uint64_t token) {
 bool leads_to_arena(const std::string& path, uint64_t token) {
   std::error_code unreadable;
   return std::filesystem::read_symlink(path, unreadable).native().starts_with("/memfd:" + file_name(token));
+}
+
+std::span<std::byte> map_arena(int descriptor, int protection) {
+  void* const start = ::mmap(nullptr, PayloadArena::size, protection, MAP_SHARED, descriptor, 0);
+  return {static_cast<std::byte*>(start), start == MAP_FAILED ? 0 : PayloadArena::size};
 }
 
 size_t whole_pages(size_t bytes) {
@@ -61,7 +65,7 @@ PayloadArena::PayloadArena() {
   descriptor_ = ::memfd_create(file_name(token).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING);
   if (::ftruncate(descriptor_, size) == 0 && ::fcntl(descriptor_, F_ADD_SEALS, F_SEAL_SHRINK) == 0) {
     name_ = {static_cast<uint32_t>(::getpid()), static_cast<uint32_t>(descriptor_), token};
-    memory_ = map_for_huge_pages(descriptor_, size, PROT_READ | PROT_WRITE);
+    memory_ = map_arena(descriptor_, PROT_READ | PROT_WRITE);
   }
 }
 
@@ -83,7 +87,7 @@ Bytes PayloadArena::map(const ArenaName& name) {
       ::lseek(descriptor, 0, SEEK_END) != size) {
     return {};
   }
-  const std::span<std::byte> memory = map_for_huge_pages(descriptor, size, PROT_READ);
+  const std::span<std::byte> memory = map_arena(descriptor, PROT_READ);
   const auto unmap = [](std::byte* start) { ::munmap(start, size); };
   return memory.empty() ? Bytes() : Bytes(std::shared_ptr<std::byte>(memory.data(), unmap), memory);
 }
@@ -108,12 +112,9 @@ std::span<std::byte> PayloadArena::allocate(size_t bytes) {
 }
 
 bool PayloadArena::grow_to(uint64_t end) {
-  const auto back = [this](off_t bytes) {
-    return ::fallocate(descriptor_, 0, static_cast<off_t>(backed_), bytes) == 0;
-  };
-  while (backed_ < end && back(1) &&
-         (gather_into_huge_pages(memory_.subspan(backed_, huge_page_bytes)) || back(huge_page_bytes))) {
-    backed_ += huge_page_bytes;
+  if (backed_ < end &&
+      ::fallocate(descriptor_, 0, static_cast<off_t>(backed_), static_cast<off_t>(end - backed_)) == 0) {
+    backed_ = end;
   }
   return backed_ >= end;
 }
