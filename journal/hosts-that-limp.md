@@ -23,7 +23,15 @@ All figures here are single runs on one machine of 32 cores, with hosts in netwo
 
 The guess was that the first three caused the long waits. The profile said otherwise: the sequencer, which all groups share, was simply full. Two thirds of `mixed` touch a third of the hosts,
 and each of those costs an interim record, a record with gaps, and often a second fetch when the hosts return. With the first three changes alone, the rack's cut still had 319,000 and 349,000 of 1.3 million refused.
-The changes were not measured one by one.
+The changes were not measured one by one. With all of them, at 50 kHz and a load of about 100, no refusal was left that did not name a struck host's module, and the runs verified:
+
+| Fault | The other triggers' p99, ms | Calm, just before |
+|---|---|---|
+| One host is cut off for 3 s | 149 | 80 |
+| A rack is cut off for 6 s | 275 | 97 |
+| One host drops large packets for 12 s | 107 | 86 |
+
+So the aim of 1.5 times is missed for the cuts, and has yet to be measured on a quiet machine.
 
 ## A host that answers but cannot work
 
@@ -50,7 +58,7 @@ Two builders that failed at one node were first taken as proof against the node.
 
 The first rule lost data, as a model that wrote none of the code found. With all ports throttled to 5 Mbit/s, single tasks failed for a whole buffer while others arrived, and accepted triggers lost samples.
 So a task's age alone no longer counts, and a pack larger than any packet clears its node. A port that is so congested that nothing arrives would still look like a wrong MTU, so an echo of 9 kB must be missing too. And triggers that were called `accepted` are never given up
-while their node answers. The table above is from before that.
+while their node answers. All figures here are from before that.
 
 A node to which no builder can connect at all is still waited for without end, as was promised.
 

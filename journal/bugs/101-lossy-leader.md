@@ -32,5 +32,6 @@ counts only its own lost packets, and lost acknowledgements show little, since l
 **Second fix.** The trigger nodes time probes to each other, in place of the counters ([the design and its figures](../the-lead-leaves-a-slow-machine.md)). With 20% of incoming packets
 lost the lead moved in 11 of 11 trials, and no wait was over 1.6 s. With 20% both ways, 5 of the last 60 trials on a very busy machine still had a wait over 2 s, and the longest was 3.5 s.
 Waits of up to 1.7 s also came seconds after the lead had left, while the host's builder and storage node were still in use.
+With jobs going round builders that fail at them, 3 of 12 trials at a load of over 100 were still over 2 s, and the longest was 2.2 s.
 
 **Test.** In `test_lossy_leader.py`, `test_a_leader_that_loses_packets_gives_way` passes for both directions. The test of the 2 s is expected to fail. It is not strict, since the losses are random.

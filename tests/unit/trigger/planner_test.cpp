@@ -285,11 +285,15 @@ TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
   const SampleIndex end{now_.time_since_epoch() / 1us};
   ASSERT_EQ(plan_long_window(end), 100'000'000);
   ASSERT_EQ(plan_long_window(end), 0);
-  input_.forget = {{{16, 17}}};
-  ASSERT_EQ(plan_long_window(end), 0) << "for a group that it has no module in";
-  input_.forget = {{{0, 16}}};
-  now_ += 5ms;  // Half-way between two ticks again.
+  input_.forget = {{{0, 1}}};
   EXPECT_EQ(plan_long_window(end), 100'000'000);
+}
+
+TEST_F(PlannerTest, ALongWindowIsStillSharedAfterAnotherGroupHasForgotten) {
+  const SampleIndex end{now_.time_since_epoch() / 1us};
+  ASSERT_EQ(plan_long_window(end), 100'000'000);
+  input_.forget = {{{1, 2}}};
+  EXPECT_EQ(plan_long_window(end), 0);
 }
 
 TEST_F(PlannerTest, ALongWindowIsFetchedAgainForAnotherRun) {
