@@ -92,6 +92,21 @@ TEST_P(Limping, AHostThatDropsLargePacketsForLessThanTheBufferLosesNothing) {
   EXPECT_EQ(play(trial, 6s)[0].incomplete, 0);
 }
 
+TEST_P(Limping, ANewLeaderKeepsAPromiseThatASilentNodeKeepsItFromRenewing) {
+  Trial& trial = begin(small_config({.readouts = 4}));
+  const Attempt& promised = accepted(trial.submit(decision(AllModules{}, 500ms, window)));
+  trial.faults.drop_large_packets(trial.node(Role::readout, 0).host, small_message, 1h);
+  trial.faults.pause(trial.node(Role::readout, 3).id, 1h);
+  trial.faults.crash(trial.leader(), 1s);
+  for (int left = 20; left > 0; --left, trial.run_for(500ms)) {
+    trial.submit(decision(module(1), 0s, window));
+  }
+  EXPECT_EQ(play(trial, 4s)[0].incomplete, 8);
+  EXPECT_TRUE(promised.is_open());
+  trial.faults.heal();
+  EXPECT_THAT(gaps_of(promised), testing::IsEmpty());
+}
+
 TEST_P(Limping, ABuilderThatDropsLargePacketsIsGoneRound) {
   Trial& trial = begin(small_config({.builders = 3}));
   trial.faults.drop_large_packets(trial.node(Role::builder, 1).host, small_message, 1h);
