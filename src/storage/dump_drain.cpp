@@ -4,6 +4,7 @@ namespace pluck {
 namespace {
 
 constexpr Duration rest_after_failure = 250ms;
+constexpr Duration stuck_after = 5s;
 
 /// Beside new packs one blob is under way, and each is followed by a rest of this many times its length.
 int64_t rest_factor(DiskLoad load) {
@@ -63,6 +64,7 @@ std::optional<BlobId> DumpDrain::next(StorageId node, DiskLoad load, Instant now
   for (const BlobId& id : draining.list({}, highest_blob_id, lane.under_way.size() + 1)) {
     if (lane.under_way.insert(id).second) {
       lane.sent_at = now;
+      lane.stuck_at = std::min(lane.stuck_at, now + stuck_after);
       lane.load = DumpSeries::is_manifest(id) ? DiskLoad::none : load;
       return id;
     }
@@ -78,10 +80,16 @@ void DumpDrain::ended(StorageId node, const BlobId& id, bool is_copied, Instant 
   Lane& lane = found->second;
   const Duration rest = std::min<Duration>((now - lane.sent_at) * rest_factor(lane.load), 1s);
   lane.rests_until = std::max(lane.rests_until, now + (is_copied ? rest : rest_after_failure));
+  lane.stuck_at = is_copied ? never : lane.stuck_at;
   // The partner may have put it off because it has it.
   if (Pairing& pairing = inventory_.pairing(node); !is_copied && pairing.draining.contains(id)) {
     pairing.fresh.emplace(id, 0);
   }
+}
+
+bool DumpDrain::is_stuck(StorageId node, Instant now) const {
+  const auto found = lanes_.find(node);
+  return found != lanes_.end() && now >= found->second.stuck_at;
 }
 
 Instant DumpDrain::next_due(Instant now) const {

@@ -30,6 +30,8 @@ class DumpDrain {
   std::optional<BlobId> next(StorageId node, DiskLoad load, Instant now);
   /// It ignores other blobs.
   void ended(StorageId node, const BlobId& id, bool is_copied, Instant now);
+  /// Whether the node has for some time taken nothing that it was sent, whatever it has answered.
+  bool is_stuck(StorageId node, Instant now) const;
   /// When the next rest ends.
   Instant next_due(Instant now) const;
 
@@ -39,6 +41,7 @@ class DumpDrain {
     Instant sent_at;
     DiskLoad load = DiskLoad::none;  ///< At that time.
     Instant rests_until{};
+    Instant stuck_at = never;
   };
 
   Inventory& inventory_;

@@ -341,7 +341,7 @@ void Repair::find_new_partners() {
     } else if (is_given_up(node)) {
       move_some(node, inventory_.pairing(node).lacking);
       // One that only refuses repair may still have the room that is held for a dump.
-      if (partners_.at(node).failure() > 0s) {
+      if (drain_.is_stuck(node, world_.now())) {
         move_some(node, inventory_.pairing(node).draining);
       }
     }
