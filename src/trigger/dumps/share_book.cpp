@@ -44,6 +44,8 @@ ShareBook::ShareBook(const TriggerContext& context, const LogWriter& log, const 
   for (const OpenDump& dump : log.state().dumps.open) {
     if (!volumes_.contains(volume_of(dump))) {
       plan(volume_of(dump));
+      // The readout nodes' clocks have not been read yet.
+      volumes_.at(volume_of(dump)).accepted.reset();
     }
   }
 }
@@ -62,6 +64,7 @@ void ShareBook::plan(VolumeId id) {
   }
   Volume& volume = volumes_[id];
   volume.ends_by = context_.world.now() + max_dump_lead;
+  volume.accepted = before.accepted.value_or(std::pair(context_.world.now(), readouts_.detector_now()));
   for (const OpenDump& dump : state.dumps.open) {
     if (volume_of(dump) == id) {
       volume.has_rings = have_the_same_samples(dump.run.start.settings, settings_of(context_.config)) &&
@@ -78,9 +81,19 @@ void ShareBook::plan(VolumeId id) {
   }
 }
 
+/// Clocks that step ahead end no window: the links may keep the true time, or return to it (T5).
+Duration ShareBook::time_left(const Volume& volume, const Share& share) const {
+  const Instant now = context_.world.now();
+  DetectorTime reached = readouts_.detector_now();
+  if (volume.accepted) {
+    reached = std::min(reached, volume.accepted->second + (now - volume.accepted->first));
+  }
+  return std::min(share.plan.end - reached, volume.ends_by - now);
+}
+
 void ShareBook::choose_holder(const Volume& volume, Share& share) {
   const uint32_t own = share.plan.order.share.readout;
-  const bool is_over = readouts_.detector_now() >= share.plan.end || context_.world.now() >= volume.ends_by;
+  const bool is_over = time_left(volume, share) <= 0s;
   share.is_given_up = !volume.has_rings || readouts_.is_given_up(own);
   share.is_abandoned = !volume.has_rings || (share.is_given_up && is_over);
   const auto was_ordered = [&](const OpenDump& dump) {
@@ -162,8 +175,7 @@ DumpOrders ShareBook::orders_for(uint32_t writer) const {
   const auto add = [&](const Volume& volume, const Share& share, bool has_rings) {
     DumpOrder& order = orders.orders.emplace_back(share.plan.order);
     order.has_rings = has_rings;
-    order.ends_in =
-        std::min(share.plan.end - readouts_.detector_now(), volume.ends_by - context_.world.now());
+    order.ends_in = time_left(volume, share);
   };
   const auto readout_of = [](const Share& share) { return share.plan.order.share.readout; };
   for (const auto& [id, volume] : volumes_) {

@@ -29,6 +29,8 @@ class ShareBook {
   struct Volume {
     std::vector<Share> shares;  ///< By ascending readout node.
     Instant ends_by;            ///< Whatever the clocks do (T5).
+    /// When this leader accepted its first dump, by both clocks.
+    std::optional<std::pair<Instant, DetectorTime>> accepted;
     bool has_rings = true;
 
     bool is_secured() const;
@@ -53,6 +55,7 @@ class ShareBook {
   DumpProgress progress_of(const OpenDump& dump) const;
 
  private:
+  Duration time_left(const Volume& volume, const Share& share) const;
   void choose_holder(const Volume& volume, Share& share);
   std::optional<uint32_t> find_stand_in(const Share& share) const;
   void assign(Share& share, std::optional<uint32_t> holder);

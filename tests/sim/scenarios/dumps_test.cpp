@@ -133,6 +133,19 @@ TEST_P(Dumps, KeepWhatAWriterHadStoredBeforeItDied) {
   }
 }
 
+TEST_P(Dumps, OutlastClocksThatAreAheadForAMoment) {
+  Trial& trial = begin(small_config({.readouts = 1}));
+  const Attempt& attempt = accepted(trial.submit(dump(2 * very_long)));
+  trial.run_for(1s);
+  trial.faults.jump_clock(trial.node(Role::readout, 0).host, 60s, 3s);
+  if (trial.leader().host != trial.node(Role::readout, 0).host) {
+    trial.faults.jump_clock(trial.leader().host, 60s, 3s);
+  }
+  for (const Gap& gap : gaps_of(answered(attempt, 60s))) {
+    EXPECT_LT(trial.config.detector.time_of(gap.range.end), attempt.decision.t + very_long);
+  }
+}
+
 TEST_P(Dumps, ThatOverlapAreStoredOnce) {
   Trial& trial = begin();
   const Attempt& first = accepted(trial.submit(dump()));
@@ -212,6 +225,15 @@ TEST_P(Dumps, ListWhatWasOnlyOnALostDisk) {
   const std::vector<Gap> gaps = gaps_once_healed(trial, attempt);
   EXPECT_THAT(gaps, Not(IsEmpty()));
   EXPECT_THAT(gaps, Each(Field(&Gap::link, testing::AnyOfArray(trial.config.links_of_readout(2)))));
+}
+
+TEST_P(Dumps, GetTheirSecondCopyBesideADiskThatHangs) {
+  Trial& trial = begin();
+  const Workload workload(trial, {.every = 200ms, .read_every = 0s});
+  const Attempt& attempt = accepted(trial.submit(dump()));
+  trial.run_for(2s);
+  trial.faults.trouble_disk(StorageId{1}, Faults::DiskTrouble::hung, 1h);
+  EXPECT_THAT(gaps_of(answered(attempt, 90s)), IsEmpty());
 }
 
 TEST_P(Dumps, GoOnAfterASalvage) {
