@@ -119,6 +119,16 @@ def test_an_alarm_says_beforehand_that_a_dump_would_be_refused(running):
     )
 
 
+def test_the_alarm_also_stands_while_too_many_dumps_are_unsaved(running):
+    cluster = running(settings={"admission.dump_s": 1}, **PATIENT)
+    client = cluster.client([decision(f"alert-{n}", after=290 * SECOND, dump=True) for n in range(17)])
+    client.wait_for("accepted", 16)
+    client.wait_for("refused")
+    status = cluster.status()
+    assert "no_room_for_dump" in status["alarm_kinds"] and status["dump_room"]["now_s"] == 0
+    assert status["dump_room"]["limit"] == client.heard("refused")[0]["detail"]
+
+
 def test_exports_and_followers_go_past_an_unsaved_dump_and_nothing_frees_it(running, pluck):  # noqa: F811
     cluster = running(**PATIENT)
     followed, resumed, early = (cluster.root / name for name in ("followed", "resumed", "early"))

@@ -11,6 +11,16 @@ double link_rate(const Geometry& detector) {
   return static_cast<double>(detector.sample_bytes()) / seconds(detector.sample_period);
 }
 
+std::optional<std::string> lack_in_the_log(const LogState& state) {
+  if (state.dumps.open.size() >= max_open_dumps) {
+    return fmt::format("{} dumps are open already", max_open_dumps);
+  }
+  if (state.volumes.dumps.size() >= max_waiting_dump_volumes) {
+    return fmt::format("{} dumps await the archive", state.volumes.dumps.size());
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 /// While storage is silent its disks are no fuller than before.
@@ -106,11 +116,7 @@ std::optional<Refusal> DumpAdmission::check(OpenDump dump, DetectorTime now) {
           lack ? present.at_best().lack_for(demand_of(std::move(dump), now, false)) : std::nullopt) {
     return Refusal{RefusalReason::too_large, std::move(*for_good)};
   }
-  if (state.dumps.open.size() >= max_open_dumps) {
-    lack = fmt::format("{} dumps are open already", max_open_dumps);
-  } else if (state.volumes.dumps.size() >= max_waiting_dump_volumes) {
-    lack = fmt::format("{} dumps await the archive", state.volumes.dumps.size());
-  }
+  lack = lack ? lack : lack_in_the_log(state);
   return lack ? std::optional(Refusal{RefusalReason::busy, std::move(*lack)}) : std::nullopt;
 }
 
@@ -126,7 +132,12 @@ std::optional<DumpRoom> DumpAdmission::room() const {
     rates[readout] +=
         state.excluded.contains(link) || readouts_.is_given_up(readout) ? 0 : link_rate(config.detector);
   }
-  return capacity().room(rates);
+  DumpRoom room = capacity().room(rates);
+  if (std::optional<std::string> lack = lack_in_the_log(state)) {
+    room.now = 0s;
+    room.limit = std::move(*lack);
+  }
+  return room;
 }
 
 }  // namespace pluck
