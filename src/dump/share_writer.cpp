@@ -67,7 +67,8 @@ Duration ShareWriter::age_of(SampleIndex sample) const {
 }
 
 /// A link whose clock has leapt ahead passes times that it may return to, so a gap is final only once its
-/// time has come. A link that is behind is waited for as long as a trigger would wait.
+/// time has come. A link that is behind is waited for as long as a trigger would wait, whatever the host's
+/// clock says.
 bool ShareWriter::is_ready(LinkId link, SampleRange slice) const {
   const Config& config = tools_.config;
   const Duration since_due = age_of(slice.end);
@@ -78,7 +79,7 @@ bool ShareWriter::is_ready(LinkId link, SampleRange slice) const {
   if (tools_.source.answerable(link) < slice.end) {
     return since_due > config.longest_lag() + config.link_wait;
   }
-  return since_due >= 0s || ring.has(slice.end - 1);
+  return since_due >= (ring.written() < slice.end ? config.link_wait : 0s) || ring.has(slice.end - 1);
 }
 
 std::optional<LinkStretch> ShareWriter::oldest_ready() const {

@@ -114,6 +114,7 @@ class DumpRig final : public SimulatedStorage, private Machine {
   std::vector<StorageId> drained;
   uint64_t speed = 0;
   std::set<uint32_t> silent;  ///< Links.
+  Duration lag{};             ///< Of all links.
   bool is_led = true;
   bool is_given_up = false;  ///< Then readout-1 has the order.
   uint32_t most_gaps = 1000;
@@ -126,12 +127,13 @@ class DumpRig final : public SimulatedStorage, private Machine {
 
   void write_links(SampleIndex from) {
     loop.after(10ms, [this, from] {
+      const SampleIndex to = std::max(from, sample_in(-lag));
       for (uint32_t link = 0; link < rings_.layout.links.size(); ++link) {
         if (!silent.contains(link)) {
-          rings_.write(link, {from, sample_in(0s)});
+          rings_.write(link, {from, to});
         }
       }
-      write_links(sample_in(0s));
+      write_links(to);
     });
   }
 

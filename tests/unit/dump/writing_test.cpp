@@ -67,6 +67,15 @@ TEST(Dump, ListsWhatWasOverwrittenWhileItsProcessWasOut) {
   }
 }
 
+TEST(Dump, WaitsForItsLinksAlthoughItsHostsClockIsAhead) {
+  DumpRig rig;
+  rig.lag = rig.config.link_wait / 2;
+  rig.order(0s, 10s);
+  rig.loop.run_for(1s);
+  rig.network.set_clock_offset(rig.config.nodes_of(Role::readout).front().host, 1h);
+  expect_complete(rig);
+}
+
 TEST(Dump, LeavesTheHoldAreaToTheLeadersClaims) {
   DumpRig rig;
   for (SimDisk& disk : rig.disks) {
