@@ -4,6 +4,7 @@ import pytest
 
 from checker.detector import MS, SECOND, Detector
 from harness.client import decision
+from harness.disks import ImageDisk, keep_mounts_private
 from harness.histories import SMALL_DETECTOR
 from harness.waiting import now, sleep_until
 
@@ -61,6 +62,20 @@ def test_a_dead_readout_node_gives_gaps_and_no_refusal(running):
     fragments = cluster.record(outcome)["fragments"]
     gaps = {(fragment["link"], gap["reason"]) for fragment in fragments for gap in fragment["missing"]}
     assert gaps == {(link, "readout_unreachable") for link in cluster.layout.links_of_readout(1)}
+
+
+def test_a_dump_is_saved_while_a_disk_is_frozen(configured, cleanup):
+    detector = Detector(modules=3, links_per_module=1, channels=16, sample_period_ns=100_000, buffer_s=5)
+    cluster = configured(detector=detector, readouts=3, builders=1)
+    keep_mounts_private()
+    disk = cleanup.enter_context(ImageDisk(cluster.folder("storage-1"), 1024))
+    cluster.up()
+    cluster.start_run()
+    line = dump("supernova", 30)
+    client = accepted(cluster, line)
+    sleep_until(line["t"] + 2 * SECOND)
+    with disk.frozen():
+        assert [outcome.result for outcome in client.finish()] == ["saved"]
 
 
 @pytest.mark.smoke
