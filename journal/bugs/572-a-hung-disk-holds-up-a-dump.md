@@ -11,4 +11,5 @@ that it is still writing, and on a hung disk that never ends.
 
 **Fix.** They leave a partner that is given up once it has taken nothing for 5 s, whatever it answers.
 
-**Test.** `Dumps.GetTheirSecondCopyBesideADiskThatHangs`.
+**Test.** `test_a_dump_is_saved_while_a_disk_is_frozen` failed 3 times of 3 under the old rule, and passed 10 of 10 under the new. The simulator's hung disk does not show the bug,
+so `Dumps.GetTheirSecondCopyBesideADiskThatHangs` does not guard this rule. The cause was found by reading, and the node's answers were not traced.
