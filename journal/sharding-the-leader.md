@@ -82,6 +82,6 @@ its leader had no threads, and the burst had met the round of all hosts' notes. 
 ## What is left
 
 - [On a quiet machine](the-sharded-leader-on-a-quiet-machine.md) the sequencer is still the limit.
-- One shard that is far behind holds up all new decisions, as the one planner did.
+- One shard that was far behind held up all new decisions. [That has changed](a-leaner-sequencer.md#one-shards-lag).
 - There are still at most 16 groups, and a million unsaved triggers.
 - A host's return (the other groups' waits) was not measured again.
