@@ -123,6 +123,25 @@ TEST_P(Sharded, LateShardsNeitherOverfillAHoldNorWasteIt) {
   trial.cluster.network.conditions.queue_delay = 1ms;
 }
 
+/// Both the sum of a module's windows and the time that all modules' windows cover are more than the hold.
+TEST_P(Sharded, OtherModulesWindowsTakeNoRoomInAHold) {
+  Config config = small_config();
+  config.hold = 500ms;
+  config.max_wait = 1min;
+  Trial& trial = begin_with_threads(config);
+  knock_out_all(Role::builder, 1s);
+  std::vector<const Attempt*> attempts;
+  while (attempts.size() < 800) {
+    attempts.push_back(&trial.submit(decision()));
+  }
+  for (uint32_t place = 0; place < 90; ++place) {
+    attempts.push_back(&trial.submit(decision(module(place / 30), -10ms * place)));
+  }
+  for (const Attempt* attempt : attempts) {
+    ASSERT_FALSE(answered(*attempt).refusal.has_value());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Sharded, testing::Range<uint64_t>(1, 5), testing::PrintToStringParamName());
 
 }  // namespace
