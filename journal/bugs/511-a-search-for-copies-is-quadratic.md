@@ -6,4 +6,4 @@ Status: open
 
 **Cause,** from reading the code. Once a named node has failed, a search asks all nodes. Each of their answers calls `advance`, which goes through all nodes again, and reads the clock several times for each.
 
-**Fix.** Not tried. An answer should advance only its own node's attempt once all have been asked.
+**Changed, and not measured on ten racks.** Only a named node's answer advances the search, and nodes that lack the blob cost no reading of the clock. Each search still asks every node, so the stall may remain.

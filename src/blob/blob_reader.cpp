@@ -154,12 +154,12 @@ absl::InlinedVector<StorageId, 2> BlobReader::named_nodes(const Search& search) 
 
 bool BlobReader::try_node(uint64_t request, Search& search, StorageId node) {
   using enum Attempt::State;
-  if (passes_over(search, node)) {
+  if (search.state(node) == lacking || passes_over(search, node)) {
     return false;
   }
   const Instant now = world_.now();
   Attempt& attempt = search.attempt(node);
-  if (attempt.state != lacking && attempt.state != damaged && attempt.state != good) {
+  if (attempt.state != damaged && attempt.state != good) {
     view_.need(node);
   }
   const bool due =
@@ -287,7 +287,7 @@ void BlobReader::on_found(StorageId node, const BlobFound& found, const Bytes& p
   }
   if (conclude(found.request, search)) {
     finish(found.request);
-  } else {
+  } else if (search.is_named(node)) {  // Another's answer gives no cause to go through all nodes again.
     advance(found.request, search);
   }
 }
