@@ -235,7 +235,8 @@ Result<> salvage(const Config& config, SalvageChoice choice, bool confirmed) {
     return failure("nothing was changed; give --yes to go on from there");
   }
   PLUCK_TRY(carry_out(config, choice, *state));
-  enter_command(config, "salvage: the cluster went on from what was left of the log");
+  enter_command(config, state->plan->last ? "salvage: the cluster went on from what was left of the log"
+                                          : "salvage: the cluster began anew, with no records");
   fmt::print("\nThe cluster goes on.{}\n",
              state->plan->last && !state->plan->next_run ? "" : " `pluck run start` starts the next run.");
   return {};

@@ -218,6 +218,10 @@ class AlarmFinder {
       Alarm& alarm = raise("triggers_refused", refused.in_words()).advises(advice_on(most)).explains({lull});
       if (most.reason == RefusalReason::busy) {
         alarm.is({refusals, no_room});
+      } else if (const Symptoms passing(static_cast<uint64_t>(trend(aftermath_metric).value_or(0)));
+                 most.reason == RefusalReason::too_late && (passing & set_of({leaders_absent})).any()) {
+        // The decisions grew old while they waited for a leader.
+        alarm.is({refusals});
       }
     }
     check_lull(refused);
@@ -235,8 +239,17 @@ class AlarmFinder {
     const LogState* const state = log_state(status_);
     const std::optional<double> length = trend(unaccepted_metric);
     const bool has_refused = !refused.parts.empty();
-    if (state == nullptr || state->phase != RunPhase::running || !length ||
-        length < (has_refused ? seconds(recent_span) : trend(usual_lull_metric).value_or(INFINITY))) {
+    if (state == nullptr || state->phase != RunPhase::running || !length) {
+      return;
+    }
+    if (length < (has_refused ? seconds(recent_span) : trend(usual_lull_metric).value_or(INFINITY))) {
+      if (const std::optional<std::string> fall = describe_fall(status_, config_)) {
+        raise("nothing_recorded", *fall)
+            .advises(
+                "See whether every trigger source runs. If the lower rate is meant, `pluck run roll` makes "
+                "it the usual one.")
+            .is({lull});
+      }
       return;
     }
     Alarm& alarm =
@@ -402,8 +415,11 @@ class AlarmFinder {
   }
 
   void check_modules() {
-    raise_for(modules_where([](const ModuleStatus& module) { return module.busy; }), "modules_busy",
-              "triggers are refused on module {}")
+    // `pluck down` closes the modules after it has stopped the run.
+    const LogState* const state = log_state(status_);
+    const bool is_stopped = state != nullptr && state->phase == RunPhase::stopped;
+    raise_for(modules_where([&](const ModuleStatus& module) { return module.busy && !is_stopped; }),
+              "modules_busy", "triggers are refused on module {}")
         .is({delay})
         .explains({delay, refusals, lull});
     raise_for(modules_where([](const ModuleStatus& module) { return module.margin < 0ns; }), "buffer_margin",
@@ -469,9 +485,11 @@ class AlarmFinder {
   void check_exclusions() {
     const LogState* const state = log_state(status_);
     if (state != nullptr) {
-      raise_for(range_names(state->excluded), "links_excluded",
-                "an operator has excluded link {} from new records")
-          .explains({gaps});
+      Alarm& alarm = raise_for(range_names(state->excluded), "links_excluded",
+                               "an operator has excluded link {} from new records");
+      if (trend(unexcused_metric).value_or(0) == 0) {
+        alarm.explains({gaps});
+      }
     }
   }
 

@@ -44,6 +44,9 @@ Recording of_running_run(const ClusterStatus& status, const Config& config) {
   if (refusals.matter()) {
     return {partly, "Recording only a part: " + refusals.in_words()};
   }
+  if (const std::optional<std::string> fall = describe_fall(status, config)) {
+    return {partly, "Recording little: " + *fall};
+  }
   if (const double count = find_trend(status, config, incomplete_metric).value_or(0); count > 0) {
     return {partly, fmt::format("Recording with gaps: {:.0f} of the records of the last {:g} s lack samples",
                                 count, seconds(recent_span))};
@@ -52,6 +55,13 @@ Recording of_running_run(const ClusterStatus& status, const Config& config) {
 }
 
 }  // namespace
+
+std::optional<std::string> describe_fall(const ClusterStatus& status, const Config& config) {
+  if (const std::optional<double> usual = find_trend(status, config, fallen_rate_metric)) {
+    return fmt::format("decisions come at under a tenth of this run's usual {:.0f} Hz", *usual);
+  }
+  return std::nullopt;
+}
 
 bool was_just_started(const ClusterStatus& status, const Config& config) {
   std::optional<double> oldest;

@@ -44,4 +44,7 @@ std::string_view name_of(Recording::State state);
 
 Recording find_recording(const ClusterStatus& status, const Config& config);
 
+/// Nothing, unless the rate of decisions has fallen far.
+std::optional<std::string> describe_fall(const ClusterStatus& status, const Config& config);
+
 }  // namespace pluck

@@ -13,6 +13,9 @@ constexpr Range<Duration> usual_lulls{5s, 60s};
 /// So many triggers are all but sure to bring one, if they come at random.
 constexpr double overdue_triggers = 20;
 constexpr size_t polls_for_rate = 7;
+constexpr size_t polls_for_usual_rate = 30;
+constexpr double least_usual_hz = 10;
+constexpr double fallen_share = 0.1;
 constexpr std::array run_counts{&RunCounts::accepted, &RunCounts::saved, &RunCounts::incomplete,
                                 &RunCounts::refused, &RunCounts::bytes_fetched};
 
@@ -88,6 +91,7 @@ void Activity::add(const Activity& later) {
   dead += later.dead;
   busy += later.busy;
   outage += later.outage;
+  unexcused += later.unexcused;
   add_each(refusals, later.refusals);
   for (const auto count : run_counts) {
     counts.*count += later.counts.*count;
@@ -126,7 +130,9 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   }
   const bool is_new_leader = status.leader && last_leader_ && last_leader_->epoch != status.trigger->epoch;
   const bool was_running = last_state_ && last_state_->phase == RunPhase::running;
+  const RunNumber run_before = last_state_ ? last_state_->run : RunNumber{};
   Activity step = take_step(now - before.value_or(now), status);
+  set_off_exclusions(step);
   silent_polls_ = is_lead_unknown(status, config_) ? silent_polls_ + 1 : 0;
   const bool is_running = last_state_ && last_state_->phase == RunPhase::running;
   nothing_accepted_for_ = is_running && step.counts.accepted == 0 ? nothing_accepted_for_ + step.length : 0ns;
@@ -147,6 +153,39 @@ void Trends::add(Instant now, const ClusterStatus& status) {
   const auto add_length = [](Duration sum, const Activity& one) { return sum + one.length; };
   while (std::accumulate(std::next(recent_.begin()), recent_.end(), 0ns, add_length) >= recent_span) {
     recent_.pop_front();
+  }
+  if (!is_running || last_state_->run != run_before) {
+    usual_rates_.clear();
+  }
+  follow_rate();
+}
+
+void Trends::set_off_exclusions(Activity& step) {
+  for (ModuleId module; last_state_ && module.value < step.module_triggers.size(); ++module) {
+    if (last_state_->excluded.overlaps(config_.detector.links_of(module))) {
+      excused_ += step.module_triggers[module.value];
+    }
+  }
+  step.unexcused = rise(excused_, step.counts.incomplete);
+  excused_ = rise(step.counts.incomplete, excused_);
+}
+
+/// A slow source, such as a pulser, would hide the death of the main one. A fallen rate never becomes usual.
+void Trends::follow_rate() {
+  const auto rate_in = [](const Activity& time) {
+    return time.rate(time.counts.accepted + time.counts.refused);
+  };
+  std::vector<double> rates(usual_rates_.begin(), usual_rates_.end());
+  std::ranges::sort(rates);
+  const double usual = rates.size() < polls_for_usual_rate ? 0 : rates[rates.size() / 2];
+  if (usual >= least_usual_hz && rate_in(recent()) < fallen_share * usual) {
+    fallen_from_ = usual;
+    return;
+  }
+  fallen_from_.reset();
+  usual_rates_.push_back(rate_in(recent_.back()));
+  if (usual_rates_.size() > max_history_points) {
+    usual_rates_.pop_front();
   }
 }
 
@@ -337,6 +376,7 @@ std::vector<Metric> Trends::metrics() const {
   const Activity activity = recent();
   std::vector<Metric> metrics{
       {std::string(incomplete_metric), static_cast<double>(activity.counts.incomplete)},
+      {std::string(unexcused_metric), static_cast<double>(activity.unexcused)},
       {std::string(refused_metric), static_cast<double>(activity.counts.refused)},
       {std::string(unaccepted_metric), seconds(nothing_accepted_for_)},
       {std::string(usual_lull_metric), seconds(longest_usual_lull())},
@@ -344,6 +384,9 @@ std::vector<Metric> Trends::metrics() const {
       {std::string(accepted_metric), static_cast<double>(activity.counts.accepted)},
       {std::string(saved_rate_metric), activity.rate(activity.counts.saved)},
       {std::string(outage_metric), seconds(activity.outage)}};
+  if (fallen_from_) {
+    metrics.push_back({std::string(fallen_rate_metric), *fallen_from_});
+  }
   for (size_t reason = 0; reason < activity.refusals.size(); ++reason) {
     metrics.push_back({refused_metric_for(static_cast<RefusalReason>(reason)),
                        static_cast<double>(activity.refusals[reason])});

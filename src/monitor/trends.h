@@ -20,6 +20,8 @@ inline constexpr size_t max_history_points = 300;
 // The metrics of a monitor node's report.
 inline constexpr std::string_view dead_ratio_metric = "recent_dead_ratio";
 inline constexpr std::string_view incomplete_metric = "recent_incomplete_records";
+inline constexpr std::string_view unexcused_metric = "recent_incomplete_beyond_exclusions";
+inline constexpr std::string_view fallen_rate_metric = "rate_before_fall_hertz";
 inline constexpr std::string_view wait_p99_metric = "recent_wait_p99_seconds";
 inline constexpr std::string_view refused_metric = "recent_refused_decisions";
 inline constexpr std::string_view unaccepted_metric = "nothing_accepted_seconds";
@@ -60,7 +62,8 @@ struct Activity {
   std::vector<uint64_t> module_bytes;
   std::vector<uint64_t> refusals;  ///< By reason, also outside runs.
   Duration busy{};                 ///< The part of `dead` in which there was a leader.
-  Duration outage{};  ///< For which nobody had led a running run, as the leaders that took over say.
+  Duration outage{};       ///< For which nobody had led a running run, as the leaders that took over say.
+  uint64_t unexcused = 0;  ///< More records were incomplete, by so many, than needed an excluded link.
 
   void add(const Activity& later);
   /// Per second.
@@ -101,6 +104,8 @@ class Trends {
   Activity take_step(Duration length, const ClusterStatus& status);
   RunCounts take_counts(const LogState& state, bool is_leaders);
   void take_tallies(Activity& step, const TriggerStatus& leader);
+  void set_off_exclusions(Activity& step);
+  void follow_rate();
   void read_disks(Instant now, const ClusterStatus& status);
   void read_inflow(Instant now, const ClusterStatus& status);
   Duration longest_usual_lull() const;
@@ -114,6 +119,10 @@ class Trends {
   int64_t silent_polls_ = 0;            ///< The latest ones, which too few trigger nodes have answered.
   Duration nothing_accepted_for_{};     ///< In a running run.
   Duration nothing_saved_for_{};        ///< Likewise.
+  uint64_t excused_ = 0;                ///< Triggers on excluded links that are not saved yet.
+  /// Of decisions, at this run's last polls before any fall.
+  std::deque<double> usual_rates_;
+  std::optional<double> fallen_from_;
   std::map<NodeId, std::optional<double>> written_;  ///< By each storage node, at the last poll.
   /// The bytes that all storage nodes have written, at each poll of the last minute.
   std::deque<std::pair<Instant, double>> all_written_;

@@ -296,6 +296,30 @@ TEST_F(Alarms, TheLeaderTellsOfModulesAndLinks) {
   EXPECT_THAT(alarms().front(), alarm("buffer_margin", "module 9"));
 }
 
+TEST_F(Alarms, AnExclusionHidesNoOtherGaps) {
+  state().excluded.add({LinkId{30}, LinkId{40}});
+  set_trend(incomplete_metric, 7);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("links_excluded", "+records_incomplete")));
+  set_trend(unexcused_metric, 2);
+  EXPECT_THAT(alarms(), testing::Contains(alarm("records_incomplete", "7")));
+}
+
+TEST_F(Alarms, APulserDoesNotHideADeadSource) {
+  set_trend(unaccepted_metric, 0);
+  set_trend(unsaved_metric, 0);
+  set_trend(saved_rate_metric, 1);
+  EXPECT_EQ(recording(), "recording");
+  set_trend(fallen_rate_metric, 200);
+  EXPECT_THAT(alarms(), ElementsAre(alarm("nothing_recorded", "usual 200 Hz")));
+  EXPECT_EQ(recording(), "partly");
+}
+
+TEST_F(Alarms, ModulesThatCloseAfterTheRunRaiseNone) {
+  leader().modules[4].busy = true;
+  state().phase = RunPhase::stopped;
+  EXPECT_THAT(alarms(), IsEmpty());
+}
+
 TEST_F(Alarms, ASlowAnswerIsNotAWrongClock) {
   report_of("readout-3")->clock = status.during.end;
   EXPECT_THAT(alarms(), IsEmpty());

@@ -34,6 +34,40 @@ TEST_F(TrendsTest, WhatCameBeforeTheFirstPollIsNoRate) {
   EXPECT_EQ(trends.recent().rate(trends.recent().counts.saved), 500);
 }
 
+TEST_F(TrendsTest, ARateThatHasFallenIsUsualOnlyInTheNextRun) {
+  const auto fallen_from_after = [&](int polls, uint64_t hz) {
+    for (int count = 0; count < polls; ++count) {
+      state().counts.accepted += hz;
+      poll();
+    }
+    return find_metric({.metrics = trends.metrics()}, fallen_rate_metric);
+  };
+  EXPECT_EQ(fallen_from_after(100, 200), std::nullopt);
+  EXPECT_EQ(fallen_from_after(40, 20'000), std::nullopt);
+  EXPECT_EQ(fallen_from_after(40, 200), std::nullopt) << "that was a burst";
+  EXPECT_EQ(fallen_from_after(10, 1), 200);
+  EXPECT_EQ(fallen_from_after(1000, 1), 200);
+  EXPECT_EQ(fallen_from_after(2, 200), std::nullopt);
+  EXPECT_EQ(fallen_from_after(20, 1), 200);
+  ++state().run;
+  state().counts = {};
+  EXPECT_EQ(fallen_from_after(100, 1), std::nullopt);
+}
+
+TEST_F(TrendsTest, AnExclusionExcusesOnlyTheRecordsOfItsModules) {
+  state().excluded.add(config.detector.links_of(ModuleId{3}));
+  poll();
+  leader().modules[3].triggers += 5;
+  leader().modules[4].triggers += 50;
+  poll();
+  state().counts.incomplete += 5;
+  poll();
+  EXPECT_EQ(trends.recent().unexcused, 0);
+  state().counts.incomplete += 2;
+  poll();
+  EXPECT_EQ(trends.recent().unexcused, 2);
+}
+
 TEST_F(TrendsTest, ANewRunCountsFromZero) {
   state().counts.saved = 1000;
   poll();
