@@ -128,7 +128,7 @@ class Shutdown {
       return {};
     }
     // Frozen nodes may hold the samples that the run still needs.
-    signal_all(running_.all, SIGCONT);
+    signal_all(running_.left_of(running_.all), SIGCONT);
     const Duration limit = !options_.force && has_dead_claimant()
                                ? std::min(options_.limit, dead_readout_limit)
                                : options_.limit;
@@ -200,8 +200,8 @@ class Shutdown {
   }
 
   Result<> end_once() const {
-    PLUCK_TRY(end_all(running_.supervisors));
-    return end_all(running_.all);
+    PLUCK_TRY(end_all(running_, running_.supervisors));
+    return end_all(running_, running_.all);
   }
 
   Result<> end_processes() {

@@ -23,6 +23,7 @@ struct ProcessState {
   bool exiting = false;
   pid_t parent = 0;
   int threads = 0;
+  uint64_t birth = 0;
 };
 
 std::optional<ProcessState> state_of(pid_t pid) {
@@ -40,7 +41,8 @@ std::optional<ProcessState> state_of(pid_t pid) {
                       .frozen = fields[1] == "T" || fields[1] == "t",
                       .exiting = (field(9) & exiting_flag) != 0 || (field(31) & kill_pending) != 0,
                       .parent = static_cast<pid_t>(field(4)),
-                      .threads = static_cast<int>(field(20))};
+                      .threads = static_cast<int>(field(20)),
+                      .birth = field(22)};
 }
 
 }  // namespace
@@ -104,6 +106,11 @@ bool is_frozen(pid_t pid) {
 std::optional<pid_t> parent_of(pid_t pid) {
   const std::optional<ProcessState> state = state_of(pid);
   return state ? std::optional(state->parent) : std::nullopt;
+}
+
+std::optional<uint64_t> birth_of(pid_t pid) {
+  const std::optional<ProcessState> state = state_of(pid);
+  return state ? std::optional(state->birth) : std::nullopt;
 }
 
 std::string describe_exit(int status) {

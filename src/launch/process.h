@@ -25,6 +25,8 @@ bool has_ended(pid_t pid);
 /// Whether a signal has stopped its main thread.
 bool is_frozen(pid_t pid);
 std::optional<pid_t> parent_of(pid_t pid);
+/// Tells a process from a later one with the same id.
+std::optional<uint64_t> birth_of(pid_t pid);
 
 /// Puts a status from waitpid() into words, such as "exited with status 1".
 std::string describe_exit(int status);

@@ -69,7 +69,15 @@ Running find_running(const Host& host, const fs::path& config_file) {
       running.all.push_back(pid_of(config, config.node(*id)).value_or(pid));
     }
   }
+  for (const pid_t pid : running.all) {
+    running.births[pid] = birth_of(pid);
+  }
   return running;
+}
+
+std::vector<pid_t> Running::left_of(std::vector<pid_t> pids) const {
+  std::erase_if(pids, [this](pid_t pid) { return has_ended(pid) || birth_of(pid) != births.at(pid); });
+  return pids;
 }
 
 bool is_in_use(const Config& config) {
@@ -84,11 +92,14 @@ void signal_all(const std::vector<pid_t>& pids, int signal) {
   }
 }
 
-Result<> end_all(std::vector<pid_t> pids) {
+Result<> end_all(const Running& running, std::vector<pid_t> pids) {
   const auto all_ended = [&] {
-    std::erase_if(pids, has_ended);
+    pids = running.left_of(std::move(pids));
     return pids.empty();
   };
+  if (all_ended()) {
+    return {};
+  }
   signal_all(pids, SIGTERM);
   signal_all(pids, SIGCONT);
   if (wait_until(all_ended, polite_limit)) {

@@ -17,7 +17,11 @@ struct Running {
   std::map<std::string, pid_t> readouts;  ///< By name.
   std::map<std::string, pid_t> links;     ///< By name.
   std::vector<pid_t> all;
-  std::set<std::filesystem::path> dirs;  ///< What cluster.dir was when they started.
+  std::set<std::filesystem::path> dirs;             ///< What cluster.dir was when they started.
+  std::map<pid_t, std::optional<uint64_t>> births;  ///< Of `all`.
+
+  /// Those that have not ended. The id of one that has may be any program's by now.
+  std::vector<pid_t> left_of(std::vector<pid_t> pids) const;
 };
 
 /// The host's processes that hold a lock in the cluster's folder, or were started for that folder or from the
@@ -28,7 +32,7 @@ bool is_in_use(const Config& config);
 
 void signal_all(const std::vector<pid_t>& pids, int signal);
 /// A frozen process ends without doing anything more.
-Result<> end_all(std::vector<pid_t> pids);
+Result<> end_all(const Running& running, std::vector<pid_t> pids);
 
 /// Keeps the readout nodes frozen while it lives. Ctrl-C waits meanwhile, and if this process is killed,
 /// a child thaws them.
