@@ -75,7 +75,8 @@ def test_a_dump_is_saved_while_a_disk_is_frozen(configured, cleanup):
     client = accepted(cluster, line)
     sleep_until(line["t"] + 2 * SECOND)
     with disk.frozen():
-        assert [outcome.result for outcome in client.finish()] == ["saved"]
+        (outcome,) = client.finish()
+    assert outcome.result == "saved" and outcome.last["complete"]
 
 
 @pytest.mark.smoke

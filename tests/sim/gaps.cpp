@@ -17,6 +17,10 @@ constexpr Duration least_lead = 200ms;
 constexpr Duration unnoticed_skew = 100ms;
 /// What a hold area needs beside the lead and the claims.
 constexpr Duration room_beside_lead = 500ms;
+/// For a dump's writer to sync a sample and the manifest that names it.
+constexpr Duration time_to_store = 3s;
+/// By how much the leader's time may differ from a readout host's while no clock has been set.
+constexpr Duration clocks_apart = 1s;
 
 }  // namespace
 
@@ -79,8 +83,8 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
     return ledger_.was_ever(life, [&](const LoggedPage& page) { return page.excluded.contains(gap.link); });
   }
   const bool is_dump = trigger.accepted.decision.dump;
-  if (is_dump && disk_losses_.overlaps(Range<Duration>{taken.begin, saved_at})) {
-    return true;
+  if (is_dump && (is_given_up_early(trigger, taken) || surely_stored(trigger, gap.link).overlaps(taken))) {
+    return false;
   }
   if (gap.reason == GapReason::readout_unreachable) {
     return std::ranges::any_of(readout.unreachable.ranges, [&](Range<Duration> outage) {
@@ -112,10 +116,43 @@ bool GapChecker::is_excused(const LoggedTrigger& trigger, const Gap& gap) const 
   if (gap.reason == GapReason::overwritten && is_dump) {
     explained.add(unwritable(readout, life));
   }
+  for (const Range<Duration> loss : disk_losses_.ranges) {
+    if (is_dump && taken.begin <= loss.begin && loss.begin < saved_at) {
+      explained.add({taken.begin, loss.end + time_to_store});
+    }
+  }
   if (gap.reason == GapReason::not_arrived) {
     explained.add(readout.clock.given_up(config_, life));
   }
   return (RangeSet<Duration>{{taken}} - explained).empty();
+}
+
+/// The leader that accepted a dump under right clocks knows that these samples were still to come (T5).
+bool GapChecker::is_given_up_early(const LoggedTrigger& dump, Range<Duration> taken) const {
+  const auto was_right = [&](const Readout& each) { return each.clock.was_right({0s, dump.accepted_at}); };
+  const auto is_takeover = [&](const LoggedPage& page) {
+    return page.is_opening && dump.submitted_at <= page.committed_at && page.committed_at <= dump.saved_at;
+  };
+  return taken.end > *dump.saved_at + clocks_apart && std::ranges::all_of(readouts_, was_right) &&
+         std::ranges::none_of(ledger_.pages(), is_takeover);
+}
+
+/// The times of the samples that were on a disk before the first fault that could concern them.
+Range<Duration> GapChecker::surely_stored(const LoggedTrigger& dump, LinkId link) const {
+  const Readout& readout = readouts_[config_.readout_of(link)];
+  Range<Duration> calm{dump.announced_at.value_or(*dump.saved_at), *dump.saved_at};
+  if (!disk_losses_.empty() || !readout.clock.was_right({0s, calm.end}) ||
+      std::ranges::count(config_.simulation.faults, link, &LinkFault::link) > 0) {
+    return {};
+  }
+  for (const RangeSet<Duration>* faults :
+       {&readout.unreachable, &readout.links_stopped, &storage_troubles_}) {
+    for (const Range<Duration> fault : faults->ranges) {
+      calm.end = fault.end > dump.submitted_at ? std::min(calm.end, fault.begin) : calm.end;
+    }
+  }
+  const Range<Duration> stored{calm.begin, calm.end - time_to_store};
+  return stored.empty() ? Range<Duration>{} : stored;
 }
 
 /// The times of the samples that were in the ring or the hold area of a dump's writer while it was out, and

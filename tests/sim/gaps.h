@@ -47,6 +47,8 @@ class GapChecker {
   };
 
   Range<Duration> from_now(Duration length) const { return {loop_.elapsed(), loop_.elapsed() + length}; }
+  bool is_given_up_early(const LoggedTrigger& dump, Range<Duration> taken) const;
+  Range<Duration> surely_stored(const LoggedTrigger& dump, LinkId link) const;
   RangeSet<Duration> unwritable(const Readout& readout, Range<Duration> life) const;
   bool has_lost_interim(const LoggedTrigger& trigger, LinkId link) const;
   Duration claimed_again_by(const Readout& readout, Duration claimed_by, Duration saved_at) const;

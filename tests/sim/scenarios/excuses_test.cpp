@@ -32,12 +32,16 @@ class Excuses : public Scenario {
     trial.faults.jump_clock(trial.node(Role::readout, 0).host, offset, 5s);
     trial.run_for(6s);
   }
-  bool is_excused(const MadeUpGap& gap) const {
+  bool is_excused(const MadeUpGap& gap, bool in_dump = false) const {
     const DetectorTime origin = trial_->loop.clock() - trial_->loop.elapsed();
     const SampleIndex first = trial_->config.detector.sample_from(origin + gap.taken);
+    LoggedTrigger trigger{.submitted_at = gap.announced - 1s,
+                          .accepted_at = gap.announced,
+                          .announced_at = gap.announced,
+                          .saved_at = gap.saved};
+    trigger.accepted.decision.dump = in_dump;
     return trial_->gaps.is_excused(
-        {.submitted_at = gap.announced - 1s, .announced_at = gap.announced, .saved_at = gap.saved},
-        {.link = gap.link, .range = {first, first + gap.samples}, .reason = gap.reason});
+        trigger, {.link = gap.link, .range = {first, first + gap.samples}, .reason = gap.reason});
   }
 
  private:
@@ -151,6 +155,27 @@ TEST_P(Excuses, AReadoutProcessThatIsOutCostsNothingThatWasClaimed) {
   trial.faults.crash(trial.node(Role::readout, 0), 1500ms);
   EXPECT_TRUE(is_excused({overwritten, 9s, 11600ms, 14s}));
   EXPECT_FALSE(is_excused({overwritten, 9s, 9500ms, 14s}));
+}
+
+TEST_P(Excuses, ALeapAheadDoesNotEndADump) {
+  jump_for_5s(60s);
+  EXPECT_TRUE(is_excused({link_gap, 12s, 9s, 30s}, true));
+  EXPECT_FALSE(is_excused({not_arrived, 25s, 9s, 14s}, true));
+}
+
+TEST_P(Excuses, APowerCutCostsADumpNothingThatWasSynced) {
+  Trial& trial = begin_until_the_fault();
+  trial.faults.power_off(trial.node(Role::readout, 0).host, 5s);
+  for (const GapReason reason : {overwritten, readout_unreachable}) {
+    EXPECT_TRUE(is_excused({reason, 9500ms, 4s, 20s}, true));
+    EXPECT_FALSE(is_excused({reason, 6s, 4s, 20s}, true));
+  }
+}
+
+TEST_P(Excuses, ALostDiskCostsADumpNothingThatCameLater) {
+  begin_until_the_fault().gaps.note_disk_lost();
+  EXPECT_TRUE(is_excused({overwritten, 9s, 4s, 30s}, true));
+  EXPECT_FALSE(is_excused({overwritten, 9s, 4s, 30s, 100'000}, true));
 }
 
 /// Only the checker hears that the run has stopped, and the trigger gets its record later.

@@ -46,10 +46,16 @@ class Limping : public Scenario {
 void Limping::lose_and_mend_first_host(Trial& trial) {
   trial.faults.drop_large_packets(trial.node(Role::readout, 0).host, small_message, 1h);
   const Attempt& promised = accepted(trial.submit(decision(module(0), 0s, window)));
+  std::vector<const Attempt*> first;
   for (int left = 10; left > 0; --left, trial.run_for(500ms)) {
+    first.push_back(&trial.submit(decision(module(0), 0s, window)));
     trial.submit(decision(module(1), 0s, window));
   }
   const auto [own, other] = play(trial, 12s);
+  for (const Attempt* attempt : first) {  // Only a promise makes one wait longer.
+    EXPECT_TRUE(attempt->is_open() ? attempt->trigger.has_value()
+                                   : attempt->heard_at - attempt->sent_at < 8s);
+  }
   EXPECT_EQ(own.incomplete, 24);
   EXPECT_LT(seconds(own.longest_wait), 8);
   EXPECT_EQ(other.incomplete, 0);

@@ -281,6 +281,7 @@ TEST(Dump, ACopyThatIsLostOnceItIsSavedIsASingleCopyLikeAnyOther) {
     disk.conditions.capacity = 0;
   });
   rig.loop.run_for(5s);
+  EXPECT_GT(rig.metric(0, "stored_blobs"), 0);
   EXPECT_EQ(rig.metric(0, "draining_blobs"), 0);
   EXPECT_EQ(rig.metric(0, "single_copy_blobs"), rig.metric(0, "stored_blobs"));
 }

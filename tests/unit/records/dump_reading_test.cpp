@@ -170,8 +170,9 @@ TEST_F(DumpTest, AnyExcerptHasExactlyItsSamplesButForGapsAndLostBlobs) {
     part.excerpt.between = {detector.time_of(asked.begin), detector.time_of(asked.end)};
     part.excerpt.links.add({LinkId(random() % 4), LinkId(random() % 12)});
     LinkStretch lost;
-    if (!part.dump->has_more_gaps) {  // A lost manifest would take the reasons of its gaps with it.
-      const auto blob = std::next(needed_for.begin(), random() % needed_for.size());
+    const auto blob = std::next(needed_for.begin(), random() % needed_for.size());
+    // A lost manifest would take the reasons of its gaps with it.
+    if (!part.dump->has_more_gaps || !parse_dump_manifest(blobs.blobs.at(blob->first).view())) {
       blobs.lost = {blob->first};
       lost = blob->second;
     }
