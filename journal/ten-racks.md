@@ -9,7 +9,10 @@ The smallest cluster that answers it has 14 machines: ten of 8 cores with 20 hos
 
 The first answer was the sequencer, at 160 kHz, with the data machines two thirds busy at any rate. That left a second question: **where does the limit go once the sequencer is quicker, and do fewer jobs help?**
 
-The last question: **does the finished code hold 200 kHz each time, what does the release hold in turn, and what does a lost rack cost?**
+The third question: **does the finished code hold 200 kHz each time, what does the release hold in turn, and what does a lost rack cost?**
+
+That left two more, which need 200 real storage nodes and a leader with cores of its own. **With the search for copies made cheaper, does the leader still stall and refuse when it gives up a lost rack,
+what leads its profile then, and do saved records read meanwhile?** And since the last two cold runs at 200 kHz missed the p99 of 250 ms: **does this build meet it with 4 clients, no profiler, and the records verified?**
 
 ## Method
 
