@@ -17,7 +17,7 @@ what leads its profile then, and do saved records read meanwhile?** And since th
 ## Method
 
 It is an emulation: every node is real, but 600 modules of one channel at 2,560 ns have 1/256 of the bytes. The machines are shared virtual ones of 8 cores, with a round trip of 2 ms or more.
-Their speeds differ, and up to half of one's time was stolen under load. None was left out, and no leader was moved by hand. Each of the three sets was other machines, and the last had no AVX-512.
+Their speeds differ, and up to half of one's time was stolen under load. None was left out, and no leader was moved by hand. Each of the four sets was borrowed anew, and the third had no AVX-512.
 
 `bench/many-hosts.py` played `mixed` with default settings, `buffer_s = 10` and `hold_s = 5`. Each row is one trial. The p99 is the worse kind's.
 
@@ -36,9 +36,15 @@ Their speeds differ, and up to half of one's time was stolen under load. None wa
 | 3 | 043c9e89 | 200, cold | 30 | 256 | all | 273 | 4.0 | 6.3 | The small triggers' p99 was 242 |
 | 3 | | 200, cold | 30 | 1 | all | 480 | | | The lead moved. All 6,005,327 records verified. |
 | 3 | | 270 | 6 | 4 | all | 178 | 3.2 | 4.8 | |
+| 4 | 6b30c858 | 200, cold | 30 | 4 | all | **169** | 3.1 | 5.7 | All 5,998,591 records verified. One data machine had 30% of its time stolen. |
+| 4 | | 200, cold | 30 | 4 | all | **161** | 3.1 | 5.4 | All 6,000,301 verified |
+| 4 | | 200, cold | 30 | 4 | all | **150** | 3.2 | 5.9 | All 6,003,148 verified |
 
-**Of four cold runs of 30 s at 200 kHz, all saved everything, and two kept the p99 within 250 ms.** In the one with 480, the leader's machine had a quarter of its time stolen, and the lead moved at about the time when
+**Of the first four cold runs of 30 s at 200 kHz, all saved everything, and two kept the p99 within 250 ms.** In the one with 480, the leader's machine had a quarter of its time stolen, and the lead moved at about the time when
 a profiler began there. In every second after that the p99 was under 190 ms. The release did much better on these machines than the 35 kHz that it had with control machines of 4 cores, so the gain in turn is a little over two.
+
+**On set 4, three cold runs of three met the 250 ms,** each with a new seed, 4 clients and no profiler. Nothing was refused or incomplete, the lead never moved, and the worst second had a p99 of 211 ms.
+The two misses had 256 clients and one. Neither was tried again, and no older build ran in turn on these machines, so this does not show that the build is quicker.
 
 At 200 kHz the median wait of 75 ms has 21 in the open job, 6 in relaying, 3 in fetching, 16 in storing and 23 in the commit.
 
@@ -74,10 +80,40 @@ were indeed counted. But the table that spared them missed the cache as often.
 
 At 100 kHz one rack was cut off, and five other hosts ran for 150 ms in every 500. The waits are those of triggers that needed none of them.
 
-| | Refused | Their p50 and p99, ms |
+| | Refused, of all triggers | Their p50 and p99, ms |
 |---|---|---|
 | Set 2, before trouble was kept local | 573,000 | 149, 826 |
 | 043c9e89 | 266,000 | 74, 860 |
+| Set 4, 6b30c858, with a profiler on the sequencer | 0 | 83, 394 |
+| The same with no profiler, beside a check of an earlier run | 17,016 | 75, 254 |
+| The same, beside that check and a reader | 17,496 | 87, 321 |
 
-**The aim of no refusal and 250 ms is missed.** In the second trial the p99 stayed under 200 ms until the rack was given up. Then the leader stalled for two seconds, and afterwards it was 270 to 560 ms.
+**The first two trials missed both aims, no refusal and 250 ms.** In the second trial the p99 stayed under 200 ms until the rack was given up. Then the leader stalled for two seconds, and afterwards it was 270 to 560 ms.
 Half of the sequencer went into [searches for copies](bugs/511-a-search-for-copies-is-quadratic.md). With the rack still cut off, a sample of 20,480 records of an earlier run verified.
+
+### With the cheaper search
+
+**The stall is gone, and no trigger was refused that needed only healthy hosts. The p99 of 250 ms is still missed, in all three trials.** The faults began about 2 s into the 30, where they had begun at 5, and the rack was given up 10 s later.
+The build has other changes too, so the search's own gain shows only in the profile. There were three trials and no calm ones in turn.
+
+All the refusals came two to four seconds after the cut, and named the backlog of a module on a lost or slowed host. 043c9e89 had 3,483 of that kind.
+
+The slowest seconds are those in which the rack is given up. Their p99 reached 520, 373 and 495 ms, where it had been 2,248, and was over 250 for six, two and two seconds. All other seconds were under 250, but for two in the last trial, with 296 and 266.
+
+| Share of the sequencer, with what each calls | The 6 s around the giving up: 947 samples | The next 11 s: 1,629 |
+|---|---|---|
+| Taking the shards' reports, `Shards::take` | 23% | 31% |
+| Admitting triggers, `Judge::on_batch` | 16% | 11% |
+| `Leader::release_saved` | 10% | 16% |
+| `BlobReader` | 6% | 0.2% |
+| `malloc`, within these and others | 12% | 18% |
+| Page faults, likewise | 9% | none |
+| The clock, likewise | 3% | 1% |
+
+The sequencer was about 80% busy in those 6 s. The likely cause of the slow seconds is that ten seconds of triggers that waited for the rack are built and logged at once, beside the new ones. That is a guess: pacing them was not tried.
+No single function stood out enough for a small change.
+
+**Saved records read meanwhile.** In the last trial a reader asked 13 times for 100 random records of the earlier run with their samples, ten of them after the cut. All came, in 1.2 to 2.4 s for each hundred.
+
+`pluck verify` of a 300th of that run failed all four times that it overlapped the faults under load, and took 15 to 21 s in place of 4. Its reasons were kept for two of them, with 31 and 41 faults. The 20 that each
+printed were packs whose copies could not be checked, since the lost rack did not answer. Just after the load, with the rack still cut off, the same four parts verified, with the same counts of fragments.

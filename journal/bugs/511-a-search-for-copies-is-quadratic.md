@@ -6,4 +6,8 @@ Status: open
 
 **Cause,** from reading the code. Once a named node has failed, a search asks all nodes. Each of their answers calls `advance`, which goes through all nodes again, and reads the clock several times for each.
 
-**Changed, and not measured on ten racks.** Only a named node's answer advances the search, and nodes that lack the blob cost no reading of the clock. Each search still asks every node, so the stall may remain.
+**Changed.** Only a named node's answer advances the search, and nodes that lack the blob cost no reading of the clock. Each search still asks every node.
+
+**Measured** on [ten racks](../ten-racks.md#with-the-cheaper-search) again, in three trials at 100 kHz. The leader did not stall, and refused nothing when it gave up the rack. `BlobReader` was 6% of the sequencing thread in the six seconds around that, 9% in the worst of them, and 0.2% afterwards.
+
+**What is left.** Triggers that needed no lost or slowed host had a p99 of 394, 254 and 321 ms, where the aim is 250. In the worst second, as the rack was given up, it was 520, 373 and 495 ms. The search no longer leads the profile: taking the shards' reports does.
