@@ -12,6 +12,8 @@ constexpr uint64_t most_file_bytes = 8 * group_bytes;
 constexpr uint64_t first_trials_per_second = 50;
 constexpr Duration long_trial = 1s;
 constexpr Duration longest_pause = 1h;
+/// A trial holds up packs and the log (journal/from-the-ring-to-two-copies.md).
+constexpr Duration shortest_pause_beside_packs = 1min;
 
 /// A filesystem that compresses gains nothing on them.
 Bytes random_bytes(uint64_t size, uint64_t seed) {
@@ -26,9 +28,11 @@ Bytes random_bytes(uint64_t size, uint64_t seed) {
 
 }  // namespace
 
-uint64_t SpeedProbe::speed(uint64_t needed, uint64_t room) {
+uint64_t SpeedProbe::speed(uint64_t needed, uint64_t room, bool gets_packs) {
   const uint64_t limit = std::min(most_file_bytes, room / 16 / files);
-  if (best_ < needed && open_files_ == 0 && world_.now() >= written_at_ + pause_ && limit >= block_bytes) {
+  const Duration pause =
+      is_conclusive_ && gets_packs ? std::max(pause_, shortest_pause_beside_packs) : pause_;
+  if (best_ < needed && open_files_ == 0 && world_.now() >= written_at_ + pause && limit >= block_bytes) {
     file_bytes_ = std::max({4 * file_bytes_, needed / first_trials_per_second / files, block_bytes});
     file_bytes_ = round_up(std::min(file_bytes_, limit), block_bytes);
     group_ = random_bytes(std::min(file_bytes_, group_bytes), world_.random());
@@ -70,7 +74,7 @@ void SpeedProbe::end_file(const std::string& file, bool is_written) {
       best_ =
           std::max(best_, static_cast<uint64_t>(static_cast<double>(files * file_bytes_) / seconds(took)));
       is_conclusive_ =
-          is_conclusive_ || file_bytes_ == most_file_bytes || (took >= long_trial && pause_ > 500ms);
+          is_conclusive_ || file_bytes_ > most_file_bytes / 2 || (took >= long_trial && pause_ > 500ms);
     }
   });
 }

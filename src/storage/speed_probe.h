@@ -15,7 +15,7 @@ class SpeedProbe {
   SpeedProbe(World& world, Disk& disk) : world_(world), disk_(disk) {}
 
   /// Returns DiskSpeed::bytes_per_second, and starts a trial if one is due. That takes little of the `room`.
-  uint64_t speed(uint64_t needed, uint64_t room);
+  uint64_t speed(uint64_t needed, uint64_t room, bool gets_packs);
 
  private:
   void append(const std::string& file, uint64_t offset);

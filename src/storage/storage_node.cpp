@@ -398,7 +398,9 @@ class StorageNode final : public Machine {
 
   void answer(Peer peer, const AskDiskSpeed& ask) {
     const bool may_write = orders_.is_confirmed() && takes(BlobKind::pack, 0);
-    world_.send(peer, DiskSpeed{ask.request, probe_.speed(ask.needed, may_write ? space_.room().own : 0)});
+    const uint64_t room = may_write ? space_.room().own : 0;
+    const bool gets_packs = world_.now() < gets_packs_until_;
+    world_.send(peer, DiskSpeed{ask.request, probe_.speed(ask.needed, room, gets_packs)});
   }
 
   /// Names a page only once it has been read back. If that fails, the repeated question gets the next one.
