@@ -10,7 +10,8 @@
 namespace pluck {
 namespace {
 
-constexpr size_t least_hosts_for_threads = 8;
+constexpr size_t least_hosts_for_several = 8;
+constexpr uint32_t least_cores_for_lone_thread = 8;
 
 /// The sets of groups that are linked by common hosts, each under its first group.
 std::map<uint32_t, std::vector<uint32_t>> linked_groups(const ReadoutGroups& groups) {
@@ -69,7 +70,10 @@ uint32_t shard_threads(const Config& config, uint32_t cores) {
   for (const Node& node : config.nodes_of(Role::readout)) {
     hosts.insert(node.host);
   }
-  return hosts.size() < least_hosts_for_threads ? 0 : std::min(cores / 2, most_shards);
+  if (hosts.size() < least_hosts_for_several) {
+    return cores >= least_cores_for_lone_thread ? 1 : 0;
+  }
+  return std::min(cores / 2, most_shards);
 }
 
 }  // namespace pluck

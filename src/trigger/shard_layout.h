@@ -32,8 +32,8 @@ class ShardLayout {
   std::vector<uint8_t> shard_of_;
 };
 
-/// The most threads that a trigger node with so many cores gives to shards. With few hosts it is none, since
-/// waking a thread would cost a trigger more than its few messages do.
+/// The most threads that a trigger node with so many cores gives to shards. With few hosts it is one, or
+/// none on a small machine.
 uint32_t shard_threads(const Config& config, uint32_t cores);
 
 }  // namespace pluck

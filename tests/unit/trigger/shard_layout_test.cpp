@@ -42,8 +42,9 @@ TEST(ShardLayout, EqualGroupsAreDealtEvenly) {
   }
 }
 
-TEST(ShardLayout, ThreadsNeedManyHostsAndSpareCores) {
-  EXPECT_EQ(shard_threads(striped(7, 600, 10), 32), 0);
+TEST(ShardLayout, ThreadsNeedSpareCoresAndSeveralNeedManyHosts) {
+  EXPECT_EQ(shard_threads(striped(7, 600, 10), 7), 0);
+  EXPECT_EQ(shard_threads(striped(7, 600, 10), 32), 1);
   EXPECT_EQ(shard_threads(striped(200, 600, 10), 1), 0);
   EXPECT_EQ(shard_threads(striped(200, 600, 10), 8), 4);
   EXPECT_EQ(shard_threads(striped(200, 600, 10), 64), most_shards);
