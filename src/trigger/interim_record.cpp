@@ -5,13 +5,13 @@
 namespace pluck {
 namespace {
 
-PackList packs_at(const PageBody& body, std::span<const uint32_t> places) {
+boost::intrusive_ptr<HeldList> packs_at(const PageBody& body, std::span<const uint32_t> places) {
   std::vector<PackRef> packs;
   packs.reserve(places.size());
   for (const uint32_t place : places) {
     packs.push_back(body.packs[place]);
   }
-  return std::make_shared<const std::vector<PackRef>>(std::move(packs));
+  return hold(std::make_shared<const std::vector<PackRef>>(std::move(packs)));
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ class PagePacks {
 
  private:
   const PageBody& body_;
-  std::vector<PackList> lists_;
+  std::vector<boost::intrusive_ptr<HeldList>> lists_;
 };
 
 /// Those of a page. If they await the same links as `awaited` they share it, and otherwise they replace it.

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <memory>
 #include <span>
 #include <vector>
@@ -13,47 +15,34 @@ namespace pluck {
 /// Packs that many records have in common. A log page has each such list once.
 using PackList = std::shared_ptr<const std::vector<PackRef>>;
 
-/// The first packs of such a list.
+/// One thread's hold on a PackList. The list's own count lies in a shard's cache, and a record would change
+/// it twice for each of its jobs.
+struct HeldList : boost::intrusive_ref_counter<HeldList, boost::thread_unsafe_counter> {
+  explicit HeldList(PackList list) : packs(std::move(list)), is_single(packs->size() == 1) {}
+
+  PackList packs;
+  bool is_single;  ///< Then a page names the pack itself.
+  // The last PageDraft that has had it, and where.
+  uint64_t draft = 0;
+  uint32_t place = 0;
+};
+
+inline boost::intrusive_ptr<HeldList> hold(PackList list) {
+  return new HeldList(std::move(list));
+}
+
+/// The first packs of a list.
 struct ListedPacks {
-  PackList list;
+  boost::intrusive_ptr<HeldList> list;
   uint32_t count = 0;
 };
 
-using PackLists = absl::InlinedVector<ListedPacks, 3>;
-
 /// Where a record's samples are.
-struct RecordPacks {
-  std::span<const PackRef* const> own;
-  std::span<const ListedPacks> lists;
-};
+using RecordPacks = std::span<const ListedPacks>;
+using KeptPacks = absl::InlinedVector<ListedPacks, 6>;
 
-/// A copy of RecordPacks that outlasts the call.
-struct KeptPacks {
-  void add(RecordPacks packs) {
-    own.reserve(own.size() + packs.own.size());
-    for (const PackRef* pack : packs.own) {
-      own.push_back(*pack);
-    }
-    lists.insert(lists.end(), packs.lists.begin(), packs.lists.end());
-  }
-
-  void add(KeptPacks&& packs) {
-    std::ranges::copy(packs.own, std::back_inserter(own));
-    lists.reserve(lists.size() + packs.lists.size());
-    std::ranges::move(packs.lists, std::back_inserter(lists));
-  }
-
-  /// It overwrites `pointers`, and lasts as long as they do.
-  RecordPacks view(std::vector<const PackRef*>& pointers) const {
-    pointers.clear();
-    for (const PackRef& pack : own) {
-      pointers.push_back(&pack);
-    }
-    return {pointers, lists};
-  }
-
-  absl::InlinedVector<PackRef, 2> own;
-  PackLists lists;
-};
+inline void add_packs(KeptPacks& packs, KeptPacks&& more) {
+  std::ranges::move(more, std::back_inserter(packs));
+}
 
 }  // namespace pluck

@@ -196,10 +196,10 @@ PageNumber LogWriter::append(TriggerId trigger, const Candidate& candidate) {
 }
 
 size_t LogWriter::make_room_for_lists(RecordPacks packs, size_t gaps) {
-  if (draft_.lacks_room_for(packs.lists)) {
+  if (draft_.lacks_room_for(packs)) {
     seal();
   }
-  return 16 + 4 * (packs.own.size() + packs.lists.size()) + gap_bytes * std::min(gaps, max_entry_gaps);
+  return 16 + 4 * packs.size() + gap_bytes * std::min(gaps, max_entry_gaps);
 }
 
 void LogWriter::append_interim(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,

@@ -47,7 +47,7 @@ uint32_t PageDraft::place_of(const PackList& list) {
 
 bool PageDraft::lacks_room_for(std::span<const ListedPacks> lists) const {
   return list_bytes_ > most_list_bytes && !std::ranges::all_of(lists, [this](const ListedPacks& packs) {
-           return list_places_.contains(packs.list);
+           return packs.list->is_single || list_places_.contains(packs.list->packs);
          });
 }
 
@@ -64,20 +64,27 @@ size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Ga
   Saved& saved = awaited == nullptr ? last_saved_ : add_interim(trigger, awaited);
   saved.trigger = trigger;
   saved.missing = std::move(missing);
-  saved.lists.resize(packs.lists.size());
-  std::ranges::transform(packs.lists, saved.lists.begin(), [this](const ListedPacks& listed) {
-    return ListPrefix{place_of(listed.list), listed.count};
-  });
-  const size_t packs_before = body_.packs.size();
-  saved.packs.resize(packs.own.size());
-  std::ranges::transform(packs.own, saved.packs.begin(),
-                         [this](const PackRef* pack) { return place_of(*pack); });
+  saved.lists.resize(0);
+  saved.packs.resize(0);
+  size_t new_packs = 0;
+  for (const auto& [list, count] : packs) {
+    if (std::exchange(list->draft, serial_) != serial_) {
+      const size_t packs_before = body_.packs.size();
+      list->place = list->is_single ? place_of(list->packs->front()) : place_of(list->packs);
+      new_packs += list->is_single ? body_.packs.size() - packs_before : 0;
+    }
+    if (!list->is_single) {
+      saved.lists.push_back({list->place, count});
+    } else if (count > 0) {
+      saved.packs.push_back(list->place);
+    }
+  }
   if (awaited == nullptr) {
     saved_.put(saved);
     saved_triggers_.push_back(trigger);
     contents_.saved.add({trigger, trigger + 1});
   }
-  return body_.packs.size() - packs_before;
+  return new_packs;
 }
 
 PageDraft::Finished PageDraft::finish(PageNumber number) {
@@ -106,7 +113,9 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
   const size_t saved_bytes = saved_.size();
   const size_t packs = body_.packs.size();
   const size_t lists = body_.pack_lists.size();
+  const uint64_t serial = serial_;
   *this = {};
+  serial_ = serial + 1;
   body_.packs.reserve(packs + packs / 2);
   pack_places_.reserve(packs + packs / 2);
   list_places_.reserve(lists + lists / 2);

@@ -24,7 +24,7 @@ class PageDraft {
   };
 
   void add_accepted(TriggerId trigger, const Candidate& candidate, uint32_t cursor);
-  /// With `awaited` it is an interim record. Returns how many of its own packs are new to this page.
+  /// With `awaited` it is an interim record. Returns how many of its single packs are new to this page.
   size_t add_saved(TriggerId trigger, RecordPacks packs, std::vector<Gap> missing,
                    const SharedLinks& awaited = {});
   /// Whether the page has so many lists of packs that it should take no others, and lacks one of these.
@@ -39,7 +39,8 @@ class PageDraft {
   uint32_t place_of(const PackRef& pack);
   uint32_t place_of(const PackList& list);
 
-  PageBody body_;  ///< But for `accepted` and `saved`, which are encoded while they are in the cache.
+  uint64_t serial_ = 1;  ///< For HeldList::draft.
+  PageBody body_;        ///< But for `accepted` and `saved`, which are encoded while they are in the cache.
   Encoder accepted_;
   uint64_t accepted_count_ = 0;
   Encoder saved_;

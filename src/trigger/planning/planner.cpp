@@ -444,6 +444,7 @@ void Planner::count_down(Plan& plan) {
 
 void Planner::list_packs(SharedWindow& window) {
   ++plans_;
+  window.last_round = 0;
   window.pack_ends.clear();
   window.missing.clear();
   std::vector<const Task*> tasks;
@@ -473,38 +474,42 @@ void Planner::finish(SharedWindow& window) {
   to_notify_.push_back({std::exchange(window.dependants, {})});
 }
 
-/// A record names a job with several packs as one list, so its size does not grow with the hosts of a group.
+/// A record names a job's packs as one list, so its size does not grow with the hosts of a group.
 PlanningOutput::Record& Planner::add_record(const Plan& trigger) {
-  PlanningOutput::Record record{trigger.id};
+  const auto list_once = [this](auto& owner) {
+    const bool is_new = std::exchange(owner.last_round, round_) != round_;
+    if (is_new) {
+      owner.list_place = output_->lists.size();
+      output_->lists.push_back(owner.packs);
+    }
+    return is_new;
+  };
+  PlanningOutput::Record& record = output_->records.emplace_back(trigger.id);
+  record.lists.reserve(trigger.tasks.size() + trigger.windows.size());
   for (const std::shared_ptr<Task>& task : trigger.tasks) {
     const std::vector<PackRef>& packs = *task->packs;
-    if (packs.size() == 1) {
-      if (std::exchange(task->last_round, round_) != round_) {
-        task->pack_place = output_->packs.size();
-        output_->packs.push_back(packs.front());
+    if (!packs.empty()) {
+      if (list_once(*task) && packs.size() > 1) {
+        budget_.spend(work_per_pack * packs.size());
       }
-      record.packs.push_back(task->pack_place);
-    } else if (!packs.empty()) {
-      record.lists.reserve(trigger.tasks.size());
-      record.lists.push_back({task->packs, static_cast<uint32_t>(packs.size())});
-      budget_.spend(std::exchange(task->last_round, round_) == round_ ? 0 : work_per_pack * packs.size());
+      record.lists.push_back({task->list_place, static_cast<uint32_t>(packs.size())});
     }
     if (task->has_gaps()) {
       add_gaps(*task, trigger, detector_, record.missing);
     }
   }
-  record.lists.reserve(trigger.windows.size());
   for (const std::shared_ptr<SharedWindow>& window : trigger.windows) {
     const auto too_early = std::ranges::lower_bound(window->pack_ends, trigger.samples.begin, std::greater{});
-    record.lists.push_back({window->packs, static_cast<uint32_t>(too_early - window->pack_ends.begin())});
     // Putting a list into a page is the leader's work, and is paid for here.
-    budget_.spend(std::exchange(window->last_round, round_) == round_ ? 0 : window->packs->size());
+    budget_.spend(list_once(*window) ? window->packs->size() : 0);
+    record.lists.push_back(
+        {window->list_place, static_cast<uint32_t>(too_early - window->pack_ends.begin())});
     if (!window->missing.empty()) {
       add_gaps(window->missing, detector_.links_of(window->modules.front()), trigger.samples, record.missing);
     }
   }
-  budget_.spend_on_trigger(record.packs.size() + record.lists.size() + record.missing.size());
-  return output_->records.emplace_back(std::move(record));
+  budget_.spend_on_trigger(record.lists.size() + record.missing.size());
+  return record;
 }
 
 void Planner::conclude(Plan& trigger) {

@@ -98,13 +98,28 @@ struct JobBacklog {
   Duration delay(Instant now) const { return now - std::min(since, now); }
 };
 
-/// What a Wish comes to. Every sample is in one of the packs, or in `missing`, but for those of the `awaited`
-/// links. That is null in the final piece.
-struct RecordPiece {
-  TriggerId id;
-  KeptPacks packs;
-  std::vector<Gap> missing;
-  SharedLinks awaited;
+/// What Wishes come to, in few bytes, since it goes to another core. Every sample of a piece is in one of its
+/// packs, unless it has a Lack.
+struct PieceBatch {
+  struct Piece {
+    TriggerId id;
+    uint32_t prefixes = 0;  ///< It has the next so many.
+    bool has_lack = false;  ///< The next one.
+  };
+  struct Lack {
+    std::vector<Gap> missing;
+    SharedLinks awaited;  ///< Nothing is said of these links. It is null in a final piece.
+  };
+
+  size_t final_pieces() const {
+    return pieces.size() -
+           std::ranges::count_if(lacks, [](const Lack& lack) { return lack.awaited != nullptr; });
+  }
+
+  std::vector<Piece> pieces;
+  std::vector<ListPrefix> prefixes;  ///< Of `lists`.
+  std::vector<PackList> lists;
+  std::vector<Lack> lacks;
 };
 
 /// The first five are as in PlanningInput.
@@ -135,18 +150,17 @@ struct PlanningInput {
 };
 
 struct PlanningOutput {
-  /// Every sample of the trigger is in one of the packs or lists, or in `missing`.
+  /// Every sample of the trigger is in one of the lists, or in `missing`.
   struct Record {
     TriggerId id;
-    absl::InlinedVector<uint32_t, 4> packs;  ///< Places in PlanningOutput::packs.
+    absl::InlinedVector<ListPrefix, 4> lists;  ///< Of PlanningOutput::lists.
     std::vector<Gap> missing;
-    PackLists lists;
     SharedLinks
         awaited;  ///< Unless it is null, this is an interim record, which says nothing of these links.
   };
 
   std::vector<Order> orders;
-  std::vector<PackRef> packs;
+  std::vector<PackList> lists;
   std::vector<Record> records;
   std::vector<JobClass> module_classes;  ///< Where small triggers' new ranges go.
   Instant due = never;                   ///< When the planner next has something to do without input.
@@ -155,7 +169,7 @@ struct PlanningOutput {
 
   void clear() {
     orders.clear();
-    packs.clear();
+    lists.clear();
     clear_for_reuse(records);
     due = never;
   }

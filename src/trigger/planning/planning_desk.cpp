@@ -17,6 +17,21 @@ constexpr Duration loaded_interval = 500us;
 /// The planner also has to learn of builders that come and go.
 constexpr Duration longest_interval = 10ms;
 
+void add_records(PlanningOutput& output, PieceBatch& batch) {
+  const auto first_list = static_cast<uint32_t>(batch.lists.size());
+  std::ranges::move(output.lists, std::back_inserter(batch.lists));
+  for (auto& [id, lists, missing, awaited] : output.records) {
+    const bool has_lack = !missing.empty() || awaited != nullptr;
+    batch.pieces.push_back({id, static_cast<uint32_t>(lists.size()), has_lack});
+    for (const auto [list, packs] : lists) {
+      batch.prefixes.push_back({first_list + list, packs});
+    }
+    if (has_lack) {
+      batch.lacks.push_back({std::move(missing), std::move(awaited)});
+    }
+  }
+}
+
 }  // namespace
 
 PlanningDesk::PlanningDesk(World& world, const Config& config, const ShardBlock& block,
@@ -171,17 +186,8 @@ void PlanningDesk::finish_round_if_done() {
       dispatcher_.submit(std::move(order));
     }
   }
-  pieces_.reserve(output.records.size());
-  for (PlanningOutput::Record& record : output.records) {
-    unrecorded_ -= record.awaited == nullptr ? 1 : 0;
-    RecordPiece& piece = pieces_.emplace_back(record.id);
-    piece.missing = std::move(record.missing);
-    piece.awaited = std::move(record.awaited);
-    piece.packs.lists = std::move(record.lists);
-    for (const uint32_t place : record.packs) {
-      piece.packs.own.push_back(output.packs[place]);
-    }
-  }
+  unrecorded_ -= std::ranges::count(output.records, SharedLinks{}, &PlanningOutput::Record::awaited);
+  add_records(output, pieces_);
   if (round_input_since_ != never) {
     round_times_.add(world_.now() - round_input_since_);
   }

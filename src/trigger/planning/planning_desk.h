@@ -25,7 +25,7 @@ class PlanningDesk {
   /// A final piece comes of it. `new_bytes` are at least those that no earlier unsaved trigger needed.
   void plan(Wish&& wish, uint64_t new_bytes, Instant now);
   void on_progress(Progress progress);
-  std::vector<RecordPiece> take_pieces() { return std::exchange(pieces_, {}); }
+  PieceBatch take_pieces() { return std::exchange(pieces_, {}); }
   /// `silent` is as in ReadoutReview.
   Instant step(const SharedLinks& silent);
 
@@ -66,7 +66,7 @@ class PlanningDesk {
   std::shared_ptr<const LeftPackIndex> left_packs_;
   const LogState* log_ = nullptr;
   std::map<TaskNumber, LeftPackIndex::Taken> taken_;  ///< Until the task's first Progress.
-  std::vector<RecordPiece> pieces_;
+  PieceBatch pieces_;
   uint64_t input_bytes_ = 0;
   int64_t input_work_ = 0;   ///< Of the wishes, at least, in the units of a Budget.
   uint64_t unrecorded_ = 0;  ///< Wishes that have no final record yet.

@@ -38,7 +38,8 @@ struct SharedWindow : Plan {
   PackList packs;  ///< By descending Task::end, so that a window that begins later needs only the first.
   std::vector<SampleIndex> pack_ends;
   std::vector<Gap> missing;  ///< Merged.
-  uint64_t last_round = 0;   ///< The round whose output last had its packs.
+  uint64_t last_round = 0;   ///< The round whose output last had its packs, and where.
+  uint32_t list_place = 0;
 };
 
 /// The planner's side of a job and its retries.
@@ -68,8 +69,8 @@ struct Task {
   Awaited awaited;
 
   uint64_t last_plan = 0;   ///< The plan that last took it up, so that a plan lists it once.
-  uint64_t last_round = 0;  ///< The round whose output last listed its only pack, and where.
-  uint32_t pack_place = 0;
+  uint64_t last_round = 0;  ///< The round whose output last had its packs, and where.
+  uint32_t list_place = 0;
 
   bool has_gaps() const { return !gaps.empty() || !passing.empty(); }
   /// Whether, of one module's links, it asks again for just these.

@@ -40,11 +40,11 @@ std::vector<Gap> missing_in_both(const std::vector<Gap>& first, const std::vecto
 }  // namespace
 
 void Draft::join(KeptPacks&& piece_packs, std::vector<Gap> piece_missing) {
-  packs.add(std::move(piece_packs));
+  add_packs(packs, std::move(piece_packs));
   if (awaits == Awaits::returned_links) {
     tidy(piece_missing);
     missing = missing_in_both(missing, piece_missing, links);
-  } else {
+  } else if (!piece_missing.empty()) {
     piece_missing.insert(piece_missing.end(), missing.begin(), missing.end());
     missing = std::move(piece_missing);
   }
@@ -71,7 +71,7 @@ void Draft::end_second_fetch() {
   missing = missing_in_both(earlier->missing, comparable, nullptr);
   if (!has_no_others || samples_in(comparable) != samples_in(missing)) {
     // Even if the second has nothing more, it may have the only copy of what was in a lost pack.
-    earlier->packs.add(std::move(packs));
+    add_packs(earlier->packs, std::move(packs));
     packs = std::move(earlier->packs);
   }
 }

@@ -16,7 +16,7 @@ void InheritedRecords::read_more(const BlobStore& blobs, Budget& budget) {
     for (const Saved& record : body.saved) {
       budget.spend_on_trigger(record.packs.size());
       if (in_stage_.try_emplace(record.trigger).second) {
-        stage_.inherit(page.header.number, record.trigger, since, {{}, packs.of(record)});
+        stage_.inherit(page.header.number, record.trigger, since, packs.of(record));
       }
     }
   }

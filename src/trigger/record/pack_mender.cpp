@@ -72,14 +72,12 @@ Instant PackMender::doubted_at(const PackList& list) {
 }
 
 bool PackMender::is_in_doubt(RecordPacks packs, Instant since) {
-  return blobs_.last_doubt() >= since &&
-         (std::ranges::any_of(packs.own,
-                              [&](const PackRef* pack) { return doubted_at(pack->blob) >= since; }) ||
-          std::ranges::any_of(packs.lists,
-                              [&](const ListedPacks& each) { return doubted_at(each.list) >= since; }));
+  return blobs_.last_doubt() >= since && std::ranges::any_of(packs, [&](const ListedPacks& each) {
+           return doubted_at(each.list->packs) >= since;
+         });
 }
 
-PackMender::Verdict PackMender::judge(const KeptPacks& packs, TriggerId trigger, Instant since) {
+PackMender::Verdict PackMender::judge(RecordPacks packs, TriggerId trigger, Instant since) {
   if (may_have_missed_doubts_) {
     return Verdict::pending;
   }
@@ -93,17 +91,13 @@ PackMender::Verdict PackMender::judge(const KeptPacks& packs, TriggerId trigger,
   if (!volume) {
     return worst;
   }
-  const auto judge_all = [&](std::span<const PackRef> some) {
-    budget_.spend(1 + some.size());
-    for (const PackRef& pack : some) {
-      worst = std::max(worst, judge(pack.blob, *volume, since));
-    }
-  };
-  judge_all(packs.own);
-  budget_.spend(packs.lists.size());
-  for (const auto& [list, count] : packs.lists) {
-    if (doubted_at(list) >= since) {
-      judge_all(std::span(*list).first(count));
+  budget_.spend(1 + packs.size());
+  for (const auto& [list, count] : packs) {
+    if (doubted_at(list->packs) >= since) {
+      budget_.spend(1 + count);
+      for (const PackRef& pack : std::span(*list->packs).first(count)) {
+        worst = std::max(worst, judge(pack.blob, *volume, since));
+      }
     }
   }
   return worst;

@@ -35,7 +35,7 @@ class PackMender {
   /// Whether a node with one of the packs has come into doubt since then, and the pack has not been shown
   /// twice after that. `since` is Trigger::packs_since.
   bool is_in_doubt(RecordPacks packs, Instant since);
-  Verdict judge(const KeptPacks& packs, TriggerId trigger, Instant since);
+  Verdict judge(RecordPacks packs, TriggerId trigger, Instant since);
   /// Whether a wait that began then should end. Pages can be stored, yet no pack has been mended for long, as
   /// when no disk has room or all copies are out of reach.
   bool is_hopeless(Instant waiting_since) const;

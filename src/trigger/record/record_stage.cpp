@@ -34,7 +34,7 @@ RecordStage::RecordStage(const TriggerContext& context, Sources sources, LogWrit
       sources_.shards.note_behind(*interim.awaited);
     }
     fetching_[id] = {.id = id,
-                     .packs = {.lists = {interim.lists.begin(), interim.lists.end()}},
+                     .packs = {interim.lists.begin(), interim.lists.end()},
                      .missing = std::move(interim.missing),
                      .links = std::move(interim.awaited)};
   }
@@ -53,7 +53,7 @@ Instant RecordStage::inherited_packs_since(DetectorTime begin) const {
 
 void RecordStage::inherit(PageNumber page, TriggerId id, Instant packs_since, RecordPacks packs) {
   waiting_.push_back({.id = id, .awaits = Awaits::copies, .packs_since = packs_since, .page = page});
-  waiting_.back().packs.add(packs);
+  waiting_.back().packs.assign(packs.begin(), packs.end());
   ++left_in_page_[page];
 }
 
@@ -64,8 +64,8 @@ void RecordStage::on_piece(Trigger& trigger, RecordPiece&& piece) {
     // An interim record ends claims. They must last if anything may yet be fetched again, or if the record
     // would have gaps that an earlier fetch lacks.
     if (earlier == fetching_.end() && nodes_back(missing).empty() &&
-        !mender_.is_in_doubt(packs.view(pointers_), trigger.packs_since)) {
-      log_.append_interim(id, packs.view(pointers_), std::move(missing), awaited);
+        !mender_.is_in_doubt(packs, trigger.packs_since)) {
+      log_.append_interim(id, packs, std::move(missing), awaited);
     }
     return;
   }
@@ -116,8 +116,7 @@ Draft::Awaits RecordStage::awaits(Draft& draft) {
     return Awaits::nodes_word;
   }
   // A pack may be seconds old by now. To fetch its samples again is quickest, but takes room.
-  if (!was_mending && !draft.is_second &&
-      mender_.is_in_doubt(draft.packs.view(pointers_), draft.packs_since)) {
+  if (!was_mending && !draft.is_second && mender_.is_in_doubt(draft.packs, draft.packs_since)) {
     draft.mending_since = context_.world.now();
     const bool is_dear = draft.missing.size() > most_compared_gaps || sources_.shards.is_room_short();
     return is_dear ? Awaits::mending : Awaits::second_fetch;
@@ -213,7 +212,7 @@ void RecordStage::log(Draft&& draft) {
     long_.push_back(std::move(draft));
     next_gap_page_at_ = log_.after_confirmation();
   } else {
-    log_.append(draft.id, draft.packs.view(pointers_), std::move(draft.missing));
+    log_.append(draft.id, draft.packs, std::move(draft.missing));
     await_commit(std::move(draft));
   }
 }
@@ -238,8 +237,7 @@ bool RecordStage::append_page_of_gaps() {
     log_.append_gap_part(draft.id, gap_parts_++, draft.missing);
     return true;
   }
-  log_.append_with_last_part(draft.id, std::exchange(gap_parts_, 0), draft.packs.view(pointers_),
-                             draft.missing);
+  log_.append_with_last_part(draft.id, std::exchange(gap_parts_, 0), draft.packs, draft.missing);
   // The vector still has the memory of all the gaps, which takes long to give back.
   context_.world.offload(Worker::any, [spent = std::make_shared<std::vector<Gap>>(std::move(draft.missing))] {
     *spent = std::vector<Gap>();

@@ -98,7 +98,7 @@ class RecordStage {
   absl::flat_hash_map<TriggerId, Draft> fetching_;
   std::deque<Draft> waiting_;   ///< For a node's word, mending or copies. Each round looks at all.
   std::deque<Draft> long_;      ///< With more gaps than one entry may list.
-  std::deque<Draft> appended_;  ///< In the log's order.
+  BlockQueue<Draft> appended_;  ///< In the log's order.
 
   size_t committed_ = 0;  ///< So many of the first in `appended_`.
   std::map<PageNumber, size_t> left_in_page_;
@@ -113,7 +113,6 @@ class RecordStage {
   RecordedTimes recorded_;
   /// Triggers share jobs if they want the same object's links.
   std::map<std::set<uint32_t>, SharedLinks> links_by_nodes_;
-  std::vector<const PackRef*> pointers_;  ///< For KeptPacks::view().
   Instant next_warning_{};
 };
 

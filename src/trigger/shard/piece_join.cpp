@@ -8,7 +8,10 @@ namespace {
 constexpr size_t most_idle_slots = 1U << 14;
 
 void add_to(RecordPiece& whole, RecordPiece&& piece) {
-  whole.packs.add(std::move(piece.packs));
+  add_packs(whole.packs, std::move(piece.packs));
+  if (piece.missing.empty()) {
+    return;
+  }
   if (piece.missing.size() > whole.missing.size()) {
     std::swap(piece.missing, whole.missing);
   }
@@ -66,7 +69,8 @@ uint32_t PieceJoin::take_slot() {
 }
 
 void PieceJoin::free_slot(uint32_t slot) {
-  slots_[slot] = {};
+  slots_[slot].packs.clear();
+  slots_[slot].missing = std::vector<Gap>();
   free_slots_.push_back(slot);
   if (free_slots_.size() == slots_.size() && slots_.size() > most_idle_slots) {
     slots_.clear();

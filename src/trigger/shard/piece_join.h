@@ -1,13 +1,22 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 
-#include "trigger/planning/planning.h"
+#include "trigger/block_queue.h"
+#include "trigger/interim_record.h"
 #include "trigger/trigger.h"
 
 namespace pluck {
+
+/// Every sample is in one of the packs, or in `missing`, but for those of the `awaited` links. That is null
+/// in a final piece.
+struct RecordPiece {
+  TriggerId id;
+  KeptPacks packs;
+  std::vector<Gap> missing;
+  SharedLinks awaited;
+};
 
 /// Makes one piece of those that a trigger's shards give for a fetch.
 ///
@@ -30,7 +39,7 @@ class PieceJoin {
   SharedLinks both(const SharedLinks& a, const SharedLinks& b);
 
   OnPiece on_piece_;
-  std::deque<RecordPiece> slots_;  ///< Each has the final pieces of a trigger so far, as one.
+  BlockQueue<RecordPiece> slots_;  ///< Each has the final pieces of a trigger so far, as one.
   std::vector<uint32_t> free_slots_;
   std::map<TriggerId, std::map<uint32_t, RecordPiece>> interims_;  ///< By shard, until its final one.
   SharedLinks last_union_;

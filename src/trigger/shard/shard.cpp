@@ -119,10 +119,10 @@ Instant Shard::step() {
 
 std::optional<ShardReport> Shard::take_report() {
   report_.jobs = dispatcher_.take_finished();
-  report_.pieces = planner_.take_pieces();
+  report_.records = planner_.take_pieces();
   const uint64_t backlog = dispatcher_.backlog_bytes();
   if (report_.answers.empty() && report_.secured.empty() && !report_.asks_rank && report_.jobs.empty() &&
-      report_.pieces.empty() && !report_.audit && report_.is_full == planner_.is_full() &&
+      report_.records.pieces.empty() && !report_.audit && report_.is_full == planner_.is_full() &&
       backlog == reported_backlog_) {
     return std::nullopt;
   }

@@ -13,7 +13,7 @@
 
 namespace pluck {
 
-/// Has a shard fetch its part of a trigger, and answer with one final RecordPiece. The fields are as in Wish.
+/// Has a shard fetch its part of a trigger, and answer with one final piece. The fields are as in Wish.
 struct PlanOrder {
   TriggerId id;
   Cohort cohort;
@@ -73,7 +73,7 @@ struct ShardReport {
   uint64_t room_taken = 0;  ///< By one copy of those jobs' packs.
   Instant made_at;
   std::vector<ByClass<JobBacklog>> backlogs;  ///< For each of the shard's groups.
-  std::vector<RecordPiece> pieces;
+  PieceBatch records;
 
   uint64_t work = 0;     ///< As in the last orders that it has taken up.
   bool is_full = false;  ///< As in PlanningDesk.

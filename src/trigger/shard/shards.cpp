@@ -193,7 +193,7 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   for (size_t place = 0; place < report.backlogs.size(); ++place) {
     backlogs_[layout_[shard].groups[place]] = report.backlogs[place];
   }
-  take(shard, report.pieces, budget);
+  take(shard, report.records, budget);
   line.work_done = report.work;
   line.is_full = report.is_full;
   if (std::exchange(line.audit_silence, {}).waiting() && !report.audit) {
@@ -205,11 +205,18 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
 }
 
 /// The pieces come from another core, and their triggers and slots have left the cache.
-void Shards::take(uint32_t shard, std::span<RecordPiece> pieces, Budget& budget) {
+void Shards::take(uint32_t shard, PieceBatch& batch, Budget& budget) {
+  std::vector<boost::intrusive_ptr<HeldList>> lists;
+  lists.reserve(batch.lists.size());
+  for (PackList& list : batch.lists) {
+    lists.push_back(hold(std::move(list)));
+  }
+  std::span pieces = batch.pieces;
+  auto prefix = batch.prefixes.begin();
+  auto lack = batch.lacks.begin();
   std::array<Trigger*, 4 * prefetch_distance> triggers{};
   while (!pieces.empty()) {
     const size_t count = std::min(pieces.size(), triggers.size());
-    prefetch(pieces.data(), count);
     for (size_t place = 0; place < count; ++place) {
       triggers[place] = parts_.unsaved.find(pieces[place].id);
       PLUCK_CHECK(triggers[place] != nullptr);
@@ -219,8 +226,17 @@ void Shards::take(uint32_t shard, std::span<RecordPiece> pieces, Budget& budget)
       join_.prefetch_for(*trigger);
     }
     for (size_t place = 0; place < count; ++place) {
-      budget.spend_on_trigger(pieces[place].packs.lists.size() + pieces[place].missing.size());
-      join_.add(*triggers[place], shard, std::move(pieces[place]));
+      RecordPiece piece{pieces[place].id};
+      piece.packs.reserve(pieces[place].prefixes);
+      for (const auto end = prefix + pieces[place].prefixes; prefix != end; ++prefix) {
+        piece.packs.push_back({lists[prefix->list], prefix->packs});
+      }
+      if (pieces[place].has_lack) {
+        piece.missing = std::move(lack->missing);
+        piece.awaited = std::move(lack++->awaited);
+      }
+      budget.spend_on_trigger(piece.packs.size() + piece.missing.size());
+      join_.add(*triggers[place], shard, std::move(piece));
     }
     pieces = pieces.subspan(count);
   }

@@ -115,7 +115,7 @@ class Shards {
 
   void forget_all(bool is_for_doubt);
   void take(uint32_t shard, ShardReport& report, Budget& budget);
-  void take(uint32_t shard, std::span<RecordPiece> pieces, Budget& budget);
+  void take(uint32_t shard, PieceBatch& batch, Budget& budget);
   void take(Line& line, ShardAudit audit);
   void confirm_rank(Line& line);
   void renew_facts(const RecordedTimes& recorded, bool is_review);

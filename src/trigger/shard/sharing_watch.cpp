@@ -40,8 +40,8 @@ void SharingWatch::on_report(const ShardReport& report) {
       until = std::min(until, report.backlogs.at(place)[job_class].since);
     }
   }
-  unrecorded_ -= std::ranges::count(report.pieces, SharedLinks{}, &RecordPiece::awaited);
-  const bool is_stuck = unrecorded_ > 0 && report.pieces.empty();
+  unrecorded_ -= report.records.final_pieces();
+  const bool is_stuck = unrecorded_ > 0 && report.records.pieces.empty();
   for (const uint32_t group : own_) {
     std::deque<Instant>& times = sharers_[group].forgotten_at;
     while (!is_stuck && !times.empty() && times.front() + oldest_shared_ < report.made_at) {

@@ -54,9 +54,7 @@ class Fetches {
         known = known == GapReason::readout_unreachable ? reason : known;
       }
     }
-    const ListedPacks listed{std::make_shared<const std::vector<PackRef>>(1, pack), 1};
-    draft.join(*rc::gen::arbitrary<bool>() ? KeptPacks{.own = {pack}} : KeptPacks{.lists = {listed}},
-               missing);
+    draft.join({{hold(std::make_shared<const std::vector<PackRef>>(1, pack)), 1}}, missing);
   }
 
   /// As often as nodes come back.
@@ -81,11 +79,8 @@ class Fetches {
   /// found.
   void check(const Draft& draft, size_t first) const {
     std::vector<size_t> named;
-    for (const PackRef& pack : draft.packs.own) {
-      named.push_back(pack.blob.size);
-    }
-    for (const ListedPacks& listed : draft.packs.lists) {
-      named.push_back(listed.list->front().blob.size);
+    for (const ListedPacks& listed : draft.packs) {
+      named.push_back(listed.list->packs->front().blob.size);
     }
     std::ranges::sort(named);
     RC_ASSERT(std::ranges::equal(named, std::views::iota(first, count())));

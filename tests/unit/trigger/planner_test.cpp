@@ -92,7 +92,6 @@ TEST_F(PlannerTest, EachGroupGetsAJobAndARecordNamesEachAsOneList) {
   report(orders[1], 2);
   run();
   ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_TRUE(output_.records[0].packs.empty());
   EXPECT_EQ(output_.records[0].lists.size(), 2);
 }
 
@@ -141,7 +140,7 @@ TEST_F(PlannerTest, ATriggerWaitsOnlyForTheLinksOfItsOwnModules) {
   EXPECT_TRUE(run().empty());
   ASSERT_EQ(output_.records.size(), 1);
   EXPECT_EQ(output_.records[0].id, held);
-  EXPECT_EQ(output_.records[0].lists.at(0).count, 3);
+  EXPECT_EQ(output_.records[0].lists.at(0).packs, 3);
 }
 
 TEST_F(PlannerTest, NewTriggersArePlannedWhileThoseThatWereHeldUpGetTheirRecords) {
@@ -220,7 +219,7 @@ TEST_F(PlannerTest, AnInterimRecordHasTheLinksThatItsWindowGotSinceAnEarlierOne)
   defer(orders[0], link(2));
   const std::vector<PlanningOutput::Record> records = run_while_silent(link(2));
   ASSERT_EQ(records.size(), 1);
-  EXPECT_EQ(records[0].lists.at(0).count, 2);
+  EXPECT_EQ(records[0].lists.at(0).packs, 2);
 }
 
 TEST_F(PlannerTest, ATriggerSharesNothingWithOneThatWantsOnlySomeLinks) {
@@ -256,7 +255,7 @@ TEST_F(PlannerTest, ALongTriggerKeepsItsPacksWhileARetryTakesLongerThanTheRing) 
   report(orders[3], 1);
   EXPECT_TRUE(run().empty());
   ASSERT_EQ(output_.records.size(), 1);
-  EXPECT_EQ(output_.records[0].lists.at(0).count, orders.size() + 1);
+  EXPECT_EQ(output_.records[0].lists.at(0).packs, orders.size() + 1);
 }
 
 TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
@@ -276,10 +275,10 @@ TEST_F(PlannerTest, ALongWindowListsOnlyTheLeftPacksThatItsModuleNeeds) {
   }
   run();
   ASSERT_EQ(output_.records.size(), 1);
-  const PackLists& lists = output_.records[0].lists;
-  EXPECT_EQ(lists.at(0).count, 2 * jobs[ModuleId{0}]);
-  EXPECT_EQ(lists.at(0).list->back().blob.size, 7);
-  EXPECT_EQ(lists.at(1).count, jobs[ModuleId{2}]);
+  const auto& lists = output_.records[0].lists;
+  EXPECT_EQ(lists.at(0).packs, 2 * jobs[ModuleId{0}]);
+  EXPECT_EQ(output_.lists.at(lists.at(0).list)->back().blob.size, 7);
+  EXPECT_EQ(lists.at(1).packs, jobs[ModuleId{2}]);
 }
 
 TEST_F(PlannerTest, ALongWindowIsFetchedAgainAfterAChangeOfExclusions) {
@@ -333,7 +332,7 @@ TEST_F(PlannerTest, ALaterTriggerAsksAgainOnlyForWhatHadNotArrivedUntilItHas) {
     EXPECT_EQ(job.wanted.at(0).ranges, std::vector{gap.range});
   }
   EXPECT_TRUE(play({}).empty());
-  EXPECT_EQ(output_.records.at(0).packs.size(), 2);
+  EXPECT_EQ(output_.records.at(0).lists.size(), 2);
 }
 
 TEST_F(PlannerTest, ALongWindowListsAGapThatWasReportedWhileItWasOpen) {
