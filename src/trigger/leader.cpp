@@ -44,7 +44,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
       stages_(context.config, mandate.office.epoch),
       shards_(context, {log_, unsaved_, readouts_, left_packs_, stages_},
               {.on_piece = std::bind_front(&RecordStage::on_piece, &records_),
-               .on_secured = [this](TriggerId id) { secured_.push(id); },
+               .on_secured = std::bind_front(&Leader::announce_if_due, this),
                .on_stored = [this](uint64_t bytes) { volumes_.count_stored(bytes); }}),
       waiting_room_(context.config, readouts_.modules(), std::bind_front(&Leader::on_ripe, this)),
       admission_(context, log_, shards_, needs_, departures_),
@@ -256,14 +256,22 @@ void Leader::release_saved() {
 
 /// `accepted` is a promise to keep the samples, so it waits for the claim as well as for the commit. A
 /// trigger whose record has gaps and awaits its commit gets both events at once.
-void Leader::announce_accepted() {
-  for (; !secured_.empty() && secured_.top() <= committed_ && !budget_.is_spent(); secured_.pop()) {
+void Leader::announce_if_due(Trigger& trigger) {
+  if (trigger.id <= announced_ && trigger.unsecured.empty() && trigger.complete) {
+    trigger.is_announced = true;
+    for (const Waiter waiter : trigger.waiters) {
+      sessions_.tell_accepted(waiter, trigger.id);
+    }
+  }
+}
+
+void Leader::announce_committed() {
+  while (announced_ < committed_ && !budget_.is_spent()) {
     budget_.spend(1);
-    if (Trigger* trigger = unsaved_.find(secured_.top()); trigger != nullptr && trigger->complete) {
-      trigger->is_announced = true;
-      for (const Waiter waiter : trigger->waiters) {
-        sessions_.tell_accepted(waiter, trigger->id);
-      }
+    Trigger* next = unsaved_.after(announced_);
+    announced_ = next == nullptr ? committed_ : std::min(next->id, committed_);
+    if (next != nullptr) {
+      announce_if_due(*next);
     }
   }
 }
@@ -289,6 +297,7 @@ Instant Leader::step() {
   records_.begin_step();
   run_loop([this] { shards_.take_reports(budget_); });
   run_loop([this] { release_saved(); });
+  run_loop([this] { announce_committed(); });
   run_loop([this] { records_.narrow_claims(); });
   Instant due = readouts_.step(log_.state().excluded, log_.can_commit(), needs_.windows());
   detector_now_ = readouts_.detector_now();  // It may have jumped, and the modules' leads with it.
@@ -417,7 +426,6 @@ DeadTimeLog::Inhibits Leader::inhibits(Instant reviewed_before) const {
 void Leader::review() {
   const Instant reviewed_before = std::exchange(last_review_, now_);
   const Duration elapsed = now_ - reviewed_before;
-  run_loop([this] { announce_accepted(); });
   review_intake(reviewed_before);
 
   const BusyState busy = busy_state(false);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <queue>
 #include <vector>
 
 #include "trigger/admission/admission.h"
@@ -81,7 +80,8 @@ class Leader {
   void release_saved();
   /// For Office::unheard_storage.
   std::vector<StorageId> storage_out_of_reach() const;
-  void announce_accepted();
+  void announce_committed();
+  void announce_if_due(Trigger& trigger);
   /// Runs a loop with a fresh budget. If it uses that up, the next step is due at once.
   void run_loop(absl::FunctionRef<void()> loop);
   Instant feed_shards();
@@ -134,8 +134,7 @@ class Leader {
   DetectorTime detector_now_;
   Instant now_;
   TriggerId committed_;  ///< The last trigger whose acceptance is committed.
-  /// The triggers whose claims are acknowledged, until their acceptance is committed too.
-  std::priority_queue<TriggerId, std::deque<TriggerId>, std::greater<>> secured_;
+  TriggerId announced_;  ///< Those up to here are committed, and are announced as soon as they are secured.
   Instant last_review_;
   StatusCounts counts_;
 };

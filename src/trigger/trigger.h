@@ -18,26 +18,28 @@ struct Waiter {
 
 /// The leader's knowledge of a trigger, from its admission until its record is committed.
 struct Trigger {
+  // What the shards' reports touch comes first.
   TriggerId id;
-  DecisionId decision;
-  PageNumber page;  ///< The one that accepts it.
+  ShardSet shards;            ///< Those that have a part of it.
+  ShardSet unsecured;         ///< Those whose nodes have yet to acknowledge its claims.
+  ShardSet unjoined;          ///< Those that owe it a piece of its record.
+  bool complete = true;       ///< Until its record says otherwise.
+  bool is_announced = false;  ///< Whether its clients have been told `accepted`.
+  absl::InlinedVector<Waiter, 1> waiters;
+  uint32_t join_slot = 0;  ///< In the PieceJoin, while only some shards have given their piece.
+
+  uint32_t share = 0;           ///< 0, or 1 + the place of its type in Config::shares.
+  Instant packs_since = never;  ///< No earlier doubt of a storage node concerns its packs.
   TimeRange window;
   SampleRange samples;
   ModuleList modules;
+  DecisionId decision;
+  PageNumber page;         ///< The one that accepts it.
+  Instant ripe_at;         ///< The later of its arrival and the end of its window.
+  uint64_t new_bytes = 0;  ///< At least those of its samples that no earlier unsaved trigger needed.
   Cohort cohort;
-  Instant ripe_at;              ///< The later of its arrival and the end of its window.
-  Instant packs_since = never;  ///< No earlier doubt of a storage node concerns its packs.
-  uint64_t new_bytes = 0;       ///< At least those of its samples that no earlier unsaved trigger needed.
-  uint32_t share = 0;           ///< 0, or 1 + the place of its type in Config::shares.
-  bool complete = true;         ///< Until its record says otherwise.
-  bool is_announced = false;    ///< Whether its clients have been told `accepted`.
-  bool overtakes = false;       ///< Whether it goes in the reserved class, past other clients' backlog.
-  bool is_counted = false;      ///< As in Needs.
-  ShardSet shards;              ///< Those that have a part of it.
-  ShardSet unsecured;           ///< Those whose nodes have yet to acknowledge its claims.
-  ShardSet unjoined;            ///< Those that owe it a piece of its record.
-  uint32_t join_slot = 0;       ///< In the PieceJoin, while only some shards have given their piece.
-  absl::InlinedVector<Waiter, 1> waiters;
+  bool overtakes = false;   ///< Whether it goes in the reserved class, past other clients' backlog.
+  bool is_counted = false;  ///< As in Needs.
 };
 
 }  // namespace pluck

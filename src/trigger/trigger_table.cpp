@@ -30,17 +30,13 @@ Trigger& TriggerTable::add(TriggerId id) {
   return trigger;
 }
 
-Trigger* TriggerTable::find(TriggerId id) {
-  const uint64_t number = id.value / block_size;
-  if (recent_.second == nullptr || recent_.first != number) {
-    const auto found = blocks_.find(number);
-    if (found == blocks_.end()) {
-      return nullptr;
-    }
-    recent_ = {number, found->second.get()};
+TriggerTable::Block* TriggerTable::search(uint64_t number) {
+  const auto found = blocks_.find(number);
+  if (found == blocks_.end()) {
+    return nullptr;
   }
-  Block& block = *recent_.second;
-  return block.present[id.value % block_size] ? &block.triggers[id.value % block_size] : nullptr;
+  shortcuts_[number % shortcut_count] = {number, found->second.get()};
+  return found->second.get();
 }
 
 void TriggerTable::erase(TriggerId id) {
@@ -50,10 +46,11 @@ void TriggerTable::erase(TriggerId id) {
   trigger->packs_since = never;
   trigger->complete = true;
   trigger->is_announced = false;
-  if (recent_.second->present.reset(id.value % block_size).any()) {
+  Shortcut& shortcut = shortcuts_[id.value / block_size % shortcut_count];
+  if (shortcut.block->present.reset(id.value % block_size).any()) {
     return;
   }
-  auto emptied = blocks_.extract(std::exchange(recent_, {}).first);
+  auto emptied = blocks_.extract(std::exchange(shortcut, {}).number);
   spare_.push_back(std::move(emptied.mapped()));
   spare_.resize(std::min(spare_.size(), most_idle_blocks + most_spare_blocks_for_each * blocks_.size()));
 }

@@ -18,7 +18,13 @@ class TriggerTable {
  public:
   /// `id` must be above all others.
   Trigger& add(TriggerId id);
-  Trigger* find(TriggerId id);
+  Trigger* find(TriggerId id) {
+    const uint64_t number = id.value / block_size;
+    const Shortcut shortcut = shortcuts_[number % shortcut_count];
+    Block* block = shortcut.number == number ? shortcut.block : search(number);
+    return block != nullptr && block->present[id.value % block_size] ? &block->triggers[id.value % block_size]
+                                                                     : nullptr;
+  }
   void erase(TriggerId id);
 
   /// The first trigger above `id`, or null.
@@ -32,10 +38,19 @@ class TriggerTable {
     std::array<Trigger, block_size> triggers;
   };
 
+  /// Enough for the triggers that are under way at the highest rates.
+  static constexpr size_t shortcut_count = 8192;
+  struct Shortcut {
+    uint64_t number = UINT64_MAX;
+    Block* block = nullptr;
+  };
+
+  /// Leaves a shortcut to what it finds.
+  Block* search(uint64_t number);
+
   absl::btree_map<uint64_t, std::unique_ptr<Block>> blocks_;
   std::vector<std::unique_ptr<Block>> spare_;
-  /// The block that was used last, if it still exists.
-  std::pair<uint64_t, Block*> recent_;
+  std::vector<Shortcut> shortcuts_ = std::vector<Shortcut>(shortcut_count);
 };
 
 }  // namespace pluck

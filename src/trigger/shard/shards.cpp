@@ -171,9 +171,7 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
   for (const TriggerId id : report.secured) {
     if (Trigger* trigger = parts_.unsaved.find(id)) {
       trigger->unsecured.remove(shard);
-      if (trigger->unsecured.empty()) {
-        on_secured_(id);
-      }
+      on_secured_(*trigger);
     }
   }
   if (report.asks_rank) {

@@ -33,8 +33,8 @@ class Shards {
   };
   struct Hooks {
     PieceJoin::OnPiece on_piece;
-    /// All of its readout nodes have acknowledged its claims.
-    std::function<void(TriggerId)> on_secured;
+    /// A shard has left Trigger::unsecured.
+    std::function<void(Trigger&)> on_secured;
     std::function<void(uint64_t room_taken)> on_stored;
   };
   /// The unsaved triggers need at most `audited + charged_since` samples, over all modules. Only an audit
@@ -123,7 +123,7 @@ class Shards {
 
   TriggerContext context_;
   Parts parts_;
-  std::function<void(TriggerId)> on_secured_;
+  std::function<void(Trigger&)> on_secured_;
   std::function<void(uint64_t)> on_stored_;
   const ShardLayout& layout_;
   ReadoutGroups groups_;
