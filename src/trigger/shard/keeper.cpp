@@ -43,7 +43,10 @@ Keeper::Keeper(World& world, const Config& config, const BuilderWatch& builders,
       is_due_(readouts_.size()) {}
 
 void Keeper::take(ShardOrders& orders, Budget& budget) {
-  for (TriggerPart& part : orders.claims) {
+  auto modules = orders.modules.begin();
+  for (const ClaimOrder& claim : orders.claims) {
+    TriggerPart part{claim.id, claim.samples, {modules, modules + claim.modules}};
+    modules += claim.modules;
     budget.spend_on_trigger(part.modules.size());
     const int64_t new_samples = claims_.claim(part);
     const TriggerId id = part.id;

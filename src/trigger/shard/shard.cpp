@@ -67,9 +67,10 @@ void Shard::take_orders() {
     review_ = orders.review != nullptr ? orders.review : review_;
     planner_.set_terms(std::move(orders.terms), facts_->log);
     const Instant now = world_.now();
-    for (PlanOrder& order : orders.plans) {
+    auto only = orders.onlies.begin();
+    for (const PlanOrder& order : orders.plans) {
       intake.spend(Budget::per_trigger);
-      plan(order, now);
+      plan(order, order.has_only ? std::move(*only++) : nullptr, now);
     }
     report_.work = orders.work;
     if (orders.charged) {
@@ -81,18 +82,18 @@ void Shard::take_orders() {
   }
 }
 
-void Shard::plan(PlanOrder& order, Instant now) {
+void Shard::plan(const PlanOrder& order, SharedLinks only, Instant now) {
   PLUCK_CHECK(review_ != nullptr);
   const Geometry& detector = config_.detector;
   const Keeper::Entry& entry = keeper_.entry_of(order.id);
-  Wish wish{.id = order.id,
-            .samples = entry.part.samples,
-            .modules = order.only == nullptr ? entry.part.modules
-                                             : modules_with(*order.only, entry.part.modules, detector),
-            .has_share = order.has_share,
-            .held = order.held,
-            .only = std::move(order.only),
-            .cohort = order.cohort};
+  Wish wish{
+      .id = order.id,
+      .samples = entry.part.samples,
+      .modules = only == nullptr ? entry.part.modules : modules_with(*only, entry.part.modules, detector),
+      .has_share = order.has_share,
+      .held = order.held,
+      .only = std::move(only),
+      .cohort = order.cohort};
   wish.modules_elsewhere = order.modules - wish.modules.size();
   planner_.plan(std::move(wish), detector.module_bytes({SampleIndex{0}, SampleIndex{entry.new_samples}}),
                 now);

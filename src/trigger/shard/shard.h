@@ -31,7 +31,7 @@ class Shard : public Machine {
 
  private:
   void take_orders();
-  void plan(PlanOrder& order, Instant now);
+  void plan(const PlanOrder& order, SharedLinks only, Instant now);
   void from_builder(JobDone done);
   void from_builder(KeptVia via) { keeper_.on_kept(via.readout, std::move(via.kept), true, report_); }
   void complete(Job& job) const;

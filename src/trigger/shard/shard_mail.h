@@ -13,6 +13,13 @@
 
 namespace pluck {
 
+/// A TriggerPart, with the next so many of ShardOrders::modules.
+struct ClaimOrder {
+  TriggerId id;
+  SampleRange samples;
+  uint32_t modules = 0;
+};
+
 /// Has a shard fetch its part of a trigger, and answer with one final piece. The fields are as in Wish.
 struct PlanOrder {
   TriggerId id;
@@ -20,7 +27,7 @@ struct PlanOrder {
   uint32_t modules = 0;  ///< The wanted ones of all shards.
   bool has_share = false;
   decltype(Wish::held) held{};
-  SharedLinks only;
+  bool has_only = false;  ///< The next of ShardOrders::onlies.
 };
 
 /// What a shard has to know of the log and of storage.
@@ -34,7 +41,8 @@ struct ShardFacts {
 /// A shard takes up all of it at once, so no Keep has a claim without the releases that made room for it.
 struct ShardOrders {
   std::shared_ptr<const ShardFacts> facts;
-  std::vector<TriggerPart> claims;
+  std::vector<ClaimOrder> claims;
+  std::vector<ModuleId> modules;
   TriggerId numbered;  ///< The shard now has its parts of all triggers up to this one.
   std::vector<std::pair<TriggerId, SharedLinks>> narrows;
   std::vector<TriggerId> releases;
@@ -45,6 +53,7 @@ struct ShardOrders {
 
   PlanningTerms terms;  ///< They hold for all of `plans`.
   std::vector<PlanOrder> plans;
+  std::vector<SharedLinks> onlies;
 
   uint64_t work = 0;  ///< Of all claims and plans so far, in the units of a Budget.
   /// Asks for a ShardAudit. It is the samples of all claims so far, without sharing.

@@ -54,27 +54,25 @@ Shards::~Shards() {
 
 void Shards::claim(Trigger& trigger) {
   numbered_ = trigger.id;
-  trigger.shards = {};
-  const auto line_with_part = [&](uint32_t shard) -> Line& {
-    Line& line = lines_[shard];
-    if (!trigger.shards.contains(shard)) {
-      trigger.shards.add(shard);
-      line.orders.claims.emplace_back(trigger.id, trigger.samples);
-      line.work += Budget::per_trigger;
-    }
-    return line;
-  };
-  const int64_t length = whole_frames(trigger.samples).size();
+  ShardSet shards;
+  std::array<uint32_t, most_shards> modules{};
   for (const ModuleId module : trigger.modules) {
-    Line& line = line_with_part(layout_.of(module));
-    line.orders.claims.back().modules.push_back(module);
-    line.charged += length;
-    ++line.work;
+    const uint32_t shard = layout_.of(module);
+    shards.add(shard);
+    ++modules[shard];
+    lines_[shard].orders.modules.push_back(module);
   }
-  if (trigger.modules.empty()) {
-    line_with_part(0);
+  if (shards.empty()) {
+    shards.add(0);
   }
-  trigger.unsecured = trigger.shards;
+  const int64_t length = whole_frames(trigger.samples).size();
+  shards.for_each([&](uint32_t shard) {
+    Line& line = lines_[shard];
+    line.orders.claims.push_back({trigger.id, trigger.samples, modules[shard]});
+    line.charged += length * modules[shard];
+    line.work += Budget::per_trigger + modules[shard];
+  });
+  trigger.shards = trigger.unsecured = shards;
 }
 
 void Shards::narrow(const Trigger& trigger, const SharedLinks& awaited) {
@@ -103,7 +101,10 @@ void Shards::plan(Trigger& trigger, const SharedLinks& only, Instant now) {
     Line& line = lines_[shard];
     trigger.packs_since = std::min(trigger.packs_since, line.sharing.on_planned(trigger.modules, now));
     line.orders.plans.emplace_back(trigger.id, trigger.cohort, modules,
-                                   trigger.share > 0 || trigger.overtakes, held, only);
+                                   trigger.share > 0 || trigger.overtakes, held, only != nullptr);
+    if (only != nullptr) {
+      line.orders.onlies.push_back(only);
+    }
     line.work += Budget::per_trigger + std::min(modules, layout_[shard].modules.size());
   });
 }
@@ -304,6 +305,7 @@ Instant Shards::orders_due() const {
 void Shards::send(Line& line, Instant now) {
   ShardOrders orders = std::exchange(line.orders, {});
   line.orders.claims.reserve(orders.claims.size() * 5 / 4);
+  line.orders.modules.reserve(orders.modules.size() * 5 / 4);
   line.orders.plans.reserve(orders.plans.size() * 5 / 4);
   orders.facts = facts_;
   orders.numbered = numbered_;
