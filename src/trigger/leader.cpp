@@ -90,7 +90,11 @@ LogWriter::Hooks Leader::log_hooks() {
           .silent_readouts = [this] { return readouts_.silent_nodes(); },
           .unheard_storage = [this] { return storage_out_of_reach(); },
           .arrears = [this] { return readouts_.arrears(); },
-          .recorded_lags = [this] { return records_.recorded().lags(readouts_.modules().readouts()); }};
+          .note_recorded =
+              [this](LogState& state) {
+                state.recorded = records_.recorded().all().times;
+                state.recorded_lags = records_.recorded().lags(readouts_.modules().readouts());
+              }};
 }
 
 /// A run whose detector has changed under it is stopped.

@@ -59,6 +59,9 @@ uint64_t DiskRoom::need_of(int64_t all) const {
 
 /// The exact need costs a microsecond for each module, and a bound nearly always settles the question.
 bool DiskRoom::need_fits(uint64_t bytes) const {
+  if (need_bound_ <= bytes) {
+    return true;
+  }
   if (bytes < overhead_.bytes()) {
     return false;
   }

@@ -314,7 +314,7 @@ void LogWriter::seal() {
     state_.boots = run_clock_.boots(boots_logged);
     state_.behind = arrears_for_log(hooks_.arrears(), run_clock_);
   }
-  state_.recorded_lags = hooks_.recorded_lags();
+  hooks_.note_recorded(state_);
   state_.is_in_unwatched_outage = !run_clock_.is_set() && !run_clock_.has_watched_outage();
   state_.unsaved_from = hooks_.oldest_unsaved_page().value_or(draft_page_);
   PageDraft::Finished page = draft_.finish(draft_page_);

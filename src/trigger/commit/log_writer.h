@@ -51,7 +51,8 @@ class LogWriter {
     std::function<std::vector<Unreached>()> silent_readouts;
     std::function<std::vector<StorageId>()> unheard_storage;
     std::function<std::vector<Arrears>()> arrears;
-    std::function<std::vector<RecordedLag>()> recorded_lags;
+    /// Sets LogState::recorded and its lags.
+    std::function<void(LogState&)> note_recorded;
   };
 
   LogWriter(const TriggerContext& context, const RunClock& run_clock, const Office& office,

@@ -1,11 +1,36 @@
 #include "trigger/commit/page_draft.h"
 
+#include <absl/container/btree_map.h>
+
+#include <bit>
+
 #include "log/catalog.h"
 
 namespace pluck {
 namespace {
 
 constexpr size_t most_list_bytes = 2U << 20;
+
+/// They come in any order, but most lie close together.
+RangeSet<TriggerId> set_of(std::span<const TriggerId> triggers) {
+  constexpr uint64_t word_bits = 64;
+  absl::btree_map<uint64_t, uint64_t> words;
+  auto word = words.end();
+  for (const TriggerId trigger : triggers) {
+    if (word == words.end() || word->first != trigger.value / word_bits) {
+      word = words.try_emplace(trigger.value / word_bits).first;
+    }
+    word->second |= uint64_t{1} << trigger.value % word_bits;
+  }
+  RangeSet<TriggerId> set;
+  for (auto [number, bits] : words) {
+    for (; bits != 0; bits &= bits - 1) {
+      const TriggerId trigger{number * word_bits + std::countr_zero(bits)};
+      set.add({trigger, trigger + 1});
+    }
+  }
+  return set;
+}
 
 }  // namespace
 
@@ -82,7 +107,6 @@ size_t PageDraft::add_saved(TriggerId trigger, RecordPacks packs, std::vector<Ga
   if (awaited == nullptr) {
     saved_.put(saved);
     saved_triggers_.push_back(trigger);
-    contents_.saved.add({trigger, trigger + 1});
   }
   return new_packs;
 }
@@ -103,6 +127,7 @@ PageDraft::Finished PageDraft::finish(PageNumber number) {
     accepted_.put(saved_triggers_.front());
     accepted_.put_encoded(saved_.view().subspan(encode(saved_triggers_.front()).size()));
   }
+  contents_.saved = set_of(saved_triggers_);
   for (const RunEvent& event : body_.events) {
     if (const auto* dump = std::get_if<DumpSaved>(&event.what)) {
       std::erase(saved_triggers_, dump->accepted.trigger);

@@ -249,7 +249,6 @@ bool RecordStage::append_page_of_gaps() {
 
 void RecordStage::note_recorded(const Trigger& trigger) {
   recorded_.add(trigger);
-  log_.change_state().recorded = recorded_.all().times;
 }
 
 void RecordStage::on_commit(const LogWriter::Commit& commit) {
