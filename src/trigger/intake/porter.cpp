@@ -9,6 +9,7 @@ constexpr size_t most_decoded_bytes = 128U << 10;
 /// Each client's part of a load costs the sequencing thread as much as a trigger does. Deliveries are so far
 /// apart that this takes a few percent of it, however finely the clients cut their batches.
 constexpr Duration pause_per_client = 40us;
+constexpr Duration shortest_pause = 1ms;
 constexpr Duration longest_pause = 5ms;
 
 }  // namespace
@@ -80,7 +81,7 @@ Instant Porter::step() {
   if (world_.now() < next_delivery_ && !is_full()) {
     return next_delivery_;
   }
-  next_delivery_ = world_.now() + std::min(longest_pause, pause_per_client * clients_);
+  next_delivery_ = world_.now() + std::clamp(pause_per_client * clients_, shortest_pause, longest_pause);
   if (settings_ != nullptr) {
     decode();
   }

@@ -3,6 +3,9 @@
 namespace pluck {
 namespace {
 
+/// Each report may cost the sequencer a step.
+constexpr Duration report_interval = 1ms;
+
 /// So that the questions to builders do not grow with the number of shards.
 void reserve_others_builders(const Config& config, const ShardBlock& block, BuilderWatch& builders) {
   const ReadoutGroups groups(config);
@@ -138,7 +141,10 @@ Instant ShardSeat::step() {
     due = std::min(due, shard_->step());
     const Instant now = world_.now();
     step_meter_->on_round(now);
-    if (std::optional<ShardReport> report = shard_->take_report()) {
+    if (now < next_report_) {
+      due = std::min(due, next_report_);
+    } else if (std::optional<ShardReport> report = shard_->take_report()) {
+      next_report_ = now + report_interval;
       branch_->post_back([this, epoch = shards_epoch_, report = std::move(*report),
                           forbearance = step_meter_->forbearance(now)]() mutable {
         forbearance_ = forbearance;

@@ -61,6 +61,7 @@ class ShardSeat final : public Machine {
   std::optional<BuilderWatch> own_builders_;
   BuilderWatch* builders_;  ///< Null until a thread has connected.
   std::unique_ptr<Shard> shard_;
+  Instant next_report_;
   Epoch shards_epoch_;
 };
 
