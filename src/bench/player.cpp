@@ -55,9 +55,14 @@ class Player final : public Machine {
     if ((!next_ && session_.open_decisions() == 0) || clock - progress_at_ > Client::default_patience) {
       world_->stop();
     }
-    const Duration pause = next_ && session_.has_room() ? send_at_ - clock : session_heartbeat;
-    const Instant wake = world_->now() + std::min(pause, session_heartbeat);
-    return std::min(wake, session_.step());
+    const Instant due = session_.step();
+    const Instant now = world_->now();
+    if (session_.paused_until() > now) {
+      paused_until_ = clock + (session_.paused_until() - now);
+    }
+    const Duration pause =
+        next_ && session_.has_room() ? std::max(send_at_, paused_until_) - clock : session_heartbeat;
+    return std::min(due, now + std::min(pause, session_heartbeat));
   }
 
  private:
@@ -87,7 +92,7 @@ class Player final : public Machine {
   void send(Arrival&& arrival, DetectorTime clock) {
     tally_.count_offered(arrival.send);
     if (!held_at_) {
-      tally_.send_lag.add(clock - arrival.send);
+      tally_.send_lag.add(clock - std::clamp(paused_until_, arrival.send, clock));
     }
     session_.submit(tag_of(arrival), std::move(arrival.decision));
   }
@@ -117,6 +122,7 @@ class Player final : public Machine {
   bool is_modest_;
   bool keeps_each_wait_;
   DetectorTime send_at_;
+  DetectorTime paused_until_;  ///< By the leader. That is a part of the waits, and no lag of the player's.
   DetectorTime received_at_;
   DetectorTime progress_at_;
   /// Set from when the session has no room until the player has caught up: that delay is the cluster's doing.

@@ -51,7 +51,7 @@ bool Session::on_message(Peer peer, const Message& message) {
     return dispatch<Welcome, NotLeader>(message, pass_on);
   }
   link_.on_heard(peer);
-  return dispatch<Answers, Credit, Resubmit, BusyState, CommandDone, Head>(message, pass_on);
+  return dispatch<Answers, Credit, Resubmit, BatchPace, BusyState, CommandDone, Head>(message, pass_on);
 }
 
 Instant Session::step() {
@@ -59,6 +59,9 @@ Instant Session::step() {
   const Instant next = link_.step();
   if (submitter_.open() >= many_open && requests_.empty() && world_.now() < next_batch_) {
     return std::min(next, next_batch_);
+  }
+  if (requests_.empty() && world_.now() < paused_until()) {
+    return std::min(next, paused_until());
   }
   if (link_.leader() && !send_waiting(*link_.leader())) {
     return std::min(next, world_.now() + look_for_room_every);
@@ -70,6 +73,7 @@ void Session::handle(Peer peer, const Welcome& welcome) {
   if (link_.on_welcome(peer, welcome)) {
     submitter_.rewind();
     first_unsent_tag_ = 0;
+    pace_ = {};
   }
 }
 
@@ -124,7 +128,8 @@ bool Session::send_waiting(Peer leader) {
     if (submitter_.has_unsent(limit)) {
       Message batch = submitter_.take_batch(limit, world_.version_of(leader));
       world_.transmit(leader, batch.kind, std::move(batch.body), {});
-      next_batch_ = world_.now() + (submitter_.is_throttled() ? throttled_batch_interval : batch_interval);
+      sent_at_ = world_.now();
+      next_batch_ = sent_at_ + (submitter_.is_throttled() ? throttled_batch_interval : batch_interval);
     } else if (next != requests_.end()) {
       auto* const command = std::get_if<Command>(&next->second.message);
       if (command != nullptr && !command->repeated) {

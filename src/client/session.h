@@ -6,6 +6,7 @@
 
 #include "client/leader_link.h"
 #include "client/submitter.h"
+#include "format/pace_messages.h"
 
 namespace pluck {
 
@@ -37,6 +38,8 @@ class Session final : public Machine {
   bool has_room() const { return submitter_.has_room(); }
   /// The decision goes out with the next step(), in a batch with its neighbours.
   void submit(uint64_t tag, Decision decision) { submitter_.add(tag, std::move(decision)); }
+  /// No batch goes out before then, since the leader has many clients.
+  Instant paused_until() const { return sent_at_ + pace_; }
   size_t open_decisions() const { return submitter_.open(); }
   /// How many of the first decisions have all had their final event.
   uint64_t finished_decisions() { return submitter_.finished_below(); }
@@ -65,6 +68,9 @@ class Session final : public Machine {
   void handle(Peer peer, const Answers& answers);
   void handle(Peer /*peer*/, const Credit& credit) { submitter_.on_credit(credit); }
   void handle(Peer /*peer*/, const Resubmit& resubmit) { submitter_.on_resubmit(resubmit); }
+  void handle(Peer /*peer*/, BatchPace pace) {
+    pace_ = std::clamp(pace.interval, 0ns, longest_batch_interval);
+  }
   void handle(Peer peer, const BusyState& state) const;
   void handle(Peer peer, const CommandDone& done);
   void handle(Peer peer, const Head& head);
@@ -78,6 +84,8 @@ class Session final : public Machine {
   uint64_t next_tag_ = 0;
   uint64_t first_unsent_tag_ = 0;
   Instant next_batch_;
+  Instant sent_at_;
+  Duration pace_{};
   std::optional<UnknownEnd> unknown_end_;
   Range<Instant> unknown_end_heard_;  ///< From the first time to the latest, with no long break.
 };

@@ -19,6 +19,7 @@
 #include "format/link_trouble.h"
 #include "format/logbook_messages.h"
 #include "format/note.h"
+#include "format/pace_messages.h"
 #include "format/page.h"
 #include "format/readout_messages.h"
 #include "format/salvage.h"
@@ -126,7 +127,7 @@ std::set<std::string> schemas(FormatVersion version) {
       CommandDone, AskHead, Head, BusyState, AskStatus, TriggerStatus, GoOnWithout, TakeBack, Salvage,
       AskSalvage, SalvageState, AskNote, Noted, TradeEntries, ChangedEntries, Detour, AskStages, StageTimes,
       OfferArena, ArenaMapped, LentPayload, ReturnPayloads, AskNetworkCounts, NetworkCounts, AskSetup,
-      pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia>(version);
+      pluck::Setup, DumpOrders, DumpReports, DumpOrdersVia, DumpReportsVia, BatchPace>(version);
 }
 
 /// A later version may add messages and alternatives, so there can be more lines than the file has.

@@ -1,9 +1,14 @@
 #include "trigger/intake/sessions.h"
 
+#include "format/pace_messages.h"
+
 namespace pluck {
 namespace {
 
 constexpr size_t answers_per_message = 16384;
+/// That makes 25,000 messages a second each way, which take the porters half a core.
+constexpr Duration interval_per_session = 40us;
+constexpr Duration pace_review_interval = 20ms;
 
 size_t count_of(const Answers& answers) {
   return answers.accepted.size() + answers.saved.size() + answers.refused.size() + answers.unknown.size();
@@ -83,6 +88,7 @@ void Sessions::tell_accepted(Waiter waiter, TriggerId trigger) {
 void Sessions::tell_saved(Waiter waiter, TriggerId trigger, bool complete) {
   if (Session* session = find_for_news(waiter.session)) {
     --session->unanswered;
+    news_due_ = {};
     session->answers.saved.push_back({waiter.tag, trigger, complete});
     if (count_of(session->answers) >= answers_per_message) {
       send_answers(waiter.session, *session);
@@ -140,6 +146,11 @@ Instant Sessions::step() {
     return never;
   }
   const Instant now = world_.now();
+  review_pace(now);
+  if (now < news_due_) {
+    return news_due_;
+  }
+  news_due_ = now + interval_;
   std::erase_if(with_news_, [&](Peer peer) {
     Session* session = find(peer);
     if (session == nullptr) {
@@ -156,6 +167,25 @@ Instant Sessions::step() {
     send_heartbeats(now);
   }
   return heartbeat_due_;
+}
+
+/// It falls only by halves, so that it is seldom told.
+void Sessions::review_pace(Instant now) {
+  if (now < pace_due_) {
+    return;
+  }
+  pace_due_ = now + pace_review_interval;
+  const int64_t asking =
+      std::ranges::count_if(sessions_, [](const auto& entry) { return entry.second.unanswered > 0; });
+  const Duration wanted = std::min<Duration>(
+      longest_batch_interval, std::chrono::floor<std::chrono::milliseconds>(interval_per_session * asking));
+  interval_ = wanted > interval_ || wanted <= interval_ / 2 ? wanted : interval_;
+  for (auto& [peer, session] : sessions_) {
+    if (std::exchange(session.told_interval, interval_) != interval_ &&
+        world_.version_of(peer) >= BatchPace::added_in) {
+      world_.send(peer, BatchPace{interval_});
+    }
+  }
 }
 
 void Sessions::send_heartbeats(Instant now) {

@@ -22,6 +22,9 @@ struct Refusal {
 
 /// The leader's clients, and the answers on their way to them. Answers for a session that has ended are
 /// dropped: its client asks again.
+///
+/// While many sessions have open decisions, all are asked to space their batches, and `accepted` is spaced as
+/// far. Final answers come with the commits, which are spaced already.
 class Sessions {
  public:
   Sessions(World& world, LogWriter& log) : world_(world), log_(log) {}
@@ -62,6 +65,7 @@ class Sessions {
     std::vector<HeldRefusals> held;
     BusyState busy;
     Instant heartbeat_due;
+    Duration told_interval{};
     bool has_news = false;  ///< Whether it is in `with_news_`.
   };
 
@@ -69,6 +73,7 @@ class Sessions {
   /// For a session that is about to get an answer or a held refusal.
   Session* find_for_news(Peer peer);
   void send_heartbeats(Instant now);
+  void review_pace(Instant now);
   void release_refusals(Peer peer, Session& session);
   void send_answers(Peer peer, Session& session);
 
@@ -78,6 +83,9 @@ class Sessions {
   absl::flat_hash_map<Peer, Session*> index_;
   std::vector<Peer> with_news_;    ///< So that a step does not visit all.
   Instant heartbeat_due_ = never;  ///< The earliest.
+  Duration interval_{};            ///< As in BatchPace.
+  Instant pace_due_;
+  Instant news_due_;
 };
 
 }  // namespace pluck
