@@ -47,7 +47,7 @@ Leader::Leader(const TriggerContext& context, Standby::Mandate mandate)
                .on_secured = std::bind_front(&Leader::announce_if_due, this),
                .on_stored = [this](uint64_t bytes) { volumes_.count_stored(bytes); }}),
       waiting_room_(context.config, readouts_.modules(), std::bind_front(&Leader::on_ripe, this)),
-      admission_(context, log_, shards_, needs_, departures_),
+      admission_(context, log_, shards_, needs_, departures_, readouts_.modules()),
       judge_(context, keys_, log_, sessions_, throttle_, reprieve_, runs_, admission_, readouts_.modules(),
              budget_,
              {.on_accept = std::bind_front(&Leader::accept, this),

@@ -19,12 +19,13 @@ int64_t part_of(int64_t whole, double share) {
 }  // namespace
 
 Admission::Admission(const TriggerContext& context, const LogWriter& log, Shards& shards, Needs& needs,
-                     const Departures& departures)
+                     const Departures& departures, const ModuleWatch& modules)
     : context_(context),
       log_(log),
       shards_(shards),
       needs_(needs),
       departures_(departures),
+      modules_(modules),
       size_limit_(context.config.detector, shards.groups()),
       gauge_(context.world, shards.backlogs(), context.builders.nodes().size()),
       disks_(context, needs, job_interval(context.config, shards.groups())),
@@ -79,7 +80,7 @@ std::optional<Refusal> Admission::check(const Candidate& candidate, DetectorTime
   if (disks_.is_allocation_late(bytes)) {
     return busy("backlog is full");
   }
-  const bool all_have_room = !any_class_is_full_ && !shards_.is_any_overfull() &&
+  const bool all_have_room = !any_class_is_full_ && !shards_.is_any_overfull() && !is_crowded() &&
                              needs_.windows() < shares_[0].max_windows &&
                              needs_.all().surely_fits(modules, frames, shares_[0].hold_samples);
   for (const ModuleId module : modules) {
@@ -146,8 +147,14 @@ bool Admission::class_is_full(ModuleId module, Asker asker) const {
           !has_own_room(share, module, shares_[share].hold_samples / 20));
 }
 
+bool Admission::is_crowded() const {
+  return shares_[0].triggers >= shares_[0].max_triggers / 4 * 3;
+}
+
+/// Triggers that wait for a silent node must leave the others some of the places.
 bool Admission::node_is_full(ModuleId module, uint32_t share) const {
-  return !needs_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
+  return (is_crowded() && !modules_.is_reachable(module) && !has_own_room(share)) ||
+         !needs_.has_fewer_windows(module, share > 0 ? max_claimed_windows : shares_[0].max_windows);
 }
 
 bool Admission::fits(ModuleId module, SampleRange frames, uint32_t share) const {
@@ -259,13 +266,16 @@ void Admission::review_groups() {
   most_wait_ = {};
   for (uint32_t index = 0; index < groups_.size(); ++index) {
     Group& group = groups_[index];
-    const Duration wait = gauge_.wait(index, JobClass::normal);
+    const auto wait_of = [&, lag = shards_.lag_of(index)](JobClass job_class) {
+      return std::max(gauge_.wait(index, job_class), lag);
+    };
+    const Duration wait = wait_of(JobClass::normal);
     least_wait_ = std::min(least_wait_, wait);
     most_wait_ = std::max(most_wait_, wait);
     group.normal.review(wait, longest);
-    group.bulk.review(gauge_.wait(index, JobClass::bulk), longest);
-    group.takes_large = gauge_.wait(index, JobClass::bulk) <= longest;
-    group.takes_modest = gauge_.wait(index, JobClass::reserved) <= longest;
+    group.bulk.review(wait_of(JobClass::bulk), longest);
+    group.takes_large = wait_of(JobClass::bulk) <= longest;
+    group.takes_modest = wait_of(JobClass::reserved) <= longest;
     group.is_behind = wait > longest / 16 || group.bulk.is_full;
     any_takes_modest_ = any_takes_modest_ || group.takes_modest;
     all_are_full_ = all_are_full_ && group.normal.is_full;

@@ -24,7 +24,8 @@ namespace pluck {
 /// A burst may use the whole wait. Once it has run out, the backlog is held at a quarter of it until the
 /// overload is over, so that lasting overload gives short waits and a quick recovery. A group's normal
 /// backlog turns away only the triggers on its modules. Its bulk backlog turns away only large triggers on
-/// them, and small ones on those that are over their share.
+/// them, and small ones on those that are over their share. The lag of its shard counts as a backlog of each
+/// class.
 ///
 /// A huge trigger fills the bulk class by itself. While one is unsaved and the normal class keeps up, no
 /// module counts as over its share, since its small triggers would queue behind the huge one, or be refused
@@ -38,7 +39,7 @@ namespace pluck {
 class Admission {
  public:
   Admission(const TriggerContext& context, const LogWriter& log, Shards& shards, Needs& needs,
-            const Departures& departures);
+            const Departures& departures, const ModuleWatch& modules);
 
   /// Why not, if there is no room now or never will be.
   std::optional<Refusal> check(const Candidate& candidate, DetectorTime now);
@@ -126,6 +127,7 @@ class Admission {
   void review_stall();
   void review_groups();
   void review_waiver();
+  bool is_crowded() const;
   bool node_is_full(ModuleId module, uint32_t share) const;
   bool fits(ModuleId module, SampleRange frames, uint32_t share) const;
 
@@ -134,6 +136,7 @@ class Admission {
   Shards& shards_;
   const Needs& needs_;
   const Departures& departures_;
+  const ModuleWatch& modules_;
   SizeLimit size_limit_;
   BacklogGauge gauge_;
   DiskRoom disks_;

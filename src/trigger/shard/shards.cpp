@@ -286,6 +286,7 @@ Instant Shards::send_orders(const RecordedTimes& recorded) {
       send(line, now);
     }
   }
+  note_lags(now);
   ShardSeat& first = lines_.front().seat;
   return first.is_inline() ? first.step() : never;
 }
@@ -333,9 +334,28 @@ bool Shards::is_any_hung() const {
   });
 }
 
+bool Shards::Line::is_behind() const {
+  return is_full || work - work_done > most_queued_work;
+}
+
 bool Shards::is_full() const {
-  return std::ranges::any_of(
-      lines_, [](const Line& line) { return line.is_full || line.work - line.work_done > most_queued_work; });
+  return std::ranges::all_of(lines_, &Line::is_behind);
+}
+
+void Shards::note_lags(Instant now) {
+  const bool are_all_behind = is_full();
+  for (Line& line : lines_) {
+    line.behind_since = line.is_behind() ? std::min(line.behind_since, are_all_behind ? never : now) : never;
+  }
+}
+
+Duration Shards::lag_of(uint32_t group) const {
+  for (uint32_t shard = 0; shard < lines_.size(); ++shard) {
+    if (lines_[shard].behind_since != never && std::ranges::binary_search(layout_[shard].groups, group)) {
+      return context_.world.now() - lines_[shard].behind_since;
+    }
+  }
+  return 0ns;
 }
 
 Shards::SizeBound Shards::size_bound() const {

@@ -78,8 +78,10 @@ class Shards {
 
   /// Whether a shard has long owed a report. The leader must then fall silent, as if it hung as a whole.
   bool is_any_hung() const;
-  /// Whether a shard is behind, so that new triggers should wait where admission sees them.
+  /// Whether all shards are behind, so that new triggers should wait where the Throttle sees them.
   bool is_full() const;
+  /// For how long the group's shard has been behind while others were not. Its orders queue meanwhile.
+  Duration lag_of(uint32_t group) const;
   SizeBound size_bound() const;
   const ReadoutGroups& groups() const { return groups_; }
   std::span<const ByClass<JobBacklog>> backlogs() const { return backlogs_; }
@@ -105,12 +107,15 @@ class Shards {
     Instant audit_asked_at;
     Silence audit_silence;  ///< Since the shard last reported, while it owes an audit.
 
+    Instant behind_since = never;  ///< While others were not.
+
     // As last reported.
     uint64_t work_done = 0;
     bool is_full = false;
     ShardAudit audit;
 
     Instant orders_due() const;
+    bool is_behind() const;
   };
 
   void forget_all(bool is_for_doubt);
@@ -120,6 +125,7 @@ class Shards {
   void confirm_rank(Line& line);
   void renew_facts(const RecordedTimes& recorded, bool is_review);
   void send(Line& line, Instant now);
+  void note_lags(Instant now);
 
   TriggerContext context_;
   Parts parts_;
