@@ -46,6 +46,25 @@ TEST_P(Sharded, AcceptedWaitsOnlyForTheTriggersOwnShards) {
   EXPECT_FALSE(on_both.trigger.has_value());
 }
 
+TEST_P(Sharded, AShardThatIsBehindHoldsUpOnlyItsOwnTriggers) {
+  Config config = small_config();
+  config.detector = {.modules = 256, .links_per_module = 1, .channels = 1, .sample_period = 1ms};
+  config.selection.weights.assign(config.detector.modules, 1);
+  Trial& trial = begin_with_threads(config);
+  ListedModules of_second;
+  for (ModuleId module{config.detector.modules / 2}; module.value < config.detector.modules; ++module) {
+    of_second.modules.push_back(module);
+  }
+  answered(trial.submit(decision()));
+  SimWorld* const behind = thread_for(trial, 1);
+  behind->pause();
+  for (int count = 0; count < 2500; ++count) {
+    trial.submit(decision(of_second, 0s, 1ms));
+  }
+  EXPECT_EQ(answered(trial.submit(decision(module(0))), 250ms).complete, true);
+  behind->resume();
+}
+
 TEST_P(Sharded, AnInterimRecordHasThePiecesOfAllShards) {
   Config config = small_config();
   config.buffer = 6s;
