@@ -14,6 +14,7 @@ constexpr int64_t few_windows = 2048;
 constexpr int64_t most_uncounted_windows = 1 << 19;
 /// Windows of this length overlap too much for their sum to tell anything.
 constexpr Duration long_window = 20ms;
+constexpr Duration cover_cell = long_window / 16;
 /// The disks do not miss so much room, so a bound may always be that loose.
 constexpr uint64_t slack_bytes = 16U << 20;
 constexpr uint64_t block_triggers = 1U << 13;
@@ -51,6 +52,7 @@ Needs::Needs(const Config& config, TriggerTable& unsaved, const Shards& shards)
       unsaved_(unsaved),
       shards_(shards),
       all_(*this, detector_.modules),
+      cover_(std::max<int64_t>(frame_samples, cover_cell / detector_.sample_period)),
       sets_on_(config.nodes_of(Role::readout).size()) {
   while (!config.shares.empty() && shares_.size() <= config.shares.size()) {
     shares_.emplace_back(*this, detector_.modules);
@@ -141,6 +143,7 @@ void Needs::add_uncounted(const Trigger& trigger, int64_t sign) {
   }
   uncounted_windows_ += sign * std::ssize(trigger.modules);
   all_.add_lengths(trigger, sign);
+  cover_.add(whole_frames(trigger.samples), sign);
   if (!shares_.empty()) {
     shares_[trigger.share].add_lengths(trigger, sign);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/config.h"
+#include "trigger/admission/time_cover.h"
 #include "trigger/interim_record.h"
 #include "trigger/peers/demand.h"
 #include "trigger/trigger_table.h"
@@ -17,9 +18,10 @@ class Shards;
 
 /// What the unsaved triggers need of each module's hold, and of the disks, for Admission (A1).
 ///
-/// Just where the windows lie is the shards' business. The sequencer only adds up their lengths, which nearly
-/// always shows that one more fits. When it does not, the windows are *counted* into a Demand, which finds
-/// their overlaps. So no answer about a hold waits for a shard, and none is too cautious.
+/// Just where the windows lie is the shards' business. The sequencer only adds up their lengths and keeps a
+/// TimeCover, which nearly always shows that one more fits. When it does not, the windows are *counted* into
+/// a Demand, which finds their overlaps. So no answer about a hold waits for a shard, and none is too
+/// cautious.
 class Needs {
  public:
   /// Of all triggers, or of one share's. Its questions are those of Demand.
@@ -28,12 +30,13 @@ class Needs {
     Account(Needs& needs, size_t modules) : needs_(needs), counted_(modules), uncounted_(modules) {}
 
     bool surely_fits(std::span<const ModuleId> modules, SampleRange frames, int64_t limit) const {
-      return std::ranges::all_of(modules, [&](const ModuleId& module) {
-        return counted_.surely_fits({&module, 1}, frames, limit - uncounted_[module.value]);
-      });
+      return counted_.most_total_size() + needs_.cover_.size() + frames.size() <= limit ||
+             std::ranges::all_of(modules, [&](const ModuleId& module) {
+               return counted_.surely_fits({&module, 1}, frames, limit - most_uncounted(module));
+             });
     }
     bool fits(ModuleId module, SampleRange frames, int64_t limit) const {
-      return counted_.fits(module, frames, limit - uncounted_[module.value]) ||
+      return counted_.fits(module, frames, limit - most_uncounted(module)) ||
              exact_for(module).fits(module, frames, limit);
     }
     int64_t size(ModuleId module) const { return exact_for(module).size(module); }
@@ -44,6 +47,9 @@ class Needs {
    private:
     friend Needs;
 
+    int64_t most_uncounted(ModuleId module) const {
+      return std::min(uncounted_[module.value], needs_.cover_.size());
+    }
     const Demand& exact_for(ModuleId module) const;
     void add_lengths(const Trigger& trigger, int64_t sign);
 
@@ -128,6 +134,7 @@ class Needs {
   mutable absl::flat_hash_map<uint64_t, Hulls> known_hulls_;
   TriggerId counted_through_;
   int64_t uncounted_windows_ = 0;
+  TimeCover cover_;  ///< Of those.
 
   int64_t windows_ = 0;
   std::vector<NodeSet> sets_;
