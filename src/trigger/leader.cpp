@@ -236,7 +236,9 @@ void Leader::release_saved() {
     for (std::optional<RecordStage::Passed> next;
          saved.size() < most_at_once && (next = records_.take_saved());) {
       if (Trigger* trigger = unsaved_.find(next->id)) {
-        trigger->complete = trigger->complete && next->is_whole;
+        if (!next->is_whole) {
+          trigger->complete = false;
+        }
         saved.push_back(trigger);
       } else {
         inherited_records_.on_passed(*next);
@@ -272,6 +274,7 @@ void Leader::announce_if_due(Trigger& trigger) {
 void Leader::announce_committed() {
   while (announced_ < committed_ && !budget_.is_spent()) {
     budget_.spend(1);
+    __builtin_prefetch(unsaved_.find(announced_ + 2 * prefetch_distance));
     Trigger* next = unsaved_.after(announced_);
     announced_ = next == nullptr ? committed_ : std::min(next->id, committed_);
     if (next != nullptr) {

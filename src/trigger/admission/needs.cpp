@@ -1,8 +1,5 @@
 #include "trigger/admission/needs.h"
 
-#include <map>
-#include <set>
-
 #include "trigger/shard/shards.h"
 
 namespace pluck {
@@ -53,22 +50,10 @@ Needs::Needs(const Config& config, TriggerTable& unsaved, const Shards& shards)
       shards_(shards),
       all_(*this, detector_.modules),
       cover_(std::max<int64_t>(frame_samples, cover_cell / detector_.sample_period)),
-      sets_on_(config.nodes_of(Role::readout).size()) {
+      sets_(config),
+      set_windows_(sets_.nodes.size()) {
   while (!config.shares.empty() && shares_.size() <= config.shares.size()) {
     shares_.emplace_back(*this, detector_.modules);
-  }
-  std::map<std::set<uint32_t>, uint32_t> known_sets;
-  for (const std::vector<LinkRun>& runs : link_runs_by_module(config)) {
-    std::set<uint32_t> readouts;
-    std::ranges::transform(runs, std::inserter(readouts, readouts.end()), &LinkRun::readout);
-    const auto [known, is_new] = known_sets.emplace(readouts, sets_.size());
-    set_of_.push_back(known->second);
-    if (is_new) {
-      sets_.push_back({{readouts.begin(), readouts.end()}});
-      for (const uint32_t readout : readouts) {
-        sets_on_[readout].push_back(known->second);
-      }
-    }
   }
 }
 
@@ -133,7 +118,7 @@ void Needs::remove(const Trigger& trigger) {
 void Needs::add_windows(const Trigger& trigger, int64_t sign) {
   windows_ += sign * std::ssize(trigger.modules);
   for (const ModuleId module : trigger.modules) {
-    sets_[set_of_[module.value]].windows += sign;
+    set_windows_[sets_.of_module[module.value]] += sign;
   }
 }
 
@@ -251,10 +236,10 @@ std::optional<SampleIndex> Needs::first_needed() const {
 
 int64_t Needs::most_windows_at(ModuleId module) const {
   int64_t most = 0;
-  for (const uint32_t readout : sets_[set_of_[module.value]].readouts) {
+  for (const uint32_t readout : sets_.nodes[sets_.of_module[module.value]]) {
     int64_t windows = 0;
-    for (const uint32_t set : sets_on_[readout]) {
-      windows += sets_[set].windows;
+    for (const uint32_t set : sets_.on_node[readout]) {
+      windows += set_windows_[set];
     }
     most = std::max(most, windows);
   }

@@ -10,6 +10,7 @@
 #include "trigger/admission/time_cover.h"
 #include "trigger/interim_record.h"
 #include "trigger/peers/demand.h"
+#include "trigger/peers/node_sets.h"
 #include "trigger/trigger_table.h"
 
 namespace pluck {
@@ -100,12 +101,6 @@ class Needs {
   }
 
  private:
-  /// The modules that have the same readout nodes.
-  struct NodeSet {
-    std::vector<uint32_t> readouts;
-    int64_t windows = 0;  ///< As for max_claimed_windows.
-  };
-
   using Hulls = std::vector<SampleRange>;  ///< Of the uncounted windows, by module.
 
   /// For this trigger and the rest of its block of numbers.
@@ -137,9 +132,8 @@ class Needs {
   TimeCover cover_;  ///< Of those.
 
   int64_t windows_ = 0;
-  std::vector<NodeSet> sets_;
-  std::vector<uint32_t> set_of_;                ///< By module.
-  std::vector<std::vector<uint32_t>> sets_on_;  ///< By readout node.
+  NodeSets sets_;
+  std::vector<int64_t> set_windows_;  ///< By set, as for max_claimed_windows.
 };
 
 }  // namespace pluck

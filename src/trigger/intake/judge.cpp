@@ -8,7 +8,7 @@ namespace {
 
 /// Allows for a client whose clock is a little ahead.
 constexpr Duration lead_tolerance = 250ms;
-constexpr Duration forgetting_interval = 10ms;
+constexpr Duration forgetting_interval = 40ms;
 /// A few hundred decisions.
 constexpr int64_t work_per_turn = Budget::for_a_loop / 16;
 constexpr int64_t work_on_old_decisions = Budget::for_a_loop / 16;

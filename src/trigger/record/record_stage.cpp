@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "trigger/prefetch.h"
+
 namespace pluck {
 namespace {
 
@@ -254,6 +256,7 @@ void RecordStage::note_recorded(const Trigger& trigger) {
 void RecordStage::on_commit(const LogWriter::Commit& commit) {
   for (const TriggerId id : commit.saved) {
     PLUCK_CHECK(appended_.at(committed_).id == id);
+    prefetch(&appended_[std::min(committed_ + prefetch_distance, appended_.size() - 1)]);
     appended_[committed_++].page = commit.page;
   }
   if (!commit.saved.empty()) {

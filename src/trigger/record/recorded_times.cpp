@@ -16,14 +16,14 @@ DetectorTime end_of(const RangeSet<DetectorTime>& times) {
 }  // namespace
 
 RecordedTimes::RecordedTimes(const Config& config, const LogState& inherited)
-    : nodes_(config.nodes_of(Role::readout).size()), runs_(link_runs_by_module(config)) {
+    : nodes_(config.nodes_of(Role::readout).size()), sets_(config) {
   for (const TimeRange range : inherited.recorded.ranges) {
     inherited_.add(range & TimeRange{{}, end_of_time});
   }
   inherited_.coarsen(max_recorded_ranges);
   all_.times = inherited_;
   const DetectorTime end = end_of(inherited_);
-  ends_.assign(runs_.size(), end);
+  ends_.assign(sets_.of_module.size(), end);
   for (const auto [module, length] : inherited.recorded_lags) {
     if (module.value < ends_.size()) {
       ends_[module.value] = end - std::clamp(length, 0ns, end.time_since_epoch());
@@ -40,10 +40,15 @@ void RecordedTimes::add(const Trigger& trigger) {
 }
 
 std::vector<DetectorTime> RecordedTimes::ends_by_node() const {
+  std::vector<DetectorTime> by_set(sets_.nodes.size());
+  for (size_t module = 0; module < ends_.size(); ++module) {
+    DetectorTime& end = by_set[sets_.of_module[module]];
+    end = std::max(end, ends_[module]);
+  }
   std::vector<DetectorTime> ends(nodes_);
-  for (size_t module = 0; module < runs_.size(); ++module) {
-    for (const LinkRun& run : runs_[module]) {
-      ends[run.readout] = std::max(ends[run.readout], ends_[module]);
+  for (size_t set = 0; set < by_set.size(); ++set) {
+    for (const uint32_t readout : sets_.nodes[set]) {
+      ends[readout] = std::max(ends[readout], by_set[set]);
     }
   }
   return ends;
@@ -52,15 +57,16 @@ std::vector<DetectorTime> RecordedTimes::ends_by_node() const {
 /// Rings that have had no Keep began after their node's last answer.
 std::vector<RecordedLag> RecordedTimes::lags(std::span<const ReadoutState> readouts) const {
   const DetectorTime end = end_of(all_.times);
-  const auto may_have_such_rings = [&](const LinkRun& run) {
-    return readouts[run.readout].last.clock + tolerance < end;
+  const auto may_have_such_rings = [&](uint32_t readout) {
+    return readouts[readout].last.clock + tolerance < end;
   };
   std::vector<RecordedLag> lags;
   for (ModuleId module; module.value < ends_.size(); ++module) {
     const DetectorTime own = ends_[module.value];
     // An inherited end may have had the tolerance already.
     const Duration allowed = own > end_of(inherited_) ? tolerance : 0ns;
-    if (own + allowed < end && std::ranges::any_of(runs_[module.value], may_have_such_rings)) {
+    if (own + allowed < end &&
+        std::ranges::any_of(sets_.nodes[sets_.of_module[module.value]], may_have_such_rings)) {
       lags.push_back({module, end - own});
     }
   }

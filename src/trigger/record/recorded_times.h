@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "trigger/peers/module_watch.h"
+#include "trigger/peers/node_sets.h"
 #include "trigger/trigger.h"
 
 namespace pluck {
@@ -30,7 +31,7 @@ class RecordedTimes {
 
  private:
   size_t nodes_;
-  std::vector<std::vector<LinkRun>> runs_;  ///< By module.
+  NodeSets sets_;
   RangeSet<DetectorTime> inherited_;
   Recorded all_;
   std::vector<DetectorTime> ends_;  ///< By module.

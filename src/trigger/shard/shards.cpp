@@ -170,6 +170,9 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
     parts_.readouts.on_answer(std::move(answer));
   }
   for (const TriggerId id : report.secured) {
+    __builtin_prefetch(parts_.unsaved.find(id));
+  }
+  for (const TriggerId id : report.secured) {
     if (Trigger* trigger = parts_.unsaved.find(id)) {
       trigger->unsecured.remove(shard);
       on_secured_(*trigger);

@@ -11,6 +11,8 @@ namespace {
 /// A ledger that is more pages behind than this may be quicker to build afresh.
 constexpr uint64_t max_lag = 4096;
 constexpr Duration longest_usual_lag = 3s;
+/// A sweep visits all slices of the keys.
+constexpr uint64_t pages_between_sweeps = 8;
 
 /// The settings that stand in for lost ones may be of a smaller detector.
 void give_up_on_absent_modules(Ledger& ledger) {
@@ -212,7 +214,9 @@ Result<> Follower::apply(const Page& page) {
     }
   }
   apply_records(page, body->saved);
-  ledger_.keys.forget(page.header.written_at, retention_);
+  if (page.ref.id == target_.ref.id || page.header.number.value % pages_between_sweeps == 0) {
+    ledger_.keys.forget(page.header.written_at, retention_);
+  }
   ledger_.head = page.ref;
   ledger_.header = page.header;
   if (page.ref.id != target_.ref.id) {
