@@ -87,10 +87,20 @@ size_t Judge::on_batch(Peer peer, std::span<Candidate> candidates, size_t first,
   too_many_ = 0;
   const int64_t last_unit = std::max<int64_t>(0, budget_.left() - work_per_turn);
   const std::shared_ptr<const RunSettings> settings = runs_.settings();
+  const auto prefetch_for = [this](const Candidate& candidate) {
+    keys_.prefetch(candidate.id);
+    prefetch(candidate.encoded.data());
+  };
   size_t i = first;
+  // A small batch is over before the loop's own prefetching tells.
+  prefetch(candidates.data() + first, std::min(2 * prefetch_distance, candidates.size() - first));
+  for (const Candidate& next :
+       candidates.subspan(first, std::min(prefetch_distance, candidates.size() - first))) {
+    prefetch_for(next);
+  }
   for (; i < candidates.size() && (i == first || budget_.left() > last_unit); ++i) {
     prefetch(&candidates[std::min(i + 2 * prefetch_distance, candidates.size() - 1)]);
-    keys_.prefetch(candidates[std::min(i + prefetch_distance, candidates.size() - 1)].id);
+    prefetch_for(candidates[std::min(i + prefetch_distance, candidates.size() - 1)]);
     Candidate& candidate = candidates[i];
     budget_.spend(complete_selection(candidate, *settings));
     if (i > first || !has_waited) {

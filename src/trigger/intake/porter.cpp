@@ -11,6 +11,7 @@ constexpr size_t most_decoded_bytes = 128U << 10;
 constexpr Duration pause_per_client = 40us;
 constexpr Duration shortest_pause = 1ms;
 constexpr Duration longest_pause = 5ms;
+constexpr Duration usual_stay = 10ms;
 
 }  // namespace
 
@@ -70,17 +71,24 @@ void Porter::decode() {
       bytes += (*item)->bytes;
       (*item)->settings = settings_;
       (*item)->decode(config_);
+      delivered_.emplace_back(next_delivery_ + usual_stay, *item);
     }
   }
 }
 
 Instant Porter::step() {
-  if (load_.events.empty()) {
-    return never;
+  const Instant now = world_.now();
+  while (!delivered_.empty() && delivered_.front().first <= now) {
+    delivered_.pop_front();
   }
-  if (world_.now() < next_delivery_ && !is_full()) {
-    return next_delivery_;
+  if (!load_.events.empty() && (now >= next_delivery_ || is_full())) {
+    deliver();
   }
+  return std::min(load_.events.empty() ? never : next_delivery_,
+                  delivered_.empty() ? never : delivered_.back().first);
+}
+
+void Porter::deliver() {
   next_delivery_ = world_.now() + std::clamp(pause_per_client * clients_, shortest_pause, longest_pause);
   if (settings_ != nullptr) {
     decode();
@@ -88,7 +96,6 @@ Instant Porter::step() {
   last_items_.clear();
   room_under_way_ += load_.room;
   deliver_(std::exchange(load_, {}));
-  return never;
 }
 
 }  // namespace pluck

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "net/world.h"
@@ -45,6 +46,7 @@ class Porter final : public Machine {
  private:
   bool is_full() const;
   void decode();
+  void deliver();
 
   World& world_;
   const Config& config_;
@@ -54,6 +56,8 @@ class Porter final : public Machine {
   absl::flat_hash_map<Peer, InboxItem*>
       last_items_;  ///< Those in `load_` that are their client's last event.
   Instant next_delivery_;
+  /// Items are kept until then, so that most are freed here. Another thread would need this one's arena.
+  std::deque<std::pair<Instant, std::shared_ptr<InboxItem>>> delivered_;
   size_t room_under_way_ = 0;
   std::set<Peer> paused_;
   std::shared_ptr<const RunSettings> settings_;

@@ -1,5 +1,7 @@
 #include "trigger/intake/reception.h"
 
+#include "trigger/prefetch.h"
+
 namespace pluck {
 namespace {
 
@@ -54,6 +56,11 @@ void Reception::end_step(const std::shared_ptr<const RunSettings>& settings) {
 
 void Reception::take(Door& door, Porter::Load load) {
   door.errands.room_taken += load.room;
+  for (const Porter::Event& event : load.events) {
+    if (const auto* item = std::get_if<std::shared_ptr<InboxItem>>(&event.what)) {
+      prefetch(item->get());
+    }
+  }
   for (auto& [peer, what] : load.events) {
     if (std::holds_alternative<std::monostate>(what)) {
       guests_.erase(peer);

@@ -208,6 +208,9 @@ void Shards::take(uint32_t shard, ShardReport& report, Budget& budget) {
 
 /// The pieces come from another core, and their triggers and slots have left the cache.
 void Shards::take(uint32_t shard, PieceBatch& batch, Budget& budget) {
+  for (const PackList& list : batch.lists) {
+    prefetch(list.get());
+  }
   std::vector<boost::intrusive_ptr<HeldList>> lists;
   lists.reserve(batch.lists.size());
   for (PackList& list : batch.lists) {
