@@ -34,6 +34,8 @@ class FakeNode final : public Machine {
   bool accepts = true;
   bool saves = true;
   int sessions = 0;
+  int batches = 0;
+  std::optional<BatchPace> pace;
   std::vector<std::string> heard;
 
  private:
@@ -45,8 +47,12 @@ class FakeNode final : public Machine {
     ++sessions;
     session_ = peer;
     world.send(peer, Welcome{status.epoch});
+    if (pace) {
+      world.send(peer, *pace);
+    }
   }
   void handle(Peer /*peer*/, const Submit& submit) {
+    ++batches;
     for (const auto& [tag, decision] : submit.submissions) {
       heard.push_back(decision.key);
       if (saves) {
@@ -104,6 +110,17 @@ class SessionTest : public FakeCluster {
         events.push_back(fmt::format("{} {}", names.at(static_cast<size_t>(event.kind)), event.decision.key));
       }}};
 };
+
+TEST_F(SessionTest, SpacesItsBatchesAsTheLeaderAsksButOnlySoFar) {
+  nodes[1].pace = {1h};
+  loop.run_for(1s);
+  for (int count = 0; count < 100; ++count) {
+    submit(std::to_string(count));
+    loop.run_for(1ms);
+  }
+  ASSERT_TRUE(drain(2 * longest_batch_interval));
+  EXPECT_NEAR(nodes[1].batches, 100ms / longest_batch_interval, 1);
+}
 
 TEST_F(SessionTest, SaysAcceptedBeforeSavedAndKeepsInvalidDecisionsBack) {
   submit("a");
