@@ -37,9 +37,9 @@ void make_room_in_first_arena(size_t bytes, int advice) {
 void set_up_heap(Role role) {
   mallopt(M_MMAP_MAX, 0);
   if (role == Role::trigger) {
-    mallopt(M_TRIM_THRESHOLD, most_free_at_arena_end);
-    mallopt(M_TOP_PAD, most_free_at_arena_end / 2);
-    make_room_in_first_arena(1U << 30, MADV_NORMAL);
+    mallopt(M_TRIM_THRESHOLD, std::getenv("ROOMY") ? 32 << 20 : most_free_at_arena_end);
+    mallopt(M_TOP_PAD, std::getenv("ROOMY") ? 4 << 20 : most_free_at_arena_end / 2);
+    make_room_in_first_arena(1U << 30, std::getenv("HUGE") ? MADV_HUGEPAGE : MADV_NORMAL);
   } else {
     mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
     mallopt(M_ARENA_MAX, 1);

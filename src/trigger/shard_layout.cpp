@@ -7,6 +7,7 @@
 
 #include "core/groups.h"
 
+#include "trigger/without.h"
 namespace pluck {
 namespace {
 
@@ -71,7 +72,7 @@ uint32_t shard_threads(const Config& config, uint32_t cores) {
     hosts.insert(node.host);
   }
   if (hosts.size() < least_hosts_for_several) {
-    return cores >= least_cores_for_lone_thread ? 1 : 0;
+    return !WITHOUT("thread") && cores >= least_cores_for_lone_thread ? 1 : 0;
   }
   return std::min(cores / 2, most_shards);
 }

@@ -7,6 +7,7 @@
 #include "core/range.h"
 #include "core/result.h"
 
+#include "trigger/without.h"
 namespace pluck {
 
 /// A bound on the union of many short windows, whatever their modules: the cells of time that any of them
@@ -33,7 +34,7 @@ class TimeCover {
   }
 
   /// In samples.
-  int64_t size() const { return std::ssize(windows_) << cell_bits_; }
+  int64_t size() const { return WITHOUT("cover") ? INT64_MAX / 4 : std::ssize(windows_) << cell_bits_; }
 
  private:
   int cell_bits_;

@@ -1,5 +1,6 @@
 #include "trigger/intake/porter.h"
 
+#include "trigger/without.h"
 namespace pluck {
 namespace {
 
@@ -71,7 +72,7 @@ void Porter::decode() {
       bytes += (*item)->bytes;
       (*item)->settings = settings_;
       (*item)->decode(config_);
-      delivered_.emplace_back(next_delivery_ + usual_stay, *item);
+      if (!WITHOUT("freeing")) delivered_.emplace_back(next_delivery_ + usual_stay, *item);
     }
   }
 }
@@ -89,7 +90,7 @@ Instant Porter::step() {
 }
 
 void Porter::deliver() {
-  next_delivery_ = world_.now() + std::clamp(pause_per_client * clients_, shortest_pause, longest_pause);
+  next_delivery_ = world_.now() + std::clamp(pause_per_client * clients_, WITHOUT("spacing") ? 0ns : shortest_pause, longest_pause);
   if (settings_ != nullptr) {
     decode();
   }

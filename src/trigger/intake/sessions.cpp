@@ -2,6 +2,7 @@
 
 #include "format/pace_messages.h"
 
+#include "trigger/without.h"
 namespace pluck {
 namespace {
 
@@ -171,7 +172,7 @@ Instant Sessions::step() {
 
 /// It falls only by halves, so that it is seldom told.
 void Sessions::review_pace(Instant now) {
-  if (now < pace_due_) {
+  if (now < pace_due_ || WITHOUT("pace")) {
     return;
   }
   pace_due_ = now + pace_review_interval;

@@ -1,5 +1,6 @@
 #include "trigger/shard/shard_seats.h"
 
+#include "trigger/without.h"
 namespace pluck {
 namespace {
 
@@ -144,7 +145,7 @@ Instant ShardSeat::step() {
     if (now < next_report_) {
       due = std::min(due, next_report_);
     } else if (std::optional<ShardReport> report = shard_->take_report()) {
-      next_report_ = now + report_interval;
+      next_report_ = now + (WITHOUT("spacing") ? 0ns : report_interval);
       branch_->post_back([this, epoch = shards_epoch_, report = std::move(*report),
                           forbearance = step_meter_->forbearance(now)]() mutable {
         forbearance_ = forbearance;
