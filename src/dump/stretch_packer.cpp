@@ -1,6 +1,7 @@
 #include "dump/stretch_packer.h"
 
 #include "format/piece_store.h"
+#include "net/payload_room.h"
 
 namespace pluck {
 namespace {
@@ -49,6 +50,7 @@ struct StretchPacker::Draft {
   PackIndex index;
   PackedStretch packed;
   std::vector<Piece> lacking;
+  PayloadRoom room;
 
   void add(PieceWriter& writer, const Piece& piece, std::vector<Gap> gaps, ByteView samples) {
     packed.gaps.insert(packed.gaps.end(), gaps.begin(), gaps.end());
@@ -66,7 +68,8 @@ struct StretchPacker::Draft {
     for (const LinkView& link : links) {
       link.ring().plan_reading({&stretch.range, 1}, ahead);
     }
-    writer.start(links.size() * stretch.range.size() * detector.sample_bytes());
+    room = PayloadRoom(writer.room_needed(links.size() * stretch.range.size() * detector.sample_bytes()));
+    writer.start_in(room.unfilled());
     const std::vector<Piece> pieces = pieces_of(stretch, detector);
     for (size_t place = 0; place < pieces.size(); ++place) {
       const Piece& piece = pieces[place];
@@ -78,7 +81,7 @@ struct StretchPacker::Draft {
         lacking.push_back(piece);
       }
     }
-    packed.parts.push_back(writer.finish());
+    packed.parts.push_back(room.take(writer.filled()));
   }
 
   void finish() {
@@ -87,6 +90,7 @@ struct StretchPacker::Draft {
       return;
     }
     const Bytes encoded = packed.parts.emplace_back(encode(index));
+    packed.parts = {std::move(room).finish(packed.parts)};
     packed.pack = {{.size = total_size(packed.parts), .checksum = checksum(packed.parts)},
                    encoded.size(),
                    checksum(encoded.view())};

@@ -85,7 +85,7 @@ class AsioWorld final : public SocketWorld {
       started_with_ = {
           .shape = shape_of(config), .standing = config.standing, .addresses = addresses_of(config)};
     }
-    if (config.node(self).role == Role::builder) {
+    if (const Role role = config.node(self).role; role == Role::builder || role == Role::readout) {
       PayloadArena::enable();
       lends_on_ = config.node(self).host;
     }
