@@ -120,7 +120,38 @@ After that there was only the busy machine:
 | Saturated, measured, both with refusals | 0.79; 742 | 1.01; 659 |
 
 The last three rows were taken at a load average over 200. **So the final build shows no gain when paced, and its p99 was worse in every paced pair.** The huge pages were thus not the
-whole cause. The builds differ by many other changes too. It has to be measured again on a quiet machine, for longer, with a52ba8b0 as a third build: that has the other changes up to then, and none of these.
+whole cause. The builds differ by many other changes too.
+
+## The longer waits came from the trial of the disk's speed
+
+Each suspect was switched off in 53e37452, on a quiet 32-core AMD EPYC without AVX-512. There were three rounds in a shuffled order, with noise, of 4 s paced and 2 s saturated. Every saved record was verified.
+
+| GB a CPU-second; p99 in ms | Striped and paced | Saturated |
+|---|---|---|
+| c0bce061, before all of these | 0.42, 0.45, 0.43; 106, 65, 70 | 0.64, 0.56, 0.61; 87, 526, 419 |
+| 53e37452 | 0.47, 0.46, 0.47; 166, 218, 394 | 0.68, 0.47 with refusals, 0.57; 417, 684, 1,242 |
+| Without lent packs | 0.43, 0.43, 0.42; 164, 200, 373 | 0.50, 0.48, 0.44; 306, 797, 1,141 |
+| Without workers | 0.47, 0.47, 0.47; 159, 213, 300 | 0.76, 0.64, 0.62 with refusals; 428, 986, 986 |
+| Without the leader's pacing of jobs, its spaced wake-ups and its lone shard's thread | 0.47, 0.48, 0.46; 154, 283, 354 | |
+| **Without the disk's trial** | 0.49, 0.49, 0.47; 62, 56, 71 | 0.65, 0.59, 0.69; 262, 889, 625 |
+| Without any of them | 0.43, 0.42, 0.41; 56, 66, 77 | 0.61, 0.50, 0.59; 180, 480, 531 |
+
+A storage node tries whether its disk could take a dump. Here all nodes share one disk, which could not, so each tried again and again. That added up to 2.6 GB to the 3.3 GB of a paced run, and packs and the log waited behind it.
+
+Now a trial of over half the largest size gives a result, and a node that has one and takes packs tries again at most once a minute. Never trying beside packs was rejected without a run: a node that starts during a run would have no result, and then no dump is refused for its speed.
+
+| A second series, with that change | Striped and paced | Saturated | Its GB/s |
+|---|---|---|---|
+| c0bce061 | 0.46, 0.44, 0.43; 66, 69, 52 | 0.63, 0.55, 0.57; 144, 333, 384 | 3.39, 3.00, 2.98 |
+| **Now** | 0.46, 0.51, 0.48, 0.46, 0.46, 0.46; 58, 53, 61, 64, 54, 224 | 0.64, 0.62, 0.63; 289, 255, 468 | 3.13, 3.13, 2.89 |
+| Without lent packs | | 0.48, 0.42, 0.49; 173, 554, 457 | 3.26, 2.75, 2.89 |
+| Without workers | | 0.77, 0.67, 0.74; 264, 312, 342 | 3.09, 3.08, 3.10 |
+
+- **One paced run in six still had a p99 of 224 ms,** all from its first second. A trial had probably begun just before the load. The runs were too short to show the later trials.
+- Saturated, most of the wait is the queue of what is offered beyond the cluster's speed, so a few percent of speed change the p99 greatly.
+- Lent packs gain a tenth when paced, and a third or more when saturated in the second series.
+- **Workers cost these four saturated builders 7 to 17% of their bytes for a CPU-second, and gain them no speed.** They stay for [a builder with many links](a-builder-on-several-cores.md).
+- `wide` at 20 kHz had a p99 of 25, 26, 25 ms at c0bce061, of 26, 26, 27 at 53e37452, and of 25, 29, 28 now.
 
 ## Next
 
