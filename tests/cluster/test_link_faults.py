@@ -114,14 +114,23 @@ def test_losses_are_counted_by_cause_and_link(udp):
         assert [counted[f'pluck_link_{name}_total{{link="{link}"}}'] for link in (0, 1)] == counts, name
 
 
+def has_queued_packets(port):
+    rows = [line.split() for line in Path("/proc/net/udp").read_text().splitlines()[1:]]
+    return any(row[1].endswith(f":{port:04X}") and int(row[4].split(":")[1], 16) for row in rows)
+
+
 def test_several_links_from_one_port_may_come_joined(running):
     """As a network card joins them. The kernel gives all of them to the first one's socket."""
     detector = dataclasses.replace(SLOW, sample_period_ns=2000)
     # The links send nothing until then, and records do not wait for a link that has stalled.
     cluster = running(detector=detector, settings={**UDP, "detector.link_wait_s": 90})
+    port = cluster.nodes()["readout-0"]["port"]
     first = now() // detector.sample_period_ns // FRAME * FRAME - 20 * FRAME
     with Sender(cluster) as sender:
         introduce(cluster, sender, [0, 1], first)
+        # Or link 1's samples could overtake its introduction, which is in another queue.
+        # One thread reads both, so what it has read is judged before them.
+        eventually(lambda: not has_queued_packets(port), "the links to be believed")
         sender.send_together(*(packet(link, first + frame * FRAME) for frame in range(20) for link in (0, 1)))
     begin = first * detector.sample_period_ns
     assert read(cluster, begin, begin + 20 * FRAME * detector.sample_period_ns)["complete"]
