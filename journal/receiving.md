@@ -36,10 +36,11 @@ Threads are joined before their sockets change hands, which needs no lock, and k
 
 ## Result
 
-| In turn, twice | Before | After |
+| In turn | Before | After |
 |---|---|---|
 | 30 links, against bae1f6b | 0.071 and 0.069 cores; 4.8 and 2.0% lost | 0.054 and 0.055; nothing lost |
+| The same on the idle machine, with nothing lost by either | 0.109, 0.097 and 0.106 | 0.080, 0.050 and 0.044 |
 | 10 links of joined 1 kB packets, against c0bce061 | 0.106 and 0.112 | 0.102 and 0.112 |
 
-That is under 0.08, but a fifth less and not half. Three trials with nine threads lost samples too. The cause was not found, and may be the senders, which shared the crowded cores.
+So it is about half on the idle machine, and a fifth less on the busy one. Three trials with nine threads lost samples too. The cause was not found, and may be the senders, which shared the crowded cores.
 Receiving straight into the ring would save the second copy, but would overwrite good samples before the packet is checked.
